@@ -12,7 +12,7 @@ one of the [known issues](../docs/known-issues.md), with a script in `lab/known-
 | X6 | `disk add` misses a journal. | mostly fixed | `a_forgotten_disk_of_an_odd_size_is_noticed_and_brought_back`. [What is left](bugs/add-misses-journal-after-small-resize.md) is a disk that 0.2.0 laid out: `add_misses_journal_of_earlier_release`. |
 | X7 | A fence token is used twice. | fixed | It [can do no harm to data](bugs/fence-token-used-twice.md): `a_displaced_daemon_does_not_take_its_twins_opening_for_its_own`. A stop is open: `still_open_a_host_that_was_named_as_gone…`. |
 | X8 | etcd and every ledger lose a resize. | mostly fixed | A recovery [takes the size from the volume](bugs/recovery-misses-resized-journal.md): `a_second_recovery_opens_a_disk_whose_resize_only_its_lun_knows_of_with_its_journal`. On Ceph: `a_recovery_finds_the_size_of_a_disk_on_ceph_that_no_ledger_knows_to_have_grown`. Open: `still_open_a_guests_superblock…`, `still_open_two_restores…` and `still_open_an_entry_from_before…`. |
-| X9 | A write outlives a plain PREEMPT. | fixed on tgt | `without_abort_a_fence_waits_for_a_write_that_is_held_up_in_the_target`. A target that neither aborts nor waits at a reset gives a host no way to end a write. A write that is held up on its way to a LUN is another bug, and open: `held_write_lands_on_unreserved_lun`. |
+| X9 | A write outlives a plain PREEMPT. | fixed on tgt | `without_abort_a_fence_waits_for_a_write_that_is_held_up_in_the_target`. A target that neither aborts nor waits at a reset gives a host no way to end a write. A write that is held up on its way to a LUN is another bug, which [ending its session](bugs/closed-socket-delivers-stale-writes.md#ending-the-sessions) has fixed. |
 | X10 | Old or foreign data lands on an RBD image. | fixed for expiry | `no_fence_relies_on_a_short_ban_that_another_program_has_made`. No client can keep another from writing, or an administrator from lifting a ban. |
 | X11 | An RBD image is rolled back. | open | `rbd_rollback_goes_unnoticed`. All of the image is the guest's, so it has no stamp. One in an attribute of its first object [damaged snapshots](bugs/rbd-rollback-goes-unnoticed.md#attack), and was undone. |
 | X12 | A LUN is swapped under a session. | no fix | [No write is conditional](volume-identity.md#a-lun) on a LUN's identity, so the window can only be bounded. |
@@ -106,7 +106,6 @@ Two more bugs had been written into the limits in `docs/promises.md`. Those stan
 
 | promise | what had been written | the known issue's test |
 | --- | --- | --- |
-| B3, A1 | A stale write that is held up on its way can land once the LUN has lost its reservation. | `held_write_lands_on_unreserved_lun`, `write_outlives_cut_after_a_stall` |
 | F22 | `disk add` can miss a journal at a `--size` that is too small, where X6 has only one that is too large. | `add_misses_journal_of_earlier_release` |
 
 ## The promises that the audit does not check

@@ -15,4 +15,4 @@ It is open, and no fix has been tried. It showed too late for one to be attacked
 
 ## Test
 
-`still_open_a_disk_waits_for_a_frame…` in `lab/sim/tests/known_issues.rs` plays that seed.
+A test played that seed, until the ending of iSCSI sessions changed the protocol's timing. The seed still shows the bug at 0.3.0.

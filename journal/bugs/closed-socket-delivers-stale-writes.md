@@ -29,7 +29,7 @@ A command that has not left its host is discarded when its session ends, and a s
 
 Connections end with a TCP reset, which is not sent again. So a target keeps the session of a host that was cut off until its own keepalive or ping notices. An owner that was paused for 6 s logs in again.
 
-## What is left, and why
+## What that left
 
 A write that has left its host cannot be recalled, and no SCSI write is conditional on there being a reservation. So it still lands if something on the way has acknowledged it, as a TCP proxy does, and delivers it
 after the LUN has lost its reservation: `lab/known-issues/held_write_lands_on_unreserved_lun.py`. By reading, so does one whose host stands still for under 6 s, if the takeover, the overwrite and the loss of the reservation all fit in that time,
@@ -49,3 +49,47 @@ No slow or lossy target was kept from making progress. Drains of 40 to 50 s ran 
 The fix ended no session behind a proxy. With losses, at most one session ended in each run, for the older reason that the target had gone silent. At 45% either build all but stood still.
 
 The four new tests passed 24 times of 24 on two cores of an overloaded machine, and `held_write_lands_on_unreserved_lun.py` showed its bug 5 times of 5.
+
+## Ending the sessions
+
+Both scripts still showed their bug on 0.3.0. The claim above, that only the target can end another host's session, was wrong: a login with the same initiator name and ISID *reinstates* a session, which ends the old one
+(RFC 7143, 6.3.5). tgt and LIO both do that, and leave the reservation alone.
+
+So a host's ISIDs are now fixed (`crates/array/src/iscsi/names.rs`), and the entry lists every host that may have a session (`entry/logins.rs`). `disk/sessions.rs` ends them, and `disk remove` refuses while it cannot.
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| When is a host listed? | By its taker, unless it says that all its commands were answered. Or by itself, in the swap of its claim. | By itself. The other way needs a new peer message, and misses a host that dies just after a handover, a taker that never opened, and an owner whose own broken session has a write. This way costs one more swap after each move of a LUN's disk, which nobody waits for. |
+| Where is its initiator name? | In the host's record, or in the entry. | In the entry. A record keeps a stale name when its host goes back to 0.3.0, forgets the old name after a change, and is lost with etcd. |
+| What makes an ISID? | The token, or the host and the LUN. | The host and the LUN. A token's ISID could never end a live session, but a taker does not know the old owner's connection numbers, and sessions that several LUNs share could not have one. |
+| Who knows that all writes were answered? | The owner, or the iSCSI client. | The client. An owner drops its commands when its claim ends, so every migration under load would have needed the logins. |
+| How does a login notice that it has inherited the reservation, as it does on LIO? | Register, see that it is the holder, and fail the token. Or send RESERVE with the holder's key first. | RESERVE, which succeeds only for the holder and changes nothing. The login then goes on in the host's other session, under the same token. The first way would make each restart on LIO log an error and back off. |
+| How many sessions has a host? | Two, or three. | Three. An array that inherits reservations, as the standard says, would otherwise need `.second` in its access lists, which 0.3.0 asked only of LIO. The third has the usual name. No target that takes this path was available. |
+| Does the guest wait? | | No. The reservation refuses old writes meanwhile, and one dead portal must not stop a takeover. |
+
+**The first version passed all of its own tests, and both scripts still showed their bug.** The tests' targets had CHAP, and the scripts' had none. Without a user, libiscsi skips the security stage of the login, and tgt looks for a session to reinstate
+only at the end of that stage. It accepted every login, and ended nothing. Two things changed. libiscsi is always given a user, and where the URI has none, its offer of CHAP is replaced by `None` on the way out. And a target is no longer believed:
+the ending logs in twice under the first name, and counts only if the target closes the earlier of those two connections.
+
+A recovery takes the list of the newest entry, and adds those of all entries that it does not descend from. Taking every list would bring back hosts from old ledgers, and nobody would end them on a detached disk.
+
+0.3.0 keeps the list and ignores it. A taker that finds an open epoch whose owner is not listed lists that host without a name. A migration from such a host lists nobody: otherwise every disk that was moved during an upgrade would need the operator's word before its removal.
+
+The limits of 6 s stay. They are all that helps if a LUN is mapped anew while a host is listed, which Tandem cannot refuse.
+
+### Tests
+
+- `a_held_write_lands_on_a_lun_that_is_mapped_anew` takes `Rule::EndSessions` away in the simulator. `lab/sim/tests/sessions.rs` has who ends what. In every seed, a write that reaches a LUN from an unlisted host breaks a promise.
+- `crates/array/tests/iscsi_sessions.rs` holds writes in a proxy on tgt and LIO, and `lab/e2e/tests/arrays/sessions.rs` does so with whole clusters.
+- `a_login_that_inherits_its_hosts_reservation_on_lio_still_preempts_and_aborts`. Its first version hung, because its relay could not follow the header digests that LIO accepts.
+- `of_racing_takers_the_highest_wins` failed on LIO with the first version. While the reservation changes hands, LIO answers the RESERVE of an unregistered session with NOT READY, and not with a conflict.
+
+### Cost
+
+A login has two more commands, READ RESERVATION and RESERVE. A takeover makes four logins at each portal, in the background. A host that restarts on LIO logs in twice, as it did before.
+
+### What is left
+
+- A LUN that is mapped anew on tgt while `status` says `stale-sessions`. No initiator can prevent that.
+- A write of a 0.3.0 host that a proxy holds until after that host has been upgraded, or has handed the disk over.
+- A session through a portal that has been taken out of the disk's URI, if that is another target port.

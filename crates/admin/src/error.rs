@@ -98,6 +98,14 @@ pub enum Error {
     )]
     InUse(String),
     #[error(
+        "the LUN of disk {name} keeps its reservation, because an old write of {host} may still be on its way, and its sessions could not be ended: {why}. Repeat this when that is mended. Or, if the target lists no session of {host}, first run `tandem disk vouch {name} --host {host}`"
+    )]
+    SessionsRemain { name: String, host: HostId, why: String },
+    #[error(
+        "{host} is still the owner of disk {name}: detach the disk, or attach it to another host, first"
+    )]
+    StillOwner { name: String, host: HostId },
+    #[error(
         "the entry of disk {0} has an impossible epoch or other count, so its volume cannot be given back: run `tandem recover`, or pass --keep-fence"
     )]
     UnsoundEntry(String),

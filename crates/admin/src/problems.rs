@@ -67,6 +67,7 @@ pub enum Kind {
     SlowLink,
     SlowArray,
     DiskNote,
+    StaleSessions,
     CertificateEnding,
     EtcdCertificateEnding,
     VersionsDiffer,
@@ -174,6 +175,17 @@ fn of_kind(view: &ClusterView, kind: Kind) -> Option<Problem> {
         Kind::SlowLink => slowed("slowed by links", &[Cause::Link]),
         Kind::SlowArray => slowed("with a slow array", &[Cause::Array]),
         Kind::DiskNote => disks("with a note", &|it| has_only_a_note(it, view)),
+        Kind::StaleSessions => {
+            of_disks(view, kind, "with a former owner's iSCSI sessions", |disk| {
+                let hosts = disk.stale_sessions.clone().filter(|hosts| !hosts.is_empty())?;
+                let words = format!(
+                    "do not map its LUN anew or clear its reservation, since an old write of {} could \
+                 then land. See `tandem disk vouch --help`",
+                    some_of(&hosts)
+                );
+                Some(Evidence { hosts, words: Some(words) })
+            })
+        }
         Kind::CertificateEnding => {
             of_hosts(view, kind, "with under 30 days of certificate left", |host| {
                 ends_soon(host.certificate_ends)

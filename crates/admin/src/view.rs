@@ -108,6 +108,8 @@ pub struct DiskView {
     pub volume: Option<String>,
     /// A LUN's further portals, as `disk add` takes them.
     pub portals: Option<Vec<String>>,
+    /// Former owners whose iSCSI sessions may still deliver a write, if the LUN loses its reservation.
+    pub stale_sessions: Option<Vec<HostId>>,
     pub write_limit: Option<u32>,
     pub weight: Option<u32>,
     /// What makes it slow, the weightiest first.
@@ -181,6 +183,8 @@ impl DiskView {
             holders.extend(Some(holder.host).filter(|host| !holders.contains(host)));
         }
         let uri = spec.volume.uri.parse::<VolumeUri>().ok();
+        let former: std::collections::BTreeSet<_> =
+            entry.former_logins().map(|it| it.host).collect();
         let view = Self {
             name: spec.name.clone(),
             size: spec.size_bytes,
@@ -193,6 +197,7 @@ impl DiskView {
             policy: Some(spec.policy),
             volume: uri.as_ref().map(ToString::to_string),
             portals: uri.map(|uri| uri.portals().iter().skip(1).cloned().collect()),
+            stale_sessions: Some(Vec::from_iter(former)),
             write_limit: spec.write_limit,
             weight: Some(spec.weight),
             checkpoint: CheckpointView::of(entry),

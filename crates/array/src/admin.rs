@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tandem_log::{Epoch, SECTOR_BYTES};
+use tandem_log::{Epoch, HostId, SECTOR_BYTES};
 use tandem_protocol::recovery::{JournalSuperblock, VolumeFacts};
 use tandem_protocol::{DiskSpec, Entry, Growth, Refusal, Token, Volume};
 
@@ -328,6 +328,16 @@ impl ArrayAdmin {
     /// Fences a volume against every lower token. A later fence is left as it is.
     pub async fn fence(&self, volume: &Volume, token: Token) -> Result<(), AdminError> {
         self.of(volume)?.fence(token).await
+    }
+
+    /// Ends every iSCSI session that `host` can have to a volume under this initiator name.
+    pub async fn end_sessions(
+        &self,
+        volume: &Volume,
+        host: HostId,
+        initiator: &str,
+    ) -> Result<(), AdminError> {
+        self.of(volume)?.end_sessions_of(host, initiator).await
     }
 
     /// Lets other programs write to a volume again. `epoch` is one that no host will ever use.

@@ -10,8 +10,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
-use tandem_log::Epoch;
-use tandem_protocol::{ArrayError, ArrayOp, Growth, OpId, Token, Volume, VolumeId};
+use tandem_log::{Epoch, HostId};
+use tandem_protocol::{ArrayError, ArrayOp, Growth, OpId, SessionsOf, Token, Volume, VolumeId};
 
 use crate::rbd::{RbdImage, Standbys};
 use crate::test_array::{Links, TestVolume};
@@ -67,6 +67,20 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     /// Begins a host's use of the volume under `token`. The first request will be its fence. Offsets
     /// from `disk_bytes` on are the journal's.
     fn session(&self, disk_bytes: u64, token: Token, host: &mut HostResources) -> Rc<dyn Session>;
+
+    /// Ends iSCSI sessions, for a host. No other kind of array has sessions that outlive its fence.
+    fn end_sessions(
+        &self,
+        _whose: SessionsOf,
+        _host: &mut HostResources,
+    ) -> LocalBoxFuture<'static, Result<(), ArrayError>> {
+        Box::pin(async { Ok(()) })
+    }
+
+    /// The same, for a command.
+    async fn end_sessions_of(&self, _host: HostId, _initiator: &str) -> Result<(), AdminError> {
+        Ok(())
+    }
 
     /// Makes the volume, where the array lets Tandem do that.
     async fn create(&self, _size_bytes: u64) -> Result<VolumeInfo, AdminError> {
@@ -180,6 +194,7 @@ pub(crate) trait Session {
 pub(crate) struct HostResources {
     pub complete: Complete,
     pub keep_alive: KeepAlive,
+    pub iscsi: iscsi::OwnSessions,
     pub test_arrays: Links,
     pub ceph_standbys: Standbys,
 }

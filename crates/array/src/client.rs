@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
-use tandem_protocol::{ArrayError, ArrayOp, OpId, Token, Volume};
+use tandem_protocol::{ArrayError, ArrayOp, OpId, SessionsOf, Token, Volume};
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 
 use crate::backend::{self, HostResources, Session};
+use crate::iscsi::OwnSessions;
 use crate::{ClientOptions, wire};
 
 /// Carries out [`ArrayOp`]s on a thread of its own. Dropping it closes every connection.
@@ -42,6 +43,7 @@ enum Order {
     Prepare { op: OpId, volume: Arc<Volume> },
     Submit { op: OpId, volume: Arc<Volume>, disk_bytes: u64, token: Token, request: ArrayOp },
     Release { volume: Arc<Volume>, token: Token },
+    EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf },
 }
 
 impl ArrayClient {
@@ -57,7 +59,8 @@ impl ArrayClient {
         let (keep_alive, closed) = std::sync::mpsc::channel();
         std::thread::Builder::new().name("array-client".into()).spawn(move || {
             let (complete, (test_arrays, ceph_standbys)) = (Arc::new(complete), Default::default());
-            let host = HostResources { complete, keep_alive, test_arrays, ceph_standbys };
+            let iscsi = OwnSessions::new(options.host);
+            let host = HostResources { iscsi, complete, keep_alive, test_arrays, ceph_standbys };
             let mut router = Router { options, host, sessions: HashMap::new() };
             LocalSet::new().block_on(&runtime, async {
                 while let Some(order) = inbox.recv().await {
@@ -97,6 +100,11 @@ impl ArrayClient {
         self.order(Order::Release { volume, token });
     }
 
+    /// Ends iSCSI sessions to a volume. `op` succeeds once none of their writes can still arrive.
+    pub fn end_sessions(&self, op: OpId, volume: Arc<Volume>, whose: SessionsOf) {
+        self.order(Order::EndSessions { op, volume, whose });
+    }
+
     fn order(&self, order: Order) {
         // Carrying on would leave the host waiting for ever, while it looks alive to its peers.
         assert!(self.orders.send(order).is_ok(), "the array client's thread has panicked");
@@ -127,6 +135,16 @@ impl Router {
                     Ok(session) => session.submit(op, request),
                     Err(error) => (self.host.complete)(op, Err(error)),
                 }
+            }
+            Order::EndSessions { op, volume, whose } => {
+                let backend = backend::of(&volume, &self.options);
+                let ending = backend.map(|backend| backend.end_sessions(whose, &mut self.host));
+                let complete = self.host.complete.clone();
+                tokio::task::spawn_local(async move {
+                    let ended =
+                        async { ending.map_err(|it| ArrayError::Broken(it.to_string()))?.await };
+                    complete(op, ended.await.map(|()| Bytes::new()));
+                });
             }
             Order::Release { volume, token } => {
                 if let Some(session) = self.sessions.remove(&(volume, token)) {

@@ -24,6 +24,7 @@ use std::net::IpAddr;
 pub use admin::{AdminError, Adopted, ArrayAdmin};
 pub use client::ArrayClient;
 pub use contents::CutOff;
+pub use iscsi::initiator_name;
 pub use journal_area::ForeignData;
 pub use labels::Label;
 pub use rbd::fence as rbd_fence;
@@ -37,4 +38,6 @@ pub struct ClientOptions {
     pub credentials: Option<tandem_tls::Credentials>,
     /// The address that connections to the test array come from.
     pub source: Option<IpAddr>,
+    /// The host that this client serves. It fixes the ISIDs of its iSCSI sessions, which are otherwise random.
+    pub host: Option<tandem_log::HostId>,
 }

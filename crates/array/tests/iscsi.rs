@@ -195,11 +195,13 @@ fn a_lun_that_was_swapped_in_a_second_ago_is_not_written() {
     assert!(std::fs::read(other.path()).unwrap().iter().all(|byte| *byte == 0));
 }
 
-/// Passes on an initiator's PDUs, and lets `spoil` change the CDB of each command.
+/// Passes on an initiator's PDUs, and lets `spoil` change the CDB of each command. With an `isid`, it
+/// changes the login's too.
 fn spoil_commands(
     mut initiator: TcpStream,
     mut target: &TcpStream,
     spoil: fn(&mut [u8]),
+    isid: Option<u8>,
 ) -> io::Result<()> {
     loop {
         let mut pdu = vec![0; 48];
@@ -207,6 +209,13 @@ fn spoil_commands(
         let data_bytes = u32::from_be_bytes([0, pdu[5], pdu[6], pdu[7]]) as usize;
         pdu.resize(48 + 4 * usize::from(pdu[4]) + data_bytes.next_multiple_of(4), 0);
         initiator.read_exact(&mut pdu[48..])?;
+        // LIO would take up the offer of header digests, which this cannot follow.
+        if let Some(at) = pdu.windows(11).position(|it| it == b"CRC32C,None") {
+            pdu[at..at + 11].copy_from_slice(b"None,CRC32C");
+        }
+        if let Some(isid) = isid.filter(|_| pdu[0] & 0x3f == 3) {
+            pdu[13] = isid;
+        }
         if pdu[0] & 0x3f == 1 {
             spoil(&mut pdu[32..48]);
         }
@@ -216,19 +225,32 @@ fn spoil_commands(
 
 /// Returns the address of a relay to `portal` that does so.
 fn spoiling_relay(portal: SocketAddr, spoil: fn(&mut [u8])) -> SocketAddr {
+    relay(portal, spoil, false)
+}
+
+fn relay(portal: SocketAddr, spoil: fn(&mut [u8]), changes_isids: bool) -> SocketAddr {
     let relay = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = relay.local_addr().unwrap();
     thread::spawn(move || {
-        for initiator in relay.incoming().map(Result::unwrap) {
+        for (count, initiator) in relay.incoming().map(Result::unwrap).enumerate() {
+            let isid = changes_isids.then_some(count as u8);
             let target = TcpStream::connect(portal).unwrap();
             let (mut from, mut to) = (target.try_clone().unwrap(), initiator.try_clone().unwrap());
-            thread::spawn(move || io::copy(&mut from, &mut to));
+            thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
             thread::spawn(move || {
-                spoil_commands(initiator, &target, spoil).or(target.shutdown(Shutdown::Both))
+                spoil_commands(initiator, &target, spoil, isid).or(target.shutdown(Shutdown::Both))
             });
         }
     });
     address
+}
+
+#[test]
+fn a_target_that_does_not_end_sessions_is_not_believed_to() {
+    let Added { san, volume } = Added::tgt();
+    let volume = Volume { uri: san.uri_at(relay(san.portal(), |_| (), true)), ..volume };
+    let ended = block_on(admin().end_sessions(&volume, "h1".parse().unwrap(), "iqn.old"));
+    assert!(ended.unwrap_err().to_string().contains("it keeps a session"));
 }
 
 #[test]
@@ -242,6 +264,24 @@ fn a_target_that_cannot_flush_is_refused() {
 }
 
 const PERSISTENT_RESERVE_OUT: u8 = 0x5f;
+
+#[test]
+fn a_login_that_inherits_its_hosts_reservation_on_lio_still_preempts_and_aborts() {
+    const PREEMPT_AND_ABORT: u8 = 5;
+    static ABORTS: AtomicI32 = AtomicI32::new(0);
+    let lun = Added::lio();
+    let mut host = lun.host_via(spoiling_relay(lun.socket(), |cdb| {
+        ABORTS.fetch_add((cdb[..2] == [PERSISTENT_RESERVE_OUT, PREEMPT_AND_ABORT]).into(), SeqCst);
+    }));
+    host.fence(token(1, 0));
+    for connection in 1..5 {
+        ABORTS.store(0, SeqCst);
+        host.fence(token(1, connection));
+        assert_eq!(ABORTS.load(SeqCst), 1, "connection {connection}");
+        assert!(host.run(token(1, connection - 1), write(0, 1, 512)).is_err());
+        host.run(token(1, connection), write(0, 2, 512)).unwrap();
+    }
+}
 
 #[test]
 fn a_trial_whose_key_another_trial_removes_does_not_misjudge_the_target() {

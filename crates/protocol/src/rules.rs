@@ -101,6 +101,8 @@ pub enum Rule {
     FenceOwnConnection,
     /// The array refuses what a lower token sent, even if it was already in flight.
     ArrayEnforcesFence,
+    /// An owner ends the iSCSI sessions of former owners, since a LUN can lose its reservation.
+    EndSessions,
     /// On Ceph, the fence stops naming a client only once that is blocklisted, or has let go itself.
     BlocklistHolder,
     /// A Ceph client lets go only if none of its writes can still land.

@@ -35,8 +35,14 @@ fn run_and_watch_reads(
     mut on_read: impl FnMut(Range<u64>),
 ) -> Option<Era> {
     let (identity, geometry, tuning) = (identity(), geometry(), Tuning::default());
-    let config =
-        HostConfig { identity, geometry, flash_failure: None, is_flash_marked: false, tuning };
+    let config = HostConfig {
+        identity,
+        geometry,
+        flash_failure: None,
+        is_flash_marked: false,
+        initiator: String::new(),
+        tuning,
+    };
     let mut host = Host::new(config, Shard::only(), Time(0));
     let stored = Stored { disk: DISK, revision: Revision(1), entry };
     let (mut events, mut halt) = (VecDeque::from([Event::Joined(cluster)]), None);

@@ -49,6 +49,7 @@ impl Pair {
             geometry,
             flash_failure: None,
             is_flash_marked: false,
+            initiator: String::new(),
             tuning,
         };
         let mut entry = Entry::new(DiskSpec {

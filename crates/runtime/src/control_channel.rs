@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::sync::{Arc, mpsc};
 
 use tandem_array::ArrayClient;
-use tandem_protocol::{ArrayOp, CommandId, Event, Message, OpId, Outcome, Refusal, Token, Volume};
+use tandem_protocol::{
+    ArrayOp, CommandId, Event, Message, OpId, Outcome, Refusal, SessionsOf, Token, Volume,
+};
 
 use crate::FlashKeeper;
 use crate::guests::Guests;
@@ -15,6 +17,7 @@ use crate::relief::Records;
 pub enum DeferredCall {
     Array { op: OpId, volume: Arc<Volume>, disk_bytes: u64, token: Token, request: ArrayOp },
     Prepare { op: OpId, volume: Arc<Volume> },
+    EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf },
     Release { volume: Arc<Volume>, token: Token },
     Registry(RegistryCall),
     Reply { id: CommandId, result: Result<Outcome, Refusal> },
@@ -87,6 +90,9 @@ impl ControlChannel {
                     self.services.array.submit(op, volume, disk_bytes, token, request);
                 }
                 DeferredCall::Prepare { op, volume } => self.services.array.prepare(op, volume),
+                DeferredCall::EndSessions { op, volume, whose } => {
+                    self.services.array.end_sessions(op, volume, whose)
+                }
                 DeferredCall::Release { volume, token } => {
                     self.services.array.release(volume, token)
                 }

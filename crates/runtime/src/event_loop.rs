@@ -377,6 +377,9 @@ impl EventLoop {
             Action::PrepareVolume { op, volume } => {
                 self.control.defer(DeferredCall::Prepare { op, volume });
             }
+            Action::EndSessions { op, volume, whose } => {
+                self.control.defer(DeferredCall::EndSessions { op, volume, whose });
+            }
             Action::ReleaseVolume { volume, token } => {
                 self.control.defer(DeferredCall::Release { volume, token });
             }

@@ -121,6 +121,7 @@ impl Runtime {
             bad_ledger_sectors: ledger.bad_sectors,
             config: HostConfig {
                 identity,
+                initiator: tandem_array::initiator_name().into(),
                 geometry,
                 flash_failure,
                 is_flash_marked,
@@ -210,8 +211,14 @@ impl Runtime {
         let (count, credentials) = (inboxes.len(), settings.credentials.clone());
 
         let source = Some(settings.listen.ip()).filter(|ip| !ip.is_unspecified());
-        let (options, shards) =
-            (ClientOptions { credentials: credentials.clone(), source }, handle.clone());
+        let (options, shards) = (
+            ClientOptions {
+                credentials: credentials.clone(),
+                source,
+                host: Some(config.identity.host),
+            },
+            handle.clone(),
+        );
         let array = ArrayClient::start(options, move |op, result| {
             shards.deliver(Event::ArrayDone { op, result });
         })?;

@@ -185,6 +185,16 @@ pub enum Command {
         #[arg(long)]
         discard: bool,
     },
+    /// Say that the iSCSI target has no session of a disk's former owner
+    ///
+    /// Hosts end such sessions by themselves, once every portal admits a login. Until then `status` names the host, and `disk remove` keeps the LUN's reservation. Use this if that cannot happen, after you have checked the target's list of sessions or restarted the target.
+    Vouch {
+        /// The disk
+        name: String,
+        /// The former owner
+        #[arg(long)]
+        host: HostId,
+    },
 }
 
 #[derive(clap::Args)]
@@ -313,6 +323,10 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
                 it.set_limits(&name, limits).await
             })?;
             print_spec(global, &spec)
+        }
+        Command::Vouch { name, host } => {
+            act(global, CHANGE_LIMIT, async |it| it.vouch(&name, host).await)?;
+            global.confirm(&name, &format!("is taken to have no session of {host}"))
         }
         Command::Remove { name, discard: true, .. } => {
             act(global, CHANGE_LIMIT, async |it| it.discard(&name).await)?;

@@ -88,6 +88,11 @@ impl DiskLayout {
         };
         Self { spec, prefilled: false, is_on_ceph: false }
     }
+
+    /// Makes its volume an iSCSI LUN, whose entry lists the hosts that have logged in.
+    pub fn put_on_a_lun(&mut self) {
+        self.spec.volume.uri = format!("iscsi://{}", self.spec.name);
+    }
 }
 
 /// How fast things are when nothing is wrong.

@@ -176,11 +176,3 @@ fn still_open_a_write_through_waits_for_the_array_although_a_mirror_is_back() ->
     assert!(world.succeeds(write, secs(60))?);
     Ok(())
 }
-
-/// The owner has adopted a frame of the journal whose writes all failed, and the array then loses power.
-#[test]
-fn still_open_a_disk_waits_for_a_frame_that_the_array_never_took() {
-    let broken =
-        tandem_sim::play(441_152_179).1.expect_err("the bug is fixed, or the seed has changed");
-    assert_eq!(broken.promise, tandem_sim::Promise::Drain, "{broken}");
-}

@@ -46,7 +46,8 @@ impl Daemon {
         }
         let Ok(stored) = self.registry.get(disk.disk).await else { return false };
         let Some(Ok(uri)) = stored.entry.map(|it| it.spec.volume.uri.parse()) else { return true };
-        let options = ClientOptions { credentials: self.credentials.clone(), source: None };
+        let options =
+            ClientOptions { credentials: self.credentials.clone(), ..ClientOptions::default() };
         !matches!(ArrayAdmin::new(options).inspect(&uri).await, Err(AdminError::Unreachable { .. }))
     }
 }

@@ -14,7 +14,10 @@ pub(super) const PAUSE: Duration = Duration::from_millis(500);
 
 impl Daemon {
     pub(super) fn array(&self) -> ArrayAdmin {
-        ArrayAdmin::new(ClientOptions { credentials: self.credentials.clone(), source: None })
+        ArrayAdmin::new(ClientOptions {
+            credentials: self.credentials.clone(),
+            ..ClientOptions::default()
+        })
     }
 
     /// Logs in to the volume, and changes nothing.

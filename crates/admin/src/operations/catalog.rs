@@ -419,6 +419,9 @@ impl Operator {
             if !keep_fence && disk.entry.check_counts().is_err() {
                 return Err(Error::UnsoundEntry(name.to_owned()));
             }
+            if !keep_fence {
+                self.end_listed_sessions(&disk.entry).await?;
+            }
             if gives_back {
                 // An epoch of our own outranks every old owner, and yields to an attach that races.
                 disk.entry.epoch.0 += 1;

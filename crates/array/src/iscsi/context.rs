@@ -13,7 +13,9 @@ use bytes::Bytes;
 use rustix::event::PollFlags;
 use tokio::sync::oneshot;
 
+use super::ending::Caller;
 use super::library::{self, Handle, Libiscsi, Task};
+use super::names::SessionName;
 use super::scsi::{Command, Fault, MEDIUM_ERROR, Sense, Transfer};
 use super::uri::{Lun, with_port};
 
@@ -44,6 +46,7 @@ pub(super) struct Context {
     blames: Vec<Weak<Blame>>,
     /// A target may fail a write early, while libiscsi still has its data queued to send.
     failed: Vec<Buffers>,
+    caller: Option<Caller>,
 }
 
 /// A task and the memory that it points to.
@@ -87,33 +90,40 @@ fn c_string(text: &str) -> Result<CString, Fault> {
 }
 
 impl Context {
-    pub(super) fn new(initiator: &str, lun: &Lun) -> Result<Self, Fault> {
+    pub(super) fn new(name: &SessionName, lun: &Lun) -> Result<Self, Fault> {
         let api = library::load().ok_or(Fault::NoLibrary)?;
-        let (initiator, target) = (c_string(initiator)?, c_string(&lun.target)?);
+        let (initiator, target) = (c_string(&name.initiator)?, c_string(&lun.target)?);
         // SAFETY: it copies the string.
         let handle = unsafe { (api.iscsi_create_context)(initiator.as_ptr()) };
         if handle.is_null() {
             return Err(Fault::Lost("libiscsi cannot make a context".into()));
         }
         let (finished, setup, running, hearings, blames, failed) = Default::default();
-        let this =
-            Self { api, handle, address: 0, finished, setup, running, hearings, blames, failed };
+        let this = Self {
+            api,
+            handle,
+            address: 0,
+            finished,
+            setup,
+            running,
+            hearings,
+            blames,
+            failed,
+            caller: lun.caller.clone(),
+        };
         // SAFETY: the handle is live, and these copy their strings.
         unsafe {
             // A new connection would resend writes, and hide that the target may have restarted.
             (api.iscsi_set_noautoreconnect)(handle, 1);
-            // A registration belongs to the initiator's name and this number, so no session
-            // inherits another's.
-            let (high, low) = (fastrand::u32(..1 << 24), fastrand::u32(..1 << 16));
-            this.check((api.iscsi_set_isid_random)(handle, high, low))?;
+            this.check((api.iscsi_set_isid_random)(handle, name.isid.0, name.isid.1.into()))?;
             this.check((api.iscsi_set_targetname)(handle, target.as_ptr()))?;
             this.check((api.iscsi_set_session_type)(handle, library::SESSION_NORMAL))?;
             this.check((api.iscsi_set_header_digest)(handle, library::DIGEST_CRC32C_OR_NONE))?;
-            if let Some(chap) = &lun.chap {
-                let (user, password) = (c_string(&chap.user)?, c_string(chap.password())?);
-                let set = api.iscsi_set_initiator_username_pwd;
-                this.check(set(handle, user.as_ptr(), password.as_ptr()))?;
-            }
+            // Without a user, libiscsi would skip the security stage. See `screen::withdraw_chap`.
+            let chap = lun.chap.as_ref().map_or(("-", "-"), |it| (&it.user, it.password()));
+            let (user, password) = (c_string(chap.0)?, c_string(chap.1)?);
+            let set = api.iscsi_set_initiator_username_pwd;
+            this.check(set(handle, user.as_ptr(), password.as_ptr()))?;
         }
         Ok(this)
     }
@@ -352,6 +362,9 @@ impl Context {
 
 impl Drop for Context {
     fn drop(&mut self) {
+        if self.running.values().any(|(buffers, _)| !buffers.outgoing.is_empty()) {
+            self.caller.iter().for_each(Caller::note_unanswered_write);
+        }
         // SAFETY: this runs before the fields that libiscsi points to are dropped.
         unsafe { (self.api.iscsi_destroy_context)(self.handle) };
     }

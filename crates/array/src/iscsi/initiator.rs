@@ -1,11 +1,8 @@
-//! The names under which this machine logs in.
-//!
-//! Linux's LIO lets no session preempt another that has the same initiator name, though a host
-//! must do just that to fence its own old connection. So a machine has a second name, which it
-//! uses only after its first has been turned down.
+//! Logging in and taking the reservation, under whichever of this host's [`names`] can.
 
 use std::cell::Cell;
 
+use super::names::{self, SessionName};
 use super::reservation::{self, Key, Registrar, Reservations};
 use super::scsi::Fault;
 use super::session::{LOOK_EVERY, Session};
@@ -13,17 +10,19 @@ use super::taker::Taker;
 use super::uri::Lun;
 use super::{mark, path};
 
-/// More than two, since the holder's name can change while takers race.
-const MAX_LOGINS: usize = 8;
+/// More than there are names, since the holder's name can change while takers race.
+const MAX_LOGINS: usize = 12;
+
+fn own_names(lun: &Lun) -> [SessionName; 3] {
+    match &lun.caller {
+        Some(caller) => names::of_host(caller.host, names::initiator_name(), lun),
+        None => names::of_command(),
+    }
+}
 
 /// Logs in under this machine's usual name.
 pub(super) async fn login(lun: &Lun) -> Result<Session, Fault> {
-    path::open(&usual_name(), lun, 0).await
-}
-
-/// Checks every portal, under that name.
-pub(super) async fn check_paths(lun: &Lun, known: &[String]) -> Result<Option<Key>, Fault> {
-    path::check_all(&usual_name(), lun, known).await
+    path::open(&own_names(lun)[0], lun, 0).await
 }
 
 /// Takes the reservation for `key`, whatever the mark says.
@@ -49,7 +48,7 @@ impl Look {
     /// Logs in, and fails if the LUN's keys rule `key` out. So a host that is already fenced leaves
     /// no key behind. On a drive that has stalled it waits here, where that does no harm.
     pub(super) async fn at(lun: &Lun, key: Key) -> Result<Self, Fault> {
-        let session = path::open(&usual_name(), lun, key.token()?.number()).await?;
+        let session = path::open(&own_names(lun)[0], lun, key.token()?.number()).await?;
         let registrar = Registrar { session: &session, abort: false };
         let mark = unless_fenced(&registrar, key, mark::of(&session, lun)).await?;
         let keys = reservation::keys_up_to(&registrar, key).await?;
@@ -62,18 +61,32 @@ impl Look {
     /// Takes the reservation for `key`.
     pub(super) async fn take(self, lun: &Lun, key: Key) -> Result<Taken, Fault> {
         let (mut first, mut turned_down) = (Some(self.session), Vec::new());
+        let (mut heir, mut refusal) = (None, None);
         let (settled, displaced) = (Cell::new(self.mark), Cell::new(None));
-        for suffix in ["", ".second"].into_iter().cycle().take(MAX_LOGINS) {
+        for name in std::iter::repeat_with(|| own_names(lun)).flatten().take(MAX_LOGINS) {
             let session = match first.take() {
                 Some(session) => session,
-                None => path::open(&(usual_name() + suffix), lun, key.token()?.number()).await?,
+                None => match path::open(&name, lun, key.token()?.number()).await {
+                    Err(fault @ Fault::NotAdmitted(_)) if name.is_optional => {
+                        refusal = Some(fault);
+                        continue;
+                    }
+                    opened => opened?,
+                },
             };
             let registrar = Registrar { session: &session, abort: lun.abort };
             // The look holds for a later session only if the target has not restarted in between.
-            if !turned_down.is_empty()
+            // That would have ended the session before it, or dropped the key that one registered.
+            if let Some(session) = &heir.take() {
+                reservation::keys_up_to(&Registrar { session, abort: false }, key).await?;
+            } else if !turned_down.is_empty()
                 && !reservation::keys_up_to(&registrar, key).await?.contains(&key)
             {
                 return Err(Fault::Lost("its reservations have gone".into()));
+            }
+            if lun.caller.is_some() && has_inherited(&registrar).await? {
+                heir = Some(session);
+                continue;
             }
             let taker =
                 Taker { registrar: &registrar, lun, settled: &settled, displaced: &displaced };
@@ -89,7 +102,19 @@ impl Look {
                 }
             }
         }
-        Err(Fault::Conflict)
+        Err(refusal.unwrap_or(Fault::Conflict))
+    }
+}
+
+/// Whether a new session holds the reservation, which an earlier one of its name took. Registering
+/// would then make it the holder without a PREEMPT, and so abort nothing. RESERVE succeeds only for the
+/// holder, and changes nothing.
+async fn has_inherited(registrar: &Registrar<'_>) -> Result<bool, Fault> {
+    let Some(holder) = registrar.holder().await? else { return Ok(false) };
+    match registrar.reserve(holder).await {
+        // LIO gives the second answer if the reservation is changing hands just then.
+        Err(Fault::Conflict | Fault::Failed { .. }) => Ok(false),
+        reserved => reserved.map(|()| true),
     }
 }
 
@@ -127,17 +152,5 @@ async fn until_fenced(registrar: &Registrar<'_>, key: Key) -> Result<(), Fault> 
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         reservation::keys_up_to(registrar, key).await?;
-    }
-}
-
-/// The name that the SAN's access lists know this machine by.
-fn usual_name() -> String {
-    let file = std::fs::read_to_string("/etc/iscsi/initiatorname.iscsi").unwrap_or_default();
-    match file.lines().find_map(|line| line.trim().strip_prefix("InitiatorName=")) {
-        Some(name) => name.to_owned(),
-        None => {
-            let machine = rustix::system::uname().nodename().to_string_lossy().to_lowercase();
-            format!("iqn.2026-01.invalid.tandem:{machine}")
-        }
     }
 }

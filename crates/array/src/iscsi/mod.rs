@@ -4,12 +4,14 @@
 
 mod address;
 mod context;
+mod ending;
 mod entrance;
 mod identity;
 mod initiator;
 mod layout;
 mod library;
 mod mark;
+mod names;
 mod path;
 mod probe;
 mod reservation;
@@ -28,11 +30,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tandem_log::{Epoch, SECTOR_BYTES};
-use tandem_protocol::{ArrayError, ArrayOp, Growth, Token, Volume};
+use futures_util::future::LocalBoxFuture;
+use tandem_log::{Epoch, HostId, SECTOR_BYTES};
+use tandem_protocol::{ArrayError, ArrayOp, Growth, SessionsOf, Token, Volume};
 
+pub(crate) use self::ending::OwnSessions;
 use self::entrance::Entrance;
 pub(crate) use self::mark::is_mark;
+pub use self::names::initiator_name;
 use self::reservation::Key;
 pub(crate) use self::uri::Lun;
 use crate::backend::{Backend, HostResources, Session};
@@ -72,7 +77,23 @@ impl Backend for Lun {
     }
 
     fn session(&self, _: u64, token: Token, host: &mut HostResources) -> Rc<dyn Session> {
-        login::session(self.clone(), token, host.complete.clone())
+        let lun = Self { caller: host.iscsi.caller(self), ..self.clone() };
+        login::session(lun, token, host.complete.clone())
+    }
+
+    fn end_sessions(
+        &self,
+        whose: SessionsOf,
+        host: &mut HostResources,
+    ) -> LocalBoxFuture<'static, Result<(), ArrayError>> {
+        let (ending, lun) = (host.iscsi.end(self.clone(), whose), self.clone());
+        Box::pin(async move { ending.await.map_err(|fault| fault.to_array_error(&lun)) })
+    }
+
+    async fn end_sessions_of(&self, host: HostId, initiator: &str) -> Result<(), AdminError> {
+        let initiator = initiator.to_owned();
+        let end = async move |lun: &Self| ending::end_all(host, &initiator, lun).await;
+        probe::on_own_thread(self.clone(), end).await
     }
 
     async fn inspect(&self) -> Result<VolumeInfo, AdminError> {

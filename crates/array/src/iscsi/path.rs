@@ -9,13 +9,14 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::sleep;
 
+use super::names::{self, SessionName};
 use super::reservation::{Key, Registrar, Reservations};
 use super::scsi::{Command, Fault};
 use super::session::Session;
 use super::uri::Lun;
 
 /// How long a portal has to itself before the next is tried beside it.
-const HEAD_START: Duration = Duration::from_millis(500);
+pub(super) const HEAD_START: Duration = Duration::from_millis(500);
 /// How long a path may leave every command unanswered, if a new login could take another. The target
 /// is asked for its reservations each second meanwhile, which it answers from memory.
 pub(super) const PATIENCE: Duration = Duration::from_secs(4);
@@ -23,13 +24,13 @@ const MAX_REDIRECTIONS: usize = 4;
 
 /// Logs in through the first portal that works. Each `turn` starts at the next portal, so one that
 /// takes logins and then fails is not chosen twice in a row.
-pub(super) async fn open(initiator: &str, lun: &Lun, turn: u64) -> Result<Session, Fault> {
+pub(super) async fn open(name: &SessionName, lun: &Lun, turn: u64) -> Result<Session, Fault> {
     let count = lun.portals.len();
     let mut untried = lun.portals.iter().cycle().skip(turn as usize % count).take(count);
     let (mut trying, mut failures) = (FuturesUnordered::new(), Vec::new());
     loop {
         trying.extend(untried.next().map(|portal| async move {
-            let session = open_at(initiator, lun, portal).await.map_err(|it| (portal, it))?;
+            let session = open_at(name, lun, portal).await.map_err(|it| (portal, it))?;
             match count == 1 || is_active(&session).await.map_err(|it| (portal, it))? {
                 true => Ok(session),
                 false => Err((portal, Fault::Standby)),
@@ -48,14 +49,11 @@ pub(super) async fn open(initiator: &str, lun: &Lun, turn: u64) -> Result<Sessio
 
 /// Checks that each portal leads to the LUN, and to the same reservation, and returns its holder.
 /// Portals that are `known` have been checked before, and may be down.
-pub(super) async fn check_all(
-    initiator: &str,
-    lun: &Lun,
-    known: &[String],
-) -> Result<Option<Key>, Fault> {
+pub(super) async fn check_all(lun: &Lun, known: &[String]) -> Result<Option<Key>, Fault> {
     let mut sessions = Vec::new();
     for portal in &lun.portals {
-        match open_at(initiator, lun, portal).await {
+        let [name, ..] = names::of_command();
+        match open_at(&name, lun, portal).await {
             Ok(session) => sessions.push(session),
             Err(Fault::Lost(_)) if known.contains(portal) => {}
             Err(Fault::Lost(why)) => return Err(Fault::Lost(format!("through {portal}, {why}"))),
@@ -81,12 +79,22 @@ pub(super) async fn check_all(
     }
 }
 
+async fn open_at(name: &SessionName, lun: &Lun, portal: &str) -> Result<Session, Fault> {
+    let open = async |portal: &str, is_redirected| {
+        let has_other_paths = lun.portals.len() > 1 || is_redirected;
+        Session::open(name, lun, portal, has_other_paths.then_some(PATIENCE)).await
+    };
+    following_redirections(portal, open).await
+}
+
 /// Logs in at `portal`, or wherever that redirects to. A redirection holds for one login only.
-async fn open_at(initiator: &str, lun: &Lun, portal: &str) -> Result<Session, Fault> {
+pub(super) async fn following_redirections(
+    portal: &str,
+    log_in: impl AsyncFn(&str, bool) -> Result<Session, Fault>,
+) -> Result<Session, Fault> {
     let mut portal = portal.to_owned();
     for redirections in 0..=MAX_REDIRECTIONS {
-        let has_other_paths = lun.portals.len() > 1 || redirections > 0;
-        match Session::open(initiator, lun, &portal, has_other_paths.then_some(PATIENCE)).await {
+        match log_in(&portal, redirections > 0).await {
             Err(Fault::Redirected(next)) => portal = next,
             opened => return opened,
         }

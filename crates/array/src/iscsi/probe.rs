@@ -21,7 +21,7 @@ use super::scsi::{Command, Fault};
 use super::session::{LOOK_EVERY, Session};
 use super::tenure::{Limits, Tenure};
 use super::uri::Lun;
-use super::{identity, mark, unmapping};
+use super::{identity, mark, path, unmapping};
 use crate::admin::LONGEST_SILENCE;
 use crate::journal_area::is_zeros;
 use crate::{AdminError, Adopted, VolumeInfo};
@@ -74,11 +74,11 @@ pub(super) async fn check_paths(
         if new.is_empty() {
             return Ok(());
         }
-        let mut holder = initiator::check_paths(lun, &known).await?;
+        let mut holder = path::check_all(lun, &known).await?;
         let mark = mark::of(&login(lun).await?, lun).await?;
         // A login may have come in between.
         if holder < mark {
-            holder = initiator::check_paths(lun, &known).await?;
+            holder = path::check_all(lun, &known).await?;
         }
         let holder = holder.filter(|key| key.is_an_owners() && Some(*key) >= mark);
         match holder.map(Key::token).transpose()? {
@@ -484,7 +484,7 @@ async fn examine(
     allow_no_abort: bool,
 ) -> Result<Adopted, Fault> {
     // Before anything is registered, in case a portal leads elsewhere.
-    initiator::check_paths(&lun, &[]).await?;
+    path::check_all(&lun, &[]).await?;
     let session = login(&lun).await?;
     let mark_offset = find_or_place_mark(&session, &mut lun, &mut journal).await?;
 
@@ -536,7 +536,7 @@ async fn try_fencing(lun: &Lun, allow_no_abort: bool) -> Result<Option<bool>, Fa
 
     let mut sessions = vec![take(0, false).await?.session];
     let trial = async {
-        if initiator::check_paths(lun, &[]).await? != Some(Key(first)) {
+        if path::check_all(lun, &[]).await? != Some(Key(first)) {
             return Ok(None);
         }
         let (new, aborts) = match take(1, true).await {

@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Instant;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, copy_buf};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{interval, timeout};
 
@@ -35,6 +35,8 @@ pub(super) struct Screen {
     target: TcpStream,
     library: UnixStream,
     connected_at: Instant,
+    /// The URI has no user, so the login must not offer CHAP.
+    pub(super) has_no_user: bool,
     /// Set if the login turns `ImmediateData` off, which libiscsi keeps to itself.
     pub(super) no_immediate_data: Arc<OnceLock<()>>,
 }
@@ -51,7 +53,7 @@ impl Screen {
         let (library, other_end) = UnixStream::pair()?;
         let (connected_at, no_immediate_data) = (Instant::now(), Arc::default());
         Ok((
-            Self { target, library, connected_at, no_immediate_data },
+            Self { target, library, connected_at, has_no_user: false, no_immediate_data },
             other_end.into_std()?.into(),
         ))
     }
@@ -77,6 +79,9 @@ impl Screen {
         let commands = async {
             // A connection that has broken fails to read too.
             let mut from_library = BufReader::with_capacity(BUFFER_BYTES, from_library);
+            if self.has_no_user {
+                let _ = withdraw_chap(&mut from_library, &mut to_target).await;
+            }
             let _ = copy_buf(&mut from_library, &mut to_target).await;
             Ok(())
         };
@@ -93,6 +98,27 @@ impl Screen {
         };
         tokio::try_join!(commands, answers, watch(&socket)).map(|((), (), never)| never)
     }
+}
+
+/// Passes on the first request of a login, with no offer of CHAP.
+///
+/// tgt ends an older session of the same name only at the end of the security stage. libiscsi goes
+/// through that stage only if it has a user, and LIO would then take up its offer of CHAP.
+async fn withdraw_chap(
+    library: &mut (impl AsyncRead + Unpin),
+    target: &mut (impl AsyncWrite + Unpin),
+) -> Result<(), Fault> {
+    let mut header = [0; HEADER_BYTES];
+    library.read_exact(&mut header).await?;
+    let mut offer = vec![0; (field(&header, 5, 3)? as usize).next_multiple_of(4)];
+    library.read_exact(&mut offer).await?;
+    let keys = offer.split(|byte| *byte == 0).filter(|key| !key.is_empty());
+    let keys =
+        keys.map(|key| if key.starts_with(b"AuthMethod=") { b"AuthMethod=None" } else { key });
+    let mut text: Vec<u8> = keys.flat_map(|key| key.iter().chain(&[0])).copied().collect();
+    header[5..8].copy_from_slice(&(text.len() as u32).to_be_bytes()[1..]);
+    text.resize(text.len().next_multiple_of(4), 0);
+    Ok(target.write_all(&[&header[..], &text].concat()).await?)
 }
 
 async fn watch(socket: &OwnedFd) -> Result<Infallible, Fault> {

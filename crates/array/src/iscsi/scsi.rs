@@ -58,6 +58,9 @@ pub(super) enum Fault {
     /// The login must be made again at this portal.
     #[error("it redirects the login to {0}")]
     Redirected(String),
+    /// The target does not admit this initiator name, or not with this password.
+    #[error("{0}")]
+    NotAdmitted(String),
     #[error("the controller on this path is not active")]
     Standby,
     #[error("it is busy")]

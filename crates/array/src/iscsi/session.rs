@@ -17,6 +17,7 @@ use tokio::task::{self, JoinHandle};
 use tokio::time::{interval, sleep};
 
 use super::context::{Blame, Completion, Context};
+use super::names::SessionName;
 use super::screen::Screen;
 use super::scsi::{Command, Fault};
 use super::uri::Lun;
@@ -29,6 +30,9 @@ pub(super) const BUSY_PAUSE: Duration = Duration::from_millis(10);
 pub(super) const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A target queues only a few events for a session.
 pub(super) const MAX_ATTENTIONS: usize = 32;
+
+/// The login statuses that an access list gives: authentication failure, authorization failure, not found.
+const BARRED: [&str; 3] = ["(513)", "(514)", "(515)"];
 
 /// Dropping it closes the connection. Its registration stays on the LUN.
 pub(super) struct Session {
@@ -51,17 +55,29 @@ struct Shared {
 impl Session {
     /// Logs in at one portal, and checks that the LUN is the one expected.
     pub(super) async fn open(
-        initiator: &str,
+        name: &SessionName,
         lun: &Lun,
         portal: &str,
         patience: Option<Duration>,
     ) -> Result<Self, Fault> {
-        let mut context = Context::new(initiator, lun)?;
+        let session = Self::log_in(name, lun, portal, patience).await?;
+        session.find(lun).await.map(|()| session)
+    }
+
+    /// Logs in at one portal, which ends any other session of this name there. It sends no command.
+    pub(super) async fn log_in(
+        name: &SessionName,
+        lun: &Lun,
+        portal: &str,
+        patience: Option<Duration>,
+    ) -> Result<Self, Fault> {
+        let mut context = Context::new(name, lun)?;
         let portal = lookup_host(portal).await?.next();
         let portal = portal.ok_or_else(|| Fault::Lost("its name has no address".into()))?;
         let (socket, connected) = context.connect(portal)?;
         liveness::keep_alive(socket.as_fd())?;
-        let (screen, socket) = Screen::on(socket).await?;
+        let (mut screen, socket) = Screen::on(socket).await?;
+        screen.has_no_user = lun.chap.is_none();
         context.replace_socket(socket.as_fd())?;
         #[allow(unsafe_code)]
         // SAFETY: an `OwnedFd` stays open, and the same, until it is dropped.
@@ -83,12 +99,14 @@ impl Session {
         match session.wait(session.shared.with(Context::login)?).await {
             // libiscsi tells a refusal from a broken connection only in its text.
             Err(Fault::Lost(reason)) if reason.contains("Status:") => {
-                Err(Fault::Unusable(format!(
-                    "{reason}. Check the target's name and the CHAP password, and that it admits {initiator}"
-                )))
+                let is_barred = BARRED.iter().any(|status| reason.ends_with(status));
+                let why = format!(
+                    "{reason}. Check the target's name and the CHAP password, and that it admits {}",
+                    name.initiator
+                );
+                Err(if is_barred { Fault::NotAdmitted(why) } else { Fault::Unusable(why) })
             }
-            Err(fault) => Err(fault),
-            Ok(_) => session.find(lun).await.map(|()| session),
+            logged_in => logged_in.map(|_| session),
         }
     }
 
@@ -170,6 +188,11 @@ impl Session {
     /// each session gets a unit attention.
     pub(super) async fn reset(&self) -> Result<(), Fault> {
         self.wait(self.shared.with(Context::reset)?).await.map(drop)
+    }
+
+    /// Waits until its connection has been closed.
+    pub(super) async fn closed(mut self) {
+        let _ = (&mut self.driver).await;
     }
 
     /// Fails every command, now and from now on, with `fault` or with an earlier reason.

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use tandem_protocol::VolumeId;
 
 use super::address::MAX_LUN;
+use super::ending::Caller;
 use crate::uri::{BadUri, has_port};
 
 const DEFAULT_PORT: u16 = 3260;
@@ -14,7 +15,7 @@ const MAX_PORTALS: usize = 16;
 const PASSWORD_VARIABLE: &str = "LIBISCSI_CHAP_PASSWORD";
 
 /// A LUN on an iSCSI target. Neither `Display` nor `Debug` shows its password.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub(crate) struct Lun {
     // CHAP is off unless the URI names a user, since only the operator has the secret. It gains a
     // login to a target that demands it, and encrypts nothing; no gain or cost was measured. Use it
@@ -43,9 +44,11 @@ pub(crate) struct Lun {
     pub(super) old_mark_sector: Option<u64>,
     /// What every login must find there. It is kept beside the URI, and not in it.
     pub(super) identity: Option<VolumeId>,
+    /// The host that logs in, or `None` for a command.
+    pub(super) caller: Option<Caller>,
 }
 
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub(super) struct Chap {
     pub user: String,
     password: String,
@@ -103,6 +106,7 @@ impl Lun {
             mark_sector: None,
             old_mark_sector: None,
             identity,
+            caller: None,
         };
         lun.add_portal(host)?;
         for option in options.split_terminator('&') {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use tandem_array::{ArrayAdmin, ArrayClient, ClientOptions, VolumeUri};
 use tandem_cluster::harness::Valve;
 use tandem_log::Epoch;
-use tandem_protocol::{ArrayError, ArrayOp, OpId, Token, Volume};
+use tandem_protocol::{ArrayError, ArrayOp, OpId, SessionsOf, Token, Volume};
 use tandem_test_array::{Server, ServerConfig};
 use tandem_tls::{Authority, Credentials, Role};
 use tempfile::TempDir;
@@ -114,7 +114,8 @@ impl Host {
         Self::on(Volume { uri: uri.to_owned(), identity: None, journal_bytes: 0 }, options)
     }
 
-    pub fn on(volume: Volume, options: ClientOptions) -> Self {
+    pub fn on(volume: Volume, mut options: ClientOptions) -> Self {
+        options.host.get_or_insert_with(|| format!("h{}", fastrand::u64(..)).parse().unwrap());
         let (sender, completions) = mpsc::channel();
         let client = ArrayClient::start(options, move |op, result| drop(sender.send((op, result))));
         let volume = Arc::new(volume);
@@ -138,6 +139,12 @@ impl Host {
             request,
         );
         OpId(self.submitted)
+    }
+
+    pub fn end_sessions(&mut self, whose: SessionsOf) -> Outcome {
+        self.submitted += 1;
+        self.client.end_sessions(OpId(self.submitted), self.volume.clone(), whose);
+        self.wait(OpId(self.submitted))
     }
 
     pub fn release(&self, token: Token) {
@@ -235,7 +242,10 @@ impl TestArray {
     }
 
     pub fn options(&self, role: Role) -> ClientOptions {
-        ClientOptions { credentials: Some(credentials(&self.dir, role)), source: None }
+        ClientOptions {
+            credentials: Some(credentials(&self.dir, role)),
+            ..ClientOptions::default()
+        }
     }
 
     pub fn admin(&self) -> ArrayAdmin {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tandem_log::Epoch;
+use tandem_log::{Epoch, HostId};
 
 use crate::{Era, VolumeId};
 
@@ -96,6 +96,17 @@ pub enum ArrayOp {
     /// has that, and durably zero up to 1 GiB of that room. The range lies past the present disk, and
     /// is not the journal's.
     Grow { size_bytes: u64, offset: u64, len: u64 },
+}
+
+/// Which iSCSI sessions [`Action::EndSessions`](crate::Action::EndSessions) is to end.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SessionsOf {
+    /// Those of this run, whose tokens have been released. If the target has answered all their
+    /// writes, there is nothing to do.
+    ThisRun,
+    /// All that a host can have, whichever run made them.
+    #[allow(missing_docs)]
+    Host { host: HostId, initiator: String },
 }
 
 /// Why an operation did not succeed.

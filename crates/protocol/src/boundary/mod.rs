@@ -192,6 +192,9 @@ pub enum Action {
     /// Nothing more will be sent under this token: its connection can be closed. What is still in
     /// flight must complete soon, if only as broken.
     ReleaseVolume { volume: Arc<Volume>, token: Token },
+    /// End sessions to a LUN, and answer as for any array operation, within about a minute. After a
+    /// success, nothing that they have sent can still reach the LUN.
+    EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf },
     /// Run this on whichever of the host's threads has time.
     Compute { op: OpId, work: Computation },
     /// Use the registry.

@@ -165,6 +165,7 @@ async fn open(
         if entry.epoch == closed.epoch && is_open && entry.migration == Some(intent) {
             move_attachment(disk, entry, intent, Some(source));
             entry.close_epoch(closed.end);
+            entry.list_login(node.me, &node.initiator);
             entry.open_epoch(write_set.clone());
             entry.owner_is_flashless = !node.flash_state().is_working();
         }

@@ -62,6 +62,7 @@ pub async fn begin(disk: &Rc<Disk>) {
             return Err(Refusal::NotOwner);
         }
         entry.claim(disk.node.me.host);
+        entry.list_login(disk.node.me, &disk.node.initiator);
         Ok(entry.epoch)
     });
     if let Some(owner) = claimed.await.ok().and_then(|epoch| Owner::claim(disk, epoch)) {

@@ -37,7 +37,7 @@ pub fn measure(cluster: &Cluster) -> Result<Bare> {
     block_on(admin(&config)?.create(&uri, VOLUME_BLOCKS * BLOCK_BYTES))??;
 
     let as_host = config.tls.then(|| Credentials::load(&config.certs, Role::Host(host)));
-    let options = ClientOptions { credentials: as_host.transpose()?, source: None };
+    let options = ClientOptions { credentials: as_host.transpose()?, ..ClientOptions::default() };
     let (sender, results) = mpsc::sync_channel(VOLUME_BLOCKS as usize);
     let client = ArrayClient::start(options, move |_, result| drop(sender.try_send(result)))?;
     let volume = Arc::new(Volume { uri: uri.to_stored(), identity: None, journal_bytes: 0 });
@@ -134,5 +134,8 @@ pub fn unthrottle(cluster: &Cluster) -> Result<()> {
 }
 
 fn admin(config: &Config) -> Result<ArrayAdmin> {
-    Ok(ArrayAdmin::new(ClientOptions { credentials: credentials(config)?, source: None }))
+    Ok(ArrayAdmin::new(ClientOptions {
+        credentials: credentials(config)?,
+        ..ClientOptions::default()
+    }))
 }

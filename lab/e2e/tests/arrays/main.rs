@@ -3,6 +3,7 @@
 mod ceph;
 mod load;
 mod paths;
+mod sessions;
 
 use tandem_cluster::harness::{Builder, Cluster};
 

@@ -51,7 +51,8 @@ impl World {
     pub fn set_portal(&mut self, disk: DiskId, portal: u32) {
         info!("operator: d{} gets portal {portal}", disk.0);
         let Some(mut entry) = self.registry.stored(disk).entry else { return };
-        entry.spec.volume.uri = format!("{}?portal={portal}", entry.spec.volume.place());
+        let place = entry.spec.volume.uri.split('?').next().unwrap_or_default();
+        entry.spec.volume.uri = format!("{place}?portal={portal}");
         if self.registry.era == Some(entry.era) {
             self.registry.put(entry, &mut self.agenda);
         }

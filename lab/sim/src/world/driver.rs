@@ -121,6 +121,7 @@ impl World {
         let identity = Identity { host: node.id(), incarnation, flash };
         let clock = Clock { offset: self.agenda.rng.scaled(1..1 << 56), rate: layout.clock_rate };
         let config = HostConfig {
+            initiator: format!("iqn.{node:?}"),
             identity,
             geometry: layout.geometry,
             flash_failure,
@@ -310,6 +311,10 @@ impl World {
                     delay,
                     Step::Deliver(by, Event::ArrayDone { op, result: Ok(Default::default()) }),
                 );
+            }
+            Action::EndSessions { op, volume, whose } => {
+                let disk = self.array.disk_at(&volume.uri);
+                self.array.end_sessions(by, op, disk, &whose, agenda);
             }
             Action::ReleaseVolume { volume, token } => {
                 self.array.release(self.array.disk_at(&volume.uri), token, agenda);

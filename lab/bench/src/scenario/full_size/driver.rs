@@ -84,6 +84,7 @@ impl World {
         // Making up what the scrub reads would cost more than verifying it.
         let tuning = Tuning { scrub_bytes_per_second: 0, ..Tuning::default() };
         let config = HostConfig {
+            initiator: String::new(),
             identity: machine.identity,
             geometry: geometry(),
             flash_failure: None,

@@ -72,7 +72,7 @@ impl San {
         self.restart()
     }
 
-    /// Restarts the target with another CHAP password.
+    /// Restarts the target with another CHAP password, or without CHAP if that is empty.
     pub fn restart_with_password(&mut self, password: &str) -> Result<()> {
         password.clone_into(&mut self.password);
         self.restart()
@@ -113,11 +113,20 @@ impl San {
 
     /// On tgt, has later sessions wait to be asked for the data of every write.
     pub fn turn_off_immediate_data(&self) -> Result<()> {
-        let script = "PATH=$PATH:/usr/sbin
-            tgtadm --lld iscsi --mode target --tid 1 --op update --name ImmediateData --value No";
+        self.change_target(&["update", "--name", "ImmediateData", "--value", "No"])
+    }
+
+    /// On tgt, refuses later logins under any other initiator name.
+    pub fn admit_only(&self, initiator: &str) -> Result<()> {
+        self.change_target(&["unbind", "--initiator-address", "ALL"])?;
+        self.change_target(&["bind", "--initiator-name", initiator])
+    }
+
+    fn change_target(&self, operation: &[&str]) -> Result<()> {
+        let script = r#"PATH=$PATH:/usr/sbin tgtadm --lld iscsi --mode target --tid 1 --op "$@""#;
         let mut command = Command::new("sh");
         command.env("TGT_IPC_SOCKET", self.dir.path().join("control"));
-        run_tool(command.args(["-c", script])).map(drop)
+        run_tool(command.args(["-c", script, "sh"]).args(operation)).map(drop)
     }
 
     /// Kills the target and starts it again. It keeps its data, and forgets its reservations.
@@ -162,7 +171,8 @@ impl San {
 
     /// The same, through another address.
     pub fn uri_at(&self, portal: SocketAddr) -> String {
-        format!("iscsi://{USER}%{}@{portal}/{TARGET}/{}", self.password, self.number)
+        let chap = (!self.password.is_empty()).then(|| format!("{USER}%{}@", self.password));
+        format!("iscsi://{}{portal}/{TARGET}/{}", chap.unwrap_or_default(), self.number)
     }
 
     /// The file behind the LUN.

@@ -1,0 +1,185 @@
+//! Ending a host's sessions on real iSCSI targets.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use common::{Host, block_on, token, write};
+use tandem_array::{ArrayAdmin, ClientOptions, initiator_name};
+use tandem_cluster::harness::{Cable, CableFault, San, Valve, wait_until};
+use tandem_log::Epoch;
+use tandem_protocol::{ArrayOp, JOURNAL_BYTES, SessionsOf, Volume};
+
+const DISK_BYTES: u64 = 32 << 20;
+const LUN_BYTES: u64 = DISK_BYTES + JOURNAL_BYTES + 512;
+
+fn admin() -> ArrayAdmin {
+    ArrayAdmin::new(ClientOptions::default())
+}
+
+fn adopt(san: &San) -> Volume {
+    let volume = Volume { uri: san.uri(), identity: None, journal_bytes: JOURNAL_BYTES };
+    block_on(admin().adopt(&volume, DISK_BYTES, true)).unwrap().volume
+}
+
+fn through(volume: &Volume, san: &San, portal: std::net::SocketAddr) -> Volume {
+    let uri = volume.uri.replace(&san.portal().to_string(), &portal.to_string());
+    Volume { uri, ..volume.clone() }
+}
+
+fn host(name: &str, volume: &Volume) -> Host {
+    let options = ClientOptions { host: Some(name.parse().unwrap()), ..ClientOptions::default() };
+    Host::on(volume.clone(), options)
+}
+
+fn sessions_of(name: &str) -> SessionsOf {
+    SessionsOf::Host { host: name.parse().unwrap(), initiator: initiator_name().into() }
+}
+
+fn first_byte(san: &San) -> u8 {
+    let mut byte = [0];
+    File::open(san.lun_path()).unwrap().read_exact_at(&mut byte, 0).unwrap();
+    byte[0]
+}
+
+/// Has `old` send a write that stays at the valve. Its later connections pass.
+fn hold_a_write(old: &mut Host, connection: u64, valve: &Valve) {
+    old.run(token(1, connection), ArrayOp::Probe).unwrap();
+    valve.allow(0);
+    old.submit(token(1, connection), write(0, 1, 512));
+    wait_until("a command at the valve", || valve.is_holding()).unwrap();
+    valve.spare_new_connections();
+}
+
+/// Takes the reservation away, and lets through all that was held.
+fn deliver_without_a_reservation(volume: &Volume, valve: &Valve) {
+    block_on(admin().give_back(volume, Epoch(9))).unwrap();
+    valve.allow(usize::MAX);
+    wait_until("the old session's end", || valve.is_drained()).unwrap();
+    // This waits for whatever the target still runs.
+    block_on(admin().give_back(volume, Epoch(10))).unwrap();
+}
+
+/// After each of its own reconnections, a host on LIO is in its other session.
+fn a_taker_ends_a_session_with_a_held_write(san: &San, reconnections: u64) {
+    let (volume, valve) = (adopt(san), Valve::new(san.portal()).unwrap());
+    let mut old = host("old", &through(&volume, san, valve.address()));
+    (0..=reconnections).for_each(|connection| old.fence(token(1, connection)));
+    hold_a_write(&mut old, reconnections, &valve);
+    drop(old);
+
+    let mut new = host("new", &volume);
+    new.fence(token(2, 0));
+    new.end_sessions(sessions_of("old")).unwrap();
+    new.run(token(2, 0), ArrayOp::Write { offset: 0, data: vec![2; 512].into(), durable: true })
+        .unwrap();
+    deliver_without_a_reservation(&volume, &valve);
+    assert_eq!(first_byte(san), 2);
+}
+
+#[test]
+fn a_held_write_of_an_ended_session_does_not_land_on_tgt() {
+    a_taker_ends_a_session_with_a_held_write(&San::tgt(LUN_BYTES).unwrap(), 0);
+}
+
+#[test]
+fn a_held_write_of_an_ended_session_does_not_land_on_lio() {
+    a_taker_ends_a_session_with_a_held_write(&San::lio(LUN_BYTES).unwrap(), 0);
+}
+
+#[test]
+fn a_held_write_of_a_hosts_second_session_does_not_land_on_lio() {
+    a_taker_ends_a_session_with_a_held_write(&San::lio(LUN_BYTES).unwrap(), 1);
+}
+
+#[test]
+fn sessions_are_ended_on_tgt_without_chap() {
+    let mut san = San::tgt(LUN_BYTES).unwrap();
+    san.restart_with_password("").unwrap();
+    a_taker_ends_a_session_with_a_held_write(&san, 0);
+}
+
+#[test]
+fn sessions_are_ended_on_lio_without_chap() {
+    let mut san = San::lio(LUN_BYTES).unwrap();
+    san.restart_with_password("").unwrap();
+    a_taker_ends_a_session_with_a_held_write(&san, 1);
+}
+
+#[test]
+fn a_target_that_does_not_admit_the_second_name_needs_no_login_under_it() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    san.admit_only(initiator_name()).unwrap();
+    a_taker_ends_a_session_with_a_held_write(&san, 1);
+}
+
+#[test]
+fn a_target_that_refuses_the_usual_name_has_ended_nothing() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let volume = adopt(&san);
+    san.admit_only(initiator_name()).unwrap();
+    let ended = block_on(admin().end_sessions(&volume, "old".parse().unwrap(), "iqn.other"));
+    assert!(ended.unwrap_err().to_string().contains("admits iqn.other"));
+}
+
+#[test]
+fn a_host_ends_its_own_session_if_a_write_was_left_unanswered() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let (volume, valve) = (adopt(&san), Valve::new(san.portal()).unwrap());
+    let mut old = host("old", &through(&volume, &san, valve.address()));
+    old.fence(token(1, 0));
+    hold_a_write(&mut old, 0, &valve);
+    old.release(token(1, 0));
+    old.end_sessions(SessionsOf::ThisRun).unwrap();
+    deliver_without_a_reservation(&volume, &valve);
+    assert_eq!(first_byte(&san), 0);
+}
+
+#[test]
+fn a_host_whose_writes_were_all_answered_needs_no_login_to_leave() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let (volume, cable) = (adopt(&san), Cable::new(san.portal()).unwrap());
+    let mut old = host("old", &through(&volume, &san, cable.address()));
+    old.fence(token(1, 0));
+    old.run(token(1, 0), write(0, 1, 512)).unwrap();
+    cable.fail(CableFault::Closed).unwrap();
+    old.release(token(1, 0));
+    old.end_sessions(SessionsOf::ThisRun).unwrap();
+    assert!(old.end_sessions(sessions_of("old")).is_err(), "an earlier run needs one");
+}
+
+#[test]
+fn every_portal_is_tried_although_one_is_silent_and_the_reservation_stays() {
+    let san = San::lio(LUN_BYTES).unwrap();
+    let (volume, silent) = (adopt(&san), Valve::new(san.portal()).unwrap());
+    let mut old = host("old", &through(&volume, &san, san.second_portal()));
+    old.fence(token(1, 0));
+    silent.allow(0);
+    let mut paths = through(&volume, &san, silent.address());
+    paths.uri += &format!("&portal={}&portal={}", san.standby_portal(), san.second_portal());
+
+    let failure = host("new", &paths).end_sessions(sessions_of("old")).unwrap_err();
+    assert!(failure.to_string().contains(&format!("through {}", silent.address())), "{failure}");
+    assert!(old.run(token(1, 0), ArrayOp::Probe).is_err());
+    assert!(block_on(admin().erase_fence_copy(&volume)).is_err(), "the LUN is still reserved");
+    old.fence(token(1, 1));
+    old.run(token(1, 1), write(0, 1, 512)).unwrap();
+}
+
+/// So ending sessions cannot stand in for PREEMPT AND ABORT, or for a reset.
+#[test]
+fn ending_a_session_on_tgt_does_not_wait_for_a_write_that_is_running() {
+    let mut san = San::tgt(LUN_BYTES).unwrap();
+    san.restart_holding_writes().unwrap();
+    let volume = adopt(&san);
+    let mut old = host("old", &volume);
+    old.fence(token(1, 0));
+    old.submit(token(1, 0), write(0, 1, 4096));
+    wait_until("a write in the drive", || san.has_held_a_write()).unwrap();
+    host("new", &volume).end_sessions(sessions_of("old")).unwrap();
+    assert_eq!(first_byte(&san), 0);
+    san.release_writes().unwrap();
+    wait_until("the write", || first_byte(&san) == 1).unwrap();
+}

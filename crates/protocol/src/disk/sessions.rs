@@ -1,0 +1,106 @@
+//! Ending the iSCSI sessions of a disk's former owners, and taking those hosts off the entry's list.
+//!
+//! A host that has lost a disk or given it up ends its own sessions, which takes no login if all its
+//! writes were answered. The next owner ends those of a host that may be unable to. Nothing waits for
+//! either, since the reservation refuses old writes meanwhile.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+
+use super::Disk;
+use crate::owner::Owner;
+use crate::rules::{Rule, holds};
+use crate::task::unless;
+use crate::{Login, SessionsOf, Urgency};
+
+/// How long an owner leaves a host that gave the disk up to end its own sessions.
+const GRACE: Duration = Duration::from_secs(15);
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(15);
+
+impl Disk {
+    /// One of this host's logins, if it has no more use for them.
+    pub(super) fn own_former_login(&self) -> Option<Login> {
+        let entry = self.usable_entry().ok().filter(|_| self.claim().is_none())?;
+        entry.former_logins().find(|it| it.host == self.node.me.host).cloned()
+    }
+
+    /// Ends this host's sessions whenever it has lost the disk, for as long as it watches the entry.
+    pub(super) async fn keep_ending_own_sessions(self: &Rc<Self>) {
+        loop {
+            self.changed.until(|| self.own_former_login().is_some()).await;
+            let Some(login) = self.own_former_login() else { continue };
+            let initiator = login.initiator.as_ref().unwrap_or(&self.node.initiator).clone();
+            let whose = match login.is_only_of(self.node.me) {
+                true => SessionsOf::ThisRun,
+                false => SessionsOf::Host { host: login.host, initiator },
+            };
+            let is_over = self.changed.until(|| self.own_former_login().as_ref() != Some(&login));
+            unless(is_over, self.end_sessions(&login, whose)).await;
+        }
+    }
+
+    /// Ends the other listed hosts' sessions, once this claim's fence keeps them from writing through new
+    /// ones. That goes on after a detach, until some host makes another claim.
+    pub async fn end_other_hosts_sessions(owner: Rc<Owner>) {
+        let (disk, entry) = (owner.disk.clone(), owner.entry());
+        let others = entry.logins.iter().filter(|it| it.host != disk.node.me.host);
+        let others: Vec<_> = others.cloned().collect();
+        if others.is_empty() || !holds(Rule::EndSessions) {
+            return;
+        }
+        owner.fenced().await;
+        let in_use = disk.in_use();
+        owner.node.spawn(Urgency::Background, async move {
+            let end = async |login: &Login| {
+                let (host, Some(initiator)) = (login.host, login.initiator.clone()) else { return };
+                // The host whose epoch a takeover closes is presumed to be silent.
+                if entry.owner.is_none_or(|open| open.host != host) {
+                    disk.node.clock.sleep(GRACE).await;
+                }
+                disk.end_sessions(login, SessionsOf::Host { host, initiator }).await;
+            };
+            let is_relieved = disk.changed.until(|| {
+                disk.entry().is_none_or(|now| now.epoch != entry.epoch && now.taker.is_some())
+            });
+            unless(is_relieved, join_all(others.iter().map(end))).await;
+            drop(in_use);
+        });
+    }
+
+    /// Returns once the entry no longer lists `login`.
+    async fn end_sessions(self: &Rc<Self>, login: &Login, whose: SessionsOf) {
+        let listing = || self.entry().filter(|entry| entry.logins.iter().any(|it| it == login));
+        let (mut pause, mut has_ended) = (FIRST_PAUSE, false);
+        while let Some(entry) = listing() {
+            if !has_ended {
+                let volume = Arc::new(entry.spec.volume.clone());
+                match self.node.end_sessions(volume, whose.clone()).await {
+                    Ok(()) => has_ended = true,
+                    Err(why) if pause == FIRST_PAUSE => {
+                        let (disk, host) = (&entry.spec.name, login.host);
+                        tracing::warn!(disk, %host, %why, "cannot end a former owner's sessions");
+                    }
+                    Err(_) => {}
+                }
+            }
+            if has_ended {
+                // A takeover may have yet to close that host's epoch.
+                let is_closed = || listing().is_none_or(|entry| !entry.has_claim_of(login.host));
+                self.changed.until(is_closed).await;
+                let unlisted = self.update(|entry| {
+                    entry.unlist_login(login);
+                    Ok(())
+                });
+                if unlisted.await.is_ok() && listing().is_none() {
+                    return;
+                }
+            }
+            self.node.clock.sleep(pause).await;
+            pause = (2 * pause).min(LONGEST_PAUSE);
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! The hosts whose iSCSI sessions may still deliver a write.
+//!
+//! A reservation refuses such a write, but a LUN can lose its reservation and keep its sessions. So a
+//! host is listed in the swap that makes its claim, before it logs in, and stays listed until its
+//! sessions are known to have ended. `disk/sessions.rs` ends them.
+
+use serde::{Deserialize, Serialize};
+use tandem_log::{Epoch, HostId};
+
+use super::{Entry, Identity, Incarnation};
+
+/// One host's use of a LUN under one initiator name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Login {
+    /// The host.
+    pub host: HostId,
+    /// Its initiator name. A host that ran 0.3.0 recorded none, and chose its ISIDs at random, so no
+    /// other host can end its sessions.
+    pub initiator: Option<String>,
+    /// Its last claim. An ending that began before that claim does not count.
+    epoch: Epoch,
+    /// The run that made all of these sessions, if a single one did.
+    run: Option<Incarnation>,
+}
+
+impl Login {
+    /// Whether `run` made all of these sessions, and so knows which of their writes were answered.
+    pub(crate) fn is_only_of(&self, run: Identity) -> bool {
+        (self.host, self.run) == (run.host, Some(run.incarnation))
+    }
+}
+
+/// The list. It has at most one [`Login`] for each host and initiator name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Logins(Vec<Login>);
+
+impl Logins {
+    /// Whether nobody is listed.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Everybody who is listed.
+    pub fn iter(&self) -> impl Iterator<Item = &Login> {
+        self.0.iter()
+    }
+
+    fn add(&mut self, new: Login) {
+        match self.0.iter_mut().find(|it| (it.host, &it.initiator) == (new.host, &new.initiator)) {
+            Some(old) => {
+                old.epoch = old.epoch.max(new.epoch);
+                old.run.take_if(|run| Some(*run) != new.run);
+            }
+            None => self.0.push(new),
+        }
+    }
+}
+
+impl Entry {
+    /// Lists the run that has just made the newest claim, if the volume is a LUN.
+    pub(crate) fn list_login(&mut self, run: Identity, initiator: &str) {
+        if !self.spec.volume.is_lun() {
+            return;
+        }
+        // A host that runs 0.3.0 does not list itself.
+        if let Some(open) = self.owner
+            && !self.logins.iter().any(|it| it.host == open.host && it.epoch >= open.epoch)
+        {
+            let (host, epoch) = (open.host, open.epoch);
+            self.logins.add(Login { host, initiator: None, epoch, run: None });
+        }
+        let (host, initiator, run) = (run.host, Some(initiator.into()), Some(run.incarnation));
+        self.logins.add(Login { host, initiator, epoch: self.epoch, run });
+    }
+
+    /// Whether `host` has the newest claim or the open epoch. Such a host stays listed.
+    pub fn has_claim_of(&self, host: HostId) -> bool {
+        self.taker == Some(host) || self.owner.is_some_and(|open| open.host == host)
+    }
+
+    /// The logins of hosts that have lost the disk, or given it up.
+    pub fn former_logins(&self) -> impl Iterator<Item = &Login> {
+        self.logins.iter().filter(|it| !self.has_claim_of(it.host))
+    }
+
+    /// Notes that a login's sessions have ended, unless its host has claimed the disk again since.
+    pub fn unlist_login(&mut self, ended: &Login) {
+        if !self.has_claim_of(ended.host) {
+            self.logins.0.retain(|it| it != ended);
+        }
+    }
+
+    /// Takes the logins of another version that a recovery has found. If this version comes from that
+    /// one, those that it lacks have ended.
+    pub(crate) fn keep_logins(&mut self, other: &Self) {
+        if !self.removed && !self.descends_from(other) {
+            other.logins.iter().for_each(|login| self.logins.add(login.clone()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tandem_log::{FlashId, Seq};
+
+    use super::*;
+
+    fn run(host: &str, incarnation: u64) -> Identity {
+        let (host, incarnation) = (host.parse().unwrap(), Incarnation(incarnation));
+        Identity { host, incarnation, flash: FlashId(1) }
+    }
+
+    fn on_a_lun() -> Entry {
+        let mut entry = Entry::for_tests();
+        entry.spec.volume.uri = "iscsi://san/iqn.x/1".into();
+        entry
+    }
+
+    fn take_over(entry: &mut Entry, run: Identity, initiator: Option<&str>) {
+        let old = entry.clone();
+        entry.claim(run.host);
+        initiator.into_iter().for_each(|name| entry.list_login(run, name));
+        entry.close_epoch(entry.committed + 8);
+        entry.open_epoch(vec![run]);
+        entry.set_version_after(&old);
+    }
+
+    fn former(entry: &Entry) -> Vec<(&str, Option<&str>)> {
+        entry.former_logins().map(|it| (it.host.as_str(), it.initiator.as_deref())).collect()
+    }
+
+    #[test]
+    fn only_a_lun_has_logins() {
+        let mut entry = Entry::for_tests();
+        take_over(&mut entry, run("a", 1), Some("iqn.a"));
+        assert!(entry.logins.is_empty());
+    }
+
+    #[test]
+    fn an_ending_does_not_count_for_a_later_claim() {
+        let mut entry = on_a_lun();
+        take_over(&mut entry, run("a", 1), Some("iqn.a"));
+        let first = entry.logins.0[0].clone();
+        entry.unlist_login(&first);
+        assert!(!entry.logins.is_empty(), "it still owns the disk");
+        take_over(&mut entry, run("a", 1), Some("iqn.a"));
+        take_over(&mut entry, run("b", 1), Some("iqn.b"));
+        entry.unlist_login(&first);
+        assert_eq!(former(&entry), [("a", Some("iqn.a"))]);
+        entry.unlist_login(&entry.logins.0[0].clone());
+        assert_eq!(former(&entry), []);
+    }
+
+    #[test]
+    fn a_run_cannot_answer_for_an_earlier_one() {
+        let mut entry = on_a_lun();
+        take_over(&mut entry, run("a", 1), Some("iqn.a"));
+        assert!(entry.logins.0[0].is_only_of(run("a", 1)));
+        for _ in 0..2 {
+            take_over(&mut entry, run("a", 2), Some("iqn.a"));
+            assert!(!entry.logins.0[0].is_only_of(run("a", 2)));
+        }
+    }
+
+    #[test]
+    fn a_host_that_has_gone_back_to_an_earlier_release_is_listed_without_a_name_too() {
+        let mut entry = on_a_lun();
+        take_over(&mut entry, run("a", 1), Some("iqn.a"));
+        take_over(&mut entry, run("a", 2), None);
+        take_over(&mut entry, run("b", 1), Some("iqn.b"));
+        assert_eq!(former(&entry), [("a", Some("iqn.a")), ("a", None)]);
+    }
+
+    #[test]
+    fn a_recovery_keeps_the_logins_of_another_history_but_not_those_that_have_ended() {
+        let mut first = on_a_lun();
+        take_over(&mut first, run("a", 1), Some("iqn.a"));
+        let (mut kept, mut other) = (first.clone(), first.clone());
+        for (entry, host) in [(&mut kept, "b"), (&mut other, "c")] {
+            take_over(entry, run(host, 1), Some("iqn"));
+            let before = entry.clone();
+            entry.unlist_login(&first.logins.0[0]);
+            assert!(entry.has_same_log(&before) && entry.committed > Seq(0));
+        }
+        kept.keep_logins(&first);
+        assert_eq!(former(&kept), []);
+        kept.keep_logins(&other);
+        assert_eq!(former(&kept), [("c", Some("iqn"))]);
+    }
+}

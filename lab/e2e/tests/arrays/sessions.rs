@@ -1,0 +1,119 @@
+//! A former owner's iSCSI sessions, which must not outlast its LUN's reservation.
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use tandem_cluster::harness::{Cable, CableFault, Cluster, San, TIMEOUT, Valve, wait_until};
+use tandem_guest::Client;
+
+const BYTES: usize = 1 << 20;
+const LUN_BYTES: u64 = 96 << 20;
+
+fn cluster_with_a_disk(uri: &str, flags: &[&str]) -> Result<Cluster> {
+    let cluster = crate::cluster().flash_size("64M").set("hold", "1h").up()?;
+    let add = ["disk", "add", "vm", "--size", "16M", "--allow-preempt-without-abort", "--volume"];
+    cluster.run(&[&add[..], &[uri], flags].concat())?;
+    Ok(cluster)
+}
+
+fn stale_sessions(cluster: &Cluster) -> Value {
+    let shown = cluster.json::<Value>(&["disk", "show", "vm"]);
+    shown.map(|it| it["stale_sessions"].clone()).unwrap_or_default()
+}
+
+/// Kills h1 while its destage is held at the valve, and has h2 overwrite the same place and detach.
+fn replace_an_owner_whose_writes_are_held(cluster: &Cluster, valve: &Valve) -> Result<()> {
+    let mut old = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    for offset in (0..BYTES).step_by(128 << 10) {
+        old.write(offset as u64, &[1; 4096])?;
+    }
+    // Only destage sends this much. Its next write is held whole.
+    valve.allow(6 << 10);
+    let mut drain = cluster.command(&["disk", "drain", "vm"]).spawn()?;
+    wait_until("destage", || valve.is_holding())?;
+    cluster.kill("h1")?;
+    drain.kill().and_then(|()| drain.wait())?;
+    valve.spare_new_connections();
+
+    Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?.write(0, &[2; BYTES])?;
+    cluster.force_detach("vm")
+}
+
+fn held_writes_do_not_land(san: &San, valve: &Valve) -> Result<()> {
+    valve.allow(usize::MAX);
+    wait_until("the old owner's session to end", || valve.is_drained())?;
+    assert!(std::fs::read(san.lun_path())?.starts_with(&[2; BYTES]));
+    Ok(())
+}
+
+#[test]
+fn a_dead_owners_held_writes_do_not_land_on_a_lun_that_is_mapped_anew() -> Result<()> {
+    let san = San::tgt(LUN_BYTES)?;
+    let valve = Valve::new(san.portal())?;
+    let cluster = cluster_with_a_disk(&san.uri_at(valve.address()), &[])?;
+    replace_an_owner_whose_writes_are_held(&cluster, &valve)?;
+    wait_until("the sessions' end", || stale_sessions(&cluster) == json!([]))?;
+    wait_until("an idle LUN", || san.remap(&san.lun_path()).is_ok())?;
+    held_writes_do_not_land(&san, &valve)
+}
+
+#[test]
+fn a_dead_owners_held_writes_do_not_land_on_the_lun_of_a_removed_disk() -> Result<()> {
+    let san = San::lio(LUN_BYTES)?;
+    let valve = Valve::new(san.portal())?;
+    let cluster = cluster_with_a_disk(&san.uri_at(valve.address()), &[])?;
+    replace_an_owner_whose_writes_are_held(&cluster, &valve)?;
+    cluster.run(&["disk", "remove", "vm"])?;
+    held_writes_do_not_land(&san, &valve)
+}
+
+/// The disk is detached, and h1 is dead and listed, because the second portal is down.
+fn lose_an_owner_while_a_portal_is_down() -> Result<(San, Cable, Cluster)> {
+    let san = San::tgt(LUN_BYTES)?;
+    let cable = Cable::new(san.portal())?;
+    let cluster = cluster_with_a_disk(&san.uri(), &["--portal", &cable.address().to_string()])?;
+    cluster.attach("vm", "h1")?;
+    assert!(cluster.refusal(&["disk", "vouch", "vm", "--host", "h1"])?.contains("still the owner"));
+    cable.fail(CableFault::Closed)?;
+    cluster.kill("h1")?;
+    cluster.force_attach("vm", "h2")?;
+    cluster.detach("vm")?;
+    wait_until("h2 to leave", || stale_sessions(&cluster) == json!(["h1"]))?;
+    Ok((san, cable, cluster))
+}
+
+#[test]
+fn a_host_whose_sessions_cannot_be_ended_keeps_the_reservation_until_the_operator_vouches()
+-> Result<()> {
+    let (_san, cable, cluster) = lose_an_owner_while_a_portal_is_down()?;
+    let status = cluster.status()?;
+    let mut problems = status["problems"].as_array().into_iter().flatten();
+    let problem = problems.find(|it| it["code"] == "stale-sessions").expect("status names it");
+    assert_eq!((&problem["hosts"], &problem["disks"]), (&json!(["h1"]), &json!(["vm"])));
+
+    let refusal = cluster.refusal(&["disk", "remove", "vm"])?;
+    assert!(refusal.contains(&cable.address().to_string()), "{refusal}");
+    assert!(refusal.contains("tandem disk vouch vm --host h1"), "{refusal}");
+    assert!(!refusal.contains(San::PASSWORD));
+    cluster.refusal(&["disk", "vouch", "vm", "--host", "h9"])?;
+    for _ in 0..2 {
+        cluster.run(&["disk", "vouch", "vm", "--host", "h1"])?;
+    }
+    assert_eq!(stale_sessions(&cluster), json!([]));
+    cluster.run(&["disk", "remove", "vm"]).map(drop)
+}
+
+#[test]
+fn a_portal_that_comes_back_needs_no_operator() -> Result<()> {
+    let (_san, cable, cluster) = lose_an_owner_while_a_portal_is_down()?;
+    cable.mend();
+    wait_until("the sessions' end", || stale_sessions(&cluster) == json!([]))
+}
+
+#[test]
+fn a_removal_ends_the_sessions_that_no_host_is_left_to_end() -> Result<()> {
+    let (_san, cable, cluster) = lose_an_owner_while_a_portal_is_down()?;
+    cluster.kill("h2")?;
+    cable.mend();
+    assert_eq!(stale_sessions(&cluster), json!(["h1"]));
+    cluster.run(&["disk", "remove", "vm"]).map(drop)
+}

@@ -1,0 +1,88 @@
+//! iSCSI sessions, which can outlive both their host and their LUN's reservation.
+
+use tandem_log::DiskId;
+use tandem_protocol::{ArrayError, ArrayOp, Event, OpId, SessionsOf};
+use tracing::info;
+
+use super::{Array, Request};
+use crate::promises::{Promise, Verdict, ensure};
+use crate::world::agenda::{Agenda, Step};
+use crate::world::{Fault, Process};
+use crate::{Node, World};
+
+impl Array {
+    /// What the sessions have on its way never lands. It takes a login, unless a run has nothing of its
+    /// own on its way.
+    pub fn end_sessions(
+        &mut self,
+        by: Process,
+        op: OpId,
+        disk: DiskId,
+        whose: &SessionsOf,
+        agenda: &mut Agenda,
+    ) {
+        let (node, only) = match whose {
+            SessionsOf::ThisRun => (by.node, Some(by)),
+            SessionsOf::Host { host, .. } => (Node::of(*host), None),
+        };
+        let is_theirs = |it: &Request| (it.disk, it.by.node) == (disk, node);
+        let logs_in = only.is_none_or(|run| {
+            self.in_flight.values().any(|it| is_theirs(it) && it.by == run && it.is_write())
+        });
+        let is_cut_off = Self::is_unreachable(by.node, disk, agenda)
+            || agenda.suffers(Fault::ArrayStalls(by.node));
+        let result = if logs_in && is_cut_off {
+            Err(ArrayError::Broken("the login failed".into()))
+        } else {
+            Ok(Default::default())
+        };
+        if logs_in && !is_cut_off {
+            info!("{by:?} ends the sessions of {node:?} to d{}", disk.0);
+            self.session_endings += 1;
+            self.disconnect(agenda, |key, opener| (key.0, opener) == (disk, node));
+            self.in_flight.retain(|_, it| !is_theirs(it));
+        }
+        agenda.after(agenda.speeds.array, Step::Deliver(by, Event::ArrayDone { op, result }));
+    }
+}
+
+impl Request {
+    pub(super) fn is_write(&self) -> bool {
+        matches!(self.what, ArrayOp::Write { .. } | ArrayOp::Zero { .. })
+    }
+}
+
+impl World {
+    /// The LUN loses its reservation and keeps its sessions, so it takes any write until the next fence.
+    pub fn map_anew(&mut self, disk: DiskId) {
+        info!("operator: maps the LUN of d{} anew", disk.0);
+        self.array.volume(disk).is_unreserved = true;
+    }
+
+    /// How often a host has logged in only to end sessions.
+    pub fn session_endings(&self) -> u64 {
+        self.array.session_endings
+    }
+
+    /// A write reaches a LUN only from a host that its entry lists, unless the registry has lost data.
+    pub(in crate::world) fn check_sender_is_listed(&self, request: u64) -> Verdict {
+        let Some(request) = self.array.in_flight.get(&request).filter(|it| it.is_write()) else {
+            return Ok(());
+        };
+        let (by, disk) = (request.by, request.disk);
+        let is_excused = self.suffered.iter().any(|fault| {
+            matches!(
+                fault,
+                Fault::RegistryEmptied | Fault::RegistryRestored | Fault::UnguardedTwin(_)
+            )
+        });
+        let entry = self.registry.stored(disk).entry.filter(|it| it.spec.volume.is_lun());
+        ensure!(
+            is_excused || entry.is_none_or(|it| it.logins.iter().any(|it| it.host == by.node.id())),
+            Promise::OneOwner,
+            "a write of {by:?} reaches the LUN of d{}, whose entry does not list that host",
+            disk.0
+        );
+        Ok(())
+    }
+}

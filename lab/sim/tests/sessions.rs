@@ -1,0 +1,85 @@
+//! Who ends a former owner's iSCSI sessions, and when its host leaves the entry's list.
+
+use tandem_log::DiskId;
+use tandem_protocol::{Action, Command, Policy};
+use tandem_sim::{Ask, Fault, Layout, Node, Trap, Verdict, World, ms, secs};
+
+const DISK: DiskId = DiskId(1);
+const OLD: Node = Node(0);
+const NEW: Node = Node(1);
+
+fn attached(seed: u64) -> Verdict<World> {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].put_on_a_lun();
+    layout.disks[0].spec.policy = Policy::WriteThrough;
+    let mut world = World::new(layout, seed);
+    world.attach(OLD, DISK)?;
+    world.write(OLD, DISK, 0..8)?;
+    Ok(world)
+}
+
+fn hold_a_write(world: &mut World) -> Verdict {
+    world.inject(Fault::ArrayStalls(OLD));
+    let connection = world.connect(OLD, DISK).expect("the owner exports the disk");
+    let write = world.ask(connection, Ask::Write(0..8));
+    world.succeeds(write, ms(200)).map(drop)
+}
+
+fn former(world: &World) -> Vec<Node> {
+    world.entry(DISK).former_logins().map(|it| Node::of(it.host)).collect()
+}
+
+#[test]
+fn an_ordinary_migration_ends_no_session_and_leaves_nobody_listed() -> Verdict {
+    let mut world = attached(1)?;
+    world.run_for(secs(30))?;
+    world.require(NEW, Command::PrepareMigration(DISK))?;
+    world.require(NEW, Command::FinishMigration(DISK))?;
+    world.run_for(secs(1))?;
+    assert_eq!(former(&world), []);
+    world.run_for(secs(60))?;
+    world.require(NEW, Command::Detach { disk: DISK, force: true })?;
+    world.run_for(secs(1))?;
+    assert!(world.entry(DISK).logins.is_empty());
+    assert_eq!(world.session_endings(), 0);
+    Ok(())
+}
+
+#[test]
+fn a_taker_ends_a_dead_owners_sessions_once() -> Verdict {
+    let mut world = attached(2)?;
+    hold_a_write(&mut world)?;
+    world.inject(Fault::Down(OLD));
+    world.attach(NEW, DISK)?;
+    world.run_for(ms(100))?;
+    assert_eq!(former(&world), []);
+    world.run_for(secs(60))?;
+    assert_eq!(world.session_endings(), 1);
+    Ok(())
+}
+
+#[test]
+fn the_destination_ends_the_sessions_of_a_source_that_cannot() -> Verdict {
+    let mut world = attached(3)?;
+    world.require(NEW, Command::PrepareMigration(DISK))?;
+    world.inject(Fault::RegistryCut(OLD));
+    world.require(NEW, Command::FinishMigration(DISK))?;
+    world.run_for(secs(1))?;
+    assert_eq!(former(&world), [OLD]);
+    world.run_for(secs(30))?;
+    assert_eq!((former(&world), world.session_endings()), (vec![], 1));
+    Ok(())
+}
+
+#[test]
+fn a_host_that_returns_ends_the_sessions_of_its_earlier_run() -> Verdict {
+    let mut world = attached(4)?;
+    let bait = |action: &Action| matches!(action, Action::EndSessions { .. });
+    world.set_trap(Trap { bait, before: true, fault: Fault::Down, lasts: secs(60) });
+    world.command(OLD, Command::Detach { disk: DISK, force: true });
+    world.run_for(secs(50))?;
+    assert_eq!((former(&world), world.session_endings()), (vec![OLD], 0));
+    world.run_for(secs(20))?;
+    assert_eq!((former(&world), world.session_endings()), (vec![], 1));
+    Ok(())
+}
