@@ -180,6 +180,12 @@ pub enum Rule {
     CheckSuperblock,
     /// A volume whose stamp is lower than the entry's is neither read nor written.
     CheckStamp,
+    /// The watermark passes only what a stamp covers.
+    StampBeforeWatermark,
+    /// After a broken session, all that was destaged since the last stamp is dirty again.
+    RepeatUnstampedDestage,
+    /// A migration's source tells its destination that data is clean only once a stamp covers it.
+    HandOverOnlyStamped,
     /// A claim that the array refuses, while it is the newest, is not followed by a higher one.
     NeverClimbFence,
     /// While a checkpoint is held, destage writes only the checkpoint's image.

@@ -615,6 +615,7 @@ fn a_bad_sector_in_the_journal_of_a_drained_disk_delays_no_attach() -> Verdict {
 fn a_bad_sector_in_the_journal_of_a_disk_that_owes_only_a_stamp_delays_no_attach() -> Verdict {
     let mut world = attached(|layout| {
         layout.hosts.iter_mut().for_each(|host| host.tuning.stamp_interval = secs(3600));
+        layout.disks[0].spec.policy = Policy::WriteThrough;
     })?;
     world.require(OWNER, Command::Drain(DISK))?;
     world.write(OWNER, DISK, 0..8)?;

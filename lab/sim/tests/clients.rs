@@ -84,6 +84,9 @@ fn a_client_that_connects_during_the_drain_keeps_its_disk() -> Verdict {
         if comes_in_second_drain {
             world.lift(Fault::ArrayStalls(OLD));
             world.run_until(TIMEOUT, |it| Ok(it.entry(disk).watermark > before.watermark))?;
+            // The first drain ends with one more stamp.
+            let stamp = world.entry(disk).stamp;
+            world.run_until(TIMEOUT, |it| Ok(it.entry(disk).stamp > stamp))?;
             world.inject(Fault::ArrayStalls(OLD));
             world.run_for(secs(1))?;
         }

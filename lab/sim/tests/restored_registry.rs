@@ -189,6 +189,8 @@ fn a_disk_that_has_never_grown_is_not_stopped_as_resized() -> Verdict {
     world.inject(Fault::RegistryRestored);
     assert_eq!(world.recover(false)?, []);
     world.attach(OWNER, DISK)?;
+    // A try at a stamp that is still on its way would land once the sectors are mended.
+    world.run_for(secs(1))?;
 
     for fault in [Fault::Wiped(OWNER), Fault::Wiped(HEIR), Fault::RegistryRestored] {
         world.inject(fault);

@@ -201,7 +201,8 @@ fn a_stamp_that_a_shutdown_could_not_write_is_written_by_a_caretaker() -> Verdic
     world.require(OWNER, Command::Drain(DISK))?;
     world.snapshot_volume(DISK);
     world.write(OWNER, DISK, 0..8)?;
-    world.run_for(secs(120))?;
+    world.run_for(secs(5))?;
+    assert!(world.has_changed_since_snapshot(DISK, 0..8));
 
     world.inject_for(Fault::ArrayCut(OWNER), secs(10));
     world.inject(Fault::ShutDown(OWNER));
@@ -387,7 +388,7 @@ fn a_caretaker_that_steps_down_stamps_what_it_has_destaged() -> Verdict {
     world.run_for(secs(1))?;
     world.write(OWNER, DISK, 0..8)?;
     world.inject(Fault::Down(OWNER));
-    assert!(world.run_until(TIMEOUT, |world| Ok(world.entry(DISK).watermark.0 > 0))?);
+    assert!(world.run_until(TIMEOUT, |world| Ok(world.has_changed_since_snapshot(DISK, 0..8)))?);
     world.run_for(secs(1))?;
     let (opening, caretaker) = (world.entry(DISK).stamp, world.entry(DISK).owner.unwrap().host);
 

@@ -109,6 +109,11 @@ impl Version {
     pub fn settled(self) -> Self {
         Self(self.0 & !Self::DIRTY)
     }
+
+    /// The same data, now that the array may have lost it.
+    pub fn unsettled(self) -> Self {
+        Self(self.0 | Self::DIRTY)
+    }
 }
 
 /// Neighbouring sectors from one record.

@@ -14,6 +14,7 @@ use crate::limits::{FOLLOWER_TIMEOUT, HANDOVER_TIMEOUT, INTENT_TIMEOUT, PIECES_P
 use crate::message::{Changes, Closed, Patch, Reply, SourceRequest, Step};
 use crate::node::Node;
 use crate::owner::{Owner, OwnerIndex, discard_index};
+use crate::rules::{Rule, holds};
 use crate::task::{OnDrop, unless};
 use crate::{Attachment, MAX_ARRAY_BYTES, Time, Urgency};
 
@@ -109,7 +110,12 @@ async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Opti
     let node = &owner.node;
     if after.is_none() {
         let changed = [Sector(0)..SECTOR_LIMIT].into_iter().collect();
-        owner.follower.replace(Some(Follower { changed, step: None, asked: node.now() }));
+        let follower = Follower { changed, step: None, asked: node.now() };
+        // From here on, the index calls clean only what a stamp in the entry covers.
+        if owner.follower.replace(Some(follower)).is_none() && holds(Rule::HandOverOnlyStamped) {
+            owner.doubt_unstamped();
+            owner.stamp_recorded().await;
+        }
     } else {
         owner.follower.borrow_mut().as_mut()?.step.take_if(|step| Some(*step) == after)?;
     }

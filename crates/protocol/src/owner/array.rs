@@ -218,6 +218,8 @@ impl Owner {
                 array.number.set(array.number.get() + 1);
             }
             array.vouching.renew();
+            // The next login may reach a copy of the volume that lags.
+            self.doubt_unstamped();
             self.back_off(&mut backoff).await;
             array.volume.replace(Arc::new(self.entry().spec.volume.clone()));
         }

@@ -303,6 +303,8 @@ impl Owner {
         let load = async {
             // Guests' reads wait for the live index, so that has the summaries to itself first.
             self.changed.until(|| self.phase() > Phase::Opening && self.is_index_loaded()).await;
+            // The image leaves to the array what has been swept, and could not make that dirty again.
+            self.doubt_unstamped();
             let mut log = self.entry().log_until(image.position);
             // No sweep moves the watermark until this is loaded, but an earlier one may be about to.
             if self.swept() > Seq(0) {
@@ -341,11 +343,15 @@ impl Owner {
         self.changed.until(|| image.index.borrow().whole().is_ok()).await;
         loop {
             let room = image.reads.take(1).await;
-            let mut parts = parts_in(&image.index.borrow(), &range);
+            let (mut parts, round) =
+                (parts_in(&image.index.borrow(), &range), self.stamping.round());
             self.gather(&mut parts, Urgency::Background).await;
             let is_stranded = |part: &Part| part.is_dirty() && part.data.is_none();
             if !parts.iter().any(is_stranded) {
                 self.read_misses(&mut parts, &image.demand, None).await;
+                if self.may_be_dirty_again(&parts, round) {
+                    continue;
+                }
                 parts
                     .iter()
                     .all(|part| part.data.is_some())

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
+use tandem_log::index::Version;
 use tandem_log::{SECTOR_BYTES, Sector, Span};
 
 use super::Owner;
@@ -21,6 +22,7 @@ use crate::holder::Stream;
 use crate::limits::MISS_WINDOW_OPERATIONS;
 use crate::share::MissDemand;
 use crate::task::{Signal, Window};
+use crate::volume::stamp::Round;
 use crate::{ArrayOp, Urgency};
 
 /// How long misses wait for flash to take the data that was fetched ahead for them.
@@ -128,6 +130,13 @@ impl Owner {
                 }
             }
         }
+    }
+
+    /// Whether parts that the index called clean in `round` may since have been read from a volume
+    /// that has lost their destage.
+    pub(super) fn may_be_dirty_again(&self, parts: &[Part], round: Round) -> bool {
+        let is_destaged = |it: Version| !it.is_dirty() && !it.seq().is_fill();
+        self.stamping.round() != round && parts.iter().any(|it| it.version.is_some_and(is_destaged))
     }
 
     /// Lengthens the last miss of a read that ends at `asked_end`, if that is free and of some use.

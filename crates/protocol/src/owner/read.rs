@@ -172,7 +172,7 @@ impl Owner {
         let mut has_waited = false;
         loop {
             let lock = self.lock(range.clone(), Mode::Shared).await;
-            let mut parts = self.parts(&range);
+            let (mut parts, round) = (self.parts(&range), self.stamping.round());
             parts.iter_mut().for_each(|part| part.keep_from(&earlier));
             self.gather(&mut parts, urgency).await;
 
@@ -186,6 +186,9 @@ impl Owner {
                     continue;
                 }
                 let missed = self.read_guests_misses(&mut parts).await || has_waited;
+                if missed && self.may_be_dirty_again(&parts, round) {
+                    continue;
+                }
                 self.admit_fills(&parts, stream).await;
                 let unreadable = || parts.iter().filter(|part| part.data.is_none());
                 if unreadable().next().is_none() {

@@ -152,9 +152,9 @@ impl Owner {
         let overdue = |host| fleet.up(host).is_some() && !fleet.is_prompt(host);
         let headroom = (Fullness::SLOW.fraction() - pressure.fraction()).max(0.0);
         let headroom_bytes = (headroom * self.node.geometry.bytes() as f64) as u64;
-        // What has been swept is on the array. Its holders are forgotten a moment before the
-        // registry says so.
-        let (short, unswept) = (self.underprotected(), self.sweeps.borrow().swept()..Seq::LIMIT);
+        // What has been swept and stamped is on the array. Its holders are forgotten a moment before
+        // the registry says so.
+        let (short, unswept) = (self.underprotected(), self.stamped().swept()..Seq::LIMIT);
         let exposed = short.iter().filter_map(|seqs| seqs.overlap(&unswept));
         let (writes_to_drain, seconds_to_drain) = self.forecast_drain();
         DiskFigures {

@@ -2,16 +2,21 @@
 //!
 //! `crate::volume::stamp` decides when a stamp is due, and `superblock` reads and writes it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::time::Duration;
 
-use tandem_log::Epoch;
+use tandem_log::index::{Index, Piece};
+use tandem_log::{Epoch, Sector};
 
 use super::array::Backoff;
 use super::superblock::Finding;
-use super::{Owner, Phase};
+use super::{Owner, OwnerIndex, Phase};
+use crate::destage::sweeps::Progress;
 use crate::limits::LAST_STAMP_LIMIT;
-use crate::volume::stamp::{Coverage, Stamps};
+use crate::rules::{Rule, holds};
+use crate::task::OnDrop;
+use crate::volume::stamp::{Coverage, Haste, Round, Stamps};
 use crate::{Breakage, Entry, Refusal, Stamp, Time};
 
 /// What one claim knows of its volume's stamps.
@@ -19,6 +24,8 @@ pub struct Stamping {
     stamps: RefCell<Stamps>,
     /// What the last login found, if that was a volume that has gone back in time.
     rollback: RefCell<Option<Refusal>>,
+    /// A takeover waits for a stamp before it opens its epoch.
+    is_wanted_early: Cell<bool>,
 }
 
 impl Stamping {
@@ -26,10 +33,10 @@ impl Stamping {
     pub fn new(entry: &Entry, now: Time, stamp_interval: Duration) -> Self {
         let mut stamps = Stamps::new(entry.epoch, now, stamp_interval);
         if entry.log.opened > Epoch(0) {
-            stamps.note_write();
+            stamps.note_write(now);
             stamps.hurry();
         }
-        Self { stamps: stamps.into(), rollback: RefCell::default() }
+        Self { stamps: stamps.into(), rollback: RefCell::default(), is_wanted_early: false.into() }
     }
 
     pub fn set_interval(&self, interval: Duration) {
@@ -44,6 +51,17 @@ impl Stamping {
     /// The stamp for the next write of a superblock in which `found` was read.
     pub fn issue(&self, found: Option<Stamp>) -> Stamp {
         self.stamps.borrow_mut().issue(found)
+    }
+
+    /// The volume is sure to have a write only if this has not changed since the write was sent, or if
+    /// a stamp covers the write.
+    pub fn round(&self) -> Round {
+        self.stamps.borrow().round()
+    }
+
+    /// Destage marks a range clean.
+    pub fn note_destaged(&self, range: Range<Sector>) {
+        self.stamps.borrow_mut().note_destaged(range);
     }
 
     /// A login has found the right volume.
@@ -82,7 +100,7 @@ impl Owner {
         // The next login may be another host's, and may be unable to read the superblock.
         let recorded = self.disk.update(|entry| {
             (entry.epoch == self.epoch).then_some(()).ok_or(Refusal::NotOwner)?;
-            entry.stamp = entry.stamp.max(self.stamping.held());
+            self.record_stamp(entry);
             entry.rolled_back_to = self.rolled_back_to();
             if entry.checkpoint.is_some_and(|it| it.on_array) {
                 entry.break_checkpoint(Breakage::Rollback);
@@ -112,14 +130,68 @@ impl Owner {
     }
 
     pub(super) fn is_stamp_due(&self) -> bool {
-        let (node, swept) = (&self.node, self.sweeps.borrow().swept());
-        self.entry.borrow().log.opened == self.epoch
-            && self.stamping.stamps.borrow().is_due(node.now(), swept, node.share.is_busy())
+        (self.entry.borrow().log.opened == self.epoch || self.stamping.is_wanted_early.get()) && {
+            let haste = self.haste();
+            self.stamping.stamps.borrow().is_due(self.node.now(), haste)
+        }
+    }
+
+    fn haste(&self) -> Haste {
+        if self.stamped().swept() == self.sweeps.borrow().swept() {
+            return Haste::default();
+        }
+        let conditions = self.sweep_conditions();
+        Haste {
+            is_array_idle: !self.node.share.is_busy(),
+            is_all_swept: conditions.backlog_sectors == 0,
+            is_space_short: conditions.space_is_short(),
+            is_awaited: self.exposed.get() || conditions.call_for_stamp(self.unstamped_bytes()),
+        }
+    }
+
+    /// The log that has been swept, and waits for a stamp.
+    pub fn unstamped_bytes(&self) -> u64 {
+        let (stamped, swept) = (self.stamped().swept(), self.sweeps.borrow().swept());
+        if stamped < swept { self.log_bytes_between(stamped, swept) } else { 0 }
+    }
+
+    /// How much of the sweeps' progress a stamp covers.
+    pub(super) fn stamped(&self) -> Progress {
+        self.stamping.stamps.borrow_mut().stamped(self.sweeps.borrow().progress())
+    }
+
+    /// Makes dirty again all that was destaged since the last stamp, and has the sweeps repeat it.
+    pub fn doubt_unstamped(&self) {
+        if !holds(Rule::RepeatUnstampedDestage) {
+            return;
+        }
+        let stamped = self.stamped();
+        let ranges = self.stamping.stamps.borrow_mut().begin_round();
+        let floor = stamped.swept().max(self.watermark());
+        let clean_in = |index: &OwnerIndex, range| -> Vec<Piece> {
+            let pieces = index.look_up(range).into_iter().flatten();
+            pieces.filter(|it| !it.version.is_dirty() && it.version.is_logged(floor)).collect()
+        };
+        let unsettle = |index: &mut Index, it: &Piece| {
+            index.set(it.range.clone(), Some(it.version.unsettled()));
+        };
+        for range in &ranges {
+            let live = clean_in(&self.index.borrow(), range);
+            live.iter().for_each(|it| self.change_index(&it.range, |index| unsettle(index, it)));
+            if let Some(image) = self.image() {
+                let of_image = &mut *image.index.borrow_mut();
+                for piece in clean_in(of_image, range) {
+                    of_image.change(&piece.range, |index| unsettle(index, &piece));
+                }
+            }
+        }
+        self.sweeps.borrow_mut().go_back(stamped, ranges);
+        self.changed.notify();
     }
 
     /// What a stamp will vouch for, if it is written from now on.
     pub(super) fn begin_stamp(&self) -> Coverage {
-        self.stamping.stamps.borrow().begin(self.sweeps.borrow().swept())
+        self.stamping.stamps.borrow().begin(self.sweeps.borrow().progress())
     }
 
     /// Both slots have `stamp`, or else the array has refused it.
@@ -130,7 +202,7 @@ impl Owner {
 
     /// Data has become durable on the volume, and the next stamp must vouch for it.
     pub(super) fn note_durable_write(&self) {
-        self.stamping.stamps.borrow_mut().note_write();
+        self.stamping.stamps.borrow_mut().note_write(self.node.now());
     }
 
     /// Has the next drain stamp the volume even if nothing was written. The old stamp is read first,
@@ -142,15 +214,26 @@ impl Owner {
     /// Waits until the registry has a stamp that vouches for all that is durable on the volume now,
     /// unless the array refuses to take one.
     pub(super) async fn stamp_volume(&self) {
+        self.stamp_written().await;
+        self.stamp_recorded().await;
+    }
+
+    async fn stamp_written(&self) {
         let stamps = &self.stamping.stamps;
         let writes = stamps.borrow_mut().hurry();
         self.changed.notify();
         self.changed.until(|| stamps.borrow().covers(writes)).await;
-        self.stamp_recorded().await;
     }
 
-    /// A disk whose epoch is closed at rest has no next claim to stamp its last writes. From here on
-    /// the watermark passes nothing that lacks a stamp. An array that is away does not keep the epoch open.
+    /// Stamps what a takeover has destaged. The swap that opens the epoch records the stamp.
+    pub(super) async fn stamp_before_opening(&self) {
+        self.stamping.is_wanted_early.set(true);
+        let _done = OnDrop(|| self.stamping.is_wanted_early.set(false));
+        self.stamp_written().await;
+    }
+
+    /// A disk whose epoch is closed at rest has no next claim to stamp its last writes. An array that is
+    /// away does not keep the epoch open.
     pub(super) async fn stamp_last_writes(&self) {
         self.stamping.set_interval(Duration::ZERO);
         self.node.clock.within(LAST_STAMP_LIMIT, self.stamp_volume()).await;
@@ -158,23 +241,28 @@ impl Owner {
 
     /// If that stamp has not come about, the entry that closes the epoch calls for another owner.
     pub(super) fn record_owed_stamp(&self, entry: &mut Entry) {
-        let stamps = self.stamping.stamps.borrow();
-        entry.stamp = entry.stamp.max(stamps.held());
-        entry.owes_stamp = stamps.is_owed();
+        self.record_stamp(entry);
+        entry.owes_stamp = self.stamping.stamps.borrow().is_owed();
     }
 
-    async fn stamp_recorded(&self) {
+    /// Gives the next entry the volume's newest stamp.
+    pub fn record_stamp(&self, entry: &mut Entry) {
+        entry.stamp = entry.stamp.max(self.stamping.held());
+    }
+
+    /// Waits until the registry has the newest stamp that has been written by now.
+    pub async fn stamp_recorded(&self) {
         let held = self.stamping.stamps.borrow().held();
         self.changed.until(|| self.entry().stamp >= held).await;
     }
 
-    /// Gives the next entry the volume's newest stamp, and its watermark. That waits for a stamp
-    /// which is due, so that one compare-and-swap takes both.
+    /// Gives the next entry the volume's newest stamp, and the watermark that the stamp covers.
     pub(super) fn record_stamp_and_watermark(&self, entry: &mut Entry) {
-        let (swept, is_due) = (self.sweeps.borrow().swept(), self.is_stamp_due());
-        let mut stamps = self.stamping.stamps.borrow_mut();
-        entry.stamp = entry.stamp.max(stamps.held());
+        self.record_stamp(entry);
         entry.rolled_back_to = self.rolled_back_to();
-        entry.raise_watermark(stamps.next_watermark(swept, is_due));
+        entry.raise_watermark(match holds(Rule::StampBeforeWatermark) {
+            true => self.stamped().swept(),
+            false => self.sweeps.borrow().swept(),
+        });
     }
 }

@@ -225,6 +225,7 @@ async fn attempt(
                 entry.break_checkpoint(Breakage::Loss);
             }
             if !protected {
+                owner.record_stamp(entry);
                 entry.raise_watermark(entry.committed);
             }
             entry.open_epoch(write_set.clone());

@@ -3,6 +3,9 @@
 //! While [`Fault::VolumeRolledBack`] is in force, hosts reach the old copy. The real volume waits
 //! aside, and takes whatever was on its way there.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Command, DiskReport, DiskState, Stamp};
@@ -30,6 +33,36 @@ impl World {
         }
     }
 
+    /// Puts a volume back to that copy for good, which breaks its connections. The copy has the same
+    /// superblock as the volume, so hosts cannot notice this, and must mend it.
+    pub fn slip_volume_back(&mut self, disk: DiskId) {
+        assert!(self.is_snapshot_recent(disk), "the superblock has been written since the copy");
+        info!("d{}'s volume slips back to its copy", disk.0);
+        self.array.volume(disk).keep_snapshot();
+        self.array.break_sessions(disk, &mut self.agenda);
+    }
+
+    /// Whether the superblock has not been written since the snapshot.
+    pub fn is_snapshot_recent(&self, disk: DiskId) -> bool {
+        let volume = &self.array.volumes[&disk];
+        let found = self.superblock_on(disk, &volume.snapshot);
+        [&volume.visible, &volume.durable].iter().all(|it| self.superblock_on(disk, it) == found)
+    }
+
+    /// Whether the volume durably has other data in these sectors than the snapshot.
+    pub fn has_changed_since_snapshot(&self, disk: DiskId, sectors: Range<u64>) -> bool {
+        let volume = &self.array.volumes[&disk];
+        let read = |copy: &Medium| copy.read(sectors.start, sectors.end - sectors.start);
+        read(&volume.durable) != read(&volume.snapshot)
+    }
+
+    fn superblock_on(&self, disk: DiskId, copy: &Medium) -> Bytes {
+        let spec = &self.entry(disk).spec;
+        let start = JournalSuperblock::extent(spec).start;
+        let first = self.array.volumes[&disk].journal_sector(spec.size_bytes, start);
+        copy.read(first, JournalSuperblock::BYTES / SECTOR_BYTES)
+    }
+
     /// Makes a sector of that copy unreadable. It has none of the volume's own bad sectors.
     pub fn spoil_snapshot(&mut self, disk: DiskId, sector: u64) {
         self.array.volume(disk).bad_in_snapshot.push(sector);
@@ -43,9 +76,7 @@ impl World {
     /// The stamp that a host would find on a copy of the volume, if it could read only some slots.
     fn stamp_on(&self, disk: DiskId, copy: &Medium, readable: [bool; 2]) -> Option<Stamp> {
         let spec = &self.entry(disk).spec;
-        let start = JournalSuperblock::extent(spec).start;
-        let first = self.array.volumes[&disk].journal_sector(spec.size_bytes, start);
-        let mut bytes = copy.read(first, JournalSuperblock::BYTES / SECTOR_BYTES).to_vec();
+        let mut bytes = self.superblock_on(disk, copy).to_vec();
         let slots = bytes.chunks_mut(JournalSuperblock::BYTES as usize / 2).zip(readable);
         slots
             .filter(|(_, is_readable)| !is_readable)

@@ -8,6 +8,7 @@ mod erased_segments;
 mod forgotten_disks;
 mod lost_registry;
 mod saved_cache;
+mod short_rollbacks;
 mod stories;
 mod tickets;
 
@@ -16,6 +17,7 @@ use erased_segments::*;
 use forgotten_disks::*;
 use lost_registry::*;
 use saved_cache::*;
+use short_rollbacks::*;
 use stories::*;
 use tandem_protocol::rules::{Rule, waive};
 use tandem_sim::{Promise, Verdict};
@@ -179,9 +181,15 @@ needed! {
     a_takeover_from_a_restored_entry_replays_an_old_log:
         CheckSuperblock, a_mirror_that_was_away_takes_a_restored_entry => OneOwner;
     a_volume_that_goes_back_in_time_is_believed: CheckStamp, random_run => LatestRead;
+    records_are_freed_for_destage_that_the_volume_loses:
+        StampBeforeWatermark, a_volume_slips_back_as_its_owner_dies => LatestRead;
+    destage_that_the_volume_has_lost_is_stamped:
+        RepeatUnstampedDestage, a_volume_slips_back_under_its_owner => LatestRead;
+    a_destination_stamps_destage_that_the_volume_has_lost:
+        HandOverOnlyStamped, a_volume_slips_back_at_a_handover => LatestRead;
     claims_climb_over_the_fence: NeverClimbFence, an_old_owner_finds_its_entry_restored => OneOwner;
     a_sweep_writes_past_a_checkpoint: DestageOnlyTheImage, random_run => Checkpoint;
-    a_sweep_that_is_under_way_writes_past_a_checkpoint: EndPassAtCheckpoint, a_checkpoint_is_made_during_a_sweep => Checkpoint;
+    a_sweep_that_is_under_way_writes_past_a_checkpoint: EndPassAtCheckpoint, a_checkpoint_is_made_during_a_sweep => OneOwner;
     a_write_through_changes_a_checkpoint: BreakBeforeWritingPast, random_run => Checkpoint;
     a_restored_checkpoint_shows_later_writes:
         SuperblockBeforeWritingPast, a_released_checkpoint_is_restored => Checkpoint;
