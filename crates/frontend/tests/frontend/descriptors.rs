@@ -7,8 +7,9 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
+use rustix::io::Errno;
 use rustix::net::sockopt::set_socket_linger;
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, send, sendmsg};
 use tandem_frontend::Addresses;
 use tempfile::tempdir;
 use vhost::vhost_user::message::FrontendReq;
@@ -48,7 +49,10 @@ fn expect_no_harm<T>(attack: impl FnOnce(&MemoryHost) -> T) {
 
 #[test]
 fn a_descriptor_that_is_read_from_an_nbd_client_holds_nobody_up() {
-    for flags in [SendFlags::empty(), SendFlags::OOB] {
+    // A kernel can be built without urgent data on Unix sockets.
+    let (probe, _peer) = UnixStream::pair().unwrap();
+    let can_send = |flags: &SendFlags| send(&probe, &[0], *flags) != Err(Errno::OPNOTSUPP);
+    for flags in [SendFlags::empty(), SendFlags::OOB].into_iter().filter(can_send) {
         expect_no_harm(|host| {
             let mut client = RawNbd::open(host, "a");
             let socket = client.0.try_clone().unwrap();
