@@ -8,12 +8,7 @@ use tandem_protocol::{Export, Generation, MAX_REQUEST_BYTES};
 const SIZE_BYTES: u64 = 1 << 32;
 
 fn negotiate(mut input: &[u8]) {
-    let export = Export {
-        disk: DiskId(1),
-        name: "d".into(),
-        size_bytes: SIZE_BYTES,
-        generation: Generation(1),
-    };
+    let export = Export::new(DiskId(1), "d".into(), SIZE_BYTES, Generation(1));
     let (mut handshake, mut reply) = (Handshake::default(), Vec::new());
     while let Ok(Some((used, Step::Negotiate))) = handshake.step(input, &export, &mut reply) {
         input = &input[used..];

@@ -135,7 +135,7 @@ struct Host {
 }
 
 fn export() -> Export {
-    Export { disk: DiskId(1), name: "d".into(), size_bytes: DISK_BYTES, generation: Generation(1) }
+    Export::new(DiskId(1), "d".into(), DISK_BYTES, Generation(1))
 }
 
 impl Host {

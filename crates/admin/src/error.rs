@@ -39,6 +39,14 @@ pub enum Error {
     BadSize(u64),
     #[error("a disk cannot have {0} copies: choose 2 or 3")]
     BadCopies(usize),
+    #[error(
+        "{0:?} is not a serial number: use 1 to 20 letters, digits, dots, hyphens and underscores"
+    )]
+    BadSerial(String),
+    #[error(
+        "a host that runs 0.3 would ignore the serial number: run `tandem upgrade commit` first"
+    )]
+    SerialNeedsCommit,
     #[error("disk {name} exists with another {field}: choose another name, or remove it first")]
     Different { name: String, field: &'static str },
     #[error("that volume belongs to disk {0}: use that disk, or remove it first")]

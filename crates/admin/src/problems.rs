@@ -72,6 +72,7 @@ pub enum Kind {
     EtcdCertificateEnding,
     VersionsDiffer,
     SettingsDiffer,
+    SameSerial,
     WriteLimit,
     Maintenance,
 }
@@ -93,6 +94,7 @@ impl Kind {
             Self::VersionsDiffer | Self::SettingsDiffer | Self::WriteLimit | Self::Maintenance => {
                 Severity::Notice
             }
+            Self::SameSerial => Severity::Notice,
             _ => Severity::Warning,
         }
     }
@@ -198,11 +200,23 @@ fn of_kind(view: &ClusterView, kind: Kind) -> Option<Problem> {
         }
         Kind::VersionsDiffer => versions(view),
         Kind::SettingsDiffer => settings(view),
+        Kind::SameSerial => same_serials(view),
         Kind::WriteLimit => slowed("held back by a write limit", &[Cause::WriteLimit]),
         Kind::Maintenance => of_hosts(view, kind, "out of service until `host resume`", |host| {
             matches!(host.state, HostState::Evacuating | HostState::Maintenance)
         }),
     }
+}
+
+/// Disks on one host may be one guest's, which could then take one for the other.
+fn same_serials(view: &ClusterView) -> Option<Problem> {
+    let seen_as = |disk: &DiskView| disk.attached_to.zip(disk.serial.clone());
+    let counts = BTreeMap::from_iter(tally(view.disks.iter().filter_map(seen_as)));
+    of_disks(view, Kind::SameSerial, "with a neighbour's serial number", |disk| {
+        let (_, serial) = seen_as(disk).filter(|it| counts[it] > 1)?;
+        let words = format!("it is {serial}; choose another with `tandem disk set --serial`");
+        Some(Evidence { hosts: Vec::new(), words: Some(words) })
+    })
 }
 
 fn ends_soon(seconds_since_1970: Option<u64>) -> bool {

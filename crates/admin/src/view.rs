@@ -112,6 +112,10 @@ pub struct DiskView {
     pub stale_sessions: Option<Vec<HostId>>,
     pub write_limit: Option<u32>,
     pub weight: Option<u32>,
+    /// Whether several QEMUs may use it at once.
+    pub shared: Option<bool>,
+    /// As guests see it over vhost-user.
+    pub serial: Option<String>,
     /// What makes it slow, the weightiest first.
     pub slow: Vec<Slowdown>,
     pub timings: Option<Timings>,
@@ -200,6 +204,8 @@ impl DiskView {
             stale_sessions: Some(Vec::from_iter(former)),
             write_limit: spec.write_limit,
             weight: Some(spec.weight),
+            shared: Some(spec.is_shared),
+            serial: Some(spec.serial_number()),
             checkpoint: CheckpointView::of(entry),
             ..Self::default()
         };

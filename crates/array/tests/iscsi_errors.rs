@@ -173,6 +173,8 @@ impl Scene {
             volume: self.volume.clone(),
             write_limit: None,
             weight: 1,
+            is_shared: false,
+            serial: None,
             unknown: Default::default(),
         }
     }

@@ -117,8 +117,14 @@ impl HostBudget {
     }
 
     pub fn open_disk(&self) -> DiskBudget {
-        let (held, window, orphan_writes) = Default::default();
-        DiskBudget(Rc::new(DiskAccount { host: self.clone(), held, window, orphan_writes }))
+        let (held, window, orphan_writes, connections) = Default::default();
+        DiskBudget(Rc::new(DiskAccount {
+            host: self.clone(),
+            held,
+            window,
+            orphan_writes,
+            connections,
+        }))
     }
 }
 
@@ -129,6 +135,7 @@ struct DiskAccount {
     window: Tally,
     /// Unanswered writes whose connection has gone.
     orphan_writes: Cell<u64>,
+    connections: Cell<usize>,
 }
 
 impl DiskAccount {
@@ -147,8 +154,15 @@ pub struct DiskBudget(Rc<DiskAccount>);
 
 impl DiskBudget {
     pub fn open_connection(&self) -> Budget {
-        let (held, writes, closed) = Default::default();
-        Budget(Rc::new(Account { disk: Rc::clone(&self.0), held, writes, closed }))
+        let (held, writes, closed, are_reads_paused) = Default::default();
+        self.0.connections.update(|count| count + 1);
+        Budget(Rc::new(Account {
+            disk: Rc::clone(&self.0),
+            held,
+            writes,
+            closed,
+            are_reads_paused,
+        }))
     }
 }
 
@@ -158,6 +172,7 @@ struct Account {
     held: Tally,
     writes: Cell<u64>,
     closed: Cell<bool>,
+    are_reads_paused: Cell<bool>,
 }
 
 impl Account {
@@ -201,7 +216,14 @@ impl Budget {
         let disk = &self.0.disk;
         // A client that reconnects sends its unanswered writes again, and then newer ones. The
         // originals must not land on top of those, nor change a block that it has already read.
-        disk.orphan_writes.get() == 0 && disk.window.get(class) < class.window_bytes()
+        disk.orphan_writes.get() == 0
+            && disk.window.get(class) < class.window_bytes()
+            && (class.writes() || !self.0.are_reads_paused.get())
+    }
+
+    /// Closes the window to this connection's reads, or opens it again.
+    pub fn pause_reads(&self, are_paused: bool) {
+        self.0.are_reads_paused.set(are_paused);
     }
 
     /// Whether every request has been answered, and the answer delivered.
@@ -213,6 +235,7 @@ impl Budget {
 impl Drop for Budget {
     fn drop(&mut self) {
         self.0.closed.set(true);
+        self.0.disk.connections.update(|count| count - 1);
         self.0.disk.orphan_writes.update(|count| count + self.0.writes.get());
     }
 }
@@ -236,6 +259,16 @@ impl Permit {
     /// Whether its connection has gone.
     pub fn is_orphan(&self) -> bool {
         self.account.closed.get()
+    }
+
+    /// Whether its connection's reads are paused.
+    pub fn are_reads_paused(&self) -> bool {
+        self.account.are_reads_paused.get()
+    }
+
+    /// Whether its attachment has another connection, or waits for one.
+    pub fn has_company(&self) -> bool {
+        self.account.disk.connections.get() > 1 || self.are_reads_paused()
     }
 
     /// Its request is on its way to the host.

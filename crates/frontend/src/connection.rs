@@ -1,6 +1,8 @@
 //! What the two kinds of connection have in common.
 
 use std::io;
+use std::ops::Range;
+use std::os::unix::net::UnixStream;
 
 use slab::Slab;
 use tandem_protocol::{Export, GuestError, GuestId, GuestOp, GuestRequest, ReadData};
@@ -51,6 +53,17 @@ pub struct Needs {
     pub step: bool,
 }
 
+/// How far a vhost-user device has got since its rings last started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RingState {
+    /// No ring runs, and this connection has left no write half done.
+    #[default]
+    Stopped,
+    /// Some write that was in the rings as they started is unfinished.
+    Resuming,
+    Running,
+}
+
 /// One client of one disk. `poll` and `flush` return whether they got anywhere.
 pub trait Connection {
     /// Its socket has an event.
@@ -71,6 +84,19 @@ pub trait Connection {
     fn is_established(&self) -> bool;
     /// The disk has grown. `is_relayed` says whether a relay stands between it and its client.
     fn grow(&mut self, _size_bytes: u64, _is_relayed: bool) {}
+    /// The operator has chosen this serial number.
+    fn set_serial(&mut self, _serial: Option<String>) {}
+    fn ring_state(&self) -> RingState {
+        RingState::Stopped
+    }
+    /// The tags of its writes over `range` that the host has, and that a restart would repeat.
+    fn repeatable_writes(&self, _range: &Range<u64>) -> Vec<u64> {
+        Vec::new()
+    }
+    /// The client's own socket, once, if an earlier daemon's relay has handed that over.
+    fn take_handed_over(&mut self) -> Option<UnixStream> {
+        None
+    }
     /// It is about to be closed for good, which is not the same as the daemon's end.
     fn dismiss(&mut self) {}
     /// Makes sure that new requests cause an event. Returns false if some have come already.
@@ -94,6 +120,8 @@ pub struct Unanswered {
     pub key: usize,
     pub tag: u64,
     pub permit: Permit,
+    /// The bytes that it reads.
+    pub read: Option<Range<u64>>,
 }
 
 /// Where connections put requests.
@@ -101,6 +129,8 @@ pub struct Intake<'a> {
     pub unanswered: &'a mut Slab<Unanswered>,
     pub requests: &'a mut Vec<GuestRequest>,
     pub jobs: &'a mut Vec<CopyJob>,
+    /// The connection's [`RingState`] has changed in this turn, or its client was handed over.
+    pub has_device_changed: bool,
 }
 
 impl Intake<'_> {
@@ -108,7 +138,11 @@ impl Intake<'_> {
     pub fn submit(&mut self, session: &Session, tag: u64, mut permit: Permit, op: GuestOp) {
         permit.enter_window();
         let seen = permit.seen;
-        let id = self.unanswered.insert(Unanswered { key: session.key, tag, permit });
+        let read = match op {
+            GuestOp::Read { offset, len } => Some(offset..offset + len),
+            _ => None,
+        };
+        let id = self.unanswered.insert(Unanswered { key: session.key, tag, permit, read });
         let Export { disk, generation, .. } = session.export;
         self.requests.push(GuestRequest { id: GuestId(id as u64), disk, generation, seen, op });
     }

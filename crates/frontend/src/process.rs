@@ -6,7 +6,8 @@ use std::{fs, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{fstat, fstatfs};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, pidfd_open, test_kill_process};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +82,27 @@ impl Process {
         }
     }
 
+    /// Whether it has been killed or has exited, and so will run no more of its program. A large
+    /// guest's QEMU takes seconds from there to its end.
+    pub fn is_dying(self) -> bool {
+        const PF_EXITING: u64 = 4;
+        let read = |file| fs::read(format!("/proc/{}/{file}", self.pid)).unwrap_or_default();
+        let (status, stat) = (read("status"), read("stat"));
+        has_pending_kill(&status)
+            || stat_field(&stat, 9).is_some_and(|flags| flags & PF_EXITING != 0)
+            || self.has_ended(&stat)
+    }
+
+    /// An unreadable `stat` proves nothing by itself: the daemon may be short of descriptors.
+    fn has_ended(self, stat: &[u8]) -> bool {
+        match start_time(stat) {
+            Some(started) => started != self.started,
+            None => {
+                Pid::from_raw(self.pid).is_some_and(|it| test_kill_process(it) == Err(Errno::SRCH))
+            }
+        }
+    }
+
     /// A descriptor that becomes readable when the process exits, unless it has already.
     pub fn watch(self) -> Option<OwnedFd> {
         let pidfd = pidfd_open(Pid::from_raw(self.pid)?, PidfdFlags::empty()).ok()?;
@@ -93,6 +115,11 @@ impl Process {
 /// Takes a descriptor from [`Process::watch`].
 pub fn has_exited(pidfd: &OwnedFd) -> bool {
     is(pidfd, PollFlags::IN).unwrap_or(false)
+}
+
+/// Whether the other end has closed `socket`.
+pub fn has_hung_up(socket: &impl AsFd) -> bool {
+    is(socket, PollFlags::RDHUP).unwrap_or(false)
 }
 
 /// Why a connection's process cannot be identified.
@@ -205,10 +232,22 @@ fn socket_option<const N: usize>(socket: &impl AsFd, option: i32) -> io::Result<
     if result == 0 { Ok(value) } else { Err(io::Error::last_os_error()) }
 }
 
-/// Field 22 of `/proc/PID/stat`. Field 2 is a name in brackets, which may contain anything.
+/// Takes `/proc/PID/status`. A kill stays among the process's pending signals until it has gone.
+fn has_pending_kill(status: &[u8]) -> bool {
+    let status = String::from_utf8_lossy(status);
+    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+    let signals = pending.and_then(|it| u64::from_str_radix(it.trim(), 16).ok());
+    signals.is_some_and(|it| it & 1 << (libc::SIGKILL - 1) != 0)
+}
+
 fn start_time(stat: &[u8]) -> Option<Tick> {
+    stat_field(stat, 22).map(Tick)
+}
+
+/// A field of `/proc/PID/stat`, counting from 1. Field 2 is a name in brackets, which may contain anything.
+fn stat_field(stat: &[u8], number: usize) -> Option<u64> {
     let after_name = &stat[stat.iter().rposition(|&byte| byte == b')')? + 1..];
-    str::from_utf8(after_name).ok()?.split_whitespace().nth(22 - 3)?.parse().ok().map(Tick)
+    str::from_utf8(after_name).ok()?.split_whitespace().nth(number - 3)?.parse().ok()
 }
 
 #[cfg(test)]
@@ -245,6 +284,18 @@ mod tests {
             std::thread::sleep(until_next_tick());
             assert!(before <= offered && offered < start());
         }
+    }
+
+    #[test]
+    fn a_process_is_dying_from_the_moment_that_it_is_killed() {
+        let mut child = Command::new("sleep").arg("1000").spawn().unwrap();
+        let started = start_time(&fs::read(format!("/proc/{}/stat", child.id())).unwrap()).unwrap();
+        let process = Process { pid: child.id().cast_signed(), started, inode: 0 };
+        assert!(!process.is_dying());
+        child.kill().unwrap();
+        assert!(process.is_dying());
+        child.wait().unwrap();
+        assert!(process.is_dying());
     }
 
     #[test]

@@ -90,6 +90,8 @@ fn used_flash() -> Vec<u8> {
         volume: Volume { uri: "d1".into(), identity: None, journal_bytes: 64 << 20 },
         write_limit: None,
         weight: 1,
+        is_shared: false,
+        serial: None,
         unknown: Default::default(),
     });
     entry.era = Era(3);

@@ -61,6 +61,8 @@ impl Pair {
             volume: Volume { uri: "d1".into(), identity: None, journal_bytes: 64 << 20 },
             write_limit: None,
             weight: 1,
+            is_shared: false,
+            serial: None,
             unknown: Default::default(),
         });
         entry.attachment =

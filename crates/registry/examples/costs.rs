@@ -30,6 +30,8 @@ async fn add_disk(registry: &Registry, id: u64) {
         policy: Policy::WriteBack,
         write_limit: None,
         weight: 1,
+        is_shared: false,
+        serial: None,
         unknown: Default::default(),
     });
     answered(async || registry.insert(&entry).await).await;

@@ -32,6 +32,8 @@ fn entry(id: u64, name: &str, volume: &str) -> Entry {
         volume: Volume { uri: volume.into(), identity: None, journal_bytes: 0 },
         write_limit: None,
         weight: 1,
+        is_shared: false,
+        serial: None,
         unknown: Default::default(),
     })
 }

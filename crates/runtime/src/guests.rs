@@ -72,6 +72,9 @@ impl Guests {
         while let Some(clients) = self.frontends.next_client_count() {
             take(clock::now(), Event::Clients(clients));
         }
+        while let Some((disk, reason)) = self.frontends.next_refusal() {
+            take(clock::now(), Event::ClientRefused { disk, reason });
+        }
         self.pass_on_requests(now, take);
         busy
     }

@@ -144,7 +144,7 @@ pub enum Command {
         #[arg(long, value_parser = parse_disk_size)]
         size: u64,
     },
-    /// Change a disk's limits, copies, policy or portals, in use or not
+    /// Change a disk's settings, in use or not
     #[command(group = clap::ArgGroup::new("changes").required(true).multiple(true))]
     Set {
         /// The disk
@@ -161,6 +161,14 @@ pub enum Command {
         /// Its share of flash and of the array, against other disks on its host
         #[arg(long, group = "changes", value_parser = clap::value_parser!(u32).range(1..=10_000))]
         weight: Option<u32>,
+        /// Let several QEMUs on its host use it at once; --shared=false undoes that
+        // Off by default, because two guests with an ordinary file system destroy it. Turn it on
+        // for a cluster file system (journal/bugs/two-guests-share-a-disk.md).
+        #[arg(long, group = "changes", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+        shared: Option<bool>,
+        /// The serial number that guests see over vhost-user, of at most 20 characters
+        #[arg(long, group = "changes")]
+        serial: Option<String>,
         /// On how many hosts each write must be: 2 or 3
         // For when to choose 3, see `Choices::copies`.
         #[arg(long, group = "changes")]
@@ -310,10 +318,13 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
         Command::Resize { name, size } => {
             print_spec(global, &act(global, MOVE_LIMIT, async |it| it.resize(&name, size).await)?)
         }
-        Command::Set { name, write_limit, weight, copies, policy, portal } => {
+        Command::Set { name, write_limit, weight, shared, serial, copies, policy, portal } => {
             let write_limit = write_limit.map(|iops| Some(iops).filter(|iops| *iops > 0));
-            let limits = Limits { write_limit, weight };
+            let limits = Limits { write_limit, weight, is_shared: shared };
             let spec = act(global, CHANGE_LIMIT, async |it| {
+                if let Some(serial) = &serial {
+                    it.set_serial(&name, serial).await?;
+                }
                 if !portal.is_empty() {
                     it.set_portals(&name, &portal).await?;
                 }
@@ -375,6 +386,7 @@ fn print_spec(global: &Global, spec: &DiskSpec) -> anyhow::Result<()> {
     let result = json!({
         "name": name, "size": size_bytes, "copies": copies, "policy": policy,
         "write_limit": write_limit, "weight": weight, "journal_bytes": volume.journal_bytes,
+        "shared": spec.is_shared, "serial": spec.serial_number(),
     });
     global.print(&result, |_| {
         let (size, policy) = (format_size(*size_bytes), tables::word(policy));

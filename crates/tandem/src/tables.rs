@@ -131,6 +131,8 @@ pub fn disk(disk: &DiskView) -> String {
     let sometimes = [
         ("portals", disk.portals.as_ref().filter(|it| !it.is_empty()).map(|it| it.join(", "))),
         ("write limit", disk.write_limit.map(|iops| format!("{iops} a second"))),
+        ("serial", disk.serial.clone().filter(|it| *it != disk.name)),
+        ("shared", disk.shared.filter(|it| *it).map(|_| "by any number of QEMUs".into())),
         ("checkpoint", disk.checkpoint.as_ref().map(ToString::to_string)),
         ("migrating to", disk.migrating_to.map(|host| host.to_string())),
         ("waiting for", disk.waiting_for.first().map(|_| list(&disk.waiting_for))),

@@ -84,6 +84,8 @@ impl DiskLayout {
             policy: Policy::WriteBack,
             write_limit: None,
             weight: 1,
+            is_shared: false,
+            serial: None,
             unknown: Default::default(),
         };
         Self { spec, prefilled: false, is_on_ceph: false }

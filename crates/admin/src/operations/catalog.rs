@@ -63,6 +63,8 @@ pub struct Limits {
     pub write_limit: Option<Option<u32>>,
     /// Its share of flash and of the array.
     pub weight: Option<u32>,
+    /// Whether several QEMUs may use it at once.
+    pub is_shared: Option<bool>,
 }
 
 impl NewDisk {
@@ -121,6 +123,8 @@ impl NewDisk {
             volume: Volume { uri: uri.to_stored(), identity: Some(volume.identity), journal_bytes },
             write_limit: None,
             weight: 1,
+            is_shared: false,
+            serial: None,
             unknown: Default::default(),
         };
         // An earlier disk on this volume has left its fence there, and a fence never moves back.
@@ -143,11 +147,11 @@ impl Operator {
         new.check(Some(size_bytes))?;
         let uri = VolumeUri::test(&self.config.array()?.address, &new.name)?;
         let array = self.array();
-        self.register(new, &uri, Some(size_bytes), async || {
+        let spec = self.register(new, &uri, Some(size_bytes), async || {
             let create = || array.create(&uri, size_bytes + JOURNAL_BYTES);
             new.entry(&uri, self.ask_array(create).await?, Some(size_bytes))
-        })
-        .await
+        });
+        self.ensure_own_serial(spec.await?).await
     }
 
     /// Makes a disk of the first `size_bytes` of an existing volume. The size is inferred only if the journal
@@ -259,7 +263,7 @@ impl Operator {
         if self.set_login(&spec, &uri).await? {
             warnings.push("the disk was there already, and now has this user and password".into());
         }
-        Ok((spec, warnings))
+        Ok((self.ensure_own_serial(spec).await?, warnings))
     }
 
     /// Writes a new disk's first superblock, and tries whether its volume zeroes what it unmaps. Returns a
@@ -505,12 +509,24 @@ impl Operator {
 
     /// Changes a disk's limits. Its owner follows within moments.
     pub async fn set_limits(&self, name: &str, limits: Limits) -> Result<DiskSpec> {
+        self.change_settings(name, |Entry { spec, .. }| {
+            spec.write_limit = limits.write_limit.unwrap_or(spec.write_limit);
+            spec.weight = limits.weight.unwrap_or(spec.weight).max(1);
+            spec.is_shared = limits.is_shared.unwrap_or(spec.is_shared);
+        })
+        .await
+    }
+
+    pub(super) async fn change_settings(
+        &self,
+        name: &str,
+        change: impl Fn(&mut Entry),
+    ) -> Result<DiskSpec> {
         self.overtake_late_swaps(name).await?;
         loop {
             let disk = self.disk(name).await?;
             let mut entry = disk.entry.clone();
-            entry.spec.write_limit = limits.write_limit.unwrap_or(entry.spec.write_limit);
-            entry.spec.weight = limits.weight.unwrap_or(entry.spec.weight).max(1);
+            change(&mut entry);
             if entry == disk.entry {
                 return self.record_settings(&entry).await.map(|()| entry.spec);
             }

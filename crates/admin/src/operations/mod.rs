@@ -15,6 +15,7 @@ mod record;
 mod recovery;
 mod reload;
 mod resumption;
+mod serial;
 mod sessions;
 mod survey;
 mod upgrade;

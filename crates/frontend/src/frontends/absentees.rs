@@ -1,54 +1,101 @@
-//! NBD clients of an earlier run that still live, and have yet to connect again.
+//! Clients that have lost their connection through no wish of theirs, and still live.
 //!
 //! QEMU's NBD client reconnects only at its next request, so an idle guest has no connection after
-//! the daemon has restarted. It counts as a client all the same, until its process exits.
-//! One that the daemon cannot see, as from a container, counts until it connects again. Before
-//! Linux 6.9 nothing shows that it has, so there it counts until the attachment ends.
+//! the daemon has restarted. A VMM has none for a second after its relay has died. Each keeps its
+//! place until it connects again or its process exits.
+//!
+//! An NBD client that the daemon cannot see, as from a container, counts until it connects again.
+//! Before Linux 6.9 nothing shows that it has, so there it counts until the attachment ends.
 
-use std::collections::BTreeMap;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::rc::Rc;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
+use crate::listener::Protocol;
+use crate::offer_log::Attendance;
 use crate::process::{Process, has_exited};
+use crate::qemu::Qemu;
 
-#[derive(Default)]
-pub(super) struct Absentees(BTreeMap<Process, Option<OwnedFd>>);
+pub(super) struct Absentee {
+    pub process: Process,
+    pub protocol: Protocol,
+    pub qemu: Option<Qemu>,
+    /// Its rings may hold writes that have begun, and that will be done again when it returns.
+    pub may_repeat_writes: bool,
+    exit: Option<OwnedFd>,
+}
+
+pub(super) struct Absentees {
+    absent: Vec<Absentee>,
+    registry: Rc<Registry>,
+    /// The exit of each absentee that the daemon can see causes an event with this.
+    token: Token,
+}
 
 impl Absentees {
-    /// Those of `processes` that may still run. The exit of each that is seen causes an event with `token`.
-    pub fn watch(
-        disk: &str,
-        processes: impl Iterator<Item = Process>,
-        registry: &Registry,
-        token: Token,
-    ) -> Self {
-        let watch = |process: Process| {
-            if !process.is_seen() {
-                tracing::warn!(
-                    disk,
-                    "an NBD client of the last run is out of this daemon's sight, so it counts as connected until it returns; if it has gone, `disk detach` needs --force"
-                );
-                return Some((process, None));
+    pub fn new(registry: Rc<Registry>, token: Token) -> Self {
+        Self { absent: Vec::new(), registry, token }
+    }
+
+    /// Adds those clients of an earlier run that may still live.
+    pub fn inherit(mut self, disk: &str, earlier: &Attendance) -> Self {
+        for &process in &earlier.nbd_clients {
+            if process.is_seen() {
+                self.add(process, Protocol::Nbd, false);
+                continue;
             }
-            let pidfd = process.watch()?;
-            registry.register(&mut SourceFd(&pidfd.as_raw_fd()), token, Interest::READABLE).ok()?;
-            Some((process, Some(pidfd)))
-        };
-        Self(processes.filter_map(watch).collect())
+            tracing::warn!(
+                disk,
+                "an NBD client of the last run is out of this daemon's sight, so it counts as connected until it returns; if it has gone, `disk detach` needs --force"
+            );
+            let (protocol, may_repeat_writes) = (Protocol::Nbd, false);
+            self.absent.push(Absentee {
+                process,
+                protocol,
+                qemu: None,
+                may_repeat_writes,
+                exit: None,
+            });
+        }
+        for process in &earlier.vhost_clients {
+            self.add(*process, Protocol::VhostUser, earlier.may_repeat_writes.contains(process));
+        }
+        self
     }
 
-    pub fn processes(&self) -> impl ExactSizeIterator<Item = Process> {
-        self.0.keys().copied()
+    /// Does nothing if the process has exited, or the daemon cannot see it.
+    pub fn add(&mut self, process: Process, protocol: Protocol, may_repeat_writes: bool) {
+        let Some(exit) = process.watch() else { return };
+        let source = &mut SourceFd(&exit.as_raw_fd());
+        if self.registry.register(source, self.token, Interest::READABLE).is_ok() {
+            let (qemu, exit) = (Qemu::recognise(process), Some(exit));
+            self.absent.push(Absentee { process, protocol, qemu, may_repeat_writes, exit });
+        }
     }
 
-    pub fn has_returned(&mut self, process: Process) {
-        self.0.retain(|absent, _| !absent.returns_as(process));
+    pub fn iter(&self) -> impl Iterator<Item = &Absentee> + Clone {
+        self.absent.iter()
+    }
+
+    /// How many of them are NBD clients. Only those stay away for long.
+    pub fn count_nbd(&self) -> usize {
+        self.iter().filter(|it| it.protocol == Protocol::Nbd).count()
+    }
+
+    /// Returns whether it was absent, and may repeat writes.
+    pub fn has_returned(&mut self, process: Process, protocol: Protocol) -> bool {
+        let is_it = |it: &mut Absentee| it.protocol == protocol && it.process.returns_as(process);
+        self.absent.extract_if(.., is_it).filter(|it| it.may_repeat_writes).count() > 0
     }
 
     /// Returns whether there were any.
     pub fn forget_exited(&mut self) -> bool {
-        self.0.extract_if(.., |_, pidfd| pidfd.as_ref().is_some_and(has_exited)).count() > 0
+        self.absent.extract_if(.., |it| it.exit.as_ref().is_some_and(has_exited)).count() > 0
+    }
+
+    pub fn clear(&mut self) {
+        self.absent.clear();
     }
 }

@@ -10,9 +10,9 @@ use rustix::process::{Resource, getrlimit};
 use tandem_log::DiskId;
 use tandem_protocol::{Export, Generation};
 
-use super::gate::Admitted;
+use super::gate::{Admitted, Refusal};
+use super::lobby::Caller;
 use super::{Client, Frontends, Role};
-use crate::closer::Guarded;
 use crate::connection::{Connection, Hangup, Session};
 use crate::listener::{Protocol, Scope};
 use crate::{nbd, vhost_user};
@@ -44,27 +44,50 @@ impl Frontends {
         }
         // After an error the listener stays queued, because its backlog causes no second event.
         let progressed = accepted.is_ok();
-        if let Err(error) = accepted.and_then(|socket| self.admit(socket, disk, scope, protocol))
-            && let Some(offer) = self.offers.get_mut(&disk)
-            && offer.complaints.worth_logging()
-        {
-            tracing::warn!(disk = offer.export.name, %error, "cannot accept a guest's connection");
+        let caller = accepted.map(|socket| Caller { socket, disk, scope, protocol });
+        let may_wait = self.lobby.has_room(disk);
+        if let Err(error) = caller.and_then(|caller| self.admit(caller, may_wait)) {
+            self.complain(disk, &error);
         }
         progressed
     }
 
-    fn admit(
-        &mut self,
-        mut socket: Guarded<UnixStream>,
-        disk: DiskId,
-        scope: Scope,
-        protocol: Protocol,
-    ) -> io::Result<()> {
+    /// Judges again the connections whose wait is over.
+    pub(super) fn admit_from_lobby(&mut self) {
+        while let Some(caller) = self.lobby.pop_due() {
+            let disk = caller.disk;
+            if self.offers.contains_key(&disk)
+                && let Err(error) = self.admit(caller, false)
+            {
+                self.complain(disk, &error);
+            }
+        }
+    }
+
+    fn complain(&mut self, disk: DiskId, error: &io::Error) {
+        if let Some(offer) = self.offers.get_mut(&disk)
+            && offer.complaints.worth_logging()
+        {
+            tracing::warn!(disk = offer.export.name, %error, "cannot accept a guest's connection");
+        }
+    }
+
+    fn admit(&mut self, caller: Caller, may_wait: bool) -> io::Result<()> {
+        let Caller { mut socket, disk, scope, protocol } = caller;
         if matches!(scope, Scope::Attachment(generation) if generation.is_checkpoint()) {
             return self.admit_to_checkpoint(socket, disk);
         }
-        let Admitted { generation, process } =
-            self.judge(&socket, disk, scope).map_err(io::Error::other)?;
+        let Admitted { generation, process } = match self.judge(&socket, disk, scope) {
+            Ok(admitted) => admitted,
+            Err(Refusal::InUse { .. }) if may_wait => {
+                self.lobby.push(Caller { socket, disk, scope, protocol });
+                return Ok(());
+            }
+            Err(refusal) => {
+                self.refusals.insert(disk, refusal.to_string());
+                return Err(io::Error::other(refusal));
+            }
+        };
         if scope == Scope::Fixed {
             let offer = &self.offers[&disk];
             let is_stale = generation != offer.export.generation;
@@ -78,7 +101,6 @@ impl Frontends {
         }
         self.make_room(disk, generation, protocol)?;
         let export = Export { generation, ..self.offers[&disk].export.clone() };
-        let process = process.filter(|_| protocol == Protocol::Nbd);
         let key = self.endpoints.vacant_key();
         let (registry, token) = (Rc::clone(&self.registry), self.token(key));
         let (connection, relayed): (Box<dyn Connection>, _) = match protocol {
@@ -96,26 +118,22 @@ impl Frontends {
                 };
                 registry.register(&mut socket, token, Interest::READABLE)?;
                 let kicks = vhost_user::Kicks { registry, token: self.wake_token };
-                (
-                    Box::new(vhost_user::Server::new(socket.into(), &export, kicks, &reaper)?),
-                    relayed,
-                )
+                let server = vhost_user::Server::new(
+                    socket.into(),
+                    relayed.is_some(),
+                    &export,
+                    kicks,
+                    &reaper,
+                )?;
+                (Box::new(server), relayed)
             }
         };
         let offer = self.offers.get_mut(&disk).expect("a listener has an offer");
         let budget = offer.open_budget(generation);
         let session = Session { key, export, budget };
         offer.clients.push(key);
-        process.into_iter().for_each(|it| offer.absentees.has_returned(it));
-        self.recount.insert(disk);
-        self.insert(Role::Client(Client {
-            protocol,
-            connection,
-            session,
-            process,
-            relayed,
-            is_evicted: false,
-        }));
+        self.insert(Role::Client(Client { relayed, ..Client::new(protocol, connection, session) }));
+        self.identify(key, process);
         Ok(())
     }
 
@@ -162,7 +180,7 @@ impl Frontends {
 
     /// A relayed connection is only told to end, and goes when the relay hangs up. The relay's main
     /// thread may not have seen it yet, and must never be the last to close a VMM's socket.
-    fn evict(&mut self, key: usize, reason: &Hangup) {
+    pub(super) fn evict(&mut self, key: usize, reason: &Hangup) {
         let Some(Client { relayed: Some(vmm), connection, is_evicted, session, .. }) =
             self.client(key)
         else {

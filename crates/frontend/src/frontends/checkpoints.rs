@@ -75,14 +75,7 @@ impl Frontends {
         let session =
             Session { key, export: offer.export.clone(), budget: offer.budget.open_connection() };
         let (protocol, connection) = (Protocol::Nbd, Box::new(server));
-        self.insert(Role::Client(Client {
-            protocol,
-            connection,
-            session,
-            process: None,
-            relayed: None,
-            is_evicted: false,
-        }));
+        self.insert(Role::Client(Client::new(protocol, connection, session)));
         Ok(())
     }
 

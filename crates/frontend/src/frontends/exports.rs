@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -102,19 +103,23 @@ impl Frontends {
             let listening =
                 this.open(dir, export).and_then(|()| this.listen(dir, export.disk, Scope::Fixed));
             dir.store.discard_inherited(export.disk);
-            this.grow_clients(export);
-            this.recount.insert(export.disk);
+            this.update_clients(export);
+            this.clients_changed(export.disk);
             this.close_expired(dir, Instant::now());
             listening.and(noted)
         })
     }
 
     /// NBD cannot tell a client of a new size, but one that has learnt it otherwise may use it.
-    fn grow_clients(&mut self, export: &Export) {
+    fn update_clients(&mut self, export: &Export) {
         for key in self.offers[&export.disk].clients.clone() {
             let client = self.client(key).expect("an offer lists only clients");
             let told = &mut client.session.export;
-            if told.generation == export.generation && told.size_bytes < export.size_bytes {
+            if told.generation != export.generation {
+                continue;
+            }
+            client.connection.set_serial(export.serial.clone());
+            if told.size_bytes < export.size_bytes {
                 told.size_bytes = export.size_bytes;
                 client.connection.grow(export.size_bytes, client.relayed.is_some());
             }
@@ -132,7 +137,7 @@ impl Frontends {
         // An attachment that a namesake has ended may be an earlier run's, whose guest is on its way.
         let is_unused = |offer: &Offer| {
             offer.clients.is_empty()
-                && offer.absentees.processes().len() == 0
+                && offer.absentees.count_nbd() == 0
                 && !offer.ended.contains_key(&offer.export.generation)
         };
         if self.offers.get(&disk).is_some_and(is_unused) {
@@ -204,12 +209,8 @@ impl Frontends {
             stale_closer: Closer::default(),
             listeners: Vec::new(),
             clients: Vec::new(),
-            absentees: Absentees::watch(
-                &export.name,
-                dir.log.nbd_clients(export),
-                &self.registry,
-                self.watch_token,
-            ),
+            absentees: Absentees::new(Rc::clone(&self.registry), self.watch_token)
+                .inherit(&export.name, &dir.log.attendance(export)),
             complaints: Complaints::default(),
         });
         if offer.export.generation != export.generation {
@@ -217,7 +218,7 @@ impl Frontends {
             offer.budget = self.budget.open_disk();
             offer.reaper = Reaper::new(dir.spare_cores);
             offer.closer = Closer::default();
-            offer.absentees = Absentees::default();
+            offer.absentees.clear();
         }
         offer.export.clone_from(export);
         offer.ended.remove(&export.generation);

@@ -7,6 +7,7 @@ use tandem_log::DiskId;
 use tandem_protocol::Generation;
 
 use super::Frontends;
+use crate::connection::Hangup;
 use crate::listener::Scope;
 use crate::offer_log::Standing;
 use crate::process::{self, Process};
@@ -22,6 +23,11 @@ pub(super) enum Refusal {
          restart it, or give it the address that `disk attach` prints"
     )]
     UnprovenAge(i32),
+    #[error(
+        "QEMU process {pid} was refused, because QEMU process {holder} has the disk; stop that one first. \
+         If both guests are meant to share the disk, run `tandem disk set {name} --shared`"
+    )]
+    InUse { name: String, pid: i32, holder: i32 },
 }
 
 /// A connection that may come in.
@@ -61,10 +67,38 @@ impl Frontends {
     }
 
     /// Judges a QEMU that would be served under the disk's latest attachment.
-    #[expect(clippy::unnecessary_wraps, reason = "no QEMU is refused yet")]
     fn judge_qemu(&mut self, disk: DiskId, scope: Scope, qemu: Qemu) -> Result<(), Refusal> {
-        let (disk, Qemu { process, is_incoming }) = (&self.offers[&disk].export.name, qemu);
-        tracing::debug!(disk, pid = process.pid, is_incoming, ?scope, "a QEMU has connected");
+        let Qemu { process, is_incoming } = qemu;
+        let name = &self.offers[&disk].export.name;
+        tracing::debug!(
+            disk = name,
+            pid = process.pid,
+            is_incoming,
+            ?scope,
+            "a QEMU has connected"
+        );
+        // One that has its place already is reconnecting.
+        if self.qemus(disk).any(|it| it.process.returns_as(process)) {
+            return Ok(());
+        }
+        self.require_sole_guest(disk, process)
+    }
+
+    /// Refuses a QEMU while another has the attachment, unless the disk is shared.
+    fn require_sole_guest(&mut self, disk: DiskId, newcomer: Process) -> Result<(), Refusal> {
+        let export = &self.offers[&disk].export;
+        if export.is_shared {
+            return Ok(());
+        }
+        if let Some(holder) = self.qemus(disk).find(|it| !it.process.is_dying()) {
+            let (name, pid) = (export.name.clone(), newcomer.pid);
+            return Err(Refusal::InUse { name, pid, holder: holder.process.pid });
+        }
+        // A killed QEMU closes its sockets last, and what is left in its rings must not be served now.
+        let dying = self.present_clients(disk).filter(|it| it.qemu.is_some());
+        for key in Vec::from_iter(dying.map(|it| it.session.key)) {
+            self.evict(key, &Hangup::Io(io::Error::other("its QEMU has been killed")));
+        }
         Ok(())
     }
 

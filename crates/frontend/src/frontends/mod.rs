@@ -2,9 +2,12 @@
 
 mod absentees;
 mod admission;
+mod attendance;
 mod checkpoints;
 mod exports;
 mod gate;
+mod held_reads;
+mod lobby;
 mod run_queue;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,13 +19,15 @@ use std::{io, mem};
 
 use checkpoints::CheckpointOffer;
 use exports::{Listener, Offer};
+use held_reads::HeldReads;
+use lobby::Lobby;
 use mio::net::UnixStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use run_queue::RunQueue;
 use slab::Slab;
 use tandem_log::DiskId;
-use tandem_protocol::{Clients, Generation, GuestError, GuestId, GuestRequest, ReadData, Time};
+use tandem_protocol::{Generation, GuestError, GuestId, GuestRequest, ReadData, Time};
 
 use crate::CopyJob;
 use crate::budget::HostBudget;
@@ -31,6 +36,7 @@ use crate::connection::{Connection, Hangup, Intake, Session, Unanswered};
 use crate::directory::SocketDirectory;
 use crate::listener::Protocol;
 use crate::process::Process;
+use crate::qemu::Qemu;
 
 /// A poll stops after the connection that brings it to this many requests. Answers can then leave
 /// between batches however much is offered.
@@ -41,8 +47,8 @@ pub struct Frontends {
     registry: Rc<Registry>,
     /// Wakes the loop and means nothing more.
     wake_token: Token,
-    /// Says that another shard has changed the directory, or that an absent client has exited. The
-    /// endpoints' tokens follow it.
+    /// Says that another shard has changed the directory, that an absent client has exited, or that
+    /// a wait in the lobby is over. The endpoints' tokens follow it.
     watch_token: Token,
     _watcher: Arc<OwnedFd>,
     directory_changed: bool,
@@ -53,12 +59,16 @@ pub struct Frontends {
     checkpoints: BTreeMap<DiskId, CheckpointOffer>,
     /// The disks whose clients have come or gone since the host was last told.
     recount: BTreeSet<DiskId>,
+    /// Why each disk last refused a process, if the host has yet to be told.
+    refusals: BTreeMap<DiskId, String>,
+    lobby: Lobby,
     endpoints: Slab<Role>,
     /// The endpoints that need each kind of turn. Idle ones cost nothing.
     to_poll: RunQueue,
     to_flush: RunQueue,
     to_step: RunQueue,
     unanswered: Slab<Unanswered>,
+    held_reads: HeldReads,
     jobs: Vec<CopyJob>,
     /// Something has happened since the last `poll` began, so the next may have work.
     stirred: bool,
@@ -73,8 +83,11 @@ struct Client {
     protocol: Protocol,
     connection: Box<dyn Connection>,
     session: Session,
-    /// Who is behind an NBD connection, if that can be known.
+    /// Who is behind it, if that can be known.
     process: Option<Process>,
+    qemu: Option<Qemu>,
+    /// It has come back, and has yet to repeat the writes that it had in flight.
+    is_awaited: bool,
     /// A vhost-user client's own socket, which the relay serves. With this copy, the relay's is not
     /// the last, and its closing is the business of the address's closer.
     relayed: Option<Guarded<UnixStream>>,
@@ -83,6 +96,11 @@ struct Client {
 }
 
 impl Client {
+    fn new(protocol: Protocol, connection: Box<dyn Connection>, session: Session) -> Self {
+        let (process, qemu, is_awaited, relayed, is_evicted) = Default::default();
+        Self { protocol, connection, session, process, qemu, is_awaited, relayed, is_evicted }
+    }
+
     fn generation(&self) -> Generation {
         self.session.export.generation
     }
@@ -100,6 +118,7 @@ impl Frontends {
         let (watcher, watch_token) = (directory.lock().watch()?, Token(first_token.0 + 1));
         registry.register(&mut SourceFd(&watcher.as_raw_fd()), watch_token, Interest::READABLE)?;
         Ok(Self {
+            lobby: Lobby::new(&registry, watch_token)?,
             registry: Rc::new(registry),
             wake_token: first_token,
             watch_token,
@@ -111,11 +130,13 @@ impl Frontends {
             offers: BTreeMap::new(),
             checkpoints: BTreeMap::new(),
             recount: BTreeSet::new(),
+            refusals: BTreeMap::new(),
             endpoints: Slab::new(),
             to_poll: RunQueue::default(),
             to_flush: RunQueue::default(),
             to_step: RunQueue::default(),
             unanswered: Slab::new(),
+            held_reads: HeldReads::default(),
             jobs: Vec::new(),
             stirred: false,
         })
@@ -153,9 +174,11 @@ impl Frontends {
         let stirred_before = mem::take(&mut self.stirred);
         if mem::take(&mut self.directory_changed) {
             self.expire(Instant::now());
-            for (disk, offer) in &mut self.offers {
-                self.recount.extend(offer.absentees.forget_exited().then_some(*disk));
-            }
+            let offers = self.offers.iter_mut();
+            let exits =
+                offers.filter_map(|(disk, it)| it.absentees.forget_exited().then_some(*disk));
+            Vec::from_iter(exits).into_iter().for_each(|disk| self.clients_changed(disk));
+            self.admit_from_lobby();
         }
         let enough = requests.len() + POLL_REQUESTS;
         let mut first_served = None;
@@ -181,12 +204,17 @@ impl Frontends {
             self.stirred |= self.accept(key);
             return;
         };
-        let mut intake =
-            Intake { unanswered: &mut self.unanswered, requests, jobs: &mut self.jobs };
+        let (unanswered, jobs) = (&mut self.unanswered, &mut self.jobs);
+        let mut intake = Intake { unanswered, requests, jobs, has_device_changed: false };
         match client.connection.poll(&client.session, &mut intake) {
             // This is nearly every turn of a busy loop, so it takes the short way.
             Ok(false) if client.protocol == Protocol::VhostUser => self.to_poll.push(key),
-            outcome => self.conclude(key, outcome),
+            outcome => {
+                if intake.has_device_changed {
+                    self.device_changed(key);
+                }
+                self.conclude(key, outcome);
+            }
         }
     }
 
@@ -212,32 +240,38 @@ impl Frontends {
         true
     }
 
-    /// The next change in how many clients use a disk's attachment. Call it after [`Self::poll`].
-    pub fn next_client_count(&mut self) -> Option<Clients> {
-        loop {
-            let disk = self.recount.pop_first()?;
-            let Some(Offer { export, absentees, .. }) = self.offers.get(&disk) else { continue };
-            let generation = export.generation;
-            let connected = self.clients(disk).filter(|it| it.generation() == generation);
-            let count = connected.clone().count() + absentees.processes().len();
-            let processes = connected.filter_map(|it| it.process).chain(absentees.processes());
-            if let Err(error) =
-                self.directory.lock().log.set_nbd_clients(export, processes.collect())
-            {
-                tracing::debug!(disk = export.name, %error, "cannot note the disk's NBD clients");
-            }
-            return Some(Clients { disk, generation, count, qemu: None });
-        }
+    /// A disk that has refused a process since the last call, and why.
+    pub fn next_refusal(&mut self) -> Option<(DiskId, String)> {
+        self.refusals.pop_first()
     }
 
     /// Queues the answer to a request from [`Self::poll`]. Every request must get exactly one.
     pub fn answer(&mut self, id: GuestId, result: Result<ReadData, GuestError>) {
-        let Some(Unanswered { key, tag, mut permit }) = self.unanswered.try_remove(id.0 as usize)
-        else {
+        let Some(mut request) = self.unanswered.try_remove(id.0 as usize) else {
             return tracing::error!(id = id.0, "a request was answered twice");
         };
         self.stirred = true;
-        permit.leave_window();
+        request.permit.leave_window();
+        if request.permit.is_orphan() {
+            return;
+        }
+        match (request.read.take(), result) {
+            (Some(range), Ok(data)) if request.permit.has_company() => {
+                self.answer_in_company(request, &range, data);
+            }
+            (_, result) => {
+                let completed = (request.key, request.tag);
+                self.deliver(request, result);
+                if !self.held_reads.is_empty() {
+                    self.held_reads.completed(completed);
+                    self.release_reads();
+                }
+            }
+        }
+    }
+
+    fn deliver(&mut self, request: Unanswered, result: Result<ReadData, GuestError>) {
+        let Unanswered { key, tag, permit, .. } = request;
         if !permit.is_orphan()
             && let Some(client) = self.client(key)
         {
@@ -298,10 +332,10 @@ impl Frontends {
         let (disk, protocol) = (&client.session.export.name, client.protocol);
         if let Some(offer) = self.offers.get_mut(&client.session.export.disk) {
             offer.clients.retain(|&other| other != key);
-            self.recount.insert(offer.export.disk);
             if !matches!(hangup, Hangup::Left) && offer.complaints.worth_logging() {
                 tracing::warn!(disk, ?protocol, reason = %hangup, "closed a guest's connection");
             }
+            self.client_gone(&client, hangup);
         }
     }
 

@@ -20,6 +20,7 @@ use tandem_protocol::{Export, Generation};
 
 use self::copies::Copies;
 use crate::address::attachment_stem;
+use crate::listener::Protocol;
 use crate::process::{Origin, Process, Tick, pid_namespace};
 
 const EXTENSION: &str = "offer";
@@ -34,15 +35,43 @@ struct Record {
     /// Whether an earlier attachment's record was still here then. That proves the directory had
     /// not been wiped, so `first_offered` is exact and not merely an upper bound.
     exact: bool,
-    /// The processes that were connected over NBD when this was last written.
-    #[serde(default)]
-    nbd_clients: BTreeSet<Process>,
+    /// Its clients when this was last written.
+    #[serde(flatten)]
+    attendance: Attendance,
     /// The one that their pids belong to.
     #[serde(default = "pid_namespace")]
     pid_namespace: String,
     /// Only its copy was left. That proves nothing about later offers, whose copies may be missing.
     #[serde(skip)]
     is_restored: bool,
+}
+
+/// The processes that use an attachment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Attendance {
+    pub nbd_clients: BTreeSet<Process>,
+    pub vhost_clients: BTreeSet<Process>,
+    /// The vhost-user clients whose rings may hold writes that have begun.
+    pub may_repeat_writes: BTreeSet<Process>,
+}
+
+impl Attendance {
+    pub fn add(&mut self, process: Process, protocol: Protocol, may_repeat_writes: bool) {
+        match protocol {
+            Protocol::Nbd => self.nbd_clients.insert(process),
+            Protocol::VhostUser => self.vhost_clients.insert(process),
+        };
+        self.may_repeat_writes.extend(may_repeat_writes.then_some(process));
+    }
+
+    /// What holds of them for a daemon that has other pids or another clock.
+    fn unseen(&self) -> Self {
+        Self {
+            nbd_clients: self.nbd_clients.iter().map(|it| it.unseen()).collect(),
+            ..Self::default()
+        }
+    }
 }
 
 /// How a process's start relates to an attachment's first offer.
@@ -100,7 +129,7 @@ impl OfferLog {
                 origin: self.origin.clone(),
                 first_offered: now,
                 exact,
-                nbd_clients: BTreeSet::new(),
+                attendance: Attendance::default(),
                 pid_namespace: pid_namespace(),
                 is_restored: false,
             });
@@ -112,17 +141,18 @@ impl OfferLog {
         replace(&path, &text).map(drop)
     }
 
-    pub fn nbd_clients(&self, export: &Export) -> impl Iterator<Item = Process> {
+    /// The clients that were last noted for an attachment, which need not be the latest.
+    pub fn attendance(&self, export: &Export) -> Attendance {
         let record = self.records.get(&(export.disk, export.generation));
-        record.into_iter().flat_map(|it| it.nbd_clients.iter().copied())
+        record.map(|it| it.attendance.clone()).unwrap_or_default()
     }
 
     /// No process outlives a reboot, so the record's copy is left as it is.
-    pub fn set_nbd_clients(&mut self, export: &Export, now: BTreeSet<Process>) -> io::Result<()> {
+    pub fn set_attendance(&mut self, export: &Export, now: Attendance) -> io::Result<()> {
         let path = self.path(export);
         let record = self.records.get_mut(&(export.disk, export.generation));
-        let Some(record) = record.filter(|it| it.nbd_clients != now) else { return Ok(()) };
-        record.nbd_clients = now;
+        let Some(record) = record.filter(|it| it.attendance != now) else { return Ok(()) };
+        record.attendance = now;
         replace(&path, &serde_json::to_vec(record)?).map(drop)
     }
 
@@ -195,12 +225,12 @@ impl Record {
     fn rebase(&mut self, origin: &Origin, now: Tick) {
         let former_namespace = std::mem::replace(&mut self.pid_namespace, pid_namespace());
         if former_namespace != self.pid_namespace || self.origin != *origin {
-            self.nbd_clients = self.nbd_clients.iter().map(|it| it.unseen()).collect();
+            self.attendance = self.attendance.unseen();
         }
         if self.origin.boot_id != origin.boot_id {
             // Every process has started since.
             self.first_offered = Tick(0);
-            self.nbd_clients.clear();
+            self.attendance = Attendance::default();
         } else if self.origin != *origin {
             (self.first_offered, self.exact) = (now, false);
         }
@@ -216,7 +246,7 @@ mod tests {
 
     fn export(disk: u64, generation: u64) -> Export {
         let (disk, generation) = (DiskId(disk), Generation(generation));
-        Export { disk, name: "vm.1".into(), size_bytes: 512, generation }
+        Export::new(disk, "vm.1".into(), 512, generation)
     }
 
     /// A run that starts at `now`, and offers `export` at once.

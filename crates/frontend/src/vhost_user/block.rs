@@ -164,7 +164,8 @@ impl Request {
                 parse_zero(kind, &data.read_record(memory)?, export)
             }
             VIRTIO_BLK_T_GET_ID => {
-                let mut serial = export.name.clone().into_bytes();
+                let mut serial =
+                    export.serial.as_ref().unwrap_or(&export.name).clone().into_bytes();
                 written_bytes = data.len().min(VIRTIO_BLK_ID_BYTES as usize);
                 serial.resize(written_bytes, 0);
                 data.scatter(memory, &serial)?;

@@ -35,10 +35,15 @@ enum Front {
     /// A message that stops a ring or takes memory away, and so waits for the requests in flight.
     /// Its reply tells the VMM that they will not touch guest memory again.
     Stop,
+    /// The relay has taken a VMM over from an earlier daemon's, and sends a copy of its socket.
+    HandOver,
 }
 
 pub struct Control {
     socket: UnixStream,
+    is_relayed: bool,
+    /// The socket from a [`Front::HandOver`], until it is taken.
+    pub handed_over: Option<UnixStream>,
     handler: BackendReqHandler<Mutex<Device>>,
     /// The `vhost` crate insists on a lock, which would be most of what an idle poll costs. So this
     /// holds a blank device, and the real one only while a message is handled.
@@ -55,13 +60,20 @@ pub struct Control {
 }
 
 impl Control {
-    pub fn new(socket: UnixStream, blank: Device, reaper: Reaper) -> std::io::Result<Self> {
+    pub fn new(
+        socket: UnixStream,
+        is_relayed: bool,
+        blank: Device,
+        reaper: Reaper,
+    ) -> std::io::Result<Self> {
         let (registry, files) = (Rc::clone(&blank.kicks.registry), Vec::new());
         #[expect(clippy::arc_with_non_send_sync, reason = "the `vhost` crate takes an `Arc`")]
         let handled = Arc::new(Mutex::new(blank));
         let handler = BackendReqHandler::from_stream(socket.try_clone()?, Arc::clone(&handled));
         Ok(Self {
             socket,
+            is_relayed,
+            handed_over: None,
             handler,
             handled,
             front: Front::Unknown,
@@ -116,6 +128,11 @@ impl Control {
         }
         if self.front == Front::Incomplete || (self.is_stopping() && !is_drained) {
             return Ok(false);
+        }
+        if self.front == Front::HandOver {
+            self.handed_over = Some(relay::take_hand_over(&self.socket)?);
+            self.front = Front::Unknown;
+            return Ok(true);
         }
         if self.files.is_empty() {
             self.copy_files()?;
@@ -177,6 +194,7 @@ impl Control {
         match FrontendReq::try_from(code) {
             _ if body_bytes > MAX_MSG_SIZE => Err(Violation::from(Error::OversizedMsg).into()),
             _ if body_bytes > body.len() => Ok(Front::Incomplete),
+            _ if code == relay::HAND_OVER && self.is_relayed => Ok(Front::HandOver),
             Ok(FrontendReq::GET_VRING_BASE | FrontendReq::RESET_OWNER) => Ok(Front::Stop),
             Ok(FrontendReq::REM_MEM_REG | FrontendReq::SET_MEM_TABLE) => Ok(Front::Stop),
             _ => Ok(Front::Message),

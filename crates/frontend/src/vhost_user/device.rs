@@ -140,6 +140,10 @@ impl Device {
         self.lacks_memory = !rings.all(|ring| ring.is_inside(&self.memory));
     }
 
+    pub fn is_broken(&self) -> bool {
+        self.broken
+    }
+
     fn is_halted(&self) -> bool {
         self.broken || self.lacks_memory
     }

@@ -1,6 +1,7 @@
 //! One vhost-user connection: its socket, its device and its requests.
 
 use std::io;
+use std::ops::Range;
 use std::os::unix::net::UnixStream;
 
 use tandem_protocol::{Export, GuestError, GuestOp, ReadData};
@@ -10,7 +11,7 @@ use super::device::Device;
 use super::traffic::Traffic;
 use super::{Kicks, Reaper, Violation};
 use crate::budget::{Class, Permit};
-use crate::connection::{Connection, Hangup, Intake, Needs, Session};
+use crate::connection::{Connection, Hangup, Intake, Needs, RingState, Session};
 
 /// The tag of [`GuestOp::Arrive`], whose answer nobody waits for.
 const ARRIVAL: u64 = u64::MAX;
@@ -22,11 +23,13 @@ pub struct Server {
     device: Device,
     /// Requests may have completed since the guest was last considered for an interrupt.
     unannounced: bool,
+    ring_state: RingState,
 }
 
 impl Server {
     pub fn new(
         socket: UnixStream,
+        is_relayed: bool,
         export: &Export,
         kicks: Kicks,
         reaper: &Reaper,
@@ -34,11 +37,26 @@ impl Server {
         let [device, blank] =
             [(); 2].map(|()| Device::new(export.clone(), kicks.clone(), reaper.clone()));
         Ok(Self {
-            control: Control::new(socket, blank, reaper.clone())?,
+            control: Control::new(socket, is_relayed, blank, reaper.clone())?,
             device,
             traffic: Traffic::default(),
             unannounced: false,
+            ring_state: RingState::Stopped,
         })
+    }
+
+    /// Returns whether the state has changed. Rings that stop while they resume still hold what they
+    /// had inherited.
+    #[cold]
+    fn review_ring_state(&mut self) -> bool {
+        let state = match (self.ring_state, self.device.is_running()) {
+            (RingState::Resuming, false) => RingState::Resuming,
+            (_, false) => RingState::Stopped,
+            (RingState::Running, true) => RingState::Running,
+            (_, true) if self.traffic.has_repeated_writes(&self.device) => RingState::Running,
+            (_, true) => RingState::Resuming,
+        };
+        std::mem::replace(&mut self.ring_state, state) != state
     }
 
     fn check_memory(&self) -> Result<(), Hangup> {
@@ -54,7 +72,8 @@ impl Connection for Server {
     fn poll(&mut self, session: &Session, intake: &mut Intake) -> Result<bool, Hangup> {
         let Self { control, device, traffic, .. } = self;
         let is_empty = traffic.is_drained() && !traffic.has_waiting();
-        let mut progressed = control.poll(device, is_empty)?;
+        let had_message = control.poll(device, is_empty)?;
+        let mut progressed = had_message;
         if device.arrived
             && let Some(permit) = session.budget.admit(Class::SmallRead, 0)
         {
@@ -77,6 +96,11 @@ impl Connection for Server {
             let tended = traffic.tend_transfers(device, session, intake);
             progressed |= device.contain(tended).unwrap_or(true);
             device.announce();
+        }
+        if had_message || self.ring_state == RingState::Resuming {
+            intake.has_device_changed =
+                self.review_ring_state() || self.control.handed_over.is_some();
+            progressed |= intake.has_device_changed;
         }
         self.check_memory().map(|()| progressed)
     }
@@ -106,6 +130,22 @@ impl Connection for Server {
         if is_relayed {
             self.control.announce_size(size_bytes);
         }
+    }
+
+    fn set_serial(&mut self, serial: Option<String>) {
+        self.device.export.serial = serial;
+    }
+
+    fn ring_state(&self) -> RingState {
+        self.ring_state
+    }
+
+    fn repeatable_writes(&self, range: &Range<u64>) -> Vec<u64> {
+        self.traffic.submitted_writes(range)
+    }
+
+    fn take_handed_over(&mut self) -> Option<UnixStream> {
+        self.control.handed_over.take()
     }
 
     fn dismiss(&mut self) {

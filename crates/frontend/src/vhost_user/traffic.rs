@@ -38,6 +38,8 @@ pub struct Traffic {
     taken: u64,
     /// Those that have left their rings, and have not been answered. It is stale while the device is empty.
     writes: Ranges,
+    /// While the device resumes: `taken` when its rings had given up all that they had inherited.
+    inherited_below: Option<u64>,
 }
 
 /// Ranges that are not empty, and may overlap. A guest can keep thousands of writes waiting, so the
@@ -111,6 +113,32 @@ impl Traffic {
     /// Whether nothing more can leave the rings until something is answered.
     pub fn is_full(&self) -> bool {
         self.waiting_descriptors >= MAX_WAITING_DESCRIPTORS
+    }
+
+    /// The tags of the writes over `range` that the host has.
+    pub fn submitted_writes(&self, range: &Range<u64>) -> Vec<u64> {
+        if self.writes.count_over(range) == 0 {
+            return Vec::new();
+        }
+        let overlaps = |it: &Request| it.command.written().is_some_and(|it| overlap(&it, range));
+        self.submitted.iter().filter(|(_, it)| overlaps(it)).map(|(tag, _)| tag as u64).collect()
+    }
+
+    /// Whether every write that was in the rings as they started has finished. Ask after each turn
+    /// until it has.
+    pub fn has_repeated_writes(&mut self, device: &Device) -> bool {
+        // Neither a device that is full of reads nor a broken one may keep others waiting for ever.
+        if device.has_inherited() && !self.is_full() && !device.is_broken() {
+            self.inherited_below = None;
+            return false;
+        }
+        let below = *self.inherited_below.get_or_insert(self.taken);
+        let waiting = self.waiting.iter().flatten().map(|(it, _)| it);
+        let begun = self.submitted.iter().map(|(_, it)| it).chain(self.transfers.requests());
+        let is_inherited_write = |it: &Request| it.number < below && it.command.written().is_some();
+        let is_done = !waiting.chain(begun).any(is_inherited_write);
+        self.inherited_below.take_if(|_| is_done);
+        is_done
     }
 
     /// One turn of reading the rings and submitting what fits. Returns whether it got anywhere.
@@ -305,7 +333,7 @@ impl Traffic {
             .flat_map(|queue| queue.drain(..))
             .for_each(|(it, _)| device.put_back(it));
         self.held.drain(..).for_each(|it| device.put_back(it.request));
-        self.waiting_descriptors = 0;
+        (self.waiting_descriptors, self.inherited_below) = (0, None);
     }
 }
 

@@ -106,6 +106,10 @@ impl Transfers {
         self.all.is_empty()
     }
 
+    pub fn requests(&self) -> impl Iterator<Item = &Request> {
+        self.all.iter().map(|(_, it)| &it.request)
+    }
+
     pub fn begin_write(&mut self, request: Request, permit: Permit, offset: u64, memory: &Memory) {
         let unfilled = buffer::take(request.data.len());
         let data = Data::Write { offset, unfilled, parts: Vec::new() };

@@ -1,6 +1,7 @@
 //! The front ends, over real sockets, in front of disks that live in memory.
 #![allow(clippy::unwrap_used)]
 
+mod company;
 mod descriptors;
 mod guest_memory;
 mod hostile_vmm;

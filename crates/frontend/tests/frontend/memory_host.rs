@@ -20,7 +20,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn export(name: &str, generation: u64) -> Export {
     let disk = DiskId(name.bytes().map(u64::from).sum());
-    Export { disk, name: name.into(), size_bytes: DISK_BYTES, generation: Generation(generation) }
+    Export::new(disk, name.into(), DISK_BYTES, Generation(generation))
 }
 
 pub fn addresses(socket_dir: &Path, name: &str, generation: u64) -> Addresses {

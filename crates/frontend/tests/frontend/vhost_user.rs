@@ -6,13 +6,14 @@ use std::os::unix::net::UnixStream;
 use std::thread;
 
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, getpid, pidfd_getfd, pidfd_open};
+use tandem_protocol::Export;
 use tempfile::tempdir;
 use vhost::VhostBackend;
 use vhost::vhost_user::VhostUserFrontend;
 use virtio_bindings::virtio_blk::*;
 use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
-use crate::memory_host::{DISK_BYTES, MemoryHost, wait_until};
+use crate::memory_host::{DISK_BYTES, MemoryHost, export, wait_until};
 use crate::raw_nbd::RawNbd;
 use crate::raw_vhost::*;
 
@@ -66,6 +67,19 @@ fn invalid_requests_fail_and_the_device_goes_on() {
     assert_eq!(guest.ask(0, 99, 0, &[]), VIRTIO_BLK_S_UNSUPP);
     assert_eq!(guest.ask(0, VIRTIO_BLK_T_GET_ID, 0, &[(DATA, 20, WRITABLE)]), OK);
     assert_eq!(guest.peek(DATA, 2), b"a\0");
+}
+
+#[test]
+fn a_guest_reads_the_serial_number_that_its_disk_has_been_given() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (early, _vmm) = Guest::boot(&host, "a");
+    host.export_disk(Export { serial: Some("data".into()), ..export("a", 1) });
+    let (late, _vmm) = Guest::boot(&host, "a");
+    for guest in [early, late] {
+        assert_eq!(guest.ask(0, VIRTIO_BLK_T_GET_ID, 0, &[(DATA, 20, WRITABLE)]), OK);
+        assert_eq!(guest.peek(DATA, 5), b"data\0");
+    }
 }
 
 #[test]

@@ -27,9 +27,20 @@ pub struct Export {
     /// it for life. So a guest dies with its attachment, however often it reconnects, even if the
     /// disk later returns to this host. A checkpoint's export has the checkpoint's id here.
     pub generation: Generation,
+    /// Whether several QEMUs may use it at once.
+    #[serde(default)]
+    pub is_shared: bool,
+    /// The serial number that guests see over vhost-user, if that is not the start of its name.
+    #[serde(default)]
+    pub serial: Option<String>,
 }
 
 impl Export {
+    /// An export with none of the operator's settings.
+    pub fn new(disk: DiskId, name: String, size_bytes: u64, generation: Generation) -> Self {
+        Self { disk, name, size_bytes, generation, is_shared: false, serial: None }
+    }
+
     /// Whether it is a checkpoint's, and not an attachment's.
     pub fn is_read_only(&self) -> bool {
         self.generation.is_checkpoint()
@@ -51,6 +62,8 @@ pub struct Clients {
     pub generation: Generation,
     /// The connections that are stamped with it.
     pub count: usize,
+    /// A vhost-user client that has yet to repeat its unfinished writes. Others' reads wait for it.
+    pub awaited_pid: Option<i32>,
     /// The QEMU that has that attachment, even if it has yet to reconnect after a restart.
     pub qemu: Option<ConnectedQemu>,
 }

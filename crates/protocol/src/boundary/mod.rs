@@ -87,6 +87,8 @@ pub enum Event {
     Guest(GuestRequest),
     /// A client has connected or gone.
     Clients(Clients),
+    /// A process has been turned away at one of a disk's addresses.
+    ClientRefused { disk: DiskId, reason: String },
     /// An earlier run exported this disk, last under this generation, and its guests may still be
     /// reconnecting. The host exports the disk again, or withdraws it once it knows that it is over.
     FormerExport { disk: DiskId, generation: Generation },
@@ -147,6 +149,7 @@ impl Event {
         match self {
             Self::Guest(GuestRequest { disk, .. })
             | Self::Clients(Clients { disk, .. })
+            | Self::ClientRefused { disk, .. }
             | Self::FormerExport { disk, .. } => with(*disk),
             Self::Entry(stored) => with(stored.disk),
             Self::Message { message, .. } => {

@@ -80,7 +80,7 @@ impl Disk {
             let Checkpoint { id, size_bytes, host, .. } = entry.held_checkpoint()?;
             let name = entry.spec.name.clone();
             let is_here = host == me || entry.owner.is_some_and(|it| it.host == me);
-            is_here.then_some(Export { disk: self.id, name, size_bytes, generation: id })
+            is_here.then_some(Export::new(self.id, name, size_bytes, id))
         });
         self.exported_checkpoint.set(export.as_ref().map(|it| it.generation));
         export.into_iter().for_each(|export| self.node.act(Action::Export(export)));

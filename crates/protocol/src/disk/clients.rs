@@ -1,15 +1,38 @@
 //! What a host knows of the clients of a disk's export, in this run and from earlier ones.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use tandem_log::DiskId;
 
 use super::Disk;
 use crate::limits::CLIENTS_RETURN_WITHIN;
 use crate::node::{Node, Stage};
-use crate::{Action, Clients, Entry, Generation};
+use crate::{Action, Clients, DiskReport, Entry, Generation};
+
+/// How long a disk's report mentions a process that was turned away.
+const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(600);
 
 impl Disk {
+    pub fn note_refused_client(&self, reason: String) {
+        self.refused_client.replace(Some((self.node.now(), reason)));
+    }
+
+    /// Adds what the operator should know of the disk's clients.
+    pub(super) fn add_notes_on_clients(&self, report: &mut DiskReport) {
+        let awaited = self.clients.get().and_then(|it| it.awaited_pid).map(|pid| {
+            format!(
+                "other clients' reads wait until process {pid} has repeated the vhost-user writes \
+                 that it had in flight; let its guest run, or stop it"
+            )
+        });
+        let refusal = self.refused_client.borrow().clone();
+        let recent = refusal.filter(|(at, _)| self.node.now() < *at + REFUSAL_SHOWN_FOR);
+        let notes = [report.detail.take(), awaited, recent.map(|(_, reason)| reason)];
+        report.detail =
+            notes.into_iter().flatten().reduce(|all, next| format!("{all}. Also: {next}"));
+    }
+
     pub fn count_clients(self: &Rc<Self>, clients: Clients) {
         let was_closed = self.ticket_gate.is_closed();
         let before = self.clients.replace(Some(clients));

@@ -200,23 +200,24 @@ impl Disk {
         let entry = self.entry().filter(|entry| entry.attachment.is_some());
         let Some(entry) = entry else { return self.withdraw() };
         let Some(right) = self.attached().or(self.incoming()) else { return };
-        let size_bytes = entry.usable_bytes();
-        if let Some(export) = &mut *self.export.borrow_mut()
-            && export.generation == right.generation
+        let DiskSpec { name, is_shared, serial, .. } = entry.spec.clone();
+        let (size_bytes, generation) = (entry.usable_bytes(), right.generation);
+        let mut export = Export { disk: self.id, name, size_bytes, generation, is_shared, serial };
+        if let Some(offered) = &mut *self.export.borrow_mut()
+            && offered.generation == generation
         {
-            if export.size_bytes < size_bytes {
-                export.size_bytes = size_bytes;
-                self.node.act(Action::Export(export.clone()));
+            export.size_bytes = size_bytes.max(offered.size_bytes);
+            if *offered != export {
+                offered.clone_from(&export);
+                self.node.act(Action::Export(export));
             }
             return;
         }
-        let name = entry.spec.name.clone();
         for other in self.node.disks.borrow().values().filter(|other| other.id != self.id) {
-            if other.export.borrow().as_ref().is_some_and(|export| export.name == name) {
+            if other.export.borrow().as_ref().is_some_and(|it| it.name == export.name) {
                 other.withdraw();
             }
         }
-        let export = Export { disk: self.id, name, size_bytes, generation: right.generation };
         self.export.replace(Some(export.clone()));
         self.expect_clients_back(right.generation);
         self.node.act(Action::Export(export));

@@ -66,6 +66,8 @@ pub fn attached_entry() -> Entry {
         volume: Volume { uri: "d".into(), identity: None, journal_bytes: 1 << 20 },
         write_limit: None,
         weight: 1,
+        is_shared: false,
+        serial: None,
         unknown: Default::default(),
     };
     moved(&Entry::new(spec), 1, 2)

@@ -40,6 +40,11 @@ impl Relay {
     pub fn kill(self) -> Result<()> {
         Ok(self.0.signal(Signal::KILL)?)
     }
+
+    /// Waits until it has handed all of its connections to the next daemon's relay.
+    pub fn wait_for_exit(self) -> Result<()> {
+        wait_until("the relay to exit", || !self.0.is_alive())
+    }
 }
 
 impl Cluster {

@@ -6,6 +6,7 @@ mod libvirt;
 mod long_migrations;
 mod qmp;
 mod random_migrations;
+mod sharing;
 mod stale;
 mod trim;
 mod vm;
@@ -14,6 +15,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 use image::Image;
+use sharing::*;
 use stale::*;
 use tandem_admin::{Config, Operator};
 use tandem_cluster::harness::{Attachment, Cluster, run_tool};
@@ -49,6 +51,10 @@ over_each_front_end! {
     a_databases_checkpoint_checks_clean_from_its_export_and_from_the_volume,
     a_forced_out_guest_gets_errors_at_its_printed_address_when_the_disk_returns,
     a_forced_out_guest_gets_errors_at_the_fixed_address_when_the_disk_returns,
+    a_second_qemu_is_refused_at_every_address_unless_the_disk_is_shared,
+    a_qemu_that_has_yet_to_reconnect_keeps_its_place,
+    a_guest_can_be_started_again_as_soon_as_it_is_killed,
+    a_qemu_that_closes_the_disk_gives_up_its_place,
 }
 
 fn a_guest_migrates_around_the_cluster_with_dirty_data(site: &Site) -> Result<()> {

@@ -42,6 +42,12 @@ impl Machine<'_> {
         self.launch(disk, "")
     }
 
+    /// Opens the disk, and runs no guest. It fails if the disk is refused.
+    pub fn boot_paused(&self, disk: &Attachment) -> Result<Vm> {
+        let mut vm = self.launch(disk, "-S")?;
+        vm.call("query-status", json!({})).map(|_| vm)
+    }
+
     /// Starts the destination of a live migration.
     pub fn await_migration(&self, disk: &Attachment) -> Result<Vm> {
         let mut vm = self.launch(disk, "-incoming defer")?;
@@ -179,6 +185,15 @@ impl Vm {
             ensure!(output.contains("I/O error"), "{output}");
             Ok(())
         })
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.process.child.id()
+    }
+
+    /// Runs a command of QEMU's monitor.
+    pub fn call(&mut self, command: &str, arguments: Value) -> Result<Value> {
+        self.qmp.call(command, arguments)
     }
 
     /// Sends QEMU a signal.

@@ -154,7 +154,8 @@ impl World {
     }
 
     fn report_clients(&mut self, like: Connection, count: usize, qemu: Option<ConnectedQemu>) {
-        let clients = Clients { disk: like.disk, generation: like.stamp, count, qemu };
+        let clients =
+            Clients { disk: like.disk, generation: like.stamp, count, qemu, awaited_pid: None };
         self.agenda.after(Duration::ZERO, Step::Deliver(like.process, Event::Clients(clients)));
     }
 

@@ -246,6 +246,11 @@ impl Connection<'_> {
                 set_timeouts(&socket)?;
                 let former = std::mem::replace(&mut *self.sockets.vmm.lock(), Arc::new(socket));
                 self.identify_peer()?;
+                // The daemon has seen only the earlier relay, and must know which process it serves.
+                match message::hand_over(&self.sockets.daemon, &self.sockets.vmm()) {
+                    Err(error) if !is_hangup(&error) => return Err(error),
+                    _ => {}
+                }
                 former.shutdown(Shutdown::Both).map(|()| None)
             }
             Received::Dismissal | Received::NewSize(_) => Err(malformed("an unknown message")),

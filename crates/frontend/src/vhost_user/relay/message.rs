@@ -27,7 +27,7 @@ const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(MAX_ATTACHED_FD_ENT
 pub const FIRST_REGION_AT: usize = 8;
 /// Tandem's own messages, far from the protocol's numbers. Relays of different releases
 /// exchange the first, so it must never change.
-const HAND_OVER: u32 = 0x7a9e_0001;
+pub const HAND_OVER: u32 = 0x7a9e_0001;
 const DISMISSAL: u32 = 0x7a9e_0002;
 const NEW_SIZE: u32 = 0x7a9e_0003;
 
@@ -56,6 +56,14 @@ pub fn malformed(what: &str) -> io::Error {
 
 pub fn hand_over(successor: &UnixStream, vmm: &UnixStream) -> io::Result<()> {
     send(successor, ByteValued::as_slice(&[HAND_OVER, PROTOCOL_VERSION, 0]), &[vmm.as_fd()])
+}
+
+/// Reads a hand-over that is at the front of `socket`.
+pub fn take_hand_over(socket: &UnixStream) -> io::Result<UnixStream> {
+    match Received::read(socket)? {
+        Received::HandOver(vmm) => Ok(vmm),
+        _ => Err(malformed("an unknown message")),
+    }
 }
 
 /// Tells the relay that the daemon is about to close `socket`, and has not died.

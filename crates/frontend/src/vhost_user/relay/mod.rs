@@ -40,7 +40,7 @@ use tandem_protocol::{Export, Generation};
 
 use self::address_space::AddressSpace;
 use self::connection::Sockets;
-pub(super) use self::message::{announce_size, dismiss};
+pub(super) use self::message::{HAND_OVER, announce_size, dismiss, take_hand_over};
 use crate::closer::Interruptions;
 use crate::connection::Complaints;
 

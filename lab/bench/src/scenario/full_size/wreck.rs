@@ -109,6 +109,8 @@ fn entry(id: DiskId, owner: Identity) -> Entry {
         name,
         write_limit: None,
         weight: 1,
+        is_shared: false,
+        serial: None,
         unknown: Default::default(),
     });
     entry.generation = Generation(1);

@@ -1,0 +1,53 @@
+//! The serial numbers that guests see over vhost-user, and make `/dev/disk/by-id` from.
+
+use tandem_protocol::{DiskSpec, Generation, SECOND_FORMAT, SERIAL_BYTES};
+
+use super::Operator;
+use crate::Error;
+use crate::error::Result;
+
+impl Operator {
+    /// Changes a disk's serial number. A running guest sees that when it next asks.
+    pub async fn set_serial(&self, name: &str, serial: &str) -> Result<()> {
+        let is_allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
+        if !(1..=SERIAL_BYTES).contains(&serial.len()) || !serial.chars().all(is_allowed) {
+            return Err(Error::BadSerial(serial.into()));
+        }
+        if !self.hosts_know_serials().await? {
+            return Err(Error::SerialNeedsCommit);
+        }
+        self.change_settings(name, |entry| entry.spec.serial = Some(serial.into())).await.map(drop)
+    }
+
+    /// Gives a new disk a serial number of its own, if the start of its name is another's. This
+    /// follows the disk's creation, so of two that are made at once, at least one sees the other.
+    pub(super) async fn ensure_own_serial(&self, spec: DiskSpec) -> Result<DiskSpec> {
+        if spec.serial.is_some()
+            || spec.name.len() < SERIAL_BYTES
+            || !self.hosts_know_serials().await?
+        {
+            return Ok(spec);
+        }
+        let disks = self.with_retries(|| self.registry.disks()).await?;
+        let mut others = disks.iter().map(|it| &it.entry.spec).filter(|it| it.id != spec.id);
+        if !others.any(|it| it.serial_number() == spec.serial_number()) {
+            return Ok(spec);
+        }
+        self.change_settings(&spec.name, |entry| {
+            // The command may be a repetition, and a guest may know the disk by now.
+            if entry.generation == Generation::NONE {
+                entry.spec.serial.get_or_insert_with(|| digest_of(&spec.name));
+            }
+        })
+        .await
+    }
+
+    async fn hosts_know_serials(&self) -> Result<bool> {
+        Ok(self.with_retries(|| self.registry.format()).await? >= SECOND_FORMAT)
+    }
+}
+
+/// The start of a long name, and a checksum of all of it.
+fn digest_of(name: &str) -> String {
+    format!("{name:.11}-{:08x}", tandem_log::checksum(name.as_bytes()))
+}

@@ -1,0 +1,149 @@
+//! Which processes use a disk's latest attachment, whether they are connected or expected back.
+
+use std::collections::BTreeSet;
+
+use mio::net::UnixStream;
+use tandem_log::DiskId;
+use tandem_protocol::Clients;
+
+use super::{Client, Frontends};
+use crate::connection::{Hangup, RingState};
+use crate::listener::Protocol;
+use crate::offer_log::Attendance;
+use crate::process::{self, Process};
+use crate::qemu::Qemu;
+
+impl Client {
+    fn may_repeat_writes(&self) -> bool {
+        self.is_awaited || self.connection.ring_state() != RingState::Stopped
+    }
+
+    /// Whether it was the client that ended the connection. Its relay's death looks the same, except
+    /// on the client's own socket.
+    fn has_left(&self, hangup: &Hangup) -> bool {
+        match &self.relayed {
+            Some(vmm) => process::has_hung_up(&**vmm),
+            None => matches!(hangup, Hangup::Left),
+        }
+    }
+}
+
+impl Frontends {
+    /// The next change in the clients of a disk's attachment. Call it after [`Self::poll`], and
+    /// before the host gets that poll's requests, because it also records them for the next run.
+    pub fn next_client_count(&mut self) -> Option<Clients> {
+        loop {
+            let disk = self.recount.pop_first()?;
+            let Some(offer) = self.offers.get(&disk) else { continue };
+            let (export, attendance) = (&offer.export, self.attendance(disk));
+            if let Err(error) = self.directory.lock().log.set_attendance(export, attendance) {
+                tracing::debug!(disk = export.name, %error, "cannot note the disk's clients");
+            }
+            let count = self.present_clients(disk).count() + offer.absentees.count_nbd();
+            let awaited_pid = self.awaited(disk).first().map(|it| it.pid);
+            return Some(Clients {
+                disk,
+                generation: export.generation,
+                count,
+                awaited_pid,
+                qemu: None,
+            });
+        }
+    }
+
+    /// The connections of a disk's latest attachment.
+    pub(super) fn present_clients(&self, disk: DiskId) -> impl Iterator<Item = &Client> + Clone {
+        let latest = self.offers[&disk].export.generation;
+        self.clients(disk).filter(move |it| it.generation() == latest)
+    }
+
+    /// The QEMUs that have a disk's latest attachment. One may be listed more than once.
+    pub(super) fn qemus(&self, disk: DiskId) -> impl Iterator<Item = Qemu> {
+        let absent = self.offers[&disk].absentees.iter().filter_map(|it| it.qemu);
+        self.present_clients(disk).filter_map(|it| it.qemu).chain(absent)
+    }
+
+    /// The vhost-user clients that have yet to repeat the writes that they had in flight.
+    pub(super) fn awaited(&self, disk: DiskId) -> BTreeSet<Process> {
+        let absent = self.offers[&disk].absentees.iter().filter(|it| it.may_repeat_writes);
+        let resuming = self.present_clients(disk).filter(|it| it.is_awaited);
+        resuming.filter_map(|it| it.process).chain(absent.map(|it| it.process)).collect()
+    }
+
+    fn attendance(&self, disk: DiskId) -> Attendance {
+        let mut attendance = Attendance::default();
+        for client in self.present_clients(disk) {
+            if let Some(process) = client.process {
+                attendance.add(process, client.protocol, client.may_repeat_writes());
+            }
+        }
+        for absentee in self.offers[&disk].absentees.iter() {
+            attendance.add(absentee.process, absentee.protocol, absentee.may_repeat_writes);
+        }
+        attendance
+    }
+
+    /// Takes note of the process that is behind a connection.
+    pub(super) fn identify(&mut self, key: usize, process: Option<Process>) {
+        let client = self.client(key).expect("only a client is identified");
+        let (disk, generation, protocol) =
+            (client.session.export.disk, client.generation(), client.protocol);
+        let offer = self.offers.get_mut(&disk).expect("a client has an offer");
+        let is_awaited = generation == offer.export.generation
+            && process.is_some_and(|it| offer.absentees.has_returned(it, protocol));
+        let client = self.client(key).expect("only a client is identified");
+        let is_awaited = is_awaited || client.is_awaited && client.process == process;
+        (client.process, client.qemu) = (process, process.and_then(Qemu::recognise));
+        client.is_awaited = is_awaited && client.connection.ring_state() != RingState::Running;
+        self.clients_changed(disk);
+    }
+
+    /// Follows a vhost-user connection's turn in which its rings have started or stopped, or an
+    /// earlier daemon's relay has handed its VMM over.
+    pub(super) fn device_changed(&mut self, key: usize) {
+        let Some(client) = self.client(key) else { return };
+        client.is_awaited &= client.connection.ring_state() != RingState::Running;
+        let disk = client.session.export.disk;
+        match (client.connection.take_handed_over(), &mut client.relayed) {
+            (Some(vmm), Some(relayed)) => {
+                let process = process::client_behind(&vmm);
+                *relayed = relayed.closer().guard(UnixStream::from_std(vmm));
+                self.identify(key, process);
+            }
+            _ => self.clients_changed(disk),
+        }
+    }
+
+    /// Takes note that a connection has ended. A VMM that did not end it keeps its place.
+    pub(super) fn client_gone(&mut self, client: &Client, hangup: &Hangup) {
+        let (disk, protocol) = (client.session.export.disk, client.protocol);
+        let is_back = |process| {
+            self.present_clients(disk).any(|it| (it.process, it.protocol) == (process, protocol))
+        };
+        if protocol == Protocol::VhostUser
+            && client.generation() == self.offers[&disk].export.generation
+            && !client.has_left(hangup)
+            && let Some(process) = client.process.filter(|_| !is_back(client.process))
+        {
+            let offer = self.offers.get_mut(&disk).expect("a client has an offer");
+            offer.absentees.add(process, protocol, client.may_repeat_writes());
+        }
+        self.held_reads.forget_writes_of(client.session.key);
+        self.clients_changed(disk);
+    }
+
+    /// Reads wait while a process other than their own is awaited. They could otherwise see the first
+    /// try of a write, which its second would later undo.
+    pub(super) fn clients_changed(&mut self, disk: DiskId) {
+        let awaited = self.awaited(disk);
+        let latest = self.offers[&disk].export.generation;
+        for client in self.clients(disk) {
+            let is_another = |it: &Process| Some(*it) != client.process;
+            let must_wait = client.generation() == latest && awaited.iter().any(is_another);
+            client.session.budget.pause_reads(must_wait);
+        }
+        self.release_reads();
+        self.recount.insert(disk);
+        self.stirred = true;
+    }
+}

@@ -1,0 +1,141 @@
+//! Several processes on one host that want the same attachment.
+
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tandem_cluster::harness::{Attachment, KillOnDrop, run_tool, wait_for};
+
+use crate::vm::{FrontEnd, Machine, Vm};
+use crate::{DISK, Site};
+
+impl Site {
+    fn wait_for_note(&self, words: &str) -> Result<()> {
+        let has_note = |detail: &String| detail.contains(words);
+        self.cluster.wait_for_disk(DISK, words, |it| it.detail.iter().any(has_note)).map(drop)
+    }
+
+    fn expect_refusal(&self, front_end: FrontEnd, address: &Attachment, holder: &Vm) -> Result<()> {
+        let second = Machine { front_end, ..self.machine("churn") }.boot_paused(address);
+        assert!(second.is_err(), "a second QEMU was served over {front_end:?}");
+        self.wait_for_note(&format!("because QEMU process {} has the disk", holder.pid()))
+    }
+
+    /// Kills the daemon and its relay, so that a vhost-user guest must reconnect by itself.
+    fn crash_with_relay(&self) -> Result<()> {
+        let relay = self.cluster.relay_of("h1")?;
+        self.cluster.kill("h1")?;
+        relay.kill()?;
+        self.cluster.start("h1")
+    }
+
+    fn reader(&self) -> Command {
+        let mut tool = Command::new("qemu-io");
+        tool.args(["-f", "raw", "-c", "read 0 512", &self.at_h1.nbd]).stdout(Stdio::null());
+        tool
+    }
+}
+
+pub fn a_second_qemu_is_refused_at_every_address_unless_the_disk_is_shared(
+    site: &Site,
+) -> Result<()> {
+    let first = site.boot_churning()?;
+    for address in [&site.at_h1, &site.at_h1.fixed(DISK)?] {
+        for front_end in [FrontEnd::Nbd, FrontEnd::VhostUser] {
+            site.expect_refusal(front_end, address, &first)?;
+        }
+    }
+    assert!(site.cluster.status()?["problems"].to_string().contains("--shared"));
+    run_tool(&mut site.reader())?;
+
+    site.cluster.run(&["disk", "set", DISK, "--shared"])?;
+    let second = wait_for("a second QEMU", || site.machine("churn").boot_paused(&site.at_h1))?;
+    // Those that have the disk keep it, also through a restart.
+    let spec: Value = site.cluster.json(&["disk", "set", DISK, "--shared=false"])?;
+    assert_eq!(spec["shared"], false);
+    site.crash_under(&first, "h1")?;
+    second.kill()?;
+    site.expect_refusal(site.front_end, &site.at_h1, &first)
+}
+
+pub fn a_qemu_that_has_yet_to_reconnect_keeps_its_place(site: &Site) -> Result<()> {
+    let first = site.boot_churning()?;
+    first.signal(Signal::STOP)?;
+    // The second time, the daemon that dies has never seen that QEMU either.
+    for _ in 0..2 {
+        site.crash_with_relay()?;
+        site.expect_refusal(FrontEnd::Nbd, &site.at_h1, &first)?;
+    }
+    first.signal(Signal::CONT)?;
+    first.expect_work()
+}
+
+pub fn a_guest_can_be_started_again_as_soon_as_it_is_killed(site: &Site) -> Result<()> {
+    let mut vms = vec![site.boot_churning()?];
+    for _ in 0..3 {
+        vms.last().context("there is one")?.signal(Signal::KILL)?;
+        vms.push(site.machine("churn").boot_paused(&site.at_h1.fixed(DISK)?)?);
+    }
+    Ok(())
+}
+
+pub fn a_qemu_that_closes_the_disk_gives_up_its_place(site: &Site) -> Result<()> {
+    site.cluster.create_disk("root", "16M")?;
+    let mut first = site.machine("churn").boot_paused(&site.cluster.attach("root", "h2")?)?;
+    let socket = site.at_h1.vhost_user.as_ref().context("there is no socket")?;
+    let (plug, unplug) = if let FrontEnd::Nbd = site.front_end {
+        let server = json!({"type": "unix", "path": socket.with_extension("nbd")});
+        let node = json!({"driver": "nbd", "node-name": "extra", "server": server});
+        (("blockdev-add", node), ("blockdev-del", json!({"node-name": "extra"})))
+    } else {
+        let data = json!({"addr": {"type": "unix", "data": {"path": socket}}, "server": false});
+        let chardev = json!({"id": "extra", "backend": {"type": "socket", "data": data}});
+        (("chardev-add", chardev), ("chardev-remove", json!({"id": "extra"})))
+    };
+    first.call(plug.0, plug.1)?;
+    site.expect_refusal(FrontEnd::Nbd, &site.at_h1, &first)?;
+    if let FrontEnd::VhostUser = site.front_end {
+        // The daemon must also notice that on a connection that it has been handed.
+        let relay = site.cluster.relay_of("h1")?;
+        site.cluster.kill("h1")?;
+        site.cluster.start("h1")?;
+        relay.wait_for_exit()?;
+    }
+    first.call(unplug.0, unplug.1)?;
+    wait_for("the disk to be free", || site.machine("churn").boot_paused(&site.at_h1)).map(drop)
+}
+
+#[test]
+fn a_vhost_user_guest_keeps_its_place_when_only_its_relay_dies() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let first = site.boot_churning()?;
+        first.signal(Signal::STOP)?;
+        site.cluster.relay_of("h1")?.kill()?;
+        site.expect_refusal(FrontEnd::Nbd, &site.at_h1, &first)?;
+        first.signal(Signal::CONT)?;
+        first.expect_work()
+    })
+}
+
+#[test]
+fn after_a_restart_a_tool_reads_once_the_vhost_user_guest_has_resumed_or_exited() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let vm = site.boot_churning()?;
+        for signal in [Signal::CONT, Signal::KILL] {
+            vm.expect_work()?;
+            vm.signal(Signal::STOP)?;
+            site.crash_with_relay()?;
+            site.wait_for_note(&format!("reads wait until process {} ", vm.pid()))?;
+            let mut tool = KillOnDrop(site.reader().spawn()?);
+            // A refusal takes a second, which is far longer than a read.
+            site.expect_refusal(FrontEnd::Nbd, &site.at_h1, &vm)?;
+            assert!(tool.try_wait()?.is_none(), "the tool did not wait");
+            vm.signal(signal)?;
+            assert!(wait_for("the read", || tool.try_wait()?.context("it waits"))?.success());
+            let is_clear = |detail: &String| !detail.contains("reads wait");
+            site.cluster.wait_for_disk(DISK, "no wait", |it| it.detail.iter().all(is_clear))?;
+        }
+        Ok(())
+    })
+}
