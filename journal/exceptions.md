@@ -20,7 +20,7 @@ one of the [known issues](../docs/known-issues.md), with a script in `lab/known-
 | X14 | A slow clock lets a stale owner read. | fixed | `slow_clocks.rs`. [Each read waits for a round trip](bugs/slow-clock-lets-stale-owner-read.md), so a hit takes two to three times as long. |
 | X15 | Erased flash still counts. | fixed | `an_erased_segment_hides_its_next_record`, and `erased_flash.rs`. |
 | X16 | A disk says `lost`, and nothing is. | no fix | Each case [looks like a real loss](bugs/lost-although-nothing-is.md): `drained_disk_needs_accept_loss`, and the two `still_open_…_makes_one_loss_look_like_two`. |
-| X17 | A write takes effect twice, or in part. | mostly fixed | A vhost-user guest can no longer tell: `a_read_completes_only_after_the_writes_whose_data_it_may_have`. [A second client can](bugs/unanswered-write-takes-effect-twice.md#what-is-left): `unanswered_write_takes_effect_twice`. The rest is what any disk does: it orders no requests that are in flight together, and tears large ones. |
+| X17 | A write takes effect twice, or in part. | mostly fixed | No client can tell of a vhost-user write: `a_read_completes_only_after_the_writes_whose_data_it_may_have`. [A second client can of an NBD write](bugs/unanswered-write-takes-effect-twice.md#what-is-left): `unanswered_write_takes_effect_twice`. The rest is what any disk does: it orders no requests that are in flight together, and tears large ones. |
 | X18 | A guest forges the old copy of the fence. | fixed | `a_copy_of_the_fence_admits_nobody_to_a_lun_that_has_forgotten_its_keys`. |
 | X19 | A disk waits for a host or an operator. | no fix | The silent host may have the last acknowledged write, and a restarted one [may have older flash](host-failover.md). Going on would break promise 2. A clean restart no longer causes it: `a_standby_that_is_restarted_beside_a_dead_owner_strands_nothing`. |
 | X20 | Writes wait when nothing has room. | no fix | There is nowhere to put a second copy, and promise 4 forbids doing without. |

@@ -29,14 +29,34 @@ On real processes, the steps above gave A, B and A before the fix. With it, neit
 
 A read that overlaps a write in flight waits for it. That was not measured. Each write is entered in two sorted lists, which each read's answer searches.
 
+## A second client
+
+That rule covered only what one device sees. A second client of the disk read A, wrote B, read B, and found A after a restart, on 0.3.0.
+This was first thought to need records that name their requests. A ring has no room for such a name, and none is needed: it is enough that nobody reads the first try.
+
+- **While the daemon lives,** the answer to any client's read is held until the overlapping vhost-user writes that the host has been given have completed (`frontends/held_reads.rs`).
+  Writes that still wait in another device do not count. If they did, two devices that were both being stopped could each wait for a write that the other would never begin.
+- **After a restart, or a relay's death,** the daemon does not know which writes are in the rings. So the `.offer` file lists the clients whose devices were running. Other processes' reads are not begun
+  until each of those has finished the writes that it came back with, or has exited. `status` names the process.
+
+Only reads wait. A write of B that is answered before A is done again harms nobody, since A is then simply the later of two writes that were in flight together.
+Waiting for every vhost-user client was rejected, because a guest that had been paused before the restart would have held up its backups until it ran again.
+A process's own reads on another connection do not wait for its return, since it may be waiting for one of them before it reconnects.
+
+The first version took the relay's hand-over for a second arrival, and ended the wait early if the relay and the VMM had the same process. A test's relay does, and so the test found it.
+
+`crates/frontend/tests/frontend/company.rs` has the tests, and `after_a_restart_a_tool_reads_once_the_vhost_user_guest_has_resumed_or_exited` uses a real guest.
+With one client, a read's answer tests a counter, and a write's answer tests that no read is held. That was not timed.
+
 ## What is left
 
-The rule covers what one device sees, which is all that a guest has. A *second* client of the same disk can still see both tries: `lab/known-issues/unanswered_write_takes_effect_twice.py`.
-Holding every client's reads in the owner would hide the first try only until the daemon dies. The next one does not know of the request until its VMM is back, which may be never, and cannot make others wait for that.
-Only records that name their requests could tell it what to skip, and the name would have to be in the guest's memory, since nothing else follows a guest that migrates from a dead daemon. A ring has no room for one: a head is used again as soon as it completes,
-and its place in the ring changes whenever another request overtakes it.
+An NBD client that sends an unanswered write again after a reconnection cannot be told from one that makes a new write of the same bytes, which must take effect.
+Others cannot wait for it either, because QEMU's NBD client stays away until its guest's next request. `lab/known-issues/unanswered_write_takes_effect_twice.py` shows that.
 
-The same holds for an NBD client that sends an unanswered write again after a reconnection. That cannot be told from a new write of the same bytes, which must take effect.
+The same holds for a guest that migrates away from a dead daemon, since the destination has no record of it, and for a VMM outside the daemon's PID namespace, whose exit the daemon could not see.
+A checkpoint, and a read that a migration's destination forwards, may have the first try of a write.
+
+A guest that is paused, or resets or unplugs its device, while its daemon is down is still awaited. Others' reads then wait until the device runs again, its QEMU exits, or the disk is attached anew.
 
 The rule also gives way in two corners, so that no read waits for ever. One is a VMM that enables a ring before it has set up the next, which neither QEMU nor the relay does. The other is a device with over 16,512 descriptors waiting at a restart.
 

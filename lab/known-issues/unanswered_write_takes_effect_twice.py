@@ -1,19 +1,21 @@
-"""A vhost-user guest has a large write in flight. A second client of its disk reads the start of that, overwrites it, and reads the new data. The daemon then restarts, and carries out
-the large write again, so the block goes back to what the first read saw. The guest itself cannot tell, since its own reads wait for that write.
+"""An NBD client has a large write in flight. A second client of its disk reads the start of that, overwrites it, and reads the new data. The daemon then restarts, and the first client
+sends its unanswered write again, as QEMU does. The block goes back to what the first read saw.
 
-Cause: The new daemon finds the request in the ring, and nothing says how much of it was done.
-Remedy: Put the request's identity in each record, and skip what the log has. See journal/bugs/unanswered-write-takes-effect-twice.md."""
-from vmm import *
+Cause: Over NBD, a write that is sent again looks like a new write of the same bytes, which must take effect.
+Remedy: Use vhost-user, where every client's reads wait for such a write. See journal/bugs/unanswered-write-takes-effect-twice.md."""
+from common import *
+
+def send_large(client, answers):
+    with contextlib.suppress(Exception): answers.append(write(client, 0, b"A", 4 * M))
 
 with Cluster(hosts=3, flash_size="128M") as c:
     c.run("disk", "create", "d", "--size", "16M"); c.run("disk", "set", "d", "--write-limit", "8")
-    addresses = c.run("disk", "attach", "d", "--host", "h1")
-    guest, beside = Vmm(addresses["vhost_user"]), connect(addresses["nbd"])
-    guest.m[DATA:DATA + 4 * M] = b"A" * 4 * M; status = guest.offer("write", 0, 4 * M)
+    address, answers = c.run("disk", "attach", "d", "--host", "h1")["nbd"], []
+    first, beside = threading.Thread(target=send_large, args=(connect(address), answers)), connect(address); first.start()
     assert wait(30, lambda: read(beside, 0)[1][:1] == b"A")
     assert write(beside, 0, b"B") == 0 and read(beside, 0)[1][:1] == b"B"
-    c.kill("h1"); assert guest.m[status] == 255, "the large write was answered too soon"
+    c.kill("h1"); first.join(); assert answers != [0], "the large write was answered too soon"
     c.start("h1"); c.run("disk", "set", "d", "--write-limit", "0")
-    assert wait(60, lambda: guest.m[status] == 0)
-    last = read(connect(addresses["nbd"]), 0)[1][:1]
-finish(last == b"A", "reads of one block saw A, B and then A again, from a single write of A")
+    assert wait(60, lambda: write(connect(address), 0, b"A", 4 * M) == 0)
+    last = read(connect(address), 0)[1][:1]
+finish(last == b"A", "reads of one block saw A, B and then A again, from a write of A that was answered once")
