@@ -30,6 +30,10 @@ impl Disk {
 
     /// Ends this host's sessions whenever it has lost the disk, for as long as it watches the entry.
     pub(super) async fn keep_ending_own_sessions(self: &Rc<Self>) {
+        self.changed.until(|| self.entry().is_some()).await;
+        if self.entry().is_some_and(|entry| !entry.spec.volume.is_lun()) {
+            return std::future::pending().await;
+        }
         loop {
             self.changed.until(|| self.own_former_login().is_some()).await;
             let Some(login) = self.own_former_login() else { continue };
@@ -75,7 +79,10 @@ impl Disk {
     async fn end_sessions(self: &Rc<Self>, login: &Login, whose: SessionsOf) {
         let listing = || self.entry().filter(|entry| entry.logins.iter().any(|it| it == login));
         let (mut pause, mut has_ended) = (FIRST_PAUSE, false);
-        while let Some(entry) = listing() {
+        loop {
+            // A host that is cut off from the registry would go on ending the sessions of a new owner.
+            let _ = self.refresh().await;
+            let Some(entry) = listing() else { return };
             if !has_ended {
                 let volume = Arc::new(entry.spec.volume.clone());
                 match self.node.end_sessions(volume, whose.clone()).await {
