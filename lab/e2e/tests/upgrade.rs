@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
-use tandem_cluster::harness::{Cluster, DiskView, TIMEOUT, run_tool, wait_for, wait_until};
+use tandem_cluster::harness::{Cluster, DiskView, San, TIMEOUT, run_tool, wait_for, wait_until};
 use tandem_guest::{Client, Error, Stamp};
 
 const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
@@ -177,6 +177,41 @@ fn blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade() -> Re
     cluster.wait_until_up("h3")?;
     ensure!(Client::connect(&uri, TIMEOUT)?.read(0, 4096)? == [1; 4096]);
     Ok(())
+}
+
+#[test]
+#[ignore = "this is `make upgrades`"]
+fn a_dead_owner_of_the_last_release_keeps_its_lun_reserved_until_it_is_upgraded() -> Result<()> {
+    let (old, new) = (&*previous()?, Path::new(TANDEM));
+    let (san, cluster) = (San::lio(96 << 20)?, Cluster::builder(old).flash_size("32M").up()?);
+    cluster.run(&["disk", "add", "vm", "--size", "16M", "--volume", &san.uri()])?;
+    cluster.stop("h2")?;
+    cluster.start_as("h2", new)?;
+    cluster.wait_until_up("h2")?;
+    let stale_sessions_are = |hosts: &[&str]| {
+        wait_for("the list", || {
+            let view: Value = tandem(&cluster, &["--json", "disk", "show", "vm"])?.parse()?;
+            ensure!(view["stale_sessions"] == Value::from(hosts), "{view}");
+            Ok(())
+        })
+    };
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+    for host in ["h2", "h1"] {
+        cluster.migrate("vm", host)?;
+        cluster.finish_migration("vm")?;
+        stale_sessions_are(&[])?;
+    }
+    cluster.kill("h1")?;
+    let uri = cluster.force_attach("vm", "h2")?.nbd;
+    ensure!(Client::connect(&uri, TIMEOUT)?.read(0, 4096)? == [1; 4096]);
+    cluster.force_detach("vm")?;
+    stale_sessions_are(&["h1"])?;
+    let removed = tandem(&cluster, &["disk", "remove", "vm"]);
+    ensure!(removed.is_err_and(|why| format!("{why:#}").contains("it ran 0.3.0")));
+
+    cluster.start_as("h1", new)?;
+    stale_sessions_are(&[])?;
+    tandem(&cluster, &["disk", "remove", "vm"]).map(drop)
 }
 
 #[test]
