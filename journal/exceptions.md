@@ -15,7 +15,7 @@ one of the [known issues](../docs/known-issues.md), with a script in `lab/known-
 | X9 | A write outlives a plain PREEMPT. | fixed on tgt | `without_abort_a_fence_waits_for_a_write_that_is_held_up_in_the_target`. A target that neither aborts nor waits at a reset gives a host no way to end a write. A write that is held up on its way to a LUN is another bug, which [ending its session](bugs/closed-socket-delivers-stale-writes.md#ending-the-sessions) has fixed. |
 | X10 | Old or foreign data lands on an RBD image. | fixed for expiry | `no_fence_relies_on_a_short_ban_that_another_program_has_made`. No client can keep another from writing, or an administrator from lifting a ban. |
 | X11 | An RBD image is rolled back. | open | `rbd_rollback_goes_unnoticed`. All of the image is the guest's, so it has no stamp. One in an attribute of its first object [damaged snapshots](bugs/rbd-rollback-goes-unnoticed.md#attack), and was undone. |
-| X12 | A LUN is swapped under a session. | no fix | [No write is conditional](volume-identity.md#a-lun) on a LUN's identity, so the window can only be bounded. |
+| X12 | A LUN is swapped under a session. | narrowed | An idle session [looks before it writes](bugs/swapped-lun-is-written.md). No write is conditional on a LUN's identity, so one that is on its way can still land. |
 | X13 | A host's key can write etcd. | no fix | Any host must be able to take over any disk, and [etcd's permissions do not hold](keys.md#keeping-a-key-out-of-etcd). Only a trusted service in front of etcd and the array could limit that, which is another design. |
 | X14 | A slow clock lets a stale owner read. | fixed | `slow_clocks.rs`. [Each read waits for a round trip](bugs/slow-clock-lets-stale-owner-read.md), so a hit takes two to three times as long. |
 | X15 | Erased flash still counts. | fixed | `an_erased_segment_hides_its_next_record`, and `erased_flash.rs`. |

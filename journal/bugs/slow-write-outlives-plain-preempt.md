@@ -33,3 +33,13 @@ is still passed over at a login, since a disk that 0.2.0 put on such a target co
 With PREEMPT AND ABORT a refused reset is still only logged: the writes have been aborted there, and waiting would never end the doubt.
 
 The tests are `without_abort_a_fence_fails_while_the_target_rejects_its_reset` and `a_target_with_neither_abort_nor_reset_keeps_its_disks_and_gets_no_new_one` in `crates/array/tests/iscsi_errors.rs`.
+
+## Targets that do not wait
+
+"Not supported" is no longer passed over. A warning in a log protected nobody, and the old write could still land. A login that has preempted a disk's key on such a target now fails, and the disk's note says what to do: restart the
+target, or clear the reservations once the LUN is idle. The next login finds no key, so it has nothing to wait for, and the disk can be drained and moved. That costs an operator at every reconnection, but only on a target that `disk add` has refused since 0.3.0.
+The test is now `a_target_with_neither_abort_nor_reset_is_taken_only_after_its_restart_and_gets_no_new_disk`.
+
+For a target that answers the reset too early, ending the old owner's sessions before serving was tried, and does not help. tgt accepts the new login while the old session's write is still in its drive, and the write lands afterwards:
+`ending_a_session_on_tgt_does_not_wait_for_a_write_that_is_running`. Nor can `disk add` test a reset, since no initiator can make a target hold a write in its drive. Writing the block again, or reading it back, proves nothing about a write that
+has yet to land. Such a target has said that its commands have ended when they have not, which is like a false sync. So the default stays a refusal, and the flag stays.

@@ -7,11 +7,11 @@ use std::fs::OpenOptions;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
-use std::sync::Mutex;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicI32};
+use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Duration;
 
 use common::{Array, Host, Relayed, block_on, is_broken, token, write};
 use tandem_array::{AdminError, Adopted, ArrayAdmin, ClientOptions};
@@ -66,7 +66,7 @@ impl Relayed for Added {
         self.san.portal()
     }
 
-    fn raw_file(&self) -> std::path::PathBuf {
+    fn raw_file(&self) -> PathBuf {
         self.san.lun_path()
     }
 
@@ -183,9 +183,8 @@ fn a_durable_write_to_a_lun_that_was_just_swapped_in_does_not_succeed() {
 }
 
 #[test]
-fn a_lun_that_was_swapped_in_a_second_ago_is_not_written() {
+fn a_lun_that_was_just_swapped_in_under_an_idle_session_is_not_written() {
     let (_san, mut host, other) = swap_under_live_session();
-    thread::sleep(Duration::from_secs(1));
     let writes: Vec<_> =
         (0..16).map(|n| host.submit(token(1, 0), write(512 * n, 1, 512))).collect();
     let outcomes: Vec<_> = writes.into_iter().map(|op| host.wait(op)).collect();
@@ -193,6 +192,26 @@ fn a_lun_that_was_swapped_in_a_second_ago_is_not_written() {
     assert!(matches!(fence, Err(ArrayError::WrongVolume { .. })), "{fence:?}");
     assert!(outcomes.iter().all(Result::is_err), "{outcomes:?}");
     assert!(std::fs::read(other.path()).unwrap().iter().all(|byte| *byte == 0));
+}
+
+/// A known issue. No SCSI write is conditional on a LUN's identity.
+#[test]
+fn still_open_a_write_that_is_on_its_way_during_a_swap_lands_on_the_other_lun_and_fails() {
+    const WRITE: u8 = 0x8a;
+    static SWAP: Mutex<Option<(Arc<San>, PathBuf)>> = Mutex::new(None);
+    let lun = Added::tgt();
+    let mut host = lun.host_via(spoiling_relay(lun.socket(), |cdb| {
+        if let Some((san, other)) = SWAP.lock().unwrap().take_if(|_| cdb[0] == WRITE) {
+            san.remap(&other).unwrap();
+        }
+    }));
+    host.fence(token(1, 0));
+    let (san, other) = (Arc::new(lun.san), tempfile::NamedTempFile::new().unwrap());
+    other.as_file().set_len(LUN_BYTES).unwrap();
+    *SWAP.lock().unwrap() = Some((san.clone(), other.path().into()));
+    let write = ArrayOp::Write { offset: 0, data: vec![1; 512].into(), durable: true };
+    assert!(host.run(token(1, 0), write).is_err());
+    assert_eq!(std::fs::read(other.path()).unwrap()[0], 1, "the bug is fixed");
 }
 
 /// Passes on an initiator's PDUs, and lets `spoil` change the CDB of each command. With an `isid`, it

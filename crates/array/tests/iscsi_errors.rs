@@ -712,10 +712,17 @@ fn without_abort_a_fence_fails_while_the_target_rejects_its_reset() {
 }
 
 #[test]
-fn a_target_with_neither_abort_nor_reset_keeps_its_disks_and_gets_no_new_one() {
+fn a_target_with_neither_abort_nor_reset_is_taken_only_after_its_restart_and_gets_no_new_disk() {
     let mut scene = Scene::new();
     scene.play(|cdb| (cdb[0] == RESET).then_some(Answer::Refusal(5)));
-    scene.host.fence(token(2, 0));
+    for connection in 0..2 {
+        let fenced = scene.host.run(token(2, connection), ArrayOp::Fence);
+        assert!(is_broken(&fenced) && format!("{fenced:?}").contains("Restart the"), "{fenced:?}");
+    }
+    scene.san.restart().unwrap();
+    scene.host.fence(token(2, 2));
+    scene.host.run(token(2, 2), durable_write()).unwrap();
+    scene.san.restart().unwrap();
     let admin = ArrayAdmin::new(ClientOptions::default());
     block_on(admin.give_back(&scene.volume, tandem_log::Epoch(3))).unwrap();
     let refusal = block_on(admin.adopt(&scene.volume, DISK_BYTES, true)).unwrap_err();

@@ -37,6 +37,13 @@ pub(super) struct Taken {
     pub displaced: Option<Key>,
 }
 
+impl Taken {
+    /// Whether it has preempted a disk's key, under which a write may be running.
+    pub(super) fn had_an_owner(&self) -> bool {
+        self.displaced.is_some_and(Key::is_an_owners)
+    }
+}
+
 /// A login that has changed nothing yet, and what it has found.
 pub(super) struct Look {
     session: Session,
@@ -121,14 +128,18 @@ async fn has_inherited(registrar: &Registrar<'_>) -> Result<bool, Fault> {
 /// Waits until every command of the sessions that `key` has preempted has ended, as PREEMPT AND
 /// ABORT would have. tgt answers only the last of the resets that wait for one command, and that may
 /// be a stale taker's, so it is sent again.
-pub(super) async fn outwait_losers(session: &Session, key: Key) -> Result<(), Fault> {
+pub(super) async fn outwait_losers(taken: &Taken, key: Key) -> Result<(), Fault> {
+    let session = &taken.session;
     let (registrar, mut limit) = (Registrar { session, abort: false }, 2 * LOOK_EVERY);
     loop {
         match tokio::time::timeout(limit, unless_fenced(&registrar, key, session.reset())).await {
             // `disk add` refuses such a target, but a disk that 0.2.0 put there must be able to leave it.
+            Ok(Err(Fault::NoReset)) if !taken.had_an_owner() => return Ok(()),
             Ok(Err(why @ Fault::NoReset)) => {
-                tracing::warn!("a target cannot be fenced safely: {why}");
-                return Ok(());
+                return Err(Fault::Unusable(format!(
+                    "{why}. Restart the target, or clear the LUN's reservations once it is idle, and \
+                     then move the disk to another target"
+                )));
             }
             Ok(result) => return result,
             Err(_) => limit *= 2,

@@ -121,10 +121,10 @@ pub(super) async fn end_reservation(lun: Lun) -> Result<(), AdminError> {
     on_own_thread(Lun { abort: false, ..lun }, async move |lun| {
         let keys = Registrar { session: &login(lun).await?, abort: false }.keys().await?;
         let key = next_key(&keys, last_epoch(&keys)?)?;
-        let session = login_and_take(lun, key).await?.session;
+        let taken = login_and_take(lun, key).await?;
         // No later taker will find a key by which to abort the last owner's writes.
-        initiator::outwait_losers(&session, key).await?;
-        Registrar { session: &session, abort: false }.register(Key::NONE).await
+        initiator::outwait_losers(&taken, key).await?;
+        Registrar { session: &taken.session, abort: false }.register(Key::NONE).await
     })
     .await
 }

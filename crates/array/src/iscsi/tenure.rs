@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use tandem_protocol::{ArrayOp, MAX_ARRAY_BYTES, VolumeId};
 use tokio::sync::{Mutex, RwLock, Semaphore};
 use tokio::time::sleep;
 
-use super::initiator::{Look, Taken};
+use super::initiator::Look;
 use super::mark::Mark;
 use super::reservation::{self, Key, Registrar};
 use super::scsi::{Command, Fault, Query, field};
@@ -52,8 +53,10 @@ pub(crate) struct Tenure {
     pub(super) found_no_mark: Cell<bool>,
     classes: [Semaphore; RequestClass::COUNT],
     confirming: Cell<bool>,
-    /// When the reservation was last seen to be ours.
-    confirmed_at: Cell<Instant>,
+    /// When the reservation was last seen to be ours, unless the session has been idle since.
+    confirmed_at: Cell<Option<Instant>>,
+    /// Each operation that is under way has a copy.
+    busy: Rc<()>,
     idle_check: Mutex<()>,
     /// The commands since the login that the target may have run. Until there is one, a reset loses nothing.
     commands: Cell<u64>,
@@ -125,11 +128,11 @@ impl Tenure {
 
     /// Takes the reservation. It raises the mark too, unless the LUN has none or had no owner.
     pub(super) async fn take(look: Look, lun: &Lun, key: Key) -> Result<Self, Fault> {
-        let Taken { session, displaced } = look.take(lun, key).await?;
-        let had_an_owner = displaced.is_some_and(Key::is_an_owners);
+        let taken = look.take(lun, key).await?;
         if !lun.abort {
-            initiator::outwait_losers(&session, key).await?;
+            initiator::outwait_losers(&taken, key).await?;
         }
+        let (had_an_owner, session) = (taken.had_an_owner(), taken.session);
         // This also uses up the unit attention of a reset.
         let limits = Limits::read(&session).await?;
         let classes = [(); RequestClass::COUNT].map(|()| Semaphore::new(CLASS_DEPTH));
@@ -148,7 +151,8 @@ impl Tenure {
             found_no_mark: Cell::default(),
             classes,
             confirming,
-            confirmed_at: Instant::now().into(),
+            confirmed_at: Cell::default(),
+            busy: Rc::default(),
             idle_check: Mutex::default(),
             commands: Cell::default(),
             was_reset: Cell::default(),
@@ -234,6 +238,10 @@ impl Tenure {
 
     /// Carries out an operation whose range has been checked.
     pub(super) async fn apply(&self, op: ArrayOp) -> Result<Bytes, Fault> {
+        if Rc::strong_count(&self.busy) == 1 {
+            self.confirmed_at.take();
+        }
+        let _busy = self.busy.clone();
         let _turn = self.classes[RequestClass::of(&op) as usize].acquire().await;
         let is_durable = matches!(
             op,
@@ -638,10 +646,12 @@ impl Tenure {
     }
 
     /// A target may map another LUN at this number without a word to the session. No command can
-    /// be made conditional on a LUN's identity, so a recent look is the most that a write can have.
+    /// be made conditional on a LUN's identity, so a recent look is the most that a write can have. Commands
+    /// fail while no LUN is mapped, so a swap goes unseen only if it fits between two of them.
     async fn confirm_if_idle(&self) -> Result<(), Fault> {
         let _one_at_a_time = self.idle_check.lock().await;
-        if self.confirmed_at.get().elapsed() < LOOK_EVERY { Ok(()) } else { self.confirm().await }
+        let is_recent = self.confirmed_at.get().is_some_and(|at| at.elapsed() < LOOK_EVERY);
+        if is_recent { Ok(()) } else { self.confirm().await }
     }
 
     /// Succeeds if the reservation is still ours. Otherwise it ends the session, and says why.
@@ -649,7 +659,7 @@ impl Tenure {
         for _ in 0..MAX_ATTENTIONS {
             match self.session.run(&Command::query(Query::Reservation)).await {
                 Ok(answer) if reservation::decode_holder(&answer) == Ok(Some(self.key)) => {
-                    self.confirmed_at.set(Instant::now());
+                    self.confirmed_at.set(Some(Instant::now()));
                     return Ok(());
                 }
                 Err(event @ Fault::Attention(_)) => self.end_if_reset_or_replaced(&event).await?,

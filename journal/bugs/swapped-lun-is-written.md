@@ -1,0 +1,35 @@
+# A LUN that was swapped in under a session was written to for a second
+
+## How it showed
+
+On tgt, a disk's LUN was deleted and another file was mapped at its number. The session stayed logged in, and got no unit attention. Writes that were sent within a second of the last look at the reservation landed on the other LUN.
+The disk lost nothing, but the other LUN's data was overwritten. See [volume-identity.md](../volume-identity.md#a-lun).
+
+## Cause
+
+A write went out if the reservation had been seen within the last second, whatever had happened since.
+
+## Options
+
+| option | result |
+| --- | --- |
+| A conditional write | SCSI has none that depends on a LUN's identity. COMPARE AND WRITE depends on the blocks that it replaces, which can be equal on both LUNs, and would need a read before each write. Not tried. |
+| A look before every write | It adds a command to each write of a deep queue, and a write can still be on its way during the swap. Not tried. |
+| A shorter time | Any limit is longer than some script's swap. |
+| **A look whenever the session has been idle** | Chosen. It needs no limit. |
+
+## Fix
+
+An operation that finds no other under way forgets the last look, so the first write after any pause looks again. A busy session still looks once a second. It notices a swap sooner, since its commands fail while no LUN is mapped.
+
+## Test
+
+`a_lun_that_was_just_swapped_in_under_an_idle_session_is_not_written`, in `crates/array/tests/iscsi.rs`. It is the earlier test without its wait of a second.
+
+## Cost
+
+A write to an idle session waits for one READ RESERVATION, which the target answers from memory. At a depth of one, a write-through is four commands in place of three. The time was not measured. Mirrored writes do not wait for the array.
+
+## What is left, and why
+
+A swap that happens between the look and the write's arrival cannot be seen: `still_open_a_write_that_is_on_its_way_during_a_swap…`. Only the target can close that, by the unit attention that the standard asks for.
