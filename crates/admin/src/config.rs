@@ -162,6 +162,7 @@ impl HostSection {
             domain: self.domain.clone().unwrap_or_else(|| host.to_string()),
             flash,
             flashes: vec![flash],
+            flash_sector_size: Some(self.flash_sector_size),
             peer: self.peer.clone(),
             admin: self.admin.clone(),
             release: Some(Release::this()),

@@ -89,6 +89,7 @@ async fn main() {
             domain,
             flash: FlashId(0),
             flashes,
+            flash_sector_size: None,
             peer,
             admin,
             release: Some(tandem_protocol::Release::this()),

@@ -24,6 +24,9 @@ pub struct HostRecord {
     /// Every flash device that it has started with. Version 0.2.0 did not keep this.
     #[serde(default)]
     pub flashes: Vec<FlashId>,
+    /// The size of its flash's sectors, which all hosts must share. Version 0.3.0 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flash_sector_size: Option<u64>,
     /// Where other hosts reach it.
     pub peer: String,
     /// Where operators reach it.

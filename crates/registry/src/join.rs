@@ -22,7 +22,7 @@ use crate::disks::unchanged;
 use crate::format::format_in;
 use crate::keys::{decode, encode, reads_of};
 use crate::link::{REFUSED_PAUSE, RETRY_PAUSE};
-use crate::{Error, HostRecord, Registry, Result};
+use crate::{Error, HostRecord, Registry, Result, sector_size};
 
 /// etcd rounds a lease's remaining time down to whole seconds. The rest allows for clocks' rates.
 const TTL_UNCERTAINTY: Duration = Duration::from_millis(1500);
@@ -142,8 +142,8 @@ impl Registry {
     /// that run. Returns the cluster's format.
     ///
     /// It waits for etcd however long that takes, and for an earlier run's lease to lapse. It
-    /// refuses, having changed nothing, if that lease is being renewed, if the flash was retired, or if
-    /// the cluster has a format that the host's release lacks.
+    /// refuses, having changed nothing, if that lease is being renewed, if the flash was retired, if
+    /// the cluster has a format that the host's release lacks, or if its flash has another sector size.
     pub async fn join(&self, host: HostId, fresh: &HostRecord, run: &Run) -> Result<u16> {
         let mut bound = ExpiryBound::default();
         let mut has_waited = false;
@@ -195,6 +195,8 @@ impl Registry {
         if let Some(ours) = formats.filter(|ours| !ours.contains(cluster)) {
             return Err(Error::OtherFormat { cluster, ours });
         }
+        let (fleet, fleet_read_at) = self.fleet_and_revision().await?;
+        let sets_sector_size = sector_size::check(host, fresh, &fleet)?;
         // Version 0.2.0 leaves this key empty, so its lease is always waited out.
         if let Some(live) = live
             && !decode(live).is_ok_and(|holder| run.may_replace_at_once(&holder))
@@ -207,7 +209,12 @@ impl Registry {
             let revision = pair.as_ref().map_or(0, KeyValue::mod_revision);
             unchanged(key, Revision(revision.cast_unsigned()))
         });
-        let take_name = Txn::new().when(as_read.collect::<Vec<_>>());
+        // Two hosts that found a cluster together must not each set their own size.
+        let no_record_is_newer = sets_sector_size.then(|| {
+            Compare::mod_revision(self.keys().records(), CompareOp::Less, fleet_read_at + 1)
+                .with_prefix()
+        });
+        let take_name = Txn::new().when(as_read.chain(no_record_is_newer).collect::<Vec<_>>());
         let lease = self.grant_lease().await?;
         let [record_key, live_key, run_key, replaced_key, _] = keys;
         let record = old.map_or_else(|| fresh.clone(), |old| old.restarted_as(fresh));

@@ -18,6 +18,7 @@ mod members;
 mod rebuild;
 mod revocations;
 mod scan;
+mod sector_size;
 
 use tandem_log::{ClusterId, FlashId, HostId};
 use tandem_protocol::Versions;
@@ -58,6 +59,12 @@ pub enum Error {
          that `tandem upgrade status` shows on the other hosts. This host's data is untouched"
     )]
     OtherFormat { cluster: u16, ours: Versions },
+    #[error(
+        "this host's flash_sector_size is {ours}, but the cluster's is {theirs}, as on {other}, so \
+         they could not mirror for each other: set it to {theirs}, erase this host's flash, and \
+         start again"
+    )]
+    OtherSectorSize { ours: u64, other: HostId, theirs: u64 },
     #[error(
         "another daemon is running as {host}, at {peer}, and is renewing its lease in etcd: stop \
          that one first, or give this machine a name of its own"

@@ -44,7 +44,11 @@ impl Registry {
                 Some(Err(Error::NameInUse { .. } | Error::Displaced(_))) => {
                     return Error::Displaced(*host);
                 }
-                Some(Err(refusal @ (Error::Retired { .. } | Error::OtherFormat { .. }))) => {
+                Some(Err(
+                    refusal @ (Error::Retired { .. }
+                    | Error::OtherFormat { .. }
+                    | Error::OtherSectorSize { .. }),
+                )) => {
                     return refusal;
                 }
                 Some(Err(error)) => {

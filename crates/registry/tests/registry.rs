@@ -45,6 +45,7 @@ fn record(flash: u64) -> HostRecord {
         domain,
         flash,
         flashes,
+        flash_sector_size: Some(512),
         peer,
         admin,
         release: Some(Release::this()),
@@ -752,4 +753,55 @@ async fn a_host_can_go_back_until_the_format_is_raised_and_not_after() {
         "{refusal:?}"
     );
     assert_eq!(survey().await.fleet[&h1].record.release, reading(next).release);
+}
+
+/// Joins as a host with this flash, whose sectors have this size.
+async fn join_with_sectors(etcd: &Etcd, name: &str, flash: u64, size: Option<u64>) -> bool {
+    let (registry, record) =
+        (etcd.registry(), HostRecord { flash_sector_size: size, ..record(flash) });
+    match registry.join(host(name), &record, &run_on(name)).await {
+        Ok(_) => true,
+        Err(Error::OtherSectorSize { .. }) => false,
+        Err(error) => panic!("{error}"),
+    }
+}
+
+#[tokio::test]
+async fn a_host_with_another_sector_size_joins_only_once_the_others_flash_is_retired() {
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    create(&registry, 1).await;
+    assert!(join_with_sectors(&etcd, "h1", 1, Some(512)).await);
+    assert!(!join_with_sectors(&etcd, "h2", 2, Some(4096)).await);
+    let fleet = answered(async || registry.survey_format().await).await.fleet;
+    assert!(!fleet.contains_key(&host("h2")));
+    let retire = |old: Option<HostRecord>| Some(HostRecord { retired: vec![FlashId(1)], ..old? });
+    answered(async || registry.update_host(host("h1"), retire).await).await;
+    assert!(join_with_sectors(&etcd, "h2", 2, Some(4096)).await);
+    assert!(join_with_sectors(&etcd, "h1", 3, Some(4096)).await);
+}
+
+#[tokio::test]
+async fn an_odd_host_that_is_upgraded_first_keeps_nobody_out_and_is_refused_in_the_end() {
+    let etcd = Etcd::start(1);
+    create(&etcd.registry(), 1).await;
+    let hosts = [("h1", 1, 4096), ("h2", 2, 512), ("h3", 3, 512)];
+    for (name, flash, _) in hosts {
+        assert!(join_with_sectors(&etcd, name, flash, None).await);
+    }
+    for (name, flash, size) in hosts {
+        assert!(join_with_sectors(&etcd, name, flash, Some(size)).await);
+    }
+    assert!(!join_with_sectors(&etcd, "h1", 1, Some(4096)).await);
+}
+
+#[tokio::test]
+async fn only_one_of_two_hosts_that_start_together_sets_the_sector_size() {
+    let etcd = Etcd::start(1);
+    create(&etcd.registry(), 1).await;
+    let (one, other) = tokio::join!(
+        join_with_sectors(&etcd, "h1", 1, Some(512)),
+        join_with_sectors(&etcd, "h2", 2, Some(4096))
+    );
+    assert_ne!(one, other);
 }

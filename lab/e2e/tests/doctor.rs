@@ -126,3 +126,26 @@ fn it_finds_files_that_the_service_cannot_use_and_a_key_that_others_can() -> Res
     }
     Ok(())
 }
+
+#[test]
+fn a_host_with_another_sector_size_is_refused_until_the_whole_cluster_has_it() -> Result<()> {
+    let cluster = cluster()?;
+    cluster.kill("h1")?;
+    cluster.wipe_flash("h1")?;
+    set(&cluster, "flash_sector_size", 4096)?;
+    ensure!(cluster.start("h1").is_err(), "h1 has joined");
+    ensure!(cluster.log("h1")?.contains("is 4096, but the cluster's is 512, as on h2"));
+
+    cluster.kill("h2")?;
+    wait_for("h2's lease to lapse", || {
+        let status: Value = cluster.json(&["status"])?;
+        ensure!(status["hosts"][1]["up"] == false, "{status}");
+        Ok(())
+    })?;
+    cluster.wipe_flash("h2")?;
+    cluster.edit_config(|config| {
+        let h2 = config["hosts"]["h2"].as_table_mut();
+        h2.map(|host| host.insert("flash_sector_size".into(), 4096.into()));
+    })?;
+    ["h1", "h2"].iter().try_for_each(|host| cluster.start(host))
+}

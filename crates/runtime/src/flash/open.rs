@@ -59,7 +59,10 @@ pub enum FlashError {
          writes: drain and detach every disk under 0.2, then erase the flash and start again"
     )]
     WithoutLedger,
-    #[error("it was formatted with sectors of {0} bytes: set the sector size to that")]
+    #[error(
+        "it was formatted with sectors of {0} bytes: set flash_sector_size to that; to discard its \
+         records instead, delete the file or zero the device's first and last MiB"
+    )]
     OtherSectorSize(u64),
     #[error("sectors of {0} bytes will not do: use 512 or 4096, and no less than the device's")]
     BadSectorSize(u64),

@@ -126,12 +126,16 @@ fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
     control.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
-/// The status to exit with after `error`. The systemd unit does not restart a twin.
+/// The status to exit with after `error`. The systemd unit does not restart a twin, or a host
+/// with the wrong sector size.
 pub fn exit_code(error: &anyhow::Error) -> u8 {
     /// `EX_CONFIG` in sysexits.h.
     const MISCONFIGURED: u8 = 78;
     match error.downcast_ref() {
-        Some(tandem_registry::Error::NameInUse { .. }) => MISCONFIGURED,
+        Some(
+            tandem_registry::Error::NameInUse { .. }
+            | tandem_registry::Error::OtherSectorSize { .. },
+        ) => MISCONFIGURED,
         _ => 1,
     }
 }

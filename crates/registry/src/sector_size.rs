@@ -1,0 +1,28 @@
+//! Keeping a host out of a cluster whose flash has another sector size.
+//!
+//! Records are padded to that size, so two hosts that differ in it refuse each other's connections.
+
+use tandem_log::HostId;
+
+use crate::{Error, Fleet, HostRecord, Member, Result};
+
+/// Fails if most hosts have another size than `fresh`, and one of those is running.
+///
+/// Hosts that are down count towards that majority, so a few with a mistake in their config cannot
+/// keep the others out by starting first. A cluster changes its size while all its hosts are down.
+///
+/// Returns whether `host` would be the only one running with its size, so that others will be judged by it.
+pub(crate) fn check(host: HostId, fresh: &HostRecord, fleet: &Fleet) -> Result<bool> {
+    let Some(ours) = fresh.flash_sector_size else { return Ok(false) };
+    let others = fleet.iter().filter(|(name, it)| **name != host && !it.record.is_retired());
+    // Release 0.3.0 does not say, and is given the benefit of the doubt.
+    let size = |it: &Member| it.record.flash_sector_size.unwrap_or(ours);
+    let (alike, unlike): (Vec<_>, Vec<_>) = others.partition(|(_, it)| size(it) == ours);
+    // Flash that has joined before may hold records, so it wins a tie.
+    let has_joined = fleet.get(&host).is_some_and(|it| it.record.flashes.contains(&fresh.flash));
+    let is_outnumbered = unlike.len() > alike.len() + usize::from(has_joined);
+    match unlike.iter().find(|(_, it)| it.live && is_outnumbered) {
+        Some((other, it)) => Err(Error::OtherSectorSize { ours, other: **other, theirs: size(it) }),
+        None => Ok(!alike.iter().any(|(_, it)| it.live)),
+    }
+}
