@@ -63,6 +63,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         path: flash.path().into(),
         size_bytes: None,
         sector_bytes: GEOMETRY.sector_bytes,
+        may_be_in_memory: true,
         latency: Duration::ZERO,
     };
     let found = examine_flash("h1".parse().unwrap(), &settings).ok();

@@ -147,11 +147,12 @@ pub struct HostSection {
 
 impl HostSection {
     /// Its flash, as the data path takes it.
-    pub fn flash_settings(&self) -> FlashSettings {
+    pub fn flash_settings(&self, config: &Config) -> FlashSettings {
         FlashSettings {
             path: self.flash.clone(),
             size_bytes: self.flash_size,
             sector_bytes: self.flash_sector_size,
+            may_be_in_memory: config.array.is_some(),
             latency: self.flash_latency,
         }
     }

@@ -44,6 +44,8 @@ pub struct FlashSettings {
     pub size_bytes: Option<u64>,
     /// The smallest write that leaves its neighbours alone: 512 or 4096, the same on every host.
     pub sector_bytes: u64,
+    /// Whether it may be a file in memory, which a power cut empties.
+    pub may_be_in_memory: bool,
     /// The least time that any operation takes, to make a file in memory behave like flash.
     pub latency: Duration,
 }

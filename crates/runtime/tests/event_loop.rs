@@ -27,6 +27,7 @@ impl Daemon {
             path: dir.join("flash"),
             size_bytes: Some(32 << 20),
             sector_bytes: 512,
+            may_be_in_memory: true,
             latency: Duration::from_micros(200),
         };
         let settings = Settings {

@@ -149,3 +149,16 @@ fn a_host_with_another_sector_size_is_refused_until_the_whole_cluster_has_it() -
     })?;
     ["h1", "h2"].iter().try_for_each(|host| cluster.start(host))
 }
+
+#[test]
+fn flash_in_memory_is_refused_except_beside_the_test_array() -> Result<()> {
+    let (cluster, memory) = (cluster()?, tempfile::tempdir_in("/dev/shm")?);
+    cluster.kill("h1")?;
+    set(&cluster, "flash", &*memory.path().join("flash").to_string_lossy())?;
+    expect(&cluster, "flash", "warning", "it is in memory")?;
+    cluster.edit_config(|config| drop(config.remove("array")))?;
+    expect(&cluster, "flash", "failed", "it is in memory")?;
+    ensure!(cluster.start("h1").is_err(), "h1 has started");
+    ensure!(cluster.log("h1")?.contains("a power cut would lose acknowledged writes"));
+    Ok(())
+}

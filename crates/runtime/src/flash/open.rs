@@ -72,6 +72,11 @@ pub enum FlashError {
     )]
     NoDirectIo(u64),
     #[error(
+        "it is in memory, so a power cut would lose acknowledged writes: move it to a drive. Only a \
+         trial, whose config has the test array's [array] section, may keep flash in memory"
+    )]
+    InMemory,
+    #[error(
         "the device has sectors of {0} bytes: set flash_sector_size to that on every host, or \
          format the drive with smaller sectors; nothing was written to it"
     )]
@@ -208,11 +213,21 @@ pub fn examine_flash(host: HostId, settings: &FlashSettings) -> Result<FlashCont
     }
 }
 
+/// Refuses a regular file on which a power cut could harm acknowledged writes. Returns the alignment
+/// that it needs, or 0 if the kernel does not say.
+fn check_file(file: &File, settings: &FlashSettings) -> Result<u64, FlashError> {
+    match format::is_in_memory(file) {
+        true if settings.may_be_in_memory => Ok(0),
+        true => Err(FlashError::InMemory),
+        false => direct_io_alignment(file, settings.sector_bytes),
+    }
+}
+
 /// Asks the file system where a flash file would be made, through a file that has no name.
 fn check_file_system(settings: &FlashSettings) -> Result<(), FlashError> {
     let folder = settings.path.ancestors().find(|it| it.exists()).unwrap_or(Path::new("."));
     match File::options().write(true).custom_flags(libc::O_TMPFILE).open(folder) {
-        Ok(file) => direct_io_alignment(&file, settings.sector_bytes).map(drop),
+        Ok(file) => check_file(&file, settings).map(drop),
         // This user may be unable to write there. The daemon makes the same check.
         Err(_) => Ok(()),
     }
@@ -340,7 +355,7 @@ impl Opening<'_> {
         }
         let device_bytes = match self.is_device {
             true => ioctl_blksszget(self.file).map_err(io::Error::from)?.into(),
-            false => direct_io_alignment(self.file, self.settings.sector_bytes)?,
+            false => check_file(self.file, self.settings)?,
         };
         if device_bytes > self.settings.sector_bytes {
             return Err(FlashError::SectorsTooLarge(device_bytes));

@@ -29,7 +29,13 @@ impl Scratch {
     pub fn new() -> Self {
         let dir = TempDir::new().unwrap();
         let (path, latency) = (dir.path().join("flash"), Duration::ZERO);
-        let settings = FlashSettings { path, size_bytes: Some(SIZE), sector_bytes: 512, latency };
+        let settings = FlashSettings {
+            path,
+            size_bytes: Some(SIZE),
+            sector_bytes: 512,
+            may_be_in_memory: true,
+            latency,
+        };
         Self { settings, _dir: dir }
     }
 

@@ -76,7 +76,7 @@ fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
     let mut runtime = Runtime::open(Settings {
         name: host,
         listen,
-        flash: section.flash_settings(),
+        flash: section.flash_settings(&config),
         socket_dir: section.socket_dir.clone(),
         // This is how systemd names the unit's `StateDirectory`.
         state_dir: std::env::var_os("STATE_DIRECTORY")

@@ -67,7 +67,7 @@ fn qemus_on(cores: &[usize]) -> BTreeSet<i32> {
 pub fn flash(subject: &Subject) -> Vec<Finding> {
     let Subject { name, section, .. } = subject;
     let (path, shown) = (&section.flash, section.flash.display());
-    let mut findings = vec![match examine_flash(*name, &section.flash_settings()) {
+    let mut findings = vec![match examine_flash(*name, &section.flash_settings(&subject.config)) {
         Err(error) => return vec![refused(format!("{shown}: {error}"))],
         Ok(FlashContents::Formatted(bytes)) => {
             ok(format!("{shown} is {name}'s, with {}", format_size(bytes)))
@@ -76,7 +76,7 @@ pub fn flash(subject: &Subject) -> Vec<Finding> {
             ok(format!("{shown} is blank, and the daemon will format {}", format_size(bytes)))
         }
         Ok(FlashContents::Damaged) => warning(
-            format!("{shown} has lost both superblocks, or was overwritten from one end"),
+            format!("{shown} has lost both superblocks, or was partly erased"),
             "the daemon will join with it as new flash, if it still has records; look at the device's health",
         ),
     }];

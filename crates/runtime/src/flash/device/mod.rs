@@ -161,7 +161,7 @@ pub fn direct_io_alignment(file: &File, sector_bytes: u64) -> Result<u64, FlashE
         .map(|it| u64::from(it.stx_dio_offset_align));
     let needs_larger_blocks = fstatfs(file)
         .is_ok_and(|it| it.f_type == libc::BTRFS_SUPER_MAGIC && it.f_bsize as u64 > sector_bytes);
-    if needs_larger_blocks || (stated == Some(0) && !super::format::is_in_memory(file)) {
+    if needs_larger_blocks || stated == Some(0) {
         return Err(FlashError::NoDirectIo(sector_bytes));
     }
     Ok(stated.unwrap_or(0))
