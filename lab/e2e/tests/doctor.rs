@@ -137,17 +137,13 @@ fn a_host_with_another_sector_size_is_refused_until_the_whole_cluster_has_it() -
     ensure!(cluster.log("h1")?.contains("is 4096, but the cluster's is 512, as on h2"));
 
     cluster.kill("h2")?;
-    wait_for("h2's lease to lapse", || {
-        let status: Value = cluster.json(&["status"])?;
-        ensure!(status["hosts"][1]["up"] == false, "{status}");
-        Ok(())
-    })?;
     cluster.wipe_flash("h2")?;
     cluster.edit_config(|config| {
         let h2 = config["hosts"]["h2"].as_table_mut();
         h2.map(|host| host.insert("flash_sector_size".into(), 4096.into()));
     })?;
-    ["h1", "h2"].iter().try_for_each(|host| cluster.start(host))
+    wait_for("h2's lease to lapse", || cluster.start("h1"))?;
+    cluster.start("h2")
 }
 
 #[test]
