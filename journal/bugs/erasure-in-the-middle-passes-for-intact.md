@@ -24,8 +24,8 @@ That left every erasure under nine segments unnoticed, and on large flash every 
 ## The second fix
 
 Formatting now marks both ends of every segment. A start reads both ends of every segment anyway, so the check costs it nothing. The first fix had missed that, because it looked for marks in the daemon's opening
-of the flash, and not in the holder's recovery. A segment that has neither a mark nor a disk's name at either end is treated as unreadable (`Rule::ErasedIsNotEmpty`, in `crates/protocol/src/holder/marks.rs`).
-That covers noise and rot at both ends, as well as zeros.
+of the flash, and not in the holder's recovery. A segment with zeros at both ends is treated as unreadable (`Rule::ErasedIsNotEmpty`, in `crates/protocol/src/holder/marks.rs`).
+So is one that is noise from end to end.
 
 Unreadable is the right strength. The flash keeps its id and all its other records, and a takeover doubts it only if another copy is lost too. So heavy rot does not cost a device, which was the objection to this sign before.
 The segment goes straight into quarantine. It stays as it is while a takeover may depend on it, and then its test writes the marks again. If it had waited in the pool for its turn, every start until then would have doubted it.
@@ -35,6 +35,7 @@ The segment goes straight into quarantine. It stays as it is while a takeover ma
 | Who marks the flash of 0.3.0? | The opening of the flash could, but guests would wait for 1.5 million writes on 3 TB. | The holder, in the background, since only it knows which segments are free. Writers may still take an unmarked segment, so no room is held back. |
 | When are zeros believed? | As soon as the marking has passed every segment. But a segment that a writer has just taken is still zeros if the power fails then. | Once every segment has been marked, or has been read back with a magic at one end. A byte in the superblock then says so, which 0.3.0 ignores. |
 | Is one zeroed end enough? | It would also catch an erasure that runs out of one segment and into the next. But a power cut can tear the one write that is under way there, and a cut that also kills a device must need no operator. | Both ends. |
+| Is rot at both ends enough? | The first version said so. But the audit's heaviest rot takes both ends of one segment in 36, idle ones too, and it then restarts that host as it destroys the other copy. | No. With noise at its ends, a segment is doubted only if it has no header and no zeros anywhere. |
 | Can the stretches go? | No. They let a running daemon stop counting erased flash, and they are all that the flash of 0.3.0 has at its first start. They also show [somebody else's data](flash-overwrites-another-users-drive.md) before anything is written. And 0.3.0 checks them. | They stay, as a sample. |
 
 The first version of that had a hang, which one seed in 2,000 found. A device failed during a start and came back erased, so all its segments were kept back. They were released only while the device worked, and it
@@ -44,7 +45,7 @@ Formatting writes its marks before the superblock, and flash with nothing but ma
 
 ## What is left, and why
 
-An erasure is sure to be noticed if it is two segments long, which is 8 MiB at most, on flash of any size. A shorter one is noticed if it takes both ends of a segment.
+An erasure is sure to be noticed if it is two segments long, which is 8 MiB at most, on flash of any size. A shorter one is noticed if it zeroes both ends of a segment.
 
 No marks can end it altogether. Zeroing just the newest record, in a segment that is used for the first time, leaves the flash byte for byte as it was before the write. The owner's flash is gone, and etcd has not heard of the write.
 So a takeover sees exactly what it would see if the write had never been made, and must then open the disk, since only one copy is lost. Only a second write elsewhere before each acknowledgement could tell the two apart,
@@ -62,7 +63,8 @@ The test that formatting leaves nothing in the segments now allows the marks, an
 ## Cost
 
 Formatting writes 8 KiB for each segment, which is 6 GB on 3 TB. The flash of 0.3.0 gets two sector writes for each unused segment, once. A segment that was erased while it held nothing can make a disk say `lost`, if its host
-next restarts just as another copy is lost.
+next restarts just as another copy is lost. Two seeds in 6,000 did that, and the simulator now counts such a host as harmed until the segment has its marks back. A running host could patrol its idle segments,
+but at five reads a second a lap of 3 TB would take 42 hours, so that was not built.
 
 The first fix cost this. The superblock gains a flag, and flash without it is not checked. Formatting writes up to 8,192 more sectors, a start reads up to 1,024 more, and a running daemon reads 40 more a second.
 

@@ -1,7 +1,7 @@
 """The power fails a moment after a write. The owner's flash does not come back, and somebody zeroes that write's record on the mirror's, and spares the ends of its segment. The disk
 opens with the older data, and does not say `lost`. In the control the whole segment is zeroed, and it does.
 
-Cause: The mirror's flash is then just as it would be if the write had never come, and the entry's commit point is some seconds behind. An erasure is noticed only if it takes both
+Cause: The mirror's flash is then just as it would be if the write had never come, and the entry's commit point is some seconds behind. An erasure is noticed only if it zeroes both
 ends of some segment (crates/protocol/src/holder/marks.rs).
 
 Remedy: None, short of a second write elsewhere before each acknowledgement. See journal/bugs/erasure-in-the-middle-passes-for-intact.md."""

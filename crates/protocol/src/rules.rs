@@ -43,7 +43,7 @@ pub enum Rule {
     /// A segment whose bad sectors may hide a record is not rewritten while a write set names an
     /// earlier run of its host.
     KeepUnreadSegments,
-    /// On flash whose segments have all been marked, one that has lost both ends counts as unreadable.
+    /// On flash whose segments have all been marked, one that has been erased counts as unreadable.
     ErasedIsNotEmpty,
     /// A read needs a lease that was asked for after it arrived.
     ReadLease,

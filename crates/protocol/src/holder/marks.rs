@@ -1,8 +1,8 @@
 //! Telling a segment that was never used from one that has been erased.
 //!
 //! Formatting puts a *mark* in both ends of every segment, and whatever a host writes there later
-//! says whose the segment is. So a segment with neither at either end has been overwritten, and may
-//! have held any disk's newest records.
+//! says whose the segment is. So a segment with zeros at both ends has been erased, and may have held
+//! any disk's newest records. The same goes for one that is noise from end to end.
 //!
 //! Flash from 0.3.0, and flash that has just been given a new id, has zeros in many unused segments.
 //! Those are marked here while the host runs. Only starts after that take zeros for an erasure.
@@ -15,6 +15,7 @@ use tandem_log::SECTOR_BYTES;
 use tandem_log::segment::{UNUSED_MARK, is_an_end, is_blank};
 
 use super::read::DeviceFailed;
+use super::recovery::SCAN_STEP_BYTES;
 use super::store::SegmentId;
 use crate::node::Node;
 use crate::rules::{Rule, holds};
@@ -48,11 +49,31 @@ impl Node {
             _ => {}
         }
         // No record counts before a label has replaced what the last sector had.
-        Ok(match self.read_end(id, self.label_offset()).await? {
-            Some(tail) if tail.ends_with(&UNUSED_MARK) => Vacancy::Empty,
-            Some(tail) if !is_marked && (head.is_some() || is_blank(&tail)) => Vacancy::Unmarked,
+        let tail = self.read_end(id, self.label_offset()).await?;
+        Ok(match (head, tail) {
+            (_, Some(tail)) if tail.ends_with(&UNUSED_MARK) => Vacancy::Empty,
+            (head, Some(tail)) if !is_marked && (head.is_some() || is_blank(&tail)) => {
+                Vacancy::Unmarked
+            }
+            (Some(head), Some(tail)) if is_blank(&head) && is_blank(&tail) => Vacancy::Unknown,
+            // Heavy rot takes both ends of some idle segments too, and must not stop a disk.
+            (Some(_), Some(_)) if !self.is_all_noise(id).await? => Vacancy::Empty,
             _ => Vacancy::Unknown,
         })
+    }
+
+    /// Whether a segment has no header, no summary and no unused space left.
+    async fn is_all_noise(&self, id: SegmentId) -> Result<bool, DeviceFailed> {
+        let size = self.geometry.segment_bytes;
+        for start in (0..size).step_by(SCAN_STEP_BYTES as usize) {
+            let bytes = start..size.min(start + SCAN_STEP_BYTES);
+            let part = self.read_unless_damaged(id, bytes, Urgency::Background).await?;
+            let part = part.unwrap_or_default();
+            if part.chunks(SECTOR_BYTES as usize).any(|it| is_blank(it) || is_an_end(it)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn label_offset(&self) -> u64 {

@@ -113,6 +113,19 @@ fn a_segment_that_has_kept_either_mark_raises_no_doubt() -> Verdict {
     Ok(())
 }
 
+#[test]
+fn rot_at_both_ends_of_an_unused_segment_raises_no_doubt() -> Verdict {
+    for seed in 0..6 {
+        let mut world = dirty(layout(seed, true), seed)?;
+        for end in [0, SEGMENT_BYTES - 512] {
+            world.alter_flash(MIRROR, UNUSED_SEGMENT + end, |bytes| bytes.fill(7));
+        }
+        lose_owners_flash(&mut world)?;
+        world.read_back(OWNER, DISK)?;
+    }
+    Ok(())
+}
+
 /// The guest writes while the flash is being marked, so it takes segments that have no marks yet.
 #[test]
 fn a_power_cut_that_kills_one_device_in_mid_marking_needs_no_operator() -> Verdict {
