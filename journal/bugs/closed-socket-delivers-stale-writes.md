@@ -80,7 +80,7 @@ The limits of 6 s stay. They are all that helps if a LUN is mapped anew while a 
 ### Tests
 
 - `a_held_write_lands_on_a_lun_that_is_mapped_anew` takes `Rule::EndSessions` away in the simulator. `lab/sim/tests/sessions.rs` has who ends what. In every seed, a write that reaches a LUN from an unlisted host breaks a promise.
-- `crates/array/tests/iscsi_sessions.rs` holds writes in a proxy on tgt and LIO, and `lab/e2e/tests/arrays/sessions.rs` does so with whole clusters.
+- `crates/array/tests/iscsi_sessions.rs` holds writes in a proxy on tgt and LIO, and `lab/e2e/tests/arrays/sessions.rs` does so with whole clusters. The first kind at first held a single command, and passed with the ending taken out. It now holds 24 writes, since a takeover's unit attentions fail the first few.
 - `a_login_that_inherits_its_hosts_reservation_on_lio_still_preempts_and_aborts`. Its first version hung, because its relay could not follow the header digests that LIO accepts.
 - `of_racing_takers_the_highest_wins` failed on LIO with the first version. While the reservation changes hands, LIO answers the RESERVE of an unregistered session with NOT READY, and not with a conflict.
 

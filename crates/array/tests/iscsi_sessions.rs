@@ -44,11 +44,15 @@ fn first_byte(san: &San) -> u8 {
     byte[0]
 }
 
-/// Has `old` send a write that stays at the valve. Its later connections pass.
-fn hold_a_write(old: &mut Host, connection: u64, valve: &Valve) {
+/// Has `old` send writes that stay at the valve. Its later connections pass. The first few writes may
+/// only use up the unit attentions of a takeover.
+fn hold_writes(old: &mut Host, connection: u64, valve: &Valve) {
     old.run(token(1, connection), ArrayOp::Probe).unwrap();
-    valve.allow(0);
-    old.submit(token(1, connection), write(0, 1, 512));
+    // This lets the look at the reservation pass, with which an idle session begins.
+    valve.allow(1);
+    for _ in 0..24 {
+        old.submit(token(1, connection), write(0, 1, 512));
+    }
     wait_until("a command at the valve", || valve.is_holding()).unwrap();
     valve.spare_new_connections();
 }
@@ -67,11 +71,11 @@ fn a_taker_ends_a_session_with_a_held_write(san: &San, reconnections: u64) {
     let (volume, valve) = (adopt(san), Valve::new(san.portal()).unwrap());
     let mut old = host("old", &through(&volume, san, valve.address()));
     (0..=reconnections).for_each(|connection| old.fence(token(1, connection)));
-    hold_a_write(&mut old, reconnections, &valve);
-    drop(old);
+    hold_writes(&mut old, reconnections, &valve);
 
     let mut new = host("new", &volume);
     new.fence(token(2, 0));
+    drop(old);
     new.end_sessions(sessions_of("old")).unwrap();
     new.run(token(2, 0), ArrayOp::Write { offset: 0, data: vec![2; 512].into(), durable: true })
         .unwrap();
@@ -130,7 +134,7 @@ fn a_host_ends_its_own_session_if_a_write_was_left_unanswered() {
     let (volume, valve) = (adopt(&san), Valve::new(san.portal()).unwrap());
     let mut old = host("old", &through(&volume, &san, valve.address()));
     old.fence(token(1, 0));
-    hold_a_write(&mut old, 0, &valve);
+    hold_writes(&mut old, 0, &valve);
     old.release(token(1, 0));
     old.end_sessions(SessionsOf::ThisRun).unwrap();
     deliver_without_a_reservation(&volume, &valve);
