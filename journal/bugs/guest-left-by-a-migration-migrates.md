@@ -95,3 +95,4 @@ A rightful guest is refused, until the operator vouches for it, if its metadata 
 saved memory whose restore another hook refused after this one had admitted it.
 
 A disk that has never had a ticket keeps the first fix's gaps until its guest next boots, arrives or is restored. Saved memory that is restored without libvirt is not checked, since nothing comes with it.
+By reading, a snapshot of a running guest's memory passes too, until that guest's next boot, arrival or restore. It has the run's ticket, libvirt runs no hook when it is taken, and the later writes are the guest's own.

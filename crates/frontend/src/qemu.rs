@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use crc_fast::{CrcAlgorithm, checksum};
+use tandem_protocol::{ConnectedQemu, QemuId};
+
 use crate::process::Process;
 
 /// A process that runs a guest. Tools such as `qemu-img` and `qemu-storage-daemon` do not.
@@ -17,6 +20,13 @@ impl Qemu {
     /// `None` for any other program, and for a process that the daemon cannot see.
     pub fn recognise(process: Process) -> Option<Self> {
         Self::from_command_line(process, &fs::read(format!("/proc/{}/cmdline", process.pid)).ok()?)
+    }
+
+    /// Describes it to the host. `boot_id` tells it from a process of an earlier boot.
+    pub fn describe(self, boot_id: &str) -> ConnectedQemu {
+        let name = format!("{boot_id} {} {}", self.process.pid, self.process.started.0);
+        let id = QemuId(checksum(CrcAlgorithm::Crc64Nvme, name.as_bytes()));
+        ConnectedQemu { id, is_incoming: self.is_incoming }
     }
 
     fn from_command_line(process: Process, command_line: &[u8]) -> Option<Self> {

@@ -131,6 +131,10 @@ impl ControlChannel {
                 reply.send(guests.failed_exports()).ok();
                 None
             }
+            ControlMessage::AttachmentsWithQemu(disk, reply) => {
+                reply.send(guests.attachments_with_qemu(disk)).ok();
+                None
+            }
             ControlMessage::StartTrace(id) => {
                 guests.tracer.start(id);
                 None

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use tandem_frontend::Frontends;
 use tandem_log::DiskId;
-use tandem_protocol::{Event, Export, GuestError, GuestId, GuestRequest, ReadData, Time};
+use tandem_protocol::{
+    Event, Export, Generation, GuestError, GuestId, GuestRequest, ReadData, Time,
+};
 
 use crate::latency::Stopwatch;
 use crate::trace::{Summary, TraceId, Tracer};
@@ -43,6 +45,10 @@ impl Guests {
 
     pub fn failed_exports(&self) -> Vec<(Export, String)> {
         self.unexported.values().map(|(export, _, why)| (export.clone(), why.clone())).collect()
+    }
+
+    pub fn attachments_with_qemu(&self, disk: DiskId) -> Vec<Generation> {
+        self.frontends.attachments_with_qemu(disk)
     }
 
     pub fn withdraw(&mut self, disk: DiskId) {

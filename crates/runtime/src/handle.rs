@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use futures_util::future::{join_all, try_join_all};
 use tandem_log::DiskId;
 use tandem_protocol::{
-    Command, CommandId, Event, Export, OpId, Outcome, Recipient, Refusal, RegistryOp, shard_of,
+    Command, CommandId, Event, Export, Generation, OpId, Outcome, Recipient, Refusal, RegistryOp,
+    shard_of,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
@@ -51,6 +52,7 @@ pub(crate) enum ControlMessage {
     },
     Abandon(CommandId),
     Latencies(oneshot::Sender<Latencies>),
+    AttachmentsWithQemu(DiskId, oneshot::Sender<Vec<Generation>>),
     FailedExports(oneshot::Sender<Vec<(Export, String)>>),
     StartTrace(TraceId),
     StopTrace(TraceId, oneshot::Sender<Summary>),
@@ -156,6 +158,12 @@ impl Handle {
     pub async fn failed_exports(&self) -> Result<Vec<(Export, String)>, Stopped> {
         let each = try_join_all(self.ask_all(ControlMessage::FailedExports)).await;
         Ok(each.map_err(|_| Stopped)?.concat())
+    }
+
+    /// The attachments of a disk, ended or not, whose QEMU still runs on this host.
+    pub async fn attachments_with_qemu(&self, disk: DiskId) -> Result<Vec<Generation>, Stopped> {
+        let each = self.ask_all(|reply| ControlMessage::AttachmentsWithQemu(disk, reply));
+        Ok(try_join_all(each).await.map_err(|_| Stopped)?.concat())
     }
 
     /// Starts to trace writes, unless too many traces are running.

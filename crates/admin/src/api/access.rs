@@ -65,11 +65,7 @@ pub(super) fn forbidden() -> Problem {
 
 /// A host's hook checks that host's own guests. Only the operator vouches for one that fails the check.
 pub(super) fn host_may_decide(caller: HostId, here: HostId, step: &Resumption) -> bool {
-    caller == here
-        && matches!(
-            step,
-            Resumption::Start { .. } | Resumption::Confirm(_) | Resumption::AdmitIncoming
-        )
+    caller == here && !matches!(step, Resumption::Vouch { .. })
 }
 
 /// Whether the key of host `caller` may have the host `here` carry out a command.

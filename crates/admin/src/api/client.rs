@@ -129,6 +129,11 @@ impl HostClient {
         call.await.map(|serde::de::IgnoredAny| ())
     }
 
+    /// Whether a QEMU that has lost this disk still runs there.
+    pub async fn has_old_qemu(&self, disk: &str) -> Result<bool, CallError> {
+        self.call(Method::GET, &format!("/v1/resumptions/{disk}")).await
+    }
+
     /// Has the host look for a removed disk's tombstone.
     pub async fn note_removal(&self, disk: DiskId) -> Result<(), CallError> {
         let path = format!("/v1/removals/{}", disk.0);

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
+use axum::{Extension, Json};
 use tandem_protocol::Command;
 use tandem_tls::Role;
 
@@ -48,4 +48,31 @@ pub(super) async fn decide(
     }
     let disk = daemon.entry_of(&name).await?.spec.id;
     daemon.carry_out(as_of(&headers, Command::Resumption(disk, step)), &name, disk).await
+}
+
+/// Whether a QEMU that has lost a disk still runs on this host
+///
+/// `disk attach` and `disk migrate --to` ask this of each host that the disk was taken from by force.
+#[utoipa::path(
+    get,
+    path = "/v1/resumptions/{name}",
+    params(("name" = String, Path, description = "The disk.")),
+    responses(
+        (status = OK, description = "The answer.", body = bool, content_type = "application/json"),
+        (status = NOT_FOUND, description = "There is no such disk.", body = Problem),
+        (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+    ),
+)]
+pub(super) async fn has_old_qemu(
+    State(daemon): State<Arc<Daemon>>,
+    Path(name): Path<String>,
+) -> Answer<Json<bool>> {
+    let entry = daemon.entry_of(&name).await?;
+    let found = daemon.ask(daemon.handle.attachments_with_qemu(entry.spec.id)).await?;
+    let found = found.ok_or_else(|| Problem::unavailable("it has not joined etcd"))?;
+    let is_present = |generation| {
+        let mut rights = entry.attachment.iter().chain(&entry.migration);
+        rights.any(|it| (it.host, it.generation) == (daemon.host, generation))
+    };
+    Ok(Json(!found.into_iter().all(is_present)))
 }

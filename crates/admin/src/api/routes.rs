@@ -108,7 +108,7 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(change))
         .routes(routes!(witness))
         .routes(routes!(take_from))
-        .routes(routes!(resumption::decide))
+        .routes(routes!(resumption::decide, resumption::has_old_qemu))
 }
 
 pub(super) fn router(daemon: Arc<Daemon>) -> Router {
@@ -548,7 +548,10 @@ impl Daemon {
     }
 
     /// Asks the data path, which does not run until the host has joined the fleet.
-    async fn ask<T>(&self, call: impl Future<Output = Result<T, Stopped>>) -> Answer<Option<T>> {
+    pub(super) async fn ask<T>(
+        &self,
+        call: impl Future<Output = Result<T, Stopped>>,
+    ) -> Answer<Option<T>> {
         if self.fleet.borrow().is_empty() {
             return Ok(None);
         }
@@ -567,7 +570,7 @@ impl Problem {
         self.reason.as_deref() == Some((&Refusal::ChangedMeanwhile).into())
     }
 
-    fn unavailable(message: impl ToString) -> Self {
+    pub(super) fn unavailable(message: impl ToString) -> Self {
         Self::new(ProblemCode::Unavailable, message)
     }
 }

@@ -122,8 +122,15 @@ impl Operator {
         verb: Verb,
         overrides: Overrides,
     ) -> Result<Sockets> {
+        let export = async {
+            // A fail-over must not wait for answers that it does not need.
+            if !overrides.force {
+                self.unlist_departed_guests(name, host).await?;
+            }
+            self.insist(host, name, verb, overrides).await
+        };
         tokio::select! {
-            answer = self.insist(host, name, verb, overrides) => answer,
+            answer = export => answer,
             error = self.until_not_worth_waiting_for(host, verb) => Err(error),
         }
     }

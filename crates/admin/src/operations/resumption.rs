@@ -1,8 +1,10 @@
 //! Saying which guest may resume with a disk, after a migration or from saved memory.
 
+use futures_util::future::join_all;
 use tandem_frontend::is_address_of;
 use tandem_log::HostId;
-use tandem_protocol::{Entry, Generation, Resumption, SECOND_FORMAT};
+use tandem_protocol::{Decisions, Entry, Generation, Resumption, SECOND_FORMAT};
+use tokio::time::timeout;
 
 use super::Operator;
 use crate::Error;
@@ -49,14 +51,58 @@ impl Operator {
         host: HostId,
         step: Resumption,
     ) -> Result<()> {
-        if self.with_retries(|| self.registry.format()).await? < SECOND_FORMAT {
+        if !self.checks_guests().await? {
             return Ok(());
         }
+        self.until_not_overtaken(name, async |as_of| self.send_step(name, host, &step, as_of).await)
+            .await
+    }
+
+    /// Has `host` unlist each host that was forced out and no
+    /// longer has the old guest. One that does not answer promptly stays listed.
+    pub(super) async fn unlist_departed_guests(&self, name: &str, host: HostId) -> Result<()> {
         self.until_not_overtaken(name, async |as_of| {
-            let call = async |client: &HostClient| client.resumption(name, &step, as_of).await;
-            self.retry_call(host, name, false, call).await
+            let entry = self.entry(name).await?;
+            if entry.forced_out.hosts().is_empty() || !self.checks_guests().await? {
+                return Ok(());
+            }
+            let fleet = self.with_retries(|| self.registry.fleet()).await?;
+            let if_gone = async |&old: &HostId| {
+                let member = fleet.get(&old)?;
+                let is_gone = match member.live {
+                    true => {
+                        let client = self.client(old).await.ok()?;
+                        !timeout(self.time_limit.get(), client.has_old_qemu(name))
+                            .await
+                            .ok()?
+                            .ok()?
+                    }
+                    false => member.record.is_retired(),
+                };
+                is_gone.then_some(old)
+            };
+            let answers = join_all(entry.forced_out.hosts().iter().map(if_gone)).await;
+            match Vec::from_iter(answers.into_iter().flatten()) {
+                gone if gone.is_empty() => Ok(()),
+                gone => self.send_step(name, host, &Resumption::OldGuestsGone(gone), as_of).await,
+            }
         })
         .await
+    }
+
+    async fn checks_guests(&self) -> Result<bool> {
+        Ok(self.with_retries(|| self.registry.format()).await? >= SECOND_FORMAT)
+    }
+
+    async fn send_step(
+        &self,
+        name: &str,
+        host: HostId,
+        step: &Resumption,
+        as_of: Decisions,
+    ) -> Result<()> {
+        let call = async |client: &HostClient| client.resumption(name, step, as_of).await;
+        self.retry_call(host, name, false, call).await
     }
 }
 

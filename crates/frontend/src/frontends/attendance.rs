@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use mio::net::UnixStream;
 use tandem_log::DiskId;
-use tandem_protocol::Clients;
+use tandem_protocol::{Clients, ConnectedQemu, Generation};
 
 use super::{Client, Frontends};
 use crate::connection::{Hangup, RingState};
@@ -46,9 +46,27 @@ impl Frontends {
                 generation: export.generation,
                 count,
                 awaited_pid,
-                qemu: None,
+                qemu: self.sole_qemu(disk),
             });
         }
+    }
+
+    /// The one QEMU that has a disk's latest attachment. An older one can only be dying.
+    fn sole_qemu(&self, disk: DiskId) -> Option<ConnectedQemu> {
+        let qemus = self.qemus(disk).filter(|_| !self.offers[&disk].export.is_shared);
+        let youngest = qemus.max_by_key(|it| it.process.started)?;
+        Some(youngest.describe(self.directory.lock().log.boot_id()))
+    }
+
+    /// The attachments of a disk, ended or not, whose QEMU still runs on this host. One that gets only
+    /// errors at the fixed address is listed as [`Generation::NONE`].
+    pub fn attachments_with_qemu(&self, disk: DiskId) -> Vec<Generation> {
+        let mut found = Vec::from_iter(self.directory.lock().log.with_live_qemu(disk));
+        if self.offers.contains_key(&disk) {
+            let has_qemu = |it: &&Client| it.qemu.is_some_and(|qemu| !qemu.process.is_dying());
+            found.extend(self.clients(disk).filter(has_qemu).map(Client::generation));
+        }
+        found
     }
 
     /// The connections of a disk's latest attachment.

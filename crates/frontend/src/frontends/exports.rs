@@ -184,6 +184,10 @@ impl Frontends {
         }
         for (disk, generation) in expired {
             let Some(offer) = self.offers.get(&disk) else { continue };
+            // An idle NBD guest has no connection after a restart, and only this record tells of it.
+            if dir.log.with_live_qemu(disk).any(|it| it == generation) {
+                continue;
+            }
             if generation == offer.export.generation {
                 if offer.clients.is_empty() {
                     self.close(dir, disk);

@@ -28,6 +28,11 @@ pub(super) enum Refusal {
          If both guests are meant to share the disk, run `tandem disk set {name} --shared`"
     )]
     InUse { name: String, pid: i32, holder: i32 },
+    #[error(
+        "incoming QEMU process {0} was refused, because a guest that was forced out may still run, and this could be it. \
+         Give the guest's printed address to `tandem disk migrate --to HOST --from ADDRESS`, or for saved memory run `tandem disk attach --resume`"
+    )]
+    UncheckedGuest(i32),
 }
 
 /// A connection that may come in.
@@ -80,6 +85,13 @@ impl Frontends {
         // One that has its place already is reconnecting.
         if self.qemus(disk).any(|it| it.process.returns_as(process)) {
             return Ok(());
+        }
+        let export = &self.offers[&disk].export;
+        // One that is older than the attachment has its guest already, and is hot-plugging the disk.
+        let is_new =
+            self.directory.lock().log.standing(export, process.started) == Standing::Younger;
+        if export.refuses_incoming && is_incoming && is_new {
+            return Err(Refusal::UncheckedGuest(process.pid));
         }
         self.require_sole_guest(disk, process)
     }

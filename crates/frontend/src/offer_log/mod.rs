@@ -22,6 +22,7 @@ use self::copies::Copies;
 use crate::address::attachment_stem;
 use crate::listener::Protocol;
 use crate::process::{Origin, Process, Tick, pid_namespace};
+use crate::qemu::Qemu;
 
 const EXTENSION: &str = "offer";
 /// A file has the disk's id, which QEMU's user must not read.
@@ -154,6 +155,21 @@ impl OfferLog {
         let Some(record) = record.filter(|it| it.attendance != now) else { return Ok(()) };
         record.attendance = now;
         replace(&path, &serde_json::to_vec(record)?).map(drop)
+    }
+
+    /// Names this boot of the machine.
+    pub fn boot_id(&self) -> &str {
+        &self.origin.boot_id
+    }
+
+    /// A disk's attachments, ended or not, that were last noted to have a QEMU which still runs.
+    pub fn with_live_qemu(&self, disk: DiskId) -> impl Iterator<Item = Generation> {
+        let is_live_qemu = |it: &Process| it.watch().is_some() && Qemu::recognise(*it).is_some();
+        let records = self.records.range((disk, Generation::NONE)..=(disk, Generation(u64::MAX)));
+        records.filter_map(move |(&(_, generation), Record { attendance, .. })| {
+            let mut clients = attendance.nbd_clients.iter().chain(&attendance.vhost_clients);
+            clients.any(is_live_qemu).then_some(generation)
+        })
     }
 
     /// Forgets an attachment that has ended.

@@ -88,7 +88,7 @@ pub enum Resumption {
     AdmitIncoming,
     /// The operator says that the next guest may resume, provided that the attachment is `from`.
     Vouch { from: Option<Generation> },
-    /// These hosts were forced out, and have no old QEMU now.
+    /// For any host: these hosts were forced out, and have no old QEMU now.
     OldGuestsGone(Vec<HostId>),
 }
 

@@ -33,12 +33,23 @@ pub struct Export {
     /// The serial number that guests see over vhost-user, if that is not the start of its name.
     #[serde(default)]
     pub serial: Option<String>,
+    /// Whether a new QEMU with `-incoming` is refused, because it could bring a guest that was forced out.
+    #[serde(default)]
+    pub refuses_incoming: bool,
 }
 
 impl Export {
     /// An export with none of the operator's settings.
     pub fn new(disk: DiskId, name: String, size_bytes: u64, generation: Generation) -> Self {
-        Self { disk, name, size_bytes, generation, is_shared: false, serial: None }
+        Self {
+            disk,
+            name,
+            size_bytes,
+            generation,
+            is_shared: false,
+            serial: None,
+            refuses_incoming: false,
+        }
     }
 
     /// Whether it is a checkpoint's, and not an attachment's.

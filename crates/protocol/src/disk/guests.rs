@@ -202,7 +202,17 @@ impl Disk {
         let Some(right) = self.attached().or(self.incoming()) else { return };
         let DiskSpec { name, is_shared, serial, .. } = entry.spec.clone();
         let (size_bytes, generation) = (entry.usable_bytes(), right.generation);
-        let mut export = Export { disk: self.id, name, size_bytes, generation, is_shared, serial };
+        let refuses_incoming =
+            self.node.has_second_format() && entry.forced_out.refuses_incoming(generation);
+        let mut export = Export {
+            disk: self.id,
+            name,
+            size_bytes,
+            generation,
+            is_shared,
+            serial,
+            refuses_incoming,
+        };
         if let Some(offered) = &mut *self.export.borrow_mut()
             && offered.generation == generation
         {

@@ -84,6 +84,10 @@ pub(super) async fn execute(
         if is_overtaken(disk, as_of) {
             return Err(Refusal::ChangedMeanwhile);
         }
+        if let Resumption::OldGuestsGone(hosts) = &command {
+            entry.forced_out.remove(hosts);
+            return Ok(());
+        }
         let right = own_right().ok_or(match entry.attachment {
             Some(other) => Refusal::AttachedElsewhere(other.host),
             None => Refusal::NotAttached,
@@ -104,7 +108,7 @@ fn apply(
     let (generation, is_attached) = (right.generation, entry.attachment == Some(right));
     match *command {
         Resumption::Start { ticket, last } => {
-            // A guest whose QEMU is not recognised would void its own ticket, so it gets none.
+            // The disk is shared, or its QEMU is not recognised. The guest would void its own ticket.
             let Some(qemu) = qemu else { return Ok(()) };
             let run = Run { ticket, generation, qemu: qemu.id };
             match qemu.is_incoming || !is_attached {
@@ -123,7 +127,7 @@ fn apply(
             entry.tickets.vouch_for(generation);
             entry.admit_incoming(generation);
         }
-        Resumption::OldGuestsGone(ref hosts) => entry.forced_out.remove(hosts),
+        Resumption::OldGuestsGone(_) => unreachable!("it needs no attachment"),
     }
     Ok(())
 }

@@ -83,8 +83,7 @@ impl Tickets {
         *self == Self::default()
     }
 
-    /// Whether the disk has ever had a ticket.
-    pub fn were_issued(&self) -> bool {
+    fn were_issued(&self) -> bool {
         self.present != Present::NeverIssued
     }
 
@@ -153,6 +152,11 @@ impl Tickets {
 }
 
 impl Entry {
+    /// Whether a guest needs a ticket to resume. The guests of a shared disk expect others' writes.
+    pub fn needs_ticket(&self) -> bool {
+        self.tickets.were_issued() && !self.spec.is_shared
+    }
+
     /// Whether a guest may be restored from saved memory, on the host that has the disk.
     pub fn may_be_restored(&self, last: LastRun) -> Result<(), Refusal> {
         self.may_resume(last, Some(self.attachment.map_or(Generation::NONE, |it| it.generation)))
@@ -173,7 +177,7 @@ impl Entry {
         match own {
             _ if generation.is_some_and(|it| tickets.is_vouched_for(it)) => Ok(()),
             Some(run) if is_live(&run) || !is_migration => Ok(()),
-            _ if tickets.were_issued() => Err(Refusal::NotPresentGuest),
+            _ if self.needs_ticket() => Err(Refusal::NotPresentGuest),
             _ if last.times_forced == self.times_forced => Ok(()),
             _ => Err(Refusal::ForcedSinceBoot(self.spec.name.clone(), self.times_forced)),
         }
@@ -255,6 +259,14 @@ mod tests {
         assert!(entry.tickets.is_default());
         assert!(matches!(entry.may_resume(last(1), None), Err(Refusal::ForcedSinceBoot(_, 1))));
         assert_eq!(entry.may_resume(LastRun { ticket: None, times_forced: 1 }, None), Ok(()));
+    }
+
+    #[test]
+    fn a_disk_that_is_set_to_be_shared_no_longer_asks_for_its_ticket() {
+        let mut entry = booted();
+        entry.spec.is_shared = true;
+        write(&mut entry, None);
+        assert!(may_be_restored(&entry, 2));
     }
 
     #[test]

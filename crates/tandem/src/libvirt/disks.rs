@@ -123,8 +123,7 @@ fn may_arrive(
     let mut rights = entry.attachment.iter().chain(&entry.migration);
     let own = rights.find(|right| right.host == here).map(|right| right.generation);
     entry.may_resume(last, own).map_err(Error::Unusable)?;
-    let tickets = &entry.tickets;
-    let is_settled = tickets.were_issued() || own.is_some_and(|it| tickets.is_vouched_for(it));
+    let is_settled = entry.needs_ticket() || own.is_some_and(|it| entry.tickets.is_vouched_for(it));
     from.filter(|_| !is_settled).map_or(Ok(()), |from| origin::check(from, entry))
 }
 

@@ -12,18 +12,18 @@ use crate::image::Image;
 use crate::vm::progress_in;
 
 const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
-const DISK: &str = "example-root";
-const VHOST_USER_EXAMPLE: &str = include_str!("../../../../packaging/libvirt/domain.xml");
-const NBD_EXAMPLE: &str = include_str!("../../../../packaging/libvirt/domain-nbd.xml");
+pub const DISK: &str = "example-root";
+pub const VHOST_USER_EXAMPLE: &str = include_str!("../../../../packaging/libvirt/domain.xml");
+pub const NBD_EXAMPLE: &str = include_str!("../../../../packaging/libvirt/domain-nbd.xml");
 
 /// One host's libvirtd. Its guests end with it.
-struct Libvirtd {
+pub struct Libvirtd {
     process: KillOnDrop,
     root: PathBuf,
 }
 
 impl Libvirtd {
-    fn start(cluster: &Cluster, host: &str) -> Result<Self> {
+    pub fn start(cluster: &Cluster, host: &str) -> Result<Self> {
         let root = cluster.dir().join(host);
         let namespaces = "--pdeathsig KILL unshare --mount --uts --pid --mount-proc --kill-child";
         let mut command = Command::new("setpriv");
@@ -42,12 +42,12 @@ impl Libvirtd {
         format!("qemu+unix:///system?socket={}/run/libvirt/libvirt-sock", self.root.display())
     }
 
-    fn virsh(&self, line: &str) -> Result<String> {
+    pub fn virsh(&self, line: &str) -> Result<String> {
         let mut virsh = Command::new("virsh");
         run_tool(virsh.args(["--keepalive-interval=0", "--connect", &self.uri(), line]))
     }
 
-    fn migrate_to(&self, other: &Self) -> Result<String> {
+    pub fn migrate_to(&self, other: &Self) -> Result<String> {
         self.migrate_with("--live", other)
     }
 
@@ -57,6 +57,11 @@ impl Libvirtd {
         let stream = other.root.join("migration");
         let (uri, stream) = (other.uri(), stream.display());
         self.virsh(&format!("migrate {flags} example {uri} --migrateuri unix://{stream}"))
+    }
+
+    /// A file of this libvirtd's machine.
+    pub fn path_of(&self, file: &str) -> PathBuf {
+        format!("/proc/{}/root{file}", self.process.id()).into()
     }
 
     /// What `tandem doctor` says on this libvirtd's machine.
@@ -69,7 +74,7 @@ impl Libvirtd {
     }
 
     /// Waits until the guest has done and verified more I/O here.
-    fn expect_work(&self) -> Result<()> {
+    pub fn expect_work(&self) -> Result<()> {
         let progress = || progress_in(&fs::read_to_string(self.root.join("run/console"))?);
         let target = progress()?.unwrap_or(0) + 4;
         wait_for("the guest to work", || match progress() {
@@ -84,7 +89,7 @@ impl Libvirtd {
 }
 
 /// The example, changed only to run the test's kernel under emulation.
-fn write_domain(image: &Image, example: &str) -> Result<String> {
+pub fn write_domain(image: &Image, example: &str) -> Result<String> {
     let [qemu, kernel, initrd] = [&image.qemu, &image.kernel, &image.initrd].map(|it| it.display());
     let boot = format!(
         "<kernel>{kernel}</kernel><initrd>{initrd}</initrd>
@@ -101,7 +106,19 @@ fn write_domain(image: &Image, example: &str) -> Result<String> {
     Ok(path.display().to_string())
 }
 
-fn cluster_with_disk() -> Result<Cluster> {
+/// The same under an emulator that the daemon does not know for QEMU, so that its disk gets no ticket.
+fn write_domain_without_ticket(cluster: &Cluster) -> Result<String> {
+    let mut image = Image::build(cluster.dir())?;
+    let emulator = image.dir.join("emulator");
+    let launcher = fs::read_to_string(&image.qemu)?.replace("exec ", "exec -a emulator ");
+    let launcher = launcher.replace("$0", &image.qemu.display().to_string());
+    fs::write(&emulator, format!("#!/bin/bash\n{launcher}"))?;
+    fs::set_permissions(&emulator, fs::metadata(&image.qemu)?.permissions())?;
+    image.qemu = emulator;
+    write_domain(&image, VHOST_USER_EXAMPLE)
+}
+
+pub fn cluster_with_disk() -> Result<Cluster> {
     run_tool(Command::new("unshare").args(["--net", "--mount", "true"]))
         .context("each libvirtd needs namespaces of its own: run this test as root")?;
     let cluster = Cluster::builder(TANDEM).flash_size("256M").array_iops(100).up()?;
@@ -109,7 +126,7 @@ fn cluster_with_disk() -> Result<Cluster> {
     Ok(cluster)
 }
 
-fn expect_settled_at(cluster: &Cluster, host: &str) -> Result<()> {
+pub fn expect_settled_at(cluster: &Cluster, host: &str) -> Result<()> {
     wait_for(&format!("the disk to be at {host} alone"), || {
         let view: serde_json::Value = cluster.json(&["disk", "show", DISK])?;
         ensure!(view["owner"] == host && view["migrating_to"].is_null(), "{view}");
@@ -154,7 +171,7 @@ fn virsh_starts_and_migrates_a_guest_with_no_other_step() -> Result<()> {
 fn a_guest_that_was_forced_out_neither_migrates_nor_is_restored_and_its_heir_does_both()
 -> Result<()> {
     let cluster = cluster_with_disk()?;
-    let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
+    let domain = write_domain_without_ticket(&cluster)?;
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
     let h3 = Libvirtd::start(&cluster, "h3")?;
     let saved = cluster.dir().join("saved").display().to_string();
@@ -194,7 +211,7 @@ fn a_guest_that_was_forced_out_neither_migrates_nor_is_restored_and_its_heir_doe
 #[test]
 fn a_guest_whose_disk_was_handed_to_another_host_does_not_migrate() -> Result<()> {
     let cluster = cluster_with_disk()?;
-    let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
+    let domain = write_domain_without_ticket(&cluster)?;
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
     let move_disk = |to| cluster.migrate(DISK, to).and_then(|_| cluster.finish_migration(DISK));
     let expect_refusal = |from: &Libvirtd, to| {

@@ -8,6 +8,7 @@ mod qmp;
 mod random_migrations;
 mod sharing;
 mod stale;
+mod tickets;
 mod trim;
 mod vm;
 
@@ -55,6 +56,7 @@ over_each_front_end! {
     a_qemu_that_has_yet_to_reconnect_keeps_its_place,
     a_guest_can_be_started_again_as_soon_as_it_is_killed,
     a_qemu_that_closes_the_disk_gives_up_its_place,
+    no_guest_migrates_unchecked_while_one_that_was_forced_out_may_run,
 }
 
 fn a_guest_migrates_around_the_cluster_with_dirty_data(site: &Site) -> Result<()> {

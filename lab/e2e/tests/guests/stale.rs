@@ -5,7 +5,7 @@ use rustix::process::Signal;
 use tandem_cluster::harness::{Attachment, TIMEOUT};
 use tandem_guest::Client;
 
-use crate::{DISK, Site};
+use crate::{DISK, FULL_SPEED, Site};
 
 /// All that the guest writes to.
 const CHURNED_MIB: u64 = 16;
@@ -48,4 +48,47 @@ fn comes_back_too_late(site: &Site, address: &Attachment) -> Result<()> {
         ensure!(new.read(mib << 20, 1 << 20)? == newer, "the old guest wrote in MiB {mib}");
     }
     Ok(())
+}
+
+/// `disk migrate --to`, for the guest at `from`.
+fn migrate_from(site: &Site, from: &Attachment, to: &str) -> Result<Attachment> {
+    site.cluster.json(&["disk", "migrate", DISK, "--to", to, "--from", &from.nbd])
+}
+
+pub fn no_guest_migrates_unchecked_while_one_that_was_forced_out_may_run(
+    site: &Site,
+) -> Result<()> {
+    let (cluster, machine) = (&site.cluster, site.machine("churn"));
+    let expect_refusal = |to| {
+        let incoming = machine.await_migration(&cluster.migrate(DISK, to)?);
+        ensure!(incoming.is_err(), "an incoming QEMU was let in at {to}");
+        cluster.run(&["disk", "migrate", DISK, "--abort"]).map(drop)
+    };
+    let old = site.boot_churning()?;
+    cluster.wait_for_disk(DISK, "two copies", |disk| disk.underprotected_bytes == Some(0))?;
+    old.signal(Signal::STOP)?;
+    cluster.kill("h1")?;
+    let at_h2 = cluster.force_attach(DISK, "h2")?;
+    ensure!(machine.await_migration(&at_h2).is_err(), "an incoming QEMU was let in at h2");
+    expect_refusal("h3")?;
+    let stale = migrate_from(site, &site.at_h1, "h3");
+    ensure!(stale.is_err_and(|it| it.to_string().contains("has lost the disk")));
+    assert!(cluster.json::<serde_json::Value>(&["disk", "show", DISK])?["migrating_to"].is_null());
+
+    // A guest that boots expects to find zeros.
+    Client::connect(&at_h2.nbd, TIMEOUT)?.write(0, &vec![0; (CHURNED_MIB << 20) as usize])?;
+    let mut heir = machine.boot(&at_h2)?;
+    let at_h3 = migrate_from(site, &at_h2, "h3")?;
+    let arrived = machine.await_migration(&at_h3)?;
+    heir.begin_migration(&arrived, FULL_SPEED)?;
+    heir.wait_for_migration("completed")?;
+    heir.kill()?;
+    arrived.expect_work()?;
+
+    // The old guest has not reconnected, and its host knows of it all the same.
+    cluster.start("h1")?;
+    site.crash_under(&arrived, "h3")?;
+    expect_refusal("h2")?;
+    old.kill()?;
+    site.move_guest(arrived, "h2").map(drop)
 }

@@ -1,0 +1,170 @@
+//! Under libvirt, only the guest that has a disk's ticket may migrate or be restored.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use anyhow::{Context, Result, ensure};
+use tandem_cluster::harness::{Attachment, Cluster, TIMEOUT, run_tool};
+use tandem_guest::Client;
+
+use crate::image::Image;
+use crate::libvirt::*;
+
+/// Two hosts, and a guest that is defined on the first.
+struct Scene {
+    h1: Libvirtd,
+    h2: Libvirtd,
+    cluster: Cluster,
+}
+
+impl Scene {
+    fn new(example: &str) -> Result<Self> {
+        let cluster = cluster_with_disk()?;
+        let domain = write_domain(&Image::build(cluster.dir())?, example)?;
+        let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+        h1.virsh(&format!("define {domain}"))?;
+        Ok(Self { h1, h2, cluster })
+    }
+
+    /// Hands the disk over as the end of a migration does, but leaves the guest where it is.
+    fn move_disk(&self, to: &str) -> Result<Attachment> {
+        let address = self.cluster.migrate(DISK, to)?;
+        self.cluster.finish_migration(DISK).map(|()| address)
+    }
+}
+
+fn write_at(address: &Attachment) -> Result<()> {
+    Ok(Client::connect(&address.nbd, TIMEOUT)?.write(100 << 20, &[b'R'; 4096])?)
+}
+
+fn expect_refusal(outcome: Result<String>) -> Result<()> {
+    let refusal = outcome.err().context("the old guest was let in")?.to_string();
+    ensure!(refusal.contains("not known to be the disk's present guest"), "{refusal}");
+    Ok(())
+}
+
+/// The old guest's daemon is dead throughout, so nothing at its host can help or hinder.
+#[test]
+fn a_guest_that_was_forced_out_has_no_ticket_and_its_heir_has() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    let Scene { h1, h2, cluster } = &scene;
+    let (h3, dir) = (Libvirtd::start(cluster, "h3")?, cluster.dir().display());
+    let domain = cluster.dir().join("copy.xml");
+    fs::write(&domain, h1.virsh("dumpxml example")?)?;
+    h1.virsh("start example --paused")?;
+    cluster.kill("h1")?;
+    cluster.force_attach(DISK, "h2")?;
+    expect_refusal(h1.migrate_to(&h3))?;
+
+    h2.virsh(&format!("create {}", domain.display()))?;
+    h2.expect_work()?;
+    expect_refusal(h1.migrate_to(&h3))?;
+    expect_settled_at(cluster, "h2")?;
+    h2.migrate_to(&h3)?;
+    h3.expect_work()?;
+    expect_refusal(h1.migrate_to(h2))?;
+
+    h1.virsh(&format!("save example {dir}/old"))?;
+    h3.virsh(&format!("save example {dir}/new"))?;
+    expect_refusal(h3.virsh(&format!("restore {dir}/old")))?;
+    h3.virsh(&format!("restore {dir}/new --paused"))?;
+    h3.migrate_to(h2)?;
+    expect_settled_at(cluster, "h2")
+}
+
+#[test]
+fn a_guest_that_a_migration_left_behind_is_restored_only_if_the_operator_vouches() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    scene.h1.virsh("start example --paused")?;
+    write_at(&scene.move_disk("h2")?)?;
+    scene.h1.virsh("managedsave example")?;
+    scene.move_disk("h1")?;
+    expect_refusal(scene.h1.virsh("start example"))?;
+
+    scene.cluster.run(&["disk", "attach", DISK, "--host", "h1", "--resume"])?;
+    scene.h1.virsh("start example")?;
+    scene.h1.migrate_to(&scene.h2).map(drop)
+}
+
+#[test]
+fn a_guest_that_a_migration_left_behind_does_not_migrate_wherever_its_disk_is() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    scene.h1.virsh("start example --paused")?;
+    scene.move_disk("h3")?;
+    expect_refusal(scene.h1.migrate_to(&scene.h2))?;
+    write_at(&scene.move_disk("h2")?)?;
+    for host in ["h2", "h1"] {
+        scene.move_disk(host)?;
+        expect_refusal(scene.h1.migrate_to(&scene.h2))?;
+        expect_settled_at(&scene.cluster, host)?;
+    }
+    Ok(())
+}
+
+/// Only `started` can tell this arrival from a boot.
+#[test]
+fn an_arrival_whose_metadata_another_hook_has_dropped_does_not_pass_for_a_boot() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    let hook = scene.h2.path_of("/etc/libvirt/hooks/qemu.d/zz");
+    fs::write(&hook, "#!/bin/sh\n[ $2 != migrate ] || sed -z 's|<metadata>.*</metadata>||'\n")?;
+    fs::set_permissions(&hook, fs::Permissions::from_mode(0o755))?;
+    scene.h1.virsh("start example --paused")?;
+    write_at(&scene.move_disk("h2")?)?;
+    expect_refusal(scene.h1.migrate_to(&scene.h2))
+}
+
+#[test]
+fn saved_memory_follows_its_disk_but_outlasts_neither_its_restore_nor_a_tools_write() -> Result<()>
+{
+    for example in [VHOST_USER_EXAMPLE, NBD_EXAMPLE] {
+        let scene = Scene::new(example)?;
+        let Scene { h1, h2, cluster } = &scene;
+        let dir = cluster.dir().display();
+        let address = cluster.attach(DISK, "h1")?;
+        h1.virsh("start example")?;
+        h1.expect_work()?;
+        // A restart leaves the guest its ticket, and so does a tool that writes beside it.
+        h1.virsh("suspend example")?;
+        cluster.kill("h1")?;
+        cluster.start("h1")?;
+        cluster.attach(DISK, "h1")?;
+        write_at(&address)?;
+        h1.virsh("resume example")?;
+        h1.expect_work()?;
+
+        h1.virsh(&format!("save example {dir}/first"))?;
+        let address = scene.move_disk("h2")?;
+        run_tool(std::process::Command::new("qemu-img").args(["info", &address.nbd]))?;
+        h2.virsh(&format!("restore {dir}/first"))?;
+        h2.expect_work()?;
+        h2.virsh(&format!("save example {dir}/second"))?;
+        expect_refusal(h2.virsh(&format!("restore {dir}/first")))?;
+        write_at(&address)?;
+        expect_refusal(h2.virsh(&format!("restore {dir}/second")))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_guest_that_has_lost_its_ticket_migrates_from_its_present_address() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    let Scene { h1, h2, cluster } = &scene;
+    h1.virsh("start example --paused")?;
+    let address = cluster.attach(DISK, "h1")?;
+    let remove = "metadata example urn:tandem:libvirt:ticket:1 --live --remove";
+    h1.virsh(remove)?;
+    expect_refusal(h1.migrate_to(h2))?;
+
+    cluster.run(&["disk", "migrate", DISK, "--to", "h2", "--from", &address.nbd])?;
+    h1.migrate_to(h2)?;
+    expect_settled_at(cluster, "h2")?;
+    h2.migrate_to(h1).map(drop)
+}
+
+#[test]
+fn a_guest_whose_socket_is_spelled_through_a_link_is_followed_and_checked() -> Result<()> {
+    let scene = Scene::new(&VHOST_USER_EXAMPLE.replace("/run/tandem/", "/var/run/tandem/"))?;
+    scene.h1.virsh("start example --paused")?;
+    scene.cluster.force_attach(DISK, "h2")?;
+    expect_refusal(scene.h1.migrate_to(&scene.h2))
+}
