@@ -36,3 +36,13 @@ No sound way was found for another machine to do it. A removal from the blocklis
 ## Cost
 
 Replacing an entry writes one more attribute. The operator's command is still the only quick remedy.
+
+## Live takers left a mark too
+
+Three hosts started together after `rbd snap rollback` had banned their dead owner for an hour, and a mark stayed although no taker had died. Four takers at once, 300 ms apart, showed it again in the second round.
+Each removed the long entry that another had just added. One used up its three tries, and a failure leaves the mark.
+
+Taking the mark away after such a failure was considered. But a mark may go only once its maker has seen the long entry, or a taker that was paused between its two looks could go on under a short one.
+So a taker that finds its entry gone now pauses for 1.5 to 3 s before it looks again, and has 20 tries. A taker that is alone never pauses.
+
+Test: `takers_that_replace_one_short_ban_together_leave_no_mark` in `crates/array/tests/rbd.rs`.

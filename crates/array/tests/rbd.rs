@@ -259,6 +259,35 @@ fn no_fence_relies_on_a_short_ban_that_another_program_has_made() {
     assert!(ceph.blocklist().unwrap()[&second] > year + 5);
 }
 
+/// Each can remove the long entry that another has just added.
+#[test]
+fn takers_that_replace_one_short_ban_together_leave_no_mark() {
+    const TAKERS: u64 = 4;
+    let ceph = Ceph::start().unwrap();
+    let image = Added::new(&ceph, "vm");
+    for first in (1..).step_by(TAKERS as usize + 1).take(5) {
+        let mut owner = image.host();
+        owner.fence(token(first, 0));
+        let objects = ceph.run("rados -p rbd ls").unwrap();
+        let fence = objects.lines().find(|it| it.contains("fence")).unwrap();
+        let record = ceph.run(&format!("rados -p rbd getxattr {fence} tandem.fence")).unwrap();
+        let holder = record.split(' ').nth(3).unwrap();
+        ceph.run(&format!("ceph osd blocklist add {holder} 3600")).unwrap();
+        thread::scope(|scope| {
+            for taker in 1..=TAKERS {
+                let mut host = image.host();
+                scope.spawn(move || {
+                    thread::sleep(Duration::from_millis(300 * taker));
+                    // One that finds another at work gives up, and would be tried again.
+                    drop(host.run(token(first + taker, 0), ArrayOp::Fence));
+                });
+            }
+        });
+        let names = ceph.run(&format!("rados -p rbd listxattr {fence}")).unwrap();
+        assert!(!names.contains("prolonging"), "{names}");
+    }
+}
+
 /// A client's mark is played by hand, and its note on its machine's list is real.
 #[test]
 fn a_machine_removes_its_clients_mark_an_hour_after_that_client_has_ended() {

@@ -25,6 +25,8 @@ const BAN_SECONDS: u32 = 10 * YEAR_SECONDS;
 /// How long a taker waits for another that prolongs the same entry, before it says why it cannot go on.
 const MARK_PATIENCE: Duration = Duration::from_secs(2);
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
+/// About how long the monitors take to add an entry to the blocklist.
+const RIVAL_PAUSE: Duration = Duration::from_millis(1500);
 /// What a client sent before it ended may be in the network, or queued at an OSD, for minutes.
 const LINGER_SECONDS: u64 = 3600;
 
@@ -119,9 +121,13 @@ fn lasts_for_years(client: &Client, address: &str) -> Result<bool, Fault> {
 
 /// Replaces a short entry. After a failure the mark stays, since the removal may have landed, or may yet.
 fn prolong(client: &Client, fence: &CStr, address: &str, mark: &str) -> Result<(), Fault> {
-    const TRIES: usize = 3;
+    const TRIES: usize = 20;
     client.set_flag(fence, mark, true)?;
-    for _ in 0..TRIES {
+    for attempt in 0..TRIES {
+        // Another taker has removed this one's entry. Without a pause, each would go on removing the other's.
+        if attempt > 0 && !lasts_for_years(client, address)? {
+            std::thread::sleep(RIVAL_PAUSE.mul_f64(1.0 + fastrand::f64()));
+        }
         if lasts_for_years(client, address)? {
             return client.set_flag(fence, mark, false);
         }
