@@ -1,6 +1,6 @@
 # The roll-back of an RBD image goes unnoticed
 
-**It is still open.** One fix was made, and undone because it damaged snapshots.
+**It is narrowed** by [a lock and a stamp](#the-lock-and-a-stamp-past-the-disk). An earlier fix was undone because it damaged snapshots.
 
 ## How it showed
 
@@ -46,3 +46,22 @@ The first could be avoided by leaving migrating images without stamps. The secon
 ## Cost
 
 No release wrote the attribute, and nothing reads one that is left. After a build that did, run `rbd object-map rebuild` on an image or snapshot that is flagged, and distrust the snapshots of an image that Ceph migrated under its disk.
+
+## The lock, and a stamp past the disk
+
+**The owner takes the exclusive lock at its login, and keeps it.** librbd used to take it at the first write, and gave it to whoever asked. A roll-back needs that lock, so it now fails while the owner lives. Snapshots are made by the lock's holder, and still work.
+A login goes on without the lock if the pool is full, since reads must not stop for that.
+
+**If the image is larger than its disk, a sector past the disk holds a count.** librbd writes it, so the object map stays sound, and it goes back with the data. Each write of a slot first raises the count, and then records it beside the journal.
+While the image has a lower count than that record, the superblock reads as blank, and the protocol's check of the stamp stops the disk. The protocol knows nothing of the sector.
+
+Putting the whole superblock in the image was considered. It would have had to move at each resize, in step with the swap in etcd, although the protocol takes this journal to stay in one place. The record names the sector's place, so a resize
+moves it before it zeroes the new space, whether or not that resize is ever switched.
+
+No image is grown to make that room. Other programs, such as a cloud's volume service, take an image's size for the disk's.
+
+Tests: `an_image_cannot_be_rolled_back_under_its_owner_even_if_that_has_not_written` and `the_roll_back_of_an_image_with_room_past_its_disk_stops_that_disk` in `lab/e2e/tests/arrays/ceph.rs`.
+
+Cost: a login waits for the lock, which the first write did before. That was not timed. With a stamp, each write of a slot takes two more writes, and each read of the superblock one more read.
+
+What is left: an image with no room past its disk is rolled back while no live owner holds its lock, or it lacks that feature. Nothing of Tandem's then goes back. The script shows that.

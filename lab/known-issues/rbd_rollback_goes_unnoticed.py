@@ -1,15 +1,17 @@
-"""An RBD image is rolled back to a snapshot while its disk is attached. The next owner serves the older data, and nothing says so. It needs Ceph.
+"""An RBD image that has no room past its disk is rolled back to a snapshot while its owner is dead. The next owner serves the older data, and nothing says so. It needs Ceph.
 
-Cause: The stamp is in an object of Tandem's own, which a roll-back leaves as it is. All of the image is the guest's.
-Remedy: None is known. A stamp on one of the image's objects damaged its snapshots. See journal/bugs/rbd-rollback-goes-unnoticed.md."""
+Cause: All of the image is the guest's, so the stamp is in an object of Tandem's own, which a roll-back leaves as it is. Only a live owner's lock keeps a roll-back out.
+Remedy: None is known, except to add the disk with a --size that leaves room for a stamp. See journal/bugs/rbd-rollback-goes-unnoticed.md."""
 from arrays import *
 
 with Ceph() as ceph, Cluster(hosts=3, flash_size="64M") as c:
-    c.run("disk", "add", "d", "--volume", ceph.image("d", "32M", "--image-feature layering"), timeout=60)
+    c.run("disk", "add", "d", "--volume", ceph.image("d", "32M"), timeout=60)
     guest = connect(attach(c, "h1"))
     assert write(guest, 0, b"A") == 0; c.run("disk", "drain", "d"); ceph.run("rbd snap create d@old")
     assert write(guest, 0, b"B") == 0; c.run("disk", "drain", "d"); assert wait(30, lambda: show(c)["log_bytes"] == 0)
-    c.kill("h1"); ceph.run("rbd snap rollback --no-progress d@old"); assert ceph.export("d")[:1] == b"A"
+    c.kill(*c.hosts); assert wait(120, lambda: "failed" not in ceph.run("rbd snap rollback --no-progress d@old", check=False))    # once Ceph has given the owner up
+    assert ceph.export("d")[:1] == b"A"
+    for host in c.hosts: c.start(host)
     code, said = cli(c, "disk", "attach", "d", "--host", "h2", "--force"); assert code == 0 or "back" in said, said
     answer = code == 0 and within(20, read, connect(attach(c, "h2")), 0)
 finish(answer == (0, b"A" * 4 * K), "a guest reads older data from an image that was rolled back")

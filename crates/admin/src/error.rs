@@ -95,7 +95,9 @@ pub enum Error {
         "the volume has only {volume_bytes} bytes, and the journal needs 64M past --size: grow the volume by {}M ({missing_bytes} bytes are missing)", missing_bytes.div_ceil(1 << 20)
     )]
     VolumeTooSmall { volume_bytes: u64, missing_bytes: u64 },
-    #[error("the image has {volume_bytes} bytes, and all of it becomes the disk: leave --size out")]
+    #[error(
+        "the image has {volume_bytes} bytes: leave --size out. A smaller disk is allowed only once the upgrade is committed, and a larger one never"
+    )]
     ImageSize { volume_bytes: u64 },
     #[error(transparent)]
     Volume(tandem_array::AdminError),

@@ -169,7 +169,11 @@ impl ArrayAdmin {
         disk_bytes: u64,
     ) -> Result<Option<ForeignData>, AdminError> {
         let journal = disk_bytes..disk_bytes + volume.journal_bytes;
-        let (ring, foreign_mark) = self.of(volume)?.read_spare(journal).await?;
+        let backend = self.of(volume)?;
+        if backend.keeps_journal_apart() {
+            return Ok(None);
+        }
+        let (ring, foreign_mark) = backend.read_spare(journal).await?;
         let in_ring = foreign_sectors(&ring).map(|offset| disk_bytes + offset);
         Ok(ForeignData::at(in_ring.chain(foreign_mark)))
     }
@@ -343,6 +347,12 @@ impl ArrayAdmin {
     /// Lets other programs write to a volume again. `epoch` is one that no host will ever use.
     pub async fn give_back(&self, volume: &Volume, epoch: Epoch) -> Result<(), AdminError> {
         self.of(volume)?.give_back(epoch).await
+    }
+
+    /// Deletes the journal of a disk that has been removed, if it is kept apart and would outlast the volume.
+    /// `fence` is the one that the removal left. It does nothing to a later disk's journal.
+    pub async fn erase_journal(&self, volume: &Volume, fence: Token) -> Result<(), AdminError> {
+        self.of(volume)?.erase_journal(fence).await
     }
 
     /// The counters of the test array at `address`.

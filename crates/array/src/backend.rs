@@ -162,7 +162,8 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         Ok(())
     }
 
-    /// Reads the journal's place without a fence. It also returns the offset of any other sector
+    /// Reads a part of the volume's own space, such as the journal's place, without a fence.
+    /// It also returns the offset of any other sector
     /// that this back end would overwrite, and that holds foreign data.
     async fn read_spare(&self, journal: Range<u64>) -> Result<(Vec<u8>, Option<u64>), AdminError>;
 
@@ -178,6 +179,11 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
 
     /// Lets other programs write to the volume again. `epoch` is one that no host will ever use.
     async fn give_back(&self, epoch: Epoch) -> Result<(), AdminError>;
+
+    /// Deletes a journal that is kept apart, unless the volume has been fenced since `fence`.
+    async fn erase_journal(&self, _fence: Token) -> Result<(), AdminError> {
+        Ok(())
+    }
 }
 
 /// One token's use of one volume. It lives on the array client's thread, and must not block it.

@@ -8,7 +8,7 @@ use crate::AdminError;
 use crate::admin::SEARCH_BYTES;
 use crate::backend::Backend;
 use crate::iscsi::is_mark;
-use crate::journal_area::{is_unused, is_zeros};
+use crate::journal_area::{SPARE_STAMP_MAGIC, is_unused, is_zeros};
 use crate::labels::{HEAD_BYTES, Label};
 
 /// How much of a volume's end is always read. Several formats keep a label at the end of their device, and
@@ -46,7 +46,8 @@ pub(crate) async fn find_cut_off(
     }
     let mut end = backend.inspect().await?.size_bytes / SECTOR_BYTES * SECTOR_BYTES;
     let is_bounded = label.is_some() || is_zeros(&head);
-    let first = spec.journal_end().max(if is_bounded { end.saturating_sub(TAIL_BYTES) } else { 0 });
+    let past = if backend.keeps_journal_apart() { spec.size_bytes } else { spec.journal_end() };
+    let first = past.max(if is_bounded { end.saturating_sub(TAIL_BYTES) } else { 0 });
     let mut search = BackwardSearch::default();
     while end > first && !search.is_over(end) {
         let start = end.saturating_sub(SEARCH_BYTES).max(first);
@@ -73,7 +74,10 @@ impl BackwardSearch {
             if JournalSuperblock::starts_slot(sector) || is_mark(sector) {
                 self.journal_start = Some(offset.saturating_sub(JOURNAL_BYTES));
                 self.last_data.take_if(|data| *data < offset + JournalSuperblock::BYTES);
-            } else if self.journal_start.is_none_or(|it| offset < it) && !is_unused(sector) {
+            } else if self.journal_start.is_none_or(|it| offset < it)
+                && !is_unused(sector)
+                && !sector.starts_with(SPARE_STAMP_MAGIC)
+            {
                 self.last_data.get_or_insert(offset);
             }
         }

@@ -17,6 +17,9 @@ pub(crate) const TRIAL_SECTOR: [u8; SECTOR_BYTES as usize] = {
     sector
 };
 
+/// How the stamp starts that an RBD image can have past its disk.
+pub(crate) const SPARE_STAMP_MAGIC: &[u8; 8] = b"TNDMSTM1";
+
 /// Data that is not Tandem's, where Tandem would write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ForeignData {

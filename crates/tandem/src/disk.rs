@@ -39,7 +39,7 @@ pub enum Command {
         // controller that serves the LUN. See journal/iscsi-paths.md.
         #[arg(long, value_name = "HOST:PORT")]
         portal: Vec<String>,
-        /// How much of the volume is the disk. The 64M after that become its journal. Required, except for an RBD image
+        /// How much of the volume is the disk. The 64M after that become its journal. Required, except for an RBD image, which keeps its journal apart
         #[arg(long, value_parser = parse_disk_size)]
         size: Option<u64>,
         /// Accept a target on which a fenced owner's writes in flight can still land

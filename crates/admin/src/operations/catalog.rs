@@ -106,7 +106,7 @@ impl NewDisk {
         let size_bytes = size_bytes.or(is_apart.then_some(volume_bytes));
         let size_bytes = size_bytes.ok_or(Error::SizeNeeded { volume_bytes })?;
         check_size(size_bytes)?;
-        if is_apart && size_bytes != volume_bytes {
+        if is_apart && size_bytes > volume_bytes {
             return Err(Error::ImageSize { volume_bytes });
         }
         let needed_bytes = size_bytes + if is_apart { 0 } else { journal_bytes };
@@ -172,9 +172,14 @@ impl Operator {
         }
         let mut prepared = None;
         let spec = self.register(new, &uri, size_bytes, async || {
-            let entry =
-                new.entry(&uri, self.ask_array(|| array.inspect(&uri)).await?, size_bytes)?;
-            let spec = entry.spec;
+            let found = self.ask_array(|| array.inspect(&uri)).await?;
+            let volume_bytes = found.size_bytes;
+            let spec = new.entry(&uri, found, size_bytes)?.spec;
+            let has_spare = spec.size_bytes < volume_bytes;
+            // Release 0.3.0 cannot use an image that has a stamp past its disk.
+            if uri.keeps_journal_apart() && has_spare && !self.has_second_format().await? {
+                return Err(Error::ImageSize { volume_bytes });
+            }
             if accepted.forgotten_disk == Some(ForgottenDisk::Recover) {
                 if !accepted.overwrite_data {
                     self.refuse_a_guests_place(&spec).await?;
@@ -246,7 +251,7 @@ impl Operator {
                     return Err(Error::ForgottenSize);
                 }
             }
-            if !accepted.overwrite_data && !uri.keeps_journal_apart() {
+            if !accepted.overwrite_data && has_spare {
                 self.note("the volume is being searched for data past --size, which --force skips");
                 if let Some(contents) = self.ask_array(|| array.find_cut_off(&spec)).await? {
                     return Err(Error::SizeCutsContents(contents));
@@ -274,7 +279,7 @@ impl Operator {
     /// without them is searched before it is first opened, and is tried by its owner.
     async fn prepare_journal(&self, prepared: Entry) -> Result<Option<String>> {
         // Release 0.3.0 would take a first superblock for the sign of a forgotten disk that may be dirty.
-        let may_stamp = self.with_retries(|| self.registry.format()).await? > FIRST_FORMAT;
+        let may_stamp = self.has_second_format().await?;
         let is_as_prepared =
             |it: &Disk| it.entry == Entry { era: it.entry.era, ..prepared.clone() };
         let disk = self.find(&prepared.spec.name).await?.filter(is_as_prepared);
@@ -296,6 +301,10 @@ impl Operator {
             let _ = self.with_retries(|| self.registry.compare_and_swap(revision, &entry)).await?;
         }
         Ok(warning)
+    }
+
+    async fn has_second_format(&self) -> Result<bool> {
+        Ok(self.with_retries(|| self.registry.format()).await? > FIRST_FORMAT)
     }
 
     /// Nothing in a superblock tells an owner's from a guest's imitation. But a guest's space ends before
@@ -442,6 +451,11 @@ impl Operator {
             }
             is_removed_now = self.with_retries(|| self.registry.remove(&disk)).await?;
             self.announce_removal(disk.entry.spec.id).await?;
+            if is_removed_now && gives_back {
+                let (array, fence) = (self.array(), Token::giving_back(disk.entry.epoch));
+                self.note("the disk has been removed, but the array has not deleted its journal");
+                self.ask_array(|| array.erase_journal(&disk.entry.spec.volume, fence)).await?;
+            }
         }
         self.confirm_removed(name, is_removed_now).await.map(|()| is_removed_now)
     }
@@ -468,16 +482,20 @@ impl Operator {
             disk.entry.epoch.0 += u64::from(is_countable);
             // A fence writes a LUN's copy of it. If a recovery doubts the volume, that may land in data.
             let mut doubts = disk.entry.doubt.iter().flat_map(|it| &it.reasons);
-            if is_countable && doubts.all(Unproved::is_possible_loss) {
+            let may_fence = is_countable && doubts.all(Unproved::is_possible_loss);
+            let (array, volume) = (self.array(), &disk.entry.spec.volume);
+            let fence = Token { epoch: disk.entry.epoch, connection: 0 };
+            if may_fence {
                 // If the volume is there after all, this shuts out an owner that is cut off from etcd.
-                let (array, fence) =
-                    (self.array(), Token { epoch: disk.entry.epoch, connection: 0 });
                 self.note("the array has not answered");
-                let _ = timeout(ARRAY_LAST_CALL, array.fence(&disk.entry.spec.volume, fence)).await;
+                let _ = timeout(ARRAY_LAST_CALL, array.fence(volume, fence)).await;
             }
             is_removed_now = self.with_retries(|| self.registry.remove(&disk)).await?;
             if is_removed_now {
                 self.announce_removal(disk.entry.spec.id).await?;
+            }
+            if is_removed_now && may_fence {
+                let _ = timeout(ARRAY_LAST_CALL, array.erase_journal(volume, fence)).await;
             }
         }
         self.confirm_removed(name, is_removed_now).await

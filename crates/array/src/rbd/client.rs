@@ -274,6 +274,20 @@ impl Client {
         Fault::check("write an attribute", code).map(drop)
     }
 
+    pub(super) fn exists(&self, object: &CStr) -> Result<bool, Fault> {
+        // SAFETY: the handle is live, it copies the name, and both results may be left out.
+        let code =
+            unsafe { (self.api.rados_stat)(self.pool, object.as_ptr(), null_mut(), null_mut()) };
+        Ok(unless_missing(Fault::check("look for an object", code))?.is_some())
+    }
+
+    /// Deletes an object, if it exists.
+    pub(super) fn remove(&self, object: &CStr) -> Result<(), Fault> {
+        // SAFETY: the handle is live, and it copies the name.
+        let code = unsafe { (self.api.rados_remove)(self.pool, object.as_ptr()) };
+        unless_missing(Fault::check("delete an object", code)).map(drop)
+    }
+
     /// An object that does not exist has none.
     pub(super) fn attribute_names(&self, object: &CStr) -> Result<Vec<String>, Fault> {
         let (api, mut iterator, mut all) = (self.api, null_mut(), Vec::new());
@@ -341,12 +355,20 @@ impl Image {
 
     /// Whether librbd keeps a journal of it, as for rbd-mirror.
     pub(super) fn is_journaled(&self) -> Result<bool, Fault> {
+        self.has_feature(library::FEATURE_JOURNALING)
+    }
+
+    pub(super) fn has_lock_feature(&self) -> Result<bool, Fault> {
+        self.has_feature(library::FEATURE_EXCLUSIVE_LOCK)
+    }
+
+    fn has_feature(&self, feature: u64) -> Result<bool, Fault> {
         let mut features = 0;
         // SAFETY: the handle is live.
         Fault::check("read the image's features", unsafe {
             (self.client.api.rbd_get_features)(self.handle, &mut features)
         })?;
-        Ok(features & library::FEATURE_JOURNALING != 0)
+        Ok(features & feature != 0)
     }
 
     /// Fails if it is smaller than its disk. librbd cuts a request short at the image's end, and reports success.
@@ -396,6 +418,23 @@ impl Image {
             let addresses = all[..count].iter().map(|it| to_string(it.address)).collect();
             (api.rbd_watchers_list_cleanup)(all.as_mut_ptr(), count);
             Ok(addresses)
+        }
+    }
+
+    /// Takes librbd's own exclusive lock, if the image has one, and keeps it until the image is closed. No other
+    /// client can then write to the image or roll it back. Snapshots still work, because librbd has the holder make them.
+    pub(super) fn hold_lock(&self) -> Result<(), Fault> {
+        if !self.has_lock_feature()? {
+            return Ok(());
+        }
+        // SAFETY: the handle is live.
+        let code =
+            unsafe { (self.client.api.rbd_lock_acquire)(self.handle, library::LOCK_EXCLUSIVE) };
+        match Fault::check("take the image's exclusive lock", code) {
+            Err(fault) if fault.is(Errno::ROFS) => Err(Fault::Unusable(
+                "another client keeps its exclusive lock, or it is a mirror that is not primary: `rbd status` and `rbd info` show which".into(),
+            )),
+            result => result.map(drop),
         }
     }
 

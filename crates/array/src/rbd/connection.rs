@@ -7,13 +7,16 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_executor::block_on;
-use tandem_protocol::VolumeId;
+use tandem_protocol::recovery::JournalSuperblock;
+use tandem_protocol::{JOURNAL_BYTES, VolumeId};
 
 use super::client::{Client, Image, c_string};
 use super::fault::Fault;
 use super::fence::{self, ClientId, Cluster, Record};
+use super::spare::RECORD_OFFSET;
 use super::uri::RbdImage;
 use super::{bans, groups};
+use crate::journal_area::is_zeros;
 
 const FENCE_ATTRIBUTE: &CStr = c"tandem.fence";
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -33,18 +36,22 @@ pub(super) struct Connection {
     pub identity: VolumeId,
 }
 
+/// The identity of each image in a client's pool is this, followed by its id.
+pub(super) fn identity_prefix(client: &Client) -> Result<String, Fault> {
+    Ok(format!("rbd.{}.", client.pool_identity()?))
+}
+
 impl Connection {
     /// Blocks. It checks that the image is the one expected, and writes nothing to it.
     pub(super) fn open(uri: &RbdImage, for_writing: bool) -> Result<Self, Fault> {
         let client = Client::connect(uri)?;
         let image = client.open(&uri.name, for_writing)?;
         let image_id = image.id()?;
-        let identity = VolumeId(format!("rbd.{}.{image_id}", client.pool_identity()?));
+        let identity = VolumeId(identity_prefix(&client)? + &image_id);
         if let Some(expected) = uri.identity.clone().filter(|it| *it != identity) {
             return Err(Fault::WrongImage { expected, found: identity });
         }
-        let fence = c_string(&format!("tandem_fence.{image_id}"));
-        Ok(Self { image, objects: SideObjects { client, image_id, fence }, identity })
+        Ok(Self { image, objects: SideObjects::of(client, image_id), identity })
     }
 
     /// Blocks until `own` is the image's fence.
@@ -63,6 +70,11 @@ impl Connection {
 }
 
 impl SideObjects {
+    pub(super) fn of(client: Arc<Client>, image_id: String) -> Self {
+        let fence = c_string(&format!("tandem_fence.{image_id}"));
+        Self { client, image_id, fence }
+    }
+
     pub(super) fn fence_object(&self) -> &CStr {
         &self.fence
     }
@@ -107,6 +119,25 @@ impl SideObjects {
             self.client.write(&object, offset, data.split_to(len)).await?;
         }
         Ok(())
+    }
+
+    /// Blocks. Erases every frame of the journal, and leaves its superblock.
+    pub(super) fn erase_ring(&self) -> Result<(), Fault> {
+        let superblock = JOURNAL_BYTES - JournalSuperblock::BYTES;
+        for (object, _, len) in self.journal_pieces(0..superblock) {
+            if len as u64 == JOURNAL_OBJECT_BYTES {
+                self.client.remove(&object)?;
+            } else if block_on(self.client.read(&object, 0, len)).map(|it| !is_zeros(&it))? {
+                block_on(self.client.write(&object, 0, vec![0; len].into()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Blocks. Deletes all of the journal's objects.
+    pub(super) fn remove_journal(&self) -> Result<(), Fault> {
+        let mut objects = self.journal_pieces(0..RECORD_OFFSET + 1);
+        objects.try_for_each(|(object, ..)| self.client.remove(&object))
     }
 
     /// Each object that a range of the journal lies in, with the offset and the length there.

@@ -7,6 +7,7 @@ use crate::dynamic::library;
 
 pub(super) const COMPARE_EQUAL: u8 = 1;
 pub(super) const CREATE_EXCLUSIVE: c_int = 1;
+pub(super) const FEATURE_EXCLUSIVE_LOCK: u64 = 1 << 2;
 pub(super) const FEATURE_JOURNALING: u64 = 1 << 6;
 pub(super) const LOCK_EXCLUSIVE: c_int = 0;
 pub(super) const THICK_PROVISION: c_int = 1;
@@ -58,6 +59,8 @@ library! {
     rados_ioctx_get_id(Handle) -> i64;
     rados_ioctx_set_namespace(Handle, *const c_char);
     rados_set_pool_full_try(Handle);
+    rados_stat(Handle, *const c_char, *mut u64, *mut c_void) -> c_int;
+    rados_remove(Handle, *const c_char) -> c_int;
     rados_setxattr(Handle, *const c_char, *const c_char, *const c_char, usize) -> c_int;
     rados_rmxattr(Handle, *const c_char, *const c_char) -> c_int;
     rados_getxattrs(Handle, *const c_char, *mut Handle) -> c_int;
@@ -92,6 +95,7 @@ library! {
     rbd_config_image_list_cleanup(*mut Setting, c_int);
     rbd_watchers_list(Handle, *mut Watcher, *mut usize) -> c_int;
     rbd_watchers_list_cleanup(*mut Watcher, usize);
+    rbd_lock_acquire(Handle, c_int) -> c_int;
     rbd_lock_break(Handle, c_int, *const c_char) -> c_int;
     rbd_resize2(Handle, u64, bool, Progress, *mut c_void) -> c_int;
     rbd_aio_create_completion(*mut c_void, Callback, *mut Handle) -> c_int;
@@ -114,6 +118,7 @@ mod tests {
         let numbers = [
             ("LIBRADOS_CMPXATTR_OP_EQ", COMPARE_EQUAL as usize),
             ("LIBRADOS_CREATE_EXCLUSIVE", CREATE_EXCLUSIVE as usize),
+            ("RBD_FEATURE_EXCLUSIVE_LOCK", FEATURE_EXCLUSIVE_LOCK as usize),
             ("RBD_FEATURE_JOURNALING", FEATURE_JOURNALING as usize),
             ("RBD_LOCK_MODE_EXCLUSIVE", LOCK_EXCLUSIVE as usize),
             ("RBD_WRITE_ZEROES_FLAG_THICK_PROVISION", THICK_PROVISION as usize),

@@ -1,6 +1,6 @@
 //! Volumes on Ceph, through librbd, fenced by its blocklist. [`fence`] has the rules.
 //!
-//! The image is the guest's disk and nothing else. To a host the volume still goes on past the disk's
+//! The image is the guest's disk, and may have a [stamp](spare) after it. To a host the volume still goes on past the disk's
 //! end, into the journal, which is in objects of its own in the same pool.
 
 mod aio;
@@ -12,6 +12,8 @@ pub mod fence;
 mod groups;
 mod library;
 mod probe;
+mod removal;
+mod spare;
 mod standby;
 mod tenure;
 mod uri;
@@ -78,9 +80,8 @@ impl Backend for RbdImage {
         self.administer(move |uri| probe::check_size(uri, disk_bytes, may_restore)).await
     }
 
-    /// Only Tandem writes to the journal's objects.
-    async fn read_spare(&self, _: Range<u64>) -> Result<(Vec<u8>, Option<u64>), AdminError> {
-        Ok((Vec::new(), None))
+    async fn read_spare(&self, extent: Range<u64>) -> Result<(Vec<u8>, Option<u64>), AdminError> {
+        Ok((self.administer(|uri| probe::read(uri, extent)).await?, None))
     }
 
     async fn peek(
@@ -96,6 +97,10 @@ impl Backend for RbdImage {
 
     async fn give_back(&self, epoch: Epoch) -> Result<(), AdminError> {
         self.administer(move |uri| probe::give_back(uri, epoch)).await
+    }
+
+    async fn erase_journal(&self, fence: Token) -> Result<(), AdminError> {
+        self.administer(move |uri| removal::erase_journal(uri, fence)).await
     }
 }
 
@@ -153,7 +158,7 @@ impl Login for ImageLogin {
                 Some(open) => open,
                 None => OpenImage::open(self.uri.clone(), self.keep_alive.clone()).await?,
             };
-            Tenure::begin(open, self.disk_bytes, token).await
+            Tenure::begin(open, self.disk_bytes, self.uri.has_spare, token).await
         };
         begin.await.map_err(|fault| fault.to_array_error(self))
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures_executor::block_on;
-use tandem_log::Epoch;
+use tandem_log::{Epoch, SECTOR_BYTES};
 use tandem_protocol::{Token, Volume};
 
 use super::bans::Presence;
@@ -12,6 +12,7 @@ use super::client::Client;
 use super::connection::Connection;
 use super::fault::Fault;
 use super::fence::Record;
+use super::removal::erase_under;
 use super::uri::RbdImage;
 use crate::{Adopted, VolumeInfo};
 
@@ -21,6 +22,9 @@ const TRIAL_BAN_SECONDS: u32 = 120;
 const NO_COLLECTION: &str = "this user may not remove entries from Ceph's blocklist, so one will stay for \
     years after each fail-over: docs/ceph.md has the capability that it lacks";
 
+const NO_LOCK: &str = "the image has no exclusive lock, so nothing keeps `rbd snap rollback` from changing it \
+    under its disk: run `rbd feature enable IMAGE exclusive-lock` before you attach it";
+
 fn token_of(connection: &Connection) -> Result<Token, Fault> {
     Ok(block_on(connection.objects.read_fence())?.map(|record| record.token).unwrap_or_default())
 }
@@ -29,6 +33,13 @@ pub(super) fn inspect(uri: &RbdImage) -> Result<VolumeInfo, Fault> {
     let connection = Connection::open(uri, false)?;
     let (size_bytes, fence) = (connection.image.size_bytes()?, token_of(&connection)?);
     Ok(VolumeInfo { identity: connection.identity, size_bytes, fence })
+}
+
+/// Reads as much of `extent` as the image has.
+pub(super) fn read(uri: &RbdImage, extent: Range<u64>) -> Result<Vec<u8>, Fault> {
+    let Connection { image, .. } = &Connection::open(uri, false)?;
+    let len = extent.end.min(image.size_bytes()?).saturating_sub(extent.start);
+    block_on(image.read(extent.start, len as usize))
 }
 
 pub(super) fn adopt(uri: &RbdImage, journal: Range<u64>) -> Result<Adopted, Fault> {
@@ -44,12 +55,15 @@ pub(super) fn adopt(uri: &RbdImage, journal: Range<u64>) -> Result<Adopted, Faul
     let (winner, loser) = (Client::connect(uri)?, connection.objects.client.address()?);
     try_fencing(&winner, &connection)?;
     let identity = Some(connection.identity.clone());
+    let has_spare = connection.image.size_bytes()? >= journal.start + SECTOR_BYTES;
+    let is_unguarded = !has_spare && !connection.image.has_lock_feature()?;
     drop(connection);
-    let warnings = match winner.remove_from_blocklist(&loser) {
+    let mut warnings = match winner.remove_from_blocklist(&loser) {
         Err(fault) if fault.is_denial() => vec![NO_COLLECTION.into()],
         removed => removed.map(|()| Vec::new())?,
     };
-    let uri = uri.to_stored();
+    warnings.extend(is_unguarded.then(|| NO_LOCK.into()));
+    let uri = RbdImage { has_spare, ..uri.clone() }.to_stored();
     let journal_bytes = journal.end - journal.start;
     Ok(Adopted { volume: Volume { uri, identity, journal_bytes }, fence_epoch, warnings })
 }
@@ -137,9 +151,10 @@ pub(super) fn fence(uri: &RbdImage, token: Token) -> Result<(), Fault> {
     }
 }
 
-/// The fence binds only Tandem's own clients, so this only shuts those out for good.
+/// The fence binds only Tandem's own clients, so this only shuts those out for good. It also erases the guest's
+/// data from the journal. The superblock must stay while etcd has the disk, since an attach may yet come first.
 pub(super) fn give_back(uri: &RbdImage, epoch: Epoch) -> Result<(), Fault> {
-    match take_for_nobody(uri, Token::giving_back(epoch)) {
+    match erase_under(uri, Token::giving_back(epoch), |it| it.objects.erase_ring()) {
         Err(Fault::TokenUsed) => Ok(()),
         Err(Fault::Fenced) => {
             Err(Fault::Unusable("a later Tandem disk or attachment has fenced it".into()))

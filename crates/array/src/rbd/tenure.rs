@@ -10,6 +10,8 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tandem_log::SECTOR_BYTES;
+use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{ArrayOp, JOURNAL_BYTES, Token};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
@@ -20,6 +22,7 @@ use super::connection::Connection;
 use super::fault::Fault;
 use super::fence::{self, Record};
 use super::on_own_thread;
+use super::spare::{SPARE_BYTES, SpareStamp};
 use super::uri::RbdImage;
 use crate::backend::KeepAlive;
 
@@ -29,6 +32,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const TRUSTED_FOR: Duration = Duration::from_secs(60);
 /// While writes find no space, this is how often the client is suspected. It bounds the logins that follow.
 const SUSPECT_EVERY: Duration = Duration::from_secs(10);
+
+/// Where the superblock is among the journal's bytes.
+const SUPERBLOCK_START: u64 = JOURNAL_BYTES - JournalSuperblock::BYTES;
 
 type Call = Box<dyn FnOnce(&Image) + Send>;
 
@@ -106,6 +112,8 @@ pub(crate) struct Tenure {
     open: OpenImage,
     own: Record,
     journal_offset: u64,
+    /// Held while the stamp is compared or written.
+    spare: Mutex<Option<SpareStamp>>,
     /// When the fence was last seen to be ours.
     confirmed_at: Cell<Instant>,
     looking: Mutex<()>,
@@ -118,6 +126,7 @@ impl Tenure {
     pub(super) async fn begin(
         open: OpenImage,
         journal_offset: u64,
+        has_spare: bool,
         token: Token,
     ) -> Result<Self, Fault> {
         let own = Record { token, holder: Some(open.status.presence.id.clone()) };
@@ -125,9 +134,15 @@ impl Tenure {
         let (open, own) = on_own_thread(move || {
             open.connection.image.check_size(journal_offset)?;
             open.connection.take(&own)?;
+            match open.connection.image.hold_lock() {
+                // A full pool must not stop reads. No roll-back can be written to it either.
+                Err(fault) if fault.is_no_space() => {}
+                result => result?,
+            }
             Ok((open, own))
         })
         .await?;
+        let spare = SpareStamp::load(&open.connection, journal_offset, has_spare).await?.into();
         let (client, status) = (open.connection.objects.client.clone(), open.status.clone());
         super::spawn(move || {
             if let Err(fault) = bans::collect(&client, &status.presence.id) {
@@ -139,6 +154,7 @@ impl Tenure {
             open,
             own,
             journal_offset,
+            spare,
             confirmed_at: Instant::now().into(),
             looking: Mutex::default(),
             suspected_at: Instant::now().into(),
@@ -195,13 +211,26 @@ impl Tenure {
                 if in_image > 0 {
                     read = image.read(offset, in_image).await?;
                 }
+                let is_superblock = in_journal.start >= SUPERBLOCK_START;
                 read.extend(objects.read_journal(in_journal).await?);
+                if is_superblock {
+                    let spare = self.spare.lock().await;
+                    if self.is_rolled_back(*spare).await? {
+                        read.fill(0);
+                    }
+                }
             }
             ArrayOp::Write { offset, mut data, .. } => {
                 let (in_image, in_journal) = self.split(offset, data.len() as u64);
                 self.change(async {
                     if in_image > 0 {
                         image.write(offset, data.split_to(in_image)).await?;
+                    }
+                    if in_journal.start >= SUPERBLOCK_START
+                        && JournalSuperblock::starts_slot(&data)
+                        && let Some(stamp) = self.spare.lock().await.as_mut()
+                    {
+                        self.raise(stamp, stamp.offset).await?;
                     }
                     objects.write_journal(in_journal.start, data).await
                 })
@@ -212,6 +241,7 @@ impl Tenure {
             }
             ArrayOp::Grow { size_bytes, offset, len } => {
                 self.change(async {
+                    self.move_stamp_past(size_bytes).await?;
                     self.open.call(move |image| image.grow(size_bytes)).await?;
                     image.zero(offset, len as usize, true).await?;
                     self.open.call(move |image| image.check_size(size_bytes)).await
@@ -230,6 +260,29 @@ impl Tenure {
             }
         }
         Ok(read)
+    }
+
+    async fn is_rolled_back(&self, spare: Option<SpareStamp>) -> Result<bool, Fault> {
+        let Some(stamp) = spare else { return Ok(false) };
+        stamp.is_missing(&self.open.connection, self.open.call(Image::size_bytes).await?).await
+    }
+
+    /// Writes the next stamp at `offset`. A roll-back or a resize can have left the image without room for it.
+    async fn raise(&self, stamp: &mut SpareStamp, offset: u64) -> Result<(), Fault> {
+        if self.open.call(Image::size_bytes).await? < offset + SECTOR_BYTES {
+            self.open.call(move |image| image.grow(offset + SPARE_BYTES)).await?;
+        }
+        stamp.raise(&self.open.connection, offset).await
+    }
+
+    /// Takes the stamp out of a growing disk's way. A new one would hide a roll-back, so the old one is read first.
+    async fn move_stamp_past(&self, size_bytes: u64) -> Result<(), Fault> {
+        let mut spare = self.spare.lock().await;
+        let Some(stamp) = spare.as_mut().filter(|it| it.offset < size_bytes) else { return Ok(()) };
+        if self.is_rolled_back(Some(*stamp)).await? {
+            return Err(Fault::Unusable("it has been rolled back".into()));
+        }
+        self.raise(stamp, size_bytes).await
     }
 
     /// How many of a request's first bytes are in the image, and where the rest are in the journal.

@@ -17,6 +17,8 @@ pub(crate) struct RbdImage {
     pub(super) conf: Option<String>,
     /// Without `client.`. The default is `admin`.
     pub(super) user: Option<String>,
+    /// The image is larger than its disk, so that it has room for a [stamp](super::spare).
+    pub(super) has_spare: bool,
     /// What every login must find there. It is kept beside the URI, and not in it.
     pub(super) identity: Option<VolumeId>,
 }
@@ -43,6 +45,7 @@ impl RbdImage {
                     return Err(BadUri("needs a full path for conf, which every host has"));
                 }
                 Some(("id", user)) if !user.is_empty() => image.user = Some(user.into()),
+                Some(("spare", "yes")) => image.has_spare = true,
                 // The builds with wire version 5 stored the disk's size here too. Its entry has that.
                 Some(("journal", offset)) if offset.parse::<u64>().is_ok() => {}
                 _ => return Err(BadUri("has an unknown option")),
@@ -52,7 +55,8 @@ impl RbdImage {
     }
 
     pub(super) fn to_stored(&self) -> String {
-        let options = [("conf", &self.conf), ("id", &self.user)];
+        let spare = self.has_spare.then(|| "yes".to_owned());
+        let options = [("conf", &self.conf), ("id", &self.user), ("spare", &spare)];
         let given =
             options.iter().filter_map(|(name, value)| Some(format!("{name}={}", value.as_ref()?)));
         format!("{self}?{}", given.collect::<Vec<_>>().join("&")).trim_end_matches('?').to_owned()

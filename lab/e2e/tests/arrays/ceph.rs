@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Result, ensure};
-use tandem_cluster::harness::{Ceph, Cluster, TIMEOUT, wait_until};
+use tandem_cluster::harness::{Ceph, Cluster, TIMEOUT, wait_for, wait_until};
 use tandem_guest::Client;
 
 use crate::load::{Guest, longest_wait};
@@ -191,5 +191,102 @@ fn an_object_that_the_guest_does_not_write_is_left_as_its_snapshot_has_it() -> R
     ceph.run("rbd object-map check --no-progress vm")?;
     let info = ceph.run("rbd info vm")?;
     assert!(info.contains("fast-diff") && !info.contains("invalid"), "{info}");
+    Ok(())
+}
+
+fn tandem_objects(ceph: &Ceph) -> Result<Vec<String>> {
+    let all = ceph.run("rados -p rbd ls")?;
+    let is_a_disks = |it: &&str| it.starts_with("tandem_journal") || it.starts_with("tandem_fence");
+    Ok(all.split_whitespace().filter(is_a_disks).map(Into::into).collect())
+}
+
+#[test]
+fn a_removed_disks_journal_goes_at_once_and_its_fence_once_its_image_has() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().hosts(2).flash_size("128M").up()?);
+    let names = ["removed", "discarded", "deleted", "last"];
+    let guests = names.map(|name| Ok(Client::connect(&add(&cluster, &ceph, name)?, TIMEOUT)?));
+    // With its mirror late, a write commits in the journal.
+    cluster.pause("h2")?;
+    guests.into_iter().try_for_each(|guest: Result<Client>| {
+        Ok::<_, anyhow::Error>(guest?.write(0, &[1; 4096])?)
+    })?;
+    cluster.resume("h2")?;
+    names.into_iter().try_for_each(|name| cluster.force_detach(name))?;
+    let count = |kind: &str| {
+        anyhow::Ok(tandem_objects(&ceph)?.iter().filter(|it| it.contains(kind)).count())
+    };
+    assert_eq!((count(".00")?, count(".15")?, count("fence")?), (4, 4, 4));
+
+    cluster.run(&["disk", "remove", "removed"])?;
+    cluster.run(&["disk", "remove", "discarded", "--discard"])?;
+    assert_eq!((count("journal")?, count("fence")?), (4, 4));
+    let delete = |name| wait_for("the image to be closed", || ceph.run(&format!("rbd rm {name}")));
+    delete("deleted")?;
+    cluster.run(&["disk", "remove", "deleted", "--discard"])?;
+    assert_eq!((count("journal")?, count("fence")?), (2, 3));
+
+    delete("removed")?;
+    ceph.run("rbd trash mv discarded")?;
+    cluster.run(&["disk", "remove", "last"])?;
+    assert_eq!((count("journal")?, count("fence")?), (0, 2));
+    Ok(())
+}
+
+#[test]
+fn an_image_cannot_be_rolled_back_under_its_owner_even_if_that_has_not_written() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
+    let mut guest = Client::connect(&add(&cluster, &ceph, "vm")?, TIMEOUT)?;
+    ceph.run("rbd snap create --no-progress vm@old")?;
+    guest.write(0, &[1; 4096])?;
+    cluster.drain("vm")?;
+    assert!(ceph.run("rbd snap rollback --no-progress vm@old").is_err());
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?;
+    assert!(ceph.run("rbd snap rollback --no-progress vm@old").is_err());
+    assert!(guest.read(0, 4096)? == [1; 4096]);
+
+    cluster.force_detach("vm")?;
+    wait_for("the lock to be let go", || ceph.run("rbd snap rollback --no-progress vm@old"))?;
+    Ok(())
+}
+
+#[test]
+fn the_roll_back_of_an_image_with_room_past_its_disk_stops_that_disk() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
+    let uri = ceph.create_image("vm", 9 << 20)?;
+    cluster.run(&["disk", "add", "vm", "--volume", &uri, "--size", "8M"])?;
+    let socket = cluster.attach("vm", "h1")?.nbd;
+    // The stamp moves out of the disk's way.
+    cluster.run(&["disk", "resize", "vm", "--size", "16M"])?;
+    let mut guest = Client::connect(&socket, TIMEOUT)?;
+    assert!(guest.read(0, 16 << 20)? == vec![0; 16 << 20]);
+    guest.write(0, &[1; 4096])?;
+    cluster.drain("vm")?;
+    ceph.run("rbd snap create --no-progress vm@old")?;
+    guest.write(0, &[2; 4096])?;
+    cluster.force_detach("vm")?;
+    wait_for("the roll-back", || ceph.run("rbd snap rollback --no-progress vm@old"))?;
+
+    let attach = ["disk", "attach", "vm", "--host", "h2"];
+    assert!(cluster.refusal(&attach)?.contains("gone back in time"));
+    cluster.run(&[&attach[..], &["--accept-restore"]].concat())?;
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h3")?.nbd, TIMEOUT)?;
+    assert!(guest.read(0, 4096)? == [1; 4096]);
+
+    cluster.force_detach("vm")?;
+    cluster.run(&["disk", "remove", "vm"])?;
+    let image = fs::read(ceph.export("vm")?)?;
+    assert!(image.len() == 17 << 20 && image[4096..].iter().all(|byte| *byte == 0));
+    ceph.run("rbd object-map check --no-progress vm")?;
+    assert!(!ceph.run("rbd info vm")?.contains("invalid"));
+    Ok(())
+}
+
+#[test]
+fn no_size_is_accepted_that_leaves_an_images_data_past_the_disk() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
+    let uri = ceph.create_image("vm", 8 << 20)?;
+    ceph.run("rbd bench --io-type write --io-size 4M --io-total 8M --io-threads 1 vm")?;
+    let refusal = cluster.refusal(&["disk", "add", "vm", "--volume", &uri, "--size", "7M"])?;
+    assert!(refusal.contains("would cut that short"), "{refusal}");
     Ok(())
 }

@@ -1,0 +1,76 @@
+//! Deleting the objects that a removed disk leaves beside its image.
+//!
+//! The journal holds a guest's data, so it goes with the disk. The fence keeps stale owners away from the image,
+//! so it stays until the image has been deleted. Tandem does not hear of that. So it lists the image in an object of
+//! the pool, and each later removal deletes the fences of the listed images that are gone.
+
+use std::ffi::CStr;
+
+use tandem_protocol::Token;
+
+use super::bans::Presence;
+use super::client::{Client, c_string};
+use super::connection::{Connection, SideObjects};
+use super::fault::{Fault, unless_missing};
+use super::fence::Record;
+use super::spare::SpareStamp;
+use super::uri::RbdImage;
+
+/// It has an attribute named after the id of each image whose disk was removed, and whose fence is left.
+const REMOVED_LIST: &CStr = c"tandem_removed";
+
+/// Runs `erase` as the fence's holder under `token`. A command that is paused here is therefore blocklisted by
+/// the image's next owner, and cannot delete that one's journal.
+pub(super) fn erase_under(
+    uri: &RbdImage,
+    token: Token,
+    erase: impl FnOnce(&Connection) -> Result<(), Fault>,
+) -> Result<(), Fault> {
+    let connection = Connection::open(uri, true)?;
+    let presence = Presence::of(&connection.objects.client)?;
+    let own = Record { token, holder: Some(presence.id.clone()) };
+    connection.take(&own)?;
+    erase(&connection)?;
+    let Connection { objects, .. } = { connection };
+    let result = objects.let_go(&own, true);
+    drop((objects, presence));
+    result
+}
+
+/// Deletes what is left of a disk that etcd no longer has, and whose last fence was `fence`.
+pub(super) fn erase_journal(uri: &RbdImage, fence: Token) -> Result<(), Fault> {
+    let client = Client::connect(uri)?;
+    if let Some(image_id) = image_id_in(uri, &client)? {
+        client.set_flag(REMOVED_LIST, image_id, true)?;
+    }
+    let token = Token { connection: fence.connection + 1, ..fence };
+    let erased = erase_under(uri, token, |connection| {
+        SpareStamp::erase(connection)?;
+        connection.objects.remove_journal()
+    });
+    match unless_missing(erased) {
+        // A later disk has the image and its journal, or else the image is gone.
+        Ok(_) | Err(Fault::Fenced | Fault::TokenUsed | Fault::WrongImage { .. }) => {}
+        Err(fault) => return Err(fault),
+    }
+    for image_id in client.attribute_names(REMOVED_LIST)? {
+        // An image in the trash keeps its header.
+        if !client.exists(&c_string(&format!("rbd_header.{image_id}")))? {
+            let objects = SideObjects::of(client.clone(), image_id);
+            objects.remove_journal()?;
+            client.remove(objects.fence_object())?;
+            match client.set_flag(REMOVED_LIST, &objects.image_id, false) {
+                // Another removal has done the same.
+                Err(fault) if fault.is(rustix::io::Errno::NODATA) => {}
+                result => result?,
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The id that the disk's image had, if that was in this client's pool.
+fn image_id_in<'a>(uri: &'a RbdImage, client: &Client) -> Result<Option<&'a str>, Fault> {
+    let prefix = super::connection::identity_prefix(client)?;
+    Ok(uri.identity.as_ref().and_then(|identity| identity.0.strip_prefix(&prefix)))
+}
