@@ -180,7 +180,12 @@ impl ArrayAdmin {
 
     /// Returns what a new disk's volume holds that the disk would be too small for. It changes nothing.
     pub async fn find_cut_off(&self, spec: &DiskSpec) -> Result<Option<CutOff>, AdminError> {
-        contents::find_cut_off(&*self.of(&spec.volume)?, spec).await
+        contents::find_cut_off(&*self.of(&spec.volume)?, spec).await.map_err(|error| match error {
+            AdminError::Refused(why) => AdminError::Refused(format!(
+                "--size cannot be checked against the volume's contents ({why}): if you are sure of it, pass --force"
+            )),
+            unreachable => unreachable,
+        })
     }
 
     /// Reads a disk's fence and its journal's superblock. It changes nothing, and fences nobody.
