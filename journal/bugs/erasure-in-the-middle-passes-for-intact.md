@@ -62,7 +62,7 @@ The test that formatting leaves nothing in the segments now allows the marks, an
 
 ## Cost
 
-Formatting writes 8 KiB for each segment, which is 6 GB on 3 TB. The flash of 0.3.0 gets two sector writes for each unused segment, once. A segment that was erased while it held nothing can make a disk say `lost`, if its host
+Formatting writes 8 KiB for each segment, which is 6 GB on 3 TB. A loop device of 200 GiB in memory took 14.5 s, in a debug build on an overloaded machine. The flash of 0.3.0 gets two sector writes for each unused segment, once. A segment that was erased while it held nothing can make a disk say `lost`, if its host
 next restarts just as another copy is lost. Two seeds in 6,000 did that, and the simulator now counts such a host as harmed until the segment has its marks back. A running host could patrol its idle segments,
 but at five reads a second a lap of 3 TB would take 42 hours, so that was not built.
 
