@@ -621,8 +621,14 @@ def detached(r, disk):
     r.stop_operators()
     faults = r.outages(r.rng.randint(0, 2), delay=1)
     disk.may_end()
-    r.rig.insist("C2", "disk", "detach", disk.name, "--force")
-    disk.end(disk.attachment, "C2")
+    if r.rng.random() < 0.5:
+        r.rig.insist("C2", "disk", "detach", disk.name, "--force")
+        disk.end(disk.attachment, "C2")
+    else:
+        r.rig.insist("C21", "disk", "detach", disk.name, "--force", "--no-wait")
+        disk.end(disk.attachment, "C21")
+        disk.wait(lambda: r.rig.insist("C3", "disk", "show", disk.name)[1]["state"] == "detached", "C21", "a drain that nobody waits for")
+        r.rig.count("detaches that did not wait")
     r.rig.sleep(0.3)
     disk.read_volume(Look("C2", "the detached volume", now()))
     r.rig.count("move: detach")

@@ -164,7 +164,10 @@ fn of_kind(view: &ClusterView, kind: Kind) -> Option<Problem> {
         Kind::DataLost => in_state("lost acknowledged writes", DiskState::Lost),
         Kind::DiskStopped => in_state("stopped, waiting for you", DiskState::Stopped),
         Kind::DiskWaiting => in_state("not served, waiting", DiskState::Waiting),
-        Kind::DiskUnknown => disks("with no word from the owner", &|it| it.state == State::Unknown),
+        Kind::DiskUnknown => disks("with no word from the owner", &|it| {
+            it.state == State::Unknown
+                || (it.state == State::Draining && !it.waiting_for.is_empty())
+        }),
         Kind::DiskRecovering => in_state("being taken over", DiskState::Recovering),
         Kind::Caretaker => caretakers(view),
         Kind::Underprotected => underprotected(view),
@@ -305,6 +308,7 @@ fn slowed_by(disk: &DiskView, causes: &[Cause]) -> Option<Evidence> {
 fn has_only_a_note(disk: &DiskView, view: &ClusterView) -> bool {
     let is_serving = match disk.state {
         State::Reported(DiskState::WriteBack | DiskState::Throttled) => true,
+        State::Draining => disk.waiting_for.is_empty(),
         State::Reported(DiskState::WriteThrough) => disk.policy == Some(Policy::WriteThrough),
         _ => false,
     };

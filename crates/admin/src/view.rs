@@ -48,6 +48,8 @@ impl ClusterView {
 pub enum State {
     /// It is not attached, and its volume has everything.
     Detached,
+    /// It is not attached, and its volume is no image until some host has drained it.
+    Draining,
     /// Its volume has everything, and its host has yet to open it again.
     Closed,
     /// No host speaks for it.
@@ -61,7 +63,15 @@ pub enum State {
 impl State {
     /// Every state's name.
     pub fn names() -> impl Iterator<Item = &'static str> {
-        DiskState::VARIANTS.iter().copied().chain(["closed", "detached", "unknown"])
+        DiskState::VARIANTS.iter().copied().chain(["closed", "detached", "draining", "unknown"])
+    }
+
+    /// What a host's report comes to. Hosts do not report `draining`, which a command of 0.3.0 could not read.
+    pub(crate) fn of(state: DiskState, is_detached: bool) -> Self {
+        match state {
+            DiskState::Caretaker | DiskState::Recovering if is_detached => Self::Draining,
+            _ => Self::Reported(state),
+        }
     }
 }
 
@@ -217,7 +227,10 @@ impl DiskView {
         }
         let is_stopped = |report: &DiskReport| report.state == DiskState::Stopped;
         match claim.filter(|(_, report)| report.epoch >= entry.epoch || is_stopped(report)) {
-            Some(claim) => view.with_claim(claim),
+            Some(claim @ (_, report)) => Self {
+                state: State::of(report.state, entry.attachment.is_none()),
+                ..view.with_claim(claim)
+            },
             None if entry.is_at_rest() => Self {
                 state: if entry.attachment.is_some() { State::Closed } else { State::Detached },
                 dirty_bytes: Some(0),
@@ -225,7 +238,10 @@ impl DiskView {
                 log_bytes: Some(0),
                 ..view
             },
-            None => view.unreported(claimant(entry).or(entry.attachment.map(|right| right.host))),
+            None => Self {
+                state: if entry.is_draining() { State::Draining } else { State::Unknown },
+                ..view.unreported(claimant(entry).or(entry.attachment.map(|right| right.host)))
+            },
         }
     }
 
@@ -240,7 +256,7 @@ impl DiskView {
             owner: figures.map(|_| host).or(self.owner),
             epoch: report.epoch,
             holders: if report.holders.is_empty() { self.holders } else { report.holders.clone() },
-            state: State::Reported(report.state),
+            state: State::of(report.state, report.detached),
             dirty_bytes: figures.and_then(|it| it.dirty_bytes),
             underprotected_bytes: figures.and_then(underprotected_bytes),
             guest_writes: count(|it| it.guest_writes),

@@ -91,6 +91,10 @@ pub enum Rule {
     LastCommandDecides,
     /// No command moves an attachment or an intent, or stores a checkpoint, once a later one has been counted.
     LastMoveDecides,
+    /// A detach is confirmed only once any other host that owned the disk has been sealed.
+    SealBeforeDetached,
+    /// Whichever host has the log of a disk without an attachment drains it and closes it, unasked.
+    DetachedDiskDrains,
     /// A migration's destination hears of every write, write-throughs included.
     FollowWriteThroughs,
     /// Holders free records only below the registry's watermark.

@@ -121,13 +121,16 @@ pub enum Command {
         #[arg(long, value_name = "NAME", value_parser = |text: &str| JobName::try_from(text.to_owned()))]
         job: Option<JobName>,
     },
-    /// Drain a disk, then close it
+    /// End a disk's attachment, and wait until it has drained. The drain goes on if this command is interrupted
     Detach {
         /// The disk
         name: String,
-        /// Do so although a client is connected, or its host is down. That client's reads and writes will then fail
+        /// Do so although a client is connected, or its host is down. That client's reads and writes fail at once
         #[arg(long)]
         force: bool,
+        /// Return as soon as the attachment has ended. The volume is no image until the disk's state is `detached`
+        #[arg(long)]
+        no_wait: bool,
     },
     /// List disks, all of them or those that pass the filters
     List(list::DiskFilters),
@@ -307,8 +310,15 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
                 act(global, limit, async |it| it.checkpoint(&name, keep_for, to_array, job).await)?;
             global.print(&json!({ "nbd": nbd }), |_| tables::align([["nbd".into(), nbd.clone()]]))
         }
-        Command::Detach { name, force } => {
-            act(global, MOVE_LIMIT, async |it| it.detach(&name, force).await)?;
+        Command::Detach { name, force, no_wait: true } => {
+            act(global, CHANGE_LIMIT, async |it| it.detach(&name, force, true).await)?;
+            global.confirm(
+                &name,
+                "is no longer attached; its volume is an image once its state is `detached`",
+            )
+        }
+        Command::Detach { name, force, .. } => {
+            act(global, MOVE_LIMIT, async |it| it.detach(&name, force, false).await)?;
             global.confirm(&name, "is drained and detached")
         }
         Command::List(filters) => list::disks(global, &filters),

@@ -260,32 +260,6 @@ fn a_command_that_waits_at_a_host_without_etcd_does_not_undo_a_later_one() -> Re
     Ok(())
 }
 
-/// The detach waits for the array. Its caller is stopped, as above.
-#[test]
-fn a_detach_that_is_draining_does_not_undo_a_later_attach() -> Result<()> {
-    let cluster = cluster().up()?;
-    let mut guest = dirty_disk(&cluster)?;
-    let signal = |name, pid: u32| run_tool(Command::new("kill").arg(name).arg(pid.to_string()));
-    let logged = |word: &str| {
-        let log = cluster.log("h1").unwrap_or_default();
-        log.lines().filter(|it| it.contains("/detach") && it.contains(word)).count()
-    };
-    cluster.pause("array")?;
-    let mut caller = KillOnDrop(cluster.command(&words("disk detach vm --force")).spawn()?);
-    wait_until("h1 to be asked", || logged("access: asked") > 0)?;
-    signal("-STOP", caller.id())?;
-    run(&cluster, "disk attach vm --host h1")?;
-    cluster.resume("array")?;
-    wait_until("h1 to answer", || logged("access: ") >= 2 * logged("access: asked"))?;
-    ensure!(run(&cluster, "disk show vm")?["attached_to"] == "h1");
-    guest.write(0, &DATA)?;
-
-    // A caller that is still there asks again.
-    signal("-CONT", caller.id())?;
-    ensure!(caller.wait()?.success() && run(&cluster, "disk show vm")?["attached_to"].is_null());
-    Ok(())
-}
-
 /// Interrupts a command whose request is held up on its way to `host`. Returns what delivers that request
 /// and waits for the answer. The cluster must have no TLS.
 fn hold_up(cluster: &Cluster, host: &str, line: &str) -> Result<impl FnOnce() -> Result<()>> {
@@ -319,6 +293,16 @@ fn an_interrupted_attach_does_not_undo_a_finished_migration() -> Result<()> {
     let mut guest = Client::connect(&cluster.migrate("vm", "h2")?.nbd, TIMEOUT)?;
     let deliver = hold_up(&cluster, "h1", "disk attach vm --host h1 --force")?;
     cluster.finish_migration("vm")?;
+    deliver()?;
+    Ok(guest.write(0, &DATA)?)
+}
+
+#[test]
+fn an_interrupted_detach_does_not_undo_a_later_attach() -> Result<()> {
+    let cluster = cluster().args(["--no-tls"]).up()?;
+    let mut guest = dirty_disk(&cluster)?;
+    let deliver = hold_up(&cluster, "h1", "disk detach vm --force")?;
+    cluster.attach("vm", "h1")?;
     deliver()?;
     Ok(guest.write(0, &DATA)?)
 }

@@ -1,7 +1,7 @@
 //! Closing an epoch, when that races with a takeover or leaves records behind.
 
 use tandem_protocol::{Command, DiskState, Refusal};
-use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, secs};
 
 const OLD: Node = Node(0);
 const NEW: Node = Node(1);
@@ -47,7 +47,7 @@ fn a_write_caught_with_no_mirror_and_a_full_journal_goes_through_to_the_array() 
     world.read(NEW, disk, 0..16)
 }
 
-/// The write comes between the two drains of a detach, and the second can never finish.
+/// Both copies of a write are damaged before the detach can drain it.
 #[test]
 fn an_attach_says_that_data_is_lost_when_that_holds_up_a_detach() -> Verdict {
     let mut layout = Layout::plain(2);
@@ -55,20 +55,17 @@ fn an_attach_says_that_data_is_lost_when_that_holds_up_a_detach() -> Verdict {
     let mut world = World::new(layout, 1);
     let disk = world.disks()[0];
     world.attach(OLD, disk)?;
+    world.run_for(secs(1))?;
     world.write(OLD, disk, 0..8)?;
-    let array_writes = world.totals().array_write_ops;
-    world.command(OLD, Command::Detach { disk, force: true });
-    assert!(world.run_until(secs(1), |world| Ok(world.totals().array_write_ops > array_writes))?);
-    world.inject(Fault::RegistryStalls(OLD));
-    world.run_for(ms(100))?;
     world.write(OLD, disk, 8..16)?;
     world.allow_loss();
     [OLD, NEW].into_iter().for_each(|node| world.rot_data(node, disk, 8));
-    world.heal();
+    let detach = world.command(OLD, Command::Detach { disk, force: true }).expect("it is up");
     world.run_for(secs(30))?;
     assert_eq!(world.state(disk)?, Some(DiskState::Lost));
 
     let attached = world.order(OLD, Command::Attach { disk, force: true, accept_loss: false })?;
     assert!(matches!(attached, Err(Refusal::DataLost(_))), "{attached:?}");
+    assert!(world.result(detach).is_some_and(Result::is_err));
     Ok(())
 }

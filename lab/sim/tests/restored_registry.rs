@@ -89,7 +89,10 @@ fn a_detach_that_spans_a_recovery_does_not_answer_from_the_restored_entry() -> V
         world.set_weather(Weather::default());
         assert_eq!(world.recover(false)?, []);
         world.run_for(secs(10))?;
-        assert!(world.result(detach.expect("it runs")).is_some_and(Result::is_err), "seed {seed}");
+        // If it has read only the rebuilt entry, it may take the disk and detach it.
+        let is_detached = world.entry(DISK).attachment.is_none() && world.entry(DISK).is_at_rest();
+        let succeeded = world.result(detach.expect("it runs")).map(Result::is_ok);
+        assert_eq!(succeeded, Some(is_detached), "seed {seed}");
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! A destination that has opened its epoch in the registry, and cannot reach the array.
 
 use tandem_log::DiskId;
-use tandem_protocol::{Command, DiskState, GuestId};
+use tandem_protocol::{Command, DiskState, GuestError, GuestId};
 use tandem_sim::{Ask, Fault, JOB, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
@@ -86,12 +86,11 @@ fn it_outlasts_a_new_connection_to_the_registry() -> Verdict {
 
 #[test]
 fn commands_wait_for_it_and_then_finish() -> Verdict {
-    let commands: [fn(&mut World) -> Command; 6] = [
+    let commands: [fn(&mut World) -> Command; 5] = [
         |_| CHECKPOINT,
         |_| Command::ReleaseCheckpoint(DISK, Some(JOB)),
         |_| Command::FinishMigration(DISK),
         |_| Command::Attach { disk: DISK, force: true, accept_loss: true },
-        |_| Command::Detach { disk: DISK, force: true },
         |world| world.grow_volume(DISK, 1 << 20),
     ];
     for (command, index_is_late) in commands.into_iter().flat_map(|it| [(it, false), (it, true)]) {
@@ -103,6 +102,24 @@ fn commands_wait_for_it_and_then_finish() -> Verdict {
         world.lift(NO_PATH);
         world.run_until(TIMEOUT, |world| Ok(world.result(id).is_some()))?;
         assert!(world.result(id).is_some_and(Result::is_ok), "{command:?}: {:?}", world.result(id));
+        world.attach(DESTINATION, DISK)?;
+        world.read_back(DESTINATION, DISK)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_forced_detach_refuses_its_guest_and_a_host_with_a_path_drains_the_disk() -> Verdict {
+    for index_is_late in [false, true] {
+        let (mut world, write) = stalled(1, index_is_late)?;
+        let detach = Command::Detach { disk: DISK, force: true };
+        let id = world.command(DESTINATION, detach.clone()).expect("it runs");
+        world.run_for(secs(5))?;
+        assert_eq!(world.answer(write).map(|it| it.0), Some(Err(GuestError::Moved)));
+        assert!(world.result(id).is_none());
+        assert!(world.run_until(TIMEOUT, |world| Ok(world.entry(DISK).is_at_rest()))?);
+        world.require(DESTINATION, detach)?;
+        world.lift(NO_PATH);
         world.attach(DESTINATION, DISK)?;
         world.read_back(DESTINATION, DISK)?;
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Bytes;
+use hyper::header::{HeaderMap, HeaderName, HeaderValue};
 use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
@@ -16,8 +17,8 @@ use tokio::time::timeout;
 
 use super::access::USER_HEADER;
 use super::{
-    AS_OF_HEADER, HostStatus, LatencyReport, LedgerAnswer, Overrides, Problem, Sockets,
-    TraceReport, Verb,
+    AS_OF_HEADER, HostStatus, LatencyReport, LedgerAnswer, NO_WAIT_HEADER, Overrides, Problem,
+    Sockets, TraceReport, Verb,
 };
 use crate::settings::Reload;
 
@@ -160,8 +161,16 @@ impl HostClient {
         overrides: Overrides,
         as_of: Option<Decisions>,
     ) -> Result<T, CallError> {
-        let Overrides { force, accept_loss, accept_restore, size, to_array, keep_for_seconds, job } =
-            overrides;
+        let Overrides {
+            force,
+            accept_loss,
+            accept_restore,
+            size,
+            to_array,
+            keep_for_seconds,
+            job,
+            no_wait,
+        } = overrides;
         let verb = serde_json::json!(verb);
         let verb = verb.as_str().unwrap_or_default();
         let mut path = format!(
@@ -172,7 +181,11 @@ impl HostClient {
         path.extend(to_array.then_some("&to_array=true"));
         path.extend(keep_for_seconds.map(|seconds| format!("&keep_for_seconds={seconds}")));
         path.extend(job.map(|name| format!("&job={}", String::from(name))));
-        self.send_as_of(Method::POST, &path, Bytes::new(), as_of).await
+        let mut headers = as_of_header(as_of);
+        if no_wait {
+            headers.insert(NO_WAIT_HEADER, HeaderValue::from_static("true"));
+        }
+        self.send_with(Method::POST, &path, Bytes::new(), headers).await
     }
 
     async fn call<T: DeserializeOwned>(&self, method: Method, path: &str) -> Result<T, CallError> {
@@ -195,9 +208,19 @@ impl HostClient {
         body: Bytes,
         as_of: Option<Decisions>,
     ) -> Result<T, CallError> {
+        self.send_with(method, path, body, as_of_header(as_of)).await
+    }
+
+    async fn send_with<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        headers: HeaderMap,
+    ) -> Result<T, CallError> {
         let Self { host, address, .. } = self;
         let silent = |cause| format!("{host} does not answer at {address} ({cause})");
-        let answer = self.exchange(method, path, body, as_of).await;
+        let answer = self.exchange(method, path, body, headers).await;
         answer
             .map_err(|cause| CallError::Silent(silent(root_cause(&*cause))))?
             .map_err(CallError::Answered)
@@ -208,18 +231,16 @@ impl HostClient {
         method: Method,
         path: &str,
         body: Bytes,
-        as_of: Option<Decisions>,
+        headers: HeaderMap,
     ) -> Result<Result<T, Problem>, AnyError> {
         let role = Role::Host(self.host);
         let connecting = dial(&self.address, self.credentials.as_ref(), role, "http/1.1");
         let stream = timeout(CONNECT_TIMEOUT, connecting).await.map_err(|_| "timed out")??;
         let (mut sender, connection) =
             hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-        let mut request = Request::builder().method(method).uri(path).header(USER_HEADER, &*USER);
-        if let Some(Decisions(count)) = as_of {
-            request = request.header(AS_OF_HEADER, count);
-        }
-        let request = request.header(header::HOST, &self.address).body(Full::new(body))?;
+        let request = Request::builder().method(method).uri(path).header(USER_HEADER, &*USER);
+        let mut request = request.header(header::HOST, &self.address).body(Full::new(body))?;
+        request.headers_mut().extend(headers);
         let conversation = async move {
             let (head, body) = sender.send_request(request).await?.into_parts();
             let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await?.to_bytes();
@@ -235,6 +256,11 @@ impl HostClient {
             (answer, _) => answer,
         }
     }
+}
+
+fn as_of_header(as_of: Option<Decisions>) -> HeaderMap {
+    let name = HeaderName::from_static(AS_OF_HEADER);
+    as_of.map(|Decisions(count)| (name, count.into())).into_iter().collect()
 }
 
 #[cfg(test)]

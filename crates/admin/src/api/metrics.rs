@@ -139,7 +139,8 @@ impl Scrape {
             let counts = owned().map(|(labels, figures)| (labels, read(figures)));
             page.counter(&format!("disk_{name}"), help, counts)?;
         }
-        let states: Vec<_> = disks.iter().map(|it| State::Reported(it.state).to_string()).collect();
+        let states: Vec<_> =
+            disks.iter().map(|it| State::of(it.state, it.detached).to_string()).collect();
         let labels =
             disks.iter().zip(&states).map(|(it, state)| [("disk", &*it.name), ("state", state)]);
         page.gauge("disk_state", "What it is doing", labels.map(|labels| (labels, 1.0)))?;

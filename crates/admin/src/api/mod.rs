@@ -119,10 +119,16 @@ pub struct Overrides {
     /// or releases that checkpoint.
     #[param(value_type = Option<String>)]
     pub job: Option<JobName>,
+    /// Answer a detach before the disk has drained. It travels as the header [`NO_WAIT_HEADER`].
+    #[serde(skip)]
+    pub no_wait: bool,
 }
 
 /// Carries the count of [`Command::AsOf`]. A host of an earlier release would refuse it in the query.
 const AS_OF_HEADER: &str = "tandem-as-of";
+
+/// Carries [`Overrides::no_wait`]. A host of release 0.3.0 ignores it, and answers after the drain.
+pub const NO_WAIT_HEADER: &str = "tandem-no-wait";
 
 /// How long a checkpoint is kept if nobody releases it, or says otherwise.
 pub const CHECKPOINT_LIFETIME: Duration = Duration::from_secs(6 * 3600);
@@ -130,7 +136,14 @@ pub const CHECKPOINT_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 impl Verb {
     fn command(self, disk: DiskId, overrides: Overrides) -> Result<Command, Refusal> {
         let Overrides {
-            force, accept_loss, accept_restore, to_array, keep_for_seconds, job, ..
+            force,
+            accept_loss,
+            accept_restore,
+            to_array,
+            keep_for_seconds,
+            job,
+            no_wait,
+            ..
         } = overrides;
         Ok(match self {
             Self::Attach if accept_restore => Command::AttachRestored { disk, force },
@@ -145,6 +158,7 @@ impl Verb {
             }
             Self::ReleaseCheckpoint => Command::ReleaseCheckpoint(disk, job),
             Self::Drain => Command::Drain(disk),
+            Self::Detach if no_wait => Command::EndAttachment { disk, force },
             Self::Detach => Command::Detach { disk, force },
         })
     }

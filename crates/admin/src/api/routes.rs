@@ -29,8 +29,8 @@ use super::access::{forbidden, guard, host_may_command};
 use super::openapi::Preamble;
 use super::resumption;
 use super::{
-    AS_OF_HEADER, HostStatus, LONGEST_TRACE, LatencyReport, LedgerAnswer, Overrides, Problem,
-    ProblemCode, Sockets, TraceReport, Verb, metrics,
+    AS_OF_HEADER, HostStatus, LONGEST_TRACE, LatencyReport, LedgerAnswer, NO_WAIT_HEADER,
+    Overrides, Problem, ProblemCode, Sockets, TraceReport, Verb, metrics,
 };
 use crate::settings::{Reload, RunningConfig};
 
@@ -311,11 +311,18 @@ async fn log_command(body: Body) -> Answer<Json<Empty>> {
 ///
 /// Send `attach`, `prepare-migration` and `finish-migration` to the host that is to have the disk;
 /// `abort-migration` to the destination or, if that is down, to any host; `drain`, `checkpoint` and
-/// `release-checkpoint` to the owner; `detach` to the attached host or, if that is down, to the owner.
+/// `release-checkpoint` to the owner; `detach` to the attached host or, if that is down, to any host with
+/// `force`. A detach ends the attachment first, and the disk then drains by itself. To wait for that again,
+/// repeat it at the owner.
 #[utoipa::path(
     post,
     path = "/v1/disks/{name}/{verb}",
-    params(("name" = String, Path, description = "The disk."), ("verb" = Verb, Path), Overrides),
+    params(
+        ("name" = String, Path, description = "The disk."),
+        ("verb" = Verb, Path),
+        ("tandem-no-wait" = Option<String>, Header, description = "With any value, `detach` answers as soon as the attachment has ended."),
+        Overrides,
+    ),
     responses(
         (status = OK, description = "It is done.", body = Done),
         (status = BAD_REQUEST, description = "The verb or the query is wrong. The body says how, in plain text."),
@@ -332,6 +339,7 @@ async fn command(
     Query(overrides): Query<Overrides>,
     headers: HeaderMap,
 ) -> Answer<Response> {
+    let overrides = Overrides { no_wait: headers.contains_key(NO_WAIT_HEADER), ..overrides };
     let entry = daemon.entry_of(&name).await?;
     if let Role::Host(host) = caller
         && !host_may_command(host, daemon.host, (verb, overrides), &entry)

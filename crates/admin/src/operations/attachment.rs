@@ -1,9 +1,6 @@
-//! Attaching, draining and detaching.
+//! Attaching and draining.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
-
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 use tandem_log::{Epoch, HostId};
 use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{Decisions, Entry, Token};
@@ -77,36 +74,6 @@ impl Operator {
             Ok(Ok(has_moved)) => Ok(has_moved),
             _ => self.confirm_by_ledgers().await.map(|()| false),
         }
-    }
-
-    /// Drains a disk, and ends its attachment. Unless `force`, it refuses if a client is connected, or
-    /// if the attached host is not there to say.
-    pub async fn detach(&self, name: &str, force: bool) -> Result<()> {
-        self.overtake_late_swaps(name).await?;
-        let volume = RefCell::new(Ok(()));
-        let is_confirmed = async |disk: &Disk| -> Result<bool> {
-            let (facts, entry) = (self.confirm_at_rest(disk).await?, &disk.entry);
-            let stamp = facts.map(|it| it.superblock.check_stamp(entry, entry.stamp));
-            Ok(stamp.map(|it| volume.replace(it)).is_some())
-        };
-        let route = async |disk: &Disk| match disk.entry.attachment {
-            // This comes first, since a detach raises the entry's epoch towards the fence's.
-            _ if disk.entry.is_at_rest() && !is_confirmed(disk).await? => Ok(Step::Wait),
-            // Only that host sees the clients, and it is about to take the disk back from any caretaker.
-            Some(right) if self.is_live(right.host).await? => Ok(Step::Ask(right.host)),
-            _ if !disk.entry.is_at_rest() => Ok(ask_the_owner(&disk.entry)),
-            None => Ok(Step::Done),
-            // Its host closed it on the way down, so it has no owner, and any host can let it go.
-            Some(_) => {
-                let host = self.any_live_host(&disk.entry, &BTreeSet::new()).await?;
-                Ok(host.map_or(Step::Wait, Step::Ask))
-            }
-        };
-        let how = Overrides { force, ..Overrides::default() };
-        let ask = async |host| self.insist::<IgnoredAny>(host, name, Verb::Detach, how).await;
-        self.route(name, route, ask).await?;
-        // The attachment has ended all the same, as it must before a restore.
-        volume.into_inner().map_err(Error::Unusable)
     }
 
     pub(super) async fn is_live(&self, host: HostId) -> Result<bool> {

@@ -5,6 +5,7 @@ mod attachment;
 mod catalog;
 mod change;
 mod checkpoint;
+mod detach;
 mod failover;
 mod keys;
 mod ledgers;

@@ -18,7 +18,7 @@ use crate::Error;
 use crate::api::{CallError, HostClient, Overrides, ProblemCode, Verb};
 use crate::error::Result;
 use crate::units::format_size;
-use crate::view::{DiskView, State};
+use crate::view::{DiskView, State, claimant};
 
 /// Most commands are done before anyone wonders why they are not.
 const NARRATION_PERIOD: Duration = Duration::from_millis(400);
@@ -132,7 +132,8 @@ impl Operator {
         }
     }
 
-    /// For what any host can do: the destination if it is live, or the attached host, or another.
+    /// For what any host can do: the destination if it is live, or the attached host, or one that has
+    /// the log, or another.
     pub(super) async fn any_live_host(
         &self,
         entry: &Entry,
@@ -140,6 +141,8 @@ impl Operator {
     ) -> Result<Option<HostId>> {
         let fleet = self.with_retries(|| self.registry.fleet()).await?;
         let involved = entry.migration.iter().chain(&entry.attachment).map(|right| right.host);
+        let involved =
+            involved.chain(claimant(entry)).chain(entry.holders.iter().map(|it| it.host));
         let live = |host: &HostId| fleet.get(host).is_some_and(|member| member.live);
         Ok(involved.chain(fleet.keys().copied()).filter(live).find(|host| !tried.contains(host)))
     }

@@ -35,8 +35,11 @@ pub enum Command {
     AbortMigration(DiskId),
     /// For the owner: done when all that was written before is in place on the array.
     Drain(DiskId),
-    /// For the owner: drain, then end the attachment. Only `force` does so under a client.
+    /// End the attachment. Only `force` does so under a client, or at a host that does not have it. The
+    /// disk then drains by itself. Done when it has, which only the host that drains it waits for.
     Detach { disk: DiskId, force: bool },
+    /// The same, but done as soon as no host can serve the attachment's guest.
+    EndAttachment { disk: DiskId, force: bool },
     /// For the owner: make a checkpoint unless one is held, and keep it for this long at least.
     /// Done when it is exported here and, with `to_array`, when the volume is exactly its image.
     Checkpoint { disk: DiskId, keep_for_seconds: u64, to_array: bool, job: JobName },
@@ -109,6 +112,7 @@ impl Command {
             | Self::Checkpoint { disk, .. }
             | Self::ReleaseCheckpoint(disk, _)
             | Self::Change(disk, ..)
+            | Self::EndAttachment { disk, .. }
             | Self::Detach { disk, .. } => Some(*disk),
             Self::AsOf(_, command) => command.disk(),
             Self::ProbeReplicas
@@ -193,6 +197,11 @@ pub enum Refusal {
         "the disk is attached to {0}, and only that host can tell whether a guest is using it: bring {0} back, or pass --force if its guests are gone"
     )]
     ClientsUnknown(HostId),
+    /// An attach has cancelled the detach.
+    #[error(
+        "the disk has been attached again, which cancels this detach, so its volume is not an image: run `tandem disk show` to see which host has it"
+    )]
+    AttachedAgain,
     /// It would change the volume, which must stay as it is.
     #[error(
         "the disk has a checkpoint: run `tandem disk checkpoint` with its --job and --release first"
@@ -460,6 +469,9 @@ pub struct DiskReport {
     pub epoch: Epoch,
     /// What it is doing.
     pub state: DiskState,
+    /// Whether it has no attachment, so that this host only drains it.
+    #[serde(default)]
+    pub detached: bool,
     /// Why, and what the operator can do, when that needs saying.
     pub detail: Option<String>,
     /// Whom it is waiting for.

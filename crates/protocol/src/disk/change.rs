@@ -11,7 +11,10 @@ use crate::{Change, Refusal, Revision, takeover};
 /// A disk that is not in use is opened for the change, as by a caretaker, and then closed again.
 pub async fn make(disk: &Rc<Disk>, change: Change, name: Option<Revision>) -> Result<(), Refusal> {
     disk.changers.set(disk.changers.get() + 1);
-    let _leave = OnDrop(|| disk.changers.set(disk.changers.get() - 1));
+    let _leave = OnDrop(|| {
+        disk.changers.set(disk.changers.get() - 1);
+        disk.changed.notify();
+    });
     let turn = disk.change_commands.take(1).await;
     // A change whose caller has gone may have sent its swap, and may yet undo what the entry has now.
     drop(disk.changes.take(1).await);
@@ -25,7 +28,7 @@ pub async fn make(disk: &Rc<Disk>, change: Change, name: Option<Revision>) -> Re
         }
     };
     let owner = loop {
-        let is_elsewhere = disk.claim().is_none() && disk.attached().is_none();
+        let is_elsewhere = disk.claim().is_none() && !disk.must_own();
         if is_complete()? && is_elsewhere {
             return Ok(());
         } else if is_elsewhere && disk.is_unattended() {

@@ -34,6 +34,7 @@ impl Owner {
             policy: entry.spec.policy,
             epoch: self.epoch,
             state,
+            detached: entry.attachment.is_none(),
             detail,
             waiting_for: reason.map(|it| it.waiting_for).unwrap_or_default(),
             holders,

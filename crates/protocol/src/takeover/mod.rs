@@ -30,7 +30,7 @@ pub use self::no_space::write_superblock_or_find_room;
 pub use self::restore::give_up_log;
 pub use self::verdict::BlockedReason;
 use self::verdict::{Adoption, Evidence};
-use crate::disk::Disk;
+use crate::disk::{Disk, drain_and_close};
 use crate::limits::{LEASE_WAIT, PARTNER_GRACE, SKIP_AFTER_LOSS_SECTORS, TAIL_CHUNK_SECTORS};
 use crate::owner::{JournalDamage, Owner, discard_index};
 use crate::rules::{Rule, holds};
@@ -69,6 +69,9 @@ pub async fn begin(disk: &Rc<Disk>) {
         owner.spawn(Urgency::Background, take_over);
         if disk.attached().is_none() {
             owner.spawn(Urgency::Background, |owner| disk.clone().give_way_unless_logged_in(owner));
+        }
+        if owner.entry().attachment.is_none() {
+            disk.node.spawn(Urgency::Background, drain_and_close(owner));
         }
     }
 }

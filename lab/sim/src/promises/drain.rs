@@ -39,6 +39,9 @@ impl World {
             if self.entry(disk).held_checkpoint().is_some() {
                 return Ok(Some(format!("d{}'s checkpoint has not expired", disk.0)));
             }
+            if self.entry(disk).is_draining() {
+                return Ok(Some(format!("d{} has no attachment, and has not been closed", disk.0)));
+            }
             if !self.is_clean(disk)? {
                 return Ok(Some(format!("d{} is not clean", disk.0)));
             }

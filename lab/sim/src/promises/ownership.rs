@@ -30,6 +30,8 @@ struct Rights {
     attached: BTreeSet<Generation>,
     /// The newest that a guest or the operator has seen being served.
     served: Generation,
+    /// The newest that the operator has been told is detached.
+    detached: Generation,
 }
 
 impl Ownership {
@@ -68,12 +70,19 @@ impl Ownership {
         news
     }
 
+    /// The operator has been told that an attachment is over, so no later request of its guest may succeed.
+    pub fn detached(&mut self, disk: DiskId, generation: Generation) {
+        let rights = self.disks.entry(disk).or_default();
+        rights.detached = rights.detached.max(generation);
+    }
+
     pub fn was_served(&self, disk: DiskId, generation: Generation) -> bool {
         self.disks.get(&disk).is_some_and(|rights| rights.served == generation)
     }
 
     pub(super) fn is_superseded(&self, connection: Connection) -> bool {
-        self.disks.get(&connection.disk).is_some_and(|rights| connection.generation < rights.served)
+        let Connection { disk, generation, .. } = connection;
+        self.disks.get(&disk).is_some_and(|it| generation < it.served || generation <= it.detached)
     }
 
     /// A stale connection gets only errors, and a live one gets none.

@@ -114,6 +114,9 @@ needed! {
         LastMoveDecides, an_attach_waits_at_a_host_that_is_cut_off => Drain;
     a_change_that_was_taken_back_is_made:
         LastCommandDecides, a_change_waits_at_a_host_that_is_paused => Drain;
+    a_guest_is_served_after_its_disk_was_detached:
+        SealBeforeDetached, a_disk_is_detached_from_a_live_owner => OneOwner;
+    a_detach_that_nobody_waits_for_never_ends: DetachedDiskDrains, a_detach_is_left_to_itself => Drain;
     a_destination_keeps_stale_warm_data:
         FollowWriteThroughs, a_write_through_precedes_a_handover => LatestRead;
     an_impossible_watermark_frees_dirty_data: SoundEntries, an_entry_is_overwritten => LatestRead;

@@ -186,6 +186,26 @@ pub fn a_disk_is_taken_from_a_live_owner(seed: u64) -> Verdict {
     try_at_owner(&mut world, Ask::Write(0..8))
 }
 
+/// The owner cannot hear from the registry that another host has ended its attachment.
+pub fn a_disk_is_detached_from_a_live_owner(seed: u64) -> Verdict {
+    let Scene { mut world, third, .. } = scene(seed, 1)?;
+    world.write(OWNER, DISK, 0..8)?;
+    for fault in [Fault::RegistryCut(OWNER), Fault::Cut(third, OWNER)] {
+        world.inject(fault);
+    }
+    world.inject_for(Fault::ArrayStalls(third), secs(1));
+    world.require(third, Command::EndAttachment { disk: DISK, force: true })?;
+    try_at_owner(&mut world, Ask::Read(0..8))?;
+    try_at_owner(&mut world, Ask::Write(0..8))
+}
+
+pub fn a_detach_is_left_to_itself(seed: u64) -> Verdict {
+    let Scene { mut world, .. } = scene(seed, 1)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.require(OWNER, Command::EndAttachment { disk: DISK, force: false })?;
+    world.check_drain()
+}
+
 /// A restarted owner adopts a write that only its own flash has, and dies as its epoch opens.
 pub fn a_taker_dies_as_it_opens(seed: u64) -> Verdict {
     let Scene { mut world, mirror, .. } = scene(seed, 1)?;

@@ -1,0 +1,59 @@
+# A forced detach served its client until the drain had ended, and one that timed out was dropped
+
+## How it showed
+
+With 1,000 scattered blocks dirty and an array of 100 operations a second, a client's writes were acknowledged for about ten seconds after `disk detach --force` had been given.
+Under real debt that is hours. A `disk detach --timeout 1s` said that what was started goes on. The disk drained, but it stayed attached for ever.
+
+## Cause
+
+A detach was a procedure of the command. It drained the disk under its guest, stopped the guest's writes, drained again, and ended the attachment in the swap that closed
+the epoch. Nothing but that command knew that a detach was under way.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Record the detach in a new field of the entry. | A host of 0.3.0 would ignore it and serve on, and a recovery would have to merge it. |
+| Drop the attachment, and let the owner keep its epoch. | It saves a takeover, and keeps the clean data that destage bridges gaps with. But the owner would need a new way to fail the writes that wait for admission, some of them partly committed. And a host that cannot hear etcd would go on serving, so the takeover would be needed as a second path. Not built. |
+| Drop the attachment and claim the log, in one swap. | Chosen. It is a forced attach to nobody, so every rule of a takeover applies as it is. |
+
+## Fix
+
+A disk that has no attachment and is not at rest is *draining*. That state existed already, since `tandem recover` can leave a disk so, and caretakers of 0.3.0 destage such a disk. Now
+every claim on one also drains it at once and closes it (`Rule::DetachedDiskDrains`), and the host that the entry names as taker does not wait for a caretaker's turn. The second drain of
+the old procedure, and its three looks for clients, are gone.
+
+With `--force`, any host can make the swap. An owner that has lost etcd does not hear of it, so `--no-wait` is answered only once the last opened epoch is the answering host's, or is closed
+(`Rule::SealBeforeDetached`). At the attached host that holds at once, even while the array is away.
+
+Three things were easy to get wrong:
+
+- A command that was overtaken used to ask again. A detach that has waited for hours would then take the disk from a guest that was given it meanwhile. So a detach ends only the attachment that it found, and fails with `attached-again` if there is another.
+- The first swap does not break a checkpoint. The next owner would then destage past it before the superblock said so. The drain breaks it, as any drain does.
+- `draining` is not a state that hosts report, because a command of 0.3.0 could not read their reports. It is derived from the entry, or from a new flag in the report. For the same reason `--no-wait` travels in a header, which 0.3.0 ignores, and not in the query, which it would refuse.
+
+## Test
+
+`lab/sim/tests/detach.rs` and `lab/e2e/tests/detach.rs`, and a story for each of the two rules. In random runs the simulator's operator gives detaches that do not wait, at any host. The checkers
+count a request that succeeds after a confirmed detach as a stale guest's, and require that no disk is left draining once the faults have ended.
+
+## Cost
+
+A detach of an open disk takes a takeover: three more swaps, a login, and the load of the index. The owner's clean data is lost to that drain, so it bridges fewer gaps from flash. While the array is away,
+that takeover cannot open, so the log is not repaired until the array is back.
+
+A client that connects just after an unforced detach has begun used to keep its disk. It now finds no socket.
+
+A host of 0.3.0 detaches its own disks in the old way. If it takes over a draining disk, it destages that, but closes it only when `disk detach` is repeated.
+
+## A forced attach on the same host
+
+`disk attach --force` found the disk attached there already, and printed the old addresses. So whether it took the disk from its client depended on which host was named.
+It now makes a new attachment in every case but one: with `--accept-loss`, which is the documented way to let a waiting guest go on.
+
+That gives up something. A forced attach that has succeeded can no longer be repeated under its new guest, since Tandem cannot tell that guest from the one that was meant. A command that failed or timed out
+can still be repeated, because no guest has been started on it. Renewing the attachment only under a connected client was considered. It would not spare the new guest either, and a client that connects for each
+request would keep its address.
+
+The tests are `a_forced_attach_on_the_same_host…` in `lab/sim/tests/clients.rs` and `lab/e2e/tests/detach.rs`. The scenario `commands-repeated` no longer expects the same addresses from a forced attach.

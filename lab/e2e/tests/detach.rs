@@ -1,0 +1,124 @@
+//! `disk detach` ends access first, and its drain outlives the command. A paused array holds that drain up.
+
+use std::io::Read;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use tandem_cluster::harness::{Cluster, KillOnDrop, TIMEOUT, run_tool, wait_for, wait_until};
+use tandem_guest::Client;
+
+const DATA: [u8; 4096] = [7; 4096];
+
+/// A cluster whose disk `vm` has one dirty block on h1, with its guest and that guest's address.
+fn dirty_disk() -> Result<(Cluster, Client, String)> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.flash_size("64M").set("hold", "1h").up()?;
+    cluster.create_disk("vm", "16M")?;
+    let uri = cluster.attach("vm", "h1")?.nbd;
+    cluster.wait_for_disk("vm", "a mirror", |it| it.state == "write-back")?;
+    let mut guest = Client::connect(&uri, TIMEOUT)?;
+    guest.write(0, &DATA)?;
+    Ok((cluster, guest, uri))
+}
+
+fn wait_until_unattached(cluster: &Cluster) -> Result<()> {
+    wait_for("the attachment to end", || {
+        let shown: Value = cluster.json(&["disk", "show", "vm"])?;
+        ensure!(shown["attached_to"].is_null() && shown["state"] == "draining", "{shown}");
+        Ok(())
+    })
+}
+
+fn check_drains_unasked(cluster: &Cluster) -> Result<()> {
+    cluster.wait_for_disk("vm", "the drain", |it| it.state == "detached")?;
+    ensure!(std::fs::read(cluster.array_path("vm"))?.starts_with(&DATA));
+    Ok(())
+}
+
+#[test]
+fn a_forced_detach_ends_access_at_once_and_succeeds_only_after_the_drain() -> Result<()> {
+    let (cluster, mut guest, _) = dirty_disk()?;
+    cluster.pause("array")?;
+    let mut detach = KillOnDrop(cluster.command(&["disk", "detach", "vm", "--force"]).spawn()?);
+    wait_until("the guest's errors", || guest.write(0, &DATA).is_err())?;
+    wait_until_unattached(&cluster)?;
+    ensure!(guest.read(0, 4096).is_err() && detach.try_wait()?.is_none());
+    ensure!(cluster.refusal(&["disk", "remove", "vm"])?.contains("not on the array"));
+    cluster.resume("array")?;
+    ensure!(detach.wait()?.success() && cluster.show("vm")?.state == "detached");
+    check_drains_unasked(&cluster)
+}
+
+#[test]
+fn a_detach_that_has_timed_out_goes_on() -> Result<()> {
+    let (cluster, guest, _) = dirty_disk()?;
+    drop(guest);
+    cluster.pause("array")?;
+    wait_for("the detach to get that far", || {
+        let refusal = cluster.refusal(&["disk", "detach", "vm", "--timeout", "2s"])?;
+        ensure!(refusal.contains("vm is in state draining"), "{refusal}");
+        Ok(())
+    })?;
+    cluster.resume("array")?;
+    check_drains_unasked(&cluster)
+}
+
+#[test]
+fn a_detach_that_nobody_waits_for_outlives_its_daemon_and_its_host() -> Result<()> {
+    for comes_back in [true, false] {
+        let (cluster, mut guest, _) = dirty_disk()?;
+        cluster.pause("array")?;
+        for _ in 0..2 {
+            cluster.run(&["disk", "detach", "vm", "--force", "--no-wait"])?;
+            ensure!(guest.write(0, &DATA).is_err() && cluster.show("vm")?.state == "draining");
+        }
+        cluster.kill("h1")?;
+        if comes_back {
+            cluster.start("h1")?;
+        }
+        cluster.resume("array")?;
+        check_drains_unasked(&cluster)?;
+    }
+    Ok(())
+}
+
+/// The detach's caller is stopped meanwhile, so that it finds the new attachment only when that is in use.
+#[test]
+fn a_later_attach_cancels_a_detach_that_is_draining() -> Result<()> {
+    let (cluster, mut old_guest, old_uri) = dirty_disk()?;
+    let signal = |name, pid: u32| run_tool(Command::new("kill").arg(name).arg(pid.to_string()));
+    cluster.pause("array")?;
+    let mut command = cluster.command(&["disk", "detach", "vm", "--force"]);
+    let mut detach = KillOnDrop(command.stderr(Stdio::piped()).spawn()?);
+    wait_until_unattached(&cluster)?;
+    signal("-STOP", detach.id())?;
+    let _attach = KillOnDrop(cluster.command(&["disk", "attach", "vm", "--host", "h1"]).spawn()?);
+    cluster.wait_for_disk("vm", "the attach", |it| it.state == "recovering")?;
+    cluster.resume("array")?;
+    let uri = cluster.attach("vm", "h1")?.nbd;
+    let mut guest = Client::connect(&uri, TIMEOUT)?;
+
+    signal("-CONT", detach.id())?;
+    let mut message = String::new();
+    detach.stderr.take().context("it is piped")?.read_to_string(&mut message)?;
+    ensure!(!detach.wait()?.success() && message.contains("attached again"), "{message}");
+    ensure!(uri != old_uri && old_guest.write(0, &[8; 4096]).is_err());
+    ensure!(guest.read(0, 4096)? == DATA);
+    Ok(guest.write(0, &DATA)?)
+}
+
+#[test]
+fn a_host_that_has_lost_etcd_serves_no_guest_after_a_forced_detach() -> Result<()> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).netns().up()?;
+    cluster.create_disk("vm", "16M")?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    guest.write(0, &DATA)?;
+    cluster.cut(&["h1"], &["etcd"])?;
+    cluster.run(&["disk", "detach", "vm", "--force", "--no-wait"])?;
+    let late = std::thread::spawn(move || guest.write(0, &[8; 4096]));
+    check_drains_unasked(&cluster)?;
+    cluster.heal()?;
+    ensure!(late.join().is_ok_and(|answer| answer.is_err()));
+    Ok(())
+}
