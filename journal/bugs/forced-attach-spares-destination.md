@@ -14,7 +14,7 @@ The disk was still attached to h1, so `attach` changed nothing, and left the int
 ## Fix
 
 An intent means that the guest may already run at the destination (`Rule::GuestMayHaveLeft`). The source refuses `attach` with `migrating`.
-With `--force` it drops the intent, exactly as `--abort` does. It makes no new generation, because repeating the command would then kill the new guest.
+With `--force` it drops the intent, exactly as `--abort` does. At first it made no new generation, because repeating the command would then kill the new guest. [It now does](forced-detach-keeps-acknowledging.md#a-forced-attach-on-the-same-host).
 
 ## Test
 

@@ -68,7 +68,7 @@ pub enum Command {
         /// The host that will run its VM
         #[arg(long)]
         host: HostId,
-        /// Take it from a host that is dead or cut off, and from any migration's destination
+        /// Take it from whichever guest has it, on a dead host or on this one, and from any migration's destination
         #[arg(long)]
         force: bool,
         /// Open it although acknowledged writes are lost for good

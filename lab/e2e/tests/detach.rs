@@ -122,3 +122,14 @@ fn a_host_that_has_lost_etcd_serves_no_guest_after_a_forced_detach() -> Result<(
     ensure!(late.join().is_ok_and(|answer| answer.is_err()));
     Ok(())
 }
+
+#[test]
+fn a_forced_attach_on_the_same_host_ends_access_too() -> Result<()> {
+    let (cluster, mut old_guest, old_uri) = dirty_disk()?;
+    let uri = cluster.force_attach("vm", "h1")?.nbd;
+    ensure!(uri != old_uri && old_guest.write(0, &[8; 4096]).is_err());
+    let again = Client::connect(&old_uri, TIMEOUT).and_then(|mut it| it.write(0, &[8; 4096]));
+    ensure!(again.is_err() && cluster.attach("vm", "h1")?.nbd == uri);
+    ensure!(Client::connect(&uri, TIMEOUT)?.read(0, 4096)? == DATA);
+    Ok(())
+}

@@ -18,8 +18,9 @@ pub struct CommandId(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Command {
-    /// Attach a disk to this host. Done when it is exported and served. `force` takes it from
-    /// another host. `accept_loss` opens it with whatever records can be found.
+    /// Attach a disk to this host. Done when it is exported and served. `force` ends the present
+    /// attachment, on any host. `accept_loss` opens it with whatever records can be found, and keeps an
+    /// attachment that is here.
     Attach { disk: DiskId, force: bool, accept_loss: bool },
     /// The same, but if the volume has gone back in time, first give up all that it lacks, and end
     /// the present attachment.

@@ -37,7 +37,6 @@ pub fn commands_repeated(trial: &mut Trial) -> Result<()> {
     trial.cluster.create_disk(&name, &(DISK_SECTORS * SECTOR_BYTES).to_string())?;
     trial.cluster.refusal(&["disk", "create", &name, "--size", "1G"])?;
     ensure!(trial.cluster.attach(&name, "h1")? == first, "attach gave new addresses");
-    ensure!(trial.cluster.force_attach(&name, "h1")? == first, "--force gave new addresses");
     let message = trial.cluster.refusal(&["disk", "attach", &name, "--host", "h2"])?;
     ensure!(message.contains("--force"), "the refusal offers no way on: {message}");
     trial.cluster.start("h1")?;

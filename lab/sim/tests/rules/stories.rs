@@ -347,7 +347,10 @@ pub fn a_disk_is_forced_back_to_its_source(seed: u64) -> Verdict {
     world.require(destination, Command::PrepareMigration(DISK))?;
     world.read(destination, DISK, 0..8)?;
     let old_guest = world.connect(destination, DISK).expect("it has just read there");
-    world.require(OWNER, Command::Attach { disk: DISK, force: true, accept_loss: false })?;
+    let attach = |force| Command::Attach { disk: DISK, force, accept_loss: false };
+    if world.order(OWNER, attach(false))?.is_err() {
+        world.require(OWNER, attach(true))?;
+    }
     world.write(OWNER, DISK, 0..8)?;
     let late = world.ask(old_guest, Ask::Write(0..8));
     world.succeeds(late, TIMEOUT)?;
@@ -523,10 +526,11 @@ pub fn an_interrupted_attach_lands_late(seed: u64) -> Verdict {
     };
     world.set_trap(Trap { bait, before: true, fault: Fault::RegistryStalls, lasts: secs(1) });
     let attach = Command::Attach { disk: DISK, force: true, accept_loss: false };
-    let interrupted = world.command(third, attach.clone()).expect("it runs");
+    let interrupted = world.command(third, attach).expect("it runs");
     world.run_for(ms(100))?;
     world.abandon(interrupted);
-    world.require(OWNER, attach)?;
+    // Without a force, this finds nothing to change.
+    world.attach(OWNER, DISK)?;
     world.run_for(secs(2))?;
     world.write(OWNER, DISK, 0..8)
 }
