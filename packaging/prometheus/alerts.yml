@@ -114,6 +114,13 @@ groups:
           summary: "Disk {{ $labels.disk }} has no mirror, and writes at the array's speed"
           runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemwritingthrough
 
+      - alert: TandemCheckpointBroken
+        expr: max by (disk) (tandem_disk_checkpoint_broken)
+        labels: { severity: warning }
+        annotations:
+          summary: "The checkpoint of disk {{ $labels.disk }} has broken, so its backup is of no use"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemcheckpointbroken
+
       - alert: TandemFlashFailing
         expr: tandem_host_flash_failing == 1
         labels: { severity: critical }

@@ -66,6 +66,7 @@ pub enum Kind {
     SlowFlash,
     SlowLink,
     SlowArray,
+    CheckpointBroken,
     DiskNote,
     StaleSessions,
     CertificateEnding,
@@ -179,6 +180,7 @@ fn of_kind(view: &ClusterView, kind: Kind) -> Option<Problem> {
         Kind::SlowFlash => slowed("slowed by flash", &[Cause::OwnFlash, Cause::MirrorFlash]),
         Kind::SlowLink => slowed("slowed by links", &[Cause::Link]),
         Kind::SlowArray => slowed("with a slow array", &[Cause::Array]),
+        Kind::CheckpointBroken => broken_checkpoints(view),
         Kind::DiskNote => disks("with a note", &|it| has_only_a_note(it, view)),
         Kind::StaleSessions => {
             of_disks(view, kind, "with a former owner's iSCSI sessions", |disk| {
@@ -369,6 +371,15 @@ fn caretakers(view: &ClusterView) -> Option<Problem> {
         let evidence =
             Evidence { hosts: Vec::from_iter(disk.attached_to), words: disk.detail.clone() };
         (disk.state == State::Reported(DiskState::Caretaker)).then_some(evidence)
+    })
+}
+
+/// A disk that is not attached cannot record a release, so its problem would never end.
+fn broken_checkpoints(view: &ClusterView) -> Option<Problem> {
+    of_disks(view, Kind::CheckpointBroken, "with a broken checkpoint", |disk| {
+        let broken =
+            disk.attached_to.and(disk.checkpoint.as_ref()).filter(|it| it.broken.is_some())?;
+        Some(Evidence { hosts: Vec::new(), words: Some(format!("the checkpoint {broken}")) })
     })
 }
 

@@ -147,6 +147,13 @@ impl Scrape {
         let wanted = |it: &DiskReport| (it.policy == Policy::WriteBack).into();
         let policies = disks.iter().map(|it| ([("disk", &*it.name)], wanted(it)));
         page.gauge("disk_write_back_wanted", "Whether its policy is write-back", policies)?;
+        let broken =
+            disks.iter().filter(|it| it.checkpoint_broken).map(|it| ([("disk", &*it.name)], 1.0));
+        page.gauge(
+            "disk_checkpoint_broken",
+            "A checkpoint that has broken, until it is released",
+            broken,
+        )?;
         let epochs = disks.iter().map(|it| ([("disk", &*it.name)], it.epoch.0 as f64));
         page.gauge("disk_epoch", "The epoch of this host's claim", epochs)
     }

@@ -473,6 +473,9 @@ pub struct DiskReport {
     /// Whether it has no attachment, so that this host only drains it.
     #[serde(default)]
     pub detached: bool,
+    /// Whether its checkpoint has broken, and has yet to be released.
+    #[serde(default)]
+    pub checkpoint_broken: bool,
     /// Why, and what the operator can do, when that needs saying.
     pub detail: Option<String>,
     /// Whom it is waiting for.

@@ -138,6 +138,13 @@ impl Entry {
         self.checkpoint.filter(Checkpoint::is_held)
     }
 
+    /// Whether a checkpoint has broken, and waits for its job to release it. A disk that is not attached
+    /// could not record a release.
+    pub(crate) fn has_broken_checkpoint(&self) -> bool {
+        self.attachment.is_some()
+            && self.checkpoint.is_some_and(|it| it.unreported_breakage().is_some())
+    }
+
     /// What a release by `job` comes to, unless an owner has yet to carry it out. A detached disk has
     /// no owner to ask, and its checkpoint has broken. A release without a name is only for a checkpoint
     /// without one.

@@ -35,6 +35,7 @@ impl Owner {
             epoch: self.epoch,
             state,
             detached: entry.attachment.is_none(),
+            checkpoint_broken: entry.has_broken_checkpoint(),
             detail,
             waiting_for: reason.map(|it| it.waiting_for).unwrap_or_default(),
             holders,

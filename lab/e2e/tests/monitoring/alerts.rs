@@ -92,6 +92,24 @@ fn a_volume_goes_back_in_time() -> Result<()> {
 }
 
 #[test]
+fn a_checkpoint_expires_and_is_then_released() -> Result<()> {
+    let (cluster, prometheus, _) = watched(hosts(2), "8M")?;
+    let checkpoint = ["disk", "checkpoint", "vm", "--job", "nightly"];
+    // On a slow machine it expires before the command returns.
+    let _ = cluster.run(&[&checkpoint[..], &["--keep-for", "1s"]].concat());
+    prometheus.fires("TandemCheckpointBroken", r#"disk="vm""#)?;
+    let status = cluster.run(&["status"])?;
+    ensure!(
+        status.contains("vm [checkpoint-broken]") && status.contains("of job nightly"),
+        "{status}"
+    );
+
+    cluster.refusal(&[&checkpoint[..], &["--release"]].concat())?;
+    ensure!(!cluster.run(&["status"])?.contains("checkpoint-broken"));
+    prometheus.wait_for(r#"absent(ALERTS{alertname="TandemCheckpointBroken"})"#)
+}
+
+#[test]
 fn etcd_is_restored() -> Result<()> {
     let (cluster, prometheus, _) = watched(hosts(2), "8M")?;
     let old = cluster.snapshot_etcd()?;
