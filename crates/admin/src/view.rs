@@ -97,6 +97,7 @@ pub struct DiskView {
     pub holders: Vec<HostId>,
     pub state: State,
     pub dirty_bytes: Option<u64>,
+    pub dirty_zero_bytes: Option<u64>,
     /// Never 0 while the write set has a member whose loss is not yet made good.
     pub underprotected_bytes: Option<u64>,
     pub guest_writes: Option<u64>,
@@ -234,6 +235,7 @@ impl DiskView {
             None if entry.is_at_rest() => Self {
                 state: if entry.attachment.is_some() { State::Closed } else { State::Detached },
                 dirty_bytes: Some(0),
+                dirty_zero_bytes: Some(0),
                 underprotected_bytes: Some(0),
                 log_bytes: Some(0),
                 ..view
@@ -258,6 +260,7 @@ impl DiskView {
             holders: if report.holders.is_empty() { self.holders } else { report.holders.clone() },
             state: State::of(report.state, report.detached),
             dirty_bytes: figures.and_then(|it| it.dirty_bytes),
+            dirty_zero_bytes: figures.and_then(|it| it.dirty_zero_bytes),
             underprotected_bytes: figures.and_then(underprotected_bytes),
             guest_writes: count(|it| it.guest_writes),
             array_writes: count(|it| it.array_writes),
@@ -281,6 +284,7 @@ impl DiskView {
             state: State::Reported(DiskState::Stopped),
             detail: Some(detail),
             dirty_bytes: None,
+            dirty_zero_bytes: None,
             underprotected_bytes: None,
             log_bytes: None,
             waiting_for: Vec::new(),

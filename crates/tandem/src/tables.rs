@@ -129,6 +129,7 @@ pub fn disk(disk: &DiskView) -> String {
         ("drains in", time(disk.seconds_to_drain)),
     ];
     let sometimes = [
+        ("to be zeroed", disk.dirty_zero_bytes.filter(|it| *it > 0).map(format_size)),
         ("portals", disk.portals.as_ref().filter(|it| !it.is_empty()).map(|it| it.join(", "))),
         ("write limit", disk.write_limit.map(|iops| format!("{iops} a second"))),
         ("serial", disk.serial.clone().filter(|it| *it != disk.name)),

@@ -378,6 +378,25 @@ fn status_shows_what_it_can_while_etcd_is_down_and_a_host_is_paused() -> Result<
 }
 
 #[test]
+fn a_discard_does_not_count_as_dirty_data_and_is_not_taken_for_clean() -> Result<()> {
+    let cluster = cluster().up()?;
+    let mut guest = dirty_disk(&cluster)?;
+    let figures = || -> Result<_> {
+        let shown = run(&cluster, "disk show vm")?;
+        Ok(json!([shown["dirty_bytes"], shown["dirty_zero_bytes"]]))
+    };
+    cluster.wait_for_disk("vm", "a mirror", |it| it.state == "write-back")?;
+    guest.write(0, &DATA)?;
+    guest.trim(8 << 20, 8 << 20)?;
+    assert_eq!(figures()?, json!([4096, 8 << 20]));
+    guest.trim(0, 8 << 20)?;
+    assert_eq!(figures()?, json!([512, 16 << 20]));
+    cluster.drain("vm")?;
+    assert_eq!(figures()?, json!([0, 0]));
+    Ok(())
+}
+
+#[test]
 fn figures_that_no_host_can_give_are_null() -> Result<()> {
     let cluster = cluster().up()?;
     dirty_disk(&cluster)?;

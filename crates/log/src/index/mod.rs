@@ -154,6 +154,7 @@ pub struct Index {
     extents: RangeMap<Sector, Version>,
     sectors: u64,
     dirty_sectors: u64,
+    dirty_zero_sectors: u64,
 }
 
 /// The blocks that a range touches.
@@ -183,10 +184,11 @@ impl Index {
         self.split_block_at(range.start);
         self.split_block_at(range.end);
 
-        let Self { blocks, extents, sectors, dirty_sectors } = self;
+        let Self { blocks, extents, sectors, dirty_sectors, dirty_zero_sectors } = self;
         let mut forget = |count: u64, old: Version| {
             *sectors -= count;
             *dirty_sectors -= count * u64::from(old.is_dirty());
+            *dirty_zero_sectors -= count * u64::from(old.is_dirty() && old.is_zero());
         };
         let whole = whole_blocks_of(&range);
         // The part that must end up with no extent: data's whole blocks, or all of a range that is left
@@ -213,6 +215,8 @@ impl Index {
             extents.extend(edges.into_iter().filter(|it| !it.is_empty()).map(|it| (it, version)));
             *sectors += range.sectors();
             *dirty_sectors += range.sectors() * u64::from(version.is_dirty());
+            *dirty_zero_sectors +=
+                range.sectors() * u64::from(version.is_dirty() && version.is_zero());
         }
     }
 
@@ -319,6 +323,11 @@ impl Index {
     /// How much of that the array may lack.
     pub fn dirty_sectors(&self) -> u64 {
         self.dirty_sectors
+    }
+
+    /// How much of that is trims and write-zeroes, which have no data.
+    pub fn dirty_zero_sectors(&self) -> u64 {
+        self.dirty_zero_sectors
     }
 
     /// The RAM that it takes.

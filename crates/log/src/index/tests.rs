@@ -98,10 +98,13 @@ proptest! {
             prop_assert_eq!(first, (from..320).find(due).map(|at| Sector(base + at)));
         }
         prop_assert_eq!(index.dirty_sectors(), table.iter().flatten().count() as u64);
+        let zeros = table.iter().flatten().filter(|(_, is_zero)| *is_zero).count() as u64;
+        prop_assert_eq!(index.dirty_zero_sectors(), zeros);
 
         let replayed = replay.finish(async || {}).now_or_never().unwrap();
         let all = |it: &Index| (it.pieces(Sector(0)..SECTOR_LIMIT).collect::<Vec<_>>(), it.dirty_sectors());
         prop_assert_eq!(all(&replayed), all(&index));
+        prop_assert_eq!(replayed.dirty_zero_sectors(), zeros);
 
         for mut index in [index, replayed] {
             index.set(Sector(0)..SECTOR_LIMIT, None);

@@ -492,9 +492,12 @@ pub struct DiskReport {
 /// An owner's figures. Counts run from when it took over.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DiskFigures {
-    /// Live data that is not yet in place on the array. Zero only when the log is empty, and `None`
-    /// while the index loads.
+    /// Live data that is not yet in place on the array, without trims and write-zeroes. Zero only when the
+    /// log is empty, and `None` while the index loads.
     pub dirty_bytes: Option<u64>,
+    /// The space that has been trimmed or zeroed, and not yet on the array. It takes next to no flash.
+    #[serde(default)]
+    pub dirty_zero_bytes: Option<u64>,
     /// The log above the watermark, overwritten records and headers included.
     pub log_bytes: u64,
     /// The part of that log with too few copies on hosts that answer and are in service.

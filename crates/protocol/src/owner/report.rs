@@ -142,10 +142,15 @@ impl Owner {
     fn figures(&self) -> DiskFigures {
         let (entry, fleet) = (self.entry(), self.node.fleet.borrow());
         let Usage { log_bytes, pressure, .. } = self.write_path().usage();
+        let dirty = self
+            .index
+            .borrow()
+            .whole()
+            .ok()
+            .map(|it| (it.dirty_sectors(), it.dirty_zero_sectors()));
         // Until the watermark has passed it, a takeover would make the log dirty again.
-        let dirty_sectors = self.index.borrow().whole().ok().map(|it| it.dirty_sectors());
-        let dirty_bytes =
-            dirty_sectors.map(|sectors| (sectors * SECTOR_BYTES).max(log_bytes.min(SECTOR_BYTES)));
+        let dirty_bytes = dirty
+            .map(|(all, zeros)| ((all - zeros) * SECTOR_BYTES).max(log_bytes.min(SECTOR_BYTES)));
         let sound = |member: &Identity| {
             let same = fleet.up(member.host).is_some_and(|(identity, _)| identity == *member);
             same && fleet.is_prompt(member.host) && self.node.counts_as_copy(member.host)
@@ -161,6 +166,7 @@ impl Owner {
         let (writes_to_drain, seconds_to_drain) = self.forecast_drain();
         DiskFigures {
             dirty_bytes,
+            dirty_zero_bytes: dirty.map(|(_, zeros)| zeros * SECTOR_BYTES),
             log_bytes,
             guest_writes: self.writes.borrow().admission.completed(),
             underprotected_bytes: exposed.map(|seqs| seqs.bytes()).sum(),
