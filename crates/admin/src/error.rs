@@ -178,9 +178,7 @@ pub enum Error {
         lines(findings)
     )]
     StillAdmitted { host: HostId, findings: Vec<Finding> },
-    #[error(
-        "{host}'s flash is retired, but its key cannot be revoked: {cause}. To leave the key valid, pass --keep-key"
-    )]
+    #[error("{host}'s key cannot be revoked: {cause}. To leave the key valid, pass --keep-key")]
     KeyNotRevoked { host: HostId, cause: tandem_tls::TlsError },
     #[error("this machine has only a host's key: run this where admin.key is kept")]
     Forbidden,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tandem_admin::Operator;
 use tandem_admin::api::LONGEST_TRACE;
 use tandem_admin::operations::{Failover, HostReload, MovedDisk};
 use tandem_admin::problems::{count, some_of};
@@ -10,7 +11,7 @@ use tandem_admin::units::parse_duration;
 use tandem_log::HostId;
 
 use crate::global::Global;
-use crate::operate::{CHANGE_LIMIT, MOVE_LIMIT, act};
+use crate::operate::{CHANGE_LIMIT, MOVE_LIMIT, act, act_in_two_steps};
 use crate::tables::{align, known};
 use crate::{bundle, certs, daemon, list, trace};
 
@@ -87,7 +88,13 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
         }
         Command::Failover { name, force } => fail_over(global, name, force),
         Command::Evacuate { name } => {
-            act(global, MOVE_LIMIT, async |it| it.evacuate(name).await)?;
+            let done = format!(
+                "{name} must not be switched off yet, and stays out of service until `tandem host resume {name}`"
+            );
+            let first = async |it: &Operator| it.take_out_of_service(name).await;
+            act_in_two_steps(global, MOVE_LIMIT, first, done, async |it| {
+                it.await_evacuation(name).await
+            })?;
             let next = format!("can be switched off; `tandem host resume {name}` puts it back");
             global.confirm(name.as_str(), &next)
         }
@@ -96,10 +103,14 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             global.confirm(name.as_str(), "is in service")
         }
         Command::Retire { name, keep_key } => {
-            let revoked = act(global, CHANGE_LIMIT, async |it| match keep_key {
-                true => it.retire_flash(name).await.map(|()| None),
-                false => it.retire(name).await,
-            })?;
+            // Disks may be waiting for the flash to be retired, so nothing about the key holds that up.
+            let first = async |it: &Operator| it.retire_flash(name).await;
+            let done = format!("{name}'s flash is retired, and only its key is left to deal with");
+            let revoked =
+                act_in_two_steps(global, CHANGE_LIMIT, first, done, async |it| match keep_key {
+                    true => Ok(None),
+                    false => it.retire_key(name).await,
+                })?;
             let retired = format!("{name} is retired; it can join again only with new flash.\n");
             certs::print_revocation(global, name, &retired, revoked)
         }

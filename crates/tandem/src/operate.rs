@@ -71,6 +71,24 @@ pub fn act<T>(
     Ok(outcome?)
 }
 
+/// The same for an operation whose first step stands even if its second fails. The error then begins with
+/// `done`, which tells the operator so.
+pub fn act_in_two_steps<T>(
+    global: &Global,
+    default_limit: Duration,
+    first: impl AsyncFnOnce(&Operator) -> Result<(), Error>,
+    done: String,
+    second: impl AsyncFnOnce(&Operator) -> Result<T, Error>,
+) -> anyhow::Result<T> {
+    let mut is_done = false;
+    let outcome = act(global, default_limit, async |operator| {
+        first(operator).await?;
+        is_done = true;
+        second(operator).await
+    });
+    outcome.map_err(|error| if is_done { error.context(done) } else { error })
+}
+
 /// Runs an operation with a host's own key. The daemons that it asks put it on record.
 pub fn act_as_host<T>(
     global: &Global,

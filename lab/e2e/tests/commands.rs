@@ -481,6 +481,8 @@ fn evacuation_names_attached_disks_and_leaves_nothing_on_the_host() -> Result<()
     let cluster = cluster().hosts(4).up()?;
     dirty_disk(&cluster)?;
     assert_refused(&cluster, "host evacuate h1", "still serves vm")?;
+    assert_refused(&cluster, "host evacuate h1", "out of service until `tandem host resume h1`")?;
+    ensure!(!cluster.refusal(&words("host evacuate h9"))?.contains("out of service"));
     cluster.migrate("vm", "h2")?;
     cluster.finish_migration("vm")?;
     run(&cluster, "host evacuate h1")?;

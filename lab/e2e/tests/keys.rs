@@ -332,7 +332,7 @@ fn a_member_that_a_thief_gave_etcd_fails_the_revocation_and_the_check() -> Resul
     etcdctl(thief.key.paths(), &["member", "add", "x", "--learner", "--peer-urls", &url])?;
     cluster.kill("h3")?;
     let refusal = cluster.refusal(&["host", "retire", "h3"])?;
-    assert!(refusal.contains(&url), "{refusal}");
+    assert!(refusal.contains(&url) && refusal.contains("flash is retired"), "{refusal}");
     restart_etcd(&cluster)?;
     wait_for("the check to name the member", || {
         let check = cluster.command(&["certs", "check"]).output()?;
@@ -386,6 +386,31 @@ fn a_member_that_the_config_owns_to_is_no_stranger_at_any_port_or_as_a_learner()
     })?;
     cluster.run(&["certs", "revoke", "h3"])?;
     cluster.run(&["certs", "check"]).map(drop)
+}
+
+#[test]
+fn a_peer_port_without_tls_fails_the_check_and_no_retirement() -> Result<()> {
+    let cluster = cluster()?;
+    let config = Config::load(&cluster.config_path())?;
+    let etcd = config.etcd.addresses().next().context("an endpoint")?;
+    let (machine, port) = etcd.rsplit_once(':').context("a port")?;
+    let PemPaths { ca, cert, key } = PemPaths::new(&config.certs, Role::Admin);
+    let etcdctl = |words: &[&str]| {
+        let mut command = Command::new("etcdctl");
+        command.arg(format!("--endpoints=https://{etcd}")).arg("--cacert").arg(&ca);
+        run_tool(command.arg("--cert").arg(&cert).arg("--key").arg(&key).args(words))
+    };
+    let members = etcdctl(&["member", "list"])?;
+    let id = members.split(',').next().context("an id")?;
+    let url = format!("http://{machine}:{}", port.parse::<u16>()? + 1);
+    etcdctl(&["member", "update", id, "--peer-urls", &url])?;
+
+    cluster.kill("h3")?;
+    let retired = cluster.run(&["host", "retire", "h3"])?;
+    assert!(retired.contains("no TLS on its peer port"), "{retired}");
+    let check = cluster.command(&["certs", "check"]).output()?;
+    assert!(!check.status.success() && String::from_utf8(check.stdout)?.contains(&url));
+    Ok(())
 }
 
 #[test]

@@ -58,6 +58,7 @@ pub enum Flaw {
     AdmitsRevokedKey,
     AdmitsMonitor,
     StrangeMember,
+    PeersWithoutTls,
     CertificateEnding,
 }
 
@@ -73,6 +74,13 @@ impl fmt::Display for Finding {
                      a key. If it is yours, it must use https, with its HOST:PORT in the config's \
                      etcd.peers. If not, remove it with `etcdctl member remove`, and see \
                      \"What a stolen host key can do\" in security.md"
+                );
+            }
+            Flaw::PeersWithoutTls => {
+                return write!(
+                    f,
+                    "{role} at {address} has no TLS on its peer port, so whoever reaches that can \
+                     read and write etcd without a key: give it the peer options of its etcd.env"
                 );
             }
             Flaw::CertificateEnding => "has under 30 days of certificate left",
@@ -186,10 +194,14 @@ impl Operator {
                 strangers.extend(strange.map(|url| (id, url)));
             }
         }
+        let is_ours = |url: &str| {
+            url.strip_prefix("http://")
+                .is_some_and(|it| expected.contains(&format!("https://{it}")))
+        };
         findings.extend(strangers.into_iter().map(|(id, url)| Finding {
             role: format!("etcd member {id:x}"),
             address: url.escape_debug().to_string(),
-            flaw: Flaw::StrangeMember,
+            flaw: if is_ours(&url) { Flaw::PeersWithoutTls } else { Flaw::StrangeMember },
         }));
         findings
     }
@@ -265,7 +277,10 @@ impl Operator {
         if !findings.is_empty() {
             return Err(Error::StillAdmitted { host, findings });
         }
-        others.retain(|it| matches!(it.flaw, Flaw::Silent | Flaw::RefusesAdmin));
+        // A port without TLS never asked for the key, so no revocation could do more there.
+        others.retain(|it| {
+            matches!(it.flaw, Flaw::Silent | Flaw::RefusesAdmin | Flaw::PeersWithoutTls)
+        });
         Ok(others)
     }
 
@@ -286,7 +301,7 @@ impl Operator {
                 Flaw::Silent => !force,
                 Flaw::RefusesAdmin | Flaw::RefusesNextAuthority | Flaw::ShowsOldCertificate => true,
                 Flaw::AdmitsOldAuthority | Flaw::AdmitsRevokedKey | Flaw::AdmitsMonitor => false,
-                Flaw::StrangeMember | Flaw::CertificateEnding => false,
+                Flaw::StrangeMember | Flaw::PeersWithoutTls | Flaw::CertificateEnding => false,
             });
             if !findings.is_empty() {
                 return Err(Error::NotReadyToRotate(findings));

@@ -23,10 +23,14 @@ const LAST_CALL: Duration = Duration::from_secs(2);
 const SILENCE: Duration = Duration::from_secs(3);
 
 impl Operator {
-    /// Returns when `host` can be switched off with nothing underprotected.
-    pub async fn evacuate(&self, host: HostId) -> Result<()> {
+    /// Keeps new duty from `host`, until it is [resumed](Self::resume).
+    pub async fn take_out_of_service(&self, host: HostId) -> Result<()> {
         self.era().await?;
-        self.amend(host, |record| record.evacuating = true).await?;
+        self.amend(host, |record| record.evacuating = true).await.map(drop)
+    }
+
+    /// Returns when `host`, which is out of service, can be switched off with nothing underprotected.
+    pub async fn await_evacuation(&self, host: HostId) -> Result<()> {
         let has_heard = self.spread_the_word(host).await?;
         loop {
             let era = self.era().await?;
@@ -119,11 +123,9 @@ impl Operator {
         if record.is_retired() { Err(Error::Retired(host)) } else { Ok(()) }
     }
 
-    /// Declares that a host is gone for good, with its flash and its key. Returns the ports that could
-    /// not be asked whether they refuse the key, or `None` if the cluster has no keys.
-    pub async fn retire(&self, host: HostId) -> Result<Option<Vec<Finding>>> {
-        // Disks may be waiting for this, so nothing about the key holds it up.
-        self.retire_flash(host).await?;
+    /// Revokes the key of a host whose flash has been retired. Returns the ports that could not be asked
+    /// whether they refuse the key, or `None` if the cluster has no keys.
+    pub async fn retire_key(&self, host: HostId) -> Result<Option<Vec<Finding>>> {
         if !self.config.tls {
             return Ok(None);
         }
