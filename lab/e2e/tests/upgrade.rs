@@ -224,3 +224,35 @@ fn a_recovery_gives_an_empty_etcd_the_clusters_format_back() -> Result<()> {
         progress()
     })
 }
+
+#[test]
+#[ignore = "this is `make upgrades`"]
+fn a_detach_is_finished_by_hosts_of_the_last_release() -> Result<()> {
+    let cluster = Cluster::builder(&*previous()?).flash_size("32M").set("hold", "1h").up()?;
+    cluster.create_disk("vm", "8M")?;
+    let no_wait = ["disk", "detach", "vm", "--force", "--no-wait"];
+    let is_on_array = |byte| std::fs::read(cluster.array_path("vm")).is_ok_and(|it| it[0] == byte);
+
+    // An old host drains first, and so answers only when the volume is an image.
+    Client::connect(&cluster.attach("vm", "h2")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+    tandem(&cluster, &no_wait)?;
+    ensure!(is_on_array(1) && cluster.show("vm")?.state == "detached");
+
+    cluster.stop("h1")?;
+    cluster.start_as("h1", Path::new(TANDEM))?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    cluster.wait_for_disk("vm", "a mirror", |it| it.state == "write-back")?;
+    guest.write(0, &[2; 4096])?;
+    cluster.pause("array")?;
+    tandem(&cluster, &no_wait)?;
+    ensure!(guest.write(0, &[3; 4096]).is_err());
+    // The old command can read the new host's report.
+    cluster.wait_for_disk("vm", "h1's claim", |it| it.state == "recovering")?;
+    cluster.kill("h1")?;
+    cluster.resume("array")?;
+    cluster.wait_for_disk("vm", "an old caretaker", |it| it.state == "caretaker")?;
+    ensure!(tandem(&cluster, &["disk", "show", "vm"])?.contains("draining"));
+    tandem(&cluster, &["disk", "detach", "vm"])?;
+    ensure!(is_on_array(2) && cluster.show("vm")?.state == "detached");
+    Ok(())
+}
