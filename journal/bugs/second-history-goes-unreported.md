@@ -39,7 +39,7 @@ is left are then exactly as if only the owner had died while that mirror was cut
 
 ## Test
 
-`a_second_history_hides_behind_its_later_epochs` in `lab/sim/tests/rules`. `lab/known-issues/dropped_mirror_opens_restored_entry.py` shows what is left.
+`a_second_history_hides_behind_its_later_epochs` in `lab/sim/tests/rules`. A script on real processes showed what was left, until 0.4.
 
 ## Cost
 
@@ -109,3 +109,8 @@ true report. That needs no restore and no lost write, so it is far likelier than
 
 No list of a fixed length can do better. Whether a ledger is from another history depends on the count at which its epoch was closed, and any of the closed epochs may be the one. Once the entry has forgotten that count, the same entry and
 the same ledger can come from a run in which the ledger's last change was lost in a restore, and from one in which it was not. A longer list only moves the limit, and every entry must fit in the ledgers and in a slot of the superblock.
+
+## Since 0.4
+
+A second history no longer serves: see [the superblock names whoever counts](restored-entry-lacks-a-mirror.md). The two `still_open` tests above have become `a_dropped_mirror_has_every_write_although_only_the_owner_is_down` and
+`no_write_is_lost_although_eight_more_noted_openings_hide_a_fork`. The notes stay, for disks that 0.3.0 has served.

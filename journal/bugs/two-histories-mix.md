@@ -103,3 +103,8 @@ The new test of the skips is stricter about their length and number. It checks t
   logged more than the skip, with mirrors that the superblock had not heard of. Test: `still_open_a_late_skip_is_shorter_than_a_large_flash`.
 - **A stray with a later epoch stays in the write set,** because it may have acknowledged writes before it strayed, and its records cannot be told from the other history's. Two of those make the disk say `lost`, although the owner
   may have everything. Test: `still_open_strays_with_a_later_epoch_make_a_disk_say_lost`.
+
+## Since 0.4
+
+An owner logs nothing with mirrors that a restored entry could lack, so the length of a skip no longer matters: see [the superblock names whoever counts](restored-entry-lacks-a-mirror.md).
+`an_owner_logs_nothing_with_a_mirror_that_a_restored_entry_could_lack` has replaced the test of a late skip. Strays with a later epoch need a second history, and so release 0.3.0.

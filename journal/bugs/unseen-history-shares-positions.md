@@ -46,3 +46,8 @@ Tests: `still_open_an_unseen_history_mixes_with_the_log_if_the_fence_is_lost_too
 **Letting the returning host refuse was tried too.** It took an entry of a later era only if that had a long void, or its watermark, well past the commit point in its own ledger. In that story the host then stopped the disk, and a second
 recovery reported two histories and kept the right data. But if one more owner had died before the flash came back, that takeover's void passed for the recovery's, and the guest read the forgotten write again, in four runs of six. The entry
 would have to keep for good where each recovery's skip began. The rule also changed which entries every host accepts after any recovery, so it was not kept for a part of this case.
+
+## Since 0.4
+
+A takeover no longer serves without either the superblock or [all of its witnesses](restored-entry-lacks-a-mirror.md), among whom is the dead owner. So a history that follows an owner's death is in the superblock, or has no records.
+The two `still_open` tests have become `an_unseen_history_has_no_records_to_mix_although_the_fence_is_lost_too` and `no_takeover_serves_without_its_old_owner_or_the_superblock`.

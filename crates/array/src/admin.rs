@@ -197,10 +197,16 @@ impl ArrayAdmin {
         let keeps_journal_apart = backend.keeps_journal_apart();
         let (start, apart_bytes) =
             if keeps_journal_apart { (spec.size_bytes, spec.volume.journal_bytes) } else { (0, 0) };
-        let slots = JournalSuperblock::slots(spec).map(|it| it.start - start..it.end - start);
-        let (fence, slots) = backend.peek(slots).await?;
+        let in_journal = |it: Range<u64>| it.start - start..it.end - start;
+        let (fence, slots) = backend.peek(JournalSuperblock::slots(spec).map(in_journal)).await?;
         let size_bytes = backend.inspect().await?.size_bytes + apart_bytes;
-        Ok(VolumeFacts { keeps_journal_apart, ..VolumeFacts::new(fence, size_bytes, &slots) })
+        let mut facts = VolumeFacts::new(fence, size_bytes, &slots);
+        if slots[1].is_none() {
+            let sector = in_journal(JournalSuperblock::version_sector(spec));
+            let (_, [version, _]) = backend.peek([sector.clone(), sector]).await?;
+            version.inspect(|sector| facts.superblock.add_version_sector(sector));
+        }
+        Ok(VolumeFacts { keeps_journal_apart, ..facts })
     }
 
     /// Reads all that lies past a disk's journal, from the end, for the superblock of a larger disk that

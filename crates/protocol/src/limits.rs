@@ -218,6 +218,10 @@ pub const FLASH_OPERATION_HEARTBEATS: u32 = 15;
 /// That of a single read. A drive may retry a bad sector for many seconds, and only the read's own
 /// error shows that this place is bad, and not the device.
 pub const FLASH_READ_HEARTBEATS: u32 = 150;
+/// The most standbys that a write set has, whatever the setting.
+pub const MAX_STANDBYS: usize = 4;
+/// An owner whose flash has failed, three mirrors, and the standbys. Their names must fit in one sector.
+pub const MAX_WRITE_SET: usize = 1 + 3 + MAX_STANDBYS;
 /// How long an owner waits for a broken connection to be made again before it drops the mirror.
 pub const RECONNECT_GRACE: Duration = Duration::from_millis(3);
 /// How long writes wait for a new mirror before they go through to the array.
@@ -284,6 +288,8 @@ pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
 pub const PREPARED_VOLUME_LIFETIME: Duration = Duration::from_secs(30);
 /// How long a source keeps a request while it waits to see the migration in the registry.
 pub const INTENT_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a source waits to learn whether its superblock can be written, before a migration is prepared.
+pub const SUPERBLOCK_TRIAL_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a destination waits for the source. If the guest has arrived, it then takes over.
 pub const SOURCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a destination has to finish a handover before the source takes the disk back.
@@ -292,7 +298,10 @@ pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 pub const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(10);
 
 const _: () = {
-    assert!(ms(SOURCE_TIMEOUT) > ms(INTENT_TIMEOUT), "the source may just be waiting for etcd");
+    assert!(
+        ms(SOURCE_TIMEOUT) > ms(INTENT_TIMEOUT) + ms(SUPERBLOCK_TRIAL_TIMEOUT),
+        "the source may just be waiting for etcd and the array"
+    );
     assert!(
         ms(HANDOVER_TIMEOUT) > ms(SOURCE_TIMEOUT),
         "if the handover's answer is lost, the destination must claim the log before the source"

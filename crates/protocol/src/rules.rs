@@ -155,8 +155,18 @@ pub enum Rule {
     /// An epoch serves only once it has fenced the volume, has checked the superblock, and has written
     /// its entry there or had that write refused.
     SuperblockBeforeServing,
-    /// If that write is refused, the epoch serves only once another host's ledger has its opening.
-    PeerRecordsRefusedOpening,
+    /// If that write is refused, the epoch serves only once every host that the superblock names has its
+    /// opening in its ledger.
+    TellEveryWitness,
+    /// A takeover goes on only once one of the hosts that the superblock names has answered.
+    HearAWitness,
+    /// A new member, or the owner's returning flash, counts only once the superblock has an entry that lists
+    /// it, or every host that the superblock names has recorded one.
+    NameBeforeCounting,
+    /// An entry counts as written to the superblock once two of its three places have its version.
+    WriteTwoPlaces,
+    /// A claim uses its volume only once it has read two of those three places.
+    ReadTwoPlaces,
     /// Another run's opening of the same epoch is another history.
     OneOpeningOfAnEpoch,
     /// An entry of a later era is no later than one that has a higher epoch or generation.
@@ -217,6 +227,23 @@ pub enum Rule {
 #[cfg(feature = "sabotage")]
 thread_local!(static WAIVED: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) });
 
+#[cfg(feature = "sabotage")]
+thread_local!(static ALSO_WAIVED: std::cell::Cell<&'static [Rule]> = const { std::cell::Cell::new(&[]) });
+
+/// Lets second histories begin on this thread, as they can under release 0.3.0, whatever [`waive`] does. The
+/// defences that find two histories and keep them apart can be tested only like this.
+#[cfg(feature = "sabotage")]
+pub fn allow_second_histories() {
+    use Rule::*;
+    ALSO_WAIVED.set(&[
+        NameBeforeCounting,
+        TellEveryWitness,
+        HearAWitness,
+        WriteTwoPlaces,
+        ReadTwoPlaces,
+    ]);
+}
+
 /// Takes a rule away from every host on this thread, or gives it back.
 #[cfg(feature = "sabotage")]
 pub fn waive(rule: Option<Rule>) {
@@ -226,7 +253,7 @@ pub fn waive(rule: Option<Rule>) {
 /// Whether a rule is in force.
 #[cfg(feature = "sabotage")]
 pub fn holds(rule: Rule) -> bool {
-    WAIVED.get() != Some(rule)
+    WAIVED.get() != Some(rule) && !ALSO_WAIVED.get().contains(&rule)
 }
 
 /// Whether a rule is in force.

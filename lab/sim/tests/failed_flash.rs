@@ -87,6 +87,12 @@ fn an_owner_that_lost_its_flash_long_ago_can_be_lost_together_with_one_mirror() 
     world.inject(Fault::FlashDies(OWNER));
     world.run_for(secs(10))?;
     world.write(OWNER, DISK, 0..8)?;
+    // Until then the superblock names only the two hosts that are about to be lost.
+    world.lift(Fault::ArrayCut(OWNER));
+    let before = world.totals().array_write_ops;
+    assert!(world.run_until(secs(60), |world| Ok(world.totals().array_write_ops > before))?);
+    world.run_for(ms(20))?;
+    assert!(figures(&mut world)?.log_bytes > 0);
     world.inject(Fault::Destroyed(OWNER));
     world.inject(Fault::Destroyed(mirror));
     let heir = bystanders(mirror).next().expect("there are four hosts");

@@ -163,9 +163,9 @@ mod slow_links {
 #[test]
 fn still_open_a_write_through_waits_for_the_array_although_a_mirror_is_back() -> Verdict {
     let (mut world, _) = scene(2)?;
+    world.inject(Fault::ArrayDown);
     world.inject(Fault::Isolated(OWNER));
     world.run_for(secs(2))?;
-    world.inject(Fault::ArrayDown);
     let write = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(64..72));
     world.run_for(secs(2))?;
     world.lift(Fault::Isolated(OWNER));

@@ -199,6 +199,7 @@ const PEER: Node = Node(2);
 /// The owner of a write-through disk is off, the registry's snapshot is taken, and the array will refuse the
 /// next superblock. Also returns the connection of the owner's guest.
 fn before_a_refused_opening() -> Verdict<(World, Connection)> {
+    tandem_protocol::rules::allow_second_histories();
     let mut world = write_through(3, 1)?;
     world.attach(OWNER, DISK)?;
     world.write(OWNER, DISK, 0..8)?;
@@ -282,11 +283,15 @@ fn a_mirror_records_a_refused_opening_although_it_has_no_more_room_for_peers_dis
     layout.disks[1..].iter_mut().for_each(|disk| disk.spec.policy = Policy::WriteThrough);
     let mut world = World::new(layout, 1);
     world.run_for(secs(1))?;
+    world.attach(OWNER, DISK)?;
     for slot in JournalSuperblock::slots(&world.entry(DISK).spec) {
         world.spoil_sector(DISK, slot.start / SECTOR_BYTES, Fault::UnwritableSectors(DISK));
     }
     let mut others = world.disks().into_iter().skip(1);
     while world.order(OWNER, attach(others.next().expect("one is refused")))?.is_ok() {}
+    world.inject_for(Fault::Down(OWNER), ms(1));
+    world.run_for(secs(1))?;
     world.require(OWNER, attach(DISK))?;
+    assert!(!world.entry(DISK).possible_forks.is_empty(), "the opening was refused");
     world.write(OWNER, DISK, 0..8)
 }

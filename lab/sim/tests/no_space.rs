@@ -82,13 +82,13 @@ fn what_a_failed_destage_left_on_the_volume_is_not_read_and_then_lost() -> Verdi
         let mut world = World::new(layout, seed);
         world.attach(OWNER, DISK)?;
         world.run_for(secs(1))?;
-        world.inject(Fault::VolumeFull(DISK));
+        world.spoil_sector(DISK, 16, Fault::UnwritableSectors(DISK));
         world.inject(Fault::Isolated(absent));
         world.ask(world.connect(OWNER, DISK).unwrap(), Ask::Write(0..32));
         world.run_for(ms(1))?;
         world.command(HEIR, TAKE_OVER);
         world.run_for(secs(5))?;
-        assert!(world.report(HEIR)?.is_some_and(|it| it.counters.array_rejections > 0));
+        assert!(world.report(HEIR)?.is_some_and(|it| it.counters.array_medium_errors > 0));
 
         world.lift(Fault::Isolated(absent));
         world.read(HEIR, DISK, 0..32)?;

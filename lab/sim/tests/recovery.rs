@@ -95,6 +95,7 @@ fn of_recoveries_that_overlap_one_finishes() -> Verdict {
 /// The owner lists the third host while the first mirror and the array are away, so only those two know.
 #[test]
 fn a_doubt_outlasts_new_flash_restarts_and_another_loss_of_the_registry() -> Verdict {
+    tandem_protocol::rules::allow_second_histories();
     let (mut world, mirror, third) = scene(1)?;
     world.inject(Fault::ArrayDown);
     world.inject(Fault::Down(mirror));

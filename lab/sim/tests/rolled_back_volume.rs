@@ -245,7 +245,11 @@ fn slots_that_cannot_be_read_raise_no_alarm() -> Verdict {
         for slot in bad {
             world.spoil_sector(DISK, slot_sectors(&world)[*slot], Fault::UnreadableJournal(DISK));
         }
-        world.attach(HEIR, DISK)?;
+        // With one place of three left, it takes the operator's word that etcd was not restored.
+        world.require(
+            HEIR,
+            Command::Attach { disk: DISK, force: true, accept_loss: bad.len() > 1 },
+        )?;
         world.read_back(HEIR, DISK)?;
     }
     Ok(())

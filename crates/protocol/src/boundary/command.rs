@@ -273,6 +273,11 @@ pub enum Refusal {
         "neither this host nor any that it can reach can record the disk on its flash, so `tandem recover` would not find it: mend this host's flash or its network, or choose another host"
     )]
     NoLedger,
+    /// Another host could not open the disk.
+    #[error(
+        "the array refuses to write the disk's superblock, without which no other host can serve it: give the volume's pool room, or repair its sectors, and repeat the command"
+    )]
+    SuperblockUnwritable,
     /// The guest that would resume does not have the disk's ticket.
     #[error(
         "this is not known to be the disk's present guest, and it could overwrite newer data: stop it or discard its saved memory. If it is, see \"A guest may not migrate or be restored\" in the runbook"

@@ -112,7 +112,7 @@ impl Disk {
     }
 
     /// Returns the run of `host` that has recorded the entry.
-    async fn ask(&self, host: HostId, request: Request) -> Result<Identity, Refusal> {
+    pub async fn ask(&self, host: HostId, request: Request) -> Result<Identity, Refusal> {
         let call = self.node.call(host, Urgency::Guest, RECORD_TIMEOUT, self.id, request);
         match call.await.map(|answer| (answer.reply, answer.from)) {
             Some((Reply::Done, run)) => Ok(run),
@@ -122,7 +122,7 @@ impl Disk {
     }
 
     /// Waits until this host's ledger has the entry as it was last read.
-    pub(super) async fn record(self: &Rc<Self>) -> Result<(), Refusal> {
+    pub async fn record(self: &Rc<Self>) -> Result<(), Refusal> {
         let known = self.known().ok_or(Refusal::NoSuchDisk)?;
         self.offer_to_ledger();
         self.node.ledger.written(&known).await;
@@ -132,9 +132,11 @@ impl Disk {
 
     /// The peer's half of [`Self::ask`].
     pub async fn record_for_peer(self: &Rc<Self>) -> Option<Reply> {
-        let Some(room) = self.node.ledger.set_aside_for_peer(self.id) else {
+        let room = self.node.ledger.set_aside_for_peer(self.id);
+        // A member keeps the disk anyway.
+        if room.is_none() && !self.entry().is_some_and(|it| it.write_set.contains(&self.node.me)) {
             return Some(Reply::Full);
-        };
+        }
         let record = async {
             let epoch = self.refresh().await.ok()?.epoch;
             // The ledger may have refused or dropped a version that this host had read before.

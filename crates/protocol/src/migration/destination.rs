@@ -31,6 +31,8 @@ enum FollowError {
     NoAnswer,
     #[error("the source refused: it does not serve the disk, or does not know of the migration")]
     Refused,
+    #[error("the array refuses to write the disk's superblock")]
+    Unwritable,
     #[error("the source's answer makes no sense")]
     BadReply,
 }
@@ -67,6 +69,7 @@ async fn next_changes(
             Ok((source, changes))
         }
         (_, Reply::Refused) => Err(FollowError::Refused),
+        (_, Reply::Full) => Err(FollowError::Unwritable),
         _ => Err(FollowError::BadReply),
     }
 }
@@ -106,6 +109,10 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
                 return seize(disk, intent).await;
             }
             Err(why) => {
+                if why == FollowError::Unwritable {
+                    disk.unwritable_for.set(Some(intent));
+                    disk.changed.notify();
+                }
                 if last_error.replace(why) != Some(why) {
                     tracing::warn!(disk = name(), %why, "the migration's index copy starts again");
                 }

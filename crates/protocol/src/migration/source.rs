@@ -10,7 +10,9 @@ use tandem_log::record::SECTOR_LIMIT;
 use tandem_log::{Epoch, SECTOR_BYTES, Sector, Span};
 
 use crate::disk::Disk;
-use crate::limits::{FOLLOWER_TIMEOUT, HANDOVER_TIMEOUT, INTENT_TIMEOUT, PIECES_PER_STEP};
+use crate::limits::{
+    FOLLOWER_TIMEOUT, HANDOVER_TIMEOUT, INTENT_TIMEOUT, PIECES_PER_STEP, SUPERBLOCK_TRIAL_TIMEOUT,
+};
 use crate::message::{Changes, Closed, Patch, Reply, SourceRequest, Step};
 use crate::node::Node;
 use crate::owner::{Owner, OwnerIndex, discard_index};
@@ -101,6 +103,11 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
         SourceRequest::Follow { after, hand_over } => {
             intended().await?;
             let owner = disk.claim().filter(|owner| owner.may_close())?;
+            // The destination would not serve without the superblock, so the guest must not go there.
+            let trial = owner.is_superblock_refused(SUPERBLOCK_TRIAL_TIMEOUT);
+            if after.is_none() && !hand_over && unless(owner.ended(), trial).await? {
+                return Some(Reply::Full);
+            }
             unless(owner.ended(), follow(&owner, after, hand_over)).await?.map(Reply::Changes)
         }
     }

@@ -27,6 +27,8 @@ impl Owner {
         let reason = self.blocked.borrow().clone();
         let reason = reason.or_else(|| self.stalled_load()).or_else(|| self.unreachable_data());
         let (state, detail) = self.state(reason.as_ref());
+        let waiting_for = reason.map(|it| it.waiting_for);
+        let waiting_for = waiting_for.or_else(|| self.why_opening_waits().map(|(_, hosts)| hosts));
         DiskReport {
             disk: self.disk.id,
             name: entry.spec.name.clone(),
@@ -37,7 +39,7 @@ impl Owner {
             detached: entry.attachment.is_none(),
             checkpoint_broken: entry.has_broken_checkpoint(),
             detail,
-            waiting_for: reason.map(|it| it.waiting_for).unwrap_or_default(),
+            waiting_for: waiting_for.unwrap_or_default(),
             holders,
             figures: (self.phase() > Phase::Opening).then(|| self.figures()),
             slow: self.slowdowns(),
@@ -104,21 +106,28 @@ impl Owner {
             );
             return (DiskState::Waiting, Some(why));
         }
-        if self.phase() == Phase::Opening && self.is_opening_refused() {
-            let why = "waiting for the array to take the journal's superblock, because this \
-                       host's ledger does not work";
+        if self.superblock.is_unreadable() {
+            let why = "waiting for the array: it cannot read the journal's superblock, which would \
+                       show whether etcd has been restored; if it has not, `disk attach --force \
+                       --accept-loss` opens the disk and loses nothing";
+            return (DiskState::Waiting, Some(why.into()));
+        }
+        if let Some((why, _)) = self.why_opening_waits() {
             let cause = detail.map(|it| format!(" ({it})")).unwrap_or_default();
             return (DiskState::Waiting, Some(format!("{why}{cause}")));
-        }
-        if self.phase() == Phase::Open && self.is_opening_refused() {
-            let why = "waiting for the array to take the journal's superblock, or for any other \
-                       host to record this epoch";
-            return (DiskState::Waiting, Some(why.into()));
         }
         if self.phase() < Phase::Serving {
             return (DiskState::Recovering, detail);
         }
         let (flash, write_back) = (self.node.flash_state(), self.write_path().check_write_back());
+        let has_newcomers = self.writes.borrow().newcomers.awaited().is_some();
+        let detail = match has_newcomers && write_back.is_err() {
+            true => {
+                let why = "a new mirror counts once the array has taken the journal's superblock";
+                Some(detail.map_or(why.into(), |cause| format!("{cause}; {why}")))
+            }
+            false => detail,
+        };
         let detail = detail.or_else(|| {
             let mirrored = !flash.is_working() && write_back.is_ok();
             mirrored.then(|| format!("writes go to other hosts alone: this host's flash {flash}"))
@@ -171,6 +180,7 @@ impl Owner {
             guest_writes: self.writes.borrow().admission.completed(),
             underprotected_bytes: exposed.map(|seqs| seqs.bytes()).sum(),
             write_set_sound: entry.write_set.iter().skip(1).all(sound)
+                && self.writes.borrow().newcomers.awaited().is_none()
                 && !entry.holders.iter().any(|holder| overdue(holder.host)),
             seconds_to_full: self.node.fill_rate.borrow().seconds_for(headroom_bytes),
             seconds_to_drain: if dirty_bytes == Some(0) { Some(0.0) } else { seconds_to_drain },

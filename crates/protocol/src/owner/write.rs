@@ -35,6 +35,7 @@ use crate::timings::WriteTimings;
 use crate::write::admission::{Admission, InDoubt, Size, WriteKey, WritePart};
 use crate::write::commit_queue::{CommitQueue, LocalCopy, Pending};
 use crate::write::fallback::NoWriteBack;
+use crate::write::newcomers::Newcomers;
 use crate::write::replica_set::{Choice, MemberSet, ReplicaSet};
 use crate::write::staging::Staging;
 use crate::write::throttle::{Throttle, Usage};
@@ -61,6 +62,7 @@ pub struct WriteState {
     staging: Staging,
     pub throttle: Throttle,
     pub replicas: ReplicaSet,
+    pub newcomers: Newcomers,
     pub commits: CommitQueue<Waiter>,
     pub timings: WriteTimings,
     send_window: SendWindow,
@@ -76,6 +78,7 @@ impl WriteState {
             staging: Staging::default(),
             throttle: Throttle::default(),
             replicas: ReplicaSet::new(spec.copies, node.tuning.get().hedge_after),
+            newcomers: Newcomers::default(),
             commits: CommitQueue::new(Seq(0)),
             timings: WriteTimings::default(),
             send_window: SendWindow::new(node.shard.clone(), Traffic::Records),
@@ -213,6 +216,10 @@ impl WritePath<'_> {
         });
         if now < since + MIRROR_GRACE {
             return Route::Wait(why.into(), Some(since + MIRROR_GRACE));
+        }
+        // The array would take this write only after the superblock, and by then the newcomer counts.
+        if !why.is_for_space() && self.state.newcomers.awaited().is_some() {
+            return Route::Wait(why.into(), None);
         }
         self.state.timings.fell_back(now, why);
         match why {
@@ -581,6 +588,8 @@ impl WritePath<'_> {
 
     /// Stops counting a member: its lease, and its acknowledgements of uncommitted records.
     pub fn remove_member(&mut self, host: HostId) {
+        self.state.newcomers.remove(host);
+        self.owner.admissible.notify();
         if let Some(member) = self.state.replicas.remove(host) {
             self.state.commits.forget(member);
             self.state.staging.forget(member);

@@ -175,7 +175,13 @@ impl<'a> Survey<'a> {
             && reasons.is_empty()
             && volume.is_ok_and(|it| it.superblock.is_whole(&newest.spec));
         let fence = fence.unwrap_or_default();
-        let rebuilt = self.rebuild(&newest, &all, fence, floor, &unheard, shows_every_opening);
+        let mut rebuilt = self.rebuild(&newest, &all, fence, floor, &unheard, shows_every_opening);
+        // It must also follow from a version whose slot is damaged.
+        let version = volume.ok().and_then(|it| it.superblock.version(&newest.spec));
+        if let Some(version) = version.filter(|it| it.log.changes >= rebuilt.log.changes) {
+            rebuilt.log.changes = version.log.changes + 1;
+            rebuilt.log.opened_at = rebuilt.log.changes;
+        }
         Finding {
             found_on: found_on.map(|(identity, _)| identity.host).collect(),
             reasons,
@@ -406,16 +412,6 @@ mod tests {
         }
         let brought_back = VolumeFacts::default().brought_back(&found, Era(1));
         assert!(brought_back.doubt.is_some_and(|it| it.floor.epoch > skipped.epoch));
-    }
-
-    /// A known issue. Each of those takeovers followed the death of an owner.
-    #[test]
-    fn still_open_forty_forgotten_takeovers_get_past_a_recoverys_skip() {
-        let (found, mut unseen) = (attached_entry(), attached_entry());
-        (0..40).for_each(|_| unseen.skip_past_unknown_mirrors());
-        let fence = Epoch(found.log.opened.0 + 40);
-        let reached = past_forgotten_openings(found.committed, &found, fence);
-        assert!(reached + SKIP_AFTER_LOSS_SECTORS < unseen.committed, "the bug is fixed");
     }
 
     /// A fence counts as from the first era, so one recovery in a late one skips very many epochs.

@@ -32,7 +32,7 @@ pub use self::verdict::BlockedReason;
 use self::verdict::{Adoption, Evidence};
 use crate::disk::{Disk, drain_and_close};
 use crate::limits::{LEASE_WAIT, PARTNER_GRACE, SKIP_AFTER_LOSS_SECTORS, TAIL_CHUNK_SECTORS};
-use crate::owner::{JournalDamage, Owner, discard_index};
+use crate::owner::{JournalDamage, Owner, SealReply, discard_index};
 use crate::rules::{Rule, holds};
 use crate::task::{either, unless};
 use crate::{Breakage, Identity, Opening, Refusal, SavedCache, Urgency};
@@ -153,6 +153,7 @@ async fn attempt(
         journal_committed,
         last_commit,
         no_space: *no_space,
+        witnesses: owner.witnesses().to_hear(&owner.entry()).to_vec(),
     };
     let adoption = seal(owner, &mut evidence, &|| owner.disk.loss_accepted.get() > 0).await?;
     // An earlier attempt may have found data lost. That is no longer so, and leaving it on record
@@ -263,8 +264,15 @@ async fn seal(
     let others =
         entry.holders.iter().map(|holder| holder.host).filter(|host| *host != node.me.host);
     let hosts: Vec<HostId> = others.chain([node.me.host]).collect();
+    let witnesses = evidence.witnesses.iter().map(|it| it.host).filter(|it| !hosts.contains(it));
+    let ask = async |host| {
+        let answer = owner.take_inventory(host).await?;
+        // A witness that is no holder has compared the entry with its ledger, and its records do not count.
+        let inventory = if hosts.contains(&host) { answer.inventory } else { Default::default() };
+        Some(SealReply { inventory, ..answer })
+    };
     let mut answers: FuturesUnordered<_> =
-        hosts.iter().map(|host| owner.take_inventory(*host)).collect();
+        hosts.iter().copied().chain(witnesses).map(ask).collect();
 
     let judge = |evidence: &Evidence| evidence.judge(&entry, &node.fleet.borrow(), false);
     let mut deadline = None;

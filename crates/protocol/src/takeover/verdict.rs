@@ -24,6 +24,8 @@ pub struct Evidence {
     pub last_commit: Option<Seq>,
     /// There was no room to protect the whole tail, so as little as is safe should be adopted.
     pub no_space: bool,
+    /// The hosts that the superblock names, of which one must answer.
+    pub witnesses: Vec<Identity>,
 }
 
 /// The log that a new epoch inherits.
@@ -154,6 +156,8 @@ impl Evidence {
             true => BlockedReason { waiting_for: self.absent_holders(entry, fleet), ..reason },
             false => reason,
         });
+        let is_waiting = reason.as_ref().is_some_and(|it| !it.waiting_for.is_empty());
+        let reason = self.unheard_witnesses(entry, fleet).filter(|_| !is_waiting).or(reason);
         let (end, lost) = match reason {
             None if self.no_space => (end.min(self.acknowledged_at_most(entry, committed)), None),
             None => (end, None),
@@ -234,6 +238,25 @@ impl Evidence {
         let waiting_for: Vec<_> = silent.map(|holder| holder.host).collect();
         let what = "they may have become mirrors in a change that etcd has lost".into();
         (!waiting_for.is_empty()).then_some(BlockedReason { what, waiting_for })
+    }
+
+    /// An owner that could not write the superblock has told every witness, so one is enough to show that
+    /// the entry is the newest. The run that was named remembers that, and a later one has it in its ledger,
+    /// except for the open epoch's owner.
+    fn unheard_witnesses(&self, entry: &Entry, fleet: &Fleet) -> Option<BlockedReason> {
+        let is_heard = |listed: &Identity| {
+            let answer = self.answers.get(&listed.host);
+            let has_ledger = |it: &SealReply| {
+                let is_owner = entry.write_set.first() == Some(listed);
+                it.from.flash == listed.flash && it.health.flash.is_readable() && !is_owner
+            };
+            answer.is_some_and(|it| it.from == *listed || has_ledger(it))
+        };
+        let silent = self.witnesses.iter().filter(|it| self.may_return(fleet, it.host, it.flash));
+        let waiting_for: Vec<_> = silent.map(|it| it.host).collect();
+        let is_settled = waiting_for.is_empty() || self.witnesses.iter().any(is_heard);
+        let what = "they last had the disk, and one of them must confirm etcd's entry".into();
+        (!is_settled && holds(Rule::HearAWitness)).then_some(BlockedReason { what, waiting_for })
     }
 
     /// Whether waiting may yet bring a holder's records: its host is silent or its device has

@@ -16,7 +16,7 @@ pub enum NoWriteBack {
 }
 
 impl NoWriteBack {
-    fn is_for_space(self) -> bool {
+    pub fn is_for_space(self) -> bool {
         matches!(self, Self::IndexMemory | Self::Space)
     }
 }

@@ -42,7 +42,12 @@ pub fn a_disk_without_mirrors_loses_its_owners_flash(seed: u64) -> Verdict {
 }
 
 /// The array refuses the taker's superblock, no other host runs, and the taker's flash is then lost.
-pub fn only_the_taker_knows_of_a_forced_attach(seed: u64) -> Verdict {
+#[test]
+fn a_recovery_brings_back_no_guest_although_only_the_taker_knew_of_a_forced_attach() -> Verdict {
+    (0..8).try_for_each(only_the_taker_knows_of_a_forced_attach)
+}
+
+fn only_the_taker_knows_of_a_forced_attach(seed: u64) -> Verdict {
     const TAKER: Node = Node(1);
     let mut layout = Layout::plain(2);
     layout.disks[0].spec.policy = Policy::WriteThrough;

@@ -1,15 +1,19 @@
 //! Scenes in which the registry loses data. Each passes while every rule holds.
+//!
+//! The superblock and its witnesses keep a second history from beginning: see `witnesses`. A scene that tests a
+//! later line of defence calls `allow_second_histories`. Disks that release 0.3.0 has served depend on those.
 
 use tandem_log::{DiskId, SECTOR_BYTES, Seq};
 use tandem_protocol::recovery::JournalSuperblock;
+use tandem_protocol::rules::allow_second_histories;
 use tandem_protocol::{Action, ArrayOp, Command, DiskState, Entry, Tuning, Unproved};
-use tandem_sim::{Ask, Fault, JOB, Layout, Node, Promise, TIMEOUT, Trap, Verdict, World, ms, secs};
+use tandem_sim::{Ask, Fault, JOB, Layout, Node, TIMEOUT, Trap, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
 
 /// The owner and its one mirror have a dirty block, and the registry's snapshot is taken.
-fn scene(seed: u64, hosts: u16) -> Verdict<(World, Node)> {
+pub fn scene(seed: u64, hosts: u16) -> Verdict<(World, Node)> {
     scene_in(Layout::plain(hosts), seed)
 }
 
@@ -34,7 +38,7 @@ fn scene_from(start: Seq, mut layout: Layout, seed: u64) -> Verdict<(World, Node
 }
 
 /// Puts both slots of the superblock on bad sectors, so that it is no second line of defence.
-fn spoil_superblock(world: &mut World, fault: fn(DiskId) -> Fault) {
+pub fn spoil_superblock(world: &mut World, fault: fn(DiskId) -> Fault) {
     let start = JournalSuperblock::extent(&world.entry(DISK).spec).start;
     for offset in [start, start + JournalSuperblock::BYTES / 2] {
         world.spoil_sector(DISK, offset / SECTOR_BYTES, fault(DISK));
@@ -42,7 +46,7 @@ fn spoil_superblock(world: &mut World, fault: fn(DiskId) -> Fault) {
 }
 
 /// Asks if the host exports the disk, and gives it some time. It may rightly get no answer.
-fn try_at(world: &mut World, node: Node, ask: Ask) -> Verdict {
+pub fn try_at(world: &mut World, node: Node, ask: Ask) -> Verdict {
     let Some(connection) = world.connect(node, DISK) else { return Ok(()) };
     let id = world.ask(connection, ask);
     world.succeeds(id, secs(2)).map(drop)
@@ -86,6 +90,7 @@ pub fn an_entry_is_overwritten(seed: u64) -> Verdict {
 
 /// The epoch is the same, and the superblock cannot be read, so only the owner's ledger knows better.
 pub fn hosts_restart_on_a_restored_registry(seed: u64) -> Verdict {
+    allow_second_histories();
     let (mut world, mirror) = scene(seed, 2)?;
     write_through_behind(&mut world, mirror)?;
     world.inject(Fault::Down(OWNER));
@@ -115,6 +120,7 @@ pub fn only_the_owner_hears_that_its_epoch_is_open(seed: u64) -> Verdict {
 }
 
 fn the_mirror_misses_an_opening(seed: u64, hosts: u16) -> Verdict {
+    allow_second_histories();
     let (mut layout, third) = (Layout::plain(hosts), (hosts > 2).then_some(Node(2)));
     // In the owner's fault domain, it cannot replace the mirror.
     third.into_iter().for_each(|third| layout.hosts[third.0].domain = layout.hosts[0].domain);
@@ -173,6 +179,7 @@ pub fn a_mirror_that_was_away_takes_a_restored_entry(seed: u64) -> Verdict {
 /// The old owner shut down just before the snapshot, and now every other host is. The superblock
 /// cannot be read.
 pub fn an_old_owner_finds_its_entry_restored(seed: u64) -> Verdict {
+    allow_second_histories();
     let (mut world, mirror) = scene(seed, 3)?;
     let third = Node(3 - mirror.0);
     world.inject(Fault::ShutDown(OWNER));
@@ -257,7 +264,7 @@ pub fn an_owner_sleeps_through_a_resize(seed: u64) -> Verdict {
 }
 
 /// Two hosts that have no part in the disk.
-fn strangers(mirror: Node) -> [Node; 2] {
+pub fn strangers(mirror: Node) -> [Node; 2] {
     let mut others = (1..4).map(Node).filter(|node| *node != mirror);
     [(); 2].map(|()| others.next().expect("there are four hosts"))
 }
@@ -265,6 +272,7 @@ fn strangers(mirror: Node) -> [Node; 2] {
 /// The mirror takes the disk, and the owner does not hear of it. The registry is restored while the hosts
 /// that know better are down. The owner then looks for a new mirror, which believes the old entry as well.
 pub fn a_replaced_owner_meets_a_restored_registry(seed: u64) -> Verdict {
+    allow_second_histories();
     let (mut world, mirror) = scene(seed, 4)?;
     let [unaware, its_mirror] = strangers(mirror);
     for fault in [Fault::WatchStalls, Fault::RegistryCut, Fault::Paused, Fault::ArrayCut] {
@@ -372,6 +380,7 @@ pub fn a_destination_cannot_reach_the_array(seed: u64) -> Verdict {
 /// The mirror's claim is lost before it has fenced anything. The owner's change of mirror then gets
 /// that claim's revision, which the mirror expects when it opens its epoch.
 pub fn a_lost_claim_shares_its_revision_with_a_new_mirror(seed: u64) -> Verdict {
+    allow_second_histories();
     let (mut world, mirror) = scene(seed, 3)?;
     world.inject(Fault::WatchStalls(OWNER));
     world.inject(Fault::ArrayStalls(mirror));
@@ -397,6 +406,7 @@ pub fn a_lost_claim_shares_its_revision_with_a_new_mirror(seed: u64) -> Verdict 
 /// The owner replaces its mirror while it has no array, so the superblock does not show that. The old
 /// mirror opens the restored entry, and the disk moves on. A recovery must at least report that.
 pub fn a_dropped_mirror_takes_a_restored_entry(seed: u64) -> Verdict {
+    allow_second_histories();
     let (mut world, mirror) = scene(seed, 3)?;
     let third = Node(3 - mirror.0);
     let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
@@ -422,6 +432,7 @@ pub fn a_dropped_mirror_takes_a_restored_entry(seed: u64) -> Verdict {
 /// The history that is given up has written past the void with which the other began. `seed` chooses
 /// who takes the disk afterwards.
 fn one_of_two_histories_is_given_up(seed: u64) -> Verdict {
+    allow_second_histories();
     let mut layout = Layout::plain(3);
     layout.disks[0].spec.size_bytes = 16 << 20;
     layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 256);
@@ -465,6 +476,7 @@ fn two_histories(
     before: fn(&mut World) -> Verdict,
     after: fn(&mut World, Node) -> Verdict,
 ) -> Verdict {
+    allow_second_histories();
     let mut layout = Layout::plain(3);
     layout.disks[0].spec.size_bytes = 16 << 20;
     layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 256);
@@ -534,6 +546,7 @@ pub fn a_mirror_hears_nothing_from_the_registry(seed: u64) -> Verdict {
 }
 
 fn a_mirror_hears_nothing_in_a_log_from(start: Seq, seed: u64) -> Verdict {
+    allow_second_histories();
     let mut layout = Layout::plain(4);
     (layout.disks[0].spec.size_bytes, layout.disks[0].spec.copies) = (16 << 20, 3);
     layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 256);
@@ -561,6 +574,7 @@ fn a_mirror_hears_nothing_in_a_log_from(start: Seq, seed: u64) -> Verdict {
 /// With two copies, a host that the snapshot does not list is listed again, and does not hear of that.
 #[test]
 fn a_former_mirror_whose_ledger_fits_both_histories_does_not_mix_them() -> Verdict {
+    allow_second_histories();
     for seed in 463000000..463000003 {
         let mut layout = Layout::plain(3);
         layout.disks[0].spec.size_bytes = 16 << 20;
@@ -616,6 +630,7 @@ fn reopen_without_the_superblock(world: &mut World, apart: Node) -> Verdict {
 
 /// Both histories open a closed entry, so neither skips anything. The first one's owner takes the disk in the end.
 pub fn two_histories_begin_at_one_position(seed: u64) -> Verdict {
+    allow_second_histories();
     let (mut world, mirror) = scene(seed, 4)?;
     let [first, second] = strangers(mirror);
     world.inject(Fault::Down(second));
@@ -640,7 +655,7 @@ pub fn two_histories_begin_at_one_position(seed: u64) -> Verdict {
 }
 
 /// Claims that never reach the array use up the epochs that the first history has fenced the volume with.
-fn climb_past_the_fence(world: &mut World, heir: Node) -> Verdict {
+pub fn climb_past_the_fence(world: &mut World, heir: Node) -> Verdict {
     world.inject(Fault::ArrayCut(heir));
     world.command(heir, Command::Attach { disk: DISK, force: true, accept_loss: false });
     world.run_for(secs(1))?;
@@ -674,6 +689,7 @@ fn outgrow_the_first_history(world: &mut World, heir: Node) -> Verdict {
 /// No ledger of the first history is left in the epoch that the second one closed.
 #[test]
 fn a_second_history_is_reported_although_the_first_had_handed_the_disk_over() -> Verdict {
+    allow_second_histories();
     let (mut world, mirror) = scene(463000000, 3)?;
     let third = Node(3 - mirror.0);
     let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
@@ -690,12 +706,15 @@ fn a_second_history_is_reported_although_the_first_had_handed_the_disk_over() ->
 /// The snapshot has a closed entry, so the second history misses no owner.
 #[test]
 fn a_second_history_is_reported_if_the_superblock_had_refused_the_firsts_opening() -> Verdict {
+    allow_second_histories();
     for is_mended in [false, true] {
         let (mut world, mirror) = scene(463000000, 4)?;
         let [first, second] = strangers(mirror);
         world.inject(Fault::Down(second));
         reopen_without_the_superblock(&mut world, mirror)?;
         [OWNER, first].into_iter().for_each(|node| world.inject(Fault::Down(node)));
+        // A write of the superblock that is on its way must not meet the mended sectors.
+        world.run_for(ms(100))?;
         world.lift(Fault::Down(second));
         if is_mended {
             world.lift(Fault::UnwritableSectors(DISK));
@@ -753,6 +772,7 @@ fn strays_that_had_opened_the_same_epoch_do_not_make_a_disk_say_lost() -> Verdic
 /// its owner, when the second history is in its second epoch, and must not count as a copy there.
 #[test]
 fn a_mirror_that_missed_a_refusal_does_not_join_the_second_history() -> Verdict {
+    allow_second_histories();
     let (mut world, mirror) = scene(463000000, 3)?;
     let deaf = Node(3 - mirror.0);
     world.inject(Fault::ShutDown(OWNER));
@@ -818,6 +838,7 @@ fn attach_without_the_superblock(world: &mut World, heir: Node) -> Verdict {
 /// read. The second history opens that very epoch, or a later one.
 #[test]
 fn a_second_history_is_reported_if_it_could_not_read_the_superblock() -> Verdict {
+    allow_second_histories();
     for is_same_epoch in [false, true] {
         let (mut world, mirror) = scene(469000000, 3)?;
         let third = Node(3 - mirror.0);
@@ -828,6 +849,8 @@ fn a_second_history_is_reported_if_it_could_not_read_the_superblock() -> Verdict
         apart.into_iter().for_each(|fault| world.inject(fault));
         world.attach(OWNER, DISK)?;
         world.write(OWNER, DISK, 8..16)?;
+        // A swap that is on its way could land on the restored entry.
+        world.run_for(ms(100))?;
         let first = world.entry(DISK).log.opened;
         for fault in [Fault::Down(OWNER), Fault::Down(third), Fault::RegistryRestored] {
             world.inject(fault);
@@ -847,6 +870,7 @@ fn a_second_history_is_reported_if_it_could_not_read_the_superblock() -> Verdict
 /// Each of two mirrors takes the dead owner's disk from the same entry, so both note that opening.
 #[test]
 fn a_second_history_is_reported_if_both_began_with_the_same_takeover() -> Verdict {
+    allow_second_histories();
     let mut layout = Layout::plain(3);
     layout.disks[0].spec.copies = 3;
     let (mut world, first) = scene_in(layout, 469000000)?;
@@ -866,28 +890,24 @@ fn a_second_history_is_reported_if_both_began_with_the_same_takeover() -> Verdic
     Ok(())
 }
 
-fn goes_unreported(mut world: World, heir: Node, restarts: u32) -> Verdict {
-    assert_eq!(restart_and_recover(&mut world, heir, restarts)?, [], "the bug is fixed");
-    assert_eq!(world.read_back(heir, DISK).map_err(|it| it.promise), Err(Promise::LatestRead));
-    Ok(())
-}
-
-/// Each restart notes an opening that the superblock has refused.
+/// Each restart notes an opening that the superblock has refused, which pushes the fork out of the entry's list.
 #[test]
-fn still_open_a_second_history_goes_unreported_after_eight_more_noted_openings() -> Verdict {
+fn no_write_is_lost_although_eight_more_noted_openings_hide_a_fork() -> Verdict {
     let (mut world, mirror) = scene(469000000, 4)?;
     let [first, second] = strangers(mirror);
     let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
     let more = [Fault::ArrayCut(OWNER), Fault::Down(second)];
     apart.into_iter().chain(more).for_each(|fault| world.inject(fault));
-    world.write(OWNER, DISK, 8..16)?;
+    try_at(&mut world, OWNER, Ask::Write(8..16))?;
+    world.run_for(secs(10))?;
     for fault in [Fault::Down(OWNER), Fault::Down(first), Fault::RegistryRestored] {
         world.inject(fault);
     }
     apart[1..].iter().chain(&more[1..]).for_each(|fault| world.lift(*fault));
     world.attach(mirror, DISK)?;
     spoil_superblock(&mut world, Fault::UnwritableSectors);
-    goes_unreported(world, mirror, 8)
+    assert_eq!(restart_and_recover(&mut world, mirror, 8)?, []);
+    world.read_back(mirror, DISK)
 }
 
 /// The same without a restore. The owner's ledger is as far behind the list of forks, and must not be doubted.
@@ -901,30 +921,7 @@ fn an_owner_that_was_away_for_eight_more_noted_openings_is_not_from_another_hist
     world.read_back(mirror, DISK)
 }
 
-/// The new mirror was a member before, so it takes records without hearing that it is listed again.
-#[test]
-fn still_open_a_dropped_mirror_opens_a_restored_entry_while_only_the_owner_is_down() -> Verdict {
-    let (mut world, former) = scene(463000000, 3)?;
-    let mirror = Node(3 - former.0);
-    world.inject(Fault::WatchStalls(former));
-    world.inject_for(Fault::Isolated(former), secs(2));
-    world.write(OWNER, DISK, 8..16)?;
-    world.run_for(secs(5))?;
-    world.require(OWNER, Command::Drain(DISK))?;
-    world.run_for(secs(15))?;
-    world.snapshot_registry();
-    let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
-    apart.into_iter().chain([Fault::ArrayCut(OWNER)]).for_each(|fault| world.inject(fault));
-    world.write(OWNER, DISK, 8..16)?;
-    [Fault::Down(OWNER), Fault::RegistryRestored].into_iter().for_each(|it| world.inject(it));
-    apart[1..].iter().for_each(|fault| world.lift(*fault));
-    world.attach(mirror, DISK)?;
-    let read = world.read_back(mirror, DISK);
-    assert_eq!(read.map_err(|it| it.promise), Err(Promise::LatestRead), "the bug is fixed");
-    Ok(())
-}
-
-/// To the mirror this looks the same, and here it must go on.
+/// To the mirror this looks like a restore, and it must go on.
 #[test]
 fn a_disk_outlives_an_owner_that_dies_as_the_registry_restarts() -> Verdict {
     let (mut world, mirror) = scene(471600000, 3)?;
@@ -937,6 +934,7 @@ fn a_disk_outlives_an_owner_that_dies_as_the_registry_restarts() -> Verdict {
 
 /// A handover opens its epoch before its first login, which then cannot read the superblock.
 pub fn a_handover_begins_a_second_history(seed: u64) -> Verdict {
+    allow_second_histories();
     let (mut world, destination) = a_handover_ends_late(469000000 + seed, |world| {
         spoil_superblock(world, Fault::UnreadableJournal);
     })?;
@@ -950,6 +948,7 @@ pub fn a_handover_begins_a_second_history(seed: u64) -> Verdict {
 /// The destination dies before it has reached the array, so its next run must make the note.
 #[test]
 fn a_second_history_is_reported_if_the_handover_that_began_it_never_logged_in() -> Verdict {
+    allow_second_histories();
     let (mut world, mirror) = scene(471600000, 4)?;
     let [destination, spare] = strangers(mirror);
     world.require(OWNER, Command::Drain(DISK))?;
@@ -1008,6 +1007,7 @@ fn a_disk_with_no_room_for_a_skip_waits_for_its_owner() -> Verdict {
 /// that. They may have acknowledged writes to their first owner, so they count as two lost copies.
 #[test]
 fn still_open_strays_with_a_later_epoch_make_a_disk_say_lost() -> Verdict {
+    allow_second_histories();
     let (mut world, _) = scene(469000000, 3)?;
     world.retune(OWNER, Tuning { hold: secs(3600), standbys: 1, ..Tuning::default() });
     world.run_for(secs(5))?;
@@ -1046,6 +1046,7 @@ fn still_open_strays_with_a_later_epoch_make_a_disk_say_lost() -> Verdict {
 /// The history that is given up has outlived an owner, and so has skipped as far as a recovery does.
 #[test]
 fn the_log_goes_on_past_a_history_that_had_skipped_further() -> Verdict {
+    allow_second_histories();
     let (mut world, mirror) = scene(469000000, 4)?;
     world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
     world.run_for(secs(1))?;
@@ -1089,8 +1090,9 @@ fn an_unseen_history(seed: u64, meanwhile: fn(&mut World)) -> Verdict {
     let third = Node(3 - mirror.0);
     spoil_superblock(&mut world, Fault::UnwritableSectors);
     world.inject(Fault::Down(OWNER));
-    world.attach(mirror, DISK)?;
-    world.write(mirror, DISK, 8..16)?;
+    world.command(mirror, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(20))?;
+    try_at(&mut world, mirror, Ask::Write(8..16))?;
     world.inject(Fault::Down(mirror));
     world.snapshot(mirror);
     for fault in [Fault::Wiped(mirror), Fault::Wiped(third), Fault::RegistryEmptied] {
@@ -1113,13 +1115,13 @@ fn an_unseen_history(seed: u64, meanwhile: fn(&mut World)) -> Verdict {
 }
 
 pub fn the_flash_of_an_unseen_history_comes_back(seed: u64) -> Verdict {
+    allow_second_histories();
     an_unseen_history(seed, |_| {})
 }
 
 #[test]
-fn still_open_an_unseen_history_mixes_with_the_log_if_the_fence_is_lost_too() {
-    let verdict = an_unseen_history(471600000, |world| world.forget_fence(DISK));
-    assert_eq!(verdict.map_err(|it| it.promise), Err(Promise::LatestRead), "the bug is fixed");
+fn an_unseen_history_has_no_records_to_mix_although_the_fence_is_lost_too() -> Verdict {
+    an_unseen_history(471600000, |world| world.forget_fence(DISK))
 }
 
 /// The taker's first write set lacks a mirror, so it turns to the journal, which needs the superblock.
@@ -1136,6 +1138,10 @@ fn a_takeover_leaves_a_superblock_that_cannot_be_written_for_a_mirror_that_has_r
     world.run_for(secs(10))?;
     assert_eq!(world.entry(DISK).owner.map(|it| it.host), Some(OWNER.id()));
     world.lift(Fault::Down(third));
+    let has_opened =
+        |it: &mut World| Ok(it.entry(DISK).owner.is_some_and(|it| it.host == mirror.id()));
+    assert!(world.run_until(TIMEOUT, has_opened)?);
+    world.lift(Fault::UnwritableSectors(DISK));
     world.attach(mirror, DISK)?;
     world.read_back(mirror, DISK)
 }

@@ -11,6 +11,7 @@ mod saved_cache;
 mod short_rollbacks;
 mod stories;
 mod tickets;
+mod witnesses;
 
 use damaged_flash::*;
 use erased_segments::*;
@@ -22,6 +23,7 @@ use stories::*;
 use tandem_protocol::rules::{Rule, waive};
 use tandem_sim::{Promise, Verdict};
 use tickets::*;
+use witnesses::*;
 
 /// The search ends at the first catch, so this only needs to be generous.
 const SEEDS: u64 = 3000;
@@ -159,8 +161,15 @@ needed! {
         SuperblockBeforeWriteThrough, only_the_owner_hears_of_the_watermark => OneOwner;
     an_epoch_that_its_volume_lacks_is_opened_again:
         SuperblockBeforeServing, a_destination_cannot_reach_the_array => OneOwner;
-    a_recovery_brings_back_a_guest_that_was_forced_out:
-        PeerRecordsRefusedOpening, only_the_taker_knows_of_a_forced_attach => OneOwner;
+    a_witness_that_was_not_told_opens_a_restored_entry:
+        TellEveryWitness, a_witness_misses_a_refused_opening => LatestRead;
+    a_stranger_that_asks_nobody_opens_a_restored_entry:
+        HearAWitness, every_witness_of_a_refused_opening_is_down => LatestRead;
+    a_dropped_mirror_opens_a_restored_entry:
+        NameBeforeCounting, a_mirror_is_replaced_while_the_array_is_away => LatestRead;
+    one_bad_sector_hides_a_new_mirror: WriteTwoPlaces, one_place_of_the_superblock_goes_bad => LatestRead;
+    an_unreadable_superblock_is_taken_on_trust:
+        ReadTwoPlaces, two_places_of_the_superblock_go_bad => LatestRead;
     a_second_opening_of_an_epoch_serves_old_data:
         OneOpeningOfAnEpoch, a_stalled_handover_ends_on_a_restored_registry => LatestRead;
     a_snapshot_of_a_later_era_brings_back_an_ended_attachment:

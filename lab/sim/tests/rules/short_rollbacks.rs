@@ -56,8 +56,8 @@ pub fn a_volume_slips_back_under_its_owner(seed: u64) -> Verdict {
 pub fn a_volume_slips_back_at_a_handover(seed: u64) -> Verdict {
     let mut world = destaged_since_snapshot(seed)?;
     world.inject(Fault::ArrayStalls(OWNER));
-    world.slip_volume_back(DISK);
     world.require(HEIR, Command::PrepareMigration(DISK))?;
+    world.slip_volume_back(DISK);
     world.require(HEIR, Command::FinishMigration(DISK))?;
     world.run_for(secs(600))?;
     world.inject(Fault::Down(HEIR));

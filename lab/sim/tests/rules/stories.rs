@@ -1,6 +1,7 @@
 //! Scenes that chance seldom sets. Each passes while every rule holds.
 
 use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::rules::allow_second_histories;
 use tandem_protocol::{Action, Change, Command, Message, Policy, RegistryOp};
 use tandem_sim::{
     Ask, DiskLayout, Fault, JOB, Layout, Node, TIMEOUT, Trap, Verdict, Weather, World, ms, secs,
@@ -56,6 +57,7 @@ fn inherit(world: &mut World, heir: Node, absent: Fault) -> Verdict {
 
 /// The only living copy of a write is on a mirror that has just left the write set.
 pub fn owner_dies_replacing_a_mirror(seed: u64) -> Verdict {
+    allow_second_histories();
     let Scene { mut world, mirror, third } = scene(seed, 0)?;
     world.write(OWNER, DISK, 0..8)?;
     destroy_owner_after(&mut world, |action| {
@@ -297,6 +299,7 @@ pub fn a_takeover_reads_a_frame_that_the_array_has_lost(seed: u64) -> Verdict {
 
 /// Both hosts that have a write are away when the third is told to take over.
 pub fn every_copy_is_out_of_sight(seed: u64) -> Verdict {
+    allow_second_histories();
     let Scene { mut world, mirror, third } = scene(seed, 0)?;
     world.write(OWNER, DISK, 0..8)?;
     world.inject(Fault::Destroyed(OWNER));

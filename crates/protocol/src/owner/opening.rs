@@ -1,0 +1,123 @@
+//! What an open epoch waits for before it serves: the superblock, or the ledgers that stand in for it.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tandem_log::{Epoch, HostId};
+
+use super::{Owner, Phase};
+use crate::message::Request;
+use crate::rules::{Rule, holds};
+use crate::task::either;
+use crate::{Entry, Identity, LogVersion, Refusal};
+
+const ASK_AGAIN: Duration = Duration::from_millis(500);
+
+impl Owner {
+    /// Waits until a recovery would find this epoch's opening. Repair needs no more than that: it only
+    /// copies what is committed, and nothing reaches the volume before a login has checked it.
+    pub(super) async fn opening_recoverable(&self) {
+        let is_in_ledger = || self.disk.has_recorded_opening(self.epoch);
+        if self.disk.attached().is_some() || !is_in_ledger() {
+            self.superblock.want(self.entry().log);
+        }
+        while !(self.has_written_opening() || is_in_ledger()) {
+            either(self.superblock.changed.next(), self.disk.changed.next()).await;
+        }
+    }
+
+    /// Waits until the superblock has the opening, after which no restored registry can start a second
+    /// history. If the array refuses that write, the fence and the witnesses' ledgers stand in for it.
+    pub(super) async fn opening_recorded(&self) {
+        let is_settled = || self.has_written_opening() || self.is_opening_refused();
+        if holds(Rule::SuperblockBeforeServing) {
+            self.superblock.changed.until(is_settled).await;
+            if !self.has_written_opening() {
+                let written = self.superblock.changed.until(|| self.has_written_opening());
+                either(written, self.record_refused_opening()).await;
+            }
+        }
+    }
+
+    /// A note in the entry lets the ledgers show a second history, should the witnesses fail to prevent one.
+    /// A mirror is sure to hear only of an opening, so a guest is served by the next epoch, which has the
+    /// note from its start.
+    async fn record_refused_opening(&self) {
+        if self.disk.second_opening.get() != Some(self.epoch) {
+            let noted = self.disk.update(|entry| {
+                (entry.epoch == self.epoch).then_some(()).ok_or(Refusal::NotOwner)?;
+                entry.note_possible_fork(self.epoch, None);
+                Ok(())
+            });
+            let is_noted = noted.await.is_ok();
+            if !is_noted || self.disk.attached().is_some() {
+                self.disk.second_opening.set(is_noted.then_some(Epoch(self.epoch.0 + 1)));
+                self.end("the superblock has refused its opening");
+                return std::future::pending().await;
+            }
+        }
+        self.disk.recorded_by_a_peer(self.epoch).await;
+        if holds(Rule::TellEveryWitness) {
+            self.recorded_by_witnesses().await;
+        }
+    }
+
+    /// The witnesses that have not been retired, or `None` if they cannot stand in for the superblock.
+    fn witnesses_to_tell(&self, entry: &Entry) -> Option<Vec<HostId>> {
+        let (witnesses, fleet) = (self.witnesses().to_tell(entry)?, self.node.fleet.borrow());
+        let may_return = |it: &&Identity| !fleet.is_retired(it.host, it.flash);
+        Some(witnesses.iter().filter(may_return).map(|it| it.host).collect())
+    }
+
+    /// Waits until the ledger of every witness has the entry as it is now, or a later one. Returns a
+    /// version that they all have.
+    pub(super) async fn recorded_by_witnesses(&self) -> LogVersion {
+        loop {
+            let entry = self.entry();
+            if let Some(hosts) = self.witnesses_to_tell(&entry)
+                && self.tell_witnesses(&entry, &hosts).await
+            {
+                return entry.log;
+            }
+            self.node.clock.sleep(ASK_AGAIN).await;
+        }
+    }
+
+    async fn tell_witnesses(&self, entry: &Entry, hosts: &[HostId]) -> bool {
+        let (disk, me) = (&self.disk, self.node.me.host);
+        if !hosts.iter().all(|host| *host == me || self.node.fleet.borrow().is_live(*host)) {
+            return false;
+        }
+        let tell = async |host: &HostId| match *host == me {
+            true => disk.record().await.is_ok(),
+            false => disk.ask(*host, Request::Record).await.is_ok(),
+        };
+        // Each has recorded what it read from the registry, which might have been restored meanwhile.
+        join_all(hosts.iter().map(tell)).await.into_iter().all(|has_recorded| has_recorded)
+            && disk.refresh().await.is_ok_and(|now| now.has_history_of(entry))
+            && self
+                .witnesses_to_tell(entry)
+                .is_some_and(|now| now.iter().all(|it| hosts.contains(it)))
+    }
+
+    /// Why an epoch whose opening the superblock has refused does not serve, and the hosts that it waits for.
+    pub(super) fn why_opening_waits(&self) -> Option<(String, Vec<HostId>)> {
+        let waiting = "waiting for the array to take the journal's superblock";
+        let way_out = "give the volume's pool room, or repair its sectors";
+        if self.phase() > Phase::Open || !self.is_opening_refused() {
+            None
+        } else if self.phase() == Phase::Opening {
+            let why = format!("{waiting}, because this host's ledger does not work");
+            Some((why, Vec::new()))
+        } else if let Some(mut hosts) = self.witnesses_to_tell(&self.entry()) {
+            hosts.retain(|host| *host != self.node.me.host);
+            let names = Vec::from_iter(hosts.iter().map(HostId::as_str)).join(" and ");
+            let who = if hosts.is_empty() { "any other host" } else { &names };
+            let why = format!("{waiting}, or for {who} to record this epoch; {way_out}");
+            hosts.retain(|host| self.node.standing_of(*host).is_none());
+            Some((why, hosts))
+        } else {
+            Some((format!("{waiting}; {way_out}"), Vec::new()))
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The superblock's last sector: which version of the entry was last written, and whom that names.
+//!
+//! With the two slots it makes three places. An owner writes two and a taker reads two, so they have one in
+//! common, and no single bad sector stops either.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tandem_log::{DiskId, SECTOR_BYTES, checksum};
+
+use crate::entry::soundness::MAX_COUNT;
+use crate::limits::MAX_WRITE_SET;
+use crate::{Entry, Generation, Identity, LogVersion};
+
+const MAGIC: [u8; 4] = *b"TDV1";
+
+/// As much of an entry as a takeover needs from the superblock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryVersion {
+    pub disk: DiskId,
+    pub log: LogVersion,
+    /// The generation of its attachment.
+    pub attachment: Option<Generation>,
+    pub write_set: Vec<Identity>,
+    pub owner_is_flashless: bool,
+}
+
+impl EntryVersion {
+    pub fn of(entry: &Entry) -> Self {
+        Self {
+            disk: entry.spec.id,
+            log: entry.log,
+            attachment: entry.attachment.map(|it| it.generation),
+            write_set: entry.write_set.iter().copied().take(MAX_WRITE_SET).collect(),
+            owner_is_flashless: entry.owner_is_flashless,
+        }
+    }
+
+    /// Whether both are of one epoch, and name the same hosts.
+    pub fn has_members_of(&self, other: &Self) -> bool {
+        self.log.opened == other.log.opened && self.witnesses() == other.witnesses()
+    }
+
+    /// The members whose flash works, and so has a ledger.
+    pub fn witnesses(&self) -> &[Identity] {
+        self.write_set.get(usize::from(self.owner_is_flashless)..).unwrap_or_default()
+    }
+
+    /// Whether `entry` cannot have come from this version. An entry that a recovery has rebuilt counts more
+    /// changes than any version that the recovery saw.
+    pub fn is_ahead_of(&self, entry: &Entry) -> bool {
+        let is_given_up = entry.rebuilt && entry.log.changes > self.log.changes;
+        !is_given_up && !entry.has_version(self.log, self.write_set.first())
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let mut sector = vec![0; SECTOR_BYTES as usize];
+        postcard::to_slice(self, &mut sector[8..]).expect("the largest write set fits");
+        let sum = checksum(&sector[8..]).to_le_bytes();
+        sector[..8].copy_from_slice(&[MAGIC, sum].concat());
+        sector.into()
+    }
+
+    /// `None` if the sector has never been written, or holds anything else.
+    pub fn decode(sector: &[u8]) -> Option<Self> {
+        let (sum, rest) = sector.strip_prefix(&MAGIC)?.split_first_chunk()?;
+        let rest = Some(rest).filter(|rest| u32::from_le_bytes(*sum) == checksum(rest))?;
+        // A recovery counts on from here.
+        postcard::from_bytes(rest).ok().filter(|it: &Self| it.log.changes < MAX_COUNT / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tandem_log::{Epoch, FlashId, Seq};
+
+    use super::*;
+    use crate::Incarnation;
+    use crate::recovery::tests::{after, attached_entry};
+
+    #[test]
+    fn the_largest_version_fits_in_a_sector_and_damage_is_noticed() {
+        let host = "h".repeat(32).parse().unwrap();
+        let member =
+            Identity { host, incarnation: Incarnation(u64::MAX), flash: FlashId(u64::MAX) };
+        let (opened, changes) = (Epoch(MAX_COUNT), MAX_COUNT / 2 - 1);
+        let version = EntryVersion {
+            disk: DiskId(u64::MAX),
+            log: LogVersion { opened, changes, opened_at: changes },
+            attachment: Some(Generation(MAX_COUNT)),
+            write_set: vec![member; MAX_WRITE_SET],
+            owner_is_flashless: true,
+        };
+        let mut sector = version.encode().to_vec();
+        assert_eq!(EntryVersion::decode(&sector), Some(version));
+        sector[100] ^= 1;
+        assert_eq!(EntryVersion::decode(&sector), None);
+    }
+
+    #[test]
+    fn a_version_is_ahead_of_earlier_entries_until_a_recovery_has_counted_past_it() {
+        let old = attached_entry();
+        let new = after(&old, |entry| entry.raise_watermark(Seq(8)));
+        assert!(EntryVersion::of(&new).is_ahead_of(&old));
+        assert!(!EntryVersion::of(&new).is_ahead_of(&new));
+        assert!(!EntryVersion::of(&old).is_ahead_of(&new));
+
+        let mut later_epoch = EntryVersion::of(&old);
+        later_epoch.log.opened.0 += 1;
+        assert!(later_epoch.is_ahead_of(&new));
+        assert!(!later_epoch.is_ahead_of(&Entry { rebuilt: true, ..new }));
+        assert!(later_epoch.is_ahead_of(&Entry { rebuilt: true, ..old }));
+    }
+}

@@ -1,0 +1,72 @@
+# A restored entry lacked the mirror that had the last writes
+
+## How it showed
+
+An owner without the array replaced a mirror that was cut off, and acknowledged a write with the new one. Both went down, and etcd was restored. The old mirror took the disk over without that write, and a guest read old data.
+[Three earlier fixes failed](second-history-goes-unreported.md#fix), because none was allowed to cost availability. Four more known issues needed such a second history to begin: one that went unreported after eight notes, a
+late skip that was too short, an unseen history, and forty forgotten takeovers.
+
+## Cause
+
+Only etcd had to know of a change of members, and of an opening that the array refused. A takeover believed a restored etcd unless the superblock or a running host happened to know better, and it took an unreadable superblock on trust.
+
+## Fix
+
+Every takeover must meet some evidence of whoever has counted. There are five rules.
+
+| rule | says |
+| --- | --- |
+| `NameBeforeCounting` | A new member, or the owner's returning flash, counts once the superblock lists it. The write passes destage in the queue, and a task of its own waits for it, so drops and watermarks go on. Repair does not wait. |
+| `WriteTwoPlaces`, `ReadTwoPlaces` | The superblock's last sector has the entry's version. That and the slots make three places. A write needs two, and so does a claim's first read. |
+| `TellEveryWitness`, `HearAWitness` | The hosts that the superblock names are its witnesses. An owner that cannot write there goes on once all of their ledgers have its entry. A takeover must hear one of them. |
+
+They all hold in format 1 too. Nothing is added to the entry or the wire, so a recovery merges nothing new. It only counts its rebuilt entry past the version's sector.
+
+`disk migrate --to` now has the source write the superblock first, and fails if the array refuses, since the destination could not serve.
+
+## Options tried
+
+**A list of confirmed hosts in the entry** was the first prototype. Ledgers could stand in for a refused opening if the write set was exactly that list. In its random stories of split clusters, 149 of 3,000 went wrong without any rule, and none of
+10,000 with them. Without a stand-in, a restart on a full pool hung in 20 runs of 20. Witnesses replaced that list, for these reasons, which were found by reading:
+
+- The list is a copy of what the superblock says anyway, and a takeover has to read that.
+- It takes one more swap after each change of members, and goes stale under 0.3.0.
+- A takeover would have to choose those very hosts, before it knows that its write will be refused.
+- A closed and drained entry needs no holder, so a stranger could open a restored one while every confirmed host was down. `every_witness_of_a_refused_opening_is_down` plays that.
+- Witnesses can also vouch for a newcomer. So a mirror can restart, or be rotated out, while the array is away or full.
+
+**Witnesses for a detached disk** would let any attach go on with a full pool. But every attach would then need one of the disk's last hosts, perhaps years later. So a detach frees a disk of them, and they stand in only under the attachment that the
+superblock has.
+
+**Always writing the version's sector** made a write-through disk write its superblock 22 times a minute, against a limit of 20. A stamp goes to both slots, which are two places already, so the sector is added only when the members have changed. And an entry
+that has gained nothing but that stamp is no longer written again.
+
+## Wrong guesses
+
+- *A refused write does not land.* On a full pool it may. A caretaker with no mirror thus left itself as the only witness, and the owner could then count nobody. Before a write that would leave too few witnesses, the present version is now written again as a trial.
+- *The owner is a witness like any other.* Then an owner whose flash died while the array was away could not take a second mirror. It is now left out in its own epoch, and a takeover believes only that very run of it.
+- *Writes can go through to the array while a newcomer waits.* They then stayed there although the witnesses had answered. They now wait for the newcomer, which costs nothing, since a write-through needs the superblock too.
+- *`LeaseBeforeListing` is needless now.* Without it no read is wrong, but a replaced owner changes a restored entry, and the recovery then reports two histories. It stays.
+
+The change of timing also showed that a read could wait a full 2 s for a paused holder, whose earlier replies still came in over a slow link. `a_holder_that_was_slow_and_then_fails…` failed on five seeds of eight with the new rules off.
+A read now goes to the next holder after a second, if only that one has answered a recent ping.
+
+## Test
+
+`lab/sim/tests/rules/witnesses.rs` has a story for each rule, and `lab/sim/tests/newcomers.rs` has the faults that must still need no operator. One seed in eight is a split cluster, and a report of two histories no longer forgives any write.
+The stories of the older defences call `allow_second_histories`, which takes these five rules away.
+
+## Cost
+
+- A disk that loses a mirror and has no standby waits while the array is away or full. In two racks no disk has a standby. It also waits if it had no mirror when the array went away.
+- A takeover waits if every witness is silent, even for a disk at rest. That is at least as many hosts as the disk has copies, and `host retire` ends it.
+- On a full pool, a first attach, a forced attach and a migration wait or fail. A restart needs every witness.
+- A takeover waits if two of the three places cannot be read, until they are repaired or `--accept-loss` is given.
+- Each change of members costs one read and two small writes at the array. A mirrored write costs nothing more.
+
+## What is left
+
+- An owner that runs 0.3.0 keeps none of these rules.
+- A volume that is restored together with etcd has no later evidence. A witness still has, if the old superblock names one that was told.
+- The witnesses are enough only while one of their ledgers is. If the superblock refused an opening, and the flash of the witness that answers was put back to an older copy, a restored entry can be opened. `tandem recover` then reports it.
+- The owner may have listed a newcomer that never counted. A recovery still reports that as two histories, and asks for `--accept-loss` although nothing is lost.

@@ -1,0 +1,198 @@
+//! Scenes in which a restored registry would start a second history, but for the superblock and its witnesses.
+
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::recovery::JournalSuperblock;
+use tandem_protocol::{Command, Unproved};
+use tandem_sim::{Ask, Fault, Node, Verdict, World, ms, secs};
+
+use crate::lost_registry::{climb_past_the_fence, scene, spoil_superblock, strangers, try_at};
+
+const DISK: DiskId = DiskId(1);
+const OWNER: Node = Node(0);
+const FORCE: Command = Command::Attach { disk: DISK, force: true, accept_loss: false };
+
+fn set_apart(world: &mut World, node: Node) {
+    for fault in [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated] {
+        world.inject(fault(node));
+    }
+}
+
+/// Spoils some of the superblock's three places: its slots, and the version's sector.
+fn spoil_places(world: &mut World, which: &[usize], fault: Fault) {
+    let spec = &world.entry(DISK).spec;
+    let [first, second] = JournalSuperblock::slots(spec);
+    let places = [first, second, JournalSuperblock::version_sector(spec)];
+    which.iter().for_each(|at| world.spoil_sector(DISK, places[*at].start / SECTOR_BYTES, fault));
+}
+
+/// The registry is restored while the hosts that are `down` are, and `heir` is given the disk. It may
+/// refuse to serve. Once every host is back, the disk has every write. A recovery may report that both sides
+/// have changed the entry, but the checkers forgive nothing for that.
+fn go_on_without(world: &mut World, down: &[Node], heir: Node) -> Verdict {
+    down.iter().for_each(|node| world.inject(Fault::Down(*node)));
+    world.inject(Fault::RegistryRestored);
+    [Fault::RegistryCut(heir), Fault::Isolated(heir)].into_iter().for_each(|it| world.lift(it));
+    if world.entry(DISK).owner.is_none() {
+        climb_past_the_fence(world, heir)?;
+    }
+    world.command(heir, FORCE);
+    world.run_for(secs(15))?;
+    try_at(world, heir, Ask::Read(0..16))?;
+    world.heal();
+    world.run_for(secs(5))?;
+    let doubts = world.recover(true)?;
+    assert!(matches!(doubts[..], [] | [(DISK, Unproved::TwoHistories(..))]), "{doubts:?}");
+    world.attach(heir, DISK)?;
+    world.read_back(heir, DISK)
+}
+
+/// The owner has no array, and replaces a mirror that is cut off.
+pub fn a_mirror_is_replaced_while_the_array_is_away(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(seed, 3)?;
+    set_apart(&mut world, mirror);
+    world.inject(Fault::ArrayCut(OWNER));
+    world.run_for(secs(3))?;
+    assert_eq!(world.entry(DISK).write_set[1].host, Node(3 - mirror.0).id());
+    try_at(&mut world, OWNER, Ask::Write(8..16))?;
+    go_on_without(&mut world, &[OWNER, Node(3 - mirror.0)], mirror)
+}
+
+/// A takeover's skip is of a limited length, so no host may have records of any length past the end that
+/// it finds. Whatever the guest asks, the owner logs nothing with the new mirror.
+#[test]
+fn an_owner_logs_nothing_with_a_mirror_that_a_restored_entry_could_lack() -> Verdict {
+    let (mut world, mirror) = scene(604000000, 3)?;
+    set_apart(&mut world, mirror);
+    world.inject(Fault::ArrayCut(OWNER));
+    world.run_for(secs(3))?;
+    let log_bytes = |world: &mut World| -> Verdict<_> {
+        Ok(world.disk_report(DISK)?.and_then(|it| it.figures).expect("it is served").log_bytes)
+    };
+    let before = log_bytes(&mut world)?;
+    (0..140).try_for_each(|_| try_at(&mut world, OWNER, Ask::Write(1024..1087)))?;
+    assert_eq!(log_bytes(&mut world)?, before);
+    go_on_without(&mut world, &[OWNER, Node(3 - mirror.0)], mirror)
+}
+
+/// The new mirror was a member before, so it would take records without hearing that it is listed again.
+#[test]
+fn a_dropped_mirror_has_every_write_although_only_the_owner_is_down() -> Verdict {
+    let (mut world, former) = scene(463000000, 3)?;
+    let mirror = Node(3 - former.0);
+    world.inject(Fault::WatchStalls(former));
+    world.inject_for(Fault::Isolated(former), secs(2));
+    world.write(OWNER, DISK, 8..16)?;
+    world.run_for(secs(5))?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.run_for(secs(15))?;
+    world.snapshot_registry();
+    set_apart(&mut world, mirror);
+    world.inject(Fault::ArrayCut(OWNER));
+    world.run_for(secs(3))?;
+    try_at(&mut world, OWNER, Ask::Write(8..16))?;
+    [Fault::Down(OWNER), Fault::RegistryRestored].into_iter().for_each(|it| world.inject(it));
+    [Fault::RegistryCut, Fault::Isolated].into_iter().for_each(|it| world.lift(it(mirror)));
+    world.attach(mirror, DISK)?;
+    world.read_back(mirror, DISK)
+}
+
+/// The owner's flash returns while it has no array. The snapshot says that this flash does not count, so a
+/// takeover from it would need only one of the two mirrors.
+#[test]
+fn an_owners_returning_flash_does_not_count_behind_a_mirrors_back() -> Verdict {
+    let (mut world, _) = scene(604000000, 3)?;
+    world.inject(Fault::FlashFails(OWNER));
+    try_at(&mut world, OWNER, Ask::Write(8..16))?;
+    world.run_for(secs(10))?;
+    assert!(world.entry(DISK).owner_is_flashless);
+    world.snapshot_registry();
+    let [dropped, other] = [Node(1), Node(2)];
+    set_apart(&mut world, dropped);
+    world.inject(Fault::ArrayCut(OWNER));
+    world.lift(Fault::FlashFails(OWNER));
+    assert!(world.run_until(secs(600), |world| Ok(!world.entry(DISK).owner_is_flashless))?);
+    world.run_for(secs(3))?;
+    try_at(&mut world, OWNER, Ask::Write(8..16))?;
+    go_on_without(&mut world, &[OWNER, other], dropped)
+}
+
+/// One write of the superblock names a mirror for a disk that had none. Then some of its places go bad.
+fn the_superblock_goes_bad(seed: u64, unreadable: &[usize]) -> Verdict {
+    let (mut world, mirror) = scene(seed, 3)?;
+    let third = Node(3 - mirror.0);
+    world.inject(Fault::Down(third));
+    set_apart(&mut world, mirror);
+    world.run_for(secs(30))?;
+    world.snapshot_registry();
+    world.lift(Fault::Down(third));
+    assert!(world.run_until(secs(30), |world| Ok(world.entry(DISK).write_set.len() == 2))?);
+    world.run_for(ms(100))?;
+    world.write(OWNER, DISK, 8..16)?;
+    spoil_places(&mut world, unreadable, Fault::UnreadableJournal(DISK));
+    go_on_without(&mut world, &[OWNER, third], mirror)
+}
+
+pub fn one_place_of_the_superblock_goes_bad(seed: u64) -> Verdict {
+    (0..3).try_for_each(|place| the_superblock_goes_bad(seed, &[place]))
+}
+
+pub fn two_places_of_the_superblock_go_bad(seed: u64) -> Verdict {
+    [[0, 1], [0, 2], [1, 2]].iter().try_for_each(|places| the_superblock_goes_bad(seed, places))
+}
+
+/// The snapshot has a drained disk whose owner has shut down. That starts again while the superblock cannot be
+/// written, which is mended before the restore. The heir has no part in the disk, and needs no record of it.
+fn a_refused_opening(seed: u64, is_mirror_apart: bool) -> Verdict {
+    let (mut world, mirror) = scene(seed, 4)?;
+    let [heir, spare] = strangers(mirror);
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.inject(Fault::ShutDown(OWNER));
+    world.run_for(secs(5))?;
+    assert!(world.entry(DISK).is_at_rest());
+    world.snapshot_registry();
+    set_apart(&mut world, heir);
+    if is_mirror_apart {
+        set_apart(&mut world, mirror);
+    }
+    spoil_places(&mut world, &[0, 1, 2], Fault::UnwritableSectors(DISK));
+    world.lift(Fault::ShutDown(OWNER));
+    world.run_for(secs(20))?;
+    try_at(&mut world, OWNER, Ask::Write(8..16))?;
+    [OWNER, spare].into_iter().for_each(|node| world.inject(Fault::Down(node)));
+    world.lift(Fault::UnwritableSectors(DISK));
+    if is_mirror_apart {
+        [Fault::RegistryCut, Fault::Isolated].into_iter().for_each(|it| world.lift(it(heir)));
+        return go_on_without(&mut world, &[], mirror);
+    }
+    go_on_without(&mut world, &[mirror], heir)
+}
+
+pub fn a_witness_misses_a_refused_opening(seed: u64) -> Verdict {
+    a_refused_opening(seed, true)
+}
+
+pub fn every_witness_of_a_refused_opening_is_down(seed: u64) -> Verdict {
+    a_refused_opening(seed, false)
+}
+
+/// A recovery skips only what the fence shows of takeovers that it cannot see. None of them can have served.
+#[test]
+fn no_takeover_serves_without_its_old_owner_or_the_superblock() -> Verdict {
+    let (mut world, mirror) = scene(471600000, 3)?;
+    spoil_superblock(&mut world, Fault::UnwritableSectors);
+    world.inject(Fault::Down(OWNER));
+    for _ in 0..40 {
+        world.command(mirror, FORCE);
+        world.run_for(secs(5))?;
+        let guest = world.connect(mirror, DISK);
+        let write = guest.map(|guest| world.ask(guest, Ask::Write(8..16)));
+        world.run_for(secs(5))?;
+        assert!(write.is_none_or(|write| world.answer(write).is_none()));
+        world.inject_for(Fault::Down(mirror), ms(1));
+        world.run_for(secs(1))?;
+    }
+    assert!(world.entry(DISK).log.opened.0 > 40);
+    world.heal();
+    world.attach(mirror, DISK)?;
+    world.read_back(mirror, DISK)
+}
