@@ -19,7 +19,7 @@ fault domains are silent, `remove` waits. `failover` fails at once and says why,
 A fail-over that has disks to move does not ask the ledgers, and is as quick as before. Its list can still lack a disk that was attached after the snapshot, if
 every host that knows of that disk is off. No test can tell that from the plain death of two hosts, since all that differs is on flash that is switched off. The only
 other answer would be to fail every fail-over while a second host is down. Such a disk could not be served in any case, and the first of its hosts to
-return halts etcd. [`failover_omits_disk_of_restored_etcd`](../../lab/known-issues/failover_omits_disk_of_restored_etcd.py) shows it.
+return halts etcd. Since 0.4 the command [says so](#a-list-that-says-when-it-is-unconfirmed).
 
 ## Test
 
@@ -44,3 +44,13 @@ It did not halt a healthy etcd 3.4 of three members, under three running hosts. 
 
 In a large fleet some host of another fault domain is often off, so a fail-over of a host without disks often exits non-zero. That was weighed, and kept. No disk is left unmoved by it, and the error has its own code,
 `no-disks-unconfirmed`, and says what to do. Exit 0 would say that the host has no disk, which nothing has proved: running hosts read etcd's revision only every 2 s, and forget it when they restart.
+
+## A list that says when it is unconfirmed
+
+The command cannot know of the missing disk, but it can know when one may be missing. A disk is in the ledgers of two fault domains, and a host that is ready has compared its ledger with etcd. So the list is sure unless some
+host of another fault domain is silent. In that case the answer now has those hosts in `unconfirmed`, and the text says to repeat the command when they are back. It still exits with 0, since its disks have moved and their guests must start.
+
+It uses the answers that it already had for placing the disks, so a fail-over is no slower. Reading every ledger, as for a host without disks, would have added up to 5 s. A repeated run asks once more, which takes 250 ms.
+If etcd was restored, the first of those hosts to return halts it, and the repeated command fails.
+
+Test: `a_fail_over_names_the_silent_hosts_that_may_know_of_more_disks` in `lab/e2e/tests/recover.rs`.

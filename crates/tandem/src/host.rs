@@ -166,7 +166,7 @@ fn fail_over(global: &Global, name: HostId, force: bool) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn describe_failover(Failover { host, disks }: &Failover) -> String {
+fn describe_failover(Failover { host, disks, unconfirmed }: &Failover) -> String {
     if disks.is_empty() {
         return format!("No disk is attached to {host}.");
     }
@@ -182,7 +182,15 @@ fn describe_failover(Failover { host, disks }: &Failover) -> String {
         [disk.name.clone(), disk.host.to_string(), state.into(), nbd, vhost_user]
     };
     let headings = ["DISK", "HOST", "STATE", "NBD", "VHOST-USER"].map(Into::into);
-    align([headings].into_iter().chain(disks.iter().map(row)))
+    let table = align([headings].into_iter().chain(disks.iter().map(row)));
+    if unconfirmed.is_empty() {
+        return table;
+    }
+    let silent = Vec::from_iter(unconfirmed.iter().map(HostId::as_str)).join(", ");
+    format!(
+        "{table}\nThis list is unconfirmed: if etcd has been restored, only {silent} could tell of \
+         further disks. Repeat this command when they answer."
+    )
 }
 
 fn parse_span(text: &str) -> anyhow::Result<Duration> {

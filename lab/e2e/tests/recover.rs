@@ -335,6 +335,29 @@ fn a_host_is_not_let_go_with_the_dirty_flash_of_a_cluster_that_etcd_has_lost() -
 }
 
 #[test]
+fn a_fail_over_names_the_silent_hosts_that_may_know_of_more_disks() -> Result<()> {
+    let cluster = cluster(4)?;
+    cluster.create_disk("vm", "8M")?;
+    cluster.run(&["host", "evacuate", "h4"])?;
+    io(&cluster.attach("vm", "h1")?.nbd, "write -P 1 0 4K")?;
+    cluster.kill_together(&["h1", "h4"])?;
+    let fail_over = || -> Result<Value> {
+        Ok(serde_json::from_str(&cluster.run(&["host", "failover", "h1", "--json"])?)?)
+    };
+    let moved = fail_over()?;
+    ensure!(moved["disks"][0]["name"] == "vm", "{moved}");
+    ensure!(moved["unconfirmed"] == serde_json::json!(["h4"]), "{moved}");
+
+    cluster.start("h4")?;
+    wait_for("the list to be confirmed", || {
+        let again = fail_over()?;
+        ensure!(again["disks"][0]["moved_earlier"] == true, "{again}");
+        ensure!(again["unconfirmed"] == serde_json::json!([]), "{again}");
+        Ok(())
+    })
+}
+
+#[test]
 fn a_restored_etcd_that_shows_nothing_to_do_is_not_believed() -> Result<()> {
     let cluster = cluster(2)?;
     cluster.create_disk("vm", "8M")?;

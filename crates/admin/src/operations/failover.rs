@@ -37,6 +37,9 @@ pub struct Failover {
     pub host: HostId,
     /// Its disks, by name, with those that an earlier run has moved.
     pub disks: Vec<MovedDisk>,
+    /// The other hosts that are silent, if any is in another fault domain. If etcd has been restored, they
+    /// may know of disks that the list lacks.
+    pub unconfirmed: Vec<HostId>,
 }
 
 /// One of them.
@@ -68,22 +71,27 @@ fn attached_to(entry: &Entry) -> Option<HostId> {
     entry.attachment.map(|right| right.host)
 }
 
+fn live(fleet: &Fleet) -> impl Iterator<Item = HostId> {
+    fleet.iter().filter(|(_, it)| it.live).map(|(host, _)| *host)
+}
+
 impl Operator {
     /// Attaches the disks of `dead` to other hosts, and returns when each is served or cannot be.
     /// Unless `force`, it refuses if that host answers anybody, and waits until its lease has lapsed.
     pub async fn fail_over(&self, dead: HostId, force: bool) -> Result<Failover> {
         let (mut done, mut first_round) = (BTreeMap::<DiskId, MovedDisk>::new(), None);
-        let mut survey_timeout = SURVEY_TIMEOUT;
+        let (mut survey_timeout, mut answers) = (SURVEY_TIMEOUT, None);
         loop {
             let (mut entries, fleet) = self.disks_of(dead).await?;
             entries.retain(|entry| !done.contains_key(&entry.spec.id));
             if entries.is_empty() {
-                if done.is_empty() {
-                    self.confirm_no_disks(dead).await?;
-                }
+                let unconfirmed = match done.is_empty() {
+                    true => self.confirm_no_disks(dead).await.map(|()| Vec::new())?,
+                    false => self.silent_hosts(dead, &fleet, answers).await,
+                };
                 let mut disks: Vec<_> = done.into_values().collect();
                 disks.sort_by(|a, b| a.name.cmp(&b.name));
-                return Ok(Failover { host: dead, disks });
+                return Ok(Failover { host: dead, disks, unconfirmed });
             }
             let orphans: Vec<_> = entries
                 .iter()
@@ -91,8 +99,7 @@ impl Operator {
                 .collect();
             let mut places = BTreeMap::new();
             if !orphans.is_empty() {
-                let survivors = fleet.iter().filter(|(_, it)| it.live).map(|(host, _)| *host);
-                let (witnesses, heard_by) = self.survey(dead, survivors, survey_timeout).await;
+                let (witnesses, heard_by) = self.survey(dead, live(&fleet), survey_timeout).await;
                 match heard_by {
                     _ if force => {}
                     Some(asker) => return Err(Error::NotDead { host: dead, asker }),
@@ -110,6 +117,7 @@ impl Operator {
                     continue;
                 }
                 self.remember(dead, &orphans).await?;
+                answers = Some(witnesses);
             }
             let is_retry = first_round.is_some();
             let (started, moved_now): &(_, BTreeSet<_>) = first_round
@@ -160,6 +168,25 @@ impl Operator {
             Error::EtcdUnconfirmed(silent) => Error::NoDisksUnconfirmed { host, silent },
             other => other,
         })
+    }
+
+    /// The hosts for [`Failover::unconfirmed`], from the `answers` to this run's survey if it made one. A host
+    /// that is ready has compared etcd with its ledger, and a disk is in the ledgers of two fault domains.
+    async fn silent_hosts(
+        &self,
+        dead: HostId,
+        fleet: &Fleet,
+        answers: Option<BTreeMap<HostId, Witness>>,
+    ) -> Vec<HostId> {
+        let answers = match answers {
+            Some(answers) => answers,
+            None => self.survey(dead, live(fleet), SURVEY_TIMEOUT).await.0,
+        };
+        let mut domains = self.fault_domains(fleet);
+        let own = domains.remove(&dead);
+        domains.retain(|host, _| !answers.get(host).is_some_and(|it| it.ready));
+        let is_in_doubt = domains.values().any(|domain| Some(domain) != own.as_ref());
+        domains.into_keys().filter(|_| is_in_doubt).collect()
     }
 
     /// Silence is not death. A host that nobody hears may have stalled for a moment, or be out of reach.

@@ -9,6 +9,7 @@ use futures_util::future::join_all;
 use tandem_log::HostId;
 use tandem_protocol::Era;
 use tandem_protocol::recovery::{Facts, HostFacts, HostLedger, LedgerHealth};
+use tandem_registry::Fleet;
 use tokio::time::{sleep, timeout};
 
 use super::Operator;
@@ -35,7 +36,7 @@ impl Operator {
     /// Asks each host once. A write that is only on flash is known to ledgers in two fault domains, so
     /// the hosts of one domain may be silent.
     pub(super) async fn try_to_confirm_by_ledgers(&self) -> Result<()> {
-        let domains = self.fault_domains().await?;
+        let domains = self.fault_domains(&self.with_retries(|| self.registry.fleet()).await?);
         let answers = join_all(domains.keys().map(|host| self.ledger_of(*host))).await;
         let heard = self.compare_with(answers.into_iter().flatten()).await?;
         let silent: Vec<_> = domains.keys().filter(|host| !heard.contains(host)).collect();
@@ -73,17 +74,17 @@ impl Operator {
     }
 
     /// Every host that is not retired. One that only the config names may have joined after a snapshot.
-    async fn fault_domains(&self) -> Result<BTreeMap<HostId, String>> {
+    pub(super) fn fault_domains(&self, fleet: &Fleet) -> BTreeMap<HostId, String> {
         let listed = self.config.hosts.iter();
         let mut domains: BTreeMap<_, _> = listed
             .map(|(host, it)| (*host, it.domain.clone().unwrap_or_else(|| host.to_string())))
             .collect();
-        for (host, member) in self.with_retries(|| self.registry.fleet()).await? {
+        for (host, member) in fleet {
             match member.record.is_retired() {
-                true => domains.remove(&host),
-                false => domains.insert(host, member.record.domain),
+                true => domains.remove(host),
+                false => domains.insert(*host, member.record.domain.clone()),
             };
         }
-        Ok(domains)
+        domains
     }
 }
