@@ -47,12 +47,29 @@ These follow from QEMU's source, and none was built. A third process, or systemd
 
 New rings with no request are the same case, since the guest could as well have started them just after the switch-over. So is an unplugged disk, which the destination does not have at all.
 
+## Having the destination refuse
+
+The idea was for the destination to refuse any migration during which the source's relay was replaced. Before building a way to tell it so, its best case was tried with real guests.
+A proxy on the destination's socket (`lab/python/vhost_tap.py`) acted at the very moment of the kill, which no real destination could beat. Each cell is one run.
+
+| the destination | QEMU 7.2 | QEMU 10.0 |
+| --- | --- | --- |
+| hangs up on its QEMU, and lets it connect no more (`refuse`) | The migration completed 0.21 s after the kill, and the guest ran on stale memory. | The same, after 0.44 s. |
+| sends half a message on the back end's channel (`stall`) | The migration was still active after 30 s, and the source's guest ran on. | The same. |
+
+So a refusal does nothing: QEMU runs a guest whose device is stopped whether or not it has a back end. A stall works, but only if it comes before the switch-over, and it was not built for two reasons.
+
+- **It is a race.** In the first row the guest unloaded its driver and was running elsewhere within 0.21 s. A destination takes 0.5 s to call its source silent, and a stall that comes late freezes a guest whose source has already stopped.
+- **Silence is all that it has to go on** when the daemon is killed with its relay. It would therefore also stall every migration away from a daemon that has merely died, which works today and is the way off a host whose daemon will not start.
+
+One narrowing is untried. If only the relay dies, its daemon still has a copy of QEMU's socket. It could keep that open, and serve no requests, until QEMU has collected the log. It would have to answer QEMU's messages meanwhile, from state that only the relay has today.
+
 ## Test
 
 `a_device_that_was_reset_while_its_migration_had_no_relay_does_not_pass_as_idle` and `a_guest_that_arrives_with_a_request_on_rings_that_no_relay_has_seen_is_held`, in `crates/frontend/tests/frontend/vhost_relay.rs`.
 `a_guest_can_leave_a_dead_daemon_with_the_first_request_of_a_ring` shows what the signature is for.
 
-`lab/known-issues/reset_device_loses_its_mark.py` shows what is left, with a real guest. With the argument `reload` that guest is held on both QEMUs, and goes on at its source with the right data.
+`lab/known-issues/reset_device_loses_its_mark.py` shows what is left, with a real guest. The arguments `refuse` and `stall` repeat the trial above. With the argument `reload` that guest is held on both QEMUs, and goes on at its source with the right data.
 
 ## Cost
 
