@@ -44,4 +44,6 @@ A refusal takes a second over NBD. Over vhost-user it takes four, because QEMU t
 ## What is left
 
 The daemon must be able to see the process that connects. A QEMU behind a proxy or `qemu-storage-daemon`, one that is handed a connected socket, one outside the daemon's PID namespace, and one under another name all count as tools.
-A QEMU that unplugs the disk while its daemon is down keeps its place until it exits, or the disk is attached anew.
+A QEMU that unplugs the disk before it has reconnected after a restart keeps its place until it exits, or the disk is attached anew.
+
+Reading a command line takes the client's memory-map lock, on the shard's thread. A client that holds that lock for long, or maps a FUSE file over its arguments, delays the shard's other disks. That was not provoked.

@@ -5,6 +5,7 @@ Cause: Over NBD, a write that is sent again looks like a new write of the same b
 Remedy: Use vhost-user, where every client's reads wait for such a write. See journal/bugs/unanswered-write-takes-effect-twice.md."""
 from common import *
 
+
 def send_large(client, answers):
     with contextlib.suppress(Exception): answers.append(write(client, 0, b"A", 4 * M))
 

@@ -17,6 +17,7 @@ class Tap:
     def __init__(self, path: Path, target: str) -> None:
         self.requests: list[int] = []
         self._channel: socket.socket | None = None
+        self._qemu: socket.socket
         self._listener = socket.socket(socket.AF_UNIX)
         self._listener.bind(str(path))
         self._listener.listen()
