@@ -48,14 +48,15 @@ impl Owner {
     /// The array writes that a drain would take, and the seconds at this disk's present share of the array.
     pub(super) fn forecast_drain(&self) -> (u64, Option<f64>) {
         let (dirty_bytes, forecast) = (self.dirty_data_bytes(), self.forecast.borrow());
-        let writes = forecast.writes_per_byte.map(|it| (it * dirty_bytes as f64).max(1.0) as u64);
+        // What is left may be only trims, or a log that waits for its stamp.
+        let writes_per_byte = forecast.writes_per_byte.or((dirty_bytes == 0).then_some(0.0));
+        let writes = writes_per_byte.map(|it| (it * dirty_bytes as f64).max(1.0) as u64);
         (writes.unwrap_or(0), writes.and_then(|it| forecast.rate.seconds_for(it)))
     }
 
-    /// A trim makes a range dirty, but takes next to none of the log.
     fn dirty_data_bytes(&self) -> u64 {
-        let sectors = self.index.borrow().whole().map_or(0, |it| it.dirty_sectors());
-        (sectors * SECTOR_BYTES).min(self.write_path().usage().log_bytes)
+        let index = self.index.borrow();
+        index.whole().map_or(0, |it| it.dirty_sectors() - it.dirty_zero_sectors()) * SECTOR_BYTES
     }
 
     async fn take_census(self: Rc<Self>) {
