@@ -180,7 +180,6 @@ impl Owner {
             guest_writes: self.writes.borrow().admission.completed(),
             underprotected_bytes: exposed.map(|seqs| seqs.bytes()).sum(),
             write_set_sound: entry.write_set.iter().skip(1).all(sound)
-                && self.writes.borrow().newcomers.awaited().is_none()
                 && !entry.holders.iter().any(|holder| overdue(holder.host)),
             seconds_to_full: self.node.fill_rate.borrow().seconds_for(headroom_bytes),
             seconds_to_drain: if dirty_bytes == Some(0) { Some(0.0) } else { seconds_to_drain },

@@ -22,6 +22,21 @@ fn dirty_disk(trial: &mut Trial) -> Result<DiskId> {
 pub fn mirror_fails(trial: &mut Trial, mode: FileMode) -> Result<()> {
     let disk = dirty_disk(trial)?;
     trial.kill(&["array"])?;
+    let mirror = replace_failed_mirror(trial, disk, mode)?;
+    mirror_and_owner_can_go(trial, disk, &mirror)
+}
+
+/// A new mirror counts only once the superblock names it, so the slow array stays up until one does.
+pub fn only_mirror_hangs(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    let mirror = replace_failed_mirror(trial, disk, FileMode::Hung)?;
+    trial.kill(&["array"])?;
+    trial.mark(disk)?;
+    mirror_and_owner_can_go(trial, disk, &mirror)
+}
+
+/// Returns the old mirror, once a write has been acknowledged without it.
+fn replace_failed_mirror(trial: &mut Trial, disk: DiskId, mode: FileMode) -> Result<String> {
     let mirror = trial.mirror(disk)?;
     trial.spoil_flash(&mirror, mode)?;
     trial.wait_for_flash(&mirror, false)?;
@@ -29,9 +44,13 @@ pub fn mirror_fails(trial: &mut Trial, mode: FileMode) -> Result<()> {
         trial.cluster.log("h1").is_ok_and(|log| log.contains(&format!("leaving=[{mirror}]")))
     })?;
     trial.mark(disk)?;
+    Ok(mirror)
+}
+
+fn mirror_and_owner_can_go(trial: &mut Trial, disk: DiskId, mirror: &str) -> Result<()> {
     trial.protected(disk)?;
-    trial.destroy(&[&mirror])?;
-    owner_can_go(trial, disk, &[&mirror])
+    trial.destroy(&[mirror])?;
+    owner_can_go(trial, disk, &[mirror])
 }
 
 /// The guests carry on and the disk drains, all without the owner's flash.

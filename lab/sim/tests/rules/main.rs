@@ -44,6 +44,12 @@ fn is_caught(rule: Rule, story: fn(u64) -> Verdict, promise: Promise) {
     }
 }
 
+#[test]
+fn the_ordinary_seeds_find_a_mirror_that_counts_before_it_is_named() {
+    let split_cluster = |number| random_run(8 * number + 5);
+    is_caught(Rule::NameBeforeCounting, split_cluster, Promise::LatestRead);
+}
+
 macro_rules! needed {
     ($($test:ident: $rule:ident, $story:ident => $promise:ident;)*) => {
         // A new rule does not compile until it has a test.
