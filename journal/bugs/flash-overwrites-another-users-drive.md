@@ -35,9 +35,24 @@ Two tests in `watch/tests.rs` required flash that was overwritten with other byt
 
 ## Cost
 
-A start reads three more pages. Flash that noise has overwritten in part no longer offers its other records until the operator has zeroed that part.
+A start reads the first 64 KiB, and two more pages. Flash that noise has overwritten in part no longer offers its other records until the operator has zeroed that part.
 
 ## What is left
 
-A format that is not in the list is overlooked if it spares a superblock or its guard at both ends, and has overwritten no whole stretch of marked segments. It looks like scattered rot.
+A format that is not in the list is overlooked if it has no header in the first 64 KiB, spares a superblock or its guard at both ends, and has overwritten no whole stretch of marked segments. It looks like scattered rot.
 A drive whose first and last MiB are zeros counts as blank, which is how the operator hands one over.
+
+## Attack
+
+Twenty tools were run on a loop device of 320 MiB whose first 128 MiB were flash, and a daemon was then started on it. It wrote over what eight of them had made: a ZFS pool, a dm-verity volume, LVM with its label in the third sector,
+swap for 16 KiB pages, a Sun partition table, BFS, a tar archive and a cramfs image. ZFS matters most. It leaves the first 8 KiB alone, and so the first superblock, and its last labels need not reach the last guard.
+
+A longer list would have mended those eight and no others. But Tandem writes only zeros and superblocks in the first 64 KiB, and nearly every format has a header there. So a start now also refuses a sector there
+that has at least 64 zeros and at least 16 bytes which are neither zeros nor ours. Noise has too few zeros for that, and flipped bits change too few bytes. Rot that turned between 16 and 448 bytes of one such sector into noise
+would be taken for a header, and the host would run without flash until the sector was zeroed. Only the cramfs image is still overwritten: it had 30 KB of dense data, and so looks like rot.
+
+The tests are `a_label_like_that_of_zfs_is_left_alone`, three more tools in `what_real_tools_make_of_old_flash_is_left_alone`, and `a_few_rotten_bytes_before_the_first_segment_cost_nothing`.
+
+Sound flash was never refused. It held the only copy of 8 MiB of guest data made of signatures and marks, and kept its id and that data in each of these cases: a file that grew, a sparse copy, a file with holes dug in it,
+a device that grew by zeros or by noise, sectors of 4 KiB, 0.3.0 and 0.4 in turn, and 25 kills of either release in the first third of a second of its start. An upgrade was also committed while one host's flash hung, and while
+it failed every operation. Its guest waited 1.4 s at most, and the flash was raised once it worked again.

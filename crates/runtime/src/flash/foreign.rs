@@ -1,9 +1,10 @@
 //! Telling damaged flash from a drive or a file that somebody else has taken over.
 //!
 //! A superblock proves only that this was flash once. Partitioning a drive, or copying a smaller image
-//! onto it, leaves one or both in place. So before anything is written, a start looks for two signs:
+//! onto it, leaves one or both in place. So before anything is written, a start looks for three signs:
 //!
 //! - The signature of a format that can be made without erasing both a superblock and its guard.
+//! - The header of any other format, in the space before the first segment.
 //! - A part that has been overwritten, with anything but zeros. A single rotten sector is no such part.
 //!
 //! No guest's data can be in any place that is read here.
@@ -21,6 +22,11 @@ use super::marks::Stretches;
 use super::superblock::{COPY_BYTES, MAGIC, SEGMENTS_OFFSET, Superblock, copy_offsets, length};
 
 const MD_MAGIC: &[u8] = b"\xfc\x4e\x2b\xa9";
+
+/// A sector with a header has at least so many zeros, which noise has not.
+const HEADER_ZEROS: usize = 64;
+/// It also has at least so many bytes that are neither zeros nor ours, which a few flipped bits are not.
+const HEADER_BYTES: usize = 16;
 
 /// What a format is called, and the offset and bytes of its magic.
 type Signature = (&'static str, u64, &'static [u8]);
@@ -64,6 +70,9 @@ pub fn refuse_if_taken_over(
     if let Some((what, offset, _)) = reader.find_signature(superblock)? {
         return Err(FlashError::TakenOver { what, offset });
     }
+    if let Some(offset) = reader.find_header(superblock)? {
+        return Err(FlashError::TakenOver { what: "the header of another format", offset });
+    }
     let mut overwritten = reader.overwritten_ends(superblock)?;
     overwritten.extend(erased.iter().flat_map(|it| Stretches::of(superblock).ends(*it).flatten()));
     for offset in overwritten {
@@ -105,6 +114,24 @@ impl Reader<'_> {
                 && !superblock.is_in(&sector)
             {
                 return Ok(Some(signature));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Before the first segment, Tandem writes only zeros and superblocks. A format that begins later,
+    /// or that no list has, still puts some fields among those zeros.
+    fn find_header(&mut self, superblock: &Superblock) -> io::Result<Option<u64>> {
+        let ours = superblock.block();
+        for offset in (0..SEGMENTS_OFFSET).step_by(SECTOR_BYTES as usize) {
+            let Some(sector) = self.sector(offset)? else { continue };
+            let zeros = sector.iter().filter(|byte| **byte == 0).count();
+            let strange = sector.iter().zip(&ours).filter(|(it, ours)| **it != 0 && it != ours);
+            if zeros >= HEADER_ZEROS
+                && strange.count() >= HEADER_BYTES
+                && !sector.starts_with(&MAGIC)
+            {
+                return Ok(Some(offset));
             }
         }
         Ok(None)
@@ -212,6 +239,9 @@ mod tests {
             "mkfs.ext4 -qF -E nodiscard $0",
             "mkfs.ext4 -qF -E nodiscard $0 2M",
             "mkswap $0",
+            "mkswap --pagesize 16384 $0",
+            "mkfs.bfs $0",
+            "echo label:sun | sfdisk --wipe never $0",
             "echo start=2048 | sfdisk --wipe never $0",
             "echo label:gpt | sfdisk --wipe never $0",
         ] {
@@ -222,6 +252,29 @@ mod tests {
                 false => skip(&format!("`{tool}` to work")),
             }
         }
+    }
+
+    /// ZFS spares the first 8 KiB, and the last guard unless that is within 512 KiB of the end.
+    #[test]
+    fn a_label_like_that_of_zfs_is_left_alone() {
+        let scratch = used_flash();
+        let mut label = b"\x01\x01\0\0\0\0\0\0\0\0\0\x01".to_vec();
+        for name in ["version", "name", "state", "txg", "pool_guid"] {
+            label.extend([&[0, 0, 0, name.len() as u8], name.as_bytes(), &[0; 16]].concat());
+        }
+        label.resize(112 << 10, 0);
+        scratch.overwrite(16 << 10, &label);
+        assert_left_alone(&scratch, "a pool");
+    }
+
+    #[test]
+    fn a_few_rotten_bytes_before_the_first_segment_cost_nothing() {
+        let scratch = used_flash();
+        let superblock = scratch.open().unwrap().superblock;
+        for offset in (0..SEGMENTS_OFFSET - COPY_BYTES).step_by(SECTOR_BYTES as usize) {
+            scratch.overwrite(offset, &[7; 8]);
+        }
+        assert_eq!(scratch.open().unwrap().superblock, superblock);
     }
 
     #[test]
