@@ -153,10 +153,11 @@ impl Operator {
         self.note("the settings are in force, but no two hosts have recorded them");
         let mut domains = BTreeSet::new();
         for (host, member) in hosts {
-            if domains.len() < 2 && !domains.contains(&member.record.domain) {
+            let domain = member.info(host).domain;
+            if domains.len() < 2 && !domains.contains(&domain) {
                 let client = self.client(host).await?;
                 if let Ok(Ok(())) = timeout(TIMEOUT, client.record(entry.spec.id)).await {
-                    domains.insert(member.record.domain);
+                    domains.insert(domain);
                 }
             }
         }
