@@ -19,3 +19,24 @@ transaction that halts etcd, before any entry is rebuilt.
 ## Test
 
 `blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade` and `a_recovery_gives_an_empty_etcd_the_clusters_format_back` in `lab/e2e/tests/upgrade.rs`.
+
+## Attack
+
+The manual upgrades the admin's machine last, so the recovery may well be that of 0.3.0, which knows nothing of this fix. With a founder in the empty etcd it committed the upgrade: the other upgraded host raised its flash, and
+the host of 0.3.0 exited and could not start again. After a real commit it left etcd in format 1 beside flash in format 2. That release also does not merge the entry's new fields, on which format 2 relies.
+
+| option | verdict |
+| --- | --- |
+| The founder writes no format, and the first `disk add` commits. | It mends only the first case. |
+| A host in format 2 gives an older command no ledger. | The old `disk add` reads ledgers too, and would wait for ever. |
+| Such a host refuses only the freeze, without which no recovery ends. | Chosen. The new command sends a header, since a host of 0.3.0 refuses a query that it does not know. |
+
+The old command now stops after 30 s with etcd halted, and prints the host's advice to run the new one. `blank_flash_that_founds…` holds that.
+
+A new cluster that had no disk yet fell to format 1 in a recovery, because no host's word counted. Without a disk, the oldest format of any host is now taken. The test is `a_cluster_that_has_no_disk_yet_keeps_its_format_through_a_recovery`.
+
+One case is left. If etcd is restored to just before the commit while all hosts are down, and no entry has changed since, nothing looks lost. etcd then says format 1, and hosts that have had a disk go on in format 2, as they
+may while news of a commit spreads. 0.3.0 still refuses their flash. A second `upgrade commit` mends it, and the manual says so.
+
+The rest held. Two emulated Linux guests on vhost-user and two NBD clients checked their data throughout, one of each on the test array and on tgt. Hosts changed release at random, by a kill or a clean stop. Either release's commands
+attached, forced, resized, drained and detached disks, and etcd was emptied or restored four times before the commit and three times after it.

@@ -169,6 +169,9 @@ fn blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade() -> Re
     cluster.start_as("h3", new)?;
     wait_until("a new cluster", || format(&cluster).is_ok_and(|it| it == 2))?;
 
+    // The old command would leave the founder's format, which shuts the old hosts out.
+    let refusal = cluster.run(&["recover", "--yes"]).err().context("0.3.0 has recovered etcd")?;
+    ensure!(format!("{refusal:#}").contains("h3 uses format 2"), "{refusal:#}");
     tandem(&cluster, &["recover", "--yes"])?;
     ensure!(format(&cluster)? == 1);
     wait_for("a sound cluster", || cluster.run(&["status", "--check"]))?;
@@ -223,6 +226,15 @@ fn a_recovery_gives_an_empty_etcd_the_clusters_format_back() -> Result<()> {
         ensure!(format(&cluster)? == 2);
         progress()
     })
+}
+
+#[test]
+fn a_cluster_that_has_no_disk_yet_keeps_its_format_through_a_recovery() -> Result<()> {
+    let cluster = Cluster::builder(TANDEM).flash_size("32M").up()?;
+    lose_etcd(&cluster)?;
+    cluster.run(&["recover", "--yes"])?;
+    ensure!(format(&cluster)? == 2);
+    Ok(())
 }
 
 #[test]

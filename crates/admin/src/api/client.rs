@@ -11,14 +11,14 @@ use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tandem_log::{DiskId, HostId};
-use tandem_protocol::{Change, Decisions, Doubt, Era, Resumption, Revision, Witness};
+use tandem_protocol::{Change, Decisions, Doubt, Era, FORMATS, Resumption, Revision, Witness};
 use tandem_tls::{Credentials, Role, dial, root_cause};
 use tokio::time::timeout;
 
 use super::access::USER_HEADER;
 use super::{
-    AS_OF_HEADER, HostStatus, LatencyReport, LedgerAnswer, NO_WAIT_HEADER, Overrides, Problem,
-    Sockets, TraceReport, Verb,
+    AS_OF_HEADER, FORMAT_HEADER, HostStatus, LatencyReport, LedgerAnswer, NO_WAIT_HEADER,
+    Overrides, Problem, Sockets, TraceReport, Verb,
 };
 use crate::settings::Reload;
 
@@ -84,7 +84,9 @@ impl HostClient {
         doubts: &[(DiskId, Doubt)],
     ) -> Result<LedgerAnswer, CallError> {
         let body = serde_json::to_vec(doubts).expect("a doubt has no maps");
-        self.send(Method::POST, &format!("/v1/ledger?freeze={}", freeze.0), body.into()).await
+        let path = format!("/v1/ledger?freeze={}", freeze.0);
+        let format = (HeaderName::from_static(FORMAT_HEADER), FORMATS.newest.into());
+        self.send_with(Method::POST, &path, body.into(), HeaderMap::from_iter([format])).await
     }
 
     /// Whether it hears `other`, and what it could do for that host's disks.

@@ -127,6 +127,9 @@ pub struct Overrides {
 /// Carries the count of [`Command::AsOf`]. A host of an earlier release would refuse it in the query.
 const AS_OF_HEADER: &str = "tandem-as-of";
 
+/// Carries the newest format that a recovery can rebuild. Release 0.3.0 does not send it.
+const FORMAT_HEADER: &str = "tandem-format";
+
 /// Carries [`Overrides::no_wait`]. A host of release 0.3.0 ignores it, and answers after the drain.
 pub const NO_WAIT_HEADER: &str = "tandem-no-wait";
 

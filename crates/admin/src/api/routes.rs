@@ -14,7 +14,8 @@ use tandem_frontend::{Addresses, until_next_tick};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{
-    Change, Command, Decisions, Entry, Era, HostReport, Outcome, Refusal, Revision, Witness,
+    Change, Command, Decisions, Entry, Era, FIRST_FORMAT, HostReport, Outcome, Refusal, Revision,
+    Witness,
 };
 use tandem_registry::{Fleet, HostRecord, Registry};
 use tandem_runtime::{FlashKeeper, Handle, Stopped};
@@ -29,8 +30,8 @@ use super::access::{forbidden, guard, host_may_command};
 use super::openapi::Preamble;
 use super::resumption;
 use super::{
-    AS_OF_HEADER, HostStatus, LONGEST_TRACE, LatencyReport, LedgerAnswer, NO_WAIT_HEADER,
-    Overrides, Problem, ProblemCode, Sockets, TraceReport, Verb, metrics,
+    AS_OF_HEADER, FORMAT_HEADER, HostStatus, LONGEST_TRACE, LatencyReport, LedgerAnswer,
+    NO_WAIT_HEADER, Overrides, Problem, ProblemCode, Sockets, TraceReport, Verb, metrics,
 };
 use crate::settings::{Reload, RunningConfig};
 
@@ -213,14 +214,24 @@ async fn scrape(State(daemon): State<Arc<Daemon>>) -> Answer<Response> {
     responses(
         (status = OK, description = "The ledger, and the hosts' records.", body = Object),
         (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
+        (status = CONFLICT, description = "The caller's release lacks this host's format.", body = Problem),
         (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
     ),
 )]
 async fn ledger(
     State(daemon): State<Arc<Daemon>>,
     Query(LedgerQuery { freeze }): Query<LedgerQuery>,
+    headers: HeaderMap,
     body: Body,
 ) -> Answer<Json<LedgerAnswer>> {
+    let format = daemon.flash.format();
+    let callers = headers.get(FORMAT_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    // An older recovery would leave etcd with the wrong format, and would not merge the newer fields.
+    if freeze > 0 && callers.unwrap_or(FIRST_FORMAT) < format {
+        let (host, version) = (daemon.host, env!("CARGO_PKG_VERSION"));
+        let why = format!("{host} uses format {format}: run the `tandem recover` of {version}");
+        return Err(Problem::new(ProblemCode::Conflict, why));
+    }
     let bad = |cause: String| {
         Problem::new(ProblemCode::Conflict, format!("the doubts cannot be read: {cause}"))
     };
@@ -235,8 +246,7 @@ async fn ledger(
         _ => daemon.ledger_at_start.clone(),
     };
     let fleet = daemon.fleet.borrow().iter().map(|(host, it)| (*host, it.record.clone())).collect();
-    let format = Some(daemon.flash.format());
-    Ok(Json(LedgerAnswer { ledger, record: daemon.record.clone(), fleet, format }))
+    Ok(Json(LedgerAnswer { ledger, record: daemon.record.clone(), fleet, format: Some(format) }))
 }
 
 /// Tell this host that a disk has been removed

@@ -1,7 +1,7 @@
 //! `tandem recover`'s way to the hosts, etcd and the array. [`tandem_protocol::recovery`] decides
 //! everything, and the order of the steps.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -65,15 +65,22 @@ struct Site<'a> {
     opened: RefCell<BTreeMap<DiskId, Epoch>>,
     /// The disks that an earlier run has left stopped, if etcd is open.
     left_stopped: RefCell<BTreeSet<DiskId>>,
-    /// The newest format of any host that has recorded a disk. Other hosts may have theirs from a cluster
-    /// that blank flash founded while etcd was empty.
-    format: Cell<Option<u16>>,
+    /// The format of each host that has answered, and whether it has recorded a disk.
+    formats: RefCell<BTreeMap<HostId, (u16, bool)>>,
 }
 
 impl<'a> Site<'a> {
     fn new(operator: &'a Operator, options: &'a Options) -> Self {
-        let (records, clients, opened, left_stopped, format) = Default::default();
-        Self { operator, options, records, clients, opened, left_stopped, format }
+        let (records, clients, opened, left_stopped, formats) = Default::default();
+        Self { operator, options, records, clients, opened, left_stopped, formats }
+    }
+
+    /// The newest format of any host that has recorded a disk. Other hosts may have theirs from a cluster
+    /// that blank flash founded while etcd was empty, so without a disk the oldest counts.
+    fn format(&self) -> Option<u16> {
+        let formats = self.formats.borrow();
+        let with_disks = formats.values().filter(|(_, has_disks)| *has_disks).max();
+        with_disks.or(formats.values().min()).map(|(format, _)| *format)
     }
 
     fn note_openings<'e>(&self, entries: impl Iterator<Item = &'e Entry>) {
@@ -162,9 +169,8 @@ impl<'a> Site<'a> {
         let answer = answer.map_err(|_| format!("{host} does not answer (timed out)"))?;
         let LedgerAnswer { ledger, record, fleet, format } =
             answer.map_err(|error| error.to_string())?;
-        if !ledger.records.is_empty() {
-            self.format.update(|known| known.max(format.or(Some(FIRST_FORMAT))));
-        }
+        let format = (format.unwrap_or(FIRST_FORMAT), !ledger.records.is_empty());
+        self.formats.borrow_mut().insert(host, format);
         self.note_openings(ledger.records.iter().map(|record| &record.entry));
         fleet.iter().for_each(|(host, record)| self.learn_of(*host, record));
         let evacuating = self.records.borrow().get(&host).is_some_and(|it| it.evacuating);
@@ -291,7 +297,7 @@ impl Deployment for Site<'_> {
     }
 
     async fn halt(&self, seen: Revision, era: Era) -> Result<Option<Revision>> {
-        let (registry, format) = (&self.operator.registry, self.format.get());
+        let (registry, format) = (&self.operator.registry, self.format());
         self.operator.with_retries(|| registry.begin_recovery(seen, era, format)).await
     }
 
