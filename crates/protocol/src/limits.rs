@@ -38,6 +38,8 @@ pub const CACHE_SAVE_LIMIT: Duration = Duration::from_millis(2500);
 pub const CACHE_SYNC_LIMIT: Duration = Duration::from_millis(500);
 /// How long it tries, beside those, to stamp the last writes on each volume.
 pub const LAST_STAMP_LIMIT: Duration = Duration::from_secs(1);
+/// How much older than a read of the array the last read of the volume's stamp may be.
+pub const STAMP_READ_LASTS: Duration = Duration::from_secs(1);
 
 const _: () = assert!(
     ms(CACHE_SAVE_LIMIT) + ms(CACHE_SYNC_LIMIT) + 2000 <= ms(SHUTDOWN_TIMEOUT),

@@ -200,6 +200,8 @@ pub enum Rule {
     RepeatUnstampedDestage,
     /// A migration's source tells its destination that data is clean only once a stamp covers it.
     HandOverOnlyStamped,
+    /// A read of the array waits for a read of the stamp, which may be up to a second older.
+    StampBeforeMiss,
     /// A claim that the array refuses, while it is the newest, is not followed by a higher one.
     NeverClimbFence,
     /// While a checkpoint is held, destage writes only the checkpoint's image.

@@ -272,7 +272,11 @@ impl Owner {
         }
         array.checking.set(true);
         array.changed.notify();
+        let sent = self.node.now();
         array.fenced.set(self.check_volume(token).await);
+        if array.fenced.get() {
+            self.stamping.note_check(sent);
+        }
         array.checking.set(false);
         array.changed.notify();
     }

@@ -2,6 +2,9 @@
 //!
 //! The array charges as much for 64 KiB as for one sector. So a miss also fetches what follows it, as
 //! far as its last operation reaches, and a miss that such a fetch will cover waits for that.
+//!
+//! A miss also waits for a read of the volume's stamp, which may be up to a second older. Both reads are
+//! sent together.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -10,7 +13,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use tandem_log::index::Version;
 use tandem_log::{SECTOR_BYTES, Sector, Span};
 
@@ -23,7 +26,7 @@ use crate::limits::MISS_WINDOW_OPERATIONS;
 use crate::share::MissDemand;
 use crate::task::{Signal, Window};
 use crate::volume::stamp::Round;
-use crate::{ArrayOp, Urgency};
+use crate::{ArrayOp, Time, Urgency};
 
 /// How long misses wait for flash to take the data that was fetched ahead for them.
 const FILL_WAIT: Duration = Duration::from_millis(10);
@@ -174,7 +177,7 @@ impl Owner {
     ) -> Result<Bytes, MediumError> {
         if let Some(ahead) = ahead
             && let Ok(bytes) = self
-                .within_windows(&ahead.range, demand, self.attempt_optional_read(&ahead.range))
+                .read_checked(&ahead.range, demand, || self.attempt_optional_read(&ahead.range))
                 .await
         {
             let wanted = bytes.slice(..span.bytes() as usize);
@@ -189,22 +192,42 @@ impl Owner {
         range: &Range<Sector>,
         demand: &MissDemand,
     ) -> Result<Bytes, MediumError> {
-        self.within_windows(range, demand, self.retry_unless_medium_error(ArrayOp::read(range)))
+        self.read_checked(range, demand, || self.retry_unless_medium_error(ArrayOp::read(range)))
             .await
     }
 
-    /// Does a read of the array once the disk's window and the host's have room for it.
-    async fn within_windows<E>(
+    /// Does a read of the array once the disk's window and the host's have room for it. Its result counts
+    /// only if the stamp is found in order over the same connection.
+    async fn read_checked<E, F: Future<Output = Result<Bytes, E>>>(
         &self,
         range: &Range<Sector>,
         demand: &MissDemand,
+        read: impl Fn() -> F,
+    ) -> Result<Bytes, E> {
+        let (node, share) = (&self.node, self.node.share.misses());
+        let _room = self.array.misses.window.take(operations(range)).await;
+        loop {
+            self.fenced().await;
+            let asked = node.now();
+            let permit = share.admit(asked, demand, operations(range), self.weight()).await;
+            let timed = async {
+                (self.read_on_permit(permit, asked, demand, read()).await, self.stamping.round())
+            };
+            let ((result, round), ()) = join(timed, Box::pin(self.verify_volume_for_miss())).await;
+            if round == self.stamping.round() {
+                return result;
+            }
+        }
+    }
+
+    async fn read_on_permit<E>(
+        &self,
+        mut permit: Option<impl Sized + 'static>,
+        asked: Time,
+        demand: &MissDemand,
         read: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {
-        let (node, misses, share) = (&self.node, &self.array.misses, self.node.share.misses());
-        let _room = misses.window.take(operations(range)).await;
-        self.fenced().await;
-        let asked = node.now();
-        let mut permit = share.admit(asked, demand, operations(range), self.weight()).await;
+        let (node, share) = (&self.node, self.node.share.misses());
         let (sent, mut read) = (node.now(), std::pin::pin!(read));
         let result = match node.clock.within(share.overdue_after(), &mut read).await {
             Some(result) => result,

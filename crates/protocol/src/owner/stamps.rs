@@ -13,11 +13,14 @@ use super::array::Backoff;
 use super::superblock::Finding;
 use super::{Owner, OwnerIndex, Phase};
 use crate::destage::sweeps::Progress;
-use crate::limits::LAST_STAMP_LIMIT;
+use crate::limits::{LAST_STAMP_LIMIT, STAMP_READ_LASTS};
 use crate::rules::{Rule, holds};
-use crate::task::OnDrop;
+use crate::task::{OnDrop, Window};
 use crate::volume::stamp::{Coverage, Haste, Round, Stamps};
 use crate::{Breakage, Entry, Refusal, Stamp, Time};
+
+/// How long misses go on without a read of the stamp, when the last one could read neither slot.
+const UNREADABLE_STAMP_PAUSE: Duration = Duration::from_secs(30);
 
 /// What one claim knows of its volume's stamps.
 pub struct Stamping {
@@ -26,6 +29,10 @@ pub struct Stamping {
     rollback: RefCell<Option<Refusal>>,
     /// A takeover waits for a stamp before it opens its epoch.
     is_wanted_early: Cell<bool>,
+    /// A miss that is sent by then needs no new read of the stamp.
+    checked_until: Cell<Time>,
+    /// Misses share one such read.
+    checking: Window,
 }
 
 impl Stamping {
@@ -36,7 +43,14 @@ impl Stamping {
             stamps.note_write(now);
             stamps.hurry();
         }
-        Self { stamps: stamps.into(), rollback: RefCell::default(), is_wanted_early: false.into() }
+        let (rollback, is_wanted_early, checked_until) = Default::default();
+        let checking = Window::new(1);
+        Self { stamps: stamps.into(), rollback, is_wanted_early, checked_until, checking }
+    }
+
+    /// A read of the superblock that was sent at this time has found the volume in order.
+    pub fn note_check(&self, sent: Time) {
+        self.checked_until.update(|until| until.max(sent + STAMP_READ_LASTS));
     }
 
     pub fn set_interval(&self, interval: Duration) {
@@ -77,11 +91,29 @@ impl Owner {
         let mut backoff = Backoff::default();
         loop {
             self.fenced().await;
+            let sent = self.node.now();
             match self.examine_superblock(self.token()).await {
-                Ok(Finding::InOrder(_)) => return,
+                Ok(Finding::InOrder(found)) => {
+                    let is_hidden = found.stamp(&self.entry().spec).is_none();
+                    let pause = if is_hidden { UNREADABLE_STAMP_PAUSE } else { Duration::ZERO };
+                    return self.stamping.note_check(sent + pause);
+                }
                 // The login finds the same, and stops the disk.
                 Ok(_) => self.log_in_again(),
                 Err(_) => self.back_off(&mut backoff).await,
+            }
+        }
+    }
+
+    /// Returns once the volume was found in order at most a second before now. A volume that goes back
+    /// without breaking its sessions causes no login, so nothing else would show that to a reader.
+    pub(super) async fn verify_volume_for_miss(&self) {
+        let now = self.node.now();
+        let is_needed = || now > self.stamping.checked_until.get() && holds(Rule::StampBeforeMiss);
+        if is_needed() {
+            let _one_at_a_time = self.stamping.checking.take(1).await;
+            if is_needed() {
+                self.verify_volume().await;
             }
         }
     }

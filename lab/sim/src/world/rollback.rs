@@ -42,6 +42,14 @@ impl World {
         self.array.break_sessions(disk, &mut self.agenda);
     }
 
+    /// Has hosts reach that copy over the connections that they have, until
+    /// [`Fault::VolumeRolledBack`] is lifted.
+    pub fn roll_back_under_sessions(&mut self, disk: DiskId) {
+        self.array.volume(disk).keeps_sessions = true;
+        self.inject(Fault::VolumeRolledBack(disk));
+        self.array.volume(disk).keeps_sessions = false;
+    }
+
     /// Whether the superblock has not been written since the snapshot.
     pub fn is_snapshot_recent(&self, disk: DiskId) -> bool {
         let volume = &self.array.volumes[&disk];

@@ -205,6 +205,8 @@ needed! {
         RepeatUnstampedDestage, a_volume_slips_back_under_its_owner => LatestRead;
     a_destination_stamps_destage_that_the_volume_has_lost:
         HandOverOnlyStamped, a_volume_slips_back_at_a_handover => LatestRead;
+    a_miss_is_read_from_a_volume_that_has_gone_back:
+        StampBeforeMiss, a_volume_goes_back_under_its_sessions => LatestRead;
     claims_climb_over_the_fence: NeverClimbFence, an_old_owner_finds_its_entry_restored => OneOwner;
     a_sweep_writes_past_a_checkpoint: DestageOnlyTheImage, random_run => Checkpoint;
     a_sweep_that_is_under_way_writes_past_a_checkpoint: EndPassAtCheckpoint, a_checkpoint_is_made_during_a_sweep => OneOwner;

@@ -1,4 +1,5 @@
-//! Stories in which a volume goes back in time, but not as far as its last stamp.
+//! Stories in which a volume goes back in time, but not as far as its last stamp, or without breaking
+//! its sessions.
 
 use tandem_log::DiskId;
 use tandem_protocol::Command;
@@ -93,5 +94,53 @@ fn a_miss_that_outlasts_its_session_is_not_answered_from_a_volume_that_has_slipp
     world.slip_volume_back(DISK);
     let read = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Read(0..8));
     assert!(world.succeeds(read, TIMEOUT)?);
+    Ok(())
+}
+
+/// The heir has an empty cache, and the volume has a write and a stamp that the snapshot lacks.
+fn cold_and_ahead_of_snapshot(seed: u64) -> Verdict<World> {
+    let mut world = with_snapshot(Layout::plain(3), seed)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+    world.attach(HEIR, DISK)?;
+    world.run_for(secs(2))?;
+    Ok(world)
+}
+
+pub fn a_volume_goes_back_under_its_sessions(seed: u64) -> Verdict {
+    let mut world = cold_and_ahead_of_snapshot(seed)?;
+    world.roll_back_under_sessions(DISK);
+    let read = world.ask(world.connect(HEIR, DISK).expect("it is attached"), Ask::Read(0..8));
+    world.wait_for_rollback_alarm(DISK)?;
+    world.lift(Fault::VolumeRolledBack(DISK));
+    assert!(world.succeeds(read, TIMEOUT)?);
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_keeps_missing_reads_its_stamp_once_a_second_and_no_miss_is_slower() -> Verdict {
+    let mut world = cold_and_ahead_of_snapshot(1)?;
+    let (before, latency) = (world.totals().array_read_ops, world.speeds_mut().array);
+    let mut waited = secs(0);
+    for first in (1..=100).map(|it| it * 256) {
+        let asked = world.now();
+        world.read(HEIR, DISK, first..first + 8)?;
+        waited += world.now() - asked;
+        world.run_for(ms(100))?;
+    }
+    let stamp_reads = world.totals().array_read_ops - before - 100;
+    assert!((9..=11).contains(&stamp_reads), "{stamp_reads} reads of the stamp in ten seconds");
+    assert!(waited < latency * 150, "{waited:?}");
+    Ok(())
+}
+
+/// No read of the stamp can show this: see `journal/bugs/volume-goes-back-unnoticed.md`.
+#[test]
+fn still_open_a_miss_is_wrong_for_a_second_after_a_rollback_under_its_session() -> Verdict {
+    let mut world = cold_and_ahead_of_snapshot(1)?;
+    world.read(HEIR, DISK, 1024..1032)?;
+    world.roll_back_under_sessions(DISK);
+    let broken = world.read(HEIR, DISK, 0..8).expect_err("the bug is fixed");
+    assert_eq!(broken.promise, tandem_sim::Promise::LatestRead, "{broken}");
     Ok(())
 }
