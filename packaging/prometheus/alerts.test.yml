@@ -50,6 +50,18 @@ tests:
         exp_samples:
           - { labels: '{alertname="TandemHostDown"}', value: 1 }
 
+  - name: refused stamps warn until the array takes one
+    interval: 1m
+    input_series:
+      - { series: 'tandem_host_ready{host="h1"}', values: 1x30 }
+      - { series: 'tandem_disk_stamps_refused{host="h1",disk="a"}', values: 1x5 0x25 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="TandemStampsRefused"}', value: 1 }
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+
   - name: a host that cannot be scraped warns, but not within a reboot
     interval: 1m
     input_series:

@@ -19,6 +19,14 @@ groups:
           summary: "Data owned by {{ $labels.host }} has had too few copies for ten minutes"
           runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemrepairstalled
 
+      - alert: TandemStampsRefused
+        expr: tandem_disk_stamps_refused > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The array refuses the stamps of disk {{ $labels.disk }}, so a roll-back could go unnoticed"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemstampsrefused
+
       - alert: TandemDiskWaiting
         expr: max by (disk) (tandem_disk_state{state=~"waiting|recovering"})
         for: 30s

@@ -202,6 +202,11 @@ pub enum Rule {
     HandOverOnlyStamped,
     /// A read of the array waits for a read of the stamp, which may be up to a second older.
     StampBeforeMiss,
+    /// A write is answered on the array's word only once a counter has been raised on the volume, and then
+    /// in the owner's ledger.
+    CountBeforeAnswering,
+    /// A new claim asks the last owner for that counter.
+    AskLastOwnerForCounter,
     /// A claim that the array refuses, while it is the newest, is not followed by a higher one.
     NeverClimbFence,
     /// While a checkpoint is held, destage writes only the checkpoint's image.

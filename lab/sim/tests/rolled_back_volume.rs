@@ -144,8 +144,8 @@ fn writes_through_are_stamped_within_seconds_and_at_little_cost() -> Verdict {
         world.write(OWNER, DISK, 0..8)?;
         world.run_for(ms(95))?;
     }
-    let extra = world.totals().array_write_ops - before - 600;
-    assert!(extra <= 20, "{extra} writes of the superblock in a minute");
+    let extra = world.totals().array_write_ops - before - 2 * 600;
+    assert!(extra <= 20, "{extra} writes of the slots in a minute");
     world.snapshot_volume(DISK);
     world.write(OWNER, DISK, 0..8)?;
     world.run_for(secs(11))?;

@@ -55,6 +55,7 @@ const DISK_GAUGES: &[Metric<DiskFigures, Option<f64>>] = &[
     ("log_bytes", "The log above the watermark", |it| Some(it.log_bytes as f64)),
     ("underprotected_bytes", "Log with too few copies", |it| Some(underprotected_bytes(it)? as f64)),
     ("write_set_sound", "Whether all its write set answers", |it| Some(it.write_set_sound.into())),
+    ("stamps_refused", "Whether the array refuses its stamps", |it| Some(it.stamps_refused.into())),
     ("time_to_full_seconds", "When its writes will be slowed", |it| it.seconds_to_full),
     ("time_to_drain_seconds", "When it would be clean if writes stopped", |it| it.seconds_to_drain),
 ];

@@ -510,6 +510,9 @@ pub struct DiskFigures {
     /// Whether the write set, as the registry has it, is made of such hosts, and no other holder
     /// has begun to fall silent.
     pub write_set_sound: bool,
+    /// The array refuses to write the volume's stamp or counter, so a roll-back might not be noticed.
+    #[serde(default)]
+    pub stamps_refused: bool,
     /// Writes, trims and write-zeroes acknowledged.
     pub guest_writes: u64,
     /// Write requests sent to the array.

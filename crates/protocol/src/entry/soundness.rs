@@ -94,7 +94,7 @@ impl Entry {
         require(generation.0 <= MAX_COUNT, "generation")?;
         require(self.log.changes.max(self.log.opened_at) <= MAX_COUNT, "log version")?;
         require(self.era.max(floor.era) <= MAX_ERA, "era")?;
-        require(self.stamp.is_sound(), "stamp")
+        require(self.stamp.is_sound() && self.counter.is_none_or(|it| it.is_sound()), "stamp")
     }
 
     fn check_log(&self) -> Result<(), Unsound> {

@@ -25,7 +25,7 @@ use crate::node::Node;
 use crate::recovery::LedgerHealth;
 use crate::rules::{Rule, holds};
 use crate::task::{OnDrop, Signal};
-use crate::{Doubt, Entry, Era, FlashOp, Revision, Shard, Time, Urgency};
+use crate::{Doubt, Entry, Era, FlashOp, Revision, Shard, Stamp, Time, Urgency};
 
 const RETRY: Duration = Duration::from_millis(500);
 /// How long a host still says that it is full. A refusal ends as soon as the owner has chosen another mirror,
@@ -95,7 +95,7 @@ pub struct LedgerState {
     in_use: BTreeSet<DiskId>,
     /// Those that are watched for a peer's sake, and how many of its requests each is kept for.
     kept_for_peers: BTreeMap<DiskId, u32>,
-    /// Counts the writes that have succeeded.
+    /// Counts the writes that have made a new record durable.
     writes: u64,
     /// Counts the times that the ledger may have become able to take records that it had refused.
     reopenings: u64,
@@ -254,6 +254,19 @@ impl Ledger {
         });
     }
 
+    /// The highest counter that this host has raised on a disk's volume, as far as it remembers.
+    pub fn counter(&self, disk: DiskId) -> Option<Stamp> {
+        self.look(|table| table.counter(disk))
+    }
+
+    /// Notes a counter that a disk's volume has, and waits until that is durable, or will not be soon.
+    pub async fn record_counter(&self, disk: DiskId, counter: Stamp) {
+        let raise = |state: &mut LedgerState| state.table.as_mut()?.raise_counter(disk, counter);
+        let Some(serial) = self.change(raise) else { return };
+        let is_durable = || self.look(|table| Some(table.has_written(serial))) == Some(true);
+        self.changed.until(|| is_durable() || self.state().failing).await;
+    }
+
     /// Waits until a record that has been offered is durable, or will not be soon.
     pub async fn written(&self, record: &LedgerRecord) {
         let disk = record.entry.spec.id;
@@ -343,8 +356,8 @@ async fn write(node: &Rc<Node>) {
         }
     };
     let was_failing = ledger.change(|state| {
-        state.table.as_mut().expect("it has been read").finish_write(succeeded);
-        state.writes += u64::from(succeeded);
+        let has_news = state.table.as_mut().expect("it has been read").finish_write(succeeded);
+        state.writes += u64::from(has_news);
         state.reopenings += u64::from(succeeded && state.failing);
         std::mem::replace(&mut state.failing, !succeeded)
     });

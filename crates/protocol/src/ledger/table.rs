@@ -9,7 +9,7 @@ use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry};
 
 use super::LedgerRecord;
 use super::frame::Frame;
-use crate::{Doubt, Entry, Era, FlashOp};
+use crate::{Doubt, Entry, Era, FlashOp, Stamp};
 
 /// The disks that are in use leave no room for another record.
 #[derive(Debug, PartialEq, Eq)]
@@ -45,6 +45,27 @@ struct Row {
     durable: Option<Arc<LedgerRecord>>,
     /// The serial of the last frame before it changed, which orders evictions.
     changed_at: u64,
+    counter: Option<Counted>,
+}
+
+#[derive(Clone, Copy)]
+struct Counted {
+    counter: Stamp,
+    /// The serial of the first frame that has it.
+    serial: u64,
+}
+
+/// A record as it is stored, with the last counter that this host has raised on the disk's volume.
+#[derive(Serialize, Deserialize)]
+struct WithCounter<R> {
+    #[serde(flatten)]
+    record: R,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    counter: Option<Stamp>,
+}
+
+fn encode_row(record: &LedgerRecord, counted: Option<Counted>) -> Bytes {
+    encode(&WithCounter { record, counter: counted.map(|it| it.counter) })
 }
 
 struct Write {
@@ -101,8 +122,8 @@ impl Table {
         for (_, frame) in frames.range(snapshot.map_or(0, |(_, it)| it.serial)..).map(|it| it.1) {
             table.cluster = frame.cluster;
             for encoded in &frame.records {
-                if let Ok(record) = serde_json::from_slice::<LedgerRecord>(encoded) {
-                    newest.insert(record.entry.spec.id, (Arc::new(record), encoded, frame.serial));
+                if let Ok(it) = serde_json::from_slice::<WithCounter<LedgerRecord>>(encoded) {
+                    newest.insert(it.record.entry.spec.id, (it, encoded, frame.serial));
                 } else if let Ok(Freeze { frozen_until }) = serde_json::from_slice(encoded) {
                     table.frozen_until = frozen_until;
                 } else if let Ok(Departures { former_clusters }) = serde_json::from_slice(encoded) {
@@ -110,10 +131,12 @@ impl Table {
                 }
             }
         }
-        for (disk, (latest, encoded, changed_at)) in newest {
+        for (disk, (WithCounter { record, counter }, encoded, changed_at)) in newest {
+            let (latest, counter) =
+                (Arc::new(record), counter.map(|counter| Counted { counter, serial: 0 }));
             table.used_bytes += encoded.len() as u64;
             let (durable, encoded) = (Some(latest.clone()), encoded.clone());
-            table.rows.insert(disk, Row { latest, encoded, durable, changed_at });
+            table.rows.insert(disk, Row { latest, encoded, durable, changed_at, counter });
         }
         table
     }
@@ -124,7 +147,7 @@ impl Table {
         self.serial += 1 << 32;
         for row in self.rows.values_mut() {
             Arc::make_mut(&mut row.latest).owned = Epoch(0);
-            row.encoded = encode(&*row.latest);
+            row.encoded = encode_row(&row.latest, row.counter);
         }
         self.used_bytes = self.rows.values().map(|row| row.encoded.len() as u64).sum();
     }
@@ -221,7 +244,8 @@ impl Table {
         {
             Arc::make_mut(&mut record).note(doubt);
         }
-        let encoded = encode(&*record);
+        let counter = self.rows.get(&disk).and_then(|row| row.counter);
+        let encoded = encode_row(&record, counter);
         let old_bytes = self.rows.get(&disk).map_or(0, |row| row.encoded.len() as u64);
         // A half has room for three copies of a snapshot, so that one bad sector cannot spoil every
         // place for it. Disks that are here already may grow further than new ones are let in, since
@@ -241,9 +265,27 @@ impl Table {
         }
         self.used_bytes = self.used_bytes - old_bytes + encoded.len() as u64;
         let durable = self.rows.remove(&disk).and_then(|row| row.durable);
-        self.rows.insert(disk, Row { latest: record, encoded, durable, changed_at: self.serial });
+        let row = Row { latest: record, encoded, durable, changed_at: self.serial, counter };
+        self.rows.insert(disk, row);
         self.unwritten.insert(disk);
         Ok(())
+    }
+
+    pub fn counter(&self, disk: DiskId) -> Option<Stamp> {
+        Some(self.rows.get(&disk)?.counter?.counter)
+    }
+
+    /// Returns the serial of the frame that has this counter or a higher one, unless the disk has no
+    /// record here. A counter is so small that it needs no room of its own.
+    pub fn raise_counter(&mut self, disk: DiskId, counter: Stamp) -> Option<u64> {
+        let row = self.rows.get_mut(&disk)?;
+        if counter > row.counter.map(|it| it.counter).unwrap_or_default() {
+            row.counter = Some(Counted { counter, serial: self.serial + 1 });
+            let old = std::mem::replace(&mut row.encoded, encode_row(&row.latest, row.counter));
+            self.used_bytes = self.used_bytes - old.len() as u64 + row.encoded.len() as u64;
+            self.unwritten.insert(disk);
+        }
+        Some(row.counter?.serial)
     }
 
     /// A doubt goes last. Before it goes a disk that is detached or has no mirror, since fewer than
@@ -319,20 +361,26 @@ impl Table {
             .encode(self.flash, self.geometry.sector_bytes)
     }
 
-    pub fn finish_write(&mut self, succeeded: bool) {
+    /// Returns whether a record has become durable that was not.
+    pub fn finish_write(&mut self, succeeded: bool) -> bool {
         let Write { records, half, end } = self.in_flight.take().expect("a write was begun");
         self.tail = self.tail.and(Some(end)).filter(|_| succeeded);
         if succeeded {
             (self.half, self.retry_at, self.durable_serial) = (half, None, self.serial);
         }
+        let mut has_news = false;
         for record in records {
             let disk = record.entry.spec.id;
             match self.rows.get_mut(&disk) {
-                Some(row) if succeeded => row.durable = Some(record),
+                Some(row) if succeeded => {
+                    has_news |= row.durable.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &record));
+                    row.durable = Some(record);
+                }
                 Some(_) => drop(self.unwritten.insert(disk)),
                 None => {}
             }
         }
+        has_news
     }
 }
 
@@ -406,6 +454,25 @@ mod tests {
                 assert!(revision_on_flash(&region, *disk) >= Some(*revision));
             }
         }
+    }
+
+    #[test]
+    fn a_counter_never_falls_and_outlasts_new_records_and_a_restart() {
+        let mut region = blank();
+        let mut table = Table::load(FLASH, GEOMETRY, &region);
+        let [low, high] = [2, 3].map(|epoch| Stamp::first_of(Epoch(epoch)));
+        assert_eq!(table.raise_counter(DiskId(1), high), None);
+        table.put(record(1, 1), |_| true).unwrap();
+        write(&mut table, &mut region);
+
+        let serial = table.raise_counter(DiskId(1), high).unwrap();
+        assert_eq!(table.raise_counter(DiskId(1), low), Some(serial));
+        assert!(table.needs_write() && !table.has_written(serial));
+        table.put(record(1, 2), |_| true).unwrap();
+        write(&mut table, &mut region);
+        assert!(table.has_written(serial));
+        assert_eq!(Table::load(FLASH, GEOMETRY, &region).counter(DiskId(1)), Some(high));
+        assert_eq!(revision_on_flash(&region, 1), Some(2));
     }
 
     #[test]

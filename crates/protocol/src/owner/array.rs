@@ -270,6 +270,7 @@ impl Owner {
         {
             return;
         }
+        self.inherit_counter().await;
         array.checking.set(true);
         array.changed.notify();
         let sent = self.node.now();

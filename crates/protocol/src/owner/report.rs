@@ -177,6 +177,7 @@ impl Owner {
             dirty_bytes,
             dirty_zero_bytes: dirty.map(|(_, zeros)| zeros * SECTOR_BYTES),
             log_bytes,
+            stamps_refused: self.are_stamps_refused(),
             guest_writes: self.writes.borrow().admission.completed(),
             underprotected_bytes: exposed.map(|seqs| seqs.bytes()).sum(),
             write_set_sound: entry.write_set.iter().skip(1).all(sound)

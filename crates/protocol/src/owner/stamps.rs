@@ -133,6 +133,7 @@ impl Owner {
         let recorded = self.disk.update(|entry| {
             (entry.epoch == self.epoch).then_some(()).ok_or(Refusal::NotOwner)?;
             self.record_stamp(entry);
+            self.record_counter(entry);
             entry.rolled_back_to = self.rolled_back_to();
             if entry.checkpoint.is_some_and(|it| it.on_array) {
                 entry.break_checkpoint(Breakage::Rollback);
@@ -144,6 +145,11 @@ impl Owner {
             return;
         }
         self.end("its volume has gone back in time");
+    }
+
+    /// Whether writes go on unguarded, because the array refuses the stamp or the counter.
+    pub(super) fn are_stamps_refused(&self) -> bool {
+        self.stamping.stamps.borrow().is_refused() || self.counter.is_refused()
     }
 
     /// Why the volume is not used, if it has gone back in time.
@@ -280,6 +286,7 @@ impl Owner {
     /// Gives the next entry the volume's newest stamp.
     pub fn record_stamp(&self, entry: &mut Entry) {
         entry.stamp = entry.stamp.max(self.stamping.held());
+        entry.counter.take_if(|it| *it <= entry.stamp);
     }
 
     /// Waits until the registry has the newest stamp that has been written by now.

@@ -5,6 +5,8 @@
 //! the range, an *invalidation record* follows the write, and must commit before the write is
 //! acknowledged. While the index loads, the log may have something on any range that it does not know.
 //!
+//! Before either, the write is counted, so that a volume which loses it is noticed: see `super::counter`.
+//!
 //! If the array cannot write some sector, the data goes into the log after all, and stays dirty. The
 //! array's cache may show what it has failed to write, so that holds even where the write cannot be
 //! acknowledged from there: if this host died, its successor would read the write, and later lose it.
@@ -102,7 +104,11 @@ impl Owner {
     async fn write_in_place(&self, payload: Payload, priority: Priority, lock: &Lock) -> Stored {
         let write = payload.to_request(true);
         let (mut backoff, mut is_in_log) = (Backoff::default(), false);
-        while let Err(failure) = self.attempt_in_place(write.clone(), priority).await {
+        let attempt = async || {
+            self.attempt_in_place(write.clone(), priority).await?;
+            self.count_write(self.stamping.round()).await
+        };
+        while let Err(failure) = attempt().await {
             // The next try waits for the next fence, which backs off by itself.
             if failure == Failure::Disconnected {
                 continue;
@@ -136,7 +142,6 @@ impl Owner {
             lock.mark_stuck();
             self.back_off(&mut backoff).await;
         }
-        self.note_durable_write();
         Stored::InPlace
     }
 

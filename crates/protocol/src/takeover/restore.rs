@@ -37,7 +37,7 @@ pub async fn give_up_log(owner: &Rc<Owner>) {
         entry.skip(SKIP_AFTER_LOSS_SECTORS);
         entry.raise_watermark(entry.committed);
         (entry.stamp, entry.rolled_back_to) = (Stamp::default(), None);
-        entry.owes_stamp = false;
+        (entry.owes_stamp, entry.counter) = (false, None);
         entry.break_checkpoint(Breakage::Loss);
         entry.claim(owner.node.me.host);
         entry.note_force();

@@ -57,6 +57,17 @@ impl World {
         [&volume.visible, &volume.durable].iter().all(|it| self.superblock_on(disk, it) == found)
     }
 
+    /// Whether hosts must mend [`Self::slip_volume_back`] now. They need not if the array has refused to
+    /// write the superblock, or the volume is of another size than its entry says.
+    pub(crate) fn may_slip_back(&self, disk: DiskId) -> bool {
+        let Some(volume) = self.array.volumes.get(&disk) else { return false };
+        !self.needs_recovery()
+            && !self.suffers(Fault::VolumeRolledBack(disk))
+            && !volume.has_refused_superblock
+            && self.entry(disk).spec.journal_end() == volume.sectors * SECTOR_BYTES
+            && self.is_snapshot_recent(disk)
+    }
+
     /// Whether the volume durably has other data in these sectors than the snapshot.
     pub fn has_changed_since_snapshot(&self, disk: DiskId, sectors: Range<u64>) -> bool {
         let volume = &self.array.volumes[&disk];

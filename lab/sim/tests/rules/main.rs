@@ -207,6 +207,10 @@ needed! {
         HandOverOnlyStamped, a_volume_slips_back_at_a_handover => LatestRead;
     a_miss_is_read_from_a_volume_that_has_gone_back:
         StampBeforeMiss, a_volume_goes_back_under_its_sessions => LatestRead;
+    a_lost_write_through_goes_unnoticed:
+        CountBeforeAnswering, a_volume_loses_a_write_through_in_a_power_cut => LatestRead;
+    a_new_owner_overlooks_a_lost_write_through:
+        AskLastOwnerForCounter, a_volume_loses_a_write_through_at_a_handover => LatestRead;
     claims_climb_over_the_fence: NeverClimbFence, an_old_owner_finds_its_entry_restored => OneOwner;
     a_sweep_writes_past_a_checkpoint: DestageOnlyTheImage, random_run => Checkpoint;
     a_sweep_that_is_under_way_writes_past_a_checkpoint: EndPassAtCheckpoint, a_checkpoint_is_made_during_a_sweep => OneOwner;

@@ -1,8 +1,9 @@
 //! Stories in which a volume goes back in time, but not as far as its last stamp, or without breaking
 //! its sessions.
 
-use tandem_log::DiskId;
-use tandem_protocol::Command;
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::recovery::JournalSuperblock;
+use tandem_protocol::{Command, DiskState, Policy};
 use tandem_sim::{Ask, Fault, JOB, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
@@ -142,5 +143,136 @@ fn still_open_a_miss_is_wrong_for_a_second_after_a_rollback_under_its_session() 
     world.roll_back_under_sessions(DISK);
     let broken = world.read(HEIR, DISK, 0..8).expect_err("the bug is fixed");
     assert_eq!(broken.promise, tandem_sim::Promise::LatestRead, "{broken}");
+    Ok(())
+}
+
+fn writing_through() -> Layout {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].spec.policy = Policy::WriteThrough;
+    layout
+}
+
+fn written_through_since_snapshot(seed: u64) -> Verdict<World> {
+    let mut world = with_snapshot(writing_through(), seed)?;
+    world.write(OWNER, DISK, 0..8)?;
+    Ok(world)
+}
+
+/// A guest's read waits while the disk is stopped, and is answered once the right volume is back.
+fn stops_until_put_right(world: &mut World, node: Node) -> Verdict {
+    assert!(world.run_until(TIMEOUT, |world| Ok(world.connect(node, DISK).is_some()))?);
+    let read = world.ask(world.connect(node, DISK).expect("it is exported"), Ask::Read(0..8));
+    world.wait_for_rollback_alarm(DISK)?;
+    world.lift(Fault::VolumeRolledBack(DISK));
+    assert!(world.succeeds(read, TIMEOUT)?);
+    Ok(())
+}
+
+pub fn a_volume_loses_a_write_through_in_a_power_cut(seed: u64) -> Verdict {
+    let mut world = written_through_since_snapshot(seed)?;
+    (0..3).for_each(|node| world.inject_for(Fault::Down(Node(node)), ms(100)));
+    world.inject(Fault::VolumeRolledBack(DISK));
+    stops_until_put_right(&mut world, OWNER)
+}
+
+pub fn a_volume_loses_a_write_through_at_a_handover(seed: u64) -> Verdict {
+    let mut world = written_through_since_snapshot(seed)?;
+    world.require(HEIR, Command::PrepareMigration(DISK))?;
+    world.inject(Fault::ArrayStalls(OWNER));
+    world.inject(Fault::VolumeRolledBack(DISK));
+    world.command(HEIR, Command::FinishMigration(DISK));
+    world.run_for(secs(1))?;
+    stops_until_put_right(&mut world, HEIR)
+}
+
+#[test]
+fn a_lost_frame_of_the_journal_stops_the_disk() -> Verdict {
+    let mut world = with_snapshot(Layout::plain(3), 1)?;
+    world.inject(Fault::Isolated(OWNER));
+    world.write(OWNER, DISK, 0..8)?;
+    assert!(!world.has_changed_since_snapshot(DISK, 0..8), "it was not written through");
+    world.inject_for(Fault::Down(OWNER), ms(100));
+    world.lift(Fault::Isolated(OWNER));
+    world.inject(Fault::VolumeRolledBack(DISK));
+    stops_until_put_right(&mut world, OWNER)
+}
+
+#[test]
+fn a_disk_that_its_counter_has_stopped_stays_stopped_when_its_owner_dies() -> Verdict {
+    let mut world = written_through_since_snapshot(1)?;
+    world.inject(Fault::VolumeRolledBack(DISK));
+    world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Read(0..8));
+    world.wait_for_rollback_alarm(DISK)?;
+    world.run_for(secs(1))?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.command(HEIR, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(5))?;
+    stops_until_put_right(&mut world, HEIR)
+}
+
+#[test]
+fn no_ledger_stops_a_disk_for_a_write_through_that_a_restore_has_given_up() -> Verdict {
+    for accepted_at in [OWNER, HEIR] {
+        let mut world = written_through_since_snapshot(1)?;
+        world.inject(Fault::VolumeRolledBack(DISK));
+        world.accept_restore(accepted_at, DISK)?;
+        world.attach(OWNER, DISK)?;
+        world.read_back(OWNER, DISK)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_counter_that_cannot_be_written_is_reported_and_holds_no_write_back() -> Verdict {
+    let mut world = with_snapshot(writing_through(), 1)?;
+    let is_reported = |world: &mut World| -> Verdict<bool> {
+        let report = world.report(OWNER)?.expect("the owner runs");
+        Ok(report.disks[0].figures.as_ref().is_some_and(|it| it.stamps_refused))
+    };
+    let sector = JournalSuperblock::counter_sector(&world.entry(DISK).spec).start / SECTOR_BYTES;
+    world.spoil_sector(DISK, sector, Fault::UnwritableSectors(DISK));
+    world.write(OWNER, DISK, 0..8)?;
+    assert!(is_reported(&mut world)?);
+    world.heal();
+    world.run_for(secs(11))?;
+    world.write(OWNER, DISK, 0..8)?;
+    assert!(!is_reported(&mut world)?);
+    Ok(())
+}
+
+#[test]
+fn the_counter_is_written_only_once_an_upgrade_is_committed() -> Verdict {
+    let mut world = with_snapshot(Layout { format: 1, ..writing_through() }, 1)?;
+    world.write(OWNER, DISK, 0..8)?;
+    assert!(world.is_snapshot_recent(DISK));
+    world.commit_upgrade();
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 0..8)?;
+    assert!(!world.is_snapshot_recent(DISK));
+    Ok(())
+}
+
+#[test]
+fn writes_through_that_end_together_share_a_counter() -> Verdict {
+    let mut world = with_snapshot(writing_through(), 1)?;
+    let (guest, before) = (world.connect(OWNER, DISK).expect("it is attached"), world.totals());
+    let writes = Vec::from_iter((0..32).map(|at| world.ask(guest, Ask::Write(at * 8..at * 8 + 8))));
+    for write in writes {
+        assert!(world.succeeds(write, TIMEOUT)?);
+    }
+    let extra = world.totals().array_write_ops - before.array_write_ops - 32;
+    assert!((1..=3).contains(&extra), "{extra} writes of the counter");
+    Ok(())
+}
+
+/// Only the owner's ledger knew: see `journal/bugs/volume-goes-back-unnoticed.md`.
+#[test]
+fn still_open_a_recent_write_through_is_lost_unnoticed_together_with_its_owner() -> Verdict {
+    let mut world = written_through_since_snapshot(1)?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.inject(Fault::VolumeRolledBack(DISK));
+    let broken = world.attach(HEIR, DISK).expect_err("the bug is fixed");
+    assert_eq!(broken.promise, tandem_sim::Promise::LatestRead, "{broken}");
+    assert_ne!(world.state(DISK)?, Some(DiskState::Stopped));
     Ok(())
 }

@@ -1,0 +1,168 @@
+//! The counter, by which a login notices that its volume has lost a write-through or a journal frame.
+//!
+//! Such a write is answered on the array's word alone, long before the next stamp. So once it is durable,
+//! the owner raises a counter on the volume, then in its ledger, and only then answers. Writes that end
+//! together share one raise. A login that finds the volume behind a counter that it knows stops the disk.
+//! It knows its own host's ledger, the entry, and the ledger of the last owner if that answers.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use super::Owner;
+use super::array::Failure;
+use crate::message::{Reply, Request};
+use crate::rules::{Rule, holds};
+use crate::task::Window;
+use crate::volume::counter::CounterSector;
+use crate::volume::stamp::Round;
+use crate::volume::superblock::JournalSuperblock;
+use crate::{ArrayOp, Entry, Refusal, Stamp, Time, Token, Urgency};
+
+/// How often the array must fail a command on the sector before guests go on without it.
+const TRIES: u32 = 3;
+/// How long they then do so. Each failed write puts the writes beside it in doubt.
+const REFUSAL_PAUSE: Duration = Duration::from_secs(10);
+/// How long a new claim waits for the last owner's counter, if that host has answered its last pings.
+const LAST_OWNER_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// One claim's use of the counter's sector.
+pub struct Counter {
+    /// The highest that this claim has made durable.
+    raised: Cell<Stamp>,
+    /// What the last owner has said that it had.
+    inherited: Cell<Option<Stamp>>,
+    /// One write is in flight at a time, so the counter never falls.
+    writing: Window,
+    writes_begun: Cell<u64>,
+    /// The number of the last write that has succeeded.
+    last_written: Cell<u64>,
+    /// When the array last refused the sector, unless it has taken it since.
+    refused_at: Cell<Option<Time>>,
+}
+
+impl Default for Counter {
+    fn default() -> Self {
+        let (raised, inherited, writes_begun, last_written, refused_at) = Default::default();
+        Self { raised, inherited, writing: Window::new(1), writes_begun, last_written, refused_at }
+    }
+}
+
+impl Counter {
+    pub fn is_refused(&self) -> bool {
+        self.refused_at.get().is_some()
+    }
+}
+
+impl Owner {
+    /// Counts a write that has become durable in `round`, so that it can be answered. If this fails, the
+    /// session has broken and the volume may have lost that write, so it must be made again.
+    pub(super) async fn count_write(&self, round: Round) -> Result<(), Failure> {
+        self.note_durable_write();
+        if !self.node.has_second_format() || !holds(Rule::CountBeforeAnswering) {
+            return Ok(());
+        }
+        self.write_counter_sector().await?;
+        (self.stamping.round() == round).then_some(()).ok_or(Failure::Disconnected)?;
+        self.node.ledger.record_counter(self.disk.id, self.counter.raised.get()).await;
+        Ok(())
+    }
+
+    /// Returns once a write of the sector that began after this call is durable, or the array refuses it.
+    async fn write_counter_sector(&self) -> Result<(), Failure> {
+        let (counter, earlier) = (&self.counter, self.counter.writes_begun.get());
+        let _turn = counter.writing.take(1).await;
+        let is_paused =
+            counter.refused_at.get().is_some_and(|at| self.node.now() < at + REFUSAL_PAUSE);
+        if counter.last_written.get() > earlier || is_paused {
+            return Ok(());
+        }
+        let offset = JournalSuperblock::counter_sector(&self.entry().spec).start;
+        for _ in 0..TRIES {
+            self.fenced().await;
+            counter.writes_begun.update(|count| count + 1);
+            let sector = CounterSector { counter: self.stamping.issue(None) };
+            let data = sector.encode(self.disk.id);
+            match self.attempt(ArrayOp::Write { offset, data, durable: true }).await {
+                Ok(_) => {
+                    counter.raised.set(sector.counter);
+                    counter.last_written.set(counter.writes_begun.get());
+                    counter.refused_at.set(None);
+                    return Ok(());
+                }
+                Err(Failure::Disconnected) => return Err(Failure::Disconnected),
+                Err(Failure::Medium | Failure::Rejected) => {}
+            }
+        }
+        counter.refused_at.set(Some(self.node.now()));
+        Ok(())
+    }
+
+    /// What the sector holds, or `None` if damage hides that.
+    async fn read_counter_sector(&self, token: Token) -> Result<Option<CounterSector>, Failure> {
+        let at = JournalSuperblock::counter_sector(&self.entry().spec);
+        let read = ArrayOp::Read { offset: at.start, len: at.end - at.start };
+        for _ in 0..TRIES {
+            match self.attempt_under(token, read.clone()).await {
+                Err(Failure::Medium) => {}
+                result => return Ok(CounterSector::decode(&result?, self.disk.id)),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Asks the host that last served the disk how far it has counted. That host is fenced by now.
+    pub(super) async fn inherit_counter(&self) {
+        if self.counter.inherited.get().is_some() || !holds(Rule::AskLastOwnerForCounter) {
+            return;
+        }
+        let (node, mut counter) = (&self.node, Stamp::default());
+        let last = self.warm_source.get().or(self.entry().owner.map(|it| it.host));
+        let answers = |host: &_| *host != node.me.host && node.fleet.borrow().is_prompt(*host);
+        if let Some(host) = last.filter(answers).filter(|_| node.has_second_format()) {
+            let call =
+                node.call(host, Urgency::Guest, LAST_OWNER_TIMEOUT, self.disk.id, Request::Counter);
+            if let Some(Reply::Counter(theirs)) = call.await.map(|it| it.reply)
+                && theirs.is_sound()
+                && theirs.epoch() < self.epoch
+            {
+                counter = theirs;
+            }
+        }
+        self.counter.inherited.set(Some(counter));
+    }
+
+    /// The highest counter that the volume is known to have had.
+    pub(super) fn known_counter(&self) -> Stamp {
+        let entry = self.entry();
+        // Accepting a restore closes the epoch and clears the entry's stamp, but no ledger's counter.
+        let still_counts = |it: &Stamp| {
+            entry.stamp != Stamp::default() || entry.owner.is_some_and(|o| o.epoch == it.epoch())
+        };
+        let remembered = [self.node.ledger.counter(self.disk.id), self.counter.inherited.get()];
+        let others = remembered.into_iter().flatten().filter(still_counts).chain(entry.counter);
+        others.fold(self.counter.raised.get(), Stamp::max)
+    }
+
+    /// Refuses a volume that is from before a counter which it was `known` to have when `superblock` was
+    /// read. A later stamp vouches for the same writes.
+    pub(super) async fn check_counter(
+        &self,
+        token: Token,
+        superblock: &JournalSuperblock,
+        known: Stamp,
+    ) -> Result<Result<(), Refusal>, Failure> {
+        let entry = self.entry();
+        let stamp = superblock.stamp(&entry.spec).unwrap_or(entry.stamp);
+        if known <= stamp {
+            return Ok(Ok(()));
+        }
+        let found = self.read_counter_sector(token).await?.map(|it| it.counter.max(stamp));
+        let behind = found.filter(|found| *found < known);
+        Ok(behind.map_or(Ok(()), |found| Err(Refusal::VolumeRolledBack { found, known })))
+    }
+
+    /// Leaves the counter to the next claim, which may be another host's.
+    pub(super) fn record_counter(&self, entry: &mut Entry) {
+        entry.counter = Some(self.known_counter()).filter(|it| *it > entry.stamp);
+    }
+}
