@@ -207,6 +207,9 @@ pub enum Rule {
     CountBeforeAnswering,
     /// A new claim asks the last owner for that counter.
     AskLastOwnerForCounter,
+    /// On a LUN, a write-through's range is listed on the volume first. The next owner rewrites a listed
+    /// range before it is read.
+    ListBeforeWritingThrough,
     /// A claim that the array refuses, while it is the newest, is not followed by a higher one.
     NeverClimbFence,
     /// While a checkpoint is held, destage writes only the checkpoint's image.

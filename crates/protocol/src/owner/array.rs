@@ -274,8 +274,10 @@ impl Owner {
         array.checking.set(true);
         array.changed.notify();
         let sent = self.node.now();
-        array.fenced.set(self.check_volume(token).await);
-        if array.fenced.get() {
+        let is_usable =
+            self.check_volume(token).await && self.inherit_unfinished_writes(token).await.is_ok();
+        array.fenced.set(is_usable);
+        if is_usable {
             self.stamping.note_check(sent);
         }
         array.checking.set(false);

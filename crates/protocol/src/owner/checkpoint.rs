@@ -102,6 +102,8 @@ impl Owner {
         seconds: u64,
         job: JobName,
     ) -> Result<Checkpoint, Refusal> {
+        // An image leaves to the array what the log lacks.
+        self.unfinished.settled().await;
         // One may be on its way into the entry, or out of it.
         let is_settled = || self.image().is_some() == self.entry().held_checkpoint().is_some();
         self.changed.until(is_settled).await;

@@ -68,7 +68,7 @@ impl Owner {
     }
 
     /// Returns once a write of the sector that began after this call is durable, or the array refuses it.
-    async fn write_counter_sector(&self) -> Result<(), Failure> {
+    pub(super) async fn write_counter_sector(&self) -> Result<(), Failure> {
         let (counter, earlier) = (&self.counter, self.counter.writes_begun.get());
         let _turn = counter.writing.take(1).await;
         let is_paused =
@@ -80,7 +80,10 @@ impl Owner {
         for _ in 0..TRIES {
             self.fenced().await;
             counter.writes_begun.update(|count| count + 1);
-            let sector = CounterSector { counter: self.stamping.issue(None) };
+            let sector = CounterSector {
+                counter: self.stamping.issue(None),
+                unfinished: self.unfinished.list(),
+            };
             let data = sector.encode(self.disk.id);
             match self.attempt(ArrayOp::Write { offset, data, durable: true }).await {
                 Ok(_) => {
@@ -98,7 +101,10 @@ impl Owner {
     }
 
     /// What the sector holds, or `None` if damage hides that.
-    async fn read_counter_sector(&self, token: Token) -> Result<Option<CounterSector>, Failure> {
+    pub(super) async fn read_counter_sector(
+        &self,
+        token: Token,
+    ) -> Result<Option<CounterSector>, Failure> {
         let at = JournalSuperblock::counter_sector(&self.entry().spec);
         let read = ArrayOp::Read { offset: at.start, len: at.end - at.start };
         for _ in 0..TRIES {

@@ -153,6 +153,7 @@ impl Owner {
         let is_possible = self.node.tuning.get().fetch_ahead
             && !beyond.is_empty()
             && self.may_fill()
+            && !self.unfinished.overlaps(&beyond)
             && self.array.misses.ahead.borrow().len() < MOST_FETCHES_AHEAD
             && self.index.borrow().look_up(&beyond).is_ok()
             // The read holds a lock already, so a wait for another could deadlock with a write-through.

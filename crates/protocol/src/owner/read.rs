@@ -118,6 +118,7 @@ impl Owner {
         let (stream, urgency) = (self.clean.stream_for(&range), read_urgency(&range));
         self.index_knows(&range).await;
         self.await_restore(&range).await;
+        self.await_unfinished_writes(&range).await;
         self.progress.until(|| !self.is_in_doubt(&range)).await;
         let arrived = self.ask_for_lease();
         let (mut data, mut any_missed) = (ReadData::default(), false);

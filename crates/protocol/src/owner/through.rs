@@ -10,6 +10,7 @@
 //! If the array cannot write some sector, the data goes into the log after all, and stays dirty. The
 //! array's cache may show what it has failed to write, so that holds even where the write cannot be
 //! acknowledged from there: if this host died, its successor would read the write, and later lose it.
+//! `super::unfinished` covers a host that dies before it has logged the write.
 //! A write that the array refuses, as when its pool is full, goes into the log once write-back works again.
 
 use std::ops::Range;
@@ -104,8 +105,13 @@ impl Owner {
     async fn write_in_place(&self, payload: Payload, priority: Priority, lock: &Lock) -> Stored {
         let write = payload.to_request(true);
         let (mut backoff, mut is_in_log) = (Backoff::default(), false);
-        let attempt = async || {
+        let mut listed = None;
+        let mut attempt = async || {
+            // It keeps its old place in the list until it has a new one, unless others need the room.
+            listed.take_if(|_| self.unfinished.is_crowded());
+            listed = self.list_write_through(&payload.range).await?;
             self.attempt_in_place(write.clone(), priority).await?;
+            listed = None;
             self.count_write(self.stamping.round()).await
         };
         while let Err(failure) = attempt().await {

@@ -11,6 +11,7 @@ mod saved_cache;
 mod short_rollbacks;
 mod stories;
 mod tickets;
+mod unfinished_writes;
 mod witnesses;
 
 use damaged_flash::*;
@@ -23,6 +24,7 @@ use stories::*;
 use tandem_protocol::rules::{Rule, waive};
 use tandem_sim::{Promise, Verdict};
 use tickets::*;
+use unfinished_writes::*;
 use witnesses::*;
 
 /// The search ends at the first catch, so this only needs to be generous.
@@ -71,6 +73,8 @@ needed! {
         RecordIdleCommitPoint, an_idle_disks_last_record_rots => LatestRead;
     a_failed_write_is_read_and_then_gone:
         LogFailedWrite, a_failed_write_through_outlives_its_owner => LatestRead;
+    a_write_that_failed_unheard_is_read_and_then_gone:
+        ListBeforeWritingThrough, an_owner_dies_before_its_write_through_fails => LatestRead;
     a_dropped_mirror_that_counts_loses_writes: StopCountingFirst, a_drop_lands_late => LatestRead;
     an_unlisted_mirror_that_counts_loses_writes:
         ListBeforeCounting, a_listing_never_lands => LatestRead;

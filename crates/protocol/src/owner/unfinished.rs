@@ -1,0 +1,170 @@
+//! Write-throughs that their owner did not live to finish.
+//!
+//! A target with a page cache keeps showing a write that its drive has failed, and reports the failure
+//! only once. If the owner dies before it has logged that write, the next one would read it, and later
+//! read the data from before it. So on a LUN, a write-through's range is listed in the counter's sector
+//! before the write is sent. The next claim reads each listed range and writes the same bytes back, or
+//! logs them if that fails. That changes nothing that a guest could see, so a stale list does no harm.
+//!
+//! Only reads of those ranges wait for it. The rest is done in the background, and stays listed till then.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use tandem_log::record::{Kind, MAX_DATA_SECTORS, SECTOR_LIMIT};
+use tandem_log::{SECTOR_BYTES, Sector, Span};
+
+use super::Owner;
+use super::array::{Backoff, Failure};
+use super::locks::Mode;
+use super::payload::Payload;
+use crate::rules::{Rule, holds};
+use crate::task::{OnDrop, Signal};
+use crate::volume::unfinished::Unfinished;
+use crate::write::cut;
+use crate::{ArrayOp, Token, Urgency};
+
+/// One claim's list of unfinished write-throughs.
+#[derive(Default)]
+pub struct UnfinishedWrites {
+    list: RefCell<Unfinished>,
+    changed: Signal,
+}
+
+impl UnfinishedWrites {
+    pub fn list(&self) -> Vec<Range<Sector>> {
+        self.list.borrow().list()
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.list.borrow().is_crowded()
+    }
+
+    /// Whether the array may show, somewhere in a range, a write that it has failed.
+    pub fn overlaps(&self, range: &Range<Sector>) -> bool {
+        self.list.borrow().in_doubt(range).next().is_some()
+    }
+
+    /// Waits until all that the claim has inherited is rewritten.
+    pub async fn settled(&self) {
+        self.changed.until(|| self.list.borrow().is_settled()).await;
+    }
+}
+
+impl Owner {
+    fn lists_write_throughs(&self) -> bool {
+        self.entry.borrow().spec.volume.is_lun() && holds(Rule::ListBeforeWritingThrough)
+    }
+
+    /// Puts a range in the list on the volume. It stays there for as long as the result lives.
+    pub(super) async fn list_write_through(
+        &self,
+        range: &Range<Sector>,
+    ) -> Result<Option<impl Sized + use<'_>>, Failure> {
+        if !self.lists_write_throughs() || !self.node.has_second_format() {
+            return Ok(None);
+        }
+        let (UnfinishedWrites { list, changed }, mut key) = (&self.unfinished, None);
+        let add = || {
+            key = list.borrow_mut().add(range.clone());
+            key.is_some()
+        };
+        changed.until(add).await;
+        let listed = OnDrop(move || {
+            list.borrow_mut().remove(key.expect("the range was added"));
+            changed.notify();
+        });
+        self.write_counter_sector().await.map(|()| Some(listed))
+    }
+
+    /// For a claim's first login: takes over the list that the volume has.
+    pub(super) async fn inherit_unfinished_writes(&self, token: Token) -> Result<(), Failure> {
+        if self.lists_write_throughs() && !self.unfinished.list.borrow().has_inherited() {
+            let found = self.read_counter_sector(token).await?.unwrap_or_default();
+            let end = Sector(self.entry().spec.size_bytes / SECTOR_BYTES);
+            self.unfinished.list.borrow_mut().inherit(&found.unfinished, end);
+        }
+        Ok(())
+    }
+
+    fn first_in_doubt(&self, range: &Range<Sector>) -> Option<Range<Sector>> {
+        let first = self.unfinished.list.borrow().in_doubt(range).next()?;
+        cut(first, MAX_DATA_SECTORS).next()
+    }
+
+    /// Rewrites all that the claim has inherited, in turn with destage.
+    pub(super) async fn rewrite_unfinished_writes(self: Rc<Self>) {
+        while let Some(range) = self.first_in_doubt(&(Sector(0)..SECTOR_LIMIT)) {
+            let permit = self.array_turn().await;
+            self.on_permit(permit, self.rewrite(range)).await;
+        }
+    }
+
+    /// Returns once the array's word on a range will not change by itself.
+    pub(super) async fn await_unfinished_writes(self: &Rc<Self>, range: &Range<Sector>) {
+        let in_doubt: Vec<_> = self.unfinished.list.borrow().in_doubt(range).collect();
+        for part in in_doubt.into_iter().flat_map(|it| cut(it, MAX_DATA_SECTORS)) {
+            // A read may be dropped, and a write that is dropped costs its connection.
+            self.spawn(Urgency::GuestBulk, async |owner| owner.rewrite(part).await);
+        }
+        self.unfinished.changed.until(|| !self.unfinished.overlaps(range)).await;
+    }
+
+    async fn rewrite(self: &Rc<Self>, whole: Range<Sector>) {
+        let mut backoff = Backoff::default();
+        self.index_knows(&whole).await;
+        while self.unfinished.overlaps(&whole) {
+            self.changed.until(|| self.takes_writes()).await;
+            self.fenced().await;
+            let lock = self.lock(whole.clone(), Mode::Exclusive).await;
+            let Some(range) = self.first_in_doubt(&whole).filter(|_| self.takes_writes()) else {
+                continue;
+            };
+            let part = self.parts(&range).swap_remove(0);
+            // What the index has was, or will be, destaged after the unfinished write.
+            let settled = match part.version {
+                Some(_) => Some(part.range),
+                None => self.rewrite_start_of(part.range).await,
+            };
+            drop(lock);
+            match settled {
+                Some(range) => self.unfinished.list.borrow_mut().settle(range),
+                None => self.back_off(&mut backoff).await,
+            }
+            self.unfinished.changed.notify();
+        }
+    }
+
+    /// Tries once. Returns the part of the range that needs no more. The caller has locked it.
+    async fn rewrite_start_of(&self, mut range: Range<Sector>) -> Option<Range<Sector>> {
+        let data = loop {
+            match self.attempt(ArrayOp::read(&range)).await {
+                Ok((data, _)) => break data,
+                // The array shows nothing there, so a guest's read fails.
+                Err(Failure::Medium) if range.sectors() == 1 => return Some(range),
+                Err(Failure::Medium) => range.end = range.start + range.sectors() / 2,
+                Err(Failure::Disconnected | Failure::Rejected) => return None,
+            }
+        };
+        // Zeros may be an unfinished trim's, which must not be allocated.
+        let payload = match data.iter().all(|byte| *byte == 0) {
+            true => Payload { range: range.clone(), kind: Kind::Zero, data: Default::default() },
+            false => Payload { range: range.clone(), kind: Kind::Data, data },
+        };
+        let has_room = match self.attempt(payload.to_request(true)).await {
+            Ok(_) => return self.count_write(self.stamping.round()).await.ok().map(|()| range),
+            Err(Failure::Disconnected) => false,
+            Err(Failure::Medium) => self.can_commit(),
+            // An array that refuses the write would refuse the journal's too.
+            Err(Failure::Rejected) => self.write_path().check_write_back().is_ok(),
+        };
+        // The copy must not follow a guest's newer write.
+        let is_newest = !self.is_being_logged(&range)
+            && self.parts(&range).iter().all(|it| it.version.is_none());
+        let may_append = self.takes_writes() && self.write_path().has_room_to_append();
+        (has_room && is_newest && may_append).then_some(())?;
+        self.log_and_commit(payload).await;
+        Some(range)
+    }
+}
