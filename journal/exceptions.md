@@ -7,7 +7,7 @@ one of the [known issues](../docs/known-issues.md), with a script in `lab/known-
 | --- | --- | --- | --- |
 | X1 | Every copy is lost, perhaps unnoticed. | no fix | No copy is left to serve. Rot in an idle disk's last record is now noticed: `a_rotted_last_record_is_not_missed`. The last seconds' loss [leaves no trace](bugs/erasure-in-the-middle-passes-for-intact.md#what-is-left-and-why): `small_erasure_hides_last_write`. |
 | X2 | A sync lies, or the array rots. | no fix | A false sync looks like a true one until the data is gone. Checksums could show rot, but not mend it. The volume is a plain image that others may write while it is detached, so Tandem keeps none. That is a choice, and no test shows it. |
-| X3, X4 | A volume goes back by little, or under its sessions. | open | `volume_goes_back_unnoticed`. A stamp for each write-through and a look at it after each miss [were tried](bugs/volume-goes-back-unnoticed.md). Those writes then stop while etcd is away, and a restore that is under way is still not seen. The writes [just before a restart](bugs/last-writes-never-stamped.md) now get a stamp. A superblock that cannot be read [is no evidence](bugs/rolled-back-volume-opens-again.md). |
+| X3, X4 | A volume goes back by little, or under its sessions. | narrowed | Lost destage is repeated, a lost write-through stops the disk, and misses check the stamp. [What is left](bugs/volume-goes-back-unnoticed.md#what-is-left-and-why) needs a dead owner too, or sessions that stay up. The writes [just before a restart](bugs/last-writes-never-stamped.md) now get a stamp. A superblock that cannot be read [is no evidence](bugs/rolled-back-volume-opens-again.md). |
 | X5 | A restored etcd is believed. | mostly fixed | `a_replaced_owner_serves_with_a_new_mirror`, `a_restored_entry_does_not_pass_for_at_rest_while_the_hosts_that_know_are_down`. Open: `dropped_mirror_opens_restored_entry`, whose fix [was undone](bugs/second-history-goes-unreported.md), `failover_omits_disk_of_restored_etcd`, and the cases in which a second history goes unreported or mixes with the first. [A snapshot of a later era](bugs/snapshot-of-a-later-era.md) has an account of its own. |
 | X6 | `disk add` misses a journal. | mostly fixed | `a_forgotten_disk_of_an_odd_size_is_noticed_and_brought_back`. [What is left](bugs/add-misses-journal-after-small-resize.md) is a disk that 0.2.0 laid out: `add_misses_journal_of_earlier_release`. |
 | X7 | A fence token is used twice. | fixed | It [can do no harm to data](bugs/fence-token-used-twice.md): `a_displaced_daemon_does_not_take_its_twins_opening_for_its_own`. A stop is open: `still_open_a_host_that_was_named_as_gone…`. |

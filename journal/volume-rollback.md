@@ -56,10 +56,10 @@ Holding the watermark back for a stamp had a defect, which two of 400,000 seeds 
 holders that had nothing above it. That compare-and-swap failed, a stamp fell due, and the next entry had the old watermark without those holders. The data was on the array, but a
 takeover could not know that, and said `lost`. A claim's proposals now never fall.
 
-## What it cannot see
+## What it could not see
 
-A roll-back to a moment after the last stamp loses the writes since then, unnoticed. A roll-back that breaks no connection is noticed only at the
-next write of the superblock, and reads until then may be wrong.
+A roll-back to a moment after the last stamp lost the writes since then, unnoticed. One that broke no connection was noticed only at the next write of the superblock.
+[Both were narrowed later](bugs/volume-goes-back-unnoticed.md), and the watermark now always waits for a stamp.
 
 ## How it is tested
 

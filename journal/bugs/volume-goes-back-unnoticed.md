@@ -1,16 +1,18 @@
 # A volume that goes back by little, or under its sessions, is not noticed
 
+**It is narrowed.** [Two cases are left](#what-is-left-and-why).
+
 ## How it showed
 
-`lab/known-issues/volume_goes_back_unnoticed.py` puts a volume back under an attached disk, once to a moment after its last stamp, and once without breaking a session. Each time the guest reads older data.
+A script put a volume back under an attached disk, once to a moment after its last stamp, and once without breaking a session. Each time the guest reads older data.
 
 The documents admitted it at eb67427 ([X3 and X4](../exceptions.md)); who first found it was not recorded.
 
 ## Cause
 
-A stamp follows writes by up to `stamp_interval`, and is read only at a login and before the next stamp.
+A stamp followed writes by up to `stamp_interval`, and was read only at a login and before the next stamp.
 
-## The attempt
+## The first attempt
 
 A scratch build answered a write-through only once a stamp for it was in etcd, and read the superblock after each read of the array. The script then no longer showed its bug. These are the medians of one request at a time
 over NBD, in three runs each, with the test array on a busy machine.
@@ -24,15 +26,67 @@ over NBD, in three runs each, with the test array on a busy machine.
 
 It was not kept, for the last two rows. Its third part, a stamp before any record is freed, had [already missed the storms' goals](../volume-rollback.md#what-it-costs).
 
-## Why no stamp can do
+That attempt ended in an argument that no stamp can do: something off the volume must record each write-through before it is answered, and neither a mirror nor etcd may be
+needed for that. It overlooked the owner's own ledger, which is enough unless the owner is lost too. It also treated destage like a write-through, although the log still has that data.
 
-**Going back by little.** Take a write that is acknowledged from the array, and let its owner die. In one run the volume then goes back to just before that write. In another the write was never sent. The next owner finds the same volume in both, and in the second it must serve it.
-So before each such answer, something that is not on the volume must have recorded the write, and must outlive the owner. That leaves a mirror or etcd. But a write goes through just when no mirror takes it, which is promise 4, and running disks are promised to go on writing while etcd is away.
-A fix must give up one of those.
+## Fix
 
-**Going back under a session.** An array need not put a volume back at one instant. While it has restored a block and not yet the superblock, every stamp is in order, and the block is old. Only a checksum of each block, kept off the volume, could show that.
-It would need two copies and would have to be read for each miss, for all of a disk and not only for what is cached. That is another kind of storage system.
+| rule | what it does |
+| --- | --- |
+| `StampBeforeWatermark` | The watermark passes only what a stamp covers, so a takeover replays the rest. |
+| `RepeatUnstampedDestage` | When a session breaks, what was destaged since the last stamp is dirty again. A stamp, a write or a miss that spans the break counts for nothing. |
+| `HandOverOnlyStamped` | A migration's source does the same when a destination begins to follow it, and from then on stamps before it calls anything clean. |
+| `StampBeforeMiss` | A miss waits for a read of the superblock that is at most a second older. |
+| `CountBeforeAnswering` | After a write-through or a frame of the journal, the owner raises a counter on the volume, then in its ledger, and then answers. If the session breaks in between, the write is made again. |
+| `AskLastOwnerForCounter` | A new claim asks the last owner for its counter. An epoch that closes, and a disk that stops, leave it in the entry. |
 
-## What to do instead
+| choice | instead of | why |
+| --- | --- | --- |
+| Repeat what no stamp covers | starting again from the watermark | One sweep of a large log takes hours, and the watermark stands still meanwhile. Each broken session would have undone all of it. The list of unstamped writes has about 4,096 ranges at most. |
+| Mark data clean at the flush, and dirty again at a break | keeping it dirty until the stamp | Every sweep would walk past all that waits for a stamp, and the dirty bytes would fall in steps of 10 s. Not built. |
+| The counter is a stamp | a series of its own | Any later stamp then vouches for it. So a resize need not carry it over, and a login reads its sector only if a write-through came after the last stamp. |
+| The counter comes before the invalidation record | one raise for both | With the record committed and the write lost, the older record would be gone too. An overwrite without mirrors pays for two raises. |
+| Three refusals, and then the disk goes on with an alert | one refusal | A passing error let the watermark go on without a stamp. |
 
-Drain a disk before a planned fail-over of the array, and detach it before a restore.
+### When to stamp
+
+The debt storm (`tandem-lab sim --storm debt --hosts 6`) has 60 MB of flash a host, so it magnifies each stamp. Its goal is at most 1.25 times the fewest operations to drain.
+These are single runs of seed 1, which are exact.
+
+| a sweep is stamped at once | operations to drain | writes a second when full | outcome |
+| --- | --- | --- | --- |
+| never: the watermark does not wait | 1.16 | 1,721 | before |
+| from 55% full, if that frees a 16th of the disk's share | 1.29 | 1,340 | missed |
+| the same with an 8th, or 64 writes | 1.32 | 1,395 | missed |
+| from 80% full, with eight sets of thresholds | 1.32 to 1.42 | 1,126 to 1,566 | missed, and six of them stalled a disk for over a second |
+| from 80%, if a 20th of the host's flash waits and the disk has more of that than the mean; sweeps ignore what waits | 1.20 | 1,367 | three tests of the throttle failed, since space came back in lumps |
+| the same with a 100th | 1.19 | 1,338 | two of them failed |
+| **the same with a 50th, and from 55% for any sweep of 64 writes** | 1.20 | 1,335 | all goals and tests met |
+
+The wrong guess was that the stamps themselves cost the operations, and stamping less made it worse. Flash that waited for a stamp still counted as short, so sweeps stayed
+short and merged less. They now leave that part out. No threshold brought back the rate of a full cache in this storm, and the cause of that loss was not found.
+
+Two more things showed. The storms stretch `stamp_interval` to hours, and a host goes on believing that the array is busy once it has stopped writing. So a disk that had destaged everything kept its
+log. It now gets its stamp after 10 quiet seconds, whatever the interval. And a drain's stamp now comes before its watermark, so the superblock no longer showed a drained disk as drained.
+A drain ends with a second stamp for that.
+
+## Cost
+
+COSTS
+
+## Test
+
+`lab/sim/tests/rules/short_rollbacks.rs` has a story for each rule, which fails without it. Random runs now also put volumes back for good, to any copy that has the same superblock, and every promise must hold.
+`a_write_through_that_its_volume_has_lost_stops_the_disk` and `a_miss_notices_a_volume_that_has_gone_back_under_its_session` in `lab/e2e/tests/rollbacks.rs` play the script's two cases on real processes.
+
+## What is left, and why
+
+**A volume loses a write-through from after its last stamp, and the owner does not answer the next one.** Only that owner's ledger knew of the write. In one run the volume goes back to just before it, and in another it was
+never sent. The next owner finds the same volume in both, and in the second it must serve it. Another witness would be a mirror or etcd, but a write goes through just when no mirror takes it, and disks are promised to go on while
+etcd is away. An owner that restarts with its flash does notice. The test is `still_open_a_recent_write_through_is_lost_unnoticed_together_with_its_owner`.
+
+**A volume goes back under live sessions.** Misses can be wrong until its stamp has gone back, and for a second more. A read of the stamp for each miss would double the array's reads, and still not close it: an array need not put a volume back
+at one instant, and while it has restored a block and not yet the superblock, every stamp is in order. If the copy is from after the last stamp, no stamp goes back at all, and what was written since can be lost. Only a checksum of each
+block, kept off the volume, could show those. The test is `still_open_a_miss_is_wrong_for_a_second_after_a_rollback_under_its_session`.
+
+A sector that the array refuses to write or cannot read is no evidence either. The first raises `TandemStampsRefused`. The counter is written only once the upgrade to format 2 is committed.
