@@ -41,7 +41,7 @@ It needs format 2, and a counter's sector that can be written and read.
 ## Test
 
 `a_failed_write_is_read_and_then_gone` and `a_write_that_failed_unheard_is_read_and_then_gone` in `lab/sim/tests/rules`, and the other stories in `unfinished_writes.rs` there.
-SCRIPT
+A script on tgt over a loop device killed the host while the drive still had the write. With 0.3.0 the next guest read the new data and then the old. With the fix it read the same data twice, and the script is deleted.
 
 ## Cost
 

@@ -38,7 +38,7 @@ pub const CACHE_SAVE_LIMIT: Duration = Duration::from_millis(2500);
 pub const CACHE_SYNC_LIMIT: Duration = Duration::from_millis(500);
 /// How long it tries, beside those, to stamp the last writes on each volume.
 pub const LAST_STAMP_LIMIT: Duration = Duration::from_secs(1);
-/// How much older than a read of the array the last read of the volume's stamp may be.
+/// How much older than a miss the last read of the stamp may be, unless `stamp_interval` is longer than 10 s.
 pub const STAMP_READ_LASTS: Duration = Duration::from_secs(1);
 
 const _: () = assert!(

@@ -94,7 +94,7 @@ impl Turn {
     }
 
     /// Puts the disk as far back as so many permits would.
-    fn charge(&self, permits: f64, weight: u64) {
+    pub fn charge(&self, permits: f64, weight: u64) {
         self.0.place.update(|place| place + (permits * Self::cost(weight) as f64) as u64);
     }
 

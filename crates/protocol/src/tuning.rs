@@ -59,7 +59,8 @@ pub struct Tuning {
     #[serde(with = "time")]
     pub array_deadline: Duration,
     /// How long data on a volume may wait for the stamp that would show a roll-back past it. A stamp
-    /// costs two writes and two reads.
+    /// costs two writes and two reads. A miss checks the stamp if that was last done over a tenth of this ago,
+    /// and over a second ago.
     #[serde(with = "time")]
     pub stamp_interval: Duration,
     /// Flash is named as a cause of slowness when even its quickest write takes this long.

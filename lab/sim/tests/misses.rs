@@ -77,7 +77,8 @@ fn array_reads_in_a_second(world: &mut World) -> Verdict<u64> {
 #[test]
 fn a_miss_brings_the_rest_of_its_operation_and_reads_that_come_meanwhile_wait_for_it() -> Verdict {
     let mut world = attached(1, 1000)?;
-    assert_eq!(cost_of(&mut world, (7..7 + 64).step_by(8), 8)?, 1);
+    // The second operation reads the stamp, which is good for a second.
+    assert_eq!(cost_of(&mut world, (7..7 + 64).step_by(8), 8)?, 2);
     assert_eq!(cost_of(&mut world, (7..7 + 128).step_by(8), 8)?, 0);
     assert_eq!(cost_of(&mut world, [7 + 128].into_iter(), 8)?, 1);
     Ok(())

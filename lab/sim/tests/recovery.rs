@@ -272,6 +272,8 @@ fn a_host_serves_an_attach_although_its_last_attachment_is_forgotten_by_all() ->
     }
     (0..3).for_each(|node| world.inject(Fault::Wiped(Node(node))));
     world.inject(Fault::RegistryRestored);
+    // A write of the superblock that is still on its way would land once the sectors are mended.
+    world.run_for(secs(60))?;
     world.heal();
     world.run_for(secs(1))?;
     world.recover(true)?;

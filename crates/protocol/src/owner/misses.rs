@@ -4,7 +4,7 @@
 //! far as its last operation reaches, and a miss that such a fetch will cover waits for that.
 //!
 //! A miss also waits for a read of the volume's stamp, which may be up to a second older. Both reads are
-//! sent together.
+//! sent together, unless the miss needs a permit.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, maybe_done};
 use tandem_log::index::Version;
 use tandem_log::{SECTOR_BYTES, Sector, Span};
 
@@ -39,6 +39,8 @@ pub struct Misses {
     /// They wait for this before they are sent, and so before their deadline starts.
     window: Window,
     demand: MissDemand,
+    /// The last one needed no permit, so a read of the stamp needs none either.
+    was_light: Cell<bool>,
     /// The fetches that reach beyond their reads, until their data is cached.
     ahead: RefCell<BTreeMap<u64, Range<Sector>>>,
     next_key: Cell<u64>,
@@ -47,8 +49,9 @@ pub struct Misses {
 
 impl Default for Misses {
     fn default() -> Self {
-        let (demand, ahead, next_key, fetch_ended) = Default::default();
-        Self { window: Window::new(MISS_WINDOW_OPERATIONS), demand, ahead, next_key, fetch_ended }
+        let (demand, was_light, ahead, next_key, fetch_ended) = Default::default();
+        let window = Window::new(MISS_WINDOW_OPERATIONS);
+        Self { window, demand, was_light, ahead, next_key, fetch_ended }
     }
 }
 
@@ -108,7 +111,11 @@ impl Owner {
     pub(super) async fn read_guests_misses(self: &Rc<Self>, parts: &mut [Part]) -> bool {
         let Some(last) = spans_to_read(parts).pop() else { return false };
         let ahead = self.plan_ahead(last, parts[parts.len() - 1].range.end).await;
-        self.read_misses(parts, &self.array.misses.demand, ahead).await;
+        let misses = &self.array.misses;
+        self.read_misses(parts, &misses.demand, ahead).await;
+        if misses.was_light.get() {
+            self.verify_volume_ahead();
+        }
         true
     }
 
@@ -211,10 +218,16 @@ impl Owner {
             self.fenced().await;
             let asked = node.now();
             let permit = share.admit(asked, demand, operations(range), self.weight()).await;
+            self.array.misses.was_light.set(permit.is_none());
+            let mut check = Box::pin(maybe_done(self.verify_volume_for_miss()));
+            // A disk that is held to the host's window must not add the stamp's read to the array's queue.
+            if permit.is_some() && !self.stamping.is_being_checked() {
+                node.clock.within(share.overdue_after(), &mut check).await;
+            }
             let timed = async {
                 (self.read_on_permit(permit, asked, demand, read()).await, self.stamping.round())
             };
-            let ((result, round), ()) = join(timed, Box::pin(self.verify_volume_for_miss())).await;
+            let ((), (result, round)) = join(check, timed).await;
             if round == self.stamping.round() {
                 return result;
             }
@@ -229,6 +242,7 @@ impl Owner {
         read: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {
         let (node, share) = (&self.node, self.node.share.misses());
+        let is_beside_stamp = self.stamping.is_being_checked();
         let (sent, mut read) = (node.now(), std::pin::pin!(read));
         let result = match node.clock.within(share.overdue_after(), &mut read).await {
             Some(result) => result,
@@ -238,8 +252,8 @@ impl Owner {
                 read.await
             }
         };
-        // A failure can be quick, and says nothing of the array's queue.
-        if result.is_ok() {
+        // A failure can be quick, and says nothing of the array's queue. Nor does a wait behind the stamp's read.
+        if result.is_ok() && !is_beside_stamp {
             let rest = share.took(node.now(), node.now() - sent, node.shard.is_link_flooded());
             if let Some(permit) = permit.filter(|_| !rest.is_zero()) {
                 let clock = node.clock.clone();

@@ -4,6 +4,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tandem_log::index::{Index, Piece};
@@ -13,16 +14,20 @@ use super::array::Backoff;
 use super::superblock::Finding;
 use super::{Owner, OwnerIndex, Phase};
 use crate::destage::sweeps::Progress;
-use crate::limits::{LAST_STAMP_LIMIT, STAMP_READ_LASTS};
+use crate::limits::{LAST_STAMP_LIMIT, ROOM_ENDS};
 use crate::rules::{Rule, holds};
-use crate::task::{OnDrop, Window};
+use crate::task::{OnDrop, Signal};
 use crate::volume::stamp::{Coverage, Haste, Round, Stamps};
-use crate::{Breakage, Entry, Refusal, Stamp, Time};
+use crate::{Breakage, Entry, Refusal, Stamp, Time, Urgency};
 
 /// How long misses go on without a read of the stamp, when the last one could read neither slot.
 const UNREADABLE_STAMP_PAUSE: Duration = Duration::from_secs(30);
 
+/// How long before it runs out a read of the stamp is repeated, if the disk has just had a miss.
+const READ_STAMP_AHEAD: Duration = Duration::from_millis(100);
+
 /// What one claim knows of its volume's stamps.
+#[derive(Default)]
 pub struct Stamping {
     stamps: RefCell<Stamps>,
     /// What the last login found, if that was a volume that has gone back in time.
@@ -32,7 +37,8 @@ pub struct Stamping {
     /// A miss that is sent by then needs no new read of the stamp.
     checked_until: Cell<Time>,
     /// Misses share one such read.
-    checking: Window,
+    is_being_checked: Cell<bool>,
+    check_ended: Signal,
 }
 
 impl Stamping {
@@ -43,14 +49,16 @@ impl Stamping {
             stamps.note_write(now);
             stamps.hurry();
         }
-        let (rollback, is_wanted_early, checked_until) = Default::default();
-        let checking = Window::new(1);
-        Self { stamps: stamps.into(), rollback, is_wanted_early, checked_until, checking }
+        Self { stamps: stamps.into(), ..Self::default() }
+    }
+
+    pub fn is_being_checked(&self) -> bool {
+        self.is_being_checked.get()
     }
 
     /// A read of the superblock that was sent at this time has found the volume in order.
     pub fn note_check(&self, sent: Time) {
-        self.checked_until.update(|until| until.max(sent + STAMP_READ_LASTS));
+        self.checked_until.update(|until| until.max(sent + self.stamps.borrow().read_lasts()));
     }
 
     pub fn set_interval(&self, interval: Duration) {
@@ -108,13 +116,29 @@ impl Owner {
     /// Returns once the volume was found in order at most a second before now. A volume that goes back
     /// without breaking its sessions causes no login, so nothing else would show that to a reader.
     pub(super) async fn verify_volume_for_miss(&self) {
-        let now = self.node.now();
-        let is_needed = || now > self.stamping.checked_until.get() && holds(Rule::StampBeforeMiss);
+        self.verify_volume_until(self.node.now()).await;
+    }
+
+    async fn verify_volume_until(&self, moment: Time) {
+        let is_needed =
+            || moment > self.stamping.checked_until.get() && holds(Rule::StampBeforeMiss);
+        let Stamping { is_being_checked, check_ended, .. } = &self.stamping;
+        check_ended.until(|| !is_needed() || !is_being_checked.get()).await;
         if is_needed() {
-            let _one_at_a_time = self.stamping.checking.take(1).await;
-            if is_needed() {
-                self.verify_volume().await;
-            }
+            is_being_checked.set(true);
+            let _ended = OnDrop(|| {
+                is_being_checked.set(false);
+                check_ended.notify();
+            });
+            self.verify_volume().await;
+        }
+    }
+
+    /// Reads the stamp again shortly before the last read is too old, so that the next miss need not wait.
+    pub(super) fn verify_volume_ahead(self: &Rc<Self>) {
+        let soon = self.node.now() + READ_STAMP_AHEAD;
+        if soon > self.stamping.checked_until.get() && !self.stamping.is_being_checked() {
+            self.spawn(Urgency::Guest, async move |owner| owner.verify_volume_until(soon).await);
         }
     }
 
@@ -183,6 +207,7 @@ impl Owner {
             is_array_idle: !self.node.share.is_busy(),
             is_all_swept: conditions.backlog_sectors == 0,
             is_space_short: conditions.space_is_short(),
+            is_nearly_full: conditions.usage.pressure >= ROOM_ENDS,
             is_awaited: self.exposed.get() || conditions.call_for_stamp(self.unstamped_bytes()),
         }
     }

@@ -107,12 +107,15 @@ impl Owner {
         let (mut backoff, mut is_in_log) = (Backoff::default(), false);
         let mut listed = None;
         let mut attempt = async || {
-            // It keeps its old place in the list until it has a new one, unless others need the room.
-            listed.take_if(|_| self.unfinished.is_crowded());
-            listed = self.list_write_through(&payload.range).await?;
-            self.attempt_in_place(write.clone(), priority).await?;
-            listed = None;
-            self.count_write(self.stamping.round()).await
+            let work = async {
+                // It keeps its old place in the list until it has a new one, unless others need the room.
+                listed.take_if(|_| self.unfinished.is_crowded());
+                listed = self.list_write_through(&payload.range).await?;
+                self.write_timed(write.clone(), priority).await?;
+                listed = None;
+                self.count_write(self.stamping.round()).await
+            };
+            self.with_priority(priority, work).await
         };
         while let Err(failure) = attempt().await {
             // The next try waits for the next fence, which backs off by itself.
@@ -151,23 +154,29 @@ impl Owner {
         Stored::InPlace
     }
 
-    /// A permit is for one try, so a volume that refuses writes keeps none between them.
-    async fn attempt_in_place(&self, write: ArrayOp, priority: Priority) -> Result<(), Failure> {
+    /// A permit is for one try, so a volume that refuses writes keeps none between them. It pays for the
+    /// counter's writes too, which would otherwise take the array from destage.
+    async fn with_priority<T>(&self, priority: Priority, work: impl Future<Output = T>) -> T {
         if priority == Priority::AheadOfDestage {
-            return self.attempt(write).await.map(drop);
+            return work.await;
         }
         let gate = self.write_through_gate.take(1).await;
         self.fenced().await;
         let permit = self.node.share.permit(&self.write_through_turn, self.weight()).await;
+        let counter_writes = if self.lists_write_throughs() { 2.0 } else { 1.0 };
+        self.write_through_turn.charge(counter_writes, self.weight());
         drop(gate);
-        let timed = async {
-            self.fenced().await;
-            let asked = self.node.now();
-            self.attempt(write).await?;
+        self.on_permit(permit, work).await
+    }
+
+    async fn write_timed(&self, write: ArrayOp, priority: Priority) -> Result<(), Failure> {
+        self.fenced().await;
+        let asked = self.node.now();
+        self.attempt(write).await?;
+        if priority == Priority::BesideDestage {
             self.node.share.wrote_in(self.node.now() - asked, Duration::ZERO);
-            Ok(())
-        };
-        self.on_permit(permit, timed).await
+        }
+        Ok(())
     }
 
     /// Appends a record of data or zeros, and waits until it commits.

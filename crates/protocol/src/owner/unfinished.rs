@@ -53,7 +53,7 @@ impl UnfinishedWrites {
 }
 
 impl Owner {
-    fn lists_write_throughs(&self) -> bool {
+    pub(super) fn lists_write_throughs(&self) -> bool {
         self.entry.borrow().spec.volume.is_lun() && holds(Rule::ListBeforeWritingThrough)
     }
 

@@ -56,6 +56,8 @@ pub fn a_write_through_precedes_the_restore(seed: u64) -> Verdict {
     let mut layout = Layout::plain(3);
     layout.disks[0].spec.policy = Policy::WriteThrough;
     layout.speeds.flash = ms(100);
+    // Otherwise the write would wait for the ledger, which is as slow.
+    layout.format = 1;
     let mut world = World::new(layout, seed);
     world.attach(OWNER, DISK)?;
     cache_and_stop(&mut world)?;

@@ -100,7 +100,11 @@ fn a_miss_that_outlasts_its_session_is_not_answered_from_a_volume_that_has_slipp
 
 /// The heir has an empty cache, and the volume has a write and a stamp that the snapshot lacks.
 fn cold_and_ahead_of_snapshot(seed: u64) -> Verdict<World> {
-    let mut world = with_snapshot(Layout::plain(3), seed)?;
+    let mut layout = Layout::plain(3);
+    layout.disks[0].spec.size_bytes = 16 << 20;
+    let mut world = World::new(layout, seed);
+    world.attach(OWNER, DISK)?;
+    world.snapshot_volume(DISK);
     world.write(OWNER, DISK, 0..8)?;
     world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
     world.attach(HEIR, DISK)?;
@@ -130,7 +134,7 @@ fn a_disk_that_keeps_missing_reads_its_stamp_once_a_second_and_no_miss_is_slower
         world.run_for(ms(100))?;
     }
     let stamp_reads = world.totals().array_read_ops - before - 100;
-    assert!((9..=11).contains(&stamp_reads), "{stamp_reads} reads of the stamp in ten seconds");
+    assert!((9..=12).contains(&stamp_reads), "{stamp_reads} reads of the stamp in ten seconds");
     assert!(waited < latency * 150, "{waited:?}");
     Ok(())
 }
@@ -243,6 +247,9 @@ fn a_counter_that_cannot_be_written_is_reported_and_holds_no_write_back() -> Ver
 #[test]
 fn the_counter_is_written_only_once_an_upgrade_is_committed() -> Verdict {
     let mut world = with_snapshot(Layout { format: 1, ..writing_through() }, 1)?;
+    // The first one brings the superblock's entry up to date.
+    world.write(OWNER, DISK, 0..8)?;
+    world.snapshot_volume(DISK);
     world.write(OWNER, DISK, 0..8)?;
     assert!(world.is_snapshot_recent(DISK));
     world.commit_upgrade();

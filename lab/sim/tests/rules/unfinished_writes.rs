@@ -3,7 +3,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::Policy;
-use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -11,6 +11,7 @@ const HEIR: Node = Node(1);
 
 fn on_lun(seed: u64) -> Verdict<World> {
     let mut layout = Layout::plain(3);
+    layout.disks[0] = DiskLayout::new(1, 16 << 20);
     layout.disks[0].spec.policy = Policy::WriteThrough;
     layout.disks[0].put_on_a_lun();
     let mut world = World::new(layout, seed);
