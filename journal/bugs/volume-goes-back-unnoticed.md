@@ -80,7 +80,8 @@ A drain ends with a second stamp for that.
 | One second, whatever the settings. | The rack storm slows guests and the array a thousandfold, so every miss had a stamp's read, and repair did not end. | It is a tenth of `stamp_interval`, which the storms scale, and at least a second. |
 
 The counter's writes at first needed no permit. A full host with 21 disks on an array of 100 operations a second then kept falling back to write-through. A write-through now pays for them in the
-queue, and from 85% full a sweep of 16 writes is stamped at once. The payment alone was not enough.
+queue, and from 85% full a sweep of 16 writes is stamped at once. That passed on one seed by luck, and failed on four of four after an unrelated change. The queue had been
+letting each disk's writes through one at a time, so none shared a raise. Four now go on one permit, and four seeds of four pass.
 
 ## Cost
 

@@ -25,6 +25,11 @@ const REFUSAL_PAUSE: Duration = Duration::from_secs(10);
 /// How long a new claim waits for the last owner's counter, if that host has answered its last pings.
 const LAST_OWNER_TIMEOUT: Duration = Duration::from_millis(50);
 
+/// How many of a disk's waiting write-throughs go to a busy array on one permit.
+const BATCH_WRITES: u32 = 4;
+/// How long the next write-throughs in a disk's queue may take to join a batch.
+const BATCH_TIME: Duration = Duration::from_millis(1);
+
 /// One claim's use of the counter's sector.
 pub struct Counter {
     /// The highest that this claim has made durable.
@@ -38,16 +43,37 @@ pub struct Counter {
     last_written: Cell<u64>,
     /// When the array last refused the sector, unless it has taken it since.
     refused_at: Cell<Option<Time>>,
+    /// Until when how many more write-throughs may follow the last one that got a permit.
+    batch: Cell<(Time, u32)>,
 }
 
 impl Default for Counter {
     fn default() -> Self {
         let (raised, inherited, writes_begun, last_written, refused_at) = Default::default();
-        Self { raised, inherited, writing: Window::new(1), writes_begun, last_written, refused_at }
+        Self {
+            raised,
+            inherited,
+            writing: Window::new(1),
+            writes_begun,
+            last_written,
+            refused_at,
+            batch: Cell::default(),
+        }
     }
 }
 
 impl Counter {
+    /// A write-through has got a permit. Those that wait behind it may go too, and share its raise.
+    pub fn begin_batch(&self, now: Time) {
+        self.batch.set((now + BATCH_TIME, BATCH_WRITES - 1));
+    }
+
+    pub fn join_batch(&self, now: Time) -> bool {
+        let (until, room) = self.batch.get();
+        self.batch.set((until, room.saturating_sub(1)));
+        now <= until && room > 0
+    }
+
     pub fn is_refused(&self) -> bool {
         self.refused_at.get().is_some()
     }
