@@ -44,7 +44,7 @@ needed for that. It overlooked the owner's own ledger, which is enough unless th
 | --- | --- | --- |
 | Repeat what no stamp covers | starting again from the watermark | One sweep of a large log takes hours, and the watermark stands still meanwhile. Each broken session would have undone all of it. The list of unstamped writes has about 4,096 ranges at most. |
 | Mark data clean at the flush, and dirty again at a break | keeping it dirty until the stamp | Every sweep would walk past all that waits for a stamp, and the dirty bytes would fall in steps of 10 s. Not built. |
-| The counter is a stamp | a series of its own | Any later stamp then vouches for it. So a resize need not carry it over, and a login reads its sector only if a write-through came after the last stamp. |
+| The counter is a stamp | a series of its own | Any later stamp then vouches for it. So a resize need not carry it over. |
 | The counter comes before the invalidation record | one raise for both | With the record committed and the write lost, the older record would be gone too. An overwrite without mirrors pays for two raises. |
 | Three refusals, and then the disk goes on with an alert | one refusal | A passing error let the watermark go on without a stamp. |
 

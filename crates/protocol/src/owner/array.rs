@@ -274,8 +274,7 @@ impl Owner {
         array.checking.set(true);
         array.changed.notify();
         let sent = self.node.now();
-        let is_usable =
-            self.check_volume(token).await && self.inherit_unfinished_writes(token).await.is_ok();
+        let is_usable = self.check_volume(token).await;
         array.fenced.set(is_usable);
         if is_usable {
             self.stamping.note_check(sent);

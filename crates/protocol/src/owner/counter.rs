@@ -16,9 +16,9 @@ use crate::task::Window;
 use crate::volume::counter::CounterSector;
 use crate::volume::stamp::Round;
 use crate::volume::superblock::JournalSuperblock;
-use crate::{ArrayOp, Entry, Refusal, Stamp, Time, Token, Urgency};
+use crate::{ArrayOp, Entry, Stamp, Time, Urgency};
 
-/// How often the array must fail a command on the sector before guests go on without it.
+/// How often the array must fail a write of the sector before guests go on without it.
 const TRIES: u32 = 3;
 /// How long they then do so. Each failed write puts the writes beside it in doubt.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(10);
@@ -126,22 +126,6 @@ impl Owner {
         Ok(())
     }
 
-    /// What the sector holds, or `None` if damage hides that.
-    pub(super) async fn read_counter_sector(
-        &self,
-        token: Token,
-    ) -> Result<Option<CounterSector>, Failure> {
-        let at = JournalSuperblock::counter_sector(&self.entry().spec);
-        let read = ArrayOp::Read { offset: at.start, len: at.end - at.start };
-        for _ in 0..TRIES {
-            match self.attempt_under(token, read.clone()).await {
-                Err(Failure::Medium) => {}
-                result => return Ok(CounterSector::decode(&result?, self.disk.id)),
-            }
-        }
-        Ok(None)
-    }
-
     /// Asks the host that last served the disk how far it has counted. That host is fenced by now.
     pub(super) async fn inherit_counter(&self) {
         if self.counter.inherited.get().is_some() || !holds(Rule::AskLastOwnerForCounter) {
@@ -173,24 +157,6 @@ impl Owner {
         let remembered = [self.node.ledger.counter(self.disk.id), self.counter.inherited.get()];
         let others = remembered.into_iter().flatten().filter(still_counts).chain(entry.counter);
         others.fold(self.counter.raised.get(), Stamp::max)
-    }
-
-    /// Refuses a volume that is from before a counter which it was `known` to have when `superblock` was
-    /// read. A later stamp vouches for the same writes.
-    pub(super) async fn check_counter(
-        &self,
-        token: Token,
-        superblock: &JournalSuperblock,
-        known: Stamp,
-    ) -> Result<Result<(), Refusal>, Failure> {
-        let entry = self.entry();
-        let stamp = superblock.stamp(&entry.spec).unwrap_or(entry.stamp);
-        if known <= stamp {
-            return Ok(Ok(()));
-        }
-        let found = self.read_counter_sector(token).await?.map(|it| it.counter.max(stamp));
-        let behind = found.filter(|found| *found < known);
-        Ok(behind.map_or(Ok(()), |found| Err(Refusal::VolumeRolledBack { found, known })))
     }
 
     /// Leaves the counter to the next claim, which may be another host's.

@@ -21,9 +21,10 @@ use super::locks::Mode;
 use super::payload::Payload;
 use crate::rules::{Rule, holds};
 use crate::task::{OnDrop, Signal};
+use crate::volume::superblock::JournalSuperblock;
 use crate::volume::unfinished::Unfinished;
 use crate::write::cut;
-use crate::{ArrayOp, Token, Urgency};
+use crate::{ArrayOp, Urgency};
 
 /// One claim's list of unfinished write-throughs.
 #[derive(Default)]
@@ -79,13 +80,12 @@ impl Owner {
     }
 
     /// For a claim's first login: takes over the list that the volume has.
-    pub(super) async fn inherit_unfinished_writes(&self, token: Token) -> Result<(), Failure> {
+    pub(super) fn inherit_unfinished_writes(&self, superblock: &JournalSuperblock) {
         if self.lists_write_throughs() && !self.unfinished.list.borrow().has_inherited() {
-            let found = self.read_counter_sector(token).await?.unwrap_or_default();
+            let found = superblock.counter(&self.entry().spec).unwrap_or_default();
             let end = Sector(self.entry().spec.size_bytes / SECTOR_BYTES);
             self.unfinished.list.borrow_mut().inherit(&found.unfinished, end);
         }
-        Ok(())
     }
 
     fn first_in_doubt(&self, range: &Range<Sector>) -> Option<Range<Sector>> {
