@@ -85,7 +85,22 @@ letting each disk's writes through one at a time, so none shared a raise. Four n
 
 ## Cost
 
-COSTS
+These are from the simulator, on seed 1. The storms' second figures also include the superblock's writes for new members, which came in the same hours.
+
+| | before | after |
+| --- | --- | --- |
+| a mirrored write | | unchanged |
+| array writes for a lone write-through | 1 | 2, or 3 on a LUN, and one write of the ledger |
+| further array writes for 32 write-throughs at once, not on a LUN | 0 | at most 3 |
+| array reads for 100 misses in ten seconds | 100 | 112 |
+| stamps that end a drain | 1 | 2 |
+| burst storm: operations to drain, over the fewest (goal: 1.25) | 1.16 | 1.20 |
+| burst storm: guest writes for each array operation | 1.65 | 1.47 |
+| burst storm: seconds until the last log is freed | 15 | 24 |
+| debt storm: operations to drain, over the fewest (goal: 1.25) | 1.16 | 1.22 |
+| debt storm: writes a second for a full host | 1,721 | 1,276 |
+
+Stamps were not counted apart, and nothing was timed on real processes.
 
 ## Test
 
