@@ -83,6 +83,9 @@ The counter's writes at first needed no permit. A full host with 21 disks on an 
 queue, and from 85% full a sweep of 16 writes is stamped at once. That passed on one seed by luck, and failed on four of four after an unrelated change. The queue had been
 letting each disk's writes through one at a time, so none shared a raise. Four now go on one permit, and four seeds of four pass.
 
+Four of 1,000 seeds (603002324 was one) then stopped a disk that had just grown. The counter had been raised at the old place after the new superblock had its stamp, for a frame
+that was still on its way when a mirror committed its records. A resize now holds the counter from before that stamp. Only seeds test that.
+
 ## Cost
 
 These are from the simulator, on seed 1. The storms' second figures also include the superblock's writes for new members, which came in the same hours.

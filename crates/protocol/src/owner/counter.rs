@@ -63,6 +63,11 @@ impl Default for Counter {
 }
 
 impl Counter {
+    /// Keeps the counter where it is for as long as the result lives.
+    pub async fn hold(&self) -> impl Sized + use<> {
+        self.writing.take(1).await
+    }
+
     /// A write-through has got a permit. Those that wait behind it may go too, and share its raise.
     pub fn begin_batch(&self, now: Time) {
         self.batch.set((now + BATCH_TIME, BATCH_WRITES - 1));
