@@ -16,7 +16,7 @@ Every takeover must meet some evidence of whoever has counted. There are five ru
 
 | rule | says |
 | --- | --- |
-| `NameBeforeCounting` | A new member, or the owner's returning flash, counts once the superblock lists it. The write passes destage in the queue, and a task of its own waits for it, so drops and watermarks go on. Repair does not wait. |
+| `NameBeforeCounting` | A new member, or the owner's returning flash, counts once the superblock lists it. The write passes destage in the queue if a guest waits for it, and a task of its own waits for it, so drops and watermarks go on. Repair does not wait. |
 | `WriteTwoPlaces`, `ReadTwoPlaces` | The superblock's last sector has the entry's version. That and the slots make three places. A write needs two, and so does a claim's first read. |
 | `TellEveryWitness`, `HearAWitness` | The hosts that the superblock names are its witnesses. An owner that cannot write there goes on once all of their ledgers have its entry. A takeover must hear one of them. |
 
@@ -46,6 +46,7 @@ that has gained nothing but that stamp is no longer written again.
 - *A refused write does not land.* On a full pool it may. A caretaker with no mirror thus left itself as the only witness, and the owner could then count nobody. Before a write that would leave too few witnesses, the present version is now written again as a trial.
 - *The owner is a witness like any other.* Then an owner whose flash died while the array was away could not take a second mirror. It is now left out in its own epoch, and a takeover believes only that very run of it.
 - *Writes can go through to the array while a newcomer waits.* They then stayed there although the witnesses had answered. They now wait for the newcomer, which costs nothing, since a write-through needs the superblock too.
+- *Every write for a newcomer can pass the queue.* After a host's death, hundreds of disks then read their superblocks at once. In the storms that overran the array's deadline, and takeovers took minutes. A disk that still has a mirror now waits its turn.
 - *`LeaseBeforeListing` is needless now.* Without it no read is wrong, but a replaced owner changes a restored entry, and the recovery then reports two histories. It stays.
 
 The change of timing also showed that a read could wait a full 2 s for a paused holder, whose earlier replies still came in over a slow link. `a_holder_that_was_slow_and_then_fails…` failed on five seeds of eight with the new rules off.
