@@ -76,7 +76,7 @@ A drain ends with a second stamp for that.
 | --- | --- | --- |
 | Send the stamp's read beside every miss that needs one. | Ten cold disks sent theirs together, outside the host's window, and a neighbour's slowest miss took 12.6 ms against a limit of 9.7. | A miss that has a permit reads the stamp first, on that permit. A miss beside such a read is no sample of the array's latency. |
 | Wait until the last read is too old. | The neighbour then waited for the slower of two reads, 10.4 ms. | A disk that misses seldom reads the stamp again 100 ms early. |
-| Leave the window as it was. | Its slowest miss was 9.0 to 10.0 ms over six seeds, so the limit was met by luck. | The window's baseline allows 0.7 standard deviations, and not one. |
+| Leave the window as it was. | Its slowest miss was 9.0 to 10.0 ms over six seeds, so the limit was met by luck. | It is still so. A baseline of 0.7 standard deviations, and not one, was tried and undone: an array with a cache of its own would have seemed to queue. |
 | One second, whatever the settings. | The rack storm slows guests and the array a thousandfold, so every miss had a stamp's read, and repair did not end. | It is a tenth of `stamp_interval`, which the storms scale, and at least a second. |
 
 The counter's writes at first needed no permit. A full host with 21 disks on an array of 100 operations a second then kept falling back to write-through. A write-through now pays for them in the

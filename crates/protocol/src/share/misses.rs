@@ -29,10 +29,9 @@ const LEAST_WINDOW_OF_A_BUSY_HOST: f64 = 4.0;
 /// A queue at the array delays every read, and a busy host only most of them. So one quick read among
 /// this many shows that there is no queue.
 const READS_AFTER_A_QUICK_ONE: u32 = 128;
-/// The baseline is the lowest that the mean and `DEVIATIONS` standard deviations of this many reads have
-/// added up to. So an array that is uneven by nature, as one with a cache of its own is, does not seem to queue.
+/// The baseline is the lowest that the mean and the standard deviation of this many reads have added up
+/// to. So an array that is uneven by nature, as one with a cache of its own is, does not seem to queue.
 const READS_IN_A_BATCH: u32 = 32;
-const DEVIATIONS: f64 = 0.7;
 /// A batch is forgotten after one or two of these, in case the array has become slower for good.
 const BASELINE_PERIOD: Duration = Duration::from_secs(600);
 /// A read gives up its permit after this many baselines, or a volume that hangs would keep them all.
@@ -98,8 +97,7 @@ impl Baseline {
         }
         let mean = sum / f64::from(count);
         let deviation = (squares / f64::from(count) - mean * mean).max(0.0).sqrt();
-        let usual = [mean + deviation * DEVIATIONS, (mean - deviation).max(0.0)]
-            .map(Duration::from_secs_f64);
+        let usual = [mean + deviation, (mean - deviation).max(0.0)].map(Duration::from_secs_f64);
         let (usual, [this, last]) = (usual.into(), self.lowest.get());
         if now < self.period_ends.get() {
             self.lowest.set([this.map(|lowest| lowest.min(usual)), last]);
