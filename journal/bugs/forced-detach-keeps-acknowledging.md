@@ -50,10 +50,22 @@ A host of 0.3.0 detaches its own disks in the old way. If it takes over a draini
 ## A forced attach on the same host
 
 `disk attach --force` found the disk attached there already, and printed the old addresses. So whether it took the disk from its client depended on which host was named.
-It now makes a new attachment in every case but one: with `--accept-loss`, which is the documented way to let a waiting guest go on.
+It now makes a new attachment.
 
-That gives up something. A forced attach that has succeeded can no longer be repeated under its new guest, since Tandem cannot tell that guest from the one that was meant. A command that failed or timed out
-can still be repeated, because no guest has been started on it. Renewing the attachment only under a connected client was considered. It would not spare the new guest either, and a client that connects for each
-request would keep its address.
+At first it did so every time, except with `--accept-loss`. That broke the promise that every command can be repeated: a second `attach --force` cut off the guest that the first had let in. It also broke
+a procedure of 0.3.0's manual, in which a force at a migration's source aborts the migration and keeps the source's guest. Tandem cannot tell by looking which guest is meant.
 
-The tests are `a_forced_attach_on_the_same_host…` in `lab/sim/tests/clients.rs` and `lab/e2e/tests/detach.rs`. The scenario `commands-repeated` no longer expects the same addresses from a forced attach.
+| option | verdict |
+| --- | --- |
+| Renew the attachment only under a connected client. | It does not spare the new guest, and a client that connects for each request keeps its address. |
+| Never renew an attachment that a force made, by a note in the entry. | A force could then never shut out a guest that had once been failed over. |
+| Remember the last force in memory, and take another within five minutes for a repeat. | Chosen (`disk/last_force.rs`). `detach --force` remains for shutting out any client at any time. |
+
+A fail-over counts as a force, and so does a migration that took the disk from a silent source, since an operator may follow either with `attach --force`. The five minutes start again when a force that had to
+wait is done. A force at a migration's source only aborts the migration, as in 0.3.0.
+
+A daemon that restarts forgets the force, and a command that is still waiting then asks again. That made a second attachment, which would cut off a guest that a migration had brought. So the command drops
+its force once the entry shows that it has taken effect. `host failover` has a verb of its own that never renews an attachment, and the libvirt hook never forces.
+
+The tests are in `lab/sim/tests/forced_attach.rs`, with `a_forced_attach_…` in `lab/e2e/tests/detach.rs`. The scenario `commands-repeated` used to force a disk that a plain attach had just made, and expect the same addresses.
+That is the very case that must now renew, so the scenario repeats a force under load instead.

@@ -294,6 +294,8 @@ pub const INTENT_TIMEOUT: Duration = Duration::from_millis(200);
 pub const SUPERBLOCK_TRIAL_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a destination waits for the source. If the guest has arrived, it then takes over.
 pub const SOURCE_TIMEOUT: Duration = Duration::from_millis(500);
+/// For this long after a force has given a host its attachment, a forced attach there counts as a repeat and keeps it.
+pub const FORCE_IS_REPEAT_FOR: Duration = Duration::from_secs(300);
 /// How long a destination has to finish a handover before the source takes the disk back.
 pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A source stops collecting changes for a destination that has not asked for this long.

@@ -68,7 +68,8 @@ pub enum Command {
         /// The host that will run its VM
         #[arg(long)]
         host: HostId,
-        /// Take it from whichever guest has it, on a dead host or on this one, and from any migration's destination
+        /// Take it from whichever guest has it, on a dead host or on this one, and from any migration's destination.
+        /// A repeat within five minutes keeps the new guest
         #[arg(long)]
         force: bool,
         /// Open it although acknowledged writes are lost for good

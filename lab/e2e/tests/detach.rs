@@ -133,3 +133,17 @@ fn a_forced_attach_on_the_same_host_ends_access_too() -> Result<()> {
     ensure!(Client::connect(&uri, TIMEOUT)?.read(0, 4096)? == DATA);
     Ok(())
 }
+
+#[test]
+fn a_forced_attach_forces_once_although_its_daemon_restarts() -> Result<()> {
+    let (cluster, ..) = dirty_disk()?;
+    cluster.pause("array")?;
+    let mut command = cluster.command(&["disk", "attach", "vm", "--host", "h2", "--force"]);
+    let mut attach = KillOnDrop(command.args(["--timeout", "10m"]).spawn()?);
+    cluster.wait_for_disk("vm", "the force", |it| it.state == "recovering")?;
+    cluster.kill("h2")?;
+    cluster.start("h2")?;
+    cluster.resume("array")?;
+    ensure!(attach.wait()?.success());
+    cluster.edit_entry("vm", |entry| assert_eq!(entry.times_forced, 1))
+}

@@ -62,25 +62,3 @@ fn only_force_ends_an_attachment_whose_host_is_away() -> Verdict {
     assert_eq!(refusal, Err(Refusal::ClientsUnknown(OLD.id())));
     world.require(caretaker, Command::Detach { disk, force: true })
 }
-
-#[test]
-fn a_forced_attach_on_the_same_host_ends_the_old_guests_address() -> Verdict {
-    for is_migrating in [false, true] {
-        let mut world = World::new(Layout::plain(3), 1);
-        let disk = world.disks()[0];
-        world.attach(OLD, disk)?;
-        world.write(OLD, disk, 0..8)?;
-        let guest = world.connect(OLD, disk).expect("the disk is exported");
-        if is_migrating {
-            world.require(NEW, Command::PrepareMigration(disk))?;
-        }
-        world.require(OLD, Command::Attach { disk, force: true, accept_loss: false })?;
-        for connection in [guest, world.reconnect(guest).expect("its address is open")] {
-            let write = world.ask(connection, Ask::Write(0..8));
-            world.succeeds(write, TIMEOUT)?;
-            assert!(matches!(world.answer(write), Some((Err(GuestError::Moved), _))));
-        }
-        world.read(OLD, disk, 0..8)?;
-    }
-    Ok(())
-}

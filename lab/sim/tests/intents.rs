@@ -33,14 +33,11 @@ fn the_source_takes_no_guest_until_the_migration_is_settled() -> Verdict {
 }
 
 #[test]
-fn force_at_the_source_ends_the_intent_and_the_attachment() -> Verdict {
+fn force_at_the_source_ends_the_intent_and_keeps_the_attachment() -> Verdict {
     let mut world = prepared()?;
-    let old = world.entry(DISK).attachment;
-    world.require(SOURCE, attach(true))?;
-    assert_ne!(world.entry(DISK).attachment, old);
     let attachment = world.entry(DISK).attachment;
     for _ in 0..2 {
-        world.require(SOURCE, attach(false))?;
+        world.require(SOURCE, attach(true))?;
         assert_eq!((world.entry(DISK).attachment, world.entry(DISK).migration), (attachment, None));
         world.write(SOURCE, DISK, 0..8)?;
     }

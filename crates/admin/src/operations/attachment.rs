@@ -91,14 +91,39 @@ impl Operator {
     ) -> Result<Sockets> {
         let export = async {
             // A fail-over must not wait for answers that it does not need.
-            if !overrides.force {
-                self.unlist_departed_guests(name, host).await?;
+            if overrides.force {
+                return self.force_once(host, name, verb, overrides).await;
             }
+            self.unlist_departed_guests(name, host).await?;
             self.insist(host, name, verb, overrides).await
         };
         tokio::select! {
             answer = export => answer,
             error = self.until_not_worth_waiting_for(host, verb) => Err(error),
+        }
+    }
+
+    /// Like [`Self::insist`], but once the force has taken effect it asks without one. A daemon that has
+    /// restarted would take a second force for a new one, and end the attachment that the first has made.
+    async fn force_once(
+        &self,
+        host: HostId,
+        name: &str,
+        verb: Verb,
+        overrides: Overrides,
+    ) -> Result<Sockets> {
+        let rights = |entry: &Entry| (entry.attachment, entry.migration);
+        let mut entry = self.entry(name).await?;
+        let found = rights(&entry);
+        loop {
+            let is_here = entry.attachment.is_some_and(|right| right.host == host);
+            let has_taken_effect = is_here && entry.migration.is_none() && rights(&entry) != found;
+            let how = Overrides { force: !has_taken_effect, ..overrides };
+            match self.retry(host, name, verb, how, Some(entry.decisions)).await {
+                Err(Error::Refused { problem, .. }) if problem.is_overtaken() => {}
+                answer => return answer,
+            }
+            entry = self.entry(name).await?;
         }
     }
 

@@ -19,7 +19,7 @@ pub struct CommandId(pub u64);
 #[allow(missing_docs)]
 pub enum Command {
     /// Attach a disk to this host. Done when it is exported and served. `force` ends the present
-    /// attachment, on any host. `accept_loss` opens it with whatever records can be found, and keeps an
+    /// attachment, on any host, unless a force has just made it here. `accept_loss` opens it with whatever records can be found, and keeps an
     /// attachment that is here.
     Attach { disk: DiskId, force: bool, accept_loss: bool },
     /// The same, but if the volume has gone back in time, first give up all that it lacks, and end

@@ -5,6 +5,7 @@ use tandem_cluster::harness::TIMEOUT;
 use tandem_guest::{Client, Error, Request};
 
 use super::owner::{carries_on, dirty_disk};
+use crate::check::Check;
 use crate::history::SECTOR_BYTES;
 use crate::trial::moves::Trigger;
 use crate::trial::{DISK_SECTORS, Trial};
@@ -55,7 +56,12 @@ pub fn commands_repeated(trial: &mut Trial) -> Result<()> {
         trial.cluster.finish_migration(&name)?;
         trial.drain(disk)?;
     }
-    trial.reattach(disk, "h2")
+    trial.reattach(disk, "h2")?;
+
+    trial.take_over(disk, "h1", Check::NothingAcknowledgedIsLost)?;
+    let forced = trial.vm(disk).addresses.clone();
+    ensure!(trial.cluster.force_attach(&name, "h1")? == forced, "--force gave new addresses");
+    trial.progress(disk)
 }
 
 /// With nobody to ask, figures are null. They are never a comforting zero.
