@@ -15,8 +15,8 @@ the epoch. Nothing but that command knew that a detach was under way.
 | option | verdict |
 | --- | --- |
 | Record the detach in a new field of the entry. | A host of 0.3.0 would ignore it and serve on, and a recovery would have to merge it. |
-| Drop the attachment, and let the owner keep its epoch. | It saves a takeover, and keeps the clean data that destage bridges gaps with. But the owner would need a new way to fail the writes that wait for admission, some of them partly committed. And a host that cannot hear etcd would go on serving, so the takeover would be needed as a second path. Not built. |
-| Drop the attachment and claim the log, in one swap. | Chosen. It is a forced attach to nobody, so every rule of a takeover applies as it is. |
+| Drop the attachment, and let the owner keep its epoch. | It saves a takeover, and keeps the clean data that destage bridges gaps with. But the owner would need a new way to fail the writes that wait for admission, some of them partly committed. And a host that cannot hear etcd would go on serving, so the takeover is needed as a second path. Rejected at first, and [now used](#attack) where the asked host serves the disk. |
+| Drop the attachment and claim the log, in one swap. | Chosen at first for every detach, and now used where the asked host does not serve the disk. It is a forced attach to nobody, so every rule of a takeover applies as it is. |
 
 ## Fix
 
@@ -40,8 +40,7 @@ count a request that succeeds after a confirmed detach as a stale guest's, and r
 
 ## Cost
 
-A detach of an open disk takes a takeover: three more swaps, a login, and the load of the index. The owner's clean data is lost to that drain, so it bridges fewer gaps from flash. While the array is away,
-that takeover cannot open, so the log is not repaired until the array is back.
+A detach at a host that does not serve the disk takes a takeover, which needs the array.
 
 A client that connects just after an unforced detach has begun used to keep its disk. It now finds no socket.
 
@@ -69,3 +68,14 @@ its force once the entry shows that it has taken effect. `host failover` has a v
 
 The tests are in `lab/sim/tests/forced_attach.rs`, with `a_forced_attach_…` in `lab/e2e/tests/detach.rs`. The scenario `commands-repeated` used to force a disk that a plain attach had just made, and expect the same addresses.
 That is the very case that must now renew, so the scenario repeats a force under load instead.
+
+## Attack
+
+**A detach during an outage of the array ended all repair.** The detach's claim ended the serving owner, and the takeover could not open. On real processes, with the array paused, the mirror was destroyed,
+and the owner 25 s later. The disk was `lost`. With 0.3.0 the same steps lose nothing, since its owner had made a new copy.
+
+Now a host that serves the disk keeps its epoch. When it sees the attachment go, it fails every unanswered request (`Admission::abandon`, `Owner::stopped_serving_guest`), lets the parts that it has admitted finish,
+and drains. That also saves the takeover, and keeps the clean data. Letting a takeover repair before it has fenced the array was not tried: it would reorder every takeover for the sake of one command.
+
+The price is that a drain no longer passes to another host when only its owner's path to the array is broken. The owner cannot tell that from an outage for all, in which giving way would end the repair again.
+It waits, as 0.3.0 did, and `status` says `array-unreachable`. The tests are `a_draining_disk_is_repaired_while_the_array_is_away` and `requests_in_flight_fail_at_once_and_the_disk_still_drains`.

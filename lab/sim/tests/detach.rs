@@ -66,6 +66,47 @@ fn access_ends_although_the_array_is_away() -> Verdict {
 }
 
 #[test]
+fn a_draining_disk_is_repaired_while_the_array_is_away() -> Verdict {
+    for mirror in [1, 2, 3].map(Node) {
+        let (mut world, _) = dirty_disk()?;
+        world.inject(Fault::ArrayDown);
+        world.require(OWNER, NO_WAIT)?;
+        world.inject(Fault::Destroyed(mirror));
+        world.run_for(secs(60))?;
+        world.require(OWNER, NO_WAIT)?;
+        world.inject(Fault::Destroyed(OWNER));
+        world.lift(Fault::ArrayDown);
+        assert_comes_to_rest(&mut world)?;
+        let survivor = Node(mirror.0 % 3 + 1);
+        world.require(survivor, DETACH)?;
+    }
+    Ok(())
+}
+
+/// Without mirrors or an array, no request can finish, and the large write is admitted only in part.
+#[test]
+fn requests_in_flight_fail_at_once_and_the_disk_still_drains() -> Verdict {
+    for has_grace_ended in [false, true] {
+        let (mut world, guest) = dirty_disk()?;
+        world.inject(Fault::ArrayDown);
+        [1, 2, 3].into_iter().for_each(|node| world.inject(Fault::Paused(Node(node))));
+        world.run_for(if has_grace_ended { secs(10) } else { ms(0) })?;
+        let asks = [Ask::Write(0..8), Ask::Write(4096..20_480), Ask::Read(100..108)];
+        let requests = asks.map(|ask| world.ask(guest, ask));
+        world.run_for(ms(100))?;
+        assert!(requests.iter().all(|id| world.answer(*id).is_none()));
+        world.require(OWNER, NO_WAIT)?;
+        for id in requests {
+            assert_eq!(world.answer(id).map(|it| it.0), Some(Err(GuestError::Moved)));
+        }
+        world.heal();
+        assert_comes_to_rest(&mut world)?;
+        world.require(OTHER, DETACH)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn the_drain_outlives_its_command_its_daemon_and_its_host() -> Verdict {
     let faults = [Fault::Down(OWNER), Fault::ShutDown(OWNER), Fault::Destroyed(OWNER)];
     for fault in faults.map(Some).into_iter().chain([None]) {

@@ -18,7 +18,7 @@ impl Operator {
     /// Ends a disk's attachment, and unless `no_wait` returns only when the disk has drained. Unless
     /// `force`, it refuses if a client is connected, or if the attached host is not there to say.
     pub async fn detach(&self, name: &str, force: bool, no_wait: bool) -> Result<()> {
-        self.advise("If `tandem disk show` says `draining`, the attachment has ended and the drain goes on by itself. Otherwise the disk may still be attached. Repeat the command with a longer --timeout");
+        self.advise("If `tandem disk show` says `draining`, the drain goes on by itself, though a guest whose host is cut off may still be served. Otherwise the disk may still be attached. Repeat the command with a longer --timeout");
         let found = self.disk(name).await?.entry.attachment;
         self.overtake_late_swaps(name).await?;
         // The drain can take hours, and a guest that was given the disk meanwhile must keep it.

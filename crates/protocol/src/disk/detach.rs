@@ -36,7 +36,7 @@ pub async fn end_attachment(
     while_detached(disk, is_sealed).await
 }
 
-/// The swap also claims the log for this host, which ends the writes that are under way as a forced attach does.
+/// If this host serves the disk, its claim goes on. Otherwise the swap also claims the log, as a forced attach does.
 async fn store_detach(
     disk: &Rc<Disk>,
     as_of: Option<Decisions>,
@@ -60,9 +60,11 @@ async fn store_detach(
                 true
             }
         };
+        // A new claim could not open without the array, and nothing would repair the log meanwhile.
+        let may_go_on = disk.serving().is_some_and(|owner| owner.epoch == entry.epoch);
         if entry.is_at_rest() && (has_ended_one || entry.taker.is_some()) {
             let_go(entry, me);
-        } else if has_ended_one {
+        } else if has_ended_one && !may_go_on {
             entry.claim(me);
         }
         Ok(())
@@ -121,7 +123,7 @@ async fn while_detached(disk: &Disk, is_done: impl Fn(&Entry) -> bool) -> Result
     outcome().unwrap_or_else(|| Err(refusal.expect("the wait ends in one of two ways")))
 }
 
-/// The work of a claim on a disk that has no attachment. Every attach and detach raises the epoch, so
+/// The work of a claim on a disk that has no attachment. Every attach raises the epoch, so
 /// the disk has none for as long as the claim lasts.
 pub async fn drain_and_close(owner: Rc<Owner>) {
     let disk = &owner.disk;

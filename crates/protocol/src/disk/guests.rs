@@ -135,7 +135,7 @@ impl Disk {
                 self.node.act(Action::Answer { id: request.id, result: Ok(data.into()) });
             }
             Some(data) => self.read(request, Urgency::Guest, async move {
-                unless(owner.ended(), owner.await_lease(arrived)).await?;
+                unless(owner.stopped_serving_guest(), owner.await_lease(arrived)).await?;
                 Some(Ok(data.into()))
             }),
             None => self.read_from(owner, request, range),
@@ -144,7 +144,9 @@ impl Disk {
 
     fn read_from(self: &Rc<Self>, owner: Rc<Owner>, request: GuestRequest, range: Range<Sector>) {
         let urgency = read_urgency(&range);
-        self.read(request, urgency, async move { unless(owner.ended(), owner.read(range)).await });
+        self.read(request, urgency, async move {
+            unless(owner.stopped_serving_guest(), owner.read(range)).await
+        });
     }
 
     /// Answers a read from `source`. If that gives up, the request starts over.

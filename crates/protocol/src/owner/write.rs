@@ -390,6 +390,14 @@ impl WritePath<'_> {
             self.node.act(Action::Answer { id, result: Ok(crate::ReadData::default()) });
         }
     }
+
+    /// Fails every unanswered write, because the disk has been detached. What has begun may still take effect.
+    pub fn fail_writes(&mut self) {
+        self.state.staging = Staging::default();
+        for id in self.state.admission.abandon() {
+            self.node.act(Action::Answer { id, result: Err(GuestError::Moved) });
+        }
+    }
 }
 
 fn send_to_mirrors(

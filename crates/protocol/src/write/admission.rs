@@ -79,6 +79,8 @@ struct Write {
     finished: Sector,
     /// Where the part that earlier claims tried ends.
     tried: Sector,
+    /// It has been failed, and stays only until the parts that were admitted have finished.
+    is_abandoned: bool,
 }
 
 impl Write {
@@ -114,7 +116,9 @@ impl Admission {
             self.resumed.push(self.writes.vacant_key());
         }
         let (drafted, admitted) = (finished, finished);
-        let write = Write { request, arrival, range, drafted, admitted, finished, tried };
+        let is_abandoned = false;
+        let write =
+            Write { request, arrival, range, drafted, admitted, finished, tried, is_abandoned };
         let (size, queue) = match write.is_large() {
             true => (Size::Large, &mut self.large),
             false => (Size::Small, &mut self.small),
@@ -235,8 +239,25 @@ impl Admission {
             return None;
         }
         self.resumed.retain(|resumed| *resumed != part.key.0);
-        self.completed += 1;
-        Some(self.writes.remove(part.key.0).request.id)
+        let write = self.writes.remove(part.key.0);
+        self.completed += u64::from(!write.is_abandoned);
+        (!write.is_abandoned).then_some(write.request.id)
+    }
+
+    /// Gives up every write, and returns the requests to fail. The parts that were admitted still finish.
+    pub fn abandon(&mut self) -> Vec<GuestId> {
+        self.small.clear();
+        self.large.clear();
+        self.resumed.clear();
+        let mut unanswered = Vec::new();
+        self.writes.retain(|_, write| {
+            if !std::mem::replace(&mut write.is_abandoned, true) {
+                unanswered.push(write.request.id);
+            }
+            write.range.end = write.admitted;
+            write.finished < write.admitted
+        });
+        unanswered
     }
 
     /// Whether some of `range` may hold an earlier claim's try at a write that is to be repeated.
@@ -256,7 +277,8 @@ impl Admission {
 
     /// The unanswered writes, oldest first, for the next claim to finish.
     pub fn into_unfinished(self) -> impl Iterator<Item = (GuestRequest, InDoubt)> {
-        let mut writes: Vec<_> = self.writes.into_iter().map(|(_, write)| write).collect();
+        let writes = self.writes.into_iter().map(|(_, write)| write);
+        let mut writes: Vec<_> = writes.filter(|write| !write.is_abandoned).collect();
         writes.sort_by_key(|write| write.arrival);
         writes.into_iter().map(|it| {
             let range = it.finished..it.admitted.max(it.tried);
@@ -303,6 +325,20 @@ mod tests {
         assert_eq!(admission.finish(&admitted[0]), None);
         assert_eq!(admission.finish(&admitted[1]), Some(GuestId(2)));
         assert_eq!(admit(&mut admission).unwrap().range, Sector(64)..Sector(128));
+    }
+
+    #[test]
+    fn an_abandoned_write_is_answered_once_and_only_its_admitted_parts_finish() {
+        let mut admission = Admission::default();
+        push(&mut admission, 1, 0..192);
+        let large = admit(&mut admission).unwrap();
+        push(&mut admission, 2, 1000..1008);
+        admit(&mut admission).unwrap();
+        push(&mut admission, 3, 2000..2008);
+        assert_eq!(admission.abandon(), [1, 2, 3].map(GuestId));
+        assert!(admission.abandon().is_empty() && admission.finish(&large).is_none());
+        assert!(admit(&mut admission).is_none() && admission.completed() == 0);
+        assert_eq!(admission.into_unfinished().count(), 0);
     }
 
     #[test]
