@@ -22,3 +22,11 @@ A disk that is not attached is left out. It has no owner to record a release, so
 ## Cost
 
 A disk's report has one more field. A job that releases a broken checkpoint between two scrapes raises no alert, and has been told by its release.
+
+## Attack
+
+On real processes, the problem showed for an expired checkpoint, stayed when a caretaker took the disk, and ended with a release there.
+
+One case is left. A job that releases a broken checkpoint while its disk is detached is told that it was released and had broken, but the entry does not record that. After the next attach the problem and the alert
+appear, and another job is refused until that release is repeated. The refusal names the job. A checkpoint is part of the log's state, which only an owner changes, and opening the disk for a release would write to a
+volume that is promised to be a plain image. So the manual says to repeat the release.

@@ -79,3 +79,15 @@ and drains. That also saves the takeover, and keeps the clean data. Letting a ta
 
 The price is that a drain no longer passes to another host when only its owner's path to the array is broken. The owner cannot tell that from an outage for all, in which giving way would end the repair again.
 It waits, as 0.3.0 did, and `status` says `array-unreachable`. The tests are `a_draining_disk_is_repaired_while_the_array_is_away` and `requests_in_flight_fail_at_once_and_the_disk_still_drains`.
+
+**What held.** Each case ran on four real hosts with 400 dirty blocks and an array of 60 operations a second, under four writers, one of them over vhost-user in about half of the cases. No write that began after
+`--force --no-wait` had returned was acknowledged, and after a detach had exited with 0 the volume had every acknowledged block. During the drain came:
+
+- a resize, also one that began just before the detach; `disk set` of copies, policy and weight; `disk remove`, `checkpoint` and `migrate`, which were refused; and `attach` at two hosts;
+- `host evacuate`, `host failover` and `host retire` of the draining host; its clean restart; and a kill of every process at once;
+- an outage of etcd, and a restore of etcd from before the detach, with and without the host's death, and from during the drain after the disk had a new guest;
+- a host that was paused, cut off from its peers, from the array, or from everything;
+- a caretaker of 0.3.0, a host that went back to 0.3.0, and the command of 0.3.0. Those hosts destage the disk, and close it when `disk detach` is repeated.
+
+`--no-wait` at a third host waits for as long as the array is away, since only that takeover can seal the owner. Its time-out said that the state `draining` meant that the attachment had ended, although a host
+that has lost etcd still serves then. The message and the manual now say so.
