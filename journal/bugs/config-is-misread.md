@@ -17,3 +17,8 @@ A config with two spellings of one domain is refused. Hosts can have different f
 ## Test
 
 `each_mistake_is_named` and `every_setting_that_counts_bytes_takes_a_unit` in `crates/admin/tests/config.rs`, `two_spellings_of_a_fault_domain_are_one_domain` in `crates/registry/tests/registry.rs`, and those in `units.rs`.
+
+## Attack
+
+A sample config was saved in 24 other ways, and about 40 spellings of times, sizes and domains were tried. Each was read as meant, or refused with its line. One can mislead: `Gb` is read as gigabytes, also in a rate.
+A command that records a detached disk's settings in two domains still compared the names as typed, and now does not.

@@ -78,3 +78,9 @@ with 130 rotten first sectors, and on flash from before the marks. The device of
 All 72 scenarios of `tandem-lab chaos` passed with `--flash device` and with `--flash file`, and so did one round of each of eight of the audit's scenarios that harm flash or cut its power.
 
 One bug was found: [a read that failed during formatting](failed-read-leaves-a-stretch-unmarked.md).
+
+## Attack on the second fix
+
+The simulator's new accounting was read by somebody else. It only prolongs a harm that was injected, and only while that host has a segment with zeros at both ends. So zeros that Tandem left there itself would still show, on a host that
+nothing has harmed. It cannot be narrowed to erasures, because rot zeroes sectors too. It would hide a start that never gives the marks back, which `an_erased_segment_stops_nothing_by_itself_and_gets_its_marks_back` covers.
+The trials on real flash are in [the entry on foreign data](flash-overwrites-another-users-drive.md#attack).

@@ -51,6 +51,8 @@ A longer list would have mended those eight and no others. But Tandem writes onl
 that has at least 64 zeros and at least 16 bytes which are neither zeros nor ours. Noise has too few zeros for that, and flipped bits change too few bytes. Rot that turned between 16 and 448 bytes of one such sector into noise
 would be taken for a header, and the host would run without flash until the sector was zeroed. Only the cramfs image is still overwritten: it had 30 KB of dense data, and so looks like rot.
 
+The runbook said that `wipefs` gets the records back. It leaves the rest of a header, and of an LVM label even the part that is looked for. The runbook now says what to zero.
+
 The tests are `a_label_like_that_of_zfs_is_left_alone`, three more tools in `what_real_tools_make_of_old_flash_is_left_alone`, and `a_few_rotten_bytes_before_the_first_segment_cost_nothing`.
 
 Sound flash was never refused. It held the only copy of 8 MiB of guest data made of signatures and marks, and kept its id and that data in each of these cases: a file that grew, a sparse copy, a file with holes dug in it,

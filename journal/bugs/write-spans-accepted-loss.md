@@ -33,3 +33,9 @@ told from a loss just after the answer, and reads of the lost parts fail until t
 ## Cost
 
 A guest that is left running through `--accept-loss` can get an error for a write.
+
+## Attack
+
+On real processes a write of 16 MiB was slowed by a write limit. The array was paused, the mirror was killed and retired, and the owner's flash was zeroed. In both runs with the fix, as with 0.3.0, the owner finished the write through the array
+as soon as that was back, before a loss could be accepted. The disk said `lost` by then, and after `--accept-loss` the write's first block was zeros. That is the case described above, and it is the usual one when the array returns first.
+So a write that is acknowledged while its disk says `lost` is among those that `--accept-loss` may give up. `--accept-restore` needs no such rule, since it ends the attachment.
