@@ -42,9 +42,25 @@ On real processes, with a debug build on a busy machine, one run each:
 Time to full errs on the short side, because destage merges more as dirty data grows, and a trend cannot know that. One load that the array caught up with at 75% full was forecast to fill in 7 s for as long as 20 s.
 A host does not know when other hosts will finish their drains.
 
+## Attack
+
+These runs used fio on real processes with 512 MiB of flash, once each, after the watermark had begun to wait for stamps. The last few seconds of each are left out.
+
+Uneven writes made time to full too short. Each byte that a sweep cleaned counted as 9/8 of a byte of log, but the sweep also frees every record that was overwritten. A cleaned byte now earns its share of all the log that is still owed.
+
+| writes a second, and their spread | array | to full, before | to full, after | to drain |
+| --- | --- | --- | --- | --- |
+| 2,500, Zipf 0.95 | 200 | 0.53 to 1.08 | 0.74 to 1.46 | |
+| 2,500, Zipf 0.8 | 300 | 0.42 to 0.90, and 0.59 to 0.86 | 0.53 to 1.10 | 0.85 to 0.99 |
+| 1,500 and 300, even | 600 | 0.64 to 1.27 | 0.59 to 1.38 | 0.82 to 1.44, and 1.64 as the smaller disk finished |
+
+So time to full still misses a factor of 1.5 on the short side, before the flash is half full. It is far off if the array nearly keeps up. Two such loads levelled off at 69% and 76%, and were forecast to fill
+in 17 s and in about a minute. Nine loads in the simulator showed the same: the one nearest to balance read 0.13 to 0.62 for most of its 110 s. A trend cannot know how much more destage will merge later, and how
+many of the oldest records will be dead by then. Counting the log that waits for a stamp as freed was tried too, and changed no reading by more than 0.02.
+
 ## Test
 
-`lab/sim/tests/credit/forecasts.rs`.
+`lab/sim/tests/credit/forecasts.rs`, and the tests in `destage/fill_rate.rs`.
 
 ## Cost
 

@@ -15,8 +15,6 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const FEWEST_SAMPLES: usize = 10;
 /// On large flash the limit is hours away, but a change of load must show sooner.
 const MOST_SAMPLES: usize = 600;
-/// A log has a header sector for each block of a small write.
-const LOG_BYTES_PER_DATA_BYTE: f64 = 9.0 / 8.0;
 
 /// The part of a disk's log that has been destaged, and that the watermark has yet to pass.
 #[derive(Default)]
@@ -27,11 +25,20 @@ pub struct Earned {
 }
 
 impl Earned {
-    /// `settled_bytes` is all that has ever become clean.
-    pub fn sample(&mut self, settled_bytes: u64, watermark_bytes: u64, log_bytes: u64) {
+    /// `settled_bytes` is all that has ever become clean. The log also has headers and overwritten records,
+    /// which cost a sweep nothing. So each byte that becomes clean earns its share of all that is still owed.
+    pub fn sample(
+        &mut self,
+        settled_bytes: u64,
+        watermark_bytes: u64,
+        log_bytes: u64,
+        dirty_bytes: u64,
+    ) {
         let settled = settled_bytes - std::mem::replace(&mut self.settled_bytes, settled_bytes);
         let freed = watermark_bytes - std::mem::replace(&mut self.watermark_bytes, watermark_bytes);
-        let earned = self.bytes + (settled as f64 * LOG_BYTES_PER_DATA_BYTE) as u64;
+        let owed = (log_bytes + freed).saturating_sub(self.bytes);
+        let share = settled as f64 / (settled + dirty_bytes).max(1) as f64;
+        let earned = self.bytes + (owed as f64 * share) as u64;
         self.bytes = earned.saturating_sub(freed).min(log_bytes);
     }
 
@@ -108,13 +115,13 @@ mod tests {
     }
 
     #[test]
-    fn what_a_sweep_has_earned_ends_as_the_watermark_passes_it() {
+    fn a_sweep_earns_its_share_of_the_log_until_the_watermark_passes_that() {
         let mut earned = Earned::default();
-        let steps = [(800, 5000), (1600, 5000), (1600, 6000), (1600, 9000)];
+        let steps = [(0, 5000), (800, 5000), (800, 6000), (800, 9000)];
         let bytes = steps.map(|(settled, watermark)| {
-            earned.sample(settled, watermark, 10_000);
+            earned.sample(settled, watermark, 15_000 - watermark, 4000 - settled);
             earned.bytes()
         });
-        assert_eq!(bytes, [0, 900, 0, 0]);
+        assert_eq!(bytes, [0, 2000, 1000, 0]);
     }
 }

@@ -29,13 +29,15 @@ pub struct Forecast {
 impl Owner {
     /// Call it at each heartbeat.
     pub(super) fn sample_forecast(self: &Rc<Self>) {
-        let log_bytes = self.write_path().usage().log_bytes;
+        let (log_bytes, dirty_bytes) =
+            (self.write_path().usage().log_bytes, self.dirty_data_bytes());
         let (sweeps, mut forecast) = (self.sweeps.borrow(), self.forecast.borrow_mut());
         let (at, array_writes) = (self.node.now(), self.figures.borrow().array_writes);
         let (settled_bytes, sweep) = (sweeps.settled_bytes(), sweeps.running_since());
         forecast.rate.sample(Sample { at, array_writes, settled_bytes, sweep });
-        forecast.earned.sample(settled_bytes, self.watermark().0 * SECTOR_BYTES, log_bytes);
-        if self.dirty_data_bytes() > 0 && !std::mem::replace(&mut forecast.is_counting, true) {
+        let watermark_bytes = self.watermark().0 * SECTOR_BYTES;
+        forecast.earned.sample(settled_bytes, watermark_bytes, log_bytes, dirty_bytes);
+        if dirty_bytes > 0 && !std::mem::replace(&mut forecast.is_counting, true) {
             self.spawn(Urgency::Background, Self::take_census);
         }
     }
