@@ -83,3 +83,12 @@ Tests: `a_guests_superblock_is_not_believed_although_the_real_one_is_gone`, `two
 `a_recovery_finds_a_lost_resize_on_a_lun_that_has_lost_its_reservation` in `lab/e2e/tests/resize.rs`. In `a_disk_that_has_grown_is_recovered_although_a_forgotten_claim_has_left_only_its_fence` the simulator's operator now states the size.
 
 Cost: after a loss of etcd and of ledgers, the operator states the size of each disk that has such a fence and room to spare. A second run alone no longer opens those.
+
+## Attack on the stated size
+
+On tgt, a disk grew from 8 to 80 and 81 MiB and had a write in its journal. etcd was then emptied four times, twice together with the ledgers, and the target restarted each time. Recoveries in between, with no size and with 8M and 80M, all left it stopped,
+and the LUN unchanged. With 81M it opened with that write.
+
+The simulator's operator stated any size that was doubted, so no seed could show a needless doubt. With that taken out, 3 of 1,500 seeds ended in one. In each, etcd was lost again just after a recovery, before the disk had opened another epoch.
+A recovery skips epochs as a resize does, and the next cannot tell the two apart. That costs one `--size`, and no data, so it was left. The operator now states a size only if the disk's journal has moved,
+and either a ledger may be lost or there has been an earlier recovery. Any other doubt fails the seed again.
