@@ -65,4 +65,21 @@ Tests: `an_entry_from_before_any_write_is_not_opened_at_its_old_size`, `a_restor
 `a_first_superblock_does_not_keep_a_disk_that_was_never_served_from_being_added_again` in `lab/e2e/tests/resize.rs`.
 
 Cost: `disk add` writes two slots and flushes once. A LUN that is overwritten between `disk add` and the first attach now needs `--accept-restore --size`.
-A guest that knows its disk's random id could still imitate the old superblock for a host that is given a restored entry before `tandem recover` has run. It would harm only its own disk.
+
+## Attack on that
+
+It was thought that only a guest which knew its disk's random id could imitate the old superblock. It needs no id. Two slots that merely start with the magic look torn, and a login takes a stamp that damage hides on trust.
+On tgt, with those eight bytes in the guest's data, a restored entry was opened at its old size, and its fence and superblock were written over that data. The test also tries a full copy of the old superblock and fence.
+
+Nothing in the old place can be evidence, so the login now looks where no guest of this disk reaches. If the LUN has no owner's key, it reads the places further on where a copy of the fence can be, before it registers.
+It counts as fenced if one of them follows a superblock of this disk which shows that the journal has moved. The two objections above do not apply to this search. The first login after a resize finds a key, and so skips it.
+An earlier disk's guest cannot make such a superblock up, because the id was drawn after its time. For that the back end is now told the disk's id. Doing without the id was considered, and would have let a forgotten disk's journal keep a sound disk closed.
+
+The search also covers caretakers and restarts, which the admin API's does not. That one stays, since it also doubts a copy of the fence whose superblock is gone.
+
+Test: `a_host_that_missed_a_resize_does_not_believe_a_guests_superblock` in `lab/e2e/tests/resize.rs`.
+
+Cost: a disk's first login, and the first after its target has forgotten its reservations, read one sector for each 32 MiB of spare room and for each round size within it. A LUN with 65 MiB to spare has two or three such places. A large spare room was not timed.
+
+These held, on tgt: `disk add` killed or paused as soon as its entry showed in etcd, with the disk attached and written meanwhile (four of ten runs caught it still running, so that window was only sampled);
+a disk that was removed before any attachment, and added at other sizes; and a resized disk after a plain loss of etcd, which needed no `--size`.

@@ -227,10 +227,8 @@ impl ArrayAdmin {
     /// Whether a disk has had its journal further on than `spec` has it. The superblock that a further resize
     /// has written ahead shows that too, even if it was given up.
     pub async fn has_moved_journal(&self, spec: &DiskSpec) -> Result<bool, AdminError> {
-        let shows_it = |it: &Entry| {
-            let end = it.old_journal.as_ref().map_or(it.spec.journal_end(), |old| old.end);
-            it.spec.id == spec.id && end > spec.journal_end()
-        };
+        let shows_it =
+            |it: &Entry| it.spec.id == spec.id && it.had_journal_past(spec.journal_end());
         let found = self.find_last_superblock(&spec.volume, spec.journal_end()..u64::MAX, shows_it);
         Ok(found.await?.is_some())
     }

@@ -11,7 +11,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
 use tandem_log::{Epoch, HostId};
-use tandem_protocol::{ArrayError, ArrayOp, Growth, OpId, SessionsOf, Token, Volume, VolumeId};
+use tandem_protocol::{
+    ArrayError, ArrayOp, DiskOnVolume, Growth, OpId, SessionsOf, Token, Volume, VolumeId,
+};
 
 use crate::rbd::{RbdImage, Standbys};
 use crate::test_array::{Links, TestVolume};
@@ -64,9 +66,13 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         Box::pin(async {})
     }
 
-    /// Begins a host's use of the volume under `token`. The first request will be its fence. Offsets
-    /// from `disk_bytes` on are the journal's.
-    fn session(&self, disk_bytes: u64, token: Token, host: &mut HostResources) -> Rc<dyn Session>;
+    /// Begins a host's use of the volume under `token`. The first request will be its fence.
+    fn session(
+        &self,
+        disk: DiskOnVolume,
+        token: Token,
+        host: &mut HostResources,
+    ) -> Rc<dyn Session>;
 
     /// Ends iSCSI sessions, for a host. No other kind of array has sessions that outlive its fence.
     fn end_sessions(

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
-use tandem_protocol::{ArrayError, ArrayOp, OpId, SessionsOf, Token, Volume};
+use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, OpId, SessionsOf, Token, Volume};
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 
@@ -41,7 +41,7 @@ impl Drop for Closing {
 #[derive(Debug)]
 enum Order {
     Prepare { op: OpId, volume: Arc<Volume> },
-    Submit { op: OpId, volume: Arc<Volume>, disk_bytes: u64, token: Token, request: ArrayOp },
+    Submit { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume, token: Token, request: ArrayOp },
     Release { volume: Arc<Volume>, token: Token },
     EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf },
 }
@@ -77,16 +77,16 @@ impl ArrayClient {
     }
 
     /// Starts an operation. It only queues it, and never blocks. Every operation under one token, and
-    /// its release, must name the volume exactly as the fence did. The journal follows `disk_bytes`.
+    /// its release, must name the volume exactly as the fence did.
     pub fn submit(
         &self,
         op: OpId,
         volume: Arc<Volume>,
-        disk_bytes: u64,
+        disk: DiskOnVolume,
         token: Token,
         request: ArrayOp,
     ) {
-        self.order(Order::Submit { op, volume, disk_bytes, token, request });
+        self.order(Order::Submit { op, volume, disk, token, request });
     }
 
     /// Gets ready to fence a volume soon. `op` completes when that is done, and never fails.
@@ -130,8 +130,8 @@ impl Router {
                     complete(op, Ok(Bytes::new()));
                 });
             }
-            Order::Submit { op, volume, disk_bytes, token, request } => {
-                match self.session_for(volume, disk_bytes, token, &request) {
+            Order::Submit { op, volume, disk, token, request } => {
+                match self.session_for(volume, disk, token, &request) {
                     Ok(session) => session.submit(op, request),
                     Err(error) => (self.host.complete)(op, Err(error)),
                 }
@@ -157,7 +157,7 @@ impl Router {
     fn session_for(
         &mut self,
         volume: Arc<Volume>,
-        disk_bytes: u64,
+        disk: DiskOnVolume,
         token: Token,
         request: &ArrayOp,
     ) -> Result<Rc<dyn Session>, ArrayError> {
@@ -167,7 +167,7 @@ impl Router {
             Entry::Vacant(place) if matches!(request, ArrayOp::Fence) => {
                 let backend = backend::of(&place.key().0, &self.options)
                     .map_err(|error| ArrayError::Broken(error.to_string()))?;
-                Ok(place.insert(backend.session(disk_bytes, token, &mut self.host)).clone())
+                Ok(place.insert(backend.session(disk, token, &mut self.host)).clone())
             }
             Entry::Vacant(_) => Err(ArrayError::Broken("this token has not fenced".into())),
         }

@@ -5,7 +5,8 @@ use std::sync::{Arc, mpsc};
 
 use tandem_array::ArrayClient;
 use tandem_protocol::{
-    ArrayOp, CommandId, Event, Message, OpId, Outcome, Refusal, SessionsOf, Token, Volume,
+    ArrayOp, CommandId, DiskOnVolume, Event, Message, OpId, Outcome, Refusal, SessionsOf, Token,
+    Volume,
 };
 
 use crate::FlashKeeper;
@@ -15,7 +16,7 @@ use crate::relief::Records;
 
 /// An action that another thread carries out.
 pub enum DeferredCall {
-    Array { op: OpId, volume: Arc<Volume>, disk_bytes: u64, token: Token, request: ArrayOp },
+    Array { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume, token: Token, request: ArrayOp },
     Prepare { op: OpId, volume: Arc<Volume> },
     EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf },
     Release { volume: Arc<Volume>, token: Token },
@@ -86,8 +87,8 @@ impl ControlChannel {
         let any = !self.deferred.is_empty();
         for call in self.deferred.drain(..) {
             match call {
-                DeferredCall::Array { op, volume, disk_bytes, token, request } => {
-                    self.services.array.submit(op, volume, disk_bytes, token, request);
+                DeferredCall::Array { op, volume, disk, token, request } => {
+                    self.services.array.submit(op, volume, disk, token, request);
                 }
                 DeferredCall::Prepare { op, volume } => self.services.array.prepare(op, volume),
                 DeferredCall::EndSessions { op, volume, whose } => {

@@ -371,8 +371,8 @@ impl EventLoop {
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),
             Action::WithdrawCheckpoint(disk) => self.guests.withdraw_checkpoint(disk),
-            Action::Array { op, volume, disk_bytes, token, request } => {
-                self.control.defer(DeferredCall::Array { op, volume, disk_bytes, token, request });
+            Action::Array { op, volume, disk, token, request } => {
+                self.control.defer(DeferredCall::Array { op, volume, disk, token, request });
             }
             Action::PrepareVolume { op, volume } => {
                 self.control.defer(DeferredCall::Prepare { op, volume });

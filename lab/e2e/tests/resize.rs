@@ -331,7 +331,17 @@ fn old_place_of_fence(san: &San) -> Result<[u8; 512]> {
 fn host_that_missed_a_resize_starts_first(
     before_snapshot: impl FnOnce(&Cluster, &mut Disk) -> Result<()>,
 ) -> Result<(San, Cluster, Disk)> {
-    let (mut san, cluster) = (San::tgt(200 * MIB)?, builder().hosts(2).up()?);
+    let (san, cluster, disk) = miss_a_resize_on(San::tgt(200 * MIB)?, before_snapshot)?;
+    cluster.start("h2")?;
+    Ok((san, cluster, disk))
+}
+
+/// The same, but no host has started yet.
+fn miss_a_resize_on(
+    mut san: San,
+    before_snapshot: impl FnOnce(&Cluster, &mut Disk) -> Result<()>,
+) -> Result<(San, Cluster, Disk)> {
+    let cluster = builder().hosts(2).up()?;
     let (uri, flag) = (san.uri(), "--allow-preempt-without-abort");
     cluster.run(&["disk", "add", "vm", "--size", "8M", "--volume", &uri, flag])?;
     let mut disk = Disk::attach(&cluster, 8 * MIB)?;
@@ -347,20 +357,63 @@ fn host_that_missed_a_resize_starts_first(
     cluster.kill_together(&["h1", "etcd"])?;
     san.restart()?;
     cluster.replace_etcd_data(Some(&snapshot))?;
-    ["etcd", "h2"].into_iter().try_for_each(|name| cluster.start(name))?;
+    cluster.start("etcd")?;
     Ok((san, cluster, disk))
+}
+
+/// A login then finds nothing further on, and has only the superblock's old place to go by.
+fn erase_fence_of_80_mib(san: &San) -> Result<()> {
+    let lun = OpenOptions::new().write(true).open(san.lun_path())?;
+    Ok(lun.write_all_at(&[0; 512], 80 * MIB + JOURNAL)?)
 }
 
 #[test]
 fn a_host_that_missed_a_resize_writes_no_fence_into_the_guests_data() -> Result<()> {
-    for is_stamped in [true, false] {
-        let (san, cluster, mut disk) = host_that_missed_a_resize_starts_first(|cluster, disk| {
+    for (is_stamped, is_erased) in [(true, false), (false, false), (true, true), (false, true)] {
+        let (san, cluster, mut disk) = miss_a_resize_on(San::tgt(200 * MIB)?, |cluster, disk| {
             disk.write_end()?;
             if is_stamped { cluster.drain("vm") } else { Ok(()) }
         })?;
+        if is_erased {
+            erase_fence_of_80_mib(&san)?;
+        }
+        cluster.start("h2")?;
         // This returns once h2 has judged the volume, as it would unasked as a caretaker.
         cluster.refusal(&["disk", "attach", "vm", "--host", "h2", "--force"])?;
         ensure!(old_place_of_fence(&san)? == [0; 512], "stamped: {is_stamped}");
+        cluster.start("h1")?;
+        wait_for("the recovery", || cluster.run(&["recover", "--yes", "--restored"]))?;
+        disk.uri = cluster.force_attach("vm", "h1")?.nbd;
+        disk.check(80 * MIB)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_host_that_missed_a_resize_does_not_believe_a_guests_superblock() -> Result<()> {
+    let place = 8 * MIB + JOURNAL - (64 << 10);
+    for knows_disk in [false, true] {
+        // Two slots that only start like a superblock's look torn, and that needs no knowledge of the disk.
+        let mut imitation = [&b"TDE1"[..], &[0; (32 << 10) - 4]].concat().repeat(2);
+        let san = San::tgt(200 * MIB)?;
+        let lun = OpenOptions::new().read(true).write(true).open(san.lun_path())?;
+        let (san, cluster, mut disk) = miss_a_resize_on(san, |cluster, disk| {
+            disk.write_end()?;
+            cluster.force_detach("vm")?;
+            if knows_disk {
+                imitation.resize((64 << 10) + 512, 0);
+                lun.read_exact_at(&mut imitation, place)?;
+            }
+            Ok(())
+        })?;
+        lun.write_all_at(&imitation, place)?;
+        disk.image[place as usize..][..imitation.len()].copy_from_slice(&imitation);
+
+        cluster.start("h2")?;
+        let before = fs::read(san.lun_path())?;
+        let attached = cluster.attach("vm", "h2");
+        ensure!(fs::read(san.lun_path())? == before, "the LUN has changed");
+        ensure!(attached.is_err(), "it was opened at its old size");
         cluster.start("h1")?;
         wait_for("the recovery", || cluster.run(&["recover", "--yes", "--restored"]))?;
         disk.uri = cluster.force_attach("vm", "h1")?.nbd;
@@ -434,6 +487,9 @@ fn an_entry_from_before_any_write_is_not_opened_at_its_old_size() -> Result<()> 
                 entry.log.changes += 1;
             })
         })?;
+        if has_first_stamp {
+            erase_fence_of_80_mib(&san)?;
+        }
         let before = fs::read(san.lun_path())?;
         let attach = ["disk", "attach", "vm", "--host", "h2"];
         let unproved = "does not confirm its size";

@@ -46,7 +46,13 @@ fn measure(iops: u64, depth: usize, durable: bool) -> Result<f64, Box<dyn Error>
         let uri = VolumeUri::test(&server.address().to_string(), &format!("v{n}"))?;
         runtime.block_on(ArrayAdmin::new(ClientOptions::default()).create(&uri, BLOCKS * 4096))?;
         volumes.push(Arc::new(Volume { uri: uri.to_stored(), identity: None, journal_bytes: 0 }));
-        client.submit(OpId(0), volumes[n].clone(), 0, Token::default(), ArrayOp::Fence);
+        client.submit(
+            OpId(0),
+            volumes[n].clone(),
+            Default::default(),
+            Token::default(),
+            ArrayOp::Fence,
+        );
         done.recv()??;
     }
 
@@ -57,7 +63,7 @@ fn measure(iops: u64, depth: usize, durable: bool) -> Result<f64, Box<dyn Error>
         client.submit(
             OpId(0),
             volume,
-            0,
+            Default::default(),
             Token::default(),
             ArrayOp::Write { offset, data, durable },
         );

@@ -9,8 +9,9 @@
 //! while the disk was removed, so if it then preempts no owner or finds no mark, it asks again, under
 //! its reservation, before it writes.
 //!
-//! A registry that has been restored may not know of a resize. So a host that finds no mark may read
-//! the superblock before it writes one.
+//! A registry that has been restored may not know of a resize. The guest then has the places of the
+//! mark and the superblock, and may have imitated both. So a host that finds no owner's key first looks for
+//! its disk's journal further on. One that finds no mark may also read the superblock before it writes one.
 
 use std::cell::{Cell, OnceCell};
 
@@ -18,11 +19,11 @@ use bytes::Bytes;
 use tandem_protocol::{ArrayError, ArrayOp};
 
 use super::initiator::Look;
-use super::mark;
 use super::reservation::Key;
 use super::scsi::Fault;
 use super::tenure::Tenure;
 use super::uri::Lun;
+use super::{layout, mark};
 use crate::wire;
 
 pub(crate) struct Entrance {
@@ -37,8 +38,11 @@ impl Entrance {
     pub(super) async fn begin(lun: &Lun, key: Key) -> Result<Self, Fault> {
         let look = Look::at(lun, key).await?;
         mark::check(look.mark, key)?;
-        let is_fenced = look.keys.iter().any(|key| key.is_an_owners())
-            && look.mark.is_some() == lun.mark_sector.is_some();
+        let has_owner = look.keys.iter().any(|key| key.is_an_owners());
+        if !has_owner && layout::has_journal_further_on(&look.session, lun).await? {
+            return Err(Fault::Fenced);
+        }
+        let is_fenced = has_owner && look.mark.is_some() == lun.mark_sector.is_some();
         let entrance = Self { key, look: Some(look).into(), tenure: OnceCell::new() };
         if is_fenced {
             entrance.advance(lun).await?;

@@ -46,7 +46,7 @@ impl Taken {
 
 /// A login that has changed nothing yet, and what it has found.
 pub(super) struct Look {
-    session: Session,
+    pub session: Session,
     pub mark: Option<Key>,
     pub keys: Vec<Key>,
 }

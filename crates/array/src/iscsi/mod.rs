@@ -32,7 +32,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
 use tandem_log::{Epoch, HostId, SECTOR_BYTES};
-use tandem_protocol::{ArrayError, ArrayOp, Growth, SessionsOf, Token, Volume};
+use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, Growth, SessionsOf, Token, Volume};
 
 pub(crate) use self::ending::OwnSessions;
 use self::entrance::Entrance;
@@ -76,8 +76,13 @@ impl Backend for Lun {
         probe::check_paths(self.clone(), known.to_vec(), epoch).await
     }
 
-    fn session(&self, _: u64, token: Token, host: &mut HostResources) -> Rc<dyn Session> {
-        let lun = Self { caller: host.iscsi.caller(self), ..self.clone() };
+    fn session(
+        &self,
+        disk: DiskOnVolume,
+        token: Token,
+        host: &mut HostResources,
+    ) -> Rc<dyn Session> {
+        let lun = Self { caller: host.iscsi.caller(self), disk: Some(disk.id), ..self.clone() };
         login::session(lun, token, host.complete.clone())
     }
 

@@ -34,7 +34,7 @@ const UNITS: [u64; 4] = [1 << 20, 1_000_000_000, 1 << 30, 1 << 40];
 const MOST_UNITS: u64 = 2048;
 /// The journal of a disk of any other size is shortened, so that its mark is at a multiple of this.
 const MARK_STRIDE_BYTES: u64 = JOURNAL_BYTES / 2;
-const READS_AT_ONCE: usize = 64;
+pub(super) const READS_AT_ONCE: usize = 64;
 /// How long a recovery's search waits for an answer that needs no sector. Every other disk waits with it.
 const SHORT_SILENCE: Duration = Duration::from_secs(10);
 /// Version 0.2.0 could leave a mark in any sector. All are read this near to where one is most likely.
@@ -141,17 +141,11 @@ pub(super) async fn search_for_marks(
         let session = unless_silent(short, login(lun)).await?;
         let Limits { size_bytes: lun_bytes, transfer_bytes, .. } =
             unless_silent(short, Limits::read(&session)).await?;
-        let strides = (0..lun_bytes.min(MAX_DISK_BYTES + JOURNAL_BYTES + 1))
-            .step_by(MARK_STRIDE_BYTES as usize)
-            .skip(1);
-        let places = round_places().chain(strides);
         let within = if only_further_on.is_some() { mark_offset(lun) + 1 } else { 0 }..lun_bytes;
-        let places: BTreeSet<_> = places.filter(|place| within.contains(place)).collect();
-        let sectors = places.into_iter().map(|place| (place, SECTOR_BYTES));
-        let read = async |(offset, len)| match session.retry(&Command::read(offset, len)).await {
-            // A bad sector among a guest's data must not keep its LUN out.
-            Err(Fault::Medium(_) | Fault::Unusable(_) | Fault::Failed { .. }) => Ok(Vec::new()),
-            bytes => Ok::<_, Fault>(mark::tokens_in(&bytes?)),
+        let sectors = searched_places(within).into_iter().map(|place| (place, SECTOR_BYTES));
+        let read = async |(offset, len)| {
+            let bytes = read_unless_bad(&session, offset, len).await?;
+            Ok::<_, Fault>(mark::tokens_in(&bytes.unwrap_or_default()))
         };
         let mut reads = stream::iter(sectors).map(&read).buffer_unordered(READS_AT_ONCE);
         let mut tokens = Vec::new();
@@ -180,6 +174,25 @@ pub(super) async fn search_for_marks(
     .await
 }
 
+/// Every place `within` a part of a LUN where [`place_mark`] can have put a mark.
+pub(super) fn searched_places(within: Range<u64>) -> BTreeSet<u64> {
+    let end = within.end.min(MAX_DISK_BYTES + JOURNAL_BYTES + 1);
+    let strides = (0..end).step_by(MARK_STRIDE_BYTES as usize).skip(1);
+    round_places().chain(strides).filter(|place| within.contains(place)).collect()
+}
+
+/// A bad sector among a guest's data must not keep its LUN out, so a search passes over it.
+pub(super) async fn read_unless_bad(
+    session: &Session,
+    offset: u64,
+    len: u64,
+) -> Result<Option<Bytes>, Fault> {
+    match session.retry(&Command::read(offset, len)).await {
+        Err(Fault::Medium(_) | Fault::Unusable(_) | Fault::Failed { .. }) => Ok(None),
+        bytes => bytes.map(Some),
+    }
+}
+
 async fn unless_silent<T>(
     limit: Duration,
     work: impl Future<Output = Result<T, Fault>>,
@@ -191,7 +204,7 @@ async fn unless_silent<T>(
 
 /// Does `work`, and reads the keys while that waits. On a LUN with several portals, a slow sector
 /// would otherwise pass for a dead path.
-async fn keeping_path<T>(session: &Session, work: impl Future<Output = T>) -> T {
+pub(super) async fn keeping_path<T>(session: &Session, work: impl Future<Output = T>) -> T {
     let ask = async {
         loop {
             sleep(LOOK_EVERY).await;
@@ -425,7 +438,7 @@ pub(super) async fn grow(
     Ok(Growth { size_bytes, from, volume, moves_journal_until })
 }
 
-fn mark_offset(lun: &Lun) -> u64 {
+pub(super) fn mark_offset(lun: &Lun) -> u64 {
     lun.mark_sector.unwrap_or(0).saturating_mul(SECTOR_BYTES)
 }
 

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::net::SocketAddr;
 
+use tandem_log::DiskId;
 use tandem_protocol::VolumeId;
 
 use super::address::MAX_LUN;
@@ -46,6 +47,8 @@ pub(crate) struct Lun {
     pub(super) identity: Option<VolumeId>,
     /// The host that logs in, or `None` for a command.
     pub(super) caller: Option<Caller>,
+    /// The disk for which that host logs in.
+    pub(super) disk: Option<DiskId>,
 }
 
 #[derive(Clone)]
@@ -107,6 +110,7 @@ impl Lun {
             old_mark_sector: None,
             identity,
             caller: None,
+            disk: None,
         };
         lun.add_portal(host)?;
         for option in options.split_terminator('&') {

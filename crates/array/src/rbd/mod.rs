@@ -28,7 +28,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
 use tandem_log::Epoch;
-use tandem_protocol::{ArrayError, ArrayOp, Growth, Token, Volume};
+use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, Growth, Token, Volume};
 
 use self::fault::Fault;
 use self::standby::Standby;
@@ -53,7 +53,13 @@ impl Backend for RbdImage {
         Box::pin(host.ceph_standbys.prepare(self.clone(), host.keep_alive.clone()))
     }
 
-    fn session(&self, disk_bytes: u64, token: Token, host: &mut HostResources) -> Rc<dyn Session> {
+    fn session(
+        &self,
+        disk: DiskOnVolume,
+        token: Token,
+        host: &mut HostResources,
+    ) -> Rc<dyn Session> {
+        let disk_bytes = disk.size_bytes;
         let (standby, keep_alive) = (host.ceph_standbys.take(self), host.keep_alive.clone());
         login::session(
             ImageLogin { uri: self.clone(), disk_bytes, standby, keep_alive },

@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tandem_log::Epoch;
 use tandem_protocol::{
-    ArrayError, ArrayOp, Growth, MAX_ARRAY_BYTES, OpId, Token, Volume, VolumeId,
+    ArrayError, ArrayOp, DiskOnVolume, Growth, MAX_ARRAY_BYTES, OpId, Token, Volume, VolumeId,
 };
 
 use self::dial::dial;
@@ -86,7 +86,7 @@ impl Backend for TestVolume {
         self.to_string()
     }
 
-    fn session(&self, _: u64, token: Token, host: &mut HostResources) -> Rc<dyn Session> {
+    fn session(&self, _: DiskOnVolume, token: Token, host: &mut HostResources) -> Rc<dyn Session> {
         let TestArray { address, options } = &self.array;
         let link = host.test_arrays.0.entry(address.clone()).or_insert_with(|| {
             ArrayConnection::spawn(address.clone(), options.clone(), host.complete.clone())
@@ -106,7 +106,8 @@ impl Backend for TestVolume {
     async fn adopt(&self, journal: Range<u64>, _: bool) -> Result<Adopted, AdminError> {
         let (uri, identity) = (self.to_stored(), self.identity.clone());
         let volume = Volume { uri, identity, journal_bytes: journal.end - journal.start };
-        Ok(Adopted { volume, fence_epoch: self.inspect().await?.fence.epoch, warnings: Vec::new() })
+        let fence_epoch = self.inspect().await?.fence.epoch;
+        Ok(Adopted { volume, fence_epoch, warnings: Vec::new() })
     }
 
     async fn grow(&self, from: &Volume, size_bytes: u64) -> Result<Growth, AdminError> {

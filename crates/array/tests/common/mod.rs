@@ -14,7 +14,7 @@ use bytes::Bytes;
 use tandem_array::{ArrayAdmin, ArrayClient, ClientOptions, VolumeUri};
 use tandem_cluster::harness::Valve;
 use tandem_log::Epoch;
-use tandem_protocol::{ArrayError, ArrayOp, OpId, SessionsOf, Token, Volume};
+use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, OpId, SessionsOf, Token, Volume};
 use tandem_test_array::{Server, ServerConfig};
 use tandem_tls::{Authority, Credentials, Role};
 use tempfile::TempDir;
@@ -134,7 +134,7 @@ impl Host {
         self.client.submit(
             OpId(self.submitted),
             self.volume.clone(),
-            self.disk_bytes,
+            DiskOnVolume { size_bytes: self.disk_bytes, ..Default::default() },
             token,
             request,
         );

@@ -4,9 +4,18 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tandem_log::{Epoch, HostId};
+use tandem_log::{DiskId, Epoch, HostId};
 
 use crate::{Era, VolumeId};
+
+/// What a back end needs to know of the disk whose volume it uses.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskOnVolume {
+    /// Tells its superblocks from those that earlier disks have left.
+    pub id: DiskId,
+    /// The journal is addressed as following this many bytes, even if the array keeps it apart.
+    pub size_bytes: u64,
+}
 
 /// The right to use a volume. Tokens are ordered by epoch, then by connection.
 ///

@@ -186,9 +186,8 @@ pub enum Action {
     /// Every segment has its marks now. Remember that with the flash, for
     /// [`HostConfig::is_flash_marked`](crate::HostConfig::is_flash_marked). If that fails, the next run says it again.
     FlashMarked,
-    /// Use a volume on the array. Its journal is addressed as following a disk of `disk_bytes`, even if
-    /// the array keeps it apart. That size is the same for all of a token's requests.
-    Array { op: OpId, volume: Arc<Volume>, disk_bytes: u64, token: Token, request: ArrayOp },
+    /// Use a volume on the array. `disk` is the same for all of a token's requests.
+    Array { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume, token: Token, request: ArrayOp },
     /// This host will probably fence the volume within [`PREPARED_VOLUME_LIFETIME`](crate::PREPARED_VOLUME_LIFETIME).
     /// Do what makes that quick and disturbs nobody, and then answer as for any array operation.
     PrepareVolume { op: OpId, volume: Arc<Volume> },

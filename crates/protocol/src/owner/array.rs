@@ -29,7 +29,9 @@ use crate::rules::{Rule, holds};
 use crate::share::Permit;
 use crate::task::{Signal, unless};
 use crate::timings::ArrayTimings;
-use crate::{Action, ArrayError, ArrayOp, Entry, Slowdown, Time, Token, Tuning, Volume};
+use crate::{
+    Action, ArrayError, ArrayOp, DiskOnVolume, Entry, Slowdown, Time, Token, Tuning, Volume,
+};
 
 /// The array charges one operation for each of these that is started.
 pub const OPERATION_SECTORS: u64 = 128;
@@ -80,7 +82,7 @@ pub struct Connection {
     /// As the entry had it at the last login. Its paths may have changed since.
     volume: RefCell<Arc<Volume>>,
     /// A disk grows only between claims.
-    disk_bytes: u64,
+    disk: DiskOnVolume,
     number: Cell<u64>,
     /// The fence is in place, and the superblock has shown that the volume can be used.
     fenced: Cell<bool>,
@@ -107,7 +109,7 @@ impl Connection {
         let misses = Misses::default();
         Self {
             volume,
-            disk_bytes: entry.spec.size_bytes,
+            disk: DiskOnVolume { id: entry.spec.id, size_bytes: entry.spec.size_bytes },
             number,
             fenced,
             checking,
@@ -348,7 +350,7 @@ impl Owner {
         let (sent, limit) = (node.now(), array.deadline.borrow().current());
         let _in_flight = InFlight::new(&array.timings, sent);
         let volume = array.volume.borrow().clone();
-        let answer = node.clock.within(limit, node.array(volume, array.disk_bytes, token, request));
+        let answer = node.clock.within(limit, node.array(volume, array.disk, token, request));
         let Some(result) = answer.await else {
             node.counters.borrow_mut().array_timeouts += 1;
             array.deadline.borrow_mut().missed(limit);

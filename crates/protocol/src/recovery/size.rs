@@ -11,6 +11,12 @@ use crate::limits::EPOCHS_SKIPPED_BY_GROWTH;
 use crate::{DiskSpec, Entry, Token};
 
 impl Entry {
+    /// Whether a superblock with this entry shows that the journal has reached past `offset`. A resize writes
+    /// its superblock ahead and may be given up, so that one speaks only for the journal before it.
+    pub fn had_journal_past(&self, offset: u64) -> bool {
+        self.old_journal.as_ref().map_or(self.spec.journal_end(), |old| old.end) > offset
+    }
+
     /// Whether `fence` may have been left after a resize that this entry lacks. A resize skips epochs, and
     /// marks every later fence. The entry's own epoch is no measure, because a recovery raises that too.
     pub fn may_be_outgrown_at(&self, fence: Token) -> bool {

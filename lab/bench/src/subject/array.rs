@@ -42,7 +42,7 @@ pub fn measure(cluster: &Cluster) -> Result<Bare> {
     let client = ArrayClient::start(options, move |_, result| drop(sender.try_send(result)))?;
     let volume = Arc::new(Volume { uri: uri.to_stored(), identity: None, journal_bytes: 0 });
     let token = Token { epoch: Epoch(1), connection: 1 };
-    let submit = |id, op| client.submit(OpId(id), volume.clone(), 0, token, op);
+    let submit = |id, op| client.submit(OpId(id), volume.clone(), Default::default(), token, op);
     let finish = || -> Result<()> { Ok(results.recv_timeout(TIMEOUT)?.map(drop)?) };
 
     let offset = |id: u64| id % VOLUME_BLOCKS * BLOCK_BYTES;

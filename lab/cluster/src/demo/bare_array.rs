@@ -28,7 +28,7 @@ pub(super) fn measure(cluster: &Cluster, duration: Duration) -> Result<Latency> 
     let array = ArrayClient::start(options, move |_, answer| drop(answers.send(answer)))?;
     let call = |request| -> Result<Duration> {
         let sent = Instant::now();
-        array.submit(OpId(0), volume.clone(), 0, Token::default(), request);
+        array.submit(OpId(0), volume.clone(), Default::default(), Token::default(), request);
         answered.recv_timeout(TIMEOUT)??;
         Ok(sent.elapsed())
     };

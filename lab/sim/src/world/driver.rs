@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tandem_log::{ClusterId, DiskId, FlashId};
 use tandem_protocol::{
-    Action, Event, Export, FlashFailure, FlashOp, Generation, HostConfig, Identity, Incarnation,
-    OpId, ReadData, RegistryOp, Time, Urgency,
+    Action, DiskOnVolume, Event, Export, FlashFailure, FlashOp, Generation, HostConfig, Identity,
+    Incarnation, OpId, ReadData, RegistryOp, Time, Urgency,
 };
 use tracing::info;
 
@@ -298,7 +298,13 @@ impl World {
                     None => self.submit_to_flash(by, op, request)?,
                 }
             }
-            Action::Array { op, volume, disk_bytes, token, request: what } => {
+            Action::Array {
+                op,
+                volume,
+                disk: DiskOnVolume { size_bytes: disk_bytes, .. },
+                token,
+                request: what,
+            } => {
                 self.workloads.charge(by.node, Work::ARRAY_REQUEST, agenda);
                 let disk = self.array.disk_at(&volume.uri);
                 let request =
