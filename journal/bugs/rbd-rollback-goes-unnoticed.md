@@ -64,4 +64,25 @@ Tests: `an_image_cannot_be_rolled_back_under_its_owner_even_if_that_has_not_writ
 
 Cost: a login waits for the lock, which the first write did before. That was not timed. With a stamp, each write of a slot takes two more writes, and each read of the superblock one more read.
 
-What is left: an image with no room past its disk is rolled back while no live owner holds its lock, or it lacks that feature. Nothing of Tandem's then goes back. The script shows that.
+What is left: an image with no room past its disk is rolled back while no live owner holds its lock. Nothing of Tandem's then goes back. The script shows that.
+
+## Attack on the lock and the stamp
+
+**An image without `exclusive-lock` got only a warning,** and none if it had room for a stamp. `rbd snap rollback` succeeds under the live owner of such an image. `disk add` now refuses it, since the feature can always be enabled.
+A disk that exists, or that `--recover` brings back, is not refused. Ceph also lets `rbd feature disable` take the feature away under an owner, which Tandem cannot prevent.
+
+**A fail-over waited on a full pool** if the image had both a stamp and `journaling`. Such an image then takes no write at all, so the opening could not be written to the superblock. Without the stamp the same disk opened in a second.
+A slot is now written without the image's stamp if the pool is full, this client has written no data since its last stamp, and the image has not gone back.
+
+**A write-through was lost unnoticed although the image had a stamp.** Only a slot's write raised that, and the counter of write-throughs is in an object that a roll-back leaves alone. The owner was killed after such a write, the image was rolled back to just
+before it, and the guest read the older data. Any write to the superblock now raises the image's stamp first if data has been written since the last one. That adds one read and two writes to each batch of write-throughs, on images with a stamp only. It was not timed.
+
+Tests: `a_roll_back_to_just_before_a_write_through_stops_a_disk_with_a_stamp_in_its_image`, `an_image_without_an_exclusive_lock_gets_no_new_disk_but_its_old_one_goes_on` and `a_disk_with_a_stamp_in_its_image_fails_over_and_another_is_removed_on_a_full_pool`.
+
+These held on Ceph 16.2, with one OSD:
+
+- Under an owner's lock: `rbd snap create` during `checkpoint --to-array`, `snap protect`, `snap rename`, `snap rm`, `clone`, `flatten`, `resize`, `sparsify` and `object-map rebuild`.
+- Twelve roll-backs straight after a detach, and a snapshot of a paused owner's image. That owner had the lock again once it woke.
+- Five migrations and five forced attaches, from paused, dead and live owners, among hosts of this release and 0.3.0.
+- With a stamp: eight resizes whose command and owner were killed, although each had got as far as its switch; a clone that was added as a disk; and migrations.
+- After a fail-over on a full pool, the owner wrote again once there was room, and a roll-back failed.

@@ -33,3 +33,10 @@ A removal that is interrupted between its two steps leaves the superblock, which
 ## Cost
 
 A removal makes two more clients, and looks for the header of each noted image.
+
+## Attack
+
+On a full pool `disk remove` removed the disk and then failed, because it could not list the image in `tandem_removed`. The superblock's object stayed, and a repeated command did not delete it.
+Removing disks is how such a pool gets room, so the command now goes on if the list or the image's stamp cannot be written. The fence of that image is then never collected. It holds no data.
+
+Test: `a_disk_with_a_stamp_in_its_image_fails_over_and_another_is_removed_on_a_full_pool` in `lab/e2e/tests/arrays/ceph.rs`.

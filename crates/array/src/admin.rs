@@ -54,6 +54,8 @@ pub struct Adopted {
     pub fence_epoch: Epoch,
     /// Risks that the operator must be told of.
     pub warnings: Vec<String>,
+    /// Why it must not get a new disk. A forgotten one may still be brought back, for its dirty data.
+    pub objection: Option<String>,
 }
 
 impl ArrayAdmin {

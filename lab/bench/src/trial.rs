@@ -94,6 +94,7 @@ impl<'a> Trial<'a> {
                 let cluster;
                 (cluster, hosts_confine_themselves) = cluster::start(&plan, &layout)?;
                 let add = |seat: &Seat| {
+                    ceph.enable_lock(&seat.name)?;
                     cluster
                         .run(&["disk", "add", &seat.name, "--volume", &ceph.uri(&seat.name)])
                         .map(drop)

@@ -217,6 +217,7 @@ impl Operator {
                     "it stays stopped until you run `tandem recover --yes --accept-loss {}`",
                     spec.name
                 ));
+                warnings.extend(adopted.objection);
                 if array.with_findable_journal(&entry.spec)?.is_some() {
                     warnings
                         .push(format!("then {MAKE_FINDABLE}, so that a search finds its journal"));
@@ -225,6 +226,9 @@ impl Operator {
             }
             if accepted.forgotten_disk == Some(ForgottenDisk::Recover) {
                 return Err(Error::NothingToRecover);
+            }
+            if let Some(objection) = adopted.objection {
+                return Err(Error::Volume(AdminError::Refused(objection)));
             }
             let (known, mut fence_epoch) = (self.last_epoch_on(&spec).await?, adopted.fence_epoch);
             if let Some(first_offset) = array.forged_fence_copy(&adopted).map_err(Error::Volume)?

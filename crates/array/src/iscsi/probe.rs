@@ -528,7 +528,7 @@ async fn examine(
         identity: lun.identity.clone(),
         journal_bytes: journal.end - journal.start,
     };
-    Ok(Adopted { volume, fence_epoch, warnings })
+    Ok(Adopted { volume, fence_epoch, warnings, objection: None })
 }
 
 /// Has one session fence another, through the next portal if there are several, and leaves the LUN as it was. Returns whether the target has

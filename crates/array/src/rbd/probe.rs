@@ -23,7 +23,7 @@ const NO_COLLECTION: &str = "this user may not remove entries from Ceph's blockl
     years after each fail-over: docs/ceph.md has the capability that it lacks";
 
 const NO_LOCK: &str = "the image has no exclusive lock, so nothing keeps `rbd snap rollback` from changing it \
-    under its disk: run `rbd feature enable IMAGE exclusive-lock` before you attach it";
+    under its disk: run `rbd feature enable POOL/IMAGE exclusive-lock` first";
 
 fn token_of(connection: &Connection) -> Result<Token, Fault> {
     Ok(block_on(connection.objects.read_fence())?.map(|record| record.token).unwrap_or_default())
@@ -56,16 +56,16 @@ pub(super) fn adopt(uri: &RbdImage, journal: Range<u64>) -> Result<Adopted, Faul
     try_fencing(&winner, &connection)?;
     let identity = Some(connection.identity.clone());
     let has_spare = connection.image.size_bytes()? >= journal.start + SECTOR_BYTES;
-    let is_unguarded = !has_spare && !connection.image.has_lock_feature()?;
+    let objection = (!connection.image.has_lock_feature()?).then(|| NO_LOCK.into());
     drop(connection);
-    let mut warnings = match winner.remove_from_blocklist(&loser) {
+    let warnings = match winner.remove_from_blocklist(&loser) {
         Err(fault) if fault.is_denial() => vec![NO_COLLECTION.into()],
         removed => removed.map(|()| Vec::new())?,
     };
-    warnings.extend(is_unguarded.then(|| NO_LOCK.into()));
     let uri = RbdImage { has_spare, ..uri.clone() }.to_stored();
     let journal_bytes = journal.end - journal.start;
-    Ok(Adopted { volume: Volume { uri, identity, journal_bytes }, fence_epoch, warnings })
+    let volume = Volume { uri, identity, journal_bytes };
+    Ok(Adopted { volume, fence_epoch, warnings, objection })
 }
 
 /// Has one client blocklist another, and checks that the loser cannot write.

@@ -4,6 +4,7 @@
 //! so it stays until the image has been deleted. Tandem does not hear of that. So it lists the image in an object of
 //! the pool, and each later removal deletes the fences of the listed images that are gone.
 
+use std::collections::BTreeSet;
 use std::ffi::CStr;
 
 use tandem_protocol::Token;
@@ -40,12 +41,13 @@ pub(super) fn erase_under(
 /// Deletes what is left of a disk that etcd no longer has, and whose last fence was `fence`.
 pub(super) fn erase_journal(uri: &RbdImage, fence: Token) -> Result<(), Fault> {
     let client = Client::connect(uri)?;
-    if let Some(image_id) = image_id_in(uri, &client)? {
-        client.set_flag(REMOVED_LIST, image_id, true)?;
+    let own_id = image_id_in(uri, &client)?;
+    if let Some(image_id) = own_id {
+        unless_full(client.set_flag(REMOVED_LIST, image_id, true))?;
     }
     let token = Token { connection: fence.connection + 1, ..fence };
     let erased = erase_under(uri, token, |connection| {
-        SpareStamp::erase(connection)?;
+        unless_full(SpareStamp::erase(connection))?;
         connection.objects.remove_journal()
     });
     match unless_missing(erased) {
@@ -53,20 +55,27 @@ pub(super) fn erase_journal(uri: &RbdImage, fence: Token) -> Result<(), Fault> {
         Ok(_) | Err(Fault::Fenced | Fault::TokenUsed | Fault::WrongImage { .. }) => {}
         Err(fault) => return Err(fault),
     }
-    for image_id in client.attribute_names(REMOVED_LIST)? {
+    let listed = client.attribute_names(REMOVED_LIST)?;
+    for image_id in BTreeSet::from_iter(listed.into_iter().chain(own_id.map(Into::into))) {
         // An image in the trash keeps its header.
         if !client.exists(&c_string(&format!("rbd_header.{image_id}")))? {
             let objects = SideObjects::of(client.clone(), image_id);
             objects.remove_journal()?;
             client.remove(objects.fence_object())?;
-            match client.set_flag(REMOVED_LIST, &objects.image_id, false) {
-                // Another removal has done the same.
+            match unless_missing(client.set_flag(REMOVED_LIST, &objects.image_id, false)) {
+                // Another removal has done the same, or it was never listed.
                 Err(fault) if fault.is(rustix::io::Errno::NODATA) => {}
-                result => result?,
+                result => result.map(drop)?,
             }
         }
     }
     Ok(())
+}
+
+/// Removing disks is how a full pool gets room. What cannot be written then costs only a fence that stays, or a
+/// stamp that stays in the image.
+fn unless_full(result: Result<(), Fault>) -> Result<(), Fault> {
+    result.or_else(|fault| if fault.is_no_space() { Ok(()) } else { Err(fault) })
 }
 
 /// The id that the disk's image had, if that was in this client's pool.

@@ -1,7 +1,7 @@
 //! A stamp in the image itself, by which an owner notices `rbd snap rollback`.
 //!
 //! The journal's superblock is in an object of Tandem's own, which a roll-back leaves as it is. So if the image is
-//! larger than its disk, each write of the superblock first raises a count in a sector past the disk. librbd
+//! larger than its disk, each write of a slot or the counter first raises a count in a sector past the disk. librbd
 //! writes that sector, so it goes back with the data. The count and its place are then recorded beside the journal.
 //! While the image has a lower count, the superblock reads as blank, like that of any volume which has gone back.
 

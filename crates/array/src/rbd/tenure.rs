@@ -114,6 +114,8 @@ pub(crate) struct Tenure {
     journal_offset: u64,
     /// Held while the stamp is compared or written.
     spare: Mutex<Option<SpareStamp>>,
+    /// This client has changed the disk's data since it last wrote that stamp.
+    is_stamp_owed: Cell<bool>,
     /// When the fence was last seen to be ours.
     confirmed_at: Cell<Instant>,
     looking: Mutex<()>,
@@ -155,6 +157,7 @@ impl Tenure {
             own,
             journal_offset,
             spare,
+            is_stamp_owed: false.into(),
             confirmed_at: Instant::now().into(),
             looking: Mutex::default(),
             suspected_at: Instant::now().into(),
@@ -225,12 +228,19 @@ impl Tenure {
                 self.change(async {
                     if in_image > 0 {
                         image.write(offset, data.split_to(in_image)).await?;
+                        self.is_stamp_owed.set(true);
                     }
                     if in_journal.start >= SUPERBLOCK_START
-                        && JournalSuperblock::starts_slot(&data)
                         && let Some(stamp) = self.spare.lock().await.as_mut()
                     {
-                        self.raise(stamp, stamp.offset).await?;
+                        if JournalSuperblock::starts_slot(&data) {
+                            self.raise_before_superblock(stamp).await?;
+                        } else if self.is_stamp_owed.get()
+                            && !self.is_rolled_back(Some(*stamp)).await?
+                        {
+                            // The counter of write-throughs is written unread, which must not hide a roll-back.
+                            self.raise_before_superblock(stamp).await?;
+                        }
                     }
                     objects.write_journal(in_journal.start, data).await
                 })
@@ -253,6 +263,7 @@ impl Tenure {
                 self.change(async {
                     if in_image > 0 {
                         image.zero(offset, in_image, unmap).await?;
+                        self.is_stamp_owed.set(true);
                     }
                     objects.write_journal(start, vec![0; (end - start) as usize].into()).await
                 })
@@ -273,6 +284,19 @@ impl Tenure {
             self.open.call(move |image| image.grow(offset + SPARE_BYTES)).await?;
         }
         stamp.raise(&self.open.connection, offset).await
+    }
+
+    /// A full pool must not keep a disk from opening, so a write that vouches for no new data can do without.
+    async fn raise_before_superblock(&self, stamp: &mut SpareStamp) -> Result<(), Fault> {
+        let was_owed = self.is_stamp_owed.take();
+        let Err(fault) = self.raise(stamp, stamp.offset).await else { return Ok(()) };
+        self.is_stamp_owed.update(|is_owed| is_owed || was_owed);
+        if was_owed || !fault.is_no_space() || self.is_rolled_back(Some(*stamp)).await? {
+            return Err(fault);
+        }
+        // The refused write may still land.
+        self.open.status.unsettled.fetch_add(1, SeqCst);
+        Ok(())
     }
 
     /// Takes the stamp out of a growing disk's way. A new one would hide a roll-back, so the old one is read first.

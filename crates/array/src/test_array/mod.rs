@@ -107,7 +107,7 @@ impl Backend for TestVolume {
         let (uri, identity) = (self.to_stored(), self.identity.clone());
         let volume = Volume { uri, identity, journal_bytes: journal.end - journal.start };
         let fence_epoch = self.inspect().await?.fence.epoch;
-        Ok(Adopted { volume, fence_epoch, warnings: Vec::new() })
+        Ok(Adopted { volume, fence_epoch, warnings: Vec::new(), objection: None })
     }
 
     async fn grow(&self, from: &Volume, size_bytes: u64) -> Result<Growth, AdminError> {

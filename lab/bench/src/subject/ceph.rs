@@ -75,6 +75,11 @@ impl Ceph {
         format!("rbd://rbd/{image}?conf={}", self.config.display())
     }
 
+    /// `disk add` refuses an image that has no exclusive lock.
+    pub fn enable_lock(&self, image: &str) -> Result<()> {
+        self.run(&format!("rbd feature enable {image} exclusive-lock")).map(drop)
+    }
+
     /// Copies an image to a file, which goes when Ceph does.
     pub fn export(&self, image: &str) -> Result<PathBuf> {
         self.run(&format!("rbd export --no-progress {image} {image}.raw"))?;

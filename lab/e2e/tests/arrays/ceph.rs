@@ -290,3 +290,94 @@ fn no_size_is_accepted_that_leaves_an_images_data_past_the_disk() -> Result<()> 
     assert!(refusal.contains("would cut that short"), "{refusal}");
     Ok(())
 }
+
+#[test]
+fn an_image_without_an_exclusive_lock_gets_no_new_disk_but_its_old_one_goes_on() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().hosts(2).flash_size("128M").up()?);
+    ceph.run("rbd create vm --size 9M --image-feature layering")?;
+    let add = ["disk", "add", "vm", "--volume", &ceph.uri("vm")];
+    for size in [&[][..], &["--size", "8M"]] {
+        assert!(cluster.refusal(&[&add, size].concat())?.contains("rbd feature enable"));
+    }
+    ceph.run("rbd feature enable vm exclusive-lock")?;
+    cluster.run(&add)?;
+
+    // As release 0.3.0 can have left it.
+    ceph.run("rbd feature disable vm exclusive-lock")?;
+    cluster.run(&add)?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+    cluster.force_detach("vm")?;
+    let other = crate::cluster().hosts(2).flash_size("128M").up()?;
+    wait_for("the image to be closed", || other.run(&[&add[..], &["--recover"]].concat()))?;
+    other.run(&["recover", "--yes", "--accept-loss", "vm"])?;
+    other.run(&["disk", "attach", "vm", "--host", "h1", "--force", "--accept-loss"])?;
+    assert!(Client::connect(&other.attach("vm", "h1")?.nbd, TIMEOUT)?.read(0, 4096)? == [1; 4096]);
+    Ok(())
+}
+
+fn fill_pool(ceph: &Ceph) -> Result<()> {
+    for ratio in ["nearfull", "backfillfull", "full"] {
+        ceph.run(&format!("ceph osd set-{ratio}-ratio 0.0001"))?;
+    }
+    wait_until("the pool to be full", || {
+        ceph.run("ceph osd dump").is_ok_and(|map| map.contains("exists,full"))
+    })
+}
+
+/// An image with `journaling` takes no write at all then, not even that of its stamp.
+#[test]
+fn a_disk_with_a_stamp_in_its_image_fails_over_and_another_is_removed_on_a_full_pool() -> Result<()>
+{
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
+    for name in ["vm", "removed"] {
+        ceph.run(&format!(
+            "rbd create {name} --size 9M --image-feature exclusive-lock,journaling"
+        ))?;
+        cluster.run(&["disk", "add", name, "--volume", &ceph.uri(name), "--size", "8M"])?;
+        Client::connect(&cluster.attach(name, "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+        cluster.drain(name)?;
+    }
+    cluster.force_detach("removed")?;
+    let journals =
+        || anyhow::Ok(tandem_objects(&ceph)?.iter().filter(|it| it.ends_with(".15")).count());
+    assert_eq!(journals()?, 2);
+    fill_pool(&ceph)?;
+
+    cluster.kill("h1")?;
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?;
+    assert!(guest.read(0, 4096)? == [1; 4096]);
+    cluster.run(&["disk", "remove", "removed"])?;
+    assert_eq!(journals()?, 1);
+    Ok(())
+}
+
+#[test]
+fn a_roll_back_to_just_before_a_write_through_stops_a_disk_with_a_stamp_in_its_image() -> Result<()>
+{
+    let ceph = Ceph::start()?;
+    let cluster = crate::cluster().hosts(2).flash_size("128M").set("stamp_interval", "1h").up()?;
+    let uri = ceph.create_image("vm", 9 << 20)?;
+    cluster.run(&[
+        "disk",
+        "add",
+        "vm",
+        "--volume",
+        &uri,
+        "--size",
+        "8M",
+        "--policy",
+        "write-through",
+    ])?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    guest.write(0, &[1; 4096])?;
+    cluster.drain("vm")?;
+    ceph.run("rbd snap create --no-progress vm@old")?;
+    guest.write(0, &[2; 4096])?;
+    cluster.kill_together(&["h1", "h2"])?;
+    wait_for("the roll-back", || ceph.run("rbd snap rollback --no-progress vm@old"))?;
+
+    ["h1", "h2"].into_iter().try_for_each(|host| cluster.start(host))?;
+    let refusal = cluster.refusal(&["disk", "attach", "vm", "--host", "h1"])?;
+    assert!(refusal.contains("gone back in time"), "{refusal}");
+    Ok(())
+}
