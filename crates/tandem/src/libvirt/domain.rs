@@ -12,6 +12,7 @@ use super::{origin, sockets, ticket};
 const QEMU_NAMESPACE: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
 
 pub struct Domain {
+    pub name: String,
     /// Those that are served from Unix sockets, by Tandem or not.
     pub disks: Vec<GuestDisk>,
     /// Whether another process can map its memory, as vhost-user needs.
@@ -60,6 +61,7 @@ impl Domain {
             .any(|it| it.has_tag_name("hugepages") || it.attribute("type") == Some("memfd"));
         let text_of = |element| in_metadata(&document, element).and_then(|it| it.text());
         Ok(Self {
+            name: section(&document, "name").and_then(|it| it.text()).unwrap_or_default().into(),
             id: document.root_element().attribute("id").and_then(|it| it.parse().ok()),
             forced: Counts::parse(text_of(forced::ELEMENT).unwrap_or_default()),
             host: text_of(origin::ELEMENT).and_then(|it| it.trim().parse().ok()),
