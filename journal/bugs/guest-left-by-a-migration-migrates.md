@@ -85,7 +85,7 @@ A wrong guess on the way: that a force need not void, since the next write would
 ### Test
 
 `lab/e2e/tests/guests/tickets.rs` has each case under real libvirtds, and `lab/sim/tests/rules/tickets.rs` the voiding across a crash and without etcd. `crates/tandem/src/libvirt/metadata.rs` has the failed boot.
-The two tests of the first fixes now run a guest whose emulator the daemon does not recognise, and which therefore gets no ticket.
+The two tests of the first fixes now run on a shared disk, which gets no ticket.
 
 ### Cost
 
@@ -95,4 +95,37 @@ A rightful guest is refused, until the operator vouches for it, if its metadata 
 saved memory whose restore another hook refused after this one had admitted it.
 
 A disk that has never had a ticket keeps the first fix's gaps until its guest next boots, arrives or is restored. Saved memory that is restored without libvirt is not checked, since nothing comes with it.
-By reading, a snapshot of a running guest's memory passes too, until that guest's next boot, arrival or restore. It has the run's ticket, libvirt runs no hook when it is taken, and the later writes are the guest's own.
+
+### Attack on the tickets
+
+A tester who had not written them used libvirt 9.0 and QEMU 7.2, with a two-disk vhost-user guest and an NBD guest that both verify their disks. Five things did not hold.
+
+**A snapshot of a running guest's memory was restored.** After `virsh snapshot-create-as --memspec`, more writes, `virsh destroy` and `virsh restore` of the snapshot's file, the guest found sectors that its memory
+knew nothing of, on both front ends. The snapshot has the run's ticket, libvirt calls no hook for it, and the later writes are the guest's own. Now a run that ends without a save loses its ticket, and
+the hook does not believe a ticket that a listed snapshot of memory has (`libvirt/snapshots.rs`). The first covers `--no-metadata` and other hosts, and the second a power cut or a later save. `-loadvm` counts as incoming.
+
+| considered | why not |
+| --- | --- |
+| Admit only a ticket that the hook has marked as saved | If etcd is away at the save, the rightful guest is refused. |
+| Compare the rings' positions with those at the device's last stop | It misses NBD and a reset device, and has 16 bits. |
+| Void when QEMU logs its memory and then writes on | A cancelled migration looks the same, and a paused snapshot logs nothing. |
+| Compare the time of the file with that of the last write | The hook is not told the file, and a copy has a new time. |
+
+What is left needs both gaps at once: libvirt on the restoring host does not list the snapshot, and the run ended in a save or without a `release` call that reached etcd. The two images then come with the same
+definition. `still_open_an_unlisted_snapshot_of_memory_passes_for_a_later_save` shows it. The cost is a swap at each stop, and that a `virsh save` is refused while a snapshot of the same run is listed.
+
+**A hot-plugged disk that had once had another guest's ticket kept its new guest from migrating, and from being restored.** 0.3.0 allowed both. The daemon now gives such a disk the ticket that the same QEMU has on another disk.
+It finds that in the ledger, which all shards share, so there is no new state. A guest that has a ticket on no disk still needs `--from`. Going back to 0.3.0's checks for it would have let in an arrival whose metadata was dropped.
+
+**A running guest's first write could wait for etcd, however long after its start.** That was so for a hot-plugged disk, for a QEMU started by hand on a disk that had been under libvirt, and after `--resume`. The swap is now made when a running
+guest connects, and the operator's vouching is used up in the background. A boot that fails after QEMU has connected therefore voids the ticket of saved memory, as one that succeeds always did.
+
+**A guest could be left without its new ticket, and its next managed save was refused.** The `virsh metadata` stopped trying once the hook's caller had gone. That was at once if a site's script called the hook without `exec`, and also if libvirtd was
+killed at the end of a restore. It now always tries once, and goes on while the guest's QEMU lives. The first guess was that a save had overtaken `virsh metadata`, but that was never seen, in 20 saves straight after a start.
+
+**An emulator with another name got no ticket.** On a disk that had had one, its guest would have needed `--from` at every migration. libvirt gives every emulator `-name guest=`, so that now counts as QEMU.
+
+These held: a kill of the daemon, of etcd or of libvirtd around each call of the hook in a migration and in a managed restore; cancelled and post-copy migrations; a power cut under a managed save; migrations after a force while the old host stayed dead;
+and a guest that 0.3.0 had booted, through the upgrade and its commit. `lab/sim/tests/rules/random_tickets.rs` draws lives of boots, saves, tools' writes, moves, forces, crashes and restored registries, and checks that exactly the rightful guest resumes. 3,000 seeds found nothing.
+
+Two things were only read. A forced-out host whose socket folder has been emptied under a running QEMU says that its old guest is gone, until that QEMU connects again. And the hook does not check a disk that a restored guest has at a printed address.

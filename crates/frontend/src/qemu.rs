@@ -7,11 +7,14 @@ use tandem_protocol::{ConnectedQemu, QemuId};
 
 use crate::process::Process;
 
+/// libvirt names every guest like this, whatever its emulator is called.
+const BY_LIBVIRT: &[u8] = b"\0-name\0guest=";
+
 /// A process that runs a guest. Tools such as `qemu-img` and `qemu-storage-daemon` do not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Qemu {
     pub process: Process,
-    /// It was started with `-incoming`, so its guest comes from a migration or a saved image. That
+    /// It was started with `-incoming` or `-loadvm`, so its guest comes from a migration or a saved image. That
     /// stays true after the guest has arrived.
     pub is_incoming: bool,
 }
@@ -34,8 +37,10 @@ impl Qemu {
         let program = arguments.next()?.rsplit(|&byte| byte == b'/').next()?;
         // Red Hat installs it as `qemu-kvm`, and Debian and Proxmox also as `kvm`.
         let is_qemu = program.starts_with(b"qemu-system-")
-            || matches!(program, b"qemu-kvm" | b"kvm" | b"qemu");
-        let is_incoming = arguments.any(|it| matches!(it, b"-incoming" | b"--incoming"));
+            || matches!(program, b"qemu-kvm" | b"kvm" | b"qemu")
+            || command_line.windows(BY_LIBVIRT.len()).any(|it| it == BY_LIBVIRT);
+        let is_incoming = arguments
+            .any(|it| matches!(it, b"-incoming" | b"--incoming" | b"-loadvm" | b"--loadvm"));
         is_qemu.then_some(Self { process, is_incoming })
     }
 }
@@ -56,6 +61,12 @@ mod tests {
         for program in ["qemu-system-x86_64", "/usr/libexec/qemu-kvm", "/usr/bin/kvm", "./qemu"] {
             assert_eq!(is_incoming(&format!("{program} -m 1G")), Some(false), "{program}");
         }
+    }
+
+    #[test]
+    fn an_emulator_of_any_name_is_known_if_libvirt_started_it() {
+        assert_eq!(is_incoming("/opt/vmm -name guest=web,debug-threads=on -S"), Some(false));
+        assert_eq!(is_incoming("/opt/vmm -name guest=web -loadvm before"), Some(true));
     }
 
     #[test]

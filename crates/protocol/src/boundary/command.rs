@@ -88,6 +88,8 @@ pub enum Resumption {
     /// Every disk of a guest has admitted it, so its saved memory is used up. A migration's ticket
     /// waits for the handover.
     Confirm(crate::Ticket),
+    /// The run with this ticket has ended without a save, so any copy of its memory is out of date.
+    End(crate::Ticket),
     /// The libvirt hook will check the incoming guest, so the front end need not refuse it.
     AdmitIncoming,
     /// The operator says that the next guest may resume, provided that the attachment is `from`.

@@ -59,9 +59,12 @@ impl Disk {
                     }
                 }
                 // A write that is in doubt has passed the gate already, and reads must find it under way.
-                Some(_) if self.ticket_gate.is_closed() && doubt.is_none() => {
-                    self.hold(request, doubt);
-                    self.open_ticket_gate();
+                Some(_)
+                    if !self.ticket_gate.is_open()
+                        && doubt.is_none()
+                        && self.stops_at_ticket_gate() =>
+                {
+                    self.hold(request, doubt)
                 }
                 Some(owner) => owner.write_path().write(request, range, doubt),
             }

@@ -12,51 +12,123 @@ use crate::rules::{Rule, holds};
 use crate::task::OnDrop;
 use crate::*;
 
-/// Holds writes back while the entry has the ticket of a guest that they would make stale.
+/// What a write must do about the entry's tickets.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Gate {
+    #[default]
+    Open,
+    /// It uses up the operator's vouching, but need not wait until that is stored.
+    Ajar,
+    /// It waits, because the entry has the ticket of a guest that it would make stale.
+    Closed,
+}
+
+/// Keeps the entry's tickets in step with whoever writes to the disk.
 #[derive(Default)]
 pub(super) struct TicketGate {
-    is_closed: Cell<bool>,
-    is_opening: Cell<bool>,
+    state: Cell<Gate>,
+    /// A write has passed while the gate was ajar.
+    is_vouch_used: Cell<bool>,
+    is_storing: Cell<bool>,
 }
 
 impl TicketGate {
+    pub fn is_open(&self) -> bool {
+        self.state.get() == Gate::Open
+    }
+
     pub fn is_closed(&self) -> bool {
-        self.is_closed.get()
+        self.state.get() == Gate::Closed
     }
 }
 
 impl Disk {
+    /// This host's attachment, and the QEMU that has it.
+    fn writer(&self, entry: &Entry) -> Option<(Generation, Option<ConnectedQemu>)> {
+        let right = entry.attachment.filter(|it| it.host == self.node.me.host)?;
+        Some((right.generation, self.clients_at(right.generation).and_then(|it| it.qemu)))
+    }
+
     /// The tickets as they must be before anybody writes here.
     fn tickets_for_writing(&self, entry: &Entry) -> Tickets {
         let mut tickets = entry.tickets;
-        if let Some(right) = entry.attachment.filter(|it| it.host == self.node.me.host) {
-            let qemu = self.clients_at(right.generation).and_then(|it| it.qemu);
-            tickets.before_write(right.generation, qemu.map(|it| it.id));
+        if let Some((generation, qemu)) = self.writer(entry) {
+            tickets.before_write(generation, qemu.map(|it| it.id));
         }
         tickets
     }
 
-    /// Follows a change of the entry or of the clients, so that a write need only test a flag.
-    pub(super) fn update_ticket_gate(&self) {
-        let is_due = self.entry().is_some_and(|it| self.tickets_for_writing(&it) != it.tickets);
-        self.ticket_gate.is_closed.set(is_due && holds(Rule::VoidTicketFirst));
+    /// The tickets to store at once, if the disk has a running guest. Its first write may come at any
+    /// time, and should not find etcd in its way. An incoming QEMU may have yet to be checked, unless
+    /// another disk has given it a ticket.
+    fn tickets_for_running_guest(&self, entry: &Entry) -> Option<Tickets> {
+        let mut tickets = self.tickets_for_writing(entry);
+        if tickets.has_same_runs(&entry.tickets) && !tickets.is_void() {
+            return None;
+        }
+        let (generation, qemu) = self.writer(entry)?;
+        let Some(ConnectedQemu { id: qemu, is_incoming }) = qemu else {
+            return (entry.spec.is_shared && entry.tickets.present().is_some()).then_some(tickets);
+        };
+        let disks = self.node.ledger.records();
+        let mut others = disks.iter().filter(|it| it.entry.spec.id != self.id);
+        match others.find_map(|it| it.entry.tickets.held_by(qemu)) {
+            Some(ticket) => tickets.join(Run { ticket, generation, qemu }),
+            None if is_incoming => return None,
+            None => {}
+        }
+        (tickets != entry.tickets).then_some(tickets)
     }
 
-    /// Stores the tickets that the waiting writes need.
+    /// Follows a change of the entry or of the clients, so that a write need only test a flag.
+    pub(super) fn update_ticket_gate(self: &Rc<Self>) {
+        let entry = self.entry();
+        let state = entry.as_ref().map_or(Gate::Open, |entry| {
+            let due = self.tickets_for_writing(entry);
+            let is_guest = self.writer(entry).is_some_and(|(_, qemu)| qemu.is_some());
+            if due == entry.tickets || !holds(Rule::VoidTicketFirst) {
+                Gate::Open
+            } else if due.has_same_runs(&entry.tickets) && (is_guest || entry.spec.is_shared) {
+                Gate::Ajar
+            } else {
+                Gate::Closed
+            }
+        });
+        self.ticket_gate.state.set(state);
+        self.ticket_gate.is_vouch_used.update(|it| it && state == Gate::Ajar);
+        if entry.is_some_and(|it| self.tickets_for_running_guest(&it).is_some()) {
+            self.store_tickets();
+        }
+    }
+
+    /// A write has found that the gate is not open. Returns whether it must wait.
     #[cold]
-    pub(super) fn open_ticket_gate(self: &Rc<Self>) {
-        if self.ticket_gate.is_opening.replace(true) {
+    pub(super) fn stops_at_ticket_gate(self: &Rc<Self>) -> bool {
+        let is_closed = self.ticket_gate.is_closed();
+        self.ticket_gate.is_vouch_used.set(!is_closed);
+        self.store_tickets();
+        is_closed
+    }
+
+    /// The tickets that a running guest or a write needs now, if the entry lacks them.
+    fn tickets_to_store(&self, entry: &Entry) -> Option<Tickets> {
+        let gate = &self.ticket_gate;
+        let has_write = gate.is_vouch_used.get() || gate.is_closed() && self.has_waiting_requests();
+        let for_write = || has_write.then(|| self.tickets_for_writing(entry));
+        self.tickets_for_running_guest(entry).or_else(for_write).filter(|it| *it != entry.tickets)
+    }
+
+    fn store_tickets(self: &Rc<Self>) {
+        if self.ticket_gate.is_storing.replace(true) {
             return;
         }
         let disk = self.clone();
         self.node.spawn(Urgency::Guest, async move {
-            let _done = OnDrop(|| disk.ticket_gate.is_opening.set(false));
-            while disk.ticket_gate.is_closed() && disk.has_waiting_requests() {
+            let _done = OnDrop(|| disk.ticket_gate.is_storing.set(false));
+            while disk.entry().is_some_and(|it| disk.tickets_to_store(&it).is_some()) {
                 let changed = disk.changed.next();
                 let stored = disk.update(|entry| {
-                    if disk.has_waiting_requests() {
-                        entry.tickets = disk.tickets_for_writing(entry);
-                    }
+                    entry.tickets = disk.tickets_to_store(entry).unwrap_or(entry.tickets);
                     Ok(())
                 });
                 if stored.await.is_err() {
@@ -118,6 +190,11 @@ fn apply(
         }
         Resumption::Confirm(ticket) => {
             entry.tickets.begin_next_if(|next| is_attached && next.ticket == ticket);
+        }
+        Resumption::End(ticket) => {
+            if is_attached && entry.tickets.present() == Some(ticket) {
+                entry.tickets.end_run();
+            }
         }
         Resumption::AdmitIncoming => entry.admit_incoming(generation),
         Resumption::Vouch { from } => {

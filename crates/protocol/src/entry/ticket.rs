@@ -109,6 +109,37 @@ impl Tickets {
         }
     }
 
+    /// The present ticket.
+    pub fn present(&self) -> Option<Ticket> {
+        self.valid().map(|run| run.ticket)
+    }
+
+    /// The present ticket, if it was issued to `qemu`.
+    pub(crate) fn held_by(&self, qemu: QemuId) -> Option<Ticket> {
+        self.valid().filter(|run| run.qemu == qemu).map(|run| run.ticket)
+    }
+
+    /// Whether the two differ in nothing but the operator's vouching.
+    pub(crate) fn has_same_runs(&self, other: &Self) -> bool {
+        (self.present, self.next) == (other.present, other.next)
+    }
+
+    pub(crate) fn is_void(&self) -> bool {
+        self.present == Present::Void
+    }
+
+    /// The guest of the present ticket has stopped, and its memory has not been saved.
+    pub(crate) fn end_run(&mut self) {
+        self.change(|it| it.present = Present::Void);
+    }
+
+    /// Gives a void disk the ticket of the running guest that has hot-plugged it.
+    pub(crate) fn join(&mut self, run: Run) {
+        if self.is_void() {
+            self.change(|it| it.present = Present::Valid(run));
+        }
+    }
+
     pub(crate) fn vouch_for(&mut self, generation: Generation) {
         self.change(|it| it.vouched = Some(generation));
     }

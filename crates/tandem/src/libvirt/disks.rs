@@ -38,8 +38,8 @@ pub enum Moment {
     Started { ticket: Ticket, last: Option<Ticket> },
     /// Every disk has admitted the guest.
     Admitted(Ticket),
-    /// After QEMU has gone, for whatever reason.
-    Gone,
+    /// After QEMU has gone, for whatever reason. `spent` is its ticket, if it left no saved memory.
+    Gone { spent: Option<Ticket> },
 }
 
 impl Moment {
@@ -49,7 +49,7 @@ impl Moment {
             // After a power cut, etcd and the other hosts may still be starting.
             Self::BeforeBooting => CHANGE_LIMIT,
             // What is left undone endangers nothing.
-            Self::Admitted(_) | Self::Gone => Duration::from_secs(15),
+            Self::Admitted(_) | Self::Gone { .. } => Duration::from_secs(15),
             _ => Duration::from_secs(30),
         }
     }
@@ -107,7 +107,12 @@ impl Guest<'_> {
                 decide(Resumption::Start { ticket, last: last_run(last) }).await?;
             }
             Moment::Admitted(ticket) => decide(Resumption::Confirm(ticket)).await?,
-            Moment::Gone => settle(operator, disk, here).await?,
+            Moment::Gone { spent } => {
+                let is_attached_here = settle(operator, disk, here).await?;
+                if let Some(ticket) = spent.filter(|_| is_attached_here) {
+                    decide(Resumption::End(ticket)).await?;
+                }
+            }
         }
         Ok(times_forced)
     }
@@ -135,14 +140,15 @@ async fn admit_incoming(operator: &Operator, entry: &Entry, here: HostId) -> Res
     operator.decide_resumption(&entry.spec.name, here, Resumption::AdmitIncoming).await
 }
 
-/// Ends a migration of which this host's QEMU was one end.
-async fn settle(operator: &Operator, disk: &str, here: HostId) -> Result<(), Error> {
+/// Ends a migration of which this host's QEMU was one end. Returns whether the disk is attached here.
+async fn settle(operator: &Operator, disk: &str, here: HostId) -> Result<bool, Error> {
     let view = operator.show(disk).await?;
+    let is_attached_here = view.attached_to == Some(here);
     match view.migrating_to {
-        Some(to) if to == here => operator.abort_migration(disk).await.map(drop),
+        Some(to) if to == here => operator.abort_migration(disk).await.map(|_| false),
         // A guest that has only read since it moved has not yet taken the disk along.
-        Some(_) if view.attached_to == Some(here) => operator.finish_migration(disk).await,
+        Some(_) if is_attached_here => operator.finish_migration(disk).await.map(|()| false),
         // The disk stays attached, because detaching would wait for a drain.
-        _ => Ok(()),
+        _ => Ok(is_attached_here),
     }
 }

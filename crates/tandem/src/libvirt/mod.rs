@@ -10,6 +10,7 @@ mod forced;
 mod metadata;
 mod note;
 mod origin;
+mod snapshots;
 mod sockets;
 mod ticket;
 
@@ -84,7 +85,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         }
     };
     let leave = |note: Note| note.leave(socket_dir, guest).with_context(|| cannot_note(socket_dir));
-    let last = domain.ticket;
+    let last = domain.ticket.filter(|ticket| !snapshots::may_be_snapshot(guest, *ticket));
     match (args.operation.as_str(), Note::take(socket_dir, guest)) {
         // Nothing may follow this, so it changes nothing that would have to be undone.
         ("migrate", _) => announce(&xml, guest, &domain, host, leave),
@@ -141,7 +142,12 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         ),
         // Any migration of these disks is that of the guest which was in the way.
         (_, Some(Note::Refused)) => Ok(()),
-        _ => follow(Moment::Gone).map(drop),
+        // A guest that never started still has the ticket of the memory that it was to be given.
+        (_, Some(Note::Prepared { .. })) => follow(Moment::Gone { spent: None }).map(drop),
+        _ => {
+            let spent = domain.ticket.filter(|_| snapshots::has_stopped_unsaved(guest));
+            follow(Moment::Gone { spent }).map(drop)
+        }
     }
 }
 

@@ -51,7 +51,7 @@ impl Libvirtd {
         self.migrate_with("--live", other)
     }
 
-    fn migrate_with(&self, flags: &str, other: &Self) -> Result<String> {
+    pub fn migrate_with(&self, flags: &str, other: &Self) -> Result<String> {
         // An emulated guest on a busy machine may never converge on a shorter pause.
         self.virsh("migrate-setmaxdowntime example 1000")?;
         let stream = other.root.join("migration");
@@ -106,8 +106,8 @@ pub fn write_domain(image: &Image, example: &str) -> Result<String> {
     Ok(path.display().to_string())
 }
 
-/// The same under an emulator that the daemon does not know for QEMU, so that its disk gets no ticket.
-fn write_domain_without_ticket(cluster: &Cluster) -> Result<String> {
+/// The same under an emulator whose name does not show that it is QEMU.
+pub fn write_domain_with_renamed_emulator(cluster: &Cluster) -> Result<String> {
     let mut image = Image::build(cluster.dir())?;
     let emulator = image.dir.join("emulator");
     let launcher = fs::read_to_string(&image.qemu)?.replace("exec ", "exec -a emulator ");
@@ -116,6 +116,12 @@ fn write_domain_without_ticket(cluster: &Cluster) -> Result<String> {
     fs::set_permissions(&emulator, fs::metadata(&image.qemu)?.permissions())?;
     image.qemu = emulator;
     write_domain(&image, VHOST_USER_EXAMPLE)
+}
+
+/// The same for a disk that is shared, and therefore gets no ticket.
+fn write_domain_without_ticket(cluster: &Cluster) -> Result<String> {
+    cluster.run(&["disk", "set", DISK, "--shared"])?;
+    write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)
 }
 
 pub fn cluster_with_disk() -> Result<Cluster> {

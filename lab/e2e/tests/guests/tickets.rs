@@ -168,3 +168,98 @@ fn a_guest_whose_socket_is_spelled_through_a_link_is_followed_and_checked() -> R
     scene.cluster.force_attach(DISK, "h2")?;
     expect_refusal(scene.h1.migrate_to(&scene.h2))
 }
+
+#[test]
+fn a_guest_whose_emulator_has_another_name_gets_a_ticket_like_any_other() -> Result<()> {
+    let Scene { h1, h2, cluster } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    let saved = cluster.dir().join("saved").display().to_string();
+    h1.virsh("undefine example")?;
+    h1.virsh(&format!("create {} --paused", write_domain_with_renamed_emulator(cluster)?))?;
+    h1.migrate_to(h2)?;
+    h2.virsh(&format!("save example {saved}"))?;
+    write_at(&cluster.attach(DISK, "h2")?)?;
+    expect_refusal(h2.virsh(&format!("restore {saved}")))
+}
+
+/// Takes a snapshot of the running guest's memory, and returns the command that goes back to it.
+fn snapshot_memory(scene: &Scene, name: &str, flags: &str) -> Result<String> {
+    let file = scene.cluster.dir().join(name).display().to_string();
+    let parts = format!("--memspec file={file},snapshot=external --diskspec vda,snapshot=no");
+    scene.h1.virsh(&format!("snapshot-create-as example {name} {parts} {flags}"))?;
+    Ok(format!("restore {file}"))
+}
+
+#[test]
+fn a_guest_that_was_stopped_does_not_go_back_to_a_snapshot_of_its_memory() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    scene.h1.virsh("start example")?;
+    scene.h1.expect_work()?;
+    let go_back = snapshot_memory(&scene, "unlisted", "--no-metadata")?;
+    scene.h1.expect_work()?;
+    scene.h1.virsh("destroy example")?;
+    expect_refusal(scene.h1.virsh(&go_back))
+}
+
+#[test]
+fn a_snapshot_of_memory_does_not_pass_for_a_later_save_nor_hinder_a_managed_one() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    scene.h1.virsh("start example")?;
+    scene.h1.expect_work()?;
+    snapshot_memory(&scene, "first", "")?;
+    scene.h1.virsh("managedsave example")?;
+    scene.h1.virsh("start example")?;
+    scene.h1.expect_work()?;
+
+    let go_back = snapshot_memory(&scene, "second", "")?;
+    scene.h1.expect_work()?;
+    scene.h1.virsh("save example /run/saved")?;
+    expect_refusal(scene.h1.virsh(&go_back))?;
+    // The runbook's way out for the save.
+    scene.h1.virsh("snapshot-delete example second --metadata")?;
+    scene.h1.virsh("restore /run/saved")?;
+    scene.h1.expect_work()
+}
+
+#[test]
+fn still_open_an_unlisted_snapshot_of_memory_passes_for_a_later_save() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    scene.h1.virsh("start example")?;
+    scene.h1.expect_work()?;
+    let go_back = snapshot_memory(&scene, "unlisted", "--no-metadata")?;
+    scene.h1.expect_work()?;
+    scene.h1.virsh("save example /run/saved")?;
+    scene.h1.virsh(&format!("{go_back} --paused")).map(drop)
+}
+
+/// This is how the manual hot-plugs a disk, and migrates its guest. The guest has arrived before, so
+/// its QEMU is an incoming one, and the disk was taken by force from a host that stays dead.
+#[test]
+fn a_disk_that_another_guest_has_had_follows_the_guest_that_hot_plugs_it() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    let Scene { h1, h2, cluster } = &scene;
+    let h3 = Libvirtd::start(cluster, "h3")?;
+    let write = |name: &str, xml: String| {
+        let path = cluster.dir().join(name);
+        fs::write(&path, xml).map(|()| path.display().to_string())
+    };
+    cluster.create_disk("data", "64M")?;
+    let former = h1.virsh("dumpxml example")?.replace(DISK, "data");
+    h3.virsh(&format!("create {} --paused", write("former.xml", former)?))?;
+    cluster.kill("h3")?;
+    h1.virsh("start example --paused")?;
+    h1.migrate_to(h2)?;
+
+    let printed = cluster.force_attach("data", "h2")?.vhost_user.context("no vhost-user")?;
+    let printed = printed.display().to_string();
+    let disk = format!(
+        "<disk type='vhostuser' device='disk'><driver name='qemu' type='raw' queues='2'/>
+           <source type='unix' path='{printed}'/><target dev='vdb' bus='virtio'/></disk>"
+    );
+    h2.virsh(&format!("attach-device example {}", write("disk.xml", disk)?))?;
+    let running = h2.virsh("dumpxml example --migratable")?;
+    let moved = write("moved.xml", running.replace(&printed, "/run/tandem/data.vhost"))?;
+    h2.migrate_with(&format!("--live --xml {moved}"), h1)?;
+    cluster.finish_migration("data")?;
+    h1.virsh("managedsave example")?;
+    h1.virsh("start example").map(drop)
+}

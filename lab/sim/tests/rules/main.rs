@@ -7,6 +7,7 @@ mod damaged_flash;
 mod erased_segments;
 mod forgotten_disks;
 mod lost_registry;
+mod random_tickets;
 mod saved_cache;
 mod short_rollbacks;
 mod stories;

@@ -2,9 +2,11 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::{Command, ConnectedQemu, LastRun, QemuId, Refusal, Resumption, Ticket};
-use tandem_sim::{Ask, Fault, Layout, Node, Promise, TIMEOUT, Verdict, Violation, World, ms, secs};
+use tandem_sim::{
+    Ask, DiskLayout, Fault, Layout, Node, Promise, TIMEOUT, Verdict, Violation, World, ms, secs,
+};
 
-const DISK: DiskId = DiskId(1);
+pub const DISK: DiskId = DiskId(1);
 const HOME: Node = Node(0);
 const AWAY: Node = Node(1);
 
@@ -19,6 +21,11 @@ fn set_qemu(world: &mut World, node: Node, number: Option<u64>) -> Verdict {
 /// Starts a QEMU for the run `number` of a guest whose last run was `last`. Returns whether it may.
 fn start(world: &mut World, node: Node, number: u64, last: u64) -> Verdict<bool> {
     set_qemu(world, node, Some(number))?;
+    begin_run(world, node, number, last)
+}
+
+/// The same for a QEMU that has the disk already.
+pub fn begin_run(world: &mut World, node: Node, number: u64, last: u64) -> Verdict<bool> {
     let last = LastRun { ticket: Some(Ticket(last)), times_forced: 0 };
     let step = Resumption::Start { ticket: Ticket(number), last };
     let outcome = world.order(node, Command::Resumption(DISK, step))?;
@@ -91,5 +98,63 @@ fn the_first_write_after_a_migration_leaves_the_source_no_ticket() -> Verdict {
     world.require(HOME, Command::PrepareMigration(DISK))?;
     assert!(!start(&mut world, HOME, 3, 1)?);
     assert!(start(&mut world, HOME, 4, 2)?);
+    Ok(())
+}
+
+/// Whether a write is answered while its host cannot reach etcd.
+fn writes_without_etcd(world: &mut World, node: Node) -> Verdict<bool> {
+    world.run_for(secs(1))?;
+    world.inject(Fault::RegistryCut(node));
+    let write = world.ask(world.connect(node, DISK).expect("it is exported"), Ask::Write(0..8));
+    let is_answered = world.succeeds(write, secs(2))?;
+    world.heal();
+    world.run_for(secs(10)).map(|()| is_answered)
+}
+
+#[test]
+fn a_running_guest_without_a_ticket_needs_no_etcd_for_its_first_write() -> Verdict {
+    let mut world = booted(1)?;
+    let by_hand = ConnectedQemu { id: QemuId(7), is_incoming: false };
+    world.report_qemu(world.connect(HOME, DISK).expect("it is exported"), Some(by_hand));
+    assert!(writes_without_etcd(&mut world, HOME)?);
+    assert!(!start(&mut world, HOME, 2, 1)?);
+    Ok(())
+}
+
+#[test]
+fn a_guest_that_was_vouched_for_uses_that_up_without_waiting_for_etcd() -> Verdict {
+    let mut world = booted(1)?;
+    world.require(HOME, Command::Resumption(DISK, Resumption::End(Ticket(1))))?;
+    set_qemu(&mut world, HOME, None)?;
+    world.require(HOME, Command::Resumption(DISK, Resumption::Vouch { from: None }))?;
+    set_qemu(&mut world, HOME, Some(2))?;
+    assert!(writes_without_etcd(&mut world, HOME)?);
+    assert!(!start(&mut world, HOME, 3, 1)?);
+    Ok(())
+}
+
+#[test]
+fn a_hot_plugged_disk_takes_the_ticket_that_its_guest_has_on_another_disk() -> Verdict {
+    const ROOT: DiskId = DiskId(2);
+    for shards in 1..=2 {
+        let mut layout = Layout::plain(3);
+        layout.disks.push(DiskLayout::new(2, 1 << 20));
+        layout.hosts[HOME.0].shards = shards;
+        let mut world = World::new(layout, 1);
+        world.attach(HOME, DISK)?;
+        assert!(start(&mut world, HOME, 1, 0)?);
+
+        world.attach(HOME, ROOT)?;
+        let qemu = ConnectedQemu { id: QemuId(2), is_incoming: true };
+        world.report_qemu(world.connect(HOME, ROOT).expect("it is exported"), Some(qemu));
+        let restore = Resumption::Start { ticket: Ticket(2), last: LastRun::default() };
+        for step in [restore, Resumption::Confirm(Ticket(2))] {
+            world.require(HOME, Command::Resumption(ROOT, step))?;
+        }
+        set_qemu(&mut world, HOME, Some(2))?;
+        assert!(writes_without_etcd(&mut world, HOME)?);
+        assert!(!start(&mut world, HOME, 3, 1)?);
+        assert!(start(&mut world, HOME, 4, 2)?);
+    }
     Ok(())
 }
