@@ -361,6 +361,13 @@ fn miss_a_resize_on(
     Ok((san, cluster, disk))
 }
 
+fn recover_the_missed_resize(cluster: &Cluster, disk: &mut Disk) -> Result<()> {
+    cluster.start("h1")?;
+    wait_for("the recovery", || cluster.run(&["recover", "--yes", "--restored"]))?;
+    disk.uri = cluster.force_attach("vm", "h1")?.nbd;
+    disk.check(80 * MIB)
+}
+
 /// A login then finds nothing further on, and has only the superblock's old place to go by.
 fn erase_fence_of_80_mib(san: &San) -> Result<()> {
     let lun = OpenOptions::new().write(true).open(san.lun_path())?;
@@ -381,10 +388,7 @@ fn a_host_that_missed_a_resize_writes_no_fence_into_the_guests_data() -> Result<
         // This returns once h2 has judged the volume, as it would unasked as a caretaker.
         cluster.refusal(&["disk", "attach", "vm", "--host", "h2", "--force"])?;
         ensure!(old_place_of_fence(&san)? == [0; 512], "stamped: {is_stamped}");
-        cluster.start("h1")?;
-        wait_for("the recovery", || cluster.run(&["recover", "--yes", "--restored"]))?;
-        disk.uri = cluster.force_attach("vm", "h1")?.nbd;
-        disk.check(80 * MIB)?;
+        recover_the_missed_resize(&cluster, &mut disk)?;
     }
     Ok(())
 }
@@ -414,10 +418,7 @@ fn a_host_that_missed_a_resize_does_not_believe_a_guests_superblock() -> Result<
         let attached = cluster.attach("vm", "h2");
         ensure!(fs::read(san.lun_path())? == before, "the LUN has changed");
         ensure!(attached.is_err(), "it was opened at its old size");
-        cluster.start("h1")?;
-        wait_for("the recovery", || cluster.run(&["recover", "--yes", "--restored"]))?;
-        disk.uri = cluster.force_attach("vm", "h1")?.nbd;
-        disk.check(80 * MIB)?;
+        recover_the_missed_resize(&cluster, &mut disk)?;
     }
     Ok(())
 }
@@ -504,10 +505,7 @@ fn an_entry_from_before_any_write_is_not_opened_at_its_old_size() -> Result<()> 
         }
         cluster.refusal(&["disk", "resize", "vm", "--size", "16M", "--timeout", "20s"])?;
         ensure!(fs::read(san.lun_path())? == before, "the LUN has changed");
-        cluster.start("h1")?;
-        wait_for("the recovery", || cluster.run(&["recover", "--yes", "--restored"]))?;
-        disk.uri = cluster.force_attach("vm", "h1")?.nbd;
-        disk.check(80 * MIB)?;
+        recover_the_missed_resize(&cluster, &mut disk)?;
     }
     Ok(())
 }
