@@ -92,3 +92,15 @@ pub fn no_guest_migrates_unchecked_while_one_that_was_forced_out_may_run(
     old.kill()?;
     site.move_guest(arrived, "h2").map(drop)
 }
+
+pub fn after_a_force_an_incoming_qemu_is_let_in_by_an_attach_that_says_resume(
+    site: &Site,
+) -> Result<()> {
+    let (cluster, machine) = (&site.cluster, site.machine("churn"));
+    cluster.wait_for_disk(DISK, "two copies", |disk| disk.underprotected_bytes == Some(0))?;
+    cluster.kill("h1")?;
+    let at_h2 = cluster.force_attach(DISK, "h2")?;
+    ensure!(machine.await_migration(&at_h2).is_err(), "an incoming QEMU was let in unasked");
+    cluster.run(&["disk", "attach", DISK, "--host", "h2", "--resume"])?;
+    machine.await_migration(&at_h2).map(drop)
+}
