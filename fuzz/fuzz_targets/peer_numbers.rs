@@ -6,7 +6,7 @@
 
 use serde_json::Value;
 use tandem_protocol::{Command, Message};
-use tandem_sim::{JOB, Fault, Layout, Node, Verdict, World, ms};
+use tandem_sim::{Fault, JOB, Layout, Node, Verdict, World, ms};
 
 fn add_numbers<'a>(value: &'a mut Value, numbers: &mut Vec<&'a mut Value>) {
     match value {

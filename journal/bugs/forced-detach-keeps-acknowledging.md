@@ -91,3 +91,6 @@ It waits, as 0.3.0 did, and `status` says `array-unreachable`. The tests are `a_
 
 `--no-wait` at a third host waits for as long as the array is away, since only that takeover can seal the owner. Its time-out said that the state `draining` meant that the attachment had ended, although a host
 that has lost etcd still serves then. The message and the manual now say so.
+
+**The tests without the fix.** With the procedure of 0.3.0 put back, every test of the detach in `lab/sim/tests/detach.rs` fails, apart from the one for a recovered disk, which 0.3.0 passed too.
+On real processes three fail, and two hang in `--no-wait`.
