@@ -3,6 +3,7 @@
 use std::fs;
 
 use crc_fast::{CrcAlgorithm, checksum};
+use serde::{Deserialize, Serialize};
 use tandem_protocol::{ConnectedQemu, QemuId};
 
 use crate::process::Process;
@@ -11,7 +12,7 @@ use crate::process::Process;
 const BY_LIBVIRT: &[u8] = b"\0-name\0guest=";
 
 /// A process that runs a guest. Tools such as `qemu-img` and `qemu-storage-daemon` do not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Qemu {
     pub process: Process,
     /// It was started with `-incoming` or `-loadvm`, so its guest comes from a migration or a saved image. That
@@ -20,7 +21,8 @@ pub struct Qemu {
 }
 
 impl Qemu {
-    /// `None` for any other program, and for a process that the daemon cannot see.
+    /// `None` for any other program, and for a process that the daemon cannot see. It waits for as
+    /// long as the process holds its memory-map lock, so a data thread must not call it.
     pub fn recognise(process: Process) -> Option<Self> {
         Self::from_command_line(process, &fs::read(format!("/proc/{}/cmdline", process.pid)).ok()?)
     }

@@ -43,7 +43,7 @@ impl Absentees {
     pub fn inherit(mut self, disk: &str, earlier: &Attendance) -> Self {
         for &process in &earlier.nbd_clients {
             if process.is_seen() {
-                self.add(process, Protocol::Nbd, false);
+                self.add(process, Protocol::Nbd, earlier.qemu(process), false);
                 continue;
             }
             tracing::warn!(
@@ -59,18 +59,25 @@ impl Absentees {
                 exit: None,
             });
         }
-        for process in &earlier.vhost_clients {
-            self.add(*process, Protocol::VhostUser, earlier.may_repeat_writes.contains(process));
+        for &process in &earlier.vhost_clients {
+            let may_repeat_writes = earlier.may_repeat_writes.contains(&process);
+            self.add(process, Protocol::VhostUser, earlier.qemu(process), may_repeat_writes);
         }
         self
     }
 
     /// Does nothing if the process has exited, or the daemon cannot see it.
-    pub fn add(&mut self, process: Process, protocol: Protocol, may_repeat_writes: bool) {
+    pub fn add(
+        &mut self,
+        process: Process,
+        protocol: Protocol,
+        qemu: Option<Qemu>,
+        may_repeat_writes: bool,
+    ) {
         let Some(exit) = process.watch() else { return };
         let source = &mut SourceFd(&exit.as_raw_fd());
         if self.registry.register(source, self.token, Interest::READABLE).is_ok() {
-            let (qemu, exit) = (Qemu::recognise(process), Some(exit));
+            let exit = Some(exit);
             self.absent.push(Absentee { process, protocol, qemu, may_repeat_writes, exit });
         }
     }

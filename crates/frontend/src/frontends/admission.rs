@@ -12,10 +12,11 @@ use tandem_protocol::{Export, Generation};
 
 use super::gate::{Admitted, Refusal};
 use super::lobby::Caller;
+use super::recogniser::Recognised;
 use super::{Client, Frontends, Role};
 use crate::connection::{Connection, Hangup, Session};
 use crate::listener::{Protocol, Scope};
-use crate::{nbd, vhost_user};
+use crate::{nbd, process, vhost_user};
 
 /// Connections that a disk may have even when the process is short of descriptors.
 const RESERVED_CONNECTIONS: usize = 4;
@@ -27,7 +28,10 @@ impl Frontends {
         let (disk, scope, protocol) = (listener.disk, listener.scope, listener.protocol);
         let closer = listener.socket.closer();
         let rightful = if scope == Scope::Fixed { &self.offers[&disk].closer } else { closer };
-        if !closer.has_room_for_a_connection() || !rightful.has_room_for_a_connection() {
+        if !closer.has_room_for_a_connection()
+            || !rightful.has_room_for_a_connection()
+            || !self.lobby.has_room_for_a_stranger(disk)
+        {
             return false;
         }
         // Other disks' connections may have filled the relay's queue. This one waits in its backlog,
@@ -44,23 +48,50 @@ impl Frontends {
         }
         // After an error the listener stays queued, because its backlog causes no second event.
         let progressed = accepted.is_ok();
-        let caller = accepted.map(|socket| Caller { socket, disk, scope, protocol });
-        let may_wait = self.lobby.has_room(disk);
-        if let Err(error) = caller.and_then(|caller| self.admit(caller, may_wait)) {
+        let caller = accepted.map(|socket| Caller { socket, disk, scope, protocol, qemu: None });
+        if let Err(error) = caller.and_then(|caller| self.receive(caller)) {
             self.complain(disk, &error);
         }
         progressed
     }
 
-    /// Judges again the connections whose wait is over.
-    pub(super) fn admit_from_lobby(&mut self) {
-        while let Some(caller) = self.lobby.pop_due() {
-            let disk = caller.disk;
-            if self.offers.contains_key(&disk)
-                && let Err(error) = self.admit(caller, false)
-            {
-                self.complain(disk, &error);
+    /// Leaves a new connection in the lobby, if its process's command line has to be read.
+    fn receive(&mut self, caller: Caller) -> io::Result<()> {
+        let Caller { disk, scope, protocol, .. } = caller;
+        if matches!(scope, Scope::Attachment(generation) if generation.is_checkpoint()) {
+            return self.admit_to_checkpoint(caller.socket, disk);
+        }
+        let process = process::client_behind(&*caller.socket);
+        let qemu = process.and_then(|it| self.known_qemu(disk, it, protocol));
+        match process.filter(|it| it.is_seen() && qemu.is_none()) {
+            Some(stranger) => {
+                self.recogniser.begin(disk, stranger)?;
+                self.lobby.push_stranger(stranger, caller);
+                Ok(())
             }
+            None => self.admit(Caller { qemu, ..caller }, self.lobby.has_room(disk)),
+        }
+    }
+
+    /// Judges the connections whose wait is over.
+    pub(super) fn admit_from_lobby(&mut self) {
+        while let Some(Recognised { disk, process, qemu }) = self.recogniser.pop_finished() {
+            qemu.into_iter().for_each(|it| self.client_recognised(disk, it));
+            for caller in self.lobby.take_strangers(disk, process) {
+                self.end_wait(Caller { qemu, ..caller }, self.lobby.has_room(disk));
+            }
+        }
+        while let Some(caller) = self.lobby.pop_due() {
+            self.end_wait(caller, false);
+        }
+    }
+
+    fn end_wait(&mut self, caller: Caller, may_wait_again: bool) {
+        let disk = caller.disk;
+        if self.listener(disk, caller.scope, caller.protocol).is_some()
+            && let Err(error) = self.admit(caller, may_wait_again)
+        {
+            self.complain(disk, &error);
         }
     }
 
@@ -73,14 +104,11 @@ impl Frontends {
     }
 
     fn admit(&mut self, caller: Caller, may_wait: bool) -> io::Result<()> {
-        let Caller { mut socket, disk, scope, protocol } = caller;
-        if matches!(scope, Scope::Attachment(generation) if generation.is_checkpoint()) {
-            return self.admit_to_checkpoint(socket, disk);
-        }
-        let Admitted { generation, process } = match self.judge(&socket, disk, scope) {
+        let Caller { mut socket, disk, scope, protocol, qemu } = caller;
+        let Admitted { generation, process } = match self.judge(&socket, disk, scope, qemu) {
             Ok(admitted) => admitted,
             Err(Refusal::InUse { .. }) if may_wait => {
-                self.lobby.push(Caller { socket, disk, scope, protocol });
+                self.lobby.push(Caller { socket, disk, scope, protocol, qemu });
                 return Ok(());
             }
             Err(refusal) => {
@@ -133,7 +161,7 @@ impl Frontends {
         let session = Session { key, export, budget };
         offer.clients.push(key);
         self.insert(Role::Client(Client { relayed, ..Client::new(protocol, connection, session) }));
-        self.identify(key, process);
+        self.identify(key, process, qemu.filter(|_| process.is_some()));
         Ok(())
     }
 

@@ -53,7 +53,9 @@ impl Frontends {
 
     /// The one QEMU that has a disk's latest attachment. An older one can only be dying.
     fn sole_qemu(&self, disk: DiskId) -> Option<ConnectedQemu> {
-        let qemus = self.qemus(disk).filter(|_| !self.offers[&disk].export.is_shared);
+        let qemus = self
+            .qemus(disk)
+            .filter(|it| it.process.is_seen() && !self.offers[&disk].export.is_shared);
         let youngest = qemus.max_by_key(|it| it.process.started)?;
         Some(youngest.describe(self.directory.lock().log.boot_id()))
     }
@@ -92,17 +94,48 @@ impl Frontends {
         let mut attendance = Attendance::default();
         for client in self.present_clients(disk) {
             if let Some(process) = client.process {
-                attendance.add(process, client.protocol, client.may_repeat_writes());
+                attendance.add(process, client.protocol, client.qemu, client.may_repeat_writes());
             }
         }
         for absentee in self.offers[&disk].absentees.iter() {
-            attendance.add(absentee.process, absentee.protocol, absentee.may_repeat_writes);
+            attendance.add(
+                absentee.process,
+                absentee.protocol,
+                absentee.qemu,
+                absentee.may_repeat_writes,
+            );
         }
         attendance
     }
 
+    /// The QEMU that a process is, if that is known without reading its command line.
+    pub(super) fn known_qemu(
+        &self,
+        disk: DiskId,
+        process: Process,
+        protocol: Protocol,
+    ) -> Option<Qemu> {
+        match process.is_seen() {
+            true => self.qemus(disk).find(|it| it.process == process),
+            // Tools seldom speak vhost-user, and one that is refused there can use NBD.
+            false => {
+                (protocol == Protocol::VhostUser).then_some(Qemu { process, is_incoming: false })
+            }
+        }
+    }
+
+    /// Takes note that a process which may be connected already has turned out to be a QEMU.
+    pub(super) fn client_recognised(&mut self, disk: DiskId, qemu: Qemu) {
+        let keys = self.offers.get(&disk).map(|it| it.clients.clone());
+        for key in keys.into_iter().flatten() {
+            if self.client(key).is_some_and(|it| it.process == Some(qemu.process)) {
+                self.identify(key, Some(qemu.process), Some(qemu));
+            }
+        }
+    }
+
     /// Takes note of the process that is behind a connection.
-    pub(super) fn identify(&mut self, key: usize, process: Option<Process>) {
+    pub(super) fn identify(&mut self, key: usize, process: Option<Process>, qemu: Option<Qemu>) {
         let client = self.client(key).expect("only a client is identified");
         let (disk, generation, protocol) =
             (client.session.export.disk, client.generation(), client.protocol);
@@ -111,7 +144,7 @@ impl Frontends {
             && process.is_some_and(|it| offer.absentees.has_returned(it, protocol));
         let client = self.client(key).expect("only a client is identified");
         let is_awaited = is_awaited || client.is_awaited && client.process == process;
-        (client.process, client.qemu) = (process, process.and_then(Qemu::recognise));
+        (client.process, client.qemu) = (process, qemu);
         client.is_awaited = is_awaited && client.connection.ring_state() != RingState::Running;
         self.clients_changed(disk);
     }
@@ -126,7 +159,13 @@ impl Frontends {
             (Some(vmm), Some(relayed)) => {
                 let process = process::client_behind(&vmm);
                 *relayed = relayed.closer().guard(UnixStream::from_std(vmm));
-                self.identify(key, process);
+                let qemu = process.and_then(|it| self.known_qemu(disk, it, Protocol::VhostUser));
+                if let (Some(stranger), None) = (process, qemu)
+                    && let Err(error) = self.recogniser.begin(disk, stranger)
+                {
+                    tracing::warn!(pid = stranger.pid, %error, "a VMM counts as a tool");
+                }
+                self.identify(key, process, qemu);
             }
             _ => self.clients_changed(disk),
         }
@@ -144,7 +183,7 @@ impl Frontends {
             && let Some(process) = client.process.filter(|_| !is_back(client.process))
         {
             let offer = self.offers.get_mut(&disk).expect("a client has an offer");
-            offer.absentees.add(process, protocol, client.may_repeat_writes());
+            offer.absentees.add(process, protocol, client.qemu, client.may_repeat_writes());
         }
         self.held_reads.forget_writes_of(client.session.key);
         self.clients_changed(disk);

@@ -305,7 +305,7 @@ impl Frontends {
         dir.unlink(listener.disk, &listener.path);
     }
 
-    fn listener(&self, disk: DiskId, scope: Scope, protocol: Protocol) -> Option<usize> {
+    pub(super) fn listener(&self, disk: DiskId, scope: Scope, protocol: Protocol) -> Option<usize> {
         self.offers.get(&disk)?.listeners.iter().copied().find(|&key| {
             let role = &self.endpoints[key];
             matches!(role, Role::Listener(it) if (it.scope, it.protocol) == (scope, protocol))

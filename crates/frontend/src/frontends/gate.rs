@@ -44,7 +44,8 @@ pub(super) struct Admitted {
 }
 
 impl Frontends {
-    /// Judges the process that has connected `socket` to one of a disk's addresses.
+    /// Judges the process that has connected `socket` to one of a disk's addresses, and has been
+    /// recognised as `qemu` or as a tool.
     ///
     /// A VMM that a relay hands over after a restart is not judged again. The process that connects
     /// is then the relay, and the address is the attachment's own.
@@ -53,6 +54,7 @@ impl Frontends {
         socket: &UnixStream,
         disk: DiskId,
         scope: Scope,
+        qemu: Option<Qemu>,
     ) -> Result<Admitted, Refusal> {
         let (generation, process) = match scope {
             Scope::Attachment(address) => {
@@ -64,7 +66,7 @@ impl Frontends {
             }
         };
         if generation == self.offers[&disk].export.generation
-            && let Some(qemu) = process.and_then(Qemu::recognise)
+            && let Some(qemu) = qemu.filter(|_| process.is_some())
         {
             self.judge_qemu(disk, scope, qemu)?;
         }

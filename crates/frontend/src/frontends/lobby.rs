@@ -1,6 +1,8 @@
-//! Connections that wait a moment for a disk's last QEMU to go, before they are judged again.
+//! Connections that have been accepted, and wait to be judged.
 //!
-//! A QEMU that has been told to quit takes some time over it, and its successor may be quicker.
+//! Each first waits for its process to be [recognised](super::recogniser). A QEMU may then wait a
+//! moment for the disk's last one to go. One that has been told to quit takes some time over it, and
+//! its successor may be quicker.
 
 use std::collections::VecDeque;
 use std::io;
@@ -18,10 +20,14 @@ use tandem_log::DiskId;
 
 use crate::closer::Guarded;
 use crate::listener::{Protocol, Scope};
+use crate::process::Process;
+use crate::qemu::Qemu;
 
 /// QEMU tries a vhost-user socket four times before it gives up, and each try takes this long.
 const GRACE: Duration = Duration::from_secs(1);
 const MOST_PER_DISK: usize = 4;
+/// With this many waiting to be recognised, a disk's further connections stay in their backlogs.
+const MOST_STRANGERS_PER_DISK: usize = 16;
 
 /// A connection that has been accepted, and not yet admitted.
 pub(super) struct Caller {
@@ -29,9 +35,13 @@ pub(super) struct Caller {
     pub disk: DiskId,
     pub scope: Scope,
     pub protocol: Protocol,
+    /// `None` for a tool, and until it has been recognised.
+    pub qemu: Option<Qemu>,
 }
 
 pub(super) struct Lobby {
+    /// Those whose processes are being recognised, oldest first.
+    strangers: Vec<(Process, Caller)>,
     /// Oldest first, each with the end of its wait.
     waiting: VecDeque<(Instant, Caller)>,
     timer: OwnedFd,
@@ -42,7 +52,21 @@ impl Lobby {
     pub fn new(registry: &Registry, token: Token) -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         registry.register(&mut SourceFd(&timer.as_raw_fd()), token, Interest::READABLE)?;
-        Ok(Self { waiting: VecDeque::new(), timer })
+        Ok(Self { strangers: Vec::new(), waiting: VecDeque::new(), timer })
+    }
+
+    pub fn has_room_for_a_stranger(&self, disk: DiskId) -> bool {
+        self.strangers.iter().filter(|(_, it)| it.disk == disk).count() < MOST_STRANGERS_PER_DISK
+    }
+
+    pub fn push_stranger(&mut self, process: Process, caller: Caller) {
+        self.strangers.push((process, caller));
+    }
+
+    /// The connections of a process that has now been recognised, oldest first.
+    pub fn take_strangers(&mut self, disk: DiskId, process: Process) -> Vec<Caller> {
+        let is_its = |it: &mut (Process, Caller)| (it.1.disk, it.0) == (disk, process);
+        self.strangers.extract_if(.., is_its).map(|(_, caller)| caller).collect()
     }
 
     pub fn has_room(&self, disk: DiskId) -> bool {

@@ -8,12 +8,12 @@ mod exports;
 mod gate;
 mod held_reads;
 mod lobby;
+mod recogniser;
 mod run_queue;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::AsRawFd;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Instant;
 use std::{io, mem};
 
@@ -24,6 +24,7 @@ use lobby::Lobby;
 use mio::net::UnixStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use recogniser::Recogniser;
 use run_queue::RunQueue;
 use slab::Slab;
 use tandem_log::DiskId;
@@ -50,7 +51,6 @@ pub struct Frontends {
     /// Says that another shard has changed the directory, that an absent client has exited, or that
     /// a wait in the lobby is over. The endpoints' tokens follow it.
     watch_token: Token,
-    _watcher: Arc<OwnedFd>,
     directory_changed: bool,
     directory: SocketDirectory,
     serves: Box<dyn Fn(DiskId) -> bool>,
@@ -62,6 +62,7 @@ pub struct Frontends {
     /// Why each disk last refused a process, if the host has yet to be told.
     refusals: BTreeMap<DiskId, String>,
     lobby: Lobby,
+    recogniser: Recogniser,
     endpoints: Slab<Role>,
     /// The endpoints that need each kind of turn. Idle ones cost nothing.
     to_poll: RunQueue,
@@ -117,12 +118,13 @@ impl Frontends {
     ) -> io::Result<Self> {
         let (watcher, watch_token) = (directory.lock().watch()?, Token(first_token.0 + 1));
         registry.register(&mut SourceFd(&watcher.as_raw_fd()), watch_token, Interest::READABLE)?;
+        let spare_cores = directory.lock().spare_cores;
         Ok(Self {
             lobby: Lobby::new(&registry, watch_token)?,
             registry: Rc::new(registry),
             wake_token: first_token,
             watch_token,
-            _watcher: watcher,
+            recogniser: Recogniser::new(watcher, spare_cores),
             directory_changed: true,
             budget: HostBudget::share(directory.shards()),
             directory,

@@ -39,6 +39,9 @@ struct Record {
     /// Its clients when this was last written.
     #[serde(flatten)]
     attendance: Attendance,
+    /// 0.3.0 did not note which of the clients are QEMUs.
+    #[serde(default)]
+    lists_qemus: bool,
     /// The one that their pids belong to.
     #[serde(default = "pid_namespace")]
     pid_namespace: String,
@@ -55,15 +58,29 @@ pub struct Attendance {
     pub vhost_clients: BTreeSet<Process>,
     /// The vhost-user clients whose rings may hold writes that have begun.
     pub may_repeat_writes: BTreeSet<Process>,
+    /// The clients that run guests.
+    qemus: BTreeSet<Qemu>,
 }
 
 impl Attendance {
-    pub fn add(&mut self, process: Process, protocol: Protocol, may_repeat_writes: bool) {
+    pub fn add(
+        &mut self,
+        process: Process,
+        protocol: Protocol,
+        qemu: Option<Qemu>,
+        may_repeat_writes: bool,
+    ) {
         match protocol {
             Protocol::Nbd => self.nbd_clients.insert(process),
             Protocol::VhostUser => self.vhost_clients.insert(process),
         };
         self.may_repeat_writes.extend(may_repeat_writes.then_some(process));
+        self.qemus.extend(qemu);
+    }
+
+    /// `None` for a tool.
+    pub fn qemu(&self, process: Process) -> Option<Qemu> {
+        self.qemus.iter().copied().find(|it| it.process == process)
     }
 
     /// What holds of them for a daemon that has other pids or another clock.
@@ -131,6 +148,7 @@ impl OfferLog {
                 first_offered: now,
                 exact,
                 attendance: Attendance::default(),
+                lists_qemus: true,
                 pid_namespace: pid_namespace(),
                 is_restored: false,
             });
@@ -164,11 +182,9 @@ impl OfferLog {
 
     /// A disk's attachments, ended or not, that were last noted to have a QEMU which still runs.
     pub fn with_live_qemu(&self, disk: DiskId) -> impl Iterator<Item = Generation> {
-        let is_live_qemu = |it: &Process| it.watch().is_some() && Qemu::recognise(*it).is_some();
         let records = self.records.range((disk, Generation::NONE)..=(disk, Generation(u64::MAX)));
         records.filter_map(move |(&(_, generation), Record { attendance, .. })| {
-            let mut clients = attendance.nbd_clients.iter().chain(&attendance.vhost_clients);
-            clients.any(is_live_qemu).then_some(generation)
+            attendance.qemus.iter().any(|it| it.process.watch().is_some()).then_some(generation)
         })
     }
 
@@ -220,6 +236,7 @@ fn read_records(
         match read() {
             Ok(mut record) => {
                 record.rebase(origin, now);
+                record.find_qemus();
                 records.insert((record.export.disk, record.export.generation), record);
             }
             Err(error) => tracing::warn!(?path, %error, "ignoring an unreadable offer"),
@@ -251,6 +268,14 @@ impl Record {
             (self.first_offered, self.exact) = (now, false);
         }
         self.origin = origin.clone();
+    }
+
+    /// Completes a record of 0.3.0's. This runs before any data thread does.
+    fn find_qemus(&mut self) {
+        if !std::mem::replace(&mut self.lists_qemus, true) {
+            let clients = self.attendance.nbd_clients.iter().copied();
+            self.attendance.qemus = clients.filter_map(Qemu::recognise).collect();
+        }
     }
 }
 

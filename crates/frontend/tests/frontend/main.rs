@@ -10,6 +10,7 @@ mod nbd_tools;
 mod nbd_wire;
 mod raw_nbd;
 mod raw_vhost;
+mod recognition;
 mod scheduling;
 mod sockets;
 mod systemd;
