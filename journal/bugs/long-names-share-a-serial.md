@@ -32,3 +32,8 @@ Twins from before then keep their serial numbers, and `status` names those that 
 ## Cost
 
 Making a disk with a name of 20 bytes or more reads every entry once. A disk that is removed and added again forgets its serial number with its other settings.
+
+## Attack
+
+A real guest with both disks read two different serial numbers. It read a chosen one at once, and again after a restart of its daemon. Empty, long and non-ASCII ones were refused.
+`disk set --serial` accepts another disk's number, as a restored copy may need, and `status` then names the twins.

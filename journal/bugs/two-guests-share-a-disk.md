@@ -11,7 +11,7 @@ An attachment kept out other hosts and earlier guests. It served every process t
 
 ## Fix
 
-The daemon recognises a QEMU by the program's name in `/proc/PID/cmdline`, and refuses it while another QEMU has the attachment. `disk set --shared` lifts that.
+The daemon recognises a QEMU by its name or its options in `/proc/PID/cmdline`, and refuses it while another QEMU has the attachment. `disk set --shared` lifts that.
 `frontends/gate.rs` decides, and `frontends/attendance.rs` knows who has the attachment.
 
 The hard part is when a QEMU stops having it.
@@ -24,7 +24,7 @@ The hard part is when a QEMU stops having it.
 
 That needed four things.
 
-- The `.offer` file lists vhost-user clients too. Whether one is a QEMU is read from `/proc` again, so the NBD clients that 0.3.0 listed keep their places through an upgrade.
+- The `.offer` file lists vhost-user clients too. It also says which clients are QEMUs. For a file of 0.3.0's that is read from `/proc` as the daemon starts, so its NBD clients keep their places through an upgrade.
 - The daemon sees the same end of its socket whether the VMM has left or the relay has died. It tells them apart on its copy of the VMM's own socket.
 - After a restart the process that connects is the old relay. The new relay now passes a copy of the VMM's socket on to its daemon. The messages between the two relays are unchanged.
 - A killed QEMU closes its sockets only after it has unmapped its memory. A process with a pending `SIGKILL`, or one that is exiting, holds no place, and its connections are closed as its successor comes in.
@@ -38,12 +38,33 @@ A QEMU that has its place is never refused, so guests that shared a disk under 0
 
 ## Cost
 
-Each connection reads one more file in `/proc`, and a device that starts or stops rewrites its `.offer` file. Requests pay nothing.
+A connection starts a thread to read one more file in `/proc`, and a device that starts or stops rewrites its `.offer` file. Requests pay nothing.
 A refusal takes a second over NBD. Over vhost-user it takes four, because QEMU tries four times, and a QEMU that is hot-plugging the disk does nothing else meanwhile.
 
 ## What is left
 
-The daemon must be able to see the process that connects. A QEMU behind a proxy or `qemu-storage-daemon`, one that is handed a connected socket, one outside the daemon's PID namespace, and one under another name all count as tools.
+The daemon must be able to see the process that connects. A QEMU behind a proxy or `qemu-storage-daemon`, one that is handed a connected socket, and one that uses NBD from outside the daemon's PID namespace all count as tools.
 A QEMU that unplugs the disk before it has reconnected after a restart keeps its place until it exits, or the disk is attached anew.
+A migration to a second QEMU on the same host needs `--shared` while it lasts. The daemon cannot tell its destination from a QEMU that restores saved memory beside the running guest.
 
-Reading a command line takes the client's memory-map lock, on the shard's thread. A client that holds that lock for long, or maps a FUSE file over its arguments, delays the shard's other disks. That was not provoked.
+## Attack
+
+A second person tried the fix with real guests on QEMU 7.2 and 10.0. These did not hold.
+
+| what was done | what happened | mend | test |
+| --- | --- | --- | --- |
+| A client's command line was made slow to read. A pipe over the file stood in for a QEMU that holds its memory-map lock. | Another client's write waited, because the shard's thread did the reading. | The connection waits in the lobby while a thread reads (`frontends/recogniser.rs`). | `a_client_whose_command_line_is_slow_to_read_holds_up_no_other` |
+| A second QEMU ran as `qemu-kvm.orig` or `kvm.real`, as it does under an emulator's wrapper script. | Both were served. | QEMU's own options identify it too. | `a_qemu_under_another_name_is_known_by_its_options` |
+| The daemon ran unprivileged under `hidepid=2`. | Two guests were served, over either front end. | An unseen vhost-user client counts as a guest. | `a_daemon_that_cannot_see_its_clients_still_serves_one_vhost_user_guest` |
+| A QEMU held the disk, and had yet to reconnect. | The refusal advised stopping it, which is wrong for one that has unplugged the disk. | The refusal says so, and gives `detach --force`. | `a_qemu_that_has_yet_to_reconnect_keeps_its_place` |
+
+Recognising every client in the background after a restart was considered, and would have been wrong. A guest that writes before it is known to be the ticket's QEMU voids its ticket.
+So the `.offer` file keeps what is known, and only a VMM that 0.3.0's relay hands over is recognised late.
+Counting every vhost-user client as a guest was rejected, since `qemu-img` and `fio` can use vhost-user through libblkio. An unseen NBD client stays a tool, or no backup could run beside a guest there.
+
+These held, over both front ends.
+
+- A guest kept its place while it rebooted, and through migrations to another host and back with its old QEMUs left running. The destination's daemon was restarted before each, and killed with its relay after each.
+- A guest was saved to a file, its daemon was restarted, and it was restored straight after `SIGTERM` to the old QEMU. It also migrated on its own host under `--shared`.
+- A host went between 0.3.0 and 0.4 six times under running and idle guests. They saw no error, and 0.4 refused a second QEMU each time.
+- A daemon with no capabilities, under a user other than QEMU's, recognised it, also after restarts. The unit sets no `ProtectProc`.

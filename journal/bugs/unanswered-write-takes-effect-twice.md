@@ -70,3 +70,14 @@ Real guests with two CPUs and eight queues ran on both QEMUs, with reads and wri
 A boot sector also read through SeaBIOS, which uses one queue, while its daemon was killed three times. No read was left waiting, and no request failed.
 
 Held reads cannot keep a write from its permit, since each class has a reserve of its own. Reads do wait for as long as a ring that has requests is set up and not enabled. Neither QEMU left one so.
+
+## Attack
+
+A vhost-user tool read the disk beside a real guest, and the relay was killed. The tool never reconnected, and the guest's reads waited for as long as the tool's process lived, even after it had closed the disk.
+So one failure stopped a guest until an operator came.
+
+Now a guest does not wait for a tool that is absent. It can then read the first try of such a tool's write, but a tool that writes beside a running guest already corrupts it.
+A time limit on the wait was the other option. To be safe it would have to refuse the tool afterwards, also across restarts, and a relay's hand-over cannot be refused in advance.
+The test is `a_guest_does_not_wait_for_a_tool_that_may_never_reconnect`.
+
+Two real vhost-user guests on a shared disk, one checking its data and one reading the same blocks, went through twelve kills of the daemon, the relay or both, some with one guest paused. Neither hung or saw an error.

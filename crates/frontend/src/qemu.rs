@@ -1,6 +1,6 @@
 //! Telling a QEMU that runs a guest from other clients, by its command line.
 
-use std::fs;
+use std::{fmt, fs};
 
 use crc_fast::{CrcAlgorithm, checksum};
 use serde::{Deserialize, Serialize};
@@ -38,12 +38,26 @@ impl Qemu {
         let mut arguments = command_line.split(|&byte| byte == 0);
         let program = arguments.next()?.rsplit(|&byte| byte == b'/').next()?;
         // Red Hat installs it as `qemu-kvm`, and Debian and Proxmox also as `kvm`.
-        let is_qemu = program.starts_with(b"qemu-system-")
-            || matches!(program, b"qemu-kvm" | b"kvm" | b"qemu")
+        let has_its_name = program.starts_with(b"qemu-system-")
+            || matches!(program, b"qemu-kvm" | b"kvm" | b"qemu");
+        // QEMU's tools spell these with two hyphens.
+        let is_its_option =
+            |it: &[u8]| matches!(it, b"-machine" | b"-drive" | b"-blockdev" | b"-chardev");
+        let is_qemu = has_its_name
+            || arguments.clone().any(is_its_option)
             || command_line.windows(BY_LIBVIRT.len()).any(|it| it == BY_LIBVIRT);
         let is_incoming = arguments
             .any(|it| matches!(it, b"-incoming" | b"--incoming" | b"-loadvm" | b"--loadvm"));
         is_qemu.then_some(Self { process, is_incoming })
+    }
+}
+
+impl fmt::Display for Qemu {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.process.is_seen() {
+            true => write!(f, "QEMU process {}", self.process.pid),
+            false => f.write_str("a vhost-user client that the daemon cannot see in /proc"),
+        }
     }
 }
 
@@ -65,6 +79,14 @@ mod tests {
         }
     }
 
+    /// An emulator's wrapper script often takes its place, and runs it under another name.
+    #[test]
+    fn a_qemu_under_another_name_is_known_by_its_options() {
+        for option in ["-machine q35", "-drive file=a", "-blockdev {}", "-chardev socket"] {
+            assert_eq!(is_incoming(&format!("qemu-kvm.orig {option}")), Some(false), "{option}");
+        }
+    }
+
     #[test]
     fn an_emulator_of_any_name_is_known_if_libvirt_started_it() {
         assert_eq!(is_incoming("/opt/vmm -name guest=web,debug-threads=on -S"), Some(false));
@@ -73,7 +95,12 @@ mod tests {
 
     #[test]
     fn tools_are_not_guests() {
-        let tools = ["qemu-img info", "qemu-storage-daemon", "/opt/qemu-system-x86/qemu-io", ""];
+        let tools = [
+            "qemu-img info",
+            "qemu-storage-daemon --blockdev {} --chardev socket",
+            "/opt/qemu-system-x86/qemu-io",
+            "",
+        ];
         for command in tools.into_iter().chain(["fio --name qemu-system-x86_64 -incoming"]) {
             assert_eq!(is_incoming(command), None, "{command}");
         }

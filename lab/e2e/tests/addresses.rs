@@ -144,18 +144,6 @@ fn with_both_directories_wiped_an_older_process_needs_the_printed_address() -> R
     run_tool(Command::new("qemu-io").args(["-f", "raw", "-c", "write 0 4k", &fixed.nbd])).map(drop)
 }
 
-/// Runs h1's daemon as in a container, until the result is dropped.
-fn start_h1_in_a_pid_namespace(cluster: &Cluster) -> Result<KillOnDrop> {
-    run_tool(Command::new("unshare").args(["--pid", "--fork", "--mount-proc", "true"]))
-        .context("the daemon needs namespaces of its own: run this test as root")?;
-    let mut command = Command::new("setpriv");
-    command.args("--pdeathsig KILL unshare --pid --mount-proc --kill-child".split(' '));
-    command.args([env!("CARGO_BIN_EXE_e2e-tandem"), "host", "run", "h1", "--config"]);
-    let daemon = KillOnDrop(command.arg(cluster.config_path()).stdin(Stdio::null()).spawn()?);
-    cluster.wait_until_up("h1")?;
-    Ok(daemon)
-}
-
 #[test]
 fn detach_refuses_under_an_idle_client_that_its_restarted_daemon_cannot_see() -> Result<()> {
     let (cluster, printed) = disk_at_h1()?;
@@ -175,7 +163,7 @@ fn detach_refuses_under_an_idle_client_that_its_restarted_daemon_cannot_see() ->
     cluster.kill("h1")?;
     // The first of these inherits a pid from another namespace, and the second has none.
     for _ in 0..2 {
-        let daemon = start_h1_in_a_pid_namespace(&cluster)?;
+        let daemon = cluster.start_in_a_pid_namespace("h1")?;
         expect_a_refusal(1)?;
         assert!(guest.writes()?);
         expect_a_refusal(1 + usize::from(is_old_kernel))?;
@@ -184,7 +172,7 @@ fn detach_refuses_under_an_idle_client_that_its_restarted_daemon_cannot_see() ->
         wait_until("the daemon to end", || UnixStream::connect(&address).is_err())?;
     }
 
-    let _daemon = start_h1_in_a_pid_namespace(&cluster)?;
+    let _daemon = cluster.start_in_a_pid_namespace("h1")?;
     assert!(guest.writes()?);
     drop(guest);
     if is_old_kernel {

@@ -107,7 +107,7 @@ impl Frontends {
         let Caller { mut socket, disk, scope, protocol, qemu } = caller;
         let Admitted { generation, process } = match self.judge(&socket, disk, scope, qemu) {
             Ok(admitted) => admitted,
-            Err(Refusal::InUse { .. }) if may_wait => {
+            Err(Refusal::InUse { .. } | Refusal::Reserved { .. }) if may_wait => {
                 self.lobby.push(Caller { socket, disk, scope, protocol, qemu });
                 return Ok(());
             }

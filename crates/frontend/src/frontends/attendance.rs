@@ -1,7 +1,5 @@
 //! Which processes use a disk's latest attachment, whether they are connected or expected back.
 
-use std::collections::BTreeSet;
-
 use mio::net::UnixStream;
 use tandem_log::DiskId;
 use tandem_protocol::{Clients, ConnectedQemu, Generation};
@@ -40,7 +38,7 @@ impl Frontends {
                 tracing::debug!(disk = export.name, %error, "cannot note the disk's clients");
             }
             let count = self.present_clients(disk).count() + offer.absentees.count_nbd();
-            let awaited_pid = self.awaited(disk).first().map(|it| it.pid);
+            let awaited_pid = self.awaited(disk, None).map(|it| it.pid).min();
             return Some(Clients {
                 disk,
                 generation: export.generation,
@@ -83,11 +81,14 @@ impl Frontends {
         self.present_clients(disk).filter_map(|it| it.qemu).chain(absent)
     }
 
-    /// The vhost-user clients that have yet to repeat the writes that they had in flight.
-    pub(super) fn awaited(&self, disk: DiskId) -> BTreeSet<Process> {
-        let absent = self.offers[&disk].absentees.iter().filter(|it| it.may_repeat_writes);
+    /// The vhost-user clients that have yet to repeat the writes that they had in flight, as
+    /// they concern `guest` or a tool. A guest does not wait for an absent tool, which may never reconnect.
+    fn awaited(&self, disk: DiskId, guest: Option<Qemu>) -> impl Iterator<Item = Process> {
+        let absent = self.offers[&disk].absentees.iter();
+        let absent =
+            absent.filter(move |it| it.may_repeat_writes && (it.qemu.is_some() || guest.is_none()));
         let resuming = self.present_clients(disk).filter(|it| it.is_awaited);
-        resuming.filter_map(|it| it.process).chain(absent.map(|it| it.process)).collect()
+        resuming.filter_map(|it| it.process).chain(absent.map(|it| it.process))
     }
 
     fn attendance(&self, disk: DiskId) -> Attendance {
@@ -192,11 +193,11 @@ impl Frontends {
     /// Reads wait while a process other than their own is awaited. They could otherwise see the first
     /// try of a write, which its second would later undo.
     pub(super) fn clients_changed(&mut self, disk: DiskId) {
-        let awaited = self.awaited(disk);
         let latest = self.offers[&disk].export.generation;
         for client in self.clients(disk) {
-            let is_another = |it: &Process| Some(*it) != client.process;
-            let must_wait = client.generation() == latest && awaited.iter().any(is_another);
+            let is_another = |it| Some(it) != client.process;
+            let must_wait =
+                client.generation() == latest && self.awaited(disk, client.qemu).any(is_another);
             client.session.budget.pause_reads(must_wait);
         }
         self.release_reads();

@@ -24,10 +24,15 @@ pub(super) enum Refusal {
     )]
     UnprovenAge(i32),
     #[error(
-        "QEMU process {pid} was refused, because QEMU process {holder} has the disk; stop that one first. \
+        "{newcomer} was refused, because {holder} has the disk; stop that one first. \
          If both guests are meant to share the disk, run `tandem disk set {name} --shared`"
     )]
-    InUse { name: String, pid: i32, holder: i32 },
+    InUse { name: String, newcomer: Qemu, holder: Qemu },
+    #[error(
+        "{newcomer} was refused, because {holder} has the disk, and has yet to reconnect after a restart; stop that one first. \
+         If it has unplugged the disk, run `tandem disk detach {name} --force` and attach the disk again"
+    )]
+    Reserved { name: String, newcomer: Qemu, holder: Qemu },
     #[error(
         "incoming QEMU process {0} was refused, because a guest that was forced out may still run, and this could be it. \
          Give the guest's printed address to `tandem disk migrate --to HOST --from ADDRESS`, or for saved memory run `tandem disk attach --resume`"
@@ -95,18 +100,21 @@ impl Frontends {
         if export.refuses_incoming && is_incoming && is_new {
             return Err(Refusal::UncheckedGuest(process.pid));
         }
-        self.require_sole_guest(disk, process)
+        self.require_sole_guest(disk, qemu)
     }
 
     /// Refuses a QEMU while another has the attachment, unless the disk is shared.
-    fn require_sole_guest(&mut self, disk: DiskId, newcomer: Process) -> Result<(), Refusal> {
+    fn require_sole_guest(&mut self, disk: DiskId, newcomer: Qemu) -> Result<(), Refusal> {
         let export = &self.offers[&disk].export;
         if export.is_shared {
             return Ok(());
         }
         if let Some(holder) = self.qemus(disk).find(|it| !it.process.is_dying()) {
-            let (name, pid) = (export.name.clone(), newcomer.pid);
-            return Err(Refusal::InUse { name, pid, holder: holder.process.pid });
+            let name = export.name.clone();
+            return Err(match self.present_clients(disk).any(|it| it.qemu == Some(holder)) {
+                true => Refusal::InUse { name, newcomer, holder },
+                false => Refusal::Reserved { name, newcomer, holder },
+            });
         }
         // A killed QEMU closes its sockets last, and what is left in its rings must not be served now.
         let dying = self.present_clients(disk).filter(|it| it.qemu.is_some());

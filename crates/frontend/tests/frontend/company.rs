@@ -1,5 +1,6 @@
 //! What a disk's other clients see of a vhost-user write that a restart would do again.
 
+use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use tandem_protocol::{GuestOp, ReadData};
 use tempfile::tempdir;
 use virtio_bindings::virtio_blk::{VIRTIO_BLK_T_IN as IN, VIRTIO_BLK_T_OUT as OUT};
 
-use crate::memory_host::{MemoryHost, wait_until};
+use crate::memory_host::{MemoryHost, relays_in, wait_until};
 use crate::raw_nbd::{READ, RawNbd, header};
 use crate::raw_vhost::{DATA, Guest, WRITABLE};
 
@@ -110,4 +111,23 @@ fn nobody_waits_after_a_restart_for_a_device_that_was_stopped() {
     assert_eq!(awaited_pid(&host), None);
     drop(host);
     assert_eq!(awaited_pid(&MemoryHost::start(dir.path())), None);
+}
+
+#[test]
+fn a_guest_does_not_wait_for_a_tool_that_may_never_reconnect() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (tool, vmm) = Guest::boot(&host, "a");
+    assert_eq!(tool.ask(0, IN, 0, &[(DATA, 512, WRITABLE)]), 0);
+    assert_eq!(awaited_pid(&host), None);
+    drop((host, vmm));
+    wait_until("the relay has gone", || relays_in(dir.path()) == 0);
+
+    let host = MemoryHost::start(dir.path());
+    let mut guest = Command::new("qemu-io");
+    guest.arg0("qemu-kvm").args(["-f", "raw", "-c", "read 0 512", &host.addresses("a").nbd_uri]);
+    let mut guest = guest.stdout(Stdio::null()).spawn().unwrap();
+    wait_until("the guest has read", || guest.try_wait().unwrap().is_some());
+    assert!(guest.wait().unwrap().success());
+    assert_eq!(awaited_pid(&host), Some(std::process::id()));
 }

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -14,7 +14,7 @@ use tandem_array::{ArrayAdmin, ClientOptions, VolumeFault, VolumeUri};
 use tandem_tls::Role;
 use tempfile::TempPath;
 
-use super::{Cluster, FaultyFile, FileMode, FlashKind, run_tool, wait_for, wait_until};
+use super::{Cluster, FaultyFile, FileMode, FlashKind, KillOnDrop, run_tool, wait_for, wait_until};
 use crate::binaries::OVERRIDE_VARIABLE;
 use crate::process::Identity;
 
@@ -122,6 +122,18 @@ impl Cluster {
     pub fn start_as(&self, host: &str, tandem: &Path) -> Result<()> {
         let mut start = self.lab_command(&["local", "start", host, "--dir"]);
         run_tool(start.arg(self.dir()).env(OVERRIDE_VARIABLE, tandem)).map(drop)
+    }
+
+    /// Runs a dead host's daemon as in a container, until the result is dropped.
+    pub fn start_in_a_pid_namespace(&self, host: &str) -> Result<KillOnDrop> {
+        run_tool(Command::new("unshare").args(["--pid", "--fork", "--mount-proc", "true"]))
+            .context("the daemon needs namespaces of its own: run this test as root")?;
+        let mut command = Command::new("setpriv");
+        command.args("--pdeathsig KILL unshare --pid --mount-proc --kill-child".split(' '));
+        command.arg(&self.binary).args(["host", "run", host, "--config"]);
+        let daemon = KillOnDrop(command.arg(self.config_path()).stdin(Stdio::null()).spawn()?);
+        self.wait_until_up(host)?;
+        Ok(daemon)
     }
 
     /// Starts a dead host on flash that can be made to fail. Its next start is on plain flash again.

@@ -66,6 +66,7 @@ pub fn a_qemu_that_has_yet_to_reconnect_keeps_its_place(site: &Site) -> Result<(
     for _ in 0..2 {
         site.crash_with_relay()?;
         site.expect_refusal(FrontEnd::Nbd, &site.at_h1, &first)?;
+        site.wait_for_note("has yet to reconnect")?;
     }
     first.signal(Signal::CONT)?;
     first.expect_work()
@@ -115,6 +116,22 @@ fn a_vhost_user_guest_keeps_its_place_when_only_its_relay_dies() -> Result<()> {
         site.expect_refusal(FrontEnd::Nbd, &site.at_h1, &first)?;
         first.signal(Signal::CONT)?;
         first.expect_work()
+    })
+}
+
+#[test]
+fn a_daemon_that_cannot_see_its_clients_still_serves_one_vhost_user_guest() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let first = site.boot_churning()?;
+        site.cluster.kill("h1")?;
+        // The old relay, which hands the guest over, is out of this daemon's sight too.
+        let _daemon = site.cluster.start_in_a_pid_namespace("h1")?;
+        first.expect_work()?;
+        assert!(site.machine("churn").boot_paused(&site.at_h1).is_err(), "two were served");
+        site.wait_for_note("because a vhost-user client that the daemon cannot see")?;
+        run_tool(&mut site.reader())?;
+        first.kill()?;
+        site.machine("churn").boot_paused(&site.at_h1).map(drop)
     })
 }
 
