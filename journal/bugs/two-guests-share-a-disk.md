@@ -62,9 +62,11 @@ Recognising every client in the background after a restart was considered, and w
 So the `.offer` file keeps what is known, and only a VMM that 0.3.0's relay hands over is recognised late.
 Counting every vhost-user client as a guest was rejected, since `qemu-img` and `fio` can use vhost-user through libblkio. An unseen NBD client stays a tool, or no backup could run beside a guest there.
 
-These held, over both front ends.
+These held.
 
 - A guest kept its place while it rebooted, and through migrations to another host and back with its old QEMUs left running. The destination's daemon was restarted before each, and killed with its relay after each.
 - A guest was saved to a file, its daemon was restarted, and it was restored straight after `SIGTERM` to the old QEMU. It also migrated on its own host under `--shared`.
 - A host went between 0.3.0 and 0.4 six times under running and idle guests. They saw no error, and 0.4 refused a second QEMU each time.
+- A vhost-user disk was hot-plugged and unplugged, also across a restart, and each time was then free for another guest. `qemu-img` and `qemu-storage-daemon` were served beside a guest.
+  An NBD disk that was unplugged before it had reconnected stayed reserved, and the refusal's advice freed it.
 - A daemon with no capabilities, under a user other than QEMU's, recognised it, also after restarts. The unit sets no `ProtectProc`.
