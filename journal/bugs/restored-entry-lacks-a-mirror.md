@@ -72,3 +72,20 @@ The stories of the older defences call `allow_second_histories`, which takes the
 - A volume that is restored together with etcd has no later evidence. A witness still has, if the old superblock names one that was told.
 - The witnesses are enough only while one of their ledgers is. If the superblock refused an opening, and the flash of the witness that answers was put back to an older copy, a restored entry can be opened. `tandem recover` then reports it.
 - The owner may have listed a newcomer that never counted. A recovery still reports that as two histories, and asks for `--accept-loss` although nothing is lost.
+
+## The storms
+
+With these rules the storm of a dead rack never finished its repair, and that of a dead host took 196 s against a goal of 120. Every rotation of a mirror cost a read and two writes at the array. The storms rotate
+often and have an array of 15 operations a second, so those reads filled its queue, takeovers missed their deadline of 15 s behind them, and each new login added another read.
+
+| try | a dead rack | a dead host, for 600 GB |
+| --- | --- | --- |
+| a new standby's write waits its turn | never ends | 196 s before this try |
+| witnesses are asked only after 10 s | never ends | not run |
+| witnesses are asked first, and the superblock is written only if one fails, has gone or is out of service | 106 s | 108 s |
+| 0.3.0 | 21 s | 116 s |
+
+The last is kept. A rotation now reaches the superblock with the next stamp, and until then rests on the ledgers of all the old members. A guest that has no mirror still has the superblock written at once.
+
+The dead rack is slower than under 0.3.0, because 8 of its 35 takeovers miss the array's deadline and log in again. Counting requests showed two causes that these rules did not bring. The queue for
+background reads gives up an overdue permit after 50 ms, so it bounds nothing on an array that is seconds behind. And destage's writes wait there for over 15 s, after which every owner logs in at once.

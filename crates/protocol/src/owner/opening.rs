@@ -73,14 +73,18 @@ impl Owner {
     /// version that they all have.
     pub(super) async fn recorded_by_witnesses(&self) -> LogVersion {
         loop {
-            let entry = self.entry();
-            if let Some(hosts) = self.witnesses_to_tell(&entry)
-                && self.tell_witnesses(&entry, &hosts).await
-            {
-                return entry.log;
+            if let Some(log) = self.ask_witnesses().await {
+                return log;
             }
             self.node.clock.sleep(ASK_AGAIN).await;
         }
+    }
+
+    /// One try at [`Self::recorded_by_witnesses`].
+    pub(super) async fn ask_witnesses(&self) -> Option<LogVersion> {
+        let entry = self.entry();
+        let hosts = self.witnesses_to_tell(&entry)?;
+        self.tell_witnesses(&entry, &hosts).await.then_some(entry.log)
     }
 
     async fn tell_witnesses(&self, entry: &Entry, hosts: &[HostId]) -> bool {
