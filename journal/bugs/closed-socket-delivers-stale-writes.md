@@ -92,4 +92,27 @@ A login has two more commands, READ RESERVATION and RESERVE. A takeover makes fo
 
 - A LUN that is mapped anew on tgt while `status` says `stale-sessions`. No initiator can prevent that.
 - A write of a 0.3.0 host that a proxy holds until after that host has been upgraded, or has handed the disk over.
-- A session through a portal that has been taken out of the disk's URI, if that is another target port.
+
+### Attack on the ending
+
+A tester who had not written it ran whole clusters on tgt and LIO, and found five faults.
+
+| what happened | cause | now | test |
+| --- | --- | --- | --- |
+| A dead owner's writes were held at a second port of LIO. `disk set --portal` took that portal away, the host left the list, and after `disk remove` three old blocks landed on the plain image. With the portal kept, `disk remove` refused and none landed. | Only the present portals were tried. | The command lists each host once more for each portal that it drops. | `a_former_owner_stays_listed_for_a_portal_that_is_taken_away` in `lab/e2e` |
+| The same with an owner that lived and changed path: five blocks landed. | The same. | The owner is listed for that portal too, and takes itself off as soon as it has moved. | `an_owners_held_writes_at_a_portal_that_is_taken_away_do_not_land` |
+| With two portals of one tgt and a round trip of 100 ms, a takeover had not logged in after 30 s and 49 connections. 0.3.0 took 3.7 s. Round trips of 40, 160 and 200 ms worked. | The second portal is tried after 0.5 s under the same ISID. That login was on its way when the first one won, and ended it, on every try. | A login beside another is a trial under a random ISID. If it wins, the real login follows alone. That takeover takes 4.3 s. | `a_late_login_at_a_second_portal_does_not_end_the_session_at_the_first` |
+| With round trips of 260 and 340 ms, no ending succeeded in 20 s: "it keeps a session". | Two portals' logins overlapped. tgt seems to look for a session to end early in a login, and to record the new one late, so it kept two with one ISID. | One portal at a time. A silent one delays the next by 4 to 5 s. | `sessions_are_ended_through_two_slow_portals_of_one_target_port` |
+| An owner was killed under 0.3.0, came back upgraded and kept its disk. When it later died, `disk remove` refused because "it ran 0.3.0". | Only a host that had lost the disk took its nameless login off the list. | Its own claim does that too. | `a_host_that_comes_back_upgraded_and_keeps_its_disk_is_listed_only_by_name` |
+
+The first fix for the lost portal kept out of the entry. `disk set --portal` ended former owners' sessions or refused, and the client remembered where it had left a write unanswered. Its tests passed, and the owner's writes still landed:
+`disk remove` knew only the present portals, ended those, and took the host off the list. Whoever may unlist a host must know all that the host knows.
+
+These held, with one initiator name for all hosts:
+
+- Twelve disks on one tgt with CHAP and two portals, through a fail-over, the host's return, twelve migrations, twenty moves of one disk and a restart of everything. The target had exactly twelve sessions after each step, and no migration made an extra login.
+- Thirteen kills, pauses, forced attaches, migrations and hangs of the target's drive, on tgt and on LIO. The LUN was compared after each.
+- `disk remove` straight after a detach, nine times, six of them with a portal down. It does refuse if a portal is down and the owner has restarted since it got the disk, since that run cannot know what the earlier one sent.
+- `disk vouch` for a host that had been retired and deleted from the config file.
+
+By reading, the list cannot grow while a portal is down: it has one item for each host, initiator name and lost portal. No test yet has a host hold the reservation in its third session.

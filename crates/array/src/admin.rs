@@ -345,14 +345,16 @@ impl ArrayAdmin {
         self.of(volume)?.fence(token).await
     }
 
-    /// Ends every iSCSI session that `host` can have to a volume under this initiator name.
+    /// Ends every iSCSI session that `host` can have to a volume under this initiator name: at
+    /// `lost_portal`, or else at all of the volume's portals.
     pub async fn end_sessions(
         &self,
         volume: &Volume,
         host: HostId,
         initiator: &str,
+        lost_portal: Option<&str>,
     ) -> Result<(), AdminError> {
-        self.of(volume)?.end_sessions_of(host, initiator).await
+        self.of(volume)?.end_sessions_of(host, initiator, lost_portal).await
     }
 
     /// Lets other programs write to a volume again. `epoch` is one that no host will ever use.

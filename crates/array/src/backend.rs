@@ -78,13 +78,19 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     fn end_sessions(
         &self,
         _whose: SessionsOf,
+        _lost_portal: Option<String>,
         _host: &mut HostResources,
     ) -> LocalBoxFuture<'static, Result<(), ArrayError>> {
         Box::pin(async { Ok(()) })
     }
 
-    /// The same, for a command.
-    async fn end_sessions_of(&self, _host: HostId, _initiator: &str) -> Result<(), AdminError> {
+    /// Ends a host's iSCSI sessions, for a command.
+    async fn end_sessions_of(
+        &self,
+        _host: HostId,
+        _initiator: &str,
+        _lost_portal: Option<&str>,
+    ) -> Result<(), AdminError> {
         Ok(())
     }
 

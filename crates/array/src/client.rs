@@ -43,7 +43,7 @@ enum Order {
     Prepare { op: OpId, volume: Arc<Volume> },
     Submit { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume, token: Token, request: ArrayOp },
     Release { volume: Arc<Volume>, token: Token },
-    EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf },
+    EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf, lost_portal: Option<String> },
 }
 
 impl ArrayClient {
@@ -101,8 +101,14 @@ impl ArrayClient {
     }
 
     /// Ends iSCSI sessions to a volume. `op` succeeds once none of their writes can still arrive.
-    pub fn end_sessions(&self, op: OpId, volume: Arc<Volume>, whose: SessionsOf) {
-        self.order(Order::EndSessions { op, volume, whose });
+    pub fn end_sessions(
+        &self,
+        op: OpId,
+        volume: Arc<Volume>,
+        whose: SessionsOf,
+        lost_portal: Option<String>,
+    ) {
+        self.order(Order::EndSessions { op, volume, whose, lost_portal });
     }
 
     fn order(&self, order: Order) {
@@ -136,9 +142,10 @@ impl Router {
                     Err(error) => (self.host.complete)(op, Err(error)),
                 }
             }
-            Order::EndSessions { op, volume, whose } => {
+            Order::EndSessions { op, volume, whose, lost_portal } => {
                 let backend = backend::of(&volume, &self.options);
-                let ending = backend.map(|backend| backend.end_sessions(whose, &mut self.host));
+                let ending =
+                    backend.map(|backend| backend.end_sessions(whose, lost_portal, &mut self.host));
                 let complete = self.host.complete.clone();
                 tokio::task::spawn_local(async move {
                     let ended =

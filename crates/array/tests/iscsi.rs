@@ -268,7 +268,7 @@ fn relay(portal: SocketAddr, spoil: fn(&mut [u8]), changes_isids: bool) -> Socke
 fn a_target_that_does_not_end_sessions_is_not_believed_to() {
     let Added { san, volume } = Added::tgt();
     let volume = Volume { uri: san.uri_at(relay(san.portal(), |_| (), true)), ..volume };
-    let ended = block_on(admin().end_sessions(&volume, "h1".parse().unwrap(), "iqn.old"));
+    let ended = block_on(admin().end_sessions(&volume, "h1".parse().unwrap(), "iqn.old", None));
     assert!(ended.unwrap_err().to_string().contains("it keeps a session"));
 }
 

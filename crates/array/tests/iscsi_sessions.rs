@@ -5,6 +5,7 @@ mod common;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use common::{Host, block_on, token, write};
 use tandem_array::{ArrayAdmin, ClientOptions, initiator_name};
@@ -124,7 +125,7 @@ fn a_target_that_refuses_the_usual_name_has_ended_nothing() {
     let san = San::tgt(LUN_BYTES).unwrap();
     let volume = adopt(&san);
     san.admit_only(initiator_name()).unwrap();
-    let ended = block_on(admin().end_sessions(&volume, "old".parse().unwrap(), "iqn.other"));
+    let ended = block_on(admin().end_sessions(&volume, "old".parse().unwrap(), "iqn.other", None));
     assert!(ended.unwrap_err().to_string().contains("admits iqn.other"));
 }
 
@@ -139,6 +140,38 @@ fn a_host_ends_its_own_session_if_a_write_was_left_unanswered() {
     old.end_sessions(SessionsOf::ThisRun).unwrap();
     deliver_without_a_reservation(&volume, &valve);
     assert_eq!(first_byte(&san), 0);
+}
+
+#[test]
+fn a_late_login_at_a_second_portal_does_not_end_the_session_at_the_first() {
+    let mut san = San::tgt(LUN_BYTES).unwrap();
+    san.restart_with_password("").unwrap();
+    let valves = [(); 2].map(|()| Valve::new(san.portal()).unwrap());
+    let mut paths = through(&adopt(&san), &san, valves[0].address());
+    paths.uri += &format!("&portal={}", valves[1].address());
+    let mut owner = host("owner", &paths);
+    valves.iter().for_each(|valve| valve.allow(0));
+    owner.submit(token(1, 0), ArrayOp::Fence);
+    wait_until("both logins", || valves.iter().all(Valve::is_holding)).unwrap();
+    valves[0].allow(usize::MAX);
+    owner.fence(token(1, 0));
+
+    valves[1].allow(usize::MAX);
+    wait_until("the late login's end", || valves[1].is_drained()).unwrap();
+    owner.run(token(1, 0), write(0, 1, 512)).unwrap();
+}
+
+#[test]
+fn sessions_are_ended_through_two_slow_portals_of_one_target_port() {
+    let mut san = San::tgt(LUN_BYTES).unwrap();
+    san.restart_with_password("").unwrap();
+    let cables = [(); 2].map(|()| Cable::new(san.portal()).unwrap());
+    let mut paths = through(&adopt(&san), &san, cables[0].address());
+    paths.uri += &format!("&portal={}", cables[1].address());
+    for millis in [130, 170] {
+        cables.iter().for_each(|cable| cable.delay_by(Duration::from_millis(millis)));
+        host("new", &paths).end_sessions(sessions_of("old")).unwrap();
+    }
 }
 
 #[test]

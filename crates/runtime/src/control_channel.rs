@@ -18,7 +18,7 @@ use crate::relief::Records;
 pub enum DeferredCall {
     Array { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume, token: Token, request: ArrayOp },
     Prepare { op: OpId, volume: Arc<Volume> },
-    EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf },
+    EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf, lost_portal: Option<String> },
     Release { volume: Arc<Volume>, token: Token },
     Registry(RegistryCall),
     Reply { id: CommandId, result: Result<Outcome, Refusal> },
@@ -91,8 +91,8 @@ impl ControlChannel {
                     self.services.array.submit(op, volume, disk, token, request);
                 }
                 DeferredCall::Prepare { op, volume } => self.services.array.prepare(op, volume),
-                DeferredCall::EndSessions { op, volume, whose } => {
-                    self.services.array.end_sessions(op, volume, whose)
+                DeferredCall::EndSessions { op, volume, whose, lost_portal } => {
+                    self.services.array.end_sessions(op, volume, whose, lost_portal)
                 }
                 DeferredCall::Release { volume, token } => {
                     self.services.array.release(volume, token)

@@ -377,8 +377,8 @@ impl EventLoop {
             Action::PrepareVolume { op, volume } => {
                 self.control.defer(DeferredCall::Prepare { op, volume });
             }
-            Action::EndSessions { op, volume, whose } => {
-                self.control.defer(DeferredCall::EndSessions { op, volume, whose });
+            Action::EndSessions { op, volume, whose, lost_portal } => {
+                self.control.defer(DeferredCall::EndSessions { op, volume, whose, lost_portal });
             }
             Action::ReleaseVolume { volume, token } => {
                 self.control.defer(DeferredCall::Release { volume, token });

@@ -83,3 +83,22 @@ fn a_host_that_returns_ends_the_sessions_of_its_earlier_run() -> Verdict {
     assert_eq!((former(&world), world.session_endings()), (vec![], 1));
     Ok(())
 }
+
+#[test]
+fn a_taker_that_is_cut_off_from_the_registry_does_not_end_a_later_owners_sessions() -> Verdict {
+    let mut world = attached(5)?;
+    let bait = |action: &Action| matches!(action, Action::EndSessions { .. });
+    world.set_trap(Trap { bait, before: true, fault: Fault::ArrayStalls, lasts: secs(20) });
+    world.inject(Fault::RegistryCut(OLD));
+    world.command(NEW, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(5))?;
+    assert_eq!(world.entry(DISK).taker, Some(NEW.id()));
+    world.inject(Fault::RegistryCut(NEW));
+    world.lift(Fault::RegistryCut(OLD));
+    world.attach(OLD, DISK)?;
+    world.run_for(secs(5))?;
+    let endings = world.session_endings();
+    world.run_for(secs(60))?;
+    assert_eq!(world.session_endings(), endings);
+    Ok(())
+}

@@ -91,7 +91,9 @@ impl Operator {
             let disk = self.disk(name).await?;
             let mut entry = disk.entry.clone();
             let uri: VolumeUri = entry.spec.volume.uri.parse()?;
-            entry.spec.volume.uri = uri.with_portals(portals)?.to_stored();
+            let new = uri.with_portals(portals)?;
+            entry.spec.volume.uri = new.to_stored();
+            entry.change_portals(uri.portals(), new.portals());
             if entry == disk.entry {
                 return self.record_settings(&entry).await;
             }

@@ -9,7 +9,8 @@ use crate::Error;
 use crate::error::Result;
 
 impl Operator {
-    /// Takes the operator's word that the target has no session of `host` to this disk's LUN.
+    /// Takes the operator's word that the target has no session of `host` to this disk's LUN. For the
+    /// disk's owner, that counts only for portals that have been taken away.
     pub async fn vouch(&self, name: &str, host: HostId) -> Result<()> {
         self.client(host).await?;
         loop {
@@ -22,7 +23,7 @@ impl Operator {
             if let Some(reason) = entry.why_stopped() {
                 return Err(Error::Stopped { name: name.into(), reason });
             }
-            if entry.has_claim_of(host) {
+            if !listed.iter().any(|it| entry.is_former(it)) {
                 return Err(Error::StillOwner { name: name.into(), host });
             }
             listed.iter().for_each(|login| entry.unlist_login(login));
@@ -36,11 +37,12 @@ impl Operator {
     /// Ends the sessions of every host that the entry of a disk at rest still lists.
     pub(super) async fn end_listed_sessions(&self, entry: &Entry) -> Result<()> {
         let name = &entry.spec.name;
-        for login @ Login { host, initiator, .. } in entry.logins.iter() {
+        for login @ Login { host, initiator, lost_portal, .. } in entry.logins.iter() {
             self.note(format!("the sessions of {host} have yet to end"));
             let why = match initiator {
                 Some(initiator) => {
-                    match self.array().end_sessions(&entry.spec.volume, *host, initiator).await {
+                    let (volume, portal) = (&entry.spec.volume, lost_portal.as_deref());
+                    match self.array().end_sessions(volume, *host, initiator, portal).await {
                         Ok(()) => continue,
                         Err(error) => error.to_string(),
                     }

@@ -4,15 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use tandem_log::HostId;
 use tandem_protocol::SessionsOf;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::names::{self, SessionName};
-use super::path::{self, HEAD_START, PATIENCE};
+use super::path::{self, PATIENCE};
 use super::scsi::Fault;
 use super::session::Session;
 use super::uri::Lun;
@@ -23,12 +21,12 @@ pub(crate) struct OwnSessions {
     /// `None` in a program that is no host.
     host: Option<HostId>,
     luns: HashMap<String, Arc<Traces>>,
+    /// For each LUN and portal. Each [`Caller`] that may log in there has a receiver.
+    callers: HashMap<(String, String), watch::Sender<()>>,
 }
 
 #[derive(Debug, Default)]
 struct Traces {
-    /// Each [`Caller`] has a receiver.
-    callers: watch::Sender<()>,
     /// How many sessions were closed with a write unanswered.
     cut_short: AtomicU64,
     /// How many of those have been ended at the target since.
@@ -40,7 +38,7 @@ struct Traces {
 pub(super) struct Caller {
     pub host: HostId,
     traces: Arc<Traces>,
-    _in_use: watch::Receiver<()>,
+    _in_use: Vec<watch::Receiver<()>>,
 }
 
 impl Caller {
@@ -52,25 +50,35 @@ impl Caller {
 
 impl OwnSessions {
     pub(crate) fn new(host: Option<HostId>) -> Self {
-        Self { host, luns: HashMap::new() }
+        Self { host, luns: HashMap::new(), callers: HashMap::new() }
     }
 
     fn traces(&mut self, lun: &Lun) -> Arc<Traces> {
         self.luns.entry(lun.to_string()).or_default().clone()
     }
 
-    pub(super) fn caller(&mut self, lun: &Lun) -> Option<Caller> {
-        let (host, traces) = (self.host?, self.traces(lun));
-        Some(Caller { host, _in_use: traces.callers.subscribe(), traces })
+    fn callers(&mut self, lun: &Lun, portal: &str) -> &watch::Sender<()> {
+        self.callers.entry((lun.to_string(), portal.to_owned())).or_default()
     }
 
+    pub(super) fn caller(&mut self, lun: &Lun) -> Option<Caller> {
+        let (host, traces) = (self.host?, self.traces(lun));
+        let _in_use = lun.portals.iter().map(|it| self.callers(lun, it).subscribe()).collect();
+        Some(Caller { host, traces, _in_use })
+    }
+
+    /// Ends sessions at `lost_portal`, or else at all of the LUN's portals.
     pub(super) fn end(
         &mut self,
         lun: Lun,
         whose: SessionsOf,
+        lost_portal: Option<String>,
     ) -> impl Future<Output = Result<(), Fault>> + use<> {
         let (own, traces) = (self.host, self.traces(&lun));
+        // A LUN never loses its first portal, so all of its callers have that.
+        let callers = self.callers(&lun, lost_portal.as_ref().unwrap_or(&lun.portals[0])).clone();
         async move {
+            let lost_portal = lost_portal.as_deref();
             let (host, initiator) = match &whose {
                 SessionsOf::Host { host, initiator } => (*host, initiator.as_str()),
                 SessionsOf::ThisRun => {
@@ -79,37 +87,40 @@ impl OwnSessions {
                 }
             };
             if Some(host) != own {
-                return end_all(host, initiator, &lun).await;
+                return end_all(host, initiator, &lun, lost_portal).await;
             }
-            let closed = timeout(2 * LINGER_AFTER_RELEASE, traces.callers.closed());
+            let closed = timeout(2 * LINGER_AFTER_RELEASE, callers.closed());
             closed.await.map_err(|_| Fault::Lost("this host still uses it".into()))?;
             let cut_short = traces.cut_short.load(Relaxed);
-            if whose != SessionsOf::ThisRun || cut_short > traces.ended.load(Relaxed) {
-                end_all(host, initiator, &lun).await?;
-                traces.ended.fetch_max(cut_short, Relaxed);
+            // An ending at the present portals says nothing of a lost one, or the other way round.
+            let ended = if lost_portal.is_none() { &traces.ended } else { &AtomicU64::new(0) };
+            if whose != SessionsOf::ThisRun || cut_short > ended.load(Relaxed) {
+                end_all(host, initiator, &lun, lost_portal).await?;
+                ended.fetch_max(cut_short, Relaxed);
             }
             Ok(())
         }
     }
 }
 
-/// Logs in and out as each of a host's sessions, at every portal. It fails if any portal does, and
-/// tries the others all the same.
-pub(super) async fn end_all(host: HostId, initiator: &str, lun: &Lun) -> Result<(), Fault> {
+/// Logs in and out as each of a host's sessions, at `lost_portal` or else at every portal. It fails if
+/// any portal does, and tries the others all the same.
+pub(super) async fn end_all(
+    host: HostId,
+    initiator: &str,
+    lun: &Lun,
+    lost_portal: Option<&str>,
+) -> Result<(), Fault> {
     let names = names::of_host(host, initiator, lun);
-    let (mut untried, mut trying, mut result) =
-        (lun.portals.iter(), FuturesUnordered::new(), Ok(()));
-    // Two portals of one target port would end each other's logins, so each has a head start.
-    loop {
-        trying.extend(untried.next().map(|portal| end_at(&names, lun, portal)));
-        tokio::select! {
-            ended = trying.next() => match ended {
-                Some(ended) => result = result.and(ended),
-                None => return result,
-            },
-            () = sleep(HEAD_START) => {}
-        }
+    if let Some(portal) = lost_portal {
+        return end_at(&names, lun, portal).await;
     }
+    let mut result = Ok(());
+    // One at a time, since logins at two portals of one target port get in each other's way.
+    for portal in &lun.portals {
+        result = result.and(end_at(&names, lun, portal).await);
+    }
+    result
 }
 
 /// On LIO such a login inherits the host's reservation, so it sends no command.

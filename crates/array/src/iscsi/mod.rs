@@ -89,15 +89,22 @@ impl Backend for Lun {
     fn end_sessions(
         &self,
         whose: SessionsOf,
+        lost_portal: Option<String>,
         host: &mut HostResources,
     ) -> LocalBoxFuture<'static, Result<(), ArrayError>> {
-        let (ending, lun) = (host.iscsi.end(self.clone(), whose), self.clone());
+        let (ending, lun) = (host.iscsi.end(self.clone(), whose, lost_portal), self.clone());
         Box::pin(async move { ending.await.map_err(|fault| fault.to_array_error(&lun)) })
     }
 
-    async fn end_sessions_of(&self, host: HostId, initiator: &str) -> Result<(), AdminError> {
-        let initiator = initiator.to_owned();
-        let end = async move |lun: &Self| ending::end_all(host, &initiator, lun).await;
+    async fn end_sessions_of(
+        &self,
+        host: HostId,
+        initiator: &str,
+        lost_portal: Option<&str>,
+    ) -> Result<(), AdminError> {
+        let (initiator, portal) = (initiator.to_owned(), lost_portal.map(str::to_owned));
+        let end =
+            async move |lun: &Self| ending::end_all(host, &initiator, lun, portal.as_deref()).await;
         probe::on_own_thread(self.clone(), end).await
     }
 

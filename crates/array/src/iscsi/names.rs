@@ -19,6 +19,17 @@ pub(super) struct SessionName {
     pub is_optional: bool,
 }
 
+impl SessionName {
+    /// A name that the same access lists admit, and whose login ends no session.
+    pub(super) fn with_random_isid(&self) -> Self {
+        Self { initiator: self.initiator.clone(), isid: random_isid(), ..*self }
+    }
+}
+
+fn random_isid() -> (u32, u16) {
+    (fastrand::u32(..1 << 24), fastrand::u16(..))
+}
+
 /// The name that the SAN's access lists know this machine by. It is read once, since disks' entries
 /// record it.
 pub fn initiator_name() -> &'static str {
@@ -48,7 +59,7 @@ pub(super) fn of_host(host: HostId, initiator: &str, lun: &Lun) -> [SessionName;
 
 /// The same for a command, which may run beside a host and beside other commands.
 pub(super) fn of_command() -> [SessionName; 3] {
-    numbered(initiator_name(), |_| (fastrand::u32(..), fastrand::u16(..)))
+    numbered(initiator_name(), |_| random_isid())
 }
 
 fn numbered(initiator: &str, isid: impl Fn(u16) -> (u32, u16)) -> [SessionName; 3] {

@@ -16,7 +16,7 @@ use super::session::Session;
 use super::uri::Lun;
 
 /// How long a portal has to itself before the next is tried beside it.
-pub(super) const HEAD_START: Duration = Duration::from_millis(500);
+const HEAD_START: Duration = Duration::from_millis(500);
 /// How long a path may leave every command unanswered, if a new login could take another. The target
 /// is asked for its reservations each second meanwhile, which it answers from memory.
 pub(super) const PATIENCE: Duration = Duration::from_secs(4);
@@ -24,27 +24,38 @@ const MAX_REDIRECTIONS: usize = 4;
 
 /// Logs in through the first portal that works. Each `turn` starts at the next portal, so one that
 /// takes logins and then fails is not chosen twice in a row.
+///
+/// Two logins under one name end each other if their portals share a target port. So a portal that is
+/// tried beside another gets a login under another ISID, which only shows that it works.
 pub(super) async fn open(name: &SessionName, lun: &Lun, turn: u64) -> Result<Session, Fault> {
     let count = lun.portals.len();
+    let open_active = async |name: &SessionName, portal: &str| {
+        let session = open_at(name, lun, portal).await?;
+        match count == 1 || is_active(&session).await? {
+            true => Ok(session),
+            false => Err(Fault::Standby),
+        }
+    };
     let mut untried = lun.portals.iter().cycle().skip(turn as usize % count).take(count);
     let (mut trying, mut failures) = (FuturesUnordered::new(), Vec::new());
-    loop {
+    let working = loop {
+        let trial = (!trying.is_empty()).then(|| name.with_random_isid());
         trying.extend(untried.next().map(|portal| async move {
-            let session = open_at(name, lun, portal).await.map_err(|it| (portal, it))?;
-            match count == 1 || is_active(&session).await.map_err(|it| (portal, it))? {
-                true => Ok(session),
-                false => Err((portal, Fault::Standby)),
-            }
+            let opened = open_active(trial.as_ref().unwrap_or(name), portal).await;
+            (portal, opened.map(|session| trial.is_none().then_some(session)))
         }));
         tokio::select! {
             ended = trying.next() => match ended {
-                Some(Ok(session)) => return Ok(session),
-                Some(Err(failure)) => failures.push(failure),
+                Some((_, Ok(Some(session)))) => return Ok(session),
+                Some((portal, Ok(None))) => break portal,
+                Some((portal, Err(fault))) => failures.push((portal, fault)),
                 None => return Err(summarize(failures)),
             },
             () = sleep(HEAD_START) => {}
         }
-    }
+    };
+    drop(trying);
+    open_active(name, working).await
 }
 
 /// Checks that each portal leads to the LUN, and to the same reservation, and returns its holder.

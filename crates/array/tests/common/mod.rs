@@ -143,7 +143,7 @@ impl Host {
 
     pub fn end_sessions(&mut self, whose: SessionsOf) -> Outcome {
         self.submitted += 1;
-        self.client.end_sessions(OpId(self.submitted), self.volume.clone(), whose);
+        self.client.end_sessions(OpId(self.submitted), self.volume.clone(), whose, None);
         self.wait(OpId(self.submitted))
     }
 

@@ -195,8 +195,9 @@ pub enum Action {
     /// flight must complete soon, if only as broken.
     ReleaseVolume { volume: Arc<Volume>, token: Token },
     /// End sessions to a LUN, and answer as for any array operation, within about a minute. After a
-    /// success, nothing that they have sent can still reach the LUN.
-    EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf },
+    /// success, nothing that they have sent can still reach the LUN. It concerns only
+    /// `lost_portal` if that is given, and otherwise all of the volume's portals.
+    EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf, lost_portal: Option<String> },
     /// Run this on whichever of the host's threads has time.
     Compute { op: OpId, work: Computation },
     /// Use the registry.

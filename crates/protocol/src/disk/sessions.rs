@@ -22,13 +22,16 @@ const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 
 impl Disk {
-    /// One of this host's logins, if it has no more use for them.
+    /// One of this host's logins, if it has no more use for them. A lost portal may never answer, so
+    /// those come last.
     pub(super) fn own_former_login(&self) -> Option<Login> {
-        let entry = self.usable_entry().ok().filter(|_| self.claim().is_none())?;
-        entry.former_logins().find(|it| it.host == self.node.me.host).cloned()
+        let entry = self.usable_entry().ok()?;
+        let own = entry.former_logins().filter(|it| it.host == self.node.me.host);
+        let unused = own.filter(|it| it.lost_portal.is_some() || self.claim().is_none());
+        unused.min_by_key(|it| it.lost_portal.is_some()).cloned()
     }
 
-    /// Ends this host's sessions whenever it has lost the disk, for as long as it watches the entry.
+    /// Ends this host's sessions whenever it has lost the disk or a portal, for as long as it watches the entry.
     pub(super) async fn keep_ending_own_sessions(self: &Rc<Self>) {
         self.changed.until(|| self.entry().is_some()).await;
         if self.entry().is_some_and(|entry| !entry.spec.volume.is_lun()) {
@@ -85,7 +88,8 @@ impl Disk {
             let Some(entry) = listing() else { return };
             if !has_ended {
                 let volume = Arc::new(entry.spec.volume.clone());
-                match self.node.end_sessions(volume, whose.clone()).await {
+                match self.node.end_sessions(volume, whose.clone(), login.lost_portal.clone()).await
+                {
                     Ok(()) => has_ended = true,
                     Err(why) if pause == FIRST_PAUSE => {
                         let (disk, host) = (&entry.spec.name, login.host);
@@ -96,7 +100,7 @@ impl Disk {
             }
             if has_ended {
                 // A takeover may have yet to close that host's epoch.
-                let is_closed = || listing().is_none_or(|entry| !entry.has_claim_of(login.host));
+                let is_closed = || listing().is_none_or(|entry| entry.is_former(login));
                 self.changed.until(is_closed).await;
                 let unlisted = self.update(|entry| {
                     entry.unlist_login(login);

@@ -17,6 +17,10 @@ pub struct Login {
     /// Its initiator name. A host that ran 0.3.0 recorded none, and chose its ISIDs at random, so no
     /// other host can end its sessions.
     pub initiator: Option<String>,
+    /// A portal that has been taken out of the disk's URI. If there is one, this stands only for the
+    /// sessions there, which must end even while the host owns the disk.
+    #[serde(default)]
+    pub lost_portal: Option<String>,
     /// Its last claim. An ending that began before that claim does not count.
     epoch: Epoch,
     /// The run that made all of these sessions, if a single one did.
@@ -30,7 +34,7 @@ impl Login {
     }
 }
 
-/// The list. It has at most one [`Login`] for each host and initiator name.
+/// The list. It has at most one [`Login`] for each host, initiator name and lost portal.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Logins(Vec<Login>);
 
@@ -46,7 +50,8 @@ impl Logins {
     }
 
     fn add(&mut self, new: Login) {
-        match self.0.iter_mut().find(|it| (it.host, &it.initiator) == (new.host, &new.initiator)) {
+        let key = (new.host, &new.initiator, &new.lost_portal);
+        match self.0.iter_mut().find(|it| (it.host, &it.initiator, &it.lost_portal) == key) {
             Some(old) => {
                 old.epoch = old.epoch.max(new.epoch);
                 old.run.take_if(|run| Some(*run) != new.run);
@@ -67,25 +72,43 @@ impl Entry {
             && !self.logins.iter().any(|it| it.host == open.host && it.epoch >= open.epoch)
         {
             let (host, epoch) = (open.host, open.epoch);
-            self.logins.add(Login { host, initiator: None, epoch, run: None });
+            self.logins.add(Login { host, initiator: None, lost_portal: None, epoch, run: None });
         }
+        // Its restart has discarded what was in that release's sockets, and nobody can do more.
+        self.logins.0.retain(|it| it.host != run.host || it.initiator.is_some());
         let (host, initiator, run) = (run.host, Some(initiator.into()), Some(run.incarnation));
-        self.logins.add(Login { host, initiator, epoch: self.epoch, run });
+        self.logins.add(Login { host, initiator, lost_portal: None, epoch: self.epoch, run });
     }
 
-    /// Whether `host` has the newest claim or the open epoch. Such a host stays listed.
-    pub fn has_claim_of(&self, host: HostId) -> bool {
-        self.taker == Some(host) || self.owner.is_some_and(|open| open.host == host)
+    /// Notes that the volume's portals change from `old` to `new`. Every listed host may have a session
+    /// at each that is taken away.
+    pub fn change_portals(&mut self, old: &[String], new: &[String]) {
+        for mut login in std::mem::take(&mut self.logins.0) {
+            if login.initiator.is_some() && login.lost_portal.is_none() {
+                for portal in old.iter().filter(|it| !new.contains(it)) {
+                    self.logins.add(Login { lost_portal: Some(portal.clone()), ..login.clone() });
+                }
+            }
+            login.lost_portal.take_if(|it| new.contains(it));
+            self.logins.add(login);
+        }
     }
 
-    /// The logins of hosts that have lost the disk, or given it up.
+    /// Whether a login's host has no more use for its sessions. A host that has the newest claim or the
+    /// open epoch stays listed for the present portals.
+    pub fn is_former(&self, Login { host, lost_portal, .. }: &Login) -> bool {
+        let has_claim = self.taker == Some(*host) || self.owner.is_some_and(|it| it.host == *host);
+        !has_claim || lost_portal.is_some()
+    }
+
+    /// The logins of hosts that have lost the disk or given it up, and those at lost portals.
     pub fn former_logins(&self) -> impl Iterator<Item = &Login> {
-        self.logins.iter().filter(|it| !self.has_claim_of(it.host))
+        self.logins.iter().filter(|it| self.is_former(it))
     }
 
     /// Notes that a login's sessions have ended, unless its host has claimed the disk again since.
     pub fn unlist_login(&mut self, ended: &Login) {
-        if !self.has_claim_of(ended.host) {
+        if self.is_former(ended) {
             self.logins.0.retain(|it| it != ended);
         }
     }
@@ -169,6 +192,29 @@ mod tests {
         take_over(&mut entry, run("a", 2), None);
         take_over(&mut entry, run("b", 1), Some("iqn.b"));
         assert_eq!(former(&entry), [("a", Some("iqn.a")), ("a", None)]);
+    }
+
+    #[test]
+    fn a_host_that_comes_back_upgraded_and_keeps_its_disk_is_listed_only_by_name() {
+        let mut entry = on_a_lun();
+        take_over(&mut entry, run("a", 1), None);
+        take_over(&mut entry, run("a", 2), Some("iqn.a"));
+        take_over(&mut entry, run("b", 1), Some("iqn.b"));
+        assert_eq!(former(&entry), [("a", Some("iqn.a"))]);
+    }
+
+    #[test]
+    fn every_listed_host_stays_listed_for_a_lost_portal_until_that_is_given_back() {
+        let mut entry = on_a_lun();
+        take_over(&mut entry, run("a", 1), Some("iqn.a"));
+        take_over(&mut entry, run("b", 1), Some("iqn.b"));
+        let (before, portals) = (entry.logins.clone(), ["p".to_owned(), "q".to_owned()]);
+        entry.change_portals(&portals, &portals[..1]);
+        entry.unlist_login(&before.0[0]);
+        assert_eq!(former(&entry), [("a", Some("iqn.a")), ("b", Some("iqn.b"))]);
+        assert!(entry.former_logins().all(|it| it.lost_portal.as_deref() == Some("q")));
+        entry.change_portals(&portals[..1], &portals);
+        assert_eq!(entry.logins, before);
     }
 
     #[test]

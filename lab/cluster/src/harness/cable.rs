@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use socket2::{SockFilter, SockRef};
@@ -36,6 +37,7 @@ struct State {
     fault: Option<CableFault>,
     clients: Vec<Arc<TcpStream>>,
     sent_bytes: usize,
+    delay: Duration,
 }
 
 impl Cable {
@@ -73,6 +75,11 @@ impl Cable {
     /// How many connections it carries.
     pub fn connections(&self) -> usize {
         self.shared.state.lock().clients.len()
+    }
+
+    /// Holds whatever it relays for this long, in each direction.
+    pub fn delay_by(&self, delay: Duration) {
+        self.shared.state.lock().delay = delay;
     }
 
     /// Makes it fail until [`Self::mend`].
@@ -130,7 +137,9 @@ impl Shared {
             self.mended
                 .wait_while(&mut state, |it| it.fault.is_some_and(|it| it != CableFault::Closed));
             state.sent_bytes += counted(len);
+            let delay = state.delay;
             drop(state);
+            thread::sleep(delay);
             if len == 0 || to.write_all(&buffer[..len]).is_err() {
                 return to.shutdown(Shutdown::Both);
             }

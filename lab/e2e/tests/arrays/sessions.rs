@@ -1,5 +1,7 @@
 //! A former owner's iSCSI sessions, which must not outlast its LUN's reservation.
 
+use std::net::SocketAddr;
+
 use anyhow::Result;
 use serde_json::{Value, json};
 use tandem_cluster::harness::{Cable, CableFault, Cluster, San, TIMEOUT, Valve, wait_until};
@@ -20,8 +22,8 @@ fn stale_sessions(cluster: &Cluster) -> Value {
     shown.map(|it| it["stale_sessions"].clone()).unwrap_or_default()
 }
 
-/// Kills h1 while its destage is held at the valve, and has h2 overwrite the same place and detach.
-fn replace_an_owner_whose_writes_are_held(cluster: &Cluster, valve: &Valve) -> Result<()> {
+/// Has h1 destage, until a write is held at the valve.
+fn hold_destage(cluster: &Cluster, valve: &Valve) -> Result<Client> {
     let mut old = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     for offset in (0..BYTES).step_by(128 << 10) {
         old.write(offset as u64, &[1; 4096])?;
@@ -30,8 +32,14 @@ fn replace_an_owner_whose_writes_are_held(cluster: &Cluster, valve: &Valve) -> R
     valve.allow(6 << 10);
     let mut drain = cluster.command(&["disk", "drain", "vm"]).spawn()?;
     wait_until("destage", || valve.is_holding())?;
-    cluster.kill("h1")?;
     drain.kill().and_then(|()| drain.wait())?;
+    Ok(old)
+}
+
+/// Kills h1 while its destage is held at the valve, and has h2 overwrite the same place and detach.
+fn replace_an_owner_whose_writes_are_held(cluster: &Cluster, valve: &Valve) -> Result<()> {
+    hold_destage(cluster, valve)?;
+    cluster.kill("h1")?;
     valve.spare_new_connections();
 
     Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?.write(0, &[2; BYTES])?;
@@ -100,6 +108,48 @@ fn a_host_whose_sessions_cannot_be_ended_keeps_the_reservation_until_the_operato
     }
     assert_eq!(stale_sessions(&cluster), json!([]));
     cluster.run(&["disk", "remove", "vm"]).map(drop)
+}
+
+fn keep_only_the_first_portal(cluster: &Cluster, portal: SocketAddr) -> Result<()> {
+    cluster.run(&["disk", "set", "vm", "--portal", &portal.to_string()]).map(drop)
+}
+
+#[test]
+fn a_former_owner_stays_listed_for_a_portal_that_is_taken_away() -> Result<()> {
+    let (san, cable, cluster) = lose_an_owner_while_a_portal_is_down()?;
+    keep_only_the_first_portal(&cluster, san.portal())?;
+    assert!(cluster.refusal(&["disk", "remove", "vm"])?.contains(&cable.address().to_string()));
+    cable.mend();
+    cluster.run(&["disk", "remove", "vm"]).map(drop)
+}
+
+#[test]
+fn an_owner_whose_writes_were_all_answered_needs_no_login_at_a_portal_that_is_taken_away()
+-> Result<()> {
+    let san = San::tgt(LUN_BYTES)?;
+    let cable = Cable::new(san.portal())?;
+    let cluster = cluster_with_a_disk(&san.uri(), &["--portal", &cable.address().to_string()])?;
+    cluster.attach("vm", "h1")?;
+    cable.fail(CableFault::Closed)?;
+    keep_only_the_first_portal(&cluster, san.portal())?;
+    wait_until("h1 to leave that portal", || stale_sessions(&cluster) == json!([]))
+}
+
+#[test]
+fn an_owners_held_writes_at_a_portal_that_is_taken_away_do_not_land() -> Result<()> {
+    let san = San::lio(LUN_BYTES)?;
+    let (first, valve) = (Cable::new(san.portal())?, Valve::new(san.second_portal())?);
+    let second = ["--portal", &valve.address().to_string()];
+    let cluster = cluster_with_a_disk(&san.uri_at(first.address()), &second)?;
+    first.fail(CableFault::Closed)?;
+    let mut guest = hold_destage(&cluster, &valve)?;
+    valve.spare_new_connections();
+    first.mend();
+    keep_only_the_first_portal(&cluster, first.address())?;
+    guest.write(0, &[2; BYTES])?;
+    cluster.force_detach("vm")?;
+    cluster.run(&["disk", "remove", "vm"])?;
+    held_writes_do_not_land(&san, &valve)
 }
 
 #[test]

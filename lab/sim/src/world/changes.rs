@@ -51,8 +51,11 @@ impl World {
     pub fn set_portal(&mut self, disk: DiskId, portal: u32) {
         info!("operator: d{} gets portal {portal}", disk.0);
         let Some(mut entry) = self.registry.stored(disk).entry else { return };
-        let place = entry.spec.volume.uri.split('?').next().unwrap_or_default();
+        let uri = entry.spec.volume.uri.clone();
+        let (place, old) = uri.split_once("?portal=").unwrap_or((&uri, ""));
         entry.spec.volume.uri = format!("{place}?portal={portal}");
+        let old = Vec::from_iter(old.split_terminator('&').map(str::to_owned));
+        entry.change_portals(&old, &[portal.to_string()]);
         if self.registry.era == Some(entry.era) {
             self.registry.put(entry, &mut self.agenda);
         }

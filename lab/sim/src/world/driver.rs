@@ -318,7 +318,7 @@ impl World {
                     Step::Deliver(by, Event::ArrayDone { op, result: Ok(Default::default()) }),
                 );
             }
-            Action::EndSessions { op, volume, whose } => {
+            Action::EndSessions { op, volume, whose, .. } => {
                 let disk = self.array.disk_at(&volume.uri);
                 self.array.end_sessions(by, op, disk, &whose, agenda);
             }
