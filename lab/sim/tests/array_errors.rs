@@ -486,6 +486,75 @@ fn a_lone_heir_does_not_wait_for_a_frame_that_cannot_be_written_again() -> Verdi
     world.read_back(HEIR, DISK)
 }
 
+/// The heir of a write-through disk adopts a write from a frame that only the array's cache has, and cannot write that again.
+fn inherit_an_unwritable_frame() -> Verdict<World> {
+    let mut world = attached(|layout| {
+        layout.disks[0].spec.policy = Policy::WriteThrough;
+        never_sweep_unasked(layout);
+    })?;
+    world.inject(Fault::ReportsToAnyCommand(DISK));
+    [DISK_SECTORS, 0].into_iter().for_each(|it| world.spoil_sector(DISK, it, UNWRITABLE));
+    world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(0..8));
+    world.run_for(ms(200))?;
+    world.attach(HEIR, DISK)?;
+    world.lift(UNWRITABLE);
+    Ok(world)
+}
+
+/// The write needs a frame, which needs destage to pass the lost one, which needs the write's range.
+#[test]
+fn a_write_through_does_not_keep_destage_from_passing_a_frame_that_the_array_has_lost() -> Verdict {
+    let mut world = inherit_an_unwritable_frame()?;
+    world.inject_for(Fault::ArrayPowerLoss, ms(10));
+    world.write(HEIR, DISK, 4..6)?;
+    world.read_back(HEIR, DISK)
+}
+
+#[test]
+fn nor_from_passing_one_whose_sector_stays_unwritable() -> Verdict {
+    let mut world = inherit_an_unwritable_frame()?;
+    world.spoil_sector(DISK, DISK_SECTORS, UNWRITABLE);
+    world.write(HEIR, DISK, 4..6)?;
+    world.read_back(HEIR, DISK)
+}
+
+#[test]
+fn a_write_that_needs_the_journal_has_destage_pass_a_lost_frame_at_once() -> Verdict {
+    let mut world = inherit_an_unwritable_frame()?;
+    world.inject_for(Fault::ArrayPowerLoss, ms(10));
+    world.run_for(secs(5))?;
+    world.spoil_sector(DISK, 64, UNWRITABLE);
+    let write = world.ask(world.connect(HEIR, DISK).expect("it is attached"), Ask::Write(64..72));
+    world.run_for(ms(100))?;
+    world.lift(UNWRITABLE);
+    assert!(world.succeeds(write, TIMEOUT)?);
+    world.read_back(HEIR, DISK)
+}
+
+/// The heir logs a write-through that the old owner had begun, since it cannot write that either.
+#[test]
+fn nor_does_an_unfinished_write_through_keep_destage_from_passing_a_lost_frame() -> Verdict {
+    for millis in 1..16 {
+        let mut world = attached(|layout| {
+            layout.disks[0].put_on_a_lun();
+            layout.disks[0].spec.policy = Policy::WriteThrough;
+            never_sweep_unasked(layout);
+        })?;
+        world.inject(Fault::ReportsToAnyCommand(DISK));
+        [DISK_SECTORS, 0, 64].into_iter().for_each(|it| world.spoil_sector(DISK, it, UNWRITABLE));
+        for (sectors, wait) in [(0..8, 200), (64..72, millis)] {
+            world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(sectors));
+            world.run_for(ms(wait))?;
+        }
+        world.attach(HEIR, DISK)?;
+        world.run_for(ms(200))?;
+        world.inject_for(Fault::ArrayPowerLoss, ms(10));
+        world.lift(UNWRITABLE);
+        world.read_back(HEIR, DISK)?;
+    }
+    Ok(())
+}
+
 /// Only flash has the write, and the first taker has found that it cannot write the frame again.
 #[test]
 fn a_migration_does_not_make_such_a_frame_count() -> Verdict {

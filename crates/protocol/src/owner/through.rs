@@ -122,6 +122,8 @@ impl Owner {
             if failure == Failure::Disconnected {
                 continue;
             }
+            // This comes first, since a record may have to wait for destage.
+            lock.mark_stuck();
             // The lock keeps destage from logging these blocks again, so this has the room for that.
             let has_room = self.can_commit()
                 || (self.is_logged(&payload.range)
@@ -148,7 +150,6 @@ impl Owner {
                     return Stored::InLog;
                 }
             }
-            lock.mark_stuck();
             self.back_off(&mut backoff).await;
         }
         Stored::InPlace

@@ -17,7 +17,7 @@ use tandem_log::{SECTOR_BYTES, Sector, Span};
 
 use super::Owner;
 use super::array::{Backoff, Failure};
-use super::locks::Mode;
+use super::locks::{Lock, Mode};
 use super::payload::Payload;
 use crate::rules::{Rule, holds};
 use crate::task::{OnDrop, Signal};
@@ -125,7 +125,7 @@ impl Owner {
             // What the index has was, or will be, destaged after the unfinished write.
             let settled = match part.version {
                 Some(_) => Some(part.range),
-                None => self.rewrite_start_of(part.range).await,
+                None => self.rewrite_start_of(part.range, &lock).await,
             };
             drop(lock);
             match settled {
@@ -136,8 +136,12 @@ impl Owner {
         }
     }
 
-    /// Tries once. Returns the part of the range that needs no more. The caller has locked it.
-    async fn rewrite_start_of(&self, mut range: Range<Sector>) -> Option<Range<Sector>> {
+    /// Tries once. Returns the part of the range that needs no more.
+    async fn rewrite_start_of(
+        &self,
+        mut range: Range<Sector>,
+        lock: &Lock,
+    ) -> Option<Range<Sector>> {
         let data = loop {
             match self.attempt(ArrayOp::read(&range)).await {
                 Ok((data, _)) => break data,
@@ -164,6 +168,8 @@ impl Owner {
             && self.parts(&range).iter().all(|it| it.version.is_none());
         let may_append = self.takes_writes() && self.write_path().has_room_to_append();
         (has_room && is_newest && may_append).then_some(())?;
+        // The record may have to wait for destage.
+        lock.mark_stuck();
         self.log_and_commit(payload).await;
         Some(range)
     }

@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tandem_log::record::Record;
 use tandem_log::{Seq, Span, frame};
@@ -41,6 +42,8 @@ pub struct Journal {
     has_written: bool,
     /// It has tried to, and has not succeeded.
     doubts_last: bool,
+    /// That frame, as this claim first read it. The array may lose it meanwhile.
+    pub inherited_bytes: Option<Bytes>,
     /// A resize has found only zeros after so many of the ring's bytes.
     data_bytes: u64,
     /// While the journal is filling, how far overwrites may take its tail.
@@ -60,6 +63,7 @@ impl Journal {
             damaged,
             has_written,
             doubts_last,
+            inherited_bytes: None,
             data_bytes,
             paced_tail,
         }
@@ -111,7 +115,7 @@ impl Journal {
 
     /// This claim has made the last frame durable.
     pub fn note_written(&mut self) {
-        (self.has_written, self.doubts_last) = (true, false);
+        (self.has_written, self.doubts_last, self.inherited_bytes) = (true, false, None);
     }
 
     /// The array may never have had the last frame, until it has been written again.
@@ -201,12 +205,15 @@ impl Journal {
     /// The same for a write that can wait. Room comes back only once all of the log before the frames
     /// has been destaged, which can take hours. So when the journal starts to fill, half of what is left
     /// is kept back, and [`Self::pace`] gives that out. `coming_bytes` are promised to other writes.
+    ///
+    /// There is none behind an inherited frame. If the array has lost that, only destage can pass it.
     pub fn has_paced_room(&self, coming_bytes: u64) -> bool {
         if self.is_filling() && self.paced_tail.get().is_none() {
             self.paced_tail.set(Some(self.tail.midpoint(self.last_tail_with_room())));
         }
         let tail = self.tail + coming_bytes;
         self.has_room()
+            && self.inherited_frame().is_none()
             && tail <= self.last_tail_with_room()
             && self.paced_tail.get().is_none_or(|paced| tail <= paced)
     }
