@@ -259,7 +259,7 @@ fn a_detach_is_finished_by_hosts_of_the_last_release() -> Result<()> {
     tandem(&cluster, &no_wait)?;
     ensure!(guest.write(0, &[3; 4096]).is_err());
     // The old command can read the new host's report.
-    cluster.wait_for_disk("vm", "h1's claim", |it| it.state == "recovering")?;
+    cluster.wait_for_disk("vm", "h1's claim", |it| it.state == "caretaker")?;
     cluster.kill("h1")?;
     cluster.resume("array")?;
     cluster.wait_for_disk("vm", "an old caretaker", |it| it.state == "caretaker")?;
