@@ -616,12 +616,12 @@ def checkpoint(r, disk):
 
 
 @episode("C2")
-def detached(r, disk):
+def detached(r, disk, waits=True):
     """By force, under its guests. The volume then has everything, and they get errors."""
     r.stop_operators()
     faults = r.outages(r.rng.randint(0, 2), delay=1)
     disk.may_end()
-    if r.rng.random() < 0.5:
+    if waits:
         r.rig.insist("C2", "disk", "detach", disk.name, "--force")
         disk.end(disk.attachment, "C2")
     else:
@@ -640,6 +640,11 @@ def detached(r, disk):
         r.rig.count("disks removed and added again")
     disk.attach(r.rng.choice(r.hosts))
     r.rig.join(*faults)
+
+
+@episode("C2 C21")
+def detached_without_waiting(r, disk):
+    detached(r, disk, waits=False)
 
 
 @episode("C2 M6")
@@ -667,7 +672,7 @@ def invalid_requests(r, disk):
 def etcd_restored_under_a_stale_owner(r, disk):
     """X5. The hosts that know of the fail-over are away, and the old owner meets one that does not."""
     rig, old, data, snapshot = r.rig, disk.host, r.rig.dir / "etcd", r.rig.dir / "etcd.snapshot"
-    ignorant = r.rng.choice(disk.elsewhere(*disk.mirrors()))
+    ignorant = r.rng.choice(disk.wait(lambda: disk.elsewhere(*disk.mirrors()), "audit", "a host that is no holder"))
     with rig.paused("etcd"):
         shutil.copytree(data, snapshot)
     with contextlib.ExitStack() as away:
