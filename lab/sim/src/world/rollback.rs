@@ -58,10 +58,12 @@ impl World {
     }
 
     /// Whether hosts must mend [`Self::slip_volume_back`] now. They need not if the array has refused to
-    /// write the superblock, or the volume is of another size than its entry says.
+    /// write the superblock, or the volume is of another size than its entry says. Format 1 has no
+    /// counter, so a write-through that it loses this way goes unnoticed.
     pub(crate) fn may_slip_back(&self, disk: DiskId) -> bool {
         let Some(volume) = self.array.volumes.get(&disk) else { return false };
         !self.needs_recovery()
+            && self.layout.format > 1
             && !self.suffers(Fault::VolumeRolledBack(disk))
             && !volume.has_refused_superblock
             && self.entry(disk).spec.journal_end() == volume.sectors * SECTOR_BYTES
