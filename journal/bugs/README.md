@@ -6,32 +6,44 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 ## Lost data and wrong answers
 
 - [accept-loss-drops-a-rebooting-hosts-data.md](accept-loss-drops-a-rebooting-hosts-data.md): Accepting a loss gave up what a rebooting host still had.
-- [add-misses-journal-after-small-resize.md](add-misses-journal-after-small-resize.md): `disk add` missed a forgotten disk that had last grown by a little. **It is still open for odd sizes from 0.2.0.**
+- [add-cuts-a-file-system-short.md](add-cuts-a-file-system-short.md): `disk add` put the journal inside a file system.
+- [add-misses-journal-after-small-resize.md](add-misses-journal-after-small-resize.md): `disk add` missed a forgotten disk that had last grown by a little.
 - [add-misses-journal-of-odd-size.md](add-misses-journal-of-odd-size.md): `disk add` missed a forgotten disk whose size was not round.
 - [add-recover-recovers-nothing.md](add-recover-recovers-nothing.md): `disk add --recover` recovered nothing, and did not say so.
-- [backup-outlives-its-checkpoint.md](backup-outlives-its-checkpoint.md): `--release` vouched for a backup whose checkpoint had gone. **It is still open for two jobs that give no names.**
+- [backup-outlives-its-checkpoint.md](backup-outlives-its-checkpoint.md): `--release` vouched for a backup whose checkpoint had gone. **It is still open for two runs that give one name.**
 - [bad-sector-hides-ledger-from-recovery.md](bad-sector-hides-ledger-from-recovery.md): One bad sector hid a ledger's last change from a recovery.
+- [broken-checkpoint-raises-no-alert.md](broken-checkpoint-raises-no-alert.md): A broken checkpoint raised no problem, metric or alert.
+- [config-is-misread.md](config-is-misread.md): The config misread times, sizes and fault domains.
 - [dead-guests-write-lands-late.md](dead-guests-write-lands-late.md): A dead guest's write changed a block that its successor had read.
 - [deferred-error-misses-flush.md](deferred-error-misses-flush.md): A deferred error did not stop the flush beside it.
+- [discard-shows-as-dirty.md](discard-shows-as-dirty.md): A discard of 16 TB showed as 16 TB dirty.
 - [drain-believes-restored-etcd.md](drain-believes-restored-etcd.md): `drain`, `detach` and `remove` believed a restored entry.
 - [earlier-build-misreads-escaped-records.md](earlier-build-misreads-escaped-records.md): An earlier build of 0.3 served wrong data after a roll-back, or beside a later one.
 - [entry-of-an-unused-disk-is-believed.md](entry-of-an-unused-disk-is-believed.md): A restored entry from before a disk's first attachment was believed of a LUN without a fence.
 - [erased-segment-hides-new-write.md](erased-segment-hides-new-write.md): An erased segment hid the next write.
-- [erasure-in-the-middle-passes-for-intact.md](erasure-in-the-middle-passes-for-intact.md): Flash that was erased in its middle passed for intact. **It is still open for a small erasure.**
+- [erasure-in-the-middle-passes-for-intact.md](erasure-in-the-middle-passes-for-intact.md): Flash that was erased in its middle passed for intact. **It is still open for the last few seconds' records.**
+- [etcd-forgets-the-format.md](etcd-forgets-the-format.md): etcd forgot the cluster's format, or made one up.
 - [evacuate-believes-halted-etcd.md](evacuate-believes-halted-etcd.md): `host evacuate` believed a halted etcd.
 - [evacuate-overlooks-unknown-disks.md](evacuate-overlooks-unknown-disks.md): `host evacuate` let a host go whose flash had disks that etcd lacked.
+- [failed-command-hides-its-first-step.md](failed-command-hides-its-first-step.md): `host evacuate` and `host retire` failed without saying what they had done.
 - [failed-fua-write-hides-lost-destage.md](failed-fua-write-hides-lost-destage.md): A failed FUA write hid the loss of a destaged one.
 - [failover-forgets-moves-with-etcd.md](failover-forgets-moves-with-etcd.md): A repeated `host failover` forgot its moves with etcd.
 - [failover-takes-a-live-host.md](failover-takes-a-live-host.md): `host failover` took the disks of a host that was alive.
 - [fence-token-used-twice.md](fence-token-used-twice.md): An epoch and a fence token were used twice. **It can still stop a disk.**
+- [flash-file-goes-through-the-page-cache.md](flash-file-goes-through-the-page-cache.md): A flash file was written through the page cache.
+- [flash-in-memory-only-warns.md](flash-in-memory-only-warns.md): Flash in memory drew only a warning.
+- [flash-overwrites-another-users-drive.md](flash-overwrites-another-users-drive.md): The daemon took a drive that held somebody's file system.
 - [forced-attach-spares-destination.md](forced-attach-spares-destination.md): A guest that was forced out took its disk back.
-- [forced-out-guest-migrates-back.md](forced-out-guest-migrates-back.md): A guest that was forced out took its disk back by `virsh migrate`. **It is still open without libvirt.**
+- [forced-detach-keeps-acknowledging.md](forced-detach-keeps-acknowledging.md): A forced detach served its client until the drain had ended, and one that timed out was dropped.
+- [forced-out-guest-migrates-back.md](forced-out-guest-migrates-back.md): A guest that was forced out took its disk back by `virsh migrate`. **It is still open without libvirt, if the operator vouches wrongly.**
+- [forecasts-are-far-off.md](forecasts-are-far-off.md): The forecasts of time to drain and time to full were far off. **The time to full can still be.**
 - [forged-fence-lets-stale-owner-in.md](forged-fence-lets-stale-owner-in.md): A forged copy of the fence let a stale owner in.
 - [given-up-resize-misleads-add.md](given-up-resize-misleads-add.md): `disk add --recover` believed a resize that had been given up.
 - [guest-forges-record-and-kills-hosts.md](guest-forges-record-and-kills-hosts.md): A guest's data was taken for a record.
-- [guest-left-by-a-migration-migrates.md](guest-left-by-a-migration-migrates.md): The guest that a broken migration left behind took its disk back. **It is still open for saved memory.**
+- [guest-left-by-a-migration-migrates.md](guest-left-by-a-migration-migrates.md): The guest that a broken migration left behind took its disk back. **It is still open for a snapshot of memory that libvirt does not list.**
 - [guest-forges-superblock-for-add.md](guest-forges-superblock-for-add.md): `disk add` believed a superblock that a guest had written.
 - [guest-forges-superblock-kills-fleet.md](guest-forges-superblock-kills-fleet.md): One sector of a guest's data aborted every daemon.
+- [hook-overlooks-a-guests-disk.md](hook-overlooks-a-guests-disk.md): The hook overlooked a disk whose path was spelled differently.
 - [hook-starts-guest-twice.md](hook-starts-guest-twice.md): The intent of a crashed destination let a guest start twice.
 - [idle-owner-vouches-for-old-volume.md](idle-owner-vouches-for-old-volume.md): Commands vouched for a volume that had gone back in time, without looking at it.
 - [interrupted-discard-leaves-no-fence.md](interrupted-discard-leaves-no-fence.md): A repeated `disk remove --discard` did not fence the volume.
@@ -42,19 +54,21 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [late-detach-undoes-the-next.md](late-detach-undoes-the-next.md): A detach that was draining ended an attachment which a later attach had confirmed.
 - [late-release-ends-the-next-checkpoint.md](late-release-ends-the-next-checkpoint.md): A release that was held up in the network ended the next checkpoint.
 - [libvirt-leftover-intent-steals-disk.md](libvirt-leftover-intent-steals-disk.md): A migration that moved nothing let a guest start twice.
+- [long-names-share-a-serial.md](long-names-share-a-serial.md): Two disks of one guest had the same serial number.
 - [lost-superblock-still-counts.md](lost-superblock-still-counts.md): Flash that no start would accept still counted as a copy.
 - [migrate-back-kills-guest.md](migrate-back-kills-guest.md): A guest that was migrated there and back lost its disk.
 - [migration-trusts-last-frame.md](migration-trusts-last-frame.md): A migration's destination trusted a frame that its source doubted.
 - [neighbour-takes-writes-error.md](neighbour-takes-writes-error.md): Another write took a bad sector's error.
+- [other-sector-size-shows-as-up.md](other-sector-size-shows-as-up.md): A host with another sector size was cut off, and showed as up.
 - [poison-entry-kills-every-host.md](poison-entry-kills-every-host.md): One impossible entry aborted every daemon that met it.
 - [rbd-ban-expires.md](rbd-ban-expires.md): A ban that another program had made expired under a new owner.
 - [rbd-new-space-is-not-zeros.md](rbd-new-space-is-not-zeros.md): A resize gave the guest whatever lay past its disk.
 - [rbd-resize-shrinks-image.md](rbd-resize-shrinks-image.md): A late `disk resize` cut an image short.
-- [rbd-rollback-goes-unnoticed.md](rbd-rollback-goes-unnoticed.md): The roll-back of an RBD image goes unnoticed. **It is still open,** since its fix damaged snapshots.
+- [rbd-rollback-goes-unnoticed.md](rbd-rollback-goes-unnoticed.md): The roll-back of an RBD image goes unnoticed. **It is still open for an image that has no stamp and no live owner.**
 - [recover-wedges-grown-rbd-disk.md](recover-wedges-grown-rbd-disk.md): A recovery looked for a grown RBD disk's journal in the wrong place.
 - [recovered-disk-has-its-old-size.md](recovered-disk-has-its-old-size.md): A disk that was brought back after a resize had its old size.
 - [missing-fence-confirms-restored-entry.md](missing-fence-confirms-restored-entry.md): A LUN that showed no fence passed for one that bore a restored entry out.
-- [recovery-misses-resized-journal.md](recovery-misses-resized-journal.md): A recovery could not open a disk whose resize only its volume knew of. **It is still open if the real superblock is gone.**
+- [recovery-misses-resized-journal.md](recovery-misses-resized-journal.md): A recovery could not open a disk whose resize only its volume knew of.
 - [cut-off-add-writes-in-a-larger-disk.md](cut-off-add-writes-in-a-larger-disk.md): A `disk add` that was cut off left a sector in a larger disk's data.
 - [refused-add-writes-in-another-disk.md](refused-add-writes-in-another-disk.md): A refused `disk add` left a sector in another disk's data.
 - [release-believes-restored-etcd.md](release-believes-restored-etcd.md): `disk checkpoint --release` believed a restored etcd.
@@ -64,12 +78,13 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [reset-device-loses-its-mark.md](reset-device-loses-its-mark.md): A guest that resets its device in a migration that has lost its relay has no mark. **It is narrowed, and still open.**
 - [resize-forgets-ignored-unmaps.md](resize-forgets-ignored-unmaps.md): A resize forgot that its LUN ignores unmaps.
 - [resize-zeroes-only-copy-in-journal.md](resize-zeroes-only-copy-in-journal.md): A resize zeroed the only copy of a write.
-- [stale-entry-puts-fence-in-guests-data.md](stale-entry-puts-fence-in-guests-data.md): An entry from before a resize put the fence's copy in the guest's data. **It is still open for an entry from before the disk's first write.**
-- [closed-socket-delivers-stale-writes.md](closed-socket-delivers-stale-writes.md): A closed socket delivered a stale owner's writes to a LUN without a reservation. **It is still open for a write that has left its host, and for a short cut after a stall.**
+- [restored-entry-lacks-a-mirror.md](restored-entry-lacks-a-mirror.md): A restored entry lacked the mirror that had the last writes.
+- [stale-entry-puts-fence-in-guests-data.md](stale-entry-puts-fence-in-guests-data.md): An entry from before a resize put the fence's copy in the guest's data.
+- [closed-socket-delivers-stale-writes.md](closed-socket-delivers-stale-writes.md): A closed socket delivered a stale owner's writes to a LUN without a reservation.
 - [stale-zeros-pass-tgts-fence.md](stale-zeros-pass-tgts-fence.md): A stale owner's zeros passed the fence on tgt.
 - [second-resize-hides-the-first.md](second-resize-hides-the-first.md): A second resize hid the first from a recovery.
 - [restart-forgets-unreadable-record.md](restart-forgets-unreadable-record.md): A restart forgot a record that could not be read.
-- [restored-etcd-leaves-nothing-to-do.md](restored-etcd-leaves-nothing-to-do.md): A restored etcd showed `failover` and `remove` nothing to do. **It is still open while every host that knows the disk is off.**
+- [restored-etcd-leaves-nothing-to-do.md](restored-etcd-leaves-nothing-to-do.md): A restored etcd showed `failover` and `remove` nothing to do.
 - [restored-etcd-revives-stale-owner.md](restored-etcd-revives-stale-owner.md): A restored etcd revived a stale owner.
 - [resumed-guest-loses-its-mark.md](resumed-guest-loses-its-mark.md): A guest that is resumed in mid-migration can arrive without its mark.
 - [retire-takes-a-running-host.md](retire-takes-a-running-host.md): `host retire` gave up the flash of a host that was running.
@@ -84,18 +99,20 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [stale-owner-takes-removed-lun.md](stale-owner-takes-removed-lun.md): A stale owner reserved a LUN that had been given to somebody else.
 - [start-right-after-offline-migration.md](start-right-after-offline-migration.md): A start that followed an offline migration at once took the disk.
 - [stranger-freezes-control-thread.md](stranger-freezes-control-thread.md): A caller with no key cut a host off from etcd and its peers.
+- [swapped-lun-is-written.md](swapped-lun-is-written.md): A LUN that was swapped in under a session was written to for a second. **It is still open for a write that is on its way.**
 - [target-failure-counts-as-success.md](target-failure-counts-as-success.md): iSCSI's "Target Failure" counted as success.
 - [trimmed-block-stays-in-page-cache.md](trimmed-block-stays-in-page-cache.md): A trimmed block read as its old data, from LIO's page cache.
-- [two-histories-mix.md](two-histories-mix.md): The records of a history that was given up were taken for the other's. **It is still open for a history that has logged more than a takeover skips.**
-- [unseen-history-shares-positions.md](unseen-history-shares-positions.md): Flash that had missed a recovery had records where the log went on. **It is still open if the fence is lost too, or after many such takeovers.**
-- [unanswered-write-takes-effect-twice.md](unanswered-write-takes-effect-twice.md): A guest saw an unanswered write take effect twice. **A second client of its disk still can.**
+- [two-guests-share-a-disk.md](two-guests-share-a-disk.md): Two guests on one host were both served.
+- [two-histories-mix.md](two-histories-mix.md): The records of a history that was given up were taken for the other's. **A disk can still say `lost` although nothing is.**
+- [unseen-history-shares-positions.md](unseen-history-shares-positions.md): Flash that had missed a recovery had records where the log went on.
+- [unanswered-write-takes-effect-twice.md](unanswered-write-takes-effect-twice.md): A guest saw an unanswered write take effect twice. **A second client still can, after an NBD write or a migration.**
 - [unfenced-handover-forks-history.md](unfenced-handover-forks-history.md): An epoch that its volume did not know was opened twice.
-- [volume-goes-back-unnoticed.md](volume-goes-back-unnoticed.md): A volume that goes back by little, or under its sessions, is not noticed. **It is open.**
-- [write-spans-accepted-loss.md](write-spans-accepted-loss.md): A write that spans an accepted loss is acknowledged without its first parts. **It is open.**
+- [volume-goes-back-unnoticed.md](volume-goes-back-unnoticed.md): A volume that goes back by little, or under its sessions, is not noticed. **Two narrower cases are open.**
+- [write-spans-accepted-loss.md](write-spans-accepted-loss.md): A write that spans an accepted loss is acknowledged without its first parts.
 
 ## Hangs, crashes and guests that lose their disks
 
-- [adopted-frame-is-awaited-for-ever.md](adopted-frame-is-awaited-for-ever.md): A disk waits for ever after it has adopted a frame that the array never took. **It is open.**
+- [adopted-frame-is-awaited-for-ever.md](adopted-frame-is-awaited-for-ever.md): A disk waits for ever after it has adopted a frame that the array never took.
 - [attach-succeeds-without-sockets.md](attach-succeeds-without-sockets.md): `attach` printed sockets that did not exist.
 - [busy-host-closes-its-miss-window.md](busy-host-closes-its-miss-window.md): A busy host read from an idle array one request at a time. **A host that delays every read still does.**
 - [change-stops-guest-for-outage.md](change-stops-guest-for-outage.md): A change that was given up stopped its guest for a whole outage.
@@ -157,6 +174,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [mirror-without-etcd-still-counts.md](mirror-without-etcd-still-counts.md): A mirror without etcd counted as a copy, and blocked every takeover.
 - [outage-of-etcd-ends-write-back.md](outage-of-etcd-ends-write-back.md): With etcd away, an owner that had once missed its mirrors never used them again. **It is still open if etcd fails in mid-drop.**
 - [retired-device-stops-its-host.md](retired-device-stops-its-host.md): A retired device that came back took its host down. **It is still open for a host that has not joined.**
+- [slow-zeroing-drive-never-starts.md](slow-zeroing-drive-never-starts.md): A drive that writes its zeros never got through its first start.
 - [stalled-flash-stays-uncounted.md](stalled-flash-stays-uncounted.md): With etcd away, an owner's flash never counted again after a stall.
 - [takeover-waits-for-unwritable-superblock.md](takeover-waits-for-unwritable-superblock.md): A takeover waited for a superblock that could not be written, although a mirror had room.
 - [moving-bad-sector-starves-drain.md](moving-bad-sector-starves-drain.md): No drain ended while the array kept failing a write here or there.
@@ -215,6 +233,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [local-user-blocks-certificates.md](local-user-blocks-certificates.md): Any local user could stop revocations and renewals.
 - [monitor-key-stops-hosts.md](monitor-key-stops-hosts.md): The monitor's key shut the admin out, and cut a host off from etcd.
 - [password-with-question-mark.md](password-with-question-mark.md): A password reached etcd's keys and the logs.
+- [removed-disk-leaves-data-in-ceph.md](removed-disk-leaves-data-in-ceph.md): A removed disk left its journal in Ceph.
 - [revocation-is-undone.md](revocation-is-undone.md): An old bundle, or an older copy of the certificates, undid a revocation.
 - [revoked-key-keeps-etcd.md](revoked-key-keeps-etcd.md): A thief kept etcd after a revocation that was checked. **It is still open until the operator removes the member that the check now finds.**
 - [rewrapped-list-shuts-etcd.md](rewrapped-list-shuts-etcd.md): A thief could rewrap the revocation list, and shut everyone out of etcd for good.
@@ -231,7 +250,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [empty-host-exits-to-rejoin.md](empty-host-exits-to-rejoin.md): A host with no data exited when etcd held another cluster.
 - [erasure-cut-short-passes-for-intact.md](erasure-cut-short-passes-for-intact.md): Flash whose erasure was cut short passed for intact.
 - [failed-read-leaves-a-stretch-unmarked.md](failed-read-leaves-a-stretch-unmarked.md): A read that failed during formatting made sound flash pass for erased.
-- [failed-write-is-read-and-then-gone.md](failed-write-is-read-and-then-gone.md): A failed write is read by the next owner, and later is gone. **It is still open for a host that dies before it hears of the failure.**
+- [failed-write-is-read-and-then-gone.md](failed-write-is-read-and-then-gone.md): A failed write is read by the next owner, and later is gone.
 - [failover-is-always-overtaken.md](failover-is-always-overtaken.md): `host failover` never moved a disk for which other commands kept coming.
 - [finish-is-not-counted.md](finish-is-not-counted.md): `migrate --finish` was undone by an earlier command, or finished a later migration.
 - [held-read-overtakes-repeated-write.md](held-read-overtakes-repeated-write.md): A read that was held saw a write that was yet to be repeated.
@@ -242,7 +261,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [refused-write-through-outwaits-its-cause.md](refused-write-through-outwaits-its-cause.md): A write that a full volume refused went on waiting when the log would have taken it. **It is still open for an array that is away.**
 - [refused-writes-tear-both-slots.md](refused-writes-tear-both-slots.md): Refused writes tore both slots of the superblock.
 - [repeated-restore-is-followed-by-a-boot.md](repeated-restore-is-followed-by-a-boot.md): A `virsh restore` that was repeated was followed by a boot.
-- [second-history-goes-unreported.md](second-history-goes-unreported.md): A second history went unreported after one more epoch. **That history is now reported, but can still begin.**
+- [second-history-goes-unreported.md](second-history-goes-unreported.md): A second history went unreported after one more epoch.
 - [status-calls-a-running-host-down.md](status-calls-a-running-host-down.md): `status` called a running host down.
 - [stuck-write-through-stops-destage.md](stuck-write-through-stops-destage.md): A write-through to a bad sector stopped its disk's destage.
 - [timed-out-set-is-called-off.md](timed-out-set-is-called-off.md): A change of copies that timed out was called off, or came after the command that took it back.
