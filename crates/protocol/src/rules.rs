@@ -69,6 +69,8 @@ pub enum Rule {
     ReachCommitted,
     /// The adopted tail gets its copies before it is served.
     ProtectTail,
+    /// A takeover flushes what its failed destage has left on the volume, before a guest can read that.
+    FlushFailedDestage,
     /// A range that a loading index does not know is neither read nor cached from the array.
     UnloadedIsUnknown,
     /// A write-through over such a range logs an invalidation record.
@@ -93,6 +95,8 @@ pub enum Rule {
     LastMoveDecides,
     /// A detach is confirmed only once any other host that owned the disk has been sealed.
     SealBeforeDetached,
+    /// A detach is confirmed only once some host's ledger has it.
+    LedgerBeforeDetached,
     /// Whichever host has the log of a disk without an attachment drains it and closes it, unasked.
     DetachedDiskDrains,
     /// A migration's destination hears of every write, write-throughs included.

@@ -5,7 +5,9 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
-use tandem_cluster::harness::{Cluster, KillOnDrop, TIMEOUT, run_tool, wait_for, wait_until};
+use tandem_cluster::harness::{
+    Cluster, FileMode, FlashKind, KillOnDrop, TIMEOUT, run_tool, wait_for, wait_until,
+};
 use tandem_guest::Client;
 
 const DATA: [u8; 4096] = [7; 4096];
@@ -146,4 +148,25 @@ fn a_forced_attach_forces_once_although_its_daemon_restarts() -> Result<()> {
     cluster.resume("array")?;
     ensure!(attach.wait()?.success());
     cluster.edit_entry("vm", |entry| assert_eq!(entry.times_forced, 1))
+}
+
+/// A recovery would bring the attachment back if only etcd knew of its end.
+#[test]
+fn a_detach_fails_until_a_ledger_has_it() -> Result<()> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(2).flash_size("64M").up()?;
+    cluster.kill("h2")?;
+    let flash = cluster.start_on_faulty_flash("h2", FlashKind::File, FileMode::Working)?;
+    cluster.wait_until_up("h2")?;
+    cluster.create_disk("vm", "16M")?;
+    cluster.attach("vm", "h1")?;
+    cluster.drain("vm")?;
+    cluster.stop("h1")?;
+    flash.set(FileMode::Failing);
+    for _ in 0..2 {
+        let refusal = cluster.refusal(&["disk", "detach", "vm", "--force"])?;
+        ensure!(refusal.contains("can record the disk"), "{refusal}");
+    }
+    cluster.start("h1")?;
+    cluster.detach("vm")
 }

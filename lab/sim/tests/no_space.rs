@@ -2,7 +2,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::{Action, ArrayOp, Command, DiskState};
-use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, Trap, Verdict, World, ms, secs};
+use tandem_sim::{DiskLayout, Fault, Layout, Node, Trap, Verdict, World, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -69,33 +69,4 @@ fn a_host_that_returns_ends_the_wait_for_a_slow_array() -> Verdict {
     let figures = world.disk_report(DISK)?.and_then(|report| report.figures);
     assert!(figures.is_some_and(|it| it.dirty_bytes > Some(0) && it.underprotected_bytes == 0));
     world.read(HEIR, DISK, 0..16)
-}
-
-/// The takeover destages a write that never committed, and the array fails that half way. Then a
-/// member returns that never had the write, so the next attempt leaves it out.
-#[test]
-fn what_a_failed_destage_left_on_the_volume_is_not_read_and_then_lost() -> Verdict {
-    for seed in 0..10 {
-        let (mut layout, absent) = (Layout::plain(3), Node(2));
-        layout.disks[0].spec.copies = 3;
-        layout.disks[0].spec.volume.journal_bytes = DiskLayout::FULL_JOURNAL_BYTES;
-        let mut world = World::new(layout, seed);
-        world.attach(OWNER, DISK)?;
-        world.run_for(secs(1))?;
-        world.spoil_sector(DISK, 16, Fault::UnwritableSectors(DISK));
-        world.inject(Fault::Isolated(absent));
-        world.ask(world.connect(OWNER, DISK).unwrap(), Ask::Write(0..32));
-        world.run_for(ms(1))?;
-        world.command(HEIR, TAKE_OVER);
-        world.run_for(secs(5))?;
-        assert!(world.report(HEIR)?.is_some_and(|it| it.counters.array_medium_errors > 0));
-
-        world.lift(Fault::Isolated(absent));
-        world.read(HEIR, DISK, 0..32)?;
-        world.inject(Fault::ArrayPowerLoss);
-        world.heal();
-        world.attach(OWNER, DISK)?;
-        world.read(OWNER, DISK, 0..32)?;
-    }
-    Ok(())
 }

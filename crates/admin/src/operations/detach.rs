@@ -1,10 +1,10 @@
 //! Detaching a disk. A host ends the attachment and drains the disk by itself, so this only asks and waits.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use serde::de::IgnoredAny;
-use tandem_protocol::{Entry, Refusal};
+use tandem_protocol::{Entry, Generation, Refusal};
 use tandem_registry::Disk;
 
 use super::Operator;
@@ -26,7 +26,7 @@ impl Operator {
             Some(_) if entry.attachment != found => Err(Error::Unusable(Refusal::AttachedAgain)),
             _ => Ok(()),
         };
-        let volume = RefCell::new(Ok(()));
+        let (volume, asked) = (RefCell::new(Ok(())), Cell::new(None));
         let is_confirmed = async |disk: &Disk| -> Result<bool> {
             let (facts, entry) = (self.confirm_at_rest(disk).await?, &disk.entry);
             let stamp = facts.map(|it| it.superblock.check_stamp(entry, entry.stamp));
@@ -38,7 +38,17 @@ impl Operator {
             match entry.attachment {
                 // This comes first, since a detach raises the entry's epoch towards the fence's.
                 _ if entry.is_at_rest() && !is_confirmed(disk).await? => Ok(Step::Wait),
-                None if entry.is_at_rest() => Ok(Step::Done),
+                None if entry.generation == Generation::NONE && entry.is_at_rest() => {
+                    Ok(Step::Done)
+                }
+                // The entry is not enough: a host's answer says that a ledger has the detach too.
+                None if entry.is_at_rest() => match asked.get() {
+                    Some(host) if self.is_live(host).await? => Ok(Step::Ask(host)),
+                    _ => {
+                        let host = self.any_live_host(entry, &BTreeSet::new()).await?;
+                        Ok(host.map_or(Step::Done, Step::Ask))
+                    }
+                },
                 None => Ok(ask_the_owner(entry)),
                 // Only that host sees the clients, and it can stop them without a takeover.
                 Some(right) if self.is_live(right.host).await? => Ok(Step::Ask(right.host)),
@@ -50,6 +60,7 @@ impl Operator {
         };
         let how = Overrides { force, no_wait, ..Overrides::default() };
         let ask = async |host| loop {
+            asked.set(Some(host));
             let entry = self.disk(name).await?.entry;
             check_not_cancelled(&entry)?;
             let as_of = Some(entry.decisions);

@@ -272,7 +272,7 @@ pub enum Refusal {
     LedgerFull,
     /// The disk is new, and a recovery of the registry could not learn of it from any host.
     #[error(
-        "neither this host nor any that it can reach can record the disk on its flash, so `tandem recover` would not find it: mend this host's flash or its network, or choose another host"
+        "neither this host nor any that it can reach can record the disk on its flash, so `tandem recover` would not know of this command: mend this host's flash or its network, or choose another host"
     )]
     NoLedger,
     /// Another host could not open the disk.

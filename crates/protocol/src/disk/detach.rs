@@ -73,7 +73,9 @@ async fn store_detach(
         // Its caller has counted it. If each try were counted, two could overtake each other for ever.
         Some(_) => disk.update(change).await,
         None => disk.decide(None, change).await,
-    }
+    }?;
+    let was_ever_attached = disk.usable_entry()?.generation > Generation::NONE;
+    if was_ever_attached { disk.record_detach().await } else { Ok(()) }
 }
 
 fn check_may_end(

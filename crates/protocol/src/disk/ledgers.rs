@@ -17,7 +17,7 @@ use crate::message::{Reply, Request};
 use crate::owner::Owner;
 use crate::rules::{Rule, holds};
 use crate::task::either;
-use crate::{Entry, Identity, Policy, Refusal, Urgency};
+use crate::{Entry, Identity, Policy, Refusal, Time, Urgency};
 
 const LEDGERS: usize = 2;
 /// How long a partner has to read the entry and to record it.
@@ -25,8 +25,8 @@ const RECORD_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(500);
 /// How often a partner is asked again. It lets the record go if it has not been asked for twice as long.
 const REFRESH: Duration = Duration::from_secs(300);
-/// How long a command waits for some ledger to take a disk that is new.
-const FIRST_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a command waits for some ledger to take a disk that is new, or a detach.
+const RECORD_ANYWHERE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Disk {
     fn is_in_own_ledger(&self) -> bool {
@@ -49,7 +49,7 @@ impl Disk {
             return Ok(());
         }
         let wanted = if entry.spec.policy == Policy::WriteThrough { LEDGERS } else { 1 };
-        let (give_up_at, mut partners) = (self.node.now() + FIRST_RECORD_TIMEOUT, Vec::new());
+        let (give_up_at, mut partners) = (self.node.now() + RECORD_ANYWHERE_TIMEOUT, Vec::new());
         while self.node.now() < give_up_at {
             let missing = wanted - usize::from(self.is_in_own_ledger());
             if self.ask_partners(&mut partners, missing).await
@@ -62,19 +62,43 @@ impl Disk {
                 return Ok(());
             }
             // The only flash that works may be in this host's own fault domain.
-            let others = self.node.fleet.borrow().hosts().map(|it| it.host).collect::<Vec<_>>();
-            for host in others.into_iter().filter(|it| *it != self.node.me.host) {
-                let is_live = self.node.fleet.borrow().is_live(host);
-                if is_live
-                    && self.node.now() < give_up_at
-                    && self.ask(host, Request::Record).await.is_ok()
-                {
-                    return Ok(());
-                }
+            if self.ask_any_host(give_up_at).await {
+                return Ok(());
             }
             self.node.clock.sleep(RETRY).await;
         }
         Err(Refusal::NoLedger)
+    }
+
+    /// Waits until some ledger has the end of an attachment. If only the registry had it, a recovery would
+    /// bring the attachment back.
+    pub(super) async fn record_detach(self: &Rc<Self>) -> Result<(), Refusal> {
+        let give_up_at = self.node.now() + RECORD_ANYWHERE_TIMEOUT;
+        while holds(Rule::LedgerBeforeDetached)
+            && self.record().await.is_err()
+            && !self.ask_any_host(give_up_at).await
+        {
+            if self.node.now() >= give_up_at {
+                return Err(Refusal::NoLedger);
+            }
+            self.node.clock.sleep(RETRY).await;
+        }
+        Ok(())
+    }
+
+    /// Asks one live host after another to record the entry, and returns whether one has.
+    async fn ask_any_host(&self, give_up_at: Time) -> bool {
+        let others = self.node.fleet.borrow().hosts().map(|it| it.host).collect::<Vec<_>>();
+        for host in others.into_iter().filter(|it| *it != self.node.me.host) {
+            let is_live = self.node.fleet.borrow().is_live(host);
+            if is_live
+                && self.node.now() < give_up_at
+                && self.ask(host, Request::Record).await.is_ok()
+            {
+                return true;
+            }
+        }
+        false
     }
 
     /// Waits until another host's ledger has this run's opening of `epoch`. A member's cannot drop it.

@@ -191,7 +191,7 @@ async fn attempt(
     } else if !protected && !destage_instead(owner, adoption.end).await {
         return Err(BlockedReason::no_room_for_tail(node).into());
     }
-    if *no_space || has_strays {
+    if (*no_space || has_strays) && holds(Rule::FlushFailedDestage) {
         // An earlier attempt may have destaged records that this one leaves out. Guests will read
         // whatever of them reached the volume, so a power loss must not take that back.
         owner.flush_all_that_landed().await;

@@ -5,6 +5,8 @@
 
 mod damaged_flash;
 mod erased_segments;
+mod failed_destage;
+mod forgotten_detach;
 mod forgotten_disks;
 mod lost_registry;
 mod random_tickets;
@@ -17,6 +19,8 @@ mod witnesses;
 
 use damaged_flash::*;
 use erased_segments::*;
+use failed_destage::*;
+use forgotten_detach::*;
 use forgotten_disks::*;
 use lost_registry::*;
 use saved_cache::*;
@@ -129,6 +133,9 @@ needed! {
         LastCommandDecides, a_change_waits_at_a_host_that_is_paused => Drain;
     a_guest_is_served_after_its_disk_was_detached:
         SealBeforeDetached, a_disk_is_detached_from_a_live_owner => OneOwner;
+    a_recovery_undoes_a_detach: LedgerBeforeDetached, a_host_without_flash_detaches_a_disk => OneOwner;
+    a_guest_reads_what_a_power_loss_takes_back:
+        FlushFailedDestage, a_takeovers_destage_fails_half_way => LatestRead;
     a_detach_that_nobody_waits_for_never_ends: DetachedDiskDrains, a_detach_is_left_to_itself => Drain;
     a_destination_keeps_stale_warm_data:
         FollowWriteThroughs, a_write_through_precedes_a_handover => LatestRead;

@@ -1,0 +1,36 @@
+# A recovery brought back an attachment that had been detached
+
+## How it showed
+
+Seed 604200835 at 964fbd32 broke `OneOwner`. A host whose ledger had stalled finished a migration of a disk that had never been opened, and then detached it. The only other host with
+a role had been wiped. etcd was lost, and the recovery rebuilt the entry from an older ledger record, with the migration still pending. The migration finished again, and a guest was served after its detach had succeeded.
+
+Real processes show it with less. A disk is at rest and its last hosts are down. A host whose flash has failed detaches it, and etcd is lost. `tandem recover` then attaches the disk to its old host again.
+
+## Cause
+
+A detach was confirmed as soon as etcd had it. A detach of a disk at rest neither fences the volume nor writes the superblock, so only ledgers can tell a recovery of it, and nothing waited for one.
+
+The first guess was the superblock's witnesses, which were new. They play no part: the detach never reaches a takeover.
+
+## Options
+
+- Have a recovery drop the attachment whenever a ledger is missing or has been failing. That takes disks from running guests, which [an earlier fix](recover-brings-disk-back-detached.md) ended.
+- Fence the volume at each detach. A drained disk could then not be detached while the array is away.
+- Wait for two ledgers. With two hosts, one failure would then stop a forced detach.
+
+## Fix
+
+`LedgerBeforeDetached`: the command waits until its own ledger has the entry, or else that of any live host. After 10 s without one it fails with `no-ledger`. The attachment has ended
+all the same, and the command can be repeated. It costs at most one write of the ledger, which the host was making anyway.
+
+That mended the simulator, and real processes still showed the bug. `tandem disk detach` watched etcd while it asked the host, and exited 0 as soon as the entry was detached and at rest.
+It now waits for a host's answer, also when it is repeated. Only if no host is live does it go by the entry alone.
+
+## Test
+
+`lab/sim/tests/rules/forgotten_detach.rs` has the story, and the refusal. `a_detach_fails_until_a_ledger_has_it` has the command. The seed plays differently with the fix, so it proves nothing.
+
+## What is left
+
+If the only ledger that has the detach is lost together with etcd, the attachment still comes back. That takes a disk at rest whose other holders are all away. No other guest can have been served meanwhile, since that writes the superblock.
