@@ -89,3 +89,26 @@ The last is kept. A rotation now reaches the superblock with the next stamp, and
 
 The dead rack is slower than under 0.3.0, because 8 of its 35 takeovers miss the array's deadline and log in again. Counting requests showed two causes that these rules did not bring. The queue for
 background reads gives up an overdue permit after 50 ms, so it bounds nothing on an array that is seconds behind. And destage's writes wait there for over 15 s, after which every owner logs in at once.
+
+## Attack
+
+**What held,** on real processes. Each of these needed no operator, with two hosts, two racks and three copies, for a write-back and a write-through disk: a killed mirror, the array's restart, a power cut, a clean shutdown of all hosts,
+a wiped mirror, a wiped owner, new flash under a disk at rest, an evacuated mirror that is switched off, and a fail-over. So did a disk that went back and forth between 0.3.0 and this release, with a resize and a recovery by 0.3.0 in between.
+The scene at the top of this page acknowledges no write that the old mirror lacks. A fail-over on a restored etcd named the silent hosts, and refused once they were back. A full pool was tried only in the simulator.
+
+**What did not hold.**
+
+- *A takeover waited for ever for a witness that had been retired* (seed 614000027 at 964fbd32, one of 1,500). The superblock named a flash that had since been replaced, and etcd had lost its record of that flash, so `host retire` could not name it.
+  A witness is now given up once its host is retired. An owner still tells such a witness, because a stale view of the hosts must not excuse it. The test is `a_retired_host_is_no_witness_whichever_flash…`.
+- *`--accept-loss` for an unreadable superblock also gave up lost writes,* although `status` said that it would lose nothing. At a host that waits for the superblock, the flag now excuses only that. A loss then fails the command, and takes a second one.
+  The test is `vouching_for_an_unreadable_superblock_gives_up_no_write`.
+- *`what_a_failed_destage_left…` no longer needed its flush.* After a bad sector, destage writes durably, so nothing was left in the array's cache. Its older form with a full pool did not need the flush either, even with the five rules off: a refused
+  opening leads to a second login, which flushes. The pool now gets room just as the epoch opens. The flush is the rule `FlushFailedDestage`, so a test fails if the story stops needing it.
+
+**A doubt that came to nothing,** by reading. A takeover after a resize writes the superblock before it has heard a witness. But every takeover from that entry does, so an earlier one has written the same version, and has told the same witnesses.
+
+**Not mended.**
+
+- `host evacuate` does not wait for the superblock. If the array is away meanwhile and the owner then dies, the takeover waits for the evacuated host, although the new mirror has all the data. The same holds for a disk at rest whose host is off.
+  Waiting would stop all maintenance while the array is away.
+- By reading only: a witness that is no longer a member may drop its record when its ledger is full. And an owner takes its witnesses from what it reads, so a refused write that the array later forgets can bring older ones back. Either matters only if etcd is restored too.

@@ -221,3 +221,43 @@ fn no_migration_is_prepared_while_the_superblock_cannot_be_written() -> Verdict 
     world.require(Node(1), Command::FinishMigration(DISK))?;
     world.read_back(Node(1), DISK)
 }
+
+/// The registry can forget a flash that has been replaced, and `host retire` then cannot name it.
+#[test]
+fn a_retired_host_is_no_witness_whichever_flash_the_superblock_names() -> Verdict {
+    let mut world = dirty_disk(layout(3, 0), SEEDS.start)?;
+    let mirror = member(&world, 1);
+    let heir = Node(3 - mirror.0);
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.inject(Fault::ArrayDown);
+    world.inject_for(Fault::Wiped(mirror), secs(5));
+    world.run_for(secs(30))?;
+    assert!(world.entry(DISK).holders.iter().all(|it| it.host != mirror.id()));
+    [OWNER, mirror].into_iter().for_each(|it| world.inject(Fault::Destroyed(it)));
+    world.lift(Fault::ArrayDown);
+    world.command(heir, FORCE);
+    world.run_for(secs(30))?;
+    assert!(says(&mut world, "one of them must confirm")?);
+    [OWNER, mirror].into_iter().for_each(|it| world.retire(it));
+    world.read_back(heir, DISK)
+}
+
+#[test]
+fn vouching_for_an_unreadable_superblock_gives_up_no_write() -> Verdict {
+    let mut world = dirty_disk(layout(3, 0), SEEDS.start)?;
+    let mirror = member(&world, 1);
+    let heir = Node(3 - mirror.0);
+    for sector in superblock_sectors(&world) {
+        world.spoil_sector(DISK, sector, Fault::UnreadableJournal(DISK));
+    }
+    world.allow_loss();
+    [OWNER, mirror].into_iter().for_each(|it| world.inject(Fault::Destroyed(it)));
+    [OWNER, mirror].into_iter().for_each(|it| world.retire(it));
+    world.command(heir, FORCE);
+    world.run_for(secs(30))?;
+    assert!(says(&mut world, "loses nothing")?);
+    let accept = || Command::Attach { disk: DISK, force: true, accept_loss: true };
+    let answer = world.order(heir, accept())?;
+    assert!(matches!(answer, Err(Refusal::DataLost(_))), "{answer:?}");
+    world.require(heir, accept())
+}

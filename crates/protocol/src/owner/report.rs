@@ -106,10 +106,10 @@ impl Owner {
             );
             return (DiskState::Waiting, Some(why));
         }
-        if self.superblock.is_unreadable() {
+        if self.is_superblock_unreadable() {
             let why = "waiting for the array: it cannot read the journal's superblock, which would \
                        show whether etcd has been restored; if it has not, `disk attach --force \
-                       --accept-loss` opens the disk and loses nothing";
+                       --accept-loss` at this host opens the disk and loses nothing";
             return (DiskState::Waiting, Some(why.into()));
         }
         if let Some((why, _)) = self.why_opening_waits() {

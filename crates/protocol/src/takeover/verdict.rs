@@ -253,7 +253,9 @@ impl Evidence {
             answer.is_some_and(|it| it.from == *listed || has_ledger(it))
         };
         let silent = self.witnesses.iter().filter(|it| self.may_return(fleet, it.host, it.flash));
-        let waiting_for: Vec<_> = silent.map(|it| it.host).collect();
+        // `host retire` cannot name a flash that only the superblock remembers.
+        let waiting_for: Vec<_> =
+            silent.map(|it| it.host).filter(|host| !fleet.is_host_retired(*host)).collect();
         let is_settled = waiting_for.is_empty() || self.witnesses.iter().any(is_heard);
         let what = "they last had the disk, and one of them must confirm etcd's entry".into();
         (!is_settled && holds(Rule::HearAWitness)).then_some(BlockedReason { what, waiting_for })
