@@ -111,9 +111,11 @@ impl Owner {
                 // It keeps its old place in the list until it has a new one, unless others need the room.
                 listed.take_if(|_| self.unfinished.is_crowded());
                 listed = self.list_write_through(&payload.range).await?;
+                self.fenced().await;
+                let round = self.stamping.round();
                 self.write_timed(write.clone(), priority).await?;
                 listed = None;
-                self.count_write(self.stamping.round()).await
+                self.count_write(round).await
             };
             self.with_priority(priority, work).await
         };
@@ -177,7 +179,6 @@ impl Owner {
     }
 
     async fn write_timed(&self, write: ArrayOp, priority: Priority) -> Result<(), Failure> {
-        self.fenced().await;
         let asked = self.node.now();
         self.attempt(write).await?;
         if priority == Priority::BesideDestage {

@@ -142,6 +142,7 @@ impl Owner {
         mut range: Range<Sector>,
         lock: &Lock,
     ) -> Option<Range<Sector>> {
+        let round = self.stamping.round();
         let data = loop {
             match self.attempt(ArrayOp::read(&range)).await {
                 Ok((data, _)) => break data,
@@ -157,7 +158,7 @@ impl Owner {
             false => Payload { range: range.clone(), kind: Kind::Data, data },
         };
         let has_room = match self.attempt(payload.to_request(true)).await {
-            Ok(_) => return self.count_write(self.stamping.round()).await.ok().map(|()| range),
+            Ok(_) => return self.count_write(round).await.ok().map(|()| range),
             Err(Failure::Disconnected) => false,
             Err(Failure::Medium) => self.can_commit(),
             // An array that refuses the write would refuse the journal's too.
