@@ -86,6 +86,16 @@ impl Stamping {
         self.stamps.borrow_mut().note_destaged(range);
     }
 
+    /// Destage has written something in an earlier round, and must write that again.
+    pub fn note_repeat(&self) {
+        self.stamps.borrow_mut().note_repeat();
+    }
+
+    /// Whether destage should flush its `unflushed` writes now, because sessions have been breaking.
+    pub fn wants_flush(&self, unflushed: usize) -> bool {
+        self.stamps.borrow().wants_flush(unflushed)
+    }
+
     /// A login has found the right volume.
     pub fn forget_rollback(&self) {
         self.rollback.take();

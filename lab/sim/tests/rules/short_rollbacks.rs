@@ -4,7 +4,7 @@
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Command, DiskState, Policy};
-use tandem_sim::{Ask, Fault, JOB, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_sim::{Ask, DiskLayout, Fault, JOB, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -281,5 +281,34 @@ fn still_open_a_recent_write_through_is_lost_unnoticed_together_with_its_owner()
     let broken = world.attach(HEIR, DISK).expect_err("the bug is fixed");
     assert_eq!(broken.promise, tandem_sim::Promise::LatestRead, "{broken}");
     assert_ne!(world.state(DISK)?, Some(DiskState::Stopped));
+    Ok(())
+}
+
+/// Each session lasts for less than the usual time between flushes, or between stamps.
+#[test]
+fn a_drain_keeps_much_of_each_sessions_work_although_they_keep_breaking() -> Verdict {
+    const WRITES: u64 = 2000;
+    for session in [ms(700), secs(5)] {
+        let mut layout = Layout::plain(3);
+        layout.disks[0] = DiskLayout::new(1, 256 << 20);
+        layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+        layout.speeds.array_ops_per_second = 200;
+        let mut world = World::new(layout, 1);
+        world.attach(OWNER, DISK)?;
+        for first in (0..WRITES).map(|it| it * 256) {
+            world.write(OWNER, DISK, first..first + 1)?;
+        }
+        let before = world.totals().array_write_ops;
+        let spent = |world: &World| world.totals().array_write_ops - before;
+        let drain = world.command(OWNER, Command::Drain(DISK)).expect("the owner runs");
+        while world.result(drain).is_none() {
+            let so_far = spent(&world);
+            world.run_until(TIMEOUT, |it| Ok(spent(it) > so_far || it.result(drain).is_some()))?;
+            world.run_for(session)?;
+            world.inject_for(Fault::ArrayDown, ms(1));
+            world.run_for(ms(10))?;
+            assert!(spent(&world) < 3 * WRITES, "sessions of {session:?} waste most writes");
+        }
+    }
     Ok(())
 }
