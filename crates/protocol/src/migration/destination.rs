@@ -13,7 +13,7 @@ use super::volume::Preparation;
 use crate::disk::Disk;
 use crate::limits::{FETCH_TIMEOUT, FOLLOW_INTERVAL, FORWARDED_READ_SECTORS, SOURCE_TIMEOUT};
 use crate::message::{Changes, Closed, Patch, Reply, Request, SourceRequest};
-use crate::owner::{Backoff, Owner, discard_index, pause_between_steps};
+use crate::owner::{Backoff, Owner, ask_for_counter, discard_index, pause_between_steps};
 use crate::rules::{Rule, holds};
 use crate::task::{either, unless, yield_now};
 use crate::write::cut;
@@ -165,13 +165,18 @@ async fn open(
     asked: Time,
 ) {
     let (node, epoch) = (&disk.node, Epoch(closed.epoch.0.saturating_add(1)));
-    let (Some(entry), stopped) = (disk.entry(), node.now()) else { return };
+    let stopped = node.now();
+    let counter = ask_for_counter(disk, source).await.filter(|it| it.epoch() < epoch);
+    let Some(entry) = disk.entry() else { return };
     let write_set = [vec![node.me], node.recruits(&entry, &[], &[])].concat();
     let opened = disk.update(|entry| {
         let is_open = entry.owner.is_some_and(|tenure| tenure.epoch == closed.epoch);
         if entry.epoch == closed.epoch && is_open && entry.migration == Some(intent) {
             move_attachment(disk, entry, intent, Some(source));
             entry.close_epoch(closed.end);
+            // An earlier epoch's counter may be from before a restore that was accepted.
+            let unstamped = counter.filter(|it| it.epoch() == closed.epoch && *it > entry.stamp);
+            entry.counter = entry.counter.max(unstamped);
             entry.list_login(node.me, &node.initiator);
             entry.open_epoch(write_set.clone());
             entry.owner_is_flashless = !node.flash_state().is_working();
@@ -199,6 +204,7 @@ async fn open(
     owner.clean.number_fills_from(closed.next_fill);
     owner.journal.borrow_mut().adopt(closed.frames, closed.journal_tail);
     owner.warm_source.set(Some(source));
+    owner.set_inherited_counter(counter);
     owner.serve();
     node.counters.borrow_mut().handovers += 1;
     let (source_took, etcd_took) = (stopped - asked, node.now() - stopped);

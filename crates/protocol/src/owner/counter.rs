@@ -4,12 +4,16 @@
 //! the owner raises a counter on the volume, then in its ledger, and only then answers. Writes that end
 //! together share one raise. A login that finds the volume behind a counter that it knows stops the disk.
 //! It knows its own host's ledger, the entry, and the ledger of the last owner if that answers.
+//! A handover puts the source's counter in the entry, since the destination's claim may end before its login.
 
 use std::cell::Cell;
 use std::time::Duration;
 
+use tandem_log::HostId;
+
 use super::Owner;
 use super::array::Failure;
+use crate::disk::Disk;
 use crate::message::{Reply, Request};
 use crate::rules::{Rule, holds};
 use crate::task::Window;
@@ -84,6 +88,18 @@ impl Counter {
     }
 }
 
+/// How far another host has counted, if it answers at once.
+pub async fn ask_for_counter(disk: &Disk, host: HostId) -> Option<Stamp> {
+    let node = &disk.node;
+    let answers = host != node.me.host && node.fleet.borrow().is_prompt(host);
+    (answers && node.has_second_format() && holds(Rule::AskLastOwnerForCounter)).then_some(())?;
+    let call = node.call(host, Urgency::Guest, LAST_OWNER_TIMEOUT, disk.id, Request::Counter);
+    Some(match call.await?.reply {
+        Reply::Counter(counter) if counter.is_sound() => counter,
+        _ => Stamp::default(),
+    })
+}
+
 impl Owner {
     /// Counts a write that has become durable in `round`, so that it can be answered. If this fails, the
     /// session has broken and the volume may have lost that write, so it must be made again.
@@ -133,23 +149,19 @@ impl Owner {
 
     /// Asks the host that last served the disk how far it has counted. That host is fenced by now.
     pub(super) async fn inherit_counter(&self) {
-        if self.counter.inherited.get().is_some() || !holds(Rule::AskLastOwnerForCounter) {
+        if self.counter.inherited.get().is_some() {
             return;
         }
-        let (node, mut counter) = (&self.node, Stamp::default());
-        let last = self.warm_source.get().or(self.entry().owner.map(|it| it.host));
-        let answers = |host: &_| *host != node.me.host && node.fleet.borrow().is_prompt(*host);
-        if let Some(host) = last.filter(answers).filter(|_| node.has_second_format()) {
-            let call =
-                node.call(host, Urgency::Guest, LAST_OWNER_TIMEOUT, self.disk.id, Request::Counter);
-            if let Some(Reply::Counter(theirs)) = call.await.map(|it| it.reply)
-                && theirs.is_sound()
-                && theirs.epoch() < self.epoch
-            {
-                counter = theirs;
-            }
+        let mut counter = None;
+        if let Some(host) = self.warm_source.get().or(self.entry().owner.map(|it| it.host)) {
+            counter = ask_for_counter(&self.disk, host).await.filter(|it| it.epoch() < self.epoch);
         }
-        self.counter.inherited.set(Some(counter));
+        self.counter.inherited.set(Some(counter.unwrap_or_default()));
+    }
+
+    /// A migration's source has told its counter already, unless this is `None`.
+    pub fn set_inherited_counter(&self, counter: Option<Stamp>) {
+        self.counter.inherited.set(counter);
     }
 
     /// The highest counter that the volume is known to have had.

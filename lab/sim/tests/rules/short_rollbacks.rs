@@ -189,6 +189,24 @@ pub fn a_volume_loses_a_write_through_at_a_handover(seed: u64) -> Verdict {
     stops_until_put_right(&mut world, HEIR)
 }
 
+/// The destination never reaches the array, and the next owner has no reason to ask the source.
+#[test]
+fn a_lost_write_through_from_before_a_handover_also_stops_the_owner_after_next() -> Verdict {
+    let mut world = written_through_since_snapshot(1)?;
+    world.require(HEIR, Command::PrepareMigration(DISK))?;
+    world.snapshot_volume(DISK);
+    world.write(OWNER, DISK, 0..8)?;
+    world.inject(Fault::ArrayCut(HEIR));
+    world.inject(Fault::ArrayStalls(OWNER));
+    world.inject(Fault::VolumeRolledBack(DISK));
+    world.command(HEIR, Command::FinishMigration(DISK));
+    world.run_for(secs(1))?;
+    assert_eq!(world.entry(DISK).owner.map(|it| Node::of(it.host)), Some(HEIR));
+    world.command(Node(2), Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(5))?;
+    stops_until_put_right(&mut world, Node(2))
+}
+
 #[test]
 fn a_lost_frame_of_the_journal_stops_the_disk() -> Verdict {
     let mut world = with_snapshot(Layout::plain(3), 1)?;
