@@ -38,7 +38,7 @@ needed for that. It overlooked the owner's own ledger, which is enough unless th
 | `HandOverOnlyStamped` | A migration's source does the same when a destination begins to follow it, and from then on stamps before it calls anything clean. |
 | `StampBeforeMiss` | A miss waits for a read of the superblock that is at most a second older. |
 | `CountBeforeAnswering` | After a write-through or a frame of the journal, the owner raises a counter on the volume, then in its ledger, and then answers. If the session breaks in between, the write is made again. |
-| `AskLastOwnerForCounter` | A new claim asks the last owner for its counter. An epoch that closes, and a disk that stops, leave it in the entry. |
+| `AskLastOwnerForCounter` | A new claim asks the last owner for its counter. An epoch that closes or is handed over, and a disk that stops, leave it in the entry. |
 
 | choice | instead of | why |
 | --- | --- | --- |
@@ -84,7 +84,8 @@ queue, and from 85% full a sweep of 16 writes is stamped at once. That passed on
 letting each disk's writes through one at a time, so none shared a raise. Four now go on one permit, and four seeds of four pass.
 
 Four of 1,000 seeds (603002324 was one) then stopped a disk that had just grown. The counter had been raised at the old place after the new superblock had its stamp, for a frame
-that was still on its way when a mirror committed its records. A resize now holds the counter from before that stamp. Only seeds test that.
+that was still on its way when a mirror committed its records. A resize now holds the counter from before that stamp.
+`a_frame_that_is_counted_during_a_resize_does_not_stop_the_grown_disk` in `lab/sim/tests/changes.rs` fails without that.
 
 ## Cost
 
@@ -110,9 +111,34 @@ Stamps were not counted apart, and nothing was timed on real processes.
 `lab/sim/tests/rules/short_rollbacks.rs` has a story for each rule, which fails without it. Random runs now also put volumes back for good, to any copy that has the same superblock, and every promise must hold.
 `a_write_through_that_its_volume_has_lost_stops_the_disk` and `a_miss_notices_a_volume_that_has_gone_back_under_its_session` in `lab/e2e/tests/rollbacks.rs` play the script's two cases on real processes.
 
+## Attack
+
+A script kept four writers busy on real processes, on the test array and on tgt, and read every block back after each random step. The steps were resizes, resizes that were cut short, migrations, forced attaches, crashes, power cuts of all hosts
+and the array, the loss of both mirrors, changes of policy, `tandem recover` on an empty etcd, old flash put back, a detach, `disk remove` and `disk add`, and the manual's restore. Over a quarter of the steps put the volume back by up to a few seconds, often
+across one of the other steps, and then either put it right or accepted it. No sound disk was stopped, and no block was wrong. Three other things were found.
+
+| found | cause | mend |
+| --- | --- | --- |
+| A migration was finished while the array was away, and the disk was then forced to a third host. The array came back without the source's last write-through, and the guest read the older data, although every host was alive. | A destination opens its epoch before it logs in, and asked for the source's counter only at that login. The next owner asked the destination, which knew nothing. | The destination asks before its swap, and puts the counter in the entry. It then does not ask at its login, so a handover has as many round trips as before. The test is `a_lost_write_through_from_before_a_handover_also_stops_the_owner_after_next`. |
+| An RBD image with room for a stamp lost a write-through unnoticed, although its owner came back with its flash. | The counter is in an object of Tandem's own, and the stamp in the image followed only the slots. | [That stamp follows the counter too](rbd-rollback-goes-unnoticed.md). |
+| A drain hardly got on while its sessions kept breaking. | A break undoes all that has no stamp. Destage flushed once a second, and only the first flush of a session was stamped at once. | After a repeat, destage flushes and stamps whenever as many writes lack a stamp as have got one in that session, up to the usual 4,096. That costs up to 13 further stamps. The test is `a_drain_keeps_much_of_each_sessions_work_although_they_keep_breaking`. |
+
+These are single drains of 2,000 scattered writes. Those on tgt went through a proxy on a busy machine, were looked at every 3 s, and compare a release build of 0.3.0 with development builds.
+
+| each session lasts | 0.3.0 | before the mend | after it |
+| --- | --- | --- | --- |
+| 0.5 s, on tgt | 3 s | 28 s, and 19 s in a second run | 3 s |
+| 0.15 s, on tgt | 6 s | a quarter done after 60 s | 31 s |
+| 0.7 s, in the simulator | | not done after 50,000 writes | 3,942 writes |
+
+| suspected | outcome |
+| --- | --- |
+| A write-through took its round after the array's answer, so a break in between might go unnoticed. | It could not: the answer is believed only in the same poll, and only if its connection is still the present one. The round is now taken before the write all the same, so that this does not rest on another module. |
+| On a full pool, a crash in the middle of a write-through might hold up reads of that range. | It did not on tgt, which reports a full pool as a medium error: the write is logged, as in 0.3.0. An array that says "out of space" was not tried. |
+
 ## What is left, and why
 
-**A volume loses a write-through from after its last stamp, and the owner does not answer the next one.** Only that owner's ledger knew of the write. In one run the volume goes back to just before it, and in another it was
+**A volume loses a write-through from after its last stamp, and the owner does not answer the next one within 50 ms.** Only that owner's ledger knew of the write. In one run the volume goes back to just before it, and in another it was
 never sent. The next owner finds the same volume in both, and in the second it must serve it. Another witness would be a mirror or etcd, but a write goes through just when no mirror takes it, and disks are promised to go on while
 etcd is away. An owner that restarts with its flash does notice. The test is `still_open_a_recent_write_through_is_lost_unnoticed_together_with_its_owner`.
 
