@@ -92,6 +92,18 @@ fn a_volume_goes_back_in_time() -> Result<()> {
 }
 
 #[test]
+fn the_counters_sector_cannot_be_written_and_is_then_mended() -> Result<()> {
+    let (cluster, prometheus, uri) = watched(hosts(2), "8M")?;
+    cluster.run(&["disk", "set", "vm", "--policy", "write-through"])?;
+    let counter = std::fs::metadata(cluster.array_path("vm"))?.len() / 512 - 2;
+    cluster.spoil_volume("vm", VolumeFault::Unwritable(counter))?;
+    let _guest = Writer::steady(&uri)?;
+    prometheus.fires("TandemStampsRefused", r#"disk="vm""#)?;
+    cluster.spoil_volume("vm", VolumeFault::Heal)?;
+    prometheus.wait_for(r#"absent(ALERTS{alertname="TandemStampsRefused"})"#)
+}
+
+#[test]
 fn a_checkpoint_expires_and_is_then_released() -> Result<()> {
     let (cluster, prometheus, _) = watched(hosts(2), "8M")?;
     let checkpoint = ["disk", "checkpoint", "vm", "--job", "nightly"];
