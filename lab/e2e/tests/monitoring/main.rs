@@ -60,7 +60,9 @@ fn on_a_loaded_cluster_every_query_of_the_dashboard_gives_numbers() -> Result<()
     let declared = prometheus.declared_metrics()?;
     for metric in names.filter(|it| it.starts_with("tandem_")) {
         // A cause has a series only while it slows a disk, and an estimate once it can be made.
-        if metric == "tandem_disk_slow" || metric.contains("_time_to_") {
+        // A checkpoint has one only while it is broken.
+        let is_occasional = ["tandem_disk_slow", "tandem_disk_checkpoint_broken"].contains(&metric);
+        if is_occasional || metric.contains("_time_to_") {
             ensure!(declared.contains(&format!("\"{metric}\"")), "no host declares {metric}");
         } else {
             prometheus.wait_for(metric)?;
