@@ -4,7 +4,7 @@
 
 By reading, and then in a test. One read of a segment's end failed while the flash was formatted, and worked afterwards. The next start gave the flash a new id, and a running daemon would have stopped counting it.
 
-Found by a tester of [the fix for erased flash](erasure-in-the-middle-passes-for-intact.md#attack).
+Found by a tester of [the fix for erased flash](erasure-in-the-middle-passes-for-intact.md#attack-on-the-first-fix).
 
 ## Cause
 
