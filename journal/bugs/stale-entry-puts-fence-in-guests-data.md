@@ -81,8 +81,9 @@ Test: `a_host_that_missed_a_resize_does_not_believe_a_guests_superblock` in `lab
 
 Cost: a disk's first login, and the first after its target has forgotten its reservations, read one sector for each 32 MiB of spare room and for each round size within it. A LUN with 65 MiB to spare has two or three such places. With 1 TiB to spare, on tgt and a debug build on a busy machine, the first read after each of three restarts of the target took 1.5 to 1.6 s, and 13 to 28 ms without the search.
 
-By reading, one race is left in `disk add`. It checks the entry, and then logs in to write the first superblock. If it is paused just there, while the disk is used and its LUN then loses its reservation, it writes that superblock late.
-The disk would then stop as if its volume had gone back, or after a resize the write would land in its data. A second check of the entry, within that session, would close it. That was neither shown nor built.
+By reading, one race was left in `disk add`. It checked the entry, and then logged in to write the first superblock. If it was paused just there, while the disk was used and its LUN then lost its reservation, it wrote that superblock late.
+The disk would then stop as if its volume had gone back, or after a resize the write would land in its data. The trial of unmaps had the same gap. Both now check the entry once their session exists. A later owner's reservation stops that session, and a restart of the target ends it.
+Test: `a_disk_add_that_is_overtaken_by_an_owner…` in `crates/array/tests/iscsi_errors.rs`.
 
 These held, on tgt: `disk add` killed or paused as soon as its entry showed in etcd, with the disk attached and written meanwhile (four of ten runs caught it still running, so that window was only sampled);
 a disk that was removed before any attachment, and added at other sizes; and a resized disk after a plain loss of etcd, which needed no `--size`.

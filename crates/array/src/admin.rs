@@ -12,6 +12,7 @@ use tandem_protocol::{DiskSpec, Entry, Growth, Refusal, Token, Volume};
 use crate::backend::{self, Backend};
 use crate::contents::{self, CutOff};
 use crate::journal_area::{ForeignData, foreign_sectors};
+use crate::recheck::with_recheck;
 use crate::test_array::{TestArray, TestVolume};
 use crate::{ArrayStats, BadUri, ClientOptions, VolumeFault, VolumeInfo, VolumeUri};
 
@@ -105,22 +106,31 @@ impl ArrayAdmin {
     }
 
     /// Returns a new disk's volume with a note of whether it zeroes what it unmaps, and a warning if not.
-    /// It writes only where the journal will be, and has zeros.
+    /// It writes only where the journal will be, and has zeros. It fails unless the disk `is_unused`, which
+    /// it asks once it has logged in.
     pub async fn try_unmapping(
         &self,
         spec: &DiskSpec,
+        is_unused: impl Future<Output = bool>,
     ) -> Result<(Volume, Option<String>), AdminError> {
         let ring = spec.size_bytes..JournalSuperblock::extent(spec).start;
-        let (uri, warning) = self.of(&spec.volume)?.try_unmapping(ring).await?;
+        let backend = self.of(&spec.volume)?;
+        let (uri, warning) = with_recheck(is_unused, |it| backend.try_unmapping(ring, it)).await?;
         Ok((Volume { uri, ..spec.volume.clone() }, warning))
     }
 
     /// Writes the first superblock of a disk that has just been added, if its volume needs one. Returns the
-    /// entry that says so.
-    pub async fn write_first_superblock(&self, new: &Entry) -> Result<Option<Entry>, AdminError> {
+    /// entry that says so. It asks whether the disk `is_unused` as [`Self::try_unmapping`] does.
+    pub async fn write_first_superblock(
+        &self,
+        new: &Entry,
+        is_unused: impl Future<Output = bool>,
+    ) -> Result<Option<Entry>, AdminError> {
         let (data, stamped) = JournalSuperblock::first(new);
         let slots = JournalSuperblock::slots(&new.spec).map(|slot| slot.start);
-        Ok(self.of(&new.spec.volume)?.write_first_superblock(slots, data).await?.then_some(stamped))
+        let backend = self.of(&new.spec.volume)?;
+        let written = with_recheck(is_unused, |it| backend.write_first_superblock(slots, data, it));
+        Ok(written.await?.then_some(stamped))
     }
 
     /// Returns a disk's volume with a shorter journal, if [`search_for_fences`](Self::search_for_fences)

@@ -16,6 +16,7 @@ use tandem_protocol::{
 };
 
 use crate::rbd::{RbdImage, Standbys};
+use crate::recheck::Recheck;
 use crate::test_array::{Links, TestVolume};
 use crate::{AdminError, Adopted, BadUri, ClientOptions, VolumeInfo, iscsi};
 
@@ -136,6 +137,7 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         &self,
         _slots: [u64; 2],
         _data: Bytes,
+        _recheck: Recheck,
     ) -> Result<bool, AdminError> {
         Ok(false)
     }
@@ -145,6 +147,7 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     async fn try_unmapping(
         &self,
         _ring: Range<u64>,
+        _recheck: Recheck,
     ) -> Result<(String, Option<String>), AdminError> {
         Ok((self.to_stored(), None))
     }

@@ -15,6 +15,7 @@ mod labels;
 pub mod liveness;
 mod login;
 mod rbd;
+mod recheck;
 mod test_array;
 mod uri;
 pub mod wire;

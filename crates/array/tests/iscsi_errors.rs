@@ -278,7 +278,8 @@ impl Scene {
     fn add_again(&mut self) -> Option<String> {
         let admin = ArrayAdmin::new(ClientOptions::default());
         block_on(admin.give_back(&self.volume, tandem_log::Epoch(2))).unwrap();
-        let (volume, warning) = block_on(admin.try_unmapping(&self.spec())).unwrap();
+        let (volume, warning) =
+            block_on(admin.try_unmapping(&self.spec(), async { true })).unwrap();
         self.host = Host::on(volume, ClientOptions::default());
         self.host.fence(token(3, 0));
         warning
@@ -323,7 +324,10 @@ fn a_trial_of_unmapping_spares_a_journal_and_is_not_taken_for_data_if_it_is_cut_
     scene.host.run(token(1, 0), write(header, 1, 512)).unwrap();
     block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2))).unwrap();
     scene.play(|cdb| (cdb[..2] == [WRITE_SAME, FLAG]).then_some(Answer::Good));
-    assert_eq!(block_on(admin.try_unmapping(&spec)).unwrap(), (scene.volume.clone(), None));
+    assert_eq!(
+        block_on(admin.try_unmapping(&spec, async { true })).unwrap(),
+        (scene.volume.clone(), None)
+    );
 
     let scene = Scene::with_room(2 << 20);
     block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2))).unwrap();
@@ -332,8 +336,49 @@ fn a_trial_of_unmapping_spares_a_journal_and_is_not_taken_for_data_if_it_is_cut_
         is_cut |= cdb[0] == WRITE_SAME;
         (is_cut && [WRITE, WRITE_SAME].contains(&cdb[0])).then_some(NOT_READY)
     });
-    assert_eq!(block_on(admin.try_unmapping(&scene.spec())).unwrap(), (scene.volume.clone(), None));
+    assert_eq!(
+        block_on(admin.try_unmapping(&scene.spec(), async { true })).unwrap(),
+        (scene.volume.clone(), None)
+    );
     assert_eq!(block_on(admin.find_foreign_data(&scene.volume, DISK_BYTES)).unwrap(), None);
+}
+
+/// Its writes could land on an owner's superblock, or after a resize in the guest's data.
+#[test]
+fn a_disk_add_that_is_overtaken_by_an_owner_writes_nothing_although_the_lun_forgets_that_owner() {
+    let admin = ArrayAdmin::new(ClientOptions::default());
+    for is_trial in [true, false] {
+        let mut scene = Scene::with_room(2 << 20);
+        block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2))).unwrap();
+        let (entry, (seen, writes)) = (Entry::new(scene.spec()), mpsc::channel());
+        let overtake = async {
+            scene.host.fence(token(3, 0));
+            scene.san.restart().unwrap();
+            scene.play(move |cdb| {
+                [WRITE, WRITE_SAME].contains(&cdb[0]).then(|| seen.send(()));
+                None
+            });
+            true
+        };
+        let result = match is_trial {
+            true => block_on(admin.try_unmapping(&entry.spec, overtake)).map(drop),
+            false => block_on(admin.write_first_superblock(&entry, overtake)).map(drop),
+        };
+        assert!(result.is_err() && writes.try_recv().is_err(), "{is_trial}");
+    }
+}
+
+#[test]
+fn a_disk_add_writes_no_superblock_if_the_disk_has_come_into_use() {
+    let (admin, scene) = (ArrayAdmin::new(ClientOptions::default()), Scene::with_room(2 << 20));
+    block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2))).unwrap();
+    for is_unused in [false, true] {
+        let entry = Entry::new(scene.spec());
+        let result = block_on(admin.write_first_superblock(&entry, async { is_unused }));
+        let mut slot = [0; 512];
+        File::open(scene.san.lun_path()).unwrap().read_exact_at(&mut slot, RING_END).unwrap();
+        assert_eq!((result.is_ok(), slot != [0; 512]), (is_unused, is_unused));
+    }
 }
 
 /// A second `disk add` that has seen its own unmap ignored writes zeros to the same sector.

@@ -290,13 +290,14 @@ impl Operator {
         let Some(Disk { entry: old, revision }) = disk else { return Ok(None) };
         self.note("the disk has been added, but the array has not answered");
         let (array, mut entry) = (self.array(), old.clone());
-        let Ok((volume, warning)) = array.try_unmapping(&entry.spec).await else {
+        let is_unused = || async {
+            matches!(self.find(&old.spec.name).await, Ok(Some(now)) if now.revision == revision)
+        };
+        let Ok((volume, warning)) = array.try_unmapping(&entry.spec, is_unused()).await else {
             return Ok(None);
         };
-        // The trial takes a while, and an owner may have come meanwhile.
         if may_stamp
-            && self.find(&old.spec.name).await?.is_some_and(|now| now.revision == revision)
-            && let Ok(Some(stamped)) = array.write_first_superblock(&old).await
+            && let Ok(Some(stamped)) = array.write_first_superblock(&old, is_unused()).await
         {
             entry = stamped;
         }

@@ -12,14 +12,15 @@ use tandem_protocol::{Token, Volume};
 use super::initiator::login;
 use super::mark::is_mark;
 use super::probe::{
-    READS_AT_ONCE, keeping_path, mark_offset, on_own_thread, place_mark, places_for_mark,
-    read_unless_bad, run_until_disturbed, searched_places,
+    READS_AT_ONCE, confirm_unused, keeping_path, mark_offset, on_own_thread, place_mark,
+    places_for_mark, read_unless_bad, run_until_disturbed, searched_places,
 };
 use super::scsi::{Command, Fault};
 use super::session::Session;
 use super::tenure::Limits;
 use super::uri::Lun;
 use crate::AdminError;
+use crate::recheck::Recheck;
 
 /// Returns the volume with a shorter `journal`, if searches do not read the place where that ends.
 /// Version 0.2.0 laid disks out so.
@@ -60,11 +61,13 @@ pub(super) async fn write_unless_reserved(
     lun: Lun,
     offsets: [u64; 2],
     data: Bytes,
+    recheck: Recheck,
 ) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
         let session = login(lun).await?;
         // This uses up any unit attention from before the login.
         session.retry(&Command::read_capacity()).await?;
+        confirm_unused(recheck).await?;
         let writes = offsets.map(|offset| Command::write(offset, data.clone()));
         for command in writes.into_iter().chain([Command::synchronize_cache()]) {
             run_until_disturbed(&session, command).await?;

@@ -42,6 +42,7 @@ use self::reservation::Key;
 pub(crate) use self::uri::Lun;
 use crate::backend::{Backend, HostResources, Session};
 use crate::login::{self, Login};
+use crate::recheck::Recheck;
 use crate::{AdminError, Adopted, BadUri, VolumeInfo};
 
 #[async_trait]
@@ -134,8 +135,9 @@ impl Backend for Lun {
     async fn try_unmapping(
         &self,
         ring: Range<u64>,
+        recheck: Recheck,
     ) -> Result<(String, Option<String>), AdminError> {
-        probe::try_unmapping(self.clone(), ring).await
+        probe::try_unmapping(self.clone(), ring, recheck).await
     }
 
     fn with_findable_journal(&self, journal: Range<u64>) -> Option<Volume> {
@@ -146,8 +148,9 @@ impl Backend for Lun {
         &self,
         slots: [u64; 2],
         data: Bytes,
+        recheck: Recheck,
     ) -> Result<bool, AdminError> {
-        layout::write_unless_reserved(self.clone(), slots, data).await.map(|()| true)
+        layout::write_unless_reserved(self.clone(), slots, data, recheck).await.map(|()| true)
     }
 
     async fn end_reservation(&self) -> Result<(), AdminError> {

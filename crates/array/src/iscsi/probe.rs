@@ -24,6 +24,7 @@ use super::uri::Lun;
 use super::{identity, mark, path, unmapping};
 use crate::admin::LONGEST_SILENCE;
 use crate::journal_area::is_zeros;
+use crate::recheck::Recheck;
 use crate::{AdminError, Adopted, VolumeInfo};
 
 /// Taken from the journal for the mark, when the LUN has not a sector to spare.
@@ -222,10 +223,12 @@ pub(super) async fn keeping_path<T>(session: &Session, work: impl Future<Output 
 pub(super) async fn try_unmapping(
     lun: Lun,
     ring: Range<u64>,
+    recheck: Recheck,
 ) -> Result<(String, Option<String>), AdminError> {
     on_own_thread(lun, async move |lun| {
         let session = login(lun).await?;
         let mut limits = Limits::read(&session).await?;
+        confirm_unused(recheck).await?;
         let run = async |command| run_until_disturbed(&session, command).await;
         limits.granules.take_if(|_| !lun.unmap);
         // Another `disk add` writes zeros there, once, if its own unmap is ignored.
@@ -248,6 +251,11 @@ pub(super) async fn try_unmapping(
         Ok((Lun { unmap, has_unmapped_data, ..lun.clone() }.to_stored(), warning))
     })
     .await
+}
+
+/// Comes after the last command that is repeated at a unit attention, and before the first write.
+pub(super) async fn confirm_unused(recheck: Recheck) -> Result<(), Fault> {
+    recheck.passes().await.then_some(()).ok_or(Fault::Lost("the disk has come into use".into()))
 }
 
 /// Runs a command, and ends the session at a unit attention, which may be the only sign of an owner's login.

@@ -1,0 +1,31 @@
+//! A check that a command's writes are still wanted, made once its session exists.
+//!
+//! A check before the login proves nothing if the command is then paused: an owner can come, and the LUN
+//! can lose that owner's reservation. After the login, either of those stops the session's writes.
+
+use futures_util::future::join;
+use tokio::sync::oneshot;
+
+/// Asks the caller, who may be on another thread.
+pub(crate) struct Recheck(oneshot::Sender<oneshot::Sender<bool>>);
+
+impl Recheck {
+    pub async fn passes(self) -> bool {
+        let (answer, answered) = oneshot::channel();
+        self.0.send(answer).is_ok() && answered.await == Ok(true)
+    }
+}
+
+/// Does `work`. Only if that asks is `is_wanted` run.
+pub(crate) async fn with_recheck<F: Future>(
+    is_wanted: impl Future<Output = bool>,
+    work: impl FnOnce(Recheck) -> F,
+) -> F::Output {
+    let (ask, asked) = oneshot::channel::<oneshot::Sender<bool>>();
+    let answer = async {
+        if let Ok(answer) = asked.await {
+            let _ = answer.send(is_wanted.await);
+        }
+    };
+    join(work(Recheck(ask)), answer).await.0
+}
