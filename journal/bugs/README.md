@@ -70,7 +70,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [missing-fence-confirms-restored-entry.md](missing-fence-confirms-restored-entry.md): A LUN that showed no fence passed for one that bore a restored entry out.
 - [recovery-misses-resized-journal.md](recovery-misses-resized-journal.md): A recovery could not open a disk whose resize only its volume knew of.
 - [cut-off-add-writes-in-a-larger-disk.md](cut-off-add-writes-in-a-larger-disk.md): A `disk add` that was cut off left a sector in a larger disk's data.
-- [recovery-undoes-a-detach.md](recovery-undoes-a-detach.md): A recovery brought back an attachment that had been detached.
+- [recovery-undoes-a-detach.md](recovery-undoes-a-detach.md): A recovery brought back an attachment that had been detached. **A restored etcd still can.**
 - [refused-add-writes-in-another-disk.md](refused-add-writes-in-another-disk.md): A refused `disk add` left a sector in another disk's data.
 - [release-believes-restored-etcd.md](release-believes-restored-etcd.md): `disk checkpoint --release` believed a restored etcd.
 - [release-forgets-removed-disk.md](release-forgets-removed-disk.md): `--release` vouched for a checkpoint of a disk that had been removed and added again.

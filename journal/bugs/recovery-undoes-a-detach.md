@@ -34,3 +34,10 @@ It now waits for a host's answer, also when it is repeated. Only if no host is l
 ## What is left
 
 If the only ledger that has the detach is lost together with etcd, the attachment still comes back. That takes a disk at rest whose other holders are all away. No other guest can have been served meanwhile, since that writes the superblock.
+
+Seed 640040664 at 0979a5b8 showed a second case. The disk's host has been shut down, so the disk is at rest, and another host detaches it by force. etcd is then restored to just before that, and the first host comes back.
+No evidence that its takeover meets knows of the detach, so it serves the old guest, until the host that made the detach sees the restored entry and halts etcd. That guest's writes change a volume that the operator took for final.
+`still_open_a_restored_registry_undoes_a_detach…` in `forgotten_detach.rs` shows it.
+
+A fence alone would not close it: the restored host's next claim has the same epoch as the detach. The fix to try is to drop the short cut for a disk at rest, unless every holder's ledger has recorded the detach. The detach would then claim the disk,
+write the superblock and close it, as it does for a dirty one. That makes it wait for the array and for one witness, and a repeated command and `--no-wait` must wait for the same. It has not been built.

@@ -2,7 +2,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::{Command, Refusal};
-use tandem_sim::{Ask, Fault, Node, Verdict, World, secs};
+use tandem_sim::{Ask, Fault, Node, Promise, Verdict, World, secs};
 
 use crate::lost_registry::{scene, strangers, try_at};
 
@@ -47,5 +47,20 @@ fn a_detach_that_no_ledger_can_record_fails_until_one_can() -> Verdict {
     world.require(flashless, DETACH)?;
     lose_the_registry(&mut world, flashless)?;
     assert_eq!(world.entry(DISK).attachment, None);
+    Ok(())
+}
+
+/// Seed 640040664. Neither the volume nor a witness has the detach: see `journal/bugs/recovery-undoes-a-detach.md`.
+#[test]
+fn still_open_a_restored_registry_undoes_a_detach_that_the_disks_hosts_have_missed() -> Verdict {
+    let (mut world, others @ [_, detacher]) = disk_at_rest(1)?;
+    world.snapshot_registry();
+    world.require(detacher, DETACH)?;
+    others.into_iter().for_each(|it| world.inject(Fault::Down(it)));
+    world.inject(Fault::RegistryRestored);
+    world.lift(Fault::ShutDown(OWNER));
+    world.run_for(secs(10))?;
+    let broken = try_at(&mut world, OWNER, Ask::Write(0..8)).expect_err("the bug is fixed");
+    assert_eq!(broken.promise, Promise::OneOwner, "{broken}");
     Ok(())
 }
