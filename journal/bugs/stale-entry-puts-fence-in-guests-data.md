@@ -83,7 +83,8 @@ Cost: a disk's first login, and the first after its target has forgotten its res
 
 By reading, one race was left in `disk add`. It checked the entry, and then logged in to write the first superblock. If it was paused just there, while the disk was used and its LUN then lost its reservation, it wrote that superblock late.
 The disk would then stop as if its volume had gone back, or after a resize the write would land in its data. The trial of unmaps had the same gap. Both now check the entry once their session exists. A later owner's reservation stops that session, and a restart of the target ends it.
-Test: `a_disk_add_that_is_overtaken_by_an_owner…` in `crates/array/tests/iscsi_errors.rs`.
+Test: `a_disk_add_that_is_overtaken_by_an_owner…` in `crates/array/tests/iscsi_errors.rs`. It fails if the check comes before the login.
+A tester who held that login in a relay, on tgt, saw the old build overwrite the superblock, and after a resize the guest's data. The new one changed the LUN at none of 68 holds. LIO was not tried.
 
 These held, on tgt: `disk add` killed or paused as soon as its entry showed in etcd, with the disk attached and written meanwhile (four of ten runs caught it still running, so that window was only sampled);
 a disk that was removed before any attachment, and added at other sizes; and a resized disk after a plain loss of etcd, which needed no `--size`.

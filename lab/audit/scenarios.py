@@ -50,7 +50,7 @@ SCENARIOS = {
                            "stale requests, move: migration, move: migration aborted", cluster={"hosts": 5}),
     "lost-flash": Scenario([*LOSSES, second_loss_after_repair, host_retired], "fault: flash wiped", cluster={"hosts": 5}),
     "etcd-lost": Scenario([etcd_lost, etcd_restored, etcd_mislaid, etcd_and_a_host_lost, migrations_amid_outages], "fault: etcd emptied, fault: etcd restored"),
-    "services": Scenario([etcd_or_array_away, etcd_or_array_away, outages, detached, detached_without_waiting, refusals, invalid_requests], "move: detach", (drain,), ROOMY),
+    "services": Scenario([etcd_or_array_away, etcd_or_array_away, outages, detached, detached_without_waiting, refusals, invalid_requests], "move: detach, detaches that did not wait", (drain,), ROOMY),
     "beyond-repair": Scenario([volume_rolled_back, migrations], "fault: volume rolled back, disks that said lost", endings=(every_copy_destroyed,)),
 
     # Commands amid faults
