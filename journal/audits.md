@@ -40,6 +40,9 @@ A round that fails once has found a bug, even if it then passes.
 | 4ecd4627 | 513030000 | 10 | 10 | 0 | 1,584,432 | 285 | 18 | 40 | none |
 | f6d062d4 | 513040000 | 35 | 35 | 4 | 11,817,262 | 650 | 351 | 55 | none, but four clusters did not start |
 | f6d062d4 | 513040002 | 4 | 4 | 0 | 1,185,061 | 170 | 265 | 22 | none |
+| 7e7709e2 | 610000000 | 45 | 45 | 0 | 16,294,428 | 1,246 | 1,026 | 62 | none |
+| 6ed71b16 | 611000000 | 45 | 45 | 1 | 15,305,430 | 1,172 | 861 | 62 | none, but an episode's set-up failed, and C21 was not tried |
+| 0979a5b8 | 641000000 | 45 | 45 | 0 | 15,627,473 | 1,197 | 852 | 63 | none, but `san-power-cuts` was vacuous |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -387,3 +390,18 @@ That is 162,000, where 500,000 on the final code were the aim. Seeds from 441,16
 - **`make storms`** did not finish at 11646bb9. Five of its runs were killed when the machine ran out of memory, those of debt and maintenance among them. The deaths of a host and of a rack met their goals. The recorded files are still those of 549be333.
 - A first `make paths`, a second `make flood`, an earlier run of Ceph's scenarios and one `.ci/run` were stopped unfinished, to make room. None had failed.
 - `make restarts` and Ceph's timed migrations were not repeated.
+
+## The seeds after the fixes for 0.4
+
+| commit | fresh seeds | requests | faults | broken |
+| --- | --- | ---: | ---: | --- |
+| 7e7709e2 | 610,000,000 to 610,002,999 | | | none |
+| e4e44822 | 620,000,000 to 620,011,999 | | | none |
+| d38d1624 | 630,000,000 to 630,005,999 | | | six, all of them in format 1 |
+| 0979a5b8 | 640,000,000 to 640,099,999 | 72,114,307 | 2,886,025 | [640040664](bugs/recovery-undoes-a-detach.md#what-is-left) and [640086822](bugs/volume-goes-back-unnoticed.md#a-roll-back-in-mid-resize) |
+| ab6db645 | 642,000,000 to 642,099,999 | 73,901,963 | 2,887,106 | [642000697, 642014331, 642049371 and 642066764](bugs/recovery-undoes-a-detach.md#what-is-left) |
+
+Two seeds that testers had found were traced to a volume that slipped back over a write-through in format 1, which has no counter. The six at d38d1624 were not traced, and pass now that the simulator leaves that fault out.
+It first left out every slip in format 1. A second reader found that too wide, so it now does so only after a durable write.
+
+A run from 631,000,000 was stopped unfinished, and gave no result. Testers used seeds from 604,000,000 to 617,999,999. Those from 644,000,000 on are unused.

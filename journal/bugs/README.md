@@ -70,7 +70,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [missing-fence-confirms-restored-entry.md](missing-fence-confirms-restored-entry.md): A LUN that showed no fence passed for one that bore a restored entry out.
 - [recovery-misses-resized-journal.md](recovery-misses-resized-journal.md): A recovery could not open a disk whose resize only its volume knew of.
 - [cut-off-add-writes-in-a-larger-disk.md](cut-off-add-writes-in-a-larger-disk.md): A `disk add` that was cut off left a sector in a larger disk's data.
-- [recovery-undoes-a-detach.md](recovery-undoes-a-detach.md): A recovery brought back an attachment that had been detached. **A restored etcd still can.**
+- [recovery-undoes-a-detach.md](recovery-undoes-a-detach.md): A recovery brought back an attachment that had been detached. **It is still open for a disk at rest.**
 - [refused-add-writes-in-another-disk.md](refused-add-writes-in-another-disk.md): A refused `disk add` left a sector in another disk's data.
 - [release-believes-restored-etcd.md](release-believes-restored-etcd.md): `disk checkpoint --release` believed a restored etcd.
 - [release-forgets-removed-disk.md](release-forgets-removed-disk.md): `--release` vouched for a checkpoint of a disk that had been removed and added again.
@@ -108,7 +108,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [unseen-history-shares-positions.md](unseen-history-shares-positions.md): Flash that had missed a recovery had records where the log went on.
 - [unanswered-write-takes-effect-twice.md](unanswered-write-takes-effect-twice.md): A guest saw an unanswered write take effect twice. **A second client still can, after an NBD write or a migration.**
 - [unfenced-handover-forks-history.md](unfenced-handover-forks-history.md): An epoch that its volume did not know was opened twice.
-- [volume-goes-back-unnoticed.md](volume-goes-back-unnoticed.md): A volume that goes back by little, or under its sessions, is not noticed. **Two narrower cases are open.**
+- [volume-goes-back-unnoticed.md](volume-goes-back-unnoticed.md): A volume that goes back by little, or under its sessions, is not noticed. **Three narrower cases are open.**
 - [write-spans-accepted-loss.md](write-spans-accepted-loss.md): A write that spans an accepted loss is acknowledged without its first parts.
 
 ## Hangs, crashes and guests that lose their disks

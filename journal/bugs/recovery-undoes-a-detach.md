@@ -41,3 +41,6 @@ No evidence that its takeover meets knows of the detach, so it serves the old gu
 
 A fence alone would not close it: the restored host's next claim has the same epoch as the detach. The fix to try is to drop the short cut for a disk at rest, unless every holder's ledger has recorded the detach. The detach would then claim the disk,
 write the superblock and close it, as it does for a dirty one. That makes it wait for the array and for one witness, and a repeated command and `--no-wait` must wait for the same. It has not been built.
+
+Four of 100,000 seeds at ab6db645 have the same root, a detach of a disk at rest that the volume never saw. 642014331 is the case above. In 642000697 and 642049371, etcd was restored or emptied and the flash of the hosts that knew was wiped.
+In 642066764, etcd was emptied and the recovery brought the attachment back. Why the ledger of the host that made that detach did not prevent it was not looked into.

@@ -147,3 +147,8 @@ at one instant, and while it has restored a block and not yet the superblock, ev
 block, kept off the volume, could show those. The test is `still_open_a_miss_is_wrong_for_a_second_after_a_rollback_under_its_session`.
 
 A sector that the array refuses to write or cannot read is no evidence either. The first raises `TandemStampsRefused`. The counter is written only once the upgrade to format 2 is committed.
+
+## A roll-back in mid-resize
+
+Seed 640086822, at 0979a5b8 and ab6db645, broke `LatestRead` on a simulated RBD image. The image went back by 80 ms, to before a resize had zeroed the new space. The entry already had the new size, and no stamp had been written since the zeros.
+The guest then read what had lain past its disk. etcd was restored in the same run, and whether that is needed is not known. The fix to try is a stamp after the zeros and before the entry grows. It has no story yet.
