@@ -43,6 +43,7 @@ A round that fails once has found a bug, even if it then passes.
 | 7e7709e2 | 610000000 | 45 | 45 | 0 | 16,294,428 | 1,246 | 1,026 | 62 | none |
 | 6ed71b16 | 611000000 | 45 | 45 | 1 | 15,305,430 | 1,172 | 861 | 62 | none, but an episode's set-up failed, and C21 was not tried |
 | 0979a5b8 | 641000000 | 45 | 45 | 0 | 15,627,473 | 1,197 | 852 | 63 | none, but `san-power-cuts` was vacuous |
+| ab6db645 | 643000000 | 45 | 45 | 0 | 15,734,763 | 1,258 | 773 | 63 | none |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
