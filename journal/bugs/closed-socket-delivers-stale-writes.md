@@ -116,3 +116,8 @@ These held, with one initiator name for all hosts:
 - `disk vouch` for a host that had been retired and deleted from the config file.
 
 By reading, the list cannot grow while a portal is down: it has one item for each host, initiator name and lost portal. No test yet has a host hold the reservation in its third session.
+
+## A refusal that was not needed
+
+`.ci/run` failed at b4d2be83, in `a_former_owner_stays_listed_for_a_portal_that_is_taken_away`, which had passed in two earlier runs. Just after the portal came back, the target closed a connection of `disk remove`, which then refused.
+The likely cause is a host that was ending the same sessions, under the same names. That was not proved. The command now tries again for a second. The test is unchanged, and none forces that race.

@@ -123,6 +123,25 @@ pub(super) async fn end_all(
     result
 }
 
+/// [`end_all`] for a command. A host may be ending the same sessions, and its login then ends one of
+/// ours. So a connection that is lost within the first second is tried again.
+pub(super) async fn end_all_beside_hosts(
+    host: HostId,
+    initiator: &str,
+    lun: &Lun,
+    lost_portal: Option<&str>,
+) -> Result<(), Fault> {
+    let began = tokio::time::Instant::now();
+    loop {
+        match end_all(host, initiator, lun, lost_portal).await {
+            Err(Fault::Lost(_)) if began.elapsed().as_secs() < 1 => {
+                tokio::time::sleep(std::time::Duration::from_millis(150)).await;
+            }
+            result => return result,
+        }
+    }
+}
+
 /// On LIO such a login inherits the host's reservation, so it sends no command.
 async fn end_at(names: &[SessionName; 3], lun: &Lun, portal: &str) -> Result<(), Fault> {
     let log_in = async |name| {

@@ -104,8 +104,9 @@ impl Backend for Lun {
         lost_portal: Option<&str>,
     ) -> Result<(), AdminError> {
         let (initiator, portal) = (initiator.to_owned(), lost_portal.map(str::to_owned));
-        let end =
-            async move |lun: &Self| ending::end_all(host, &initiator, lun, portal.as_deref()).await;
+        let end = async move |lun: &Self| {
+            ending::end_all_beside_hosts(host, &initiator, lun, portal.as_deref()).await
+        };
         probe::on_own_thread(self.clone(), end).await
     }
 
