@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{FlashId, HostId};
 use tandem_protocol::{Release, Tuning, domain_key};
 use tandem_registry::{HostRecord, Registry};
-use tandem_runtime::{FlashSettings, Polling};
+use tandem_runtime::{FlashSettings, Polling, StandIn};
 use tandem_tls::{Credentials, Role, TlsError};
 
 use crate::units::{deserialize_size, time};
@@ -116,6 +116,12 @@ pub struct HostSection {
     // default; journal/event-loop.md says how the wait is kept.
     #[serde(default, with = "time")]
     pub flash_latency: Duration,
+    /// For benchmarks: a kernel thread makes a file in RAM play a drive, whose reads take 80 µs. Write
+    /// `{ core = 5 }` to give the thread a core, or else `{}`.
+    // Off by default. It gains no speed: it lets a benchmark run io_uring with direct I/O, as real
+    // drives do. It is off because it burns a core, and refuses real flash. `tandem-lab local up
+    // --flash-io polled` sets it. See journal/measuring.md.
+    pub flash_stand_in: Option<StandIn>,
     /// The folder for its disks' NBD and vhost-user sockets.
     #[serde(default = "default_socket_dir")]
     pub socket_dir: PathBuf,
@@ -154,6 +160,7 @@ impl HostSection {
             sector_bytes: self.flash_sector_size,
             may_be_in_memory: config.array.is_some(),
             latency: self.flash_latency,
+            stand_in: self.flash_stand_in,
         }
     }
 

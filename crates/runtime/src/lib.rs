@@ -30,7 +30,7 @@ pub use handle::{Handle, RegistryCall, Stopped, Trace};
 pub use latency::Latencies;
 pub use pacing::scheduler::ask_for_short_slices;
 pub use runtime::{Error, Runtime};
-pub use settings::{FlashSettings, Polling, Settings};
+pub use settings::{FlashSettings, Polling, Settings, StandIn};
 pub use tandem_tls::Credentials;
 
 /// From the operating system, because two runs or two devices must never share a number.

@@ -377,7 +377,11 @@ fn open_flash(settings: &Settings) -> Result<OpenedFlash, FlashError> {
     deadline::run_with_probe(OPEN_STEP_LIMIT, probe, notify, move |progress| {
         let medium = Medium::open(host, &flash, progress)?;
         let watch = Watch::new(&medium, &flash.path)?;
-        let (superblock, drive) = (medium.superblock, Drive::new(medium)?);
+        let superblock = medium.superblock;
+        let drive = match flash.stand_in {
+            Some(stand_in) => Drive::stand_in(medium, stand_in)?,
+            None => Drive::new(medium)?,
+        };
         let read = |offset, len| drive.read_now(offset, len);
         let ledger = LedgerImage::read(superblock.geometry, progress, read)?;
         Ok((superblock, ledger, drive, Some(watch)))

@@ -48,6 +48,23 @@ pub struct FlashSettings {
     pub may_be_in_memory: bool,
     /// The least time that any operation takes, to make a file in memory behave like flash.
     pub latency: Duration,
+    /// Makes a file in memory play a drive. Otherwise such a file is mapped.
+    pub stand_in: Option<StandIn>,
+}
+
+/// A kernel thread that plays a drive, so that benchmarks run the code that real drives use.
+///
+/// The thread polls every io_uring of the host, and copies to and from a file in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StandIn {
+    /// The core that the thread has to itself, if any.
+    pub core: Option<u32>,
+}
+
+impl StandIn {
+    /// The least time that a read takes. A drive writes to its RAM, but reads from its NAND.
+    pub const READ_LATENCY: Duration = Duration::from_micros(80);
 }
 
 /// How the event loop waits. Waking a sleeping core takes tens of microseconds.

@@ -29,6 +29,7 @@ impl Daemon {
             sector_bytes: 512,
             may_be_in_memory: true,
             latency: Duration::from_micros(200),
+            stand_in: None,
         };
         let settings = Settings {
             name: "h1".parse().expect("a host name"),

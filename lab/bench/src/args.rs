@@ -6,7 +6,9 @@ use std::time::Duration;
 use clap::{ValueEnum, value_parser};
 use tandem_admin::units::{parse_duration, parse_size};
 use tandem_cluster::cores;
+use tandem_cluster::local::FlashIo;
 
+use crate::plan::is_in_memory;
 use crate::scenario::Scenario;
 use crate::subject::Subject;
 use crate::subject::floor::Flash;
@@ -152,6 +154,9 @@ pub struct Build {
     /// Each host's own cores, or 0 to share them all [default: 4, if the machine has enough]
     #[arg(long, value_name = "N")]
     pub(crate) cores: Option<usize>,
+    /// How hosts reach flash in memory. Polled takes one more core for each [default: polled]
+    #[arg(long, value_enum)]
+    pub(crate) flash_io: Option<FlashIo>,
     /// Keep every core busy that the hosts, the load and the array do not use
     #[arg(long)]
     pub(crate) busy: bool,
@@ -194,6 +199,7 @@ impl Build {
             binary: self.binary.or(common.binary),
             front_end: self.front_end.or(common.front_end),
             cores: self.cores.or(common.cores),
+            flash_io: self.flash_io.or(common.flash_io),
             busy: self.busy || common.busy,
             loop_device: self.loop_device || common.loop_device,
             on_ceph: self.on_ceph || common.on_ceph,
@@ -223,6 +229,14 @@ pub enum Fault {
 impl Args {
     pub(crate) fn flash_dir(&self) -> &Path {
         self.flash_dir.as_ref().unwrap_or(&self.dir)
+    }
+
+    /// A loop device or a real disk needs no stand-in.
+    pub(crate) fn flash_io(&self) -> FlashIo {
+        match self.build.loop_device || !is_in_memory(self.flash_dir()) {
+            true => FlashIo::Mapped,
+            false => self.build.flash_io.unwrap_or(FlashIo::Polled),
+        }
     }
 
     pub(crate) fn front_end(&self) -> FrontEnd {

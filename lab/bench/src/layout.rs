@@ -3,6 +3,8 @@
 //! ```text
 //! | the array, etcd and the script | the generator's threads | unused | h1 | h2 | h3 |
 //! ```
+//!
+//! A host's stand-in for a drive has the core before that host's own.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,6 +12,7 @@ use std::thread::JoinHandle;
 
 use anyhow::{Result, ensure};
 use tandem_cluster::cores::{self, Allotment};
+use tandem_cluster::local::FlashIo;
 
 use crate::load::Threads;
 
@@ -32,10 +35,11 @@ impl Layout {
         machine: &[usize],
         hosts: usize,
         host_cores: Option<usize>,
+        flash_io: FlashIo,
         generator_threads: usize,
     ) -> Result<Self> {
         // The generator and the services need one each.
-        let fits = |each| hosts * each + 2 <= machine.len();
+        let fits = |each| hosts * (each + flash_io.cores_per_host()) + 2 <= machine.len();
         let each = match host_cores {
             None if fits(DEFAULT_HOST_CORES) => DEFAULT_HOST_CORES,
             None | Some(0) => return Ok(Self::shared(machine, hosts, generator_threads)),
@@ -43,10 +47,11 @@ impl Layout {
         };
         ensure!(
             fits(each),
-            "{hosts} hosts of {each} cores leave too few of {} for the load: lower --cores or --hosts",
+            "{hosts} hosts of {each} cores, and {} for flash, leave too few of {} for the load: lower --cores or --hosts",
+            flash_io.cores_per_host(),
             machine.len()
         );
-        let Allotment { hosts, rest } = Allotment::new(machine, hosts, each)?;
+        let Allotment { hosts, rest, .. } = Allotment::new(machine, hosts, each, flash_io)?;
         let (services, rest) = rest.split_at(SERVICE_CORES.min(rest.len() - 1));
         let (generator, unused) = rest.split_at(generator_threads.min(rest.len()));
         let cores = generator.iter().map(|core| vec![*core]).collect();
@@ -111,7 +116,7 @@ mod tests {
     use super::*;
 
     fn layout(machine: usize, host_cores: Option<usize>) -> Result<Layout> {
-        Layout::new(&Vec::from_iter(0..machine), 3, host_cores, 3)
+        Layout::new(&Vec::from_iter(0..machine), 3, host_cores, FlashIo::Mapped, 3)
     }
 
     #[test]

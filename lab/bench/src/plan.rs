@@ -322,7 +322,7 @@ impl<'a> Plan<'a> {
         let threads = self.args.threads.unwrap_or_else(|| self.generator_threads()).max(1);
         // Whatever serves URIs has not been told to keep off the generator's cores.
         let cores = self.args.build.cores.or((!self.args.uris.is_empty()).then_some(0));
-        Layout::new(self.args.machine_cores(), self.hosts, cores, threads)
+        Layout::new(self.args.machine_cores(), self.hosts, cores, self.args.flash_io(), threads)
     }
 
     /// One for each owner, or as many as keep each mostly idle: a burst queues in a thread long

@@ -5,6 +5,8 @@ use rustix::io::Errno;
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
+use crate::local::FlashIo;
+
 /// The cores that this thread may use.
 pub fn allowed() -> Result<Vec<usize>> {
     Ok(list(&sched_getaffinity(None)?))
@@ -35,19 +37,25 @@ pub fn confine_process(pid: u32, cores: &[usize]) -> Result<()> {
 pub struct Allotment {
     /// Each host's cores.
     pub hosts: Vec<Vec<usize>>,
+    /// The core of each host's stand-in for a drive, if hosts have them.
+    pub stand_ins: Vec<usize>,
     /// The lowest cores, where the machine's own work tends to run. There may be none.
     pub rest: Vec<usize>,
 }
 
 impl Allotment {
-    /// Gives each host `each` of `cores`.
-    pub fn new(cores: &[usize], hosts: usize, each: usize) -> Result<Self> {
+    /// Gives each host `each` of `cores`, and one more if its flash is polled.
+    pub fn new(cores: &[usize], hosts: usize, each: usize, flash_io: FlashIo) -> Result<Self> {
+        let extra = flash_io.cores_per_host();
+        let each = each + extra;
         let spare = cores.len().checked_sub(hosts * each).with_context(|| {
             let (needed, found) = (hosts * each, cores.len());
             format!("{hosts} hosts need {needed} cores, and there are {found}: lower --cores")
         })?;
         let (rest, given) = cores.split_at(spare);
-        Ok(Self { hosts: given.chunks(each).map(Into::into).collect(), rest: rest.into() })
+        let (stand_ins, hosts): (Vec<_>, _) =
+            given.chunks(each).map(|own| (&own[..extra], own[extra..].to_vec())).unzip();
+        Ok(Self { hosts, stand_ins: stand_ins.concat(), rest: rest.into() })
     }
 }
 
@@ -83,9 +91,16 @@ mod tests {
 
     #[test]
     fn hosts_get_the_highest_cores_and_share_none() {
-        let Allotment { hosts, rest } = Allotment::new(&[0, 1, 4, 5, 9], 2, 2).unwrap();
-        assert_eq!((hosts, rest), (vec![vec![1, 4], vec![5, 9]], vec![0]));
-        assert!(Allotment::new(&[0, 1, 2], 2, 2).is_err());
+        let allot = |each, flash_io| {
+            let it = Allotment::new(&[0, 1, 4, 5, 9], 2, each, flash_io).ok()?;
+            Some((it.hosts, it.stand_ins, it.rest))
+        };
+        assert_eq!(
+            allot(2, FlashIo::Mapped),
+            Some((vec![vec![1, 4], vec![5, 9]], vec![], vec![0]))
+        );
+        assert_eq!(allot(1, FlashIo::Polled), Some((vec![vec![4], vec![9]], vec![1, 5], vec![0])));
+        assert_eq!([allot(3, FlashIo::Mapped), allot(2, FlashIo::Polled)], [None, None]);
     }
 
     #[test]

@@ -16,7 +16,14 @@ fn bench(dir: &tempfile::TempDir, args: &str) -> Command {
 
 /// Also checks that every run completed writes without errors, and left nothing behind.
 fn runs(args: &str) -> Vec<Value> {
-    let dir = tempfile::tempdir().unwrap();
+    runs_in(tempfile::tempdir().unwrap(), args)
+}
+
+fn in_memory() -> tempfile::TempDir {
+    tempfile::tempdir_in("/dev/shm").unwrap()
+}
+
+fn runs_in(dir: tempfile::TempDir, args: &str) -> Vec<Value> {
     let outcome: Value = serde_json::from_str(&run_tool(&mut bench(&dir, args)).unwrap()).unwrap();
     assert_eq!(std::fs::read_dir(&dir).unwrap().count(), 0);
     let runs = outcome["runs"].as_array().unwrap().clone();
@@ -70,6 +77,14 @@ fn on_loop_devices_tandem_and_the_floor_both_use_io_uring_and_direct_io() {
     let runs = runs(&format!("{SMALL} --hosts 2 --loop-device --dirty 0"));
     let paths: Vec<_> = runs.iter().map(|run| &run["conditions"]["flash_reached_by"]).collect();
     assert_eq!(paths, ["io_uring, direct"; 2]);
+}
+
+#[test]
+fn flash_in_memory_is_reached_as_a_drive_is_unless_it_is_to_be_mapped() {
+    let args = format!("{SMALL} --hosts 2 --subjects tandem,mapped=--flash-io=mapped --dirty 0");
+    let runs = runs_in(in_memory(), &args);
+    let paths: Vec<_> = runs.iter().map(|run| &run["conditions"]["flash_reached_by"]).collect();
+    assert_eq!(paths, ["io_uring, direct, polled stand-in", "mapped memory"]);
 }
 
 #[test]

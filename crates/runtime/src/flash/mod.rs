@@ -75,6 +75,7 @@ impl Queue {
 pub struct Flash {
     device: Box<dyn Device>,
     latency: Duration,
+    read_latency: Duration,
     /// By [`Class`].
     queues: [Queue; 4],
     submitted: bool,
@@ -95,7 +96,18 @@ impl Flash {
                 .map(Queue::new);
         let (started, finished) = Default::default();
         let known_bad = BTreeSet::new();
-        Self { device, latency, queues, submitted: true, started, finished, failures: 0, known_bad }
+        let read_latency = latency.max(device.injected_read_latency());
+        Self {
+            device,
+            latency,
+            read_latency,
+            queues,
+            submitted: true,
+            started,
+            finished,
+            failures: 0,
+            known_bad,
+        }
     }
 
     /// Fails the reads of these sectors without asking the device, which may take seconds over each.
@@ -185,9 +197,11 @@ impl Flash {
             started_bytes += len.max(OPERATION_BYTES);
             queue.in_flight_bytes += len.max(OPERATION_BYTES);
             self.started.push(op);
-            let ticket = Ticket { op, class, len, due: clock::now() + self.latency };
+            let is_read = matches!(request, FlashOp::Read { .. });
+            let latency = if is_read { self.read_latency } else { self.latency };
+            let ticket = Ticket { op, class, len, due: clock::now() + latency };
             let extent = request.extent();
-            if !matches!(request, FlashOp::Read { .. }) {
+            if !is_read {
                 self.known_bad.extract_if(extent, |_| true).for_each(drop);
             } else if self.known_bad.range(extent).next().is_some() {
                 queue.in_flight_bytes -= len.max(OPERATION_BYTES);

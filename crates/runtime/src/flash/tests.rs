@@ -35,6 +35,7 @@ impl Scratch {
             sector_bytes: 512,
             may_be_in_memory: true,
             latency,
+            stand_in: None,
         };
         Self { settings, _dir: dir }
     }

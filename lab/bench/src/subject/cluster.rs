@@ -4,15 +4,16 @@ use std::collections::HashMap;
 use std::fs::DirEntry;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tandem_admin::Config;
 use tandem_cluster::harness::{Attachment, Cluster, DiskView, TIMEOUT};
+use tandem_cluster::local::FlashIo;
 use tandem_cluster::roster::Roster;
 use tandem_guest::{Address, Client, Prepared};
 use tandem_registry::Registry;
 use tandem_tls::{Credentials, Role};
 
-use super::usage::Server;
+use super::usage::{Server, stand_in_thread};
 use crate::args::FrontEnd;
 use crate::layout::Layout;
 use crate::plan::Plan;
@@ -35,6 +36,11 @@ pub fn start(plan: &Plan, layout: &Layout) -> Result<(Cluster, bool)> {
         true => builder.flash_on_loop_devices(plan.flash_bytes()),
         false => builder.flash_size(&plan.flash_bytes().to_string()),
     };
+    if args.flash_io() == FlashIo::Polled {
+        let is_known = builder.knows_flag("--flash-io")?;
+        ensure!(is_known, "this build has no stand-in for a drive: pass --flash-io mapped");
+        builder = builder.args(["--flash-io=polled"]);
+    }
     if build.link.is_some() {
         builder = builder.netns();
     }
@@ -75,7 +81,8 @@ pub fn flash_path(cluster: &Cluster) -> Result<String> {
     let direct =
         std::fs::read_dir(process.join("fd"))?.flatten().filter_map(is_direct).any(|it| it);
     let calls = if maps.contains("[io_uring]") { "io_uring" } else { "pwrite" };
-    Ok(format!("{calls}, {}", if direct { "direct" } else { "buffered" }))
+    let polled = stand_in_thread(&process).map_or("", |_| ", polled stand-in");
+    Ok(format!("{calls}, {}{polled}", if direct { "direct" } else { "buffered" }))
 }
 
 /// The flash that a host has filled, with records that are needed or with clean data.

@@ -1,5 +1,6 @@
 //! What the servers cost, from `/proc`.
 
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -60,8 +61,21 @@ impl Meter {
     }
 }
 
+/// The folder of the kernel thread that plays a process's drive, if it has one.
+pub fn stand_in_thread(process: &Path) -> Option<PathBuf> {
+    let mut threads = std::fs::read_dir(process.join("task")).ok()?.flatten().map(|it| it.path());
+    threads.find(|it| std::fs::read(it.join("comm")).is_ok_and(|name| name.starts_with(b"iou-sqp")))
+}
+
+/// Leaves out the stand-in for a drive, whose work a real drive does by itself.
 fn cpu_seconds(pid: u32) -> Option<f64> {
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let process = PathBuf::from(format!("/proc/{pid}"));
+    let stand_in = stand_in_thread(&process).and_then(|thread| seconds_run(&thread));
+    Some(seconds_run(&process)? - stand_in.unwrap_or(0.0))
+}
+
+fn seconds_run(process_or_thread: &Path) -> Option<f64> {
+    let stat = std::fs::read_to_string(process_or_thread.join("stat")).ok()?;
     let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
     let ticks: Option<u64> = user_and_system.map(|field| field.parse::<u64>().ok()).sum();
     Some(ticks? as f64 / rustix::param::clock_ticks_per_second() as f64)

@@ -13,7 +13,7 @@ use toml::{Table, Value};
 use super::dir::{ClusterDir, replace};
 use super::network::Network;
 use super::service::{ADMIN_PORT, ARRAY_PORT, ETCD_PORT, PEER_PORT};
-use super::{Service, Shape};
+use super::{FlashIo, Service, Shape};
 use crate::cores::{self, Allotment};
 
 /// Writes a new config. Whatever `shape` leaves open keeps the config's own default.
@@ -26,8 +26,10 @@ pub(super) fn write(dir: &ClusterDir, shape: &Shape, network: Network) -> Result
     set(&mut config, &["array", "write_early"], true)?;
     set_given(&mut config, &["array", "iops"], shape.array_iops)?;
     set_given(&mut config, &["array", "latency"], shape.array_latency.map(time))?;
-    let allot = |each: u16| Allotment::new(&cores::allowed()?, shape.hosts().into(), each.into());
-    let mut cores = shape.cores.map(allot).transpose()?.into_iter().flat_map(|it| it.hosts);
+    let flash_io = shape.flash_io.unwrap_or_default();
+    let allot =
+        |each: u16| Allotment::new(&cores::allowed()?, shape.hosts().into(), each.into(), flash_io);
+    let cores = shape.cores.map(allot).transpose()?;
     for number in 1..=shape.hosts() {
         let service = Service::Host(number);
         let mut host = Table::new();
@@ -37,7 +39,13 @@ pub(super) fn write(dir: &ClusterDir, shape: &Shape, network: Network) -> Result
         set(&mut host, &["socket_dir"], dir.sockets(service))?;
         set_given(&mut host, &["flash_sector_size"], shape.flash_sector)?;
         set_given(&mut host, &["polling"], shape.polling.as_ref())?;
-        set_given(&mut host, &["cores"], cores.next())?;
+        let place = usize::from(number - 1);
+        set_given(&mut host, &["cores"], cores.as_ref().map(|it| &it.hosts[place]))?;
+        if flash_io == FlashIo::Polled {
+            set(&mut host, &["flash_stand_in"], Table::new())?;
+            let core = cores.as_ref().map(|it| it.stand_ins[place]);
+            set_given(&mut host, &["flash_stand_in", "core"], core)?;
+        }
         let rack = shape.racks.map(|racks| format!("rack{}", (number - 1) % racks + 1));
         set_given(&mut host, &["domain"], rack)?;
         set(&mut config, &["hosts", &service.to_string()], host)?;

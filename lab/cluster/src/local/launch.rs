@@ -76,7 +76,10 @@ pub(super) fn launch(
 /// etcd and the array have to share the hosts' cores.
 fn cores_left_by_hosts(dir: &ClusterDir) -> Result<Option<String>> {
     let hosts = Config::load(&dir.config())?.hosts;
-    let is_left = |core: &usize| hosts.values().all(|host| !host.cores.contains(core));
+    let stand_ins = hosts.values().filter_map(|host| Some(host.flash_stand_in?.core? as usize));
+    let taken: Vec<_> =
+        hosts.values().flat_map(|host| host.cores.clone()).chain(stand_ins).collect();
+    let is_left = |core: &usize| !taken.contains(core);
     let left = cores::allowed()?.into_iter().filter(is_left).map(|core| core.to_string());
     Ok(left.reduce(|list, core| list + "," + &core))
 }

@@ -25,6 +25,7 @@ use serde::Serialize;
 
 use self::dir::ClusterDir;
 use self::service::Service;
+pub use self::shape::FlashIo;
 use self::shape::Shape;
 use crate::roster::Roster;
 

@@ -10,6 +10,24 @@ use super::Service;
 /// A bridge has 1,024 ports.
 const MAX_HOSTS: i64 = 1000;
 
+/// How hosts reach flash that is a file in memory.
+#[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FlashIo {
+    /// As they reach a drive, by io_uring with direct I/O. A kernel thread plays each host's drive
+    Polled,
+    /// By mapping it, which is cheap enough for many hosts
+    #[default]
+    Mapped,
+}
+
+impl FlashIo {
+    /// The cores that a host's flash takes, beside the host's own.
+    pub fn cores_per_host(self) -> usize {
+        usize::from(self == Self::Polled)
+    }
+}
+
 #[derive(clap::Args, Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Shape {
     /// How many hosts [default: 3]
@@ -21,6 +39,10 @@ pub(super) struct Shape {
     /// The wait injected into every flash operation [default: 20us]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     flash_latency: Option<Duration>,
+    /// How hosts reach flash in memory. With --cores, polled takes one more for each host
+    /// [default: mapped]
+    #[arg(long, value_enum)]
+    pub flash_io: Option<FlashIo>,
     /// The flash's sector, 512 or 4K
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub flash_sector: Option<u64>,
@@ -81,6 +103,7 @@ impl Shape {
             hosts: self.hosts.or(earlier.hosts),
             flash_size: self.flash_size.or(earlier.flash_size),
             flash_latency: self.flash_latency.or(earlier.flash_latency),
+            flash_io: self.flash_io.or(earlier.flash_io),
             flash_sector: self.flash_sector.or(earlier.flash_sector),
             array_iops: self.array_iops.or(earlier.array_iops),
             array_latency: self.array_latency.or(earlier.array_latency),

@@ -13,13 +13,14 @@ use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 pub use inline::Inline;
 pub use memory_file::MemoryFile;
 use mio::{Registry, Token};
 pub use missing::Missing;
-pub use ring::{Ring, Syncs, check_io_uring};
+pub use ring::{Poller, Ring, Syncs, check_io_uring};
 use rustix::fs::{
     Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_getfl, fcntl_setfl, fstatfs, statx,
 };
@@ -29,6 +30,7 @@ pub use threads::Threads;
 
 use self::buffer::{Buffer, DIRECT_ALIGN};
 use super::{Class, FlashError, Medium, SEGMENTS_OFFSET};
+use crate::StandIn;
 use crate::bulk::HandOut;
 use crate::doorbell::Doorbell;
 
@@ -61,6 +63,11 @@ pub trait Device {
     /// The next finished operation. One that finishes while the loop sleeps wakes it. This may
     /// start more, which waits for [`Self::submit`].
     fn reap(&mut self) -> Option<Completion>;
+
+    /// How long a read must be held back, if this only plays a drive.
+    fn injected_read_latency(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// Opened flash, from which each data thread makes a [`Device`] of its own.
@@ -69,6 +76,12 @@ pub enum Drive {
     /// It could not be opened.
     Missing,
     Memory(MemoryFile),
+    /// A file in memory, and the thread that makes it play a drive.
+    StandIn {
+        file: Arc<File>,
+        sector_bytes: u64,
+        poller: Arc<Poller>,
+    },
     File {
         file: Arc<File>,
         sector_bytes: u64,
@@ -101,6 +114,25 @@ impl Drive {
         Ok(Self::File { file: Arc::new(file), sector_bytes, syncs, failed: FailedSyncs::default() })
     }
 
+    /// Reaches `medium`, which must be a file in memory, as if it were a drive.
+    pub fn stand_in(medium: Medium, stand_in: StandIn) -> io::Result<Self> {
+        let Medium { file, is_device, superblock } = medium;
+        if is_device || !super::format::is_in_memory(&file) {
+            return Err(io::Error::other("it is not a file in memory: remove flash_stand_in"));
+        }
+        // With NONBLOCK the polling thread makes each copy itself, and wakes no kernel worker.
+        let poller = fcntl_setfl(&file, fcntl_getfl(&file)? | OFlags::DIRECT | OFlags::NONBLOCK)
+            .map_err(io::Error::from)
+            .and_then(|()| Poller::start(stand_in.core))
+            .map_err(|error| {
+                io::Error::other(format!(
+                    "flash_stand_in needs Linux 6.6, io_uring and a core that exists: {error}"
+                ))
+            })?;
+        let sector_bytes = superblock.geometry.sector_bytes;
+        Ok(Self::StandIn { file: Arc::new(file), sector_bytes, poller: Arc::new(poller) })
+    }
+
     /// A device for the calling thread. Its completions ring `bell`, or show up in `registry` as
     /// `token`. The event needs no handling.
     pub fn device(
@@ -113,6 +145,9 @@ impl Drive {
         Ok(match self {
             Self::Missing => Box::new(Missing::default()),
             Self::Memory(file) => Box::new(Inline::new(file.clone(), hand_out)),
+            Self::StandIn { file, sector_bytes, poller } => {
+                Box::new(poller.ring(file.clone(), *sector_bytes, registry, token)?)
+            }
             Self::File { file, sector_bytes, syncs, failed } => {
                 match Ring::new(
                     file.clone(),
@@ -138,7 +173,9 @@ impl Drive {
         match self {
             Self::Missing => Err(io::Error::other("this run has no flash")),
             Self::Memory(file) => file.view().read(offset, len as usize, &mut buffer),
-            Self::File { file, .. } => buffer.read(file, offset, len as usize),
+            Self::File { file, .. } | Self::StandIn { file, .. } => {
+                buffer.read(file, offset, len as usize)
+            }
         }?;
         Ok(buffer.into_bytes())
     }

@@ -20,6 +20,7 @@ use tandem_protocol::FlashOp;
 use super::buffer::{Buffer, DIRECT_ALIGN, whole};
 use super::shared_sync::{FailedSyncs, Failures, SharedSync};
 use super::{Completion, Device, MAX_IN_FLIGHT, Ticket};
+use crate::StandIn;
 
 /// Writes that must be copied reuse their buffers up to this size, which a full batch has.
 const POOLED_BYTES: usize = 144 << 10;
@@ -28,6 +29,9 @@ const MAX_BUFFERS: usize = libc::UIO_MAXIOV as usize;
 const SYNC_KEY: u64 = u64::MAX;
 /// How long a ring that is dropped waits for its operations. A hung device never finishes them.
 const DROP_WAIT: Duration = Duration::from_secs(1);
+/// How long a [`Poller`] goes on polling with nothing to do, before it sleeps.
+const OWN_CORE_IDLE_MS: u32 = 500;
+const SHARED_CORE_IDLE_MS: u32 = 1;
 
 /// How writes become durable.
 #[derive(Clone, Copy)]
@@ -108,6 +112,36 @@ fn set_up() -> io::Result<IoUring> {
     Ok(ring)
 }
 
+/// The kernel thread of a [`StandIn`]. It lives as long as this ring, to which the others attach.
+pub struct Poller(IoUring);
+
+impl Poller {
+    pub fn start(core: Option<u32>) -> io::Result<Self> {
+        let mut builder = IoUring::builder();
+        // A drive needs no waking, so a thread with a core of its own polls through long pauses.
+        match core {
+            Some(core) => builder.setup_sqpoll(OWN_CORE_IDLE_MS).setup_sqpoll_cpu(core),
+            None => builder.setup_sqpoll(SHARED_CORE_IDLE_MS),
+        };
+        builder.build(1).map(Self)
+    }
+
+    /// A ring that this thread serves. See [`Ring::new`].
+    pub fn ring(
+        &self,
+        file: Arc<File>,
+        sector_bytes: u64,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Ring> {
+        // The thread goes by the longest idle time of its rings.
+        let ring = (IoUring::builder().setup_sqpoll(SHARED_CORE_IDLE_MS))
+            .setup_attach_wq(self.0.as_raw_fd())
+            .build(MAX_IN_FLIGHT as u32)?;
+        Ring::with(ring, file, sector_bytes, Syncs::Own, FailedSyncs::default(), registry, token)
+    }
+}
+
 impl Ring {
     /// Completions show up in `registry` as `token`. The event needs no handling.
     pub fn new(
@@ -118,7 +152,18 @@ impl Ring {
         registry: &Registry,
         token: Token,
     ) -> io::Result<Self> {
-        let ring = set_up()?;
+        Self::with(set_up()?, file, sector_bytes, syncs, failed, registry, token)
+    }
+
+    fn with(
+        ring: IoUring,
+        file: Arc<File>,
+        sector_bytes: u64,
+        syncs: Syncs,
+        failed: FailedSyncs,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
         if !ring.params().is_feature_rw_cur_pos() {
             return Err(io::Error::other("this kernel's io_uring has no plain read and write"));
         }
@@ -258,6 +303,10 @@ impl Device for Ring {
             unsafe { self.push(&sync.build().user_data(SYNC_KEY)) };
         }
         self.done.pop_front()
+    }
+
+    fn injected_read_latency(&self) -> Duration {
+        if self.ring.params().is_setup_sqpoll() { StandIn::READ_LATENCY } else { Duration::ZERO }
     }
 }
 
