@@ -38,5 +38,19 @@ Four stories in `lab/sim/tests/array_errors.rs` each hung before the fix: `a_wri
 
 Just after a migration, a write-through over logged data may wait for the one read and write that confirm the last frame, and may start a sweep early.
 
-By reading, two waits are left. If a migration's destination without mirrors finds the frame already gone, and its destage then meets a bad sector, it waits for ever, or until it is restarted.
-And a write-back disk with such a frame starts a write-through over the frame's data while it has mirrors, and loses all of them before the invalidation record commits. That write waits until a partner is back.
+## A migration's destination had the same deadlock
+
+This was found by reading, and then shown by `destage_does_not_wait_for_a_frame_that_only_destage_can_pass`. The destination has no mirrors, and finds the frame already gone, so it has no bytes to write again. Destage
+meets a bad sector and logs the block again. That record needs a frame, the frame needs the watermark, and the watermark needs the pass that is waiting for the record. The repair of the sector did not end it.
+
+Destage no longer logs a block again behind an inherited frame, unless mirrors can commit the record. The block stays due, and destage tries it again each second.
+
+That alone would have lost something: the frame was written again only for a record that waited, and destage now makes none. So the owner also tries while destage has failed writes.
+`destage_passes_an_unwritable_block_once_the_inherited_frame_can_be_written` holds that.
+
+Moving the tail back over the lost frame, as a restart does, was rejected. A swap that moves the journal's head past that frame may be on its way to etcd.
+
+## What is left
+
+Both waits end with their cause. While the frame is lost and a sector under its own data stays bad, writes that need the journal wait for that sector or for a mirror.
+And a write-back disk with such a frame may start a write-through over the frame's data, and lose all its mirrors before the invalidation record commits. That write waits until a partner is back.

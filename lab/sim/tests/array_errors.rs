@@ -531,6 +531,37 @@ fn a_write_that_needs_the_journal_has_destage_pass_a_lost_frame_at_once() -> Ver
     world.read_back(HEIR, DISK)
 }
 
+/// The disk migrates after the array has lost the frame, so its destination cannot write that again.
+/// Destage then meets a bad sector under the frame's own data.
+#[test]
+fn destage_does_not_wait_for_a_frame_that_only_destage_can_pass() -> Verdict {
+    let (mut world, destination) = (inherit_an_unwritable_frame()?, Node(2));
+    world.spoil_sector(DISK, 0, UNWRITABLE);
+    world.inject_for(Fault::ArrayPowerLoss, ms(10));
+    world.run_for(secs(1))?;
+    world.require(destination, Command::PrepareMigration(DISK))?;
+    world.require(destination, Command::FinishMigration(DISK))?;
+    let guest = world.connect(destination, DISK).expect("it has arrived");
+    let write = world.ask(guest, Ask::Write(4..6));
+    world.run_for(secs(5))?;
+    world.lift(UNWRITABLE);
+    assert!(world.succeeds(write, TIMEOUT)?);
+    world.read_back(destination, DISK)
+}
+
+/// The block can be logged again only once the frame has been written again, so that must still be tried.
+#[test]
+fn destage_passes_an_unwritable_block_once_the_inherited_frame_can_be_written() -> Verdict {
+    let mut world = inherit_an_unwritable_frame()?;
+    world.spoil_sector(DISK, 0, UNWRITABLE);
+    let watermark = world.entry(DISK).watermark;
+    world.command(HEIR, Command::Drain(DISK));
+    world.run_for(secs(20))?;
+    assert!(world.entry(DISK).watermark > watermark);
+    world.heal();
+    world.read_back(HEIR, DISK)
+}
+
 /// The heir logs a write-through that the old owner had begun, since it cannot write that either.
 #[test]
 fn nor_does_an_unfinished_write_through_keep_destage_from_passing_a_lost_frame() -> Verdict {
