@@ -30,3 +30,13 @@ On real processes, the problem showed for an expired checkpoint, stayed when a c
 One case is left. A job that releases a broken checkpoint while its disk is detached is told that it was released and had broken, but the entry does not record that. After the next attach the problem and the alert
 appear, and another job is refused until that release is repeated. The refusal names the job. A checkpoint is part of the log's state, which only an owner changes, and opening the disk for a release would write to a
 volume that is promised to be a plain image. So the manual says to repeat the release.
+
+## The release of a detached disk's checkpoint
+
+That case was closed later. Two ways were rejected. Opening the disk writes to its volume. Setting `released` without raising the log's version looks like a restored etcd to a host of 0.3.0, which
+compares all of the checkpoint.
+
+The release is now recorded outside the log's state, in the entry's `released_detached`, which has the checkpoint's id. The command swaps that in itself, so it needs no host. An id is random and is never used again, so the
+field cannot go stale. A recovery keeps it if any copy of the entry names the checkpoint that is kept. 0.3.0 keeps and ignores the field, so an owner of that release still asks for the release again.
+
+`a_release_while_the_disk_is_detached_lets_the_next_job_have_a_checkpoint` in `lab/sim/tests/checkpoints.rs` failed before the fix. The cost is one more swap in such a release.

@@ -149,7 +149,7 @@ pub struct CheckpointView {
 
 impl CheckpointView {
     fn of(entry: &Entry) -> Option<Self> {
-        let checkpoint = entry.checkpoint.filter(|it| !it.released)?;
+        let checkpoint = entry.unreleased_checkpoint()?;
         Some(Self {
             job: checkpoint.job.map(String::from),
             broken: checkpoint.broken.map(|why| why.to_string()),

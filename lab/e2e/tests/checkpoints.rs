@@ -318,3 +318,15 @@ fn a_release_fails_if_the_disk_was_removed_and_added_again_under_its_checkpoint(
     }
     Ok(())
 }
+
+#[test]
+fn a_release_while_the_disk_is_detached_need_not_be_repeated() -> Result<()> {
+    let cluster = builder().up()?;
+    open_disk(&cluster)?;
+    checkpoint(&cluster, &[])?;
+    cluster.run(&["disk", "detach", "vm", "--force"])?;
+    let release = ["disk", "checkpoint", "vm", "--job", "a", "--release"];
+    ensure!(cluster.refusal(&release)?.contains("it had broken"));
+    cluster.attach("vm", "h2")?;
+    cluster.run(&["disk", "checkpoint", "vm", "--job", "b"]).map(drop)
+}

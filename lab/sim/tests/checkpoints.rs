@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tandem_log::DiskId;
-use tandem_protocol::{Breakage, Command, DiskState, GuestError, Policy, Refusal};
+use tandem_protocol::{Breakage, Command, DiskState, GuestError, JobName, Policy, Refusal};
 use tandem_sim::{
     Ask, Fault, JOB, Layout, Node, TIMEOUT, Verdict, Weather, Workload, World, ms, secs, us,
 };
@@ -194,6 +194,24 @@ fn one_that_a_detach_broke_is_not_replaced_before_its_job_has_heard() -> Verdict
     assert_eq!(renewal, Err(Refusal::CheckpointBroken(Breakage::Drain)));
     assert_eq!(world.order(OWNER, RELEASE)?, Err(Refusal::ReleasedBroken(Breakage::Drain)));
     world.require(OWNER, checkpoint(false))
+}
+
+#[test]
+fn a_release_while_the_disk_is_detached_lets_the_next_job_have_a_checkpoint() -> Verdict {
+    for next in [OWNER, Node(3)] {
+        let mut world = scene()?;
+        world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+        world.run_for(secs(10))?;
+        let (log, broken) = (world.entry(DISK).log, Err(Refusal::ReleasedBroken(Breakage::Drain)));
+        assert_eq!(world.order(OWNER, RELEASE)?, broken);
+        assert_eq!(world.entry(DISK).log, log, "the release must not open the disk");
+
+        world.attach(next, DISK)?;
+        let job = JobName::new("next").expect("it is a valid name");
+        let make = Command::Checkpoint { disk: DISK, keep_for_seconds: 60, to_array: false, job };
+        assert!(world.order(next, make)?.is_ok());
+    }
+    Ok(())
 }
 
 #[test]

@@ -50,6 +50,12 @@ impl Operator {
             let id = disk.entry.checkpoint.map(|it| it.id);
             let Some(outcome) = disk.entry.outcome_of_release(job) else {
                 asked_for.set(id);
+                let mut released = disk.entry.clone();
+                if released.why_stopped().is_none() && released.release_if_detached(job) {
+                    // The next look at the entry shows whether the swap has landed.
+                    let swap = || self.registry.compare_and_swap(disk.revision, &released);
+                    return self.with_retries(swap).await.map(|_| Step::Wait);
+                }
                 return Ok(ask_the_owner(&disk.entry));
             };
             outcome.map_err(Error::Unusable)?;

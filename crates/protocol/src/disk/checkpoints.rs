@@ -61,6 +61,10 @@ pub async fn release(disk: &Rc<Disk>, job: Option<JobName>) -> Result<(), Refusa
         if let Some(outcome) = entry.outcome_of_release(job) {
             return outcome;
         }
+        if Entry::clone(&entry).release_if_detached(job) {
+            disk.update(|entry| Ok(id_in(entry) == id && entry.release_if_detached(job))).await?;
+            continue;
+        }
         let owner = owner(disk).await?;
         unless(owner.ended(), owner.release_checkpoint(id)).await;
     }

@@ -104,12 +104,6 @@ impl Checkpoint {
         self.broken.is_none() && !self.released
     }
 
-    /// Why no other may be made yet. Whoever relies on a checkpoint that broke must hear of that,
-    /// and not be given a later image in its place.
-    pub(crate) fn unreported_breakage(&self) -> Option<Breakage> {
-        self.broken.filter(|_| !self.released)
-    }
-
     /// Refuses any job but the one that it was made for.
     pub(crate) fn check_job(&self, job: Option<JobName>) -> Result<(), Refusal> {
         let named = |name| format!("--job {}", String::from(name));
@@ -138,16 +132,40 @@ impl Entry {
         self.checkpoint.filter(Checkpoint::is_held)
     }
 
-    /// Whether a checkpoint has broken, and waits for its job to release it. A disk that is not attached
-    /// could not record a release.
-    pub(crate) fn has_broken_checkpoint(&self) -> bool {
-        self.attachment.is_some()
-            && self.checkpoint.is_some_and(|it| it.unreported_breakage().is_some())
+    /// The last checkpoint, held or broken, until its job has released it.
+    pub fn unreleased_checkpoint(&self) -> Option<Checkpoint> {
+        self.checkpoint.filter(|it| !it.released && self.released_detached != Some(it.id))
     }
 
-    /// What a release by `job` comes to, unless an owner has yet to carry it out. A detached disk has
-    /// no owner to ask, and its checkpoint has broken. A release without a name is only for a checkpoint
-    /// without one.
+    /// Why no other may be made yet. Whoever relies on a checkpoint that broke must hear of that,
+    /// and not be given a later image in its place.
+    pub(crate) fn unreported_breakage(&self) -> Option<Breakage> {
+        self.unreleased_checkpoint()?.broken
+    }
+
+    /// Whether an attached disk's checkpoint has broken, and waits for its job to release it.
+    pub(crate) fn has_broken_checkpoint(&self) -> bool {
+        self.attachment.is_some() && self.unreported_breakage().is_some()
+    }
+
+    /// Releases the broken checkpoint of `job` if the disk is detached, and so has no owner to do that.
+    /// Returns whether it changed the entry.
+    pub fn release_if_detached(&mut self, job: Option<JobName>) -> bool {
+        let broken = self.unreleased_checkpoint().filter(|it| it.broken.is_some() && it.job == job);
+        let Some(broken) = broken.filter(|_| self.attachment.is_none()) else { return false };
+        self.released_detached = Some(broken.id);
+        true
+    }
+
+    /// In a recovery, keeps such a release of this entry's checkpoint if `other` has it.
+    pub(crate) fn keep_release(&mut self, other: &Self) {
+        if self.checkpoint.is_some_and(|it| other.released_detached == Some(it.id)) {
+            self.released_detached = other.released_detached;
+        }
+    }
+
+    /// What a release by `job` comes to, unless it has yet to be recorded. A release without a name is
+    /// only for a checkpoint without one.
     pub fn outcome_of_release(&self, job: Option<JobName>) -> Option<Result<(), Refusal>> {
         let Some(last) = self.checkpoint else {
             return Some(job.map(drop).ok_or(Refusal::JobNeeded));
@@ -155,7 +173,7 @@ impl Entry {
         if let Err(refusal) = last.check_job(job) {
             return Some(Err(refusal));
         }
-        let is_over = last.released || (self.attachment.is_none() && !last.is_held());
+        let is_over = self.unreleased_checkpoint().is_none();
         is_over.then(|| last.broken.map_or(Ok(()), |why| Err(Refusal::ReleasedBroken(why))))
     }
 

@@ -107,7 +107,7 @@ impl Owner {
         // One may be on its way into the entry, or out of it.
         let is_settled = || self.image().is_some() == self.entry().held_checkpoint().is_some();
         self.changed.until(is_settled).await;
-        if let Some(last) = self.entry().checkpoint.filter(|it| !it.released) {
+        if let Some(last) = self.entry().unreleased_checkpoint() {
             last.check_job(Some(job))?;
         }
         let id = match self.image() {
@@ -140,7 +140,7 @@ impl Owner {
         if self.phase() != Phase::Serving {
             return Err(Refusal::NotOwner);
         }
-        if let Some(why) = entry.checkpoint.and_then(|it| it.unreported_breakage()) {
+        if let Some(why) = entry.unreported_breakage() {
             return Err(Refusal::CheckpointBroken(why));
         }
         // A write-through that has begun has no position in the log, and is still changing the volume.
@@ -169,7 +169,7 @@ impl Owner {
 
     /// The checkpoint with this id, or else what has become of it.
     fn held(&self, id: Generation) -> Result<Checkpoint, Refusal> {
-        match self.entry().checkpoint.filter(|it| it.id == id && !it.released) {
+        match self.entry().unreleased_checkpoint().filter(|it| it.id == id) {
             Some(Checkpoint { broken: Some(why), .. }) => Err(Refusal::CheckpointBroken(why)),
             other => other.ok_or(Refusal::CheckpointReleased),
         }

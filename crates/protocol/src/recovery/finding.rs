@@ -134,6 +134,7 @@ impl<'a> Survey<'a> {
         let candidates = all.iter().filter(|entry| !is_namesake(entry) && !is_shut_out(entry));
         let mut newest = newest(candidates).expect("no entry is its own namesake").clone();
         all.iter().for_each(|entry| newest.keep_logins(entry));
+        all.iter().for_each(|entry| newest.keep_release(entry));
         all.iter().for_each(|entry| newest.keep_latest_attachment(entry));
         all.iter().for_each(|entry| newest.keep_latest_settings(entry));
         if newest.attachment.is_some_and(|right| !is_in_last_era(right, &all)) {
