@@ -151,4 +151,22 @@ A sector that the array refuses to write or cannot read is no evidence either. T
 ## A roll-back in mid-resize
 
 Seed 640086822, at 0979a5b8 and ab6db645, broke `LatestRead` on a simulated RBD image. The image went back by 80 ms, to before a resize had zeroed the new space. The entry already had the new size, and no stamp had been written since the zeros.
-The guest then read what had lain past its disk. etcd was restored in the same run, and whether that is needed is not known. The fix to try is a stamp after the zeros and before the entry grows. It has no story yet.
+The guest then read what had lain past its disk. etcd was restored in the same run, but that is not needed.
+
+The cause is that no log has a resize's zeros, and nothing treated them as writes that need a stamp. Stories that put the volume back by 4 ms at each moment of a resize showed the same wrong answer in four places.
+
+| what went back | what the guest read |
+| --- | --- |
+| the zeros of an RBD image's new space | what had lain past its disk |
+| the zeros of a LUN's new space, before the journal moved | the same |
+| the zeros over the journal's old place, before the next epoch opened | the old journal |
+| the zeros over the start of a journal that had only become shorter | the same |
+
+The first idea was one stamp after the zeros and before the entry grows. That is not enough. A request that met a broken session was repeated alone, so the stamp would have vouched for earlier zeros that were gone. It also
+leaves out the zeros that the takeover writes.
+
+The rule is `StampZeros`. Zeros count only once a stamp has followed them in the same session, and are otherwise written again. The swap that grows the entry records that stamp, and so does the swap that opens the next epoch.
+New space is zeroed in batches that double from 1 GiB, so a TiB costs 11 stamps, and a break undoes half of a session's work at most. Where the journal moves, the guest waits for one more read and two more writes of the superblock.
+Zeroing the new space again in the takeover would need no stamp before the switch, but the guest would wait for all of it. That was not built. As elsewhere, a stamp that the array refuses three times is not waited for.
+
+The four stories are in `lab/sim/tests/rules/short_rollbacks.rs`, and each breaks `LatestRead` without the rule.

@@ -232,6 +232,8 @@ pub enum Rule {
     ZeroOldJournal,
     /// The superblock is at its new place, with a stamp, before the entry points there.
     StampNewSuperblock,
+    /// A resize's zeros get a stamp in their own session, and the swap that relies on them records it.
+    StampZeros,
     /// A recovery opens no disk whose journal may have moved since its newest entry.
     DoubtMovedJournal,
     /// A host that finds no sure record of a fence on its volume reads the entry again before it fences.

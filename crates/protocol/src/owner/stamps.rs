@@ -298,8 +298,8 @@ impl Owner {
         self.changed.until(|| stamps.borrow().covers(writes)).await;
     }
 
-    /// Stamps what a takeover has destaged. The swap that opens the epoch records the stamp.
-    pub(super) async fn stamp_before_opening(&self) {
+    /// Stamps what is durable now, even if the epoch is not open. The caller's next swap records the stamp.
+    pub(super) async fn stamp_at_once(&self) {
         self.stamping.is_wanted_early.set(true);
         let _done = OnDrop(|| self.stamping.is_wanted_early.set(false));
         self.stamp_written().await;

@@ -21,9 +21,9 @@ impl Entry {
     /// marks every later fence. The entry's own epoch is no measure, because a recovery raises that too.
     pub fn may_be_outgrown_at(&self, fence: Token) -> bool {
         let own_skip = if self.is_growing() { EPOCHS_SKIPPED_BY_GROWTH } else { 0 };
-        let last_use = self.log.opened.max(self.stamp.epoch());
-        fence.may_follow_a_move()
-            && fence.epoch > Epoch(last_use.0 + own_skip + EPOCHS_SKIPPED_BY_GROWTH)
+        // The takeover that follows the skip stamps the volume before it opens.
+        let last_use = (self.log.opened.0 + own_skip).max(self.stamp.epoch().0);
+        fence.may_follow_a_move() && fence.epoch > Epoch(last_use + EPOCHS_SKIPPED_BY_GROWTH)
     }
 }
 

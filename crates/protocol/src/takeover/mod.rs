@@ -228,8 +228,8 @@ async fn attempt(
                 entry.skip(SKIP_AFTER_LOSS_SECTORS);
                 entry.break_checkpoint(Breakage::Loss);
             }
+            owner.record_stamp(entry);
             if !protected {
-                owner.record_stamp(entry);
                 entry.raise_watermark(entry.committed);
             }
             entry.open_epoch(write_set.clone());

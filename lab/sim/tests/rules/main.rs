@@ -57,6 +57,21 @@ fn the_ordinary_seeds_find_a_mirror_that_counts_before_it_is_named() {
     is_caught(Rule::NameBeforeCounting, split_cluster, Promise::LatestRead);
 }
 
+#[test]
+fn a_volume_loses_the_zeros_of_its_new_space() {
+    is_caught(Rule::StampZeros, a_volume_slips_back_before_its_journal_moves, Promise::LatestRead);
+}
+
+#[test]
+fn a_volume_loses_the_zeros_over_its_old_journal() {
+    for story in [
+        a_volume_slips_back_after_its_journal_has_moved,
+        a_lun_slips_back_as_it_grows_into_its_journal,
+    ] {
+        is_caught(Rule::StampZeros, story, Promise::LatestRead);
+    }
+}
+
 macro_rules! needed {
     ($($test:ident: $rule:ident, $story:ident => $promise:ident;)*) => {
         // A new rule does not compile until it has a test.
@@ -217,6 +232,7 @@ needed! {
         RepeatUnstampedDestage, a_volume_slips_back_under_its_owner => LatestRead;
     a_destination_stamps_destage_that_the_volume_has_lost:
         HandOverOnlyStamped, a_volume_slips_back_at_a_handover => LatestRead;
+    an_image_loses_the_zeros_of_its_new_space: StampZeros, an_image_slips_back_as_it_grows => LatestRead;
     a_miss_is_read_from_a_volume_that_has_gone_back:
         StampBeforeMiss, a_volume_goes_back_under_its_sessions => LatestRead;
     a_lost_write_through_goes_unnoticed:

@@ -4,7 +4,9 @@
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Command, DiskState, Policy};
-use tandem_sim::{Ask, DiskLayout, Fault, JOB, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_sim::{
+    Ask, DiskLayout, Fault, JOB, Layout, Node, TIMEOUT, Verdict, World, ms, secs, us,
+};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -65,6 +67,80 @@ pub fn a_volume_slips_back_at_a_handover(seed: u64) -> Verdict {
     world.inject(Fault::Down(HEIR));
     world.attach(Node(2), DISK)?;
     world.read(Node(2), DISK, 0..8)
+}
+
+/// The volume is copied at each moment of a resize in turn, and slips back a little later if no host could
+/// notice that. `is_struck` is told whether the entry has the new size by then.
+fn slip_back_in_mid_resize(
+    is_on_ceph: bool,
+    grow: fn(&mut World, DiskId, u64) -> Command,
+    is_struck: fn(bool) -> bool,
+    seed: u64,
+) -> Verdict {
+    let mut slips = 0;
+    for step in 0..60 {
+        let mut layout = Layout::plain(3);
+        layout.disks[0].is_on_ceph = is_on_ceph;
+        let mut world = with_snapshot(layout, seed)?;
+        world.inject(Fault::Isolated(OWNER));
+        world.write(OWNER, DISK, 8..16)?;
+        world.lift(Fault::Isolated(OWNER));
+        world.run_for(secs(3))?;
+        world.require(OWNER, Command::Drain(DISK))?;
+        let old_bytes = world.entry(DISK).spec.size_bytes;
+        let resize = grow(&mut world, DISK, 2 << 20);
+        world.command(OWNER, resize.clone());
+        world.run_for(ms(3) * step)?;
+        world.snapshot_volume(DISK);
+        world.run_for(ms(4))?;
+        let has_switched = world.entry(DISK).spec.size_bytes > old_bytes;
+        if world.is_snapshot_recent(DISK) && is_struck(has_switched) {
+            slips += 1;
+            world.slip_volume_back(DISK);
+            world.require(OWNER, resize)?;
+            world.read_back(OWNER, DISK)?;
+        }
+    }
+    assert!(slips > 0);
+    Ok(())
+}
+
+pub fn an_image_slips_back_as_it_grows(seed: u64) -> Verdict {
+    slip_back_in_mid_resize(true, World::grow_volume, |_| true, seed)
+}
+
+pub fn a_volume_slips_back_before_its_journal_moves(seed: u64) -> Verdict {
+    slip_back_in_mid_resize(false, World::grow_volume, |has_switched| !has_switched, seed)
+}
+
+pub fn a_volume_slips_back_after_its_journal_has_moved(seed: u64) -> Verdict {
+    slip_back_in_mid_resize(false, World::grow_volume, |has_switched| has_switched, seed)
+}
+
+pub fn a_lun_slips_back_as_it_grows_into_its_journal(seed: u64) -> Verdict {
+    let grow = |world: &mut World, disk, _| world.grow_into_journal(disk, 256 << 10);
+    slip_back_in_mid_resize(false, grow, |_| true, seed)
+}
+
+/// The owner is lost at the switch, so only the entry can know that the zeros had a stamp.
+#[test]
+fn an_image_that_goes_back_to_before_its_new_space_was_zeroed_stops_the_next_owner() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].is_on_ceph = true;
+    let mut world = with_snapshot(layout, 1)?;
+    let resize = world.grow_volume(DISK, 2 << 20);
+    world.command(OWNER, resize);
+    let end = world.now() + TIMEOUT;
+    while world.entry(DISK).old_size_bytes.is_none() {
+        assert!(world.now() < end, "the disk does not grow");
+        world.run_for(us(10))?;
+    }
+    world.inject(Fault::Destroyed(OWNER));
+    world.inject(Fault::VolumeRolledBack(DISK));
+    world.command(HEIR, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(5))?;
+    stops_until_put_right(&mut world, HEIR)?;
+    world.read_back(HEIR, DISK)
 }
 
 #[test]
