@@ -78,6 +78,7 @@ mod promises_hold_when {
         rot_in_both_copies
         mirror_flash_dies
         mirror_flash_hangs_with_no_standby
+        mirror_flash_hangs_with_no_standby_or_array
         owner_flash_dies
         owner_flash_hangs_and_returns
         owner_flash_has_a_bad_sector

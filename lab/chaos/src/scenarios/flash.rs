@@ -35,15 +35,37 @@ pub fn only_mirror_hangs(trial: &mut Trial) -> Result<()> {
     mirror_and_owner_can_go(trial, disk, &mirror)
 }
 
+/// With the array down, the new mirror cannot count and writes wait. Repair must use it all the same,
+/// since nothing else can save the older data. The superblock names only the two hosts that are then
+/// lost, so the takeover needs them retired.
+pub fn only_mirror_hangs_without_array(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    trial.kill(&["array"])?;
+    let mirror = drop_failed_mirror(trial, disk, FileMode::Hung)?;
+    ensure!(trial.protected(disk)?.dirty_bytes > Some(0), "there was nothing to repair");
+    trial.destroy(&[&mirror, "h1"])?;
+    trial.restart("array")?;
+    trial.retire(&mirror)?;
+    trial.retire("h1")?;
+    let heir = trial.other_host(&[&mirror, "h1"])?;
+    trial.take_over(disk, &heir, NothingLost)
+}
+
 /// Returns the old mirror, once a write has been acknowledged without it.
 fn replace_failed_mirror(trial: &mut Trial, disk: DiskId, mode: FileMode) -> Result<String> {
+    let mirror = drop_failed_mirror(trial, disk, mode)?;
+    trial.mark(disk)?;
+    Ok(mirror)
+}
+
+/// Returns the old mirror, once the owner has given it up.
+fn drop_failed_mirror(trial: &mut Trial, disk: DiskId, mode: FileMode) -> Result<String> {
     let mirror = trial.mirror(disk)?;
     trial.spoil_flash(&mirror, mode)?;
     trial.wait_for_flash(&mirror, false)?;
     trial.wait_until("the owner to replace its mirror", || {
         trial.cluster.log("h1").is_ok_and(|log| log.contains(&format!("leaving=[{mirror}]")))
     })?;
-    trial.mark(disk)?;
     Ok(mirror)
 }
 

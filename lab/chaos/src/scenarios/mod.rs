@@ -104,6 +104,7 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("rot-in-both-copies", THREE, loss::rot_in_both_copies),
     scenario("mirror-flash-dies", FOUR.array_iops(SLOW_IOPS), |t| flash::mirror_fails(t, Failing)),
     scenario("mirror-flash-hangs-with-no-standby", Setup { standbys: false, ..FOUR.array_iops(SLOW_IOPS) }, flash::only_mirror_hangs),
+    scenario("mirror-flash-hangs-with-no-standby-or-array", Setup { standbys: false, ..FOUR.array_iops(SLOW_IOPS) }, flash::only_mirror_hangs_without_array),
     scenario("owner-flash-dies", FOUR, flash::owner_dies),
     scenario("owner-flash-hangs-and-returns", THREE, flash::owner_hangs_and_returns),
     scenario("owner-flash-has-a-bad-sector", THREE, flash::owner_has_a_bad_sector),

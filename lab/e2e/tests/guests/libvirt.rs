@@ -118,18 +118,33 @@ pub fn write_domain_with_renamed_emulator(cluster: &Cluster) -> Result<String> {
     write_domain(&image, VHOST_USER_EXAMPLE)
 }
 
-/// The same for a disk that is shared, and therefore gets no ticket.
-fn write_domain_without_ticket(cluster: &Cluster) -> Result<String> {
-    cluster.run(&["disk", "set", DISK, "--shared"])?;
-    write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)
+fn empty_cluster() -> Result<Cluster> {
+    run_tool(Command::new("unshare").args(["--net", "--mount", "true"]))
+        .context("each libvirtd needs namespaces of its own: run this test as root")?;
+    Cluster::builder(TANDEM).flash_size("256M").array_iops(100).up()
+}
+
+fn with_disk(cluster: Cluster) -> Result<Cluster> {
+    cluster.create_disk(DISK, "128M")?;
+    Ok(cluster)
 }
 
 pub fn cluster_with_disk() -> Result<Cluster> {
-    run_tool(Command::new("unshare").args(["--net", "--mount", "true"]))
-        .context("each libvirtd needs namespaces of its own: run this test as root")?;
-    let cluster = Cluster::builder(TANDEM).flash_size("256M").array_iops(100).up()?;
-    cluster.create_disk(DISK, "128M")?;
+    with_disk(empty_cluster()?)
+}
+
+/// A shared disk gets no ticket.
+fn cluster_with_shared_disk() -> Result<Cluster> {
+    let cluster = cluster_with_disk()?;
+    cluster.run(&["disk", "set", DISK, "--shared"])?;
     Ok(cluster)
+}
+
+/// No disk gets a ticket until the upgrade is committed.
+fn uncommitted_cluster_with_disk() -> Result<Cluster> {
+    let cluster = empty_cluster()?;
+    cluster.start_again_in_first_format()?;
+    with_disk(cluster)
 }
 
 pub fn expect_settled_at(cluster: &Cluster, host: &str) -> Result<()> {
@@ -172,12 +187,20 @@ fn virsh_starts_and_migrates_a_guest_with_no_other_step() -> Result<()> {
     expect_settled_at(&cluster, "h1")
 }
 
-/// The old guest's daemon is dead throughout, so nothing at its host can help or hinder.
 #[test]
 fn a_guest_that_was_forced_out_neither_migrates_nor_is_restored_and_its_heir_does_both()
 -> Result<()> {
-    let cluster = cluster_with_disk()?;
-    let domain = write_domain_without_ticket(&cluster)?;
+    refuses_a_forced_out_guest_without_a_ticket(cluster_with_shared_disk()?)
+}
+
+#[test]
+fn a_guest_that_was_forced_out_is_refused_before_an_upgrade_is_committed() -> Result<()> {
+    refuses_a_forced_out_guest_without_a_ticket(uncommitted_cluster_with_disk()?)
+}
+
+/// The old guest's daemon is dead throughout, so nothing at its host can help or hinder.
+fn refuses_a_forced_out_guest_without_a_ticket(cluster: Cluster) -> Result<()> {
+    let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
     let h3 = Libvirtd::start(&cluster, "h3")?;
     let saved = cluster.dir().join("saved").display().to_string();
@@ -213,11 +236,19 @@ fn a_guest_that_was_forced_out_neither_migrates_nor_is_restored_and_its_heir_doe
     expect_settled_at(&cluster, "h2")
 }
 
-/// A migration whose last answer is lost leaves such a guest at its source, and so does this.
 #[test]
 fn a_guest_whose_disk_was_handed_to_another_host_does_not_migrate() -> Result<()> {
-    let cluster = cluster_with_disk()?;
-    let domain = write_domain_without_ticket(&cluster)?;
+    refuses_a_left_guest_without_a_ticket(cluster_with_shared_disk()?)
+}
+
+#[test]
+fn a_guest_whose_disk_was_handed_on_is_refused_before_an_upgrade_is_committed() -> Result<()> {
+    refuses_a_left_guest_without_a_ticket(uncommitted_cluster_with_disk()?)
+}
+
+/// A migration whose last answer is lost leaves such a guest at its source, and so does this.
+fn refuses_a_left_guest_without_a_ticket(cluster: Cluster) -> Result<()> {
+    let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
     let move_disk = |to| cluster.migrate(DISK, to).and_then(|_| cluster.finish_migration(DISK));
     let expect_refusal = |from: &Libvirtd, to| {
