@@ -19,6 +19,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 import history  # noqa: E402
+import waits  # noqa: E402
 from rig import Over, Rig  # noqa: E402
 from round import Round  # noqa: E402
 from scenarios import SCENARIOS  # noqa: E402
@@ -42,6 +43,16 @@ def variety(seed, scenario):
               "index_load_pause": pick(["0s", "0s", "200ms"]), "stamp_interval": pick(["1s", "10s"]),
               "repair_bytes_per_second": pick([20_000_000, 1_000_000_000])}
     return cluster | scenario.cluster, tuning | scenario.tuning
+
+
+def longest_waits(r, histories):
+    """Of the requests that guests got answers to while their attachments lasted."""
+    def settled(moment):
+        return min([end for _, _, end in r.played if end > moment], default=float("inf"))
+    faults = [waits.Fault(*fault, settled(fault[2])) for fault in r.rig.struck]
+    requests = (waits.Request(op.source.host, op.begin, op.end) for record in histories.values() for op in record.ops
+                if op.kind in "wzr" and op.status == history.OK and isinstance(op.source, history.Attachment) and op.end < op.source.may_end)
+    return waits.longest(requests, faults, r.hosts)
 
 
 def play_round(name, seed, seconds, folder):
@@ -85,7 +96,7 @@ def play_round(name, seed, seconds, folder):
     tried = Counter(EVERY_ROUND + [promise for story, _, end in r.played if end < float("inf") for promise in story.promises])
     tried.update({promise: counts[what] for promise, what in TRIED_BY.items() if counts[what]})
     (folder / "findings.txt").write_text("".join(f"{' '.join(promises)}: {text}\n" for promises, text in findings))
-    (folder / "result.json").write_text(json.dumps({"findings": findings, "counts": counts, "tried": tried}))
+    (folder / "result.json").write_text(json.dumps({"findings": findings, "counts": counts, "tried": tried, "waits": longest_waits(r, histories)}))
 
 
 def play_all(options, keep):
@@ -106,7 +117,7 @@ def play_all(options, keep):
             time.sleep(0.5)
             for key in [key for key, process in running.items() if process.poll() is not None]:
                 code, folder = running.pop(key).returncode, key[2]
-                result = {"findings": [(["audit"], f"the round exited with {code}")], "counts": {}, "tried": {}}
+                result = {"findings": [(["audit"], f"the round exited with {code}")], "counts": {}, "tried": {}, "waits": {}}
                 if not code:
                     result = json.loads((folder / "result.json").read_text())
                 if not result["findings"]:
@@ -133,6 +144,7 @@ def report(results, whole):
         for promise in {promise for promises, _ in result["findings"] for promise in promises}:
             broken[promise].append(f"{name}-{seed}")
     print("\n" + "\n".join(f"{count:>14,}  {what}" for what, count in sorted(totals.items(), key=lambda item: (":" in item[0], item[0]))))
+    print("", *waits.table({folder.name: {label: waits.Wait(*wait) for label, wait in result["waits"].items()} for _, _, folder, result in results}), sep="\n")
     vacuous = [f"{name} had only {counts[what]} {what}" for name, counts in by_scenario.items() if not counts["failed"]
                for what, least in (ALWAYS_NEEDED | dict.fromkeys(filter(None, SCENARIOS[name].needs.split(", ")), 1)).items() if counts[what] < least]
     print(f"\n{'promise':8}{'verdict':10}{'tried':>7}{'requests':>13}{'faults':>8}  (in the rounds that tried it)")

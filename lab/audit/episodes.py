@@ -208,6 +208,44 @@ def power_cut(r, disk):
     r.rig.join(*[r.rig.soon((r.rig.destroyed if host == victim else r.rig.killed)(host), 0) for host in r.hosts])
 
 
+def _boot_in_any_order(r, faults, but=()):
+    """Cuts the power of the whole site. Its machines then start up to 8 s apart, on either side of the hosts' leases.
+    Returns the faults of those that stay off."""
+    off = {name: contextlib.ExitStack() for name in [*r.hosts, "etcd", "array"]}
+    r.rig.join(*[r.rig.spawn(stack.enter_context, faults.get(name) or r.rig.killed(name)) for name, stack in off.items()])
+    for name in r.rng.sample(list(off), len(off)):
+        if name not in but:
+            r.rig.sleep(0, r.rng.choice([0, 1, 8]))
+            off.pop(name).close()
+    r.rig.count("staggered boots")
+    return off
+
+
+@episode("B1 B2 F2 F14")
+def staggered_boot(r, disk):
+    """One host may come back with blank or older flash."""
+    host = r.rng.choice([disk.host, disk.mirrors()[0]])
+    r.strike()
+    _boot_in_any_order(r, {host: r.lose(host)} if r.rng.random() < 0.6 else {})
+
+
+@episode("B1 B2 F2 F14")
+def one_host_boots_much_later(r, disk):
+    """A disk may wait for it, but whatever is served without it must be right, even if another host has blank or older flash."""
+    late, damaged = r.rng.sample([disk.host, *disk.mirrors()], 2)
+    if r.rng.random() < 0.5:  # It is drained, and its flash may be copied, just before its last writes.
+        disk.rest()
+        r.rig.insist("C1", "disk", "drain", disk.name)
+        r.rig.sleep(0, 6)
+        r.old_flash = {damaged: r.rig.copy_flash(damaged)}
+        disk.vary("trickle")
+    r.strike()
+    with _boot_in_any_order(r, {damaged: r.lose(damaged)} if r.rng.random() < 0.7 else {}, but=[late])[late]:
+        for each in r.disks:
+            Client(each, each.attachment, "sweep", "nbd", socket_of(each.attachment.addresses["nbd"]), span=each.span, resend=1)
+        r.rig.sleep(8, 14)
+
+
 @episode("B1 B4 A6")
 def array_power_cuts(r, disk):
     """It forgets what it has not synced, perhaps under an owner that writes through. The owner may then lose its cache, or its flash."""

@@ -238,6 +238,54 @@ def flash_unsyncable(r, disk):
     power_cut(r, disk)
 
 
+# ---- Slow parts
+
+def _bear(r, fault, must_serve=True):
+    """The guests go on for long enough for hosts to go round the slow part. What they were told must then have its copies."""
+    r.strike()
+    with fault:
+        r.rig.sleep(3, 8)
+        if must_serve:
+            r.served(despite_faults=True)
+        r.census("B1")
+    r.rig.count("slow parts")
+    if r.rng.random() < 0.3:
+        r.protected()
+        with r.lose(r.rng.choice(r.hosts)):
+            r.rig.sleep(0, 0.5)
+
+
+@episode("B1 D2")
+def drive_slow(r, disk):
+    host = r.rng.choice([disk.host, disk.host, disk.mirrors()[0]])
+    _bear(r, r.rig.flawed(host, "slow", [(0, r.rig.flash_bytes)], r.rng.choice([0.02, 0.02, 0.3])))
+
+
+@episode("B1 D2")
+def holder_on_a_slow_link(r, disk):
+    """The disk has just left it, so reads are still fetched from there."""
+    source = disk.host
+    _vacate(r, source)
+    disk.vary("reads")
+    _bear(r, r.rig.slow_link(source))
+
+
+@episode("B1 D2")
+def packets_lost(r, disk):
+    """A host that cannot receive large packets cannot read from its peers either, so its own guests may wait."""
+    host, how = r.rng.choice([disk.host, disk.mirrors()[0]]), r.rng.choice(["losing packets", "losing large packets", "sending only small packets"])
+    _bear(r, r.rig.cut(host, [other for other in r.hosts if other != host], how), must_serve=how == "losing packets")
+
+
+@episode("A6 D2")
+def array_slower(r, disk):
+    """The disk's cache is cold, and its host has seen the array at its best."""
+    disk.attach(r.rng.choice(disk.elsewhere()), "--force")
+    disk.vary("reads")
+    disk.served()
+    _bear(r, r.rig.slower_array(r.rng.choice([3, 3, 10])))
+
+
 # ---- One of a host's paths
 
 @episode("B6 F1 F3")

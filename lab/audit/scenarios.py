@@ -74,6 +74,7 @@ SCENARIOS = {
     "files": Scenario([*AMID, owner_destroyed], cluster={"flash": "file", "flash_mib": 64, "hosts": 3}, disks=TWO_DISKS),
     "power-cuts": Scenario([power_cut, power_cut, everything_killed, outages, migrations_amid_outages], "fault: power cut that lost unsynced writes",
                            cluster=DRIVES, disks=TWO_DISKS, load=("mixed", "surges", "surges and large", "large")),
+    "staggered-boots": Scenario([staggered_boot, one_host_boots_much_later], "staggered boots", cluster={"hosts": 5, "flash_mib": 64}),
     "san-power-cuts": Scenario([*[array_power_cuts] * 3, everything_killed, forced_attach_amid_outages, migrations_amid_outages],
                                "fault: array power cut that lost unsynced writes", (drain, resize, change, checkpoint),
                                {"hosts": 3, "flash_mib": 64, "san": True}, disks=TWO_DISKS, array_has_cache=True),
@@ -93,6 +94,9 @@ SCENARIOS = {
     "failed-syncs": Scenario([flash_unsyncable], "times that unsyncable flash was met", cluster=DRIVES, tuning={"hold": "5s"}, disks=TWO_DISKS,
                              load=("mixed", "surges", "surges and large")),
     "half-connected": Scenario([mirror_without_etcd, mirror_without_array, owner_without_array], cluster={"hosts": 5}, disks=TWO_DISKS),
+    "slow-drives": Scenario([drive_slow, drive_slow, migrations], "times that slow flash was met", cluster=DRIVES | {"hosts": 4, "drives": ("h1", "h2", "h3", "h4")},
+                            disks=TWO_DISKS),
+    "slow-links": Scenario([holder_on_a_slow_link, packets_lost, packets_lost, array_slower], "slow parts, cuts that dropped packets"),
     "hostile": Scenario(hostile_vmms, "hostile connections", cluster={"hosts": 3, "shards": [1]}, disks=TWO_DISKS),
 
     # Narrow cases, each of which needs one rule of the protocol
