@@ -31,16 +31,29 @@ It now waits for a host's answer, also when it is repeated. Only if no host is l
 
 `lab/sim/tests/rules/forgotten_detach.rs` has the story, and the refusal. `a_detach_fails_until_a_ledger_has_it` has the command. The seed plays differently with the fix, so it proves nothing.
 
-## What is left
+## That was not enough
 
-If the only ledger that has the detach is lost together with etcd, the attachment still comes back. That takes a disk at rest whose other holders are all away. No other guest can have been served meanwhile, since that writes the superblock.
+If the only ledger that had the detach was lost together with etcd, the attachment still came back. That takes a disk at rest whose other holders are all away. No other guest can have been served meanwhile, since that writes the superblock.
 
 Seed 640040664 at 0979a5b8 showed a second case. The disk's host has been shut down, so the disk is at rest, and another host detaches it by force. etcd is then restored to just before that, and the first host comes back.
 No evidence that its takeover meets knows of the detach, so it serves the old guest, until the host that made the detach sees the restored entry and halts etcd. That guest's writes change a volume that the operator took for final.
-`still_open_a_restored_registry_undoes_a_detach…` in `forgotten_detach.rs` shows it.
-
-A fence alone would not close it: the restored host's next claim has the same epoch as the detach. The fix to try is to drop the short cut for a disk at rest, unless every holder's ledger has recorded the detach. The detach would then claim the disk,
-write the superblock and close it, as it does for a dirty one. That makes it wait for the array and for one witness, and a repeated command and `--no-wait` must wait for the same. It has not been built.
 
 Four of 100,000 seeds at ab6db645 have the same root, a detach of a disk at rest that the volume never saw. 642014331 is the case above. In 642000697 and 642049371, etcd was restored or emptied and the flash of the hosts that knew was wiped.
 In 642066764, etcd was emptied and the recovery brought the attachment back. Why the ledger of the host that made that detach did not prevent it was not looked into.
+
+## The second fix
+
+| option | outcome |
+| --- | --- |
+| Fence the volume. | Not enough: the restored host's next claim has the same epoch as the detach. |
+| Wait until every holder's ledger has the detach. | The attached host is away in just this case, and ledgers can be lost. |
+| Open and close one more epoch, as for a dirty disk. | Built. |
+
+`DetachMarksVolume`: a host that ends another host's attachment of a disk at rest sets `owes_stamp` in the same swap. The disk is then draining, so the usual path opens an epoch, writes the superblock and closes it, and a repeated
+command waits for the same. That adds no state, and 0.3.0 knows the field. The swap still empties the list of holders, so the takeover needs no witness, and a detach remains the way to free a disk whose last hosts are all off.
+`--no-wait` at another host than the attached one waits for the superblock too. It used to return at once for any closed epoch, a dirty one included.
+
+The cost is that such a detach waits while the array refuses the superblock, as on a full pool. The command needed to read the volume already.
+`a_restore_undoes_a_detach` and `a_restore_does_not_undo_a_detach_that_did_not_wait` fail without the rule.
+
+The attached host's own detach of a disk at rest keeps the short cut, so that an attach which never got to the volume can be undone. That host is the only one that could serve the old guest again, and its ledger, or else another's, has the detach.

@@ -27,13 +27,19 @@ pub async fn end_attachment(
     as_of: Option<Decisions>,
     force: bool,
 ) -> Result<(), Refusal> {
+    let was_attached_here = disk.attached().is_some();
     store_detach(disk, as_of, force).await?;
     // An owner elsewhere may not hear from the registry. It goes on serving until a takeover seals its epoch.
-    let is_sealed = |entry: &Entry| {
-        entry.owner.is_none_or(|tenure| tenure.host == disk.node.me.host)
-            || !holds(Rule::SealBeforeDetached)
+    let is_sealed = |entry: &Entry| entry.owner.is_none_or(|it| it.host == disk.node.me.host);
+    // After a restore of the registry, only the volume can tell that host that its attachment is over.
+    let is_final = |entry: &Entry| {
+        was_attached_here
+            || entry.is_at_rest()
+            || disk.claim().is_some_and(|owner| owner.phase() >= Phase::Serving)
+            || !holds(Rule::DetachMarksVolume)
     };
-    while_detached(disk, is_sealed).await
+    while_detached(disk, |it| (is_sealed(it) && is_final(it)) || !holds(Rule::SealBeforeDetached))
+        .await
 }
 
 /// If this host serves the disk, its claim goes on. Otherwise the swap also claims the log, as a forced attach does.
@@ -64,6 +70,12 @@ async fn store_detach(
         let may_go_on = disk.serving().is_some_and(|owner| owner.epoch == entry.epoch);
         if entry.is_at_rest() && (has_ended_one || entry.taker.is_some()) {
             let_go(entry, me);
+            // The attached host may never hear of this. So one more epoch is opened and closed, which
+            // leaves the superblock ahead of every entry that has the attachment.
+            let was_elsewhere = has_ended_one && found.is_some_and(|it| it.host != me);
+            if was_elsewhere && holds(Rule::DetachMarksVolume) {
+                (entry.taker, entry.owes_stamp) = (Some(me), true);
+            }
         } else if has_ended_one && !may_go_on {
             entry.claim(me);
         }

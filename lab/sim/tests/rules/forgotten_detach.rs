@@ -1,8 +1,8 @@
-//! A detach is made at a host whose ledger does not work, and then the registry is lost.
+//! A disk at rest is detached, and then the registry forgets that.
 
 use tandem_log::DiskId;
 use tandem_protocol::{Command, Refusal};
-use tandem_sim::{Ask, Fault, Node, Promise, Verdict, World, secs};
+use tandem_sim::{Ask, Fault, Node, Verdict, World, secs};
 
 use crate::lost_registry::{scene, strangers, try_at};
 
@@ -10,8 +10,7 @@ const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
 const DETACH: Command = Command::Detach { disk: DISK, force: true };
 
-/// The disk is at rest, so its detach leaves nothing on the volume, and its last hosts are down. Returns a
-/// host whose flash has failed, and one more.
+/// The disk is at rest, and its last hosts are down. Returns a host whose flash has failed, and one more.
 fn disk_at_rest(seed: u64) -> Verdict<(World, [Node; 2])> {
     let (mut world, mirror) = scene(seed, 4)?;
     let others = strangers(mirror);
@@ -32,10 +31,15 @@ fn lose_the_registry(world: &mut World, flashless: Node) -> Verdict {
     try_at(world, OWNER, Ask::Read(0..8))
 }
 
+/// The attached host has not got as far as to open an epoch, so its own detach leaves nothing on the volume.
 pub fn a_host_without_flash_detaches_a_disk(seed: u64) -> Verdict {
-    let (mut world, [flashless, _]) = disk_at_rest(seed)?;
-    world.require(flashless, DETACH)?;
-    lose_the_registry(&mut world, flashless)
+    let (mut world, _) = disk_at_rest(seed)?;
+    world.inject(Fault::ArrayDown);
+    world.lift(Fault::ShutDown(OWNER));
+    world.run_for(secs(5))?;
+    world.inject(Fault::FlashFails(OWNER));
+    world.require(OWNER, DETACH)?;
+    lose_the_registry(&mut world, OWNER)
 }
 
 #[test]
@@ -50,17 +54,23 @@ fn a_detach_that_no_ledger_can_record_fails_until_one_can() -> Verdict {
     Ok(())
 }
 
-/// Seed 640040664. Neither the volume nor a witness has the detach: see `journal/bugs/recovery-undoes-a-detach.md`.
-#[test]
-fn still_open_a_restored_registry_undoes_a_detach_that_the_disks_hosts_have_missed() -> Verdict {
-    let (mut world, others @ [_, detacher]) = disk_at_rest(1)?;
+/// Seed 640040664. None of the disk's last hosts hears of the detach.
+fn missed_detach(seed: u64, detach: Command) -> Verdict {
+    let (mut world, others @ [_, detacher]) = disk_at_rest(seed)?;
     world.snapshot_registry();
-    world.require(detacher, DETACH)?;
+    world.require(detacher, detach)?;
     others.into_iter().for_each(|it| world.inject(Fault::Down(it)));
     world.inject(Fault::RegistryRestored);
     world.lift(Fault::ShutDown(OWNER));
     world.run_for(secs(10))?;
-    let broken = try_at(&mut world, OWNER, Ask::Write(0..8)).expect_err("the bug is fixed");
-    assert_eq!(broken.promise, Promise::OneOwner, "{broken}");
-    Ok(())
+    try_at(&mut world, OWNER, Ask::Write(0..8))
+}
+
+pub fn a_detach_is_missed_and_the_registry_restored(seed: u64) -> Verdict {
+    missed_detach(seed, DETACH)
+}
+
+#[test]
+fn a_restore_does_not_undo_a_detach_that_did_not_wait() -> Verdict {
+    missed_detach(1, Command::EndAttachment { disk: DISK, force: true })
 }

@@ -148,6 +148,7 @@ needed! {
         LastCommandDecides, a_change_waits_at_a_host_that_is_paused => Drain;
     a_guest_is_served_after_its_disk_was_detached:
         SealBeforeDetached, a_disk_is_detached_from_a_live_owner => OneOwner;
+    a_restore_undoes_a_detach: DetachMarksVolume, a_detach_is_missed_and_the_registry_restored => OneOwner;
     a_recovery_undoes_a_detach: LedgerBeforeDetached, a_host_without_flash_detaches_a_disk => OneOwner;
     a_guest_reads_what_a_power_loss_takes_back:
         FlushFailedDestage, a_takeovers_destage_fails_half_way => LatestRead;
