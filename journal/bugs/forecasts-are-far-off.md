@@ -58,6 +58,41 @@ So time to full still misses a factor of 1.5 on the short side, before the flash
 in 17 s and in about a minute. Nine loads in the simulator showed the same: the one nearest to balance read 0.13 to 0.62 for most of its 110 s. A trend cannot know how much more destage will merge later, and how
 many of the oldest records will be dead by then. Counting the log that waits for a stamp as freed was tried too, and changed no reading by more than 0.02.
 
+## A model in place of the trend
+
+No trend can know how much more destage will merge later, so the host now runs a scale model (`destage/model.rs`). It has 12,000 records when full, and follows the real
+rules: whole sweeps below 55%, short ones above, `hold`, and stamps. Each owner measures its load (`destage/load.rs`). The model runs from empty until it is as dirty as the host,
+and then onwards (`destage/outlook.rs`). The trend remains as the test of whether flash is filling at all, and for a host that is mostly a mirror. `tandem status` raises a mirror's figure to that
+of the first disk that it holds.
+
+Forecast over truth, in the simulator with 128 MiB of flash and uniform 4 KiB writes. About 25 readings of each run were looked at, and the last ten seconds are left out.
+
+| disk, MiB | writes a second | array | trend | model |
+| --- | --- | --- | --- | --- |
+| 512 | 600, 100 | 200 | 0.68 to 1.12 | 0.88 to 1.09 |
+| 256 | 600, 100 | 150 | 0.81 to 1.66 | 1.01 to 1.32 |
+| 96 | 600, 100 | 100 | 0.62 to 1.95 | 0.94 to 1.08 |
+| 256 | five disks, 660 in all | 200 | 0.75 to 1.17 | 0.84 to 1.02 |
+| 256 | 600 | 100 | 0.21 to 1.54 | 0.95 to 1.13 |
+| 8,192 | 600 | 380 | 0.08 to 1.11 | 0.81 to 1.06 |
+| 64 | 600 | 30 | 0.69 to 0.92 | 0.53 to 1.39 |
+| 1,024 | 600 | 250 | 0.36 to 1.85 | 0.93 to 1.68 |
+| 256 | 600 | 120 | 0.44 to 1.24 | 1.11 to 1.88 |
+| 512 | 600, 100 | 300 | levels off at 76%; 23 of 23 readings said that it would fill | 2 of 23 did |
+
+The last four rows level off within a few percent of 80%, on flash where one stamp frees up to a fifth. A load of 128 KiB writes that filled it in 19 s, just before its second stamp, read 1.5 to 3.
+
+What failed on the way:
+
+- The first model stamped every 10 s. Real sweeps are stamped after 64 writes once space is short, so it read 0.02 to 0.5 late in each run.
+- The array's rate was first averaged over all time. But near 55% full, destage idles for up to half of the time: a short sweep takes the flash just below 55%, and the next then waits for `hold`.
+  The rate now leaves out time in which no disk was sweeping, and the model has the pause. `ArrayShare::is_busy` was tried for that first, but stays true through a pause.
+
+On real processes, with 512 MiB of flash and one run each, before the last two changes to the rate: 2,500 writes a second against 1,000 read 0.82 to 1.04 over 81 s, where the trend gave 0.53 to 1.5. Two disks with 3,500
+against 500 read 0.90 to 1.00. A load of 3,000 against 1,000 levelled off at half full. Eight of its eleven readings said so, and three said about 15 minutes.
+
+A forecast replays at most 200,000 writes, off the data path, and only while flash is filling.
+
 ## Test
 
 `lab/sim/tests/credit/forecasts.rs`, and the tests in `destage/fill_rate.rs`.

@@ -535,8 +535,11 @@ impl Daemon {
         self.ask(self.handle.command(Command::ProbeReplicas)).await?;
         let mut report = match self.ask(self.handle.command(Command::Report)).await? {
             Some(Ok(Outcome::Report(mut report))) => {
-                report.forecast_drains();
-                report
+                let forecast = tokio::task::spawn_blocking(move || {
+                    report.forecast();
+                    report
+                });
+                forecast.await.expect("a forecast does not panic")
             }
             _ => HostReport::default(),
         };

@@ -77,6 +77,7 @@ impl Operator {
             }
         };
         disks.sort_by(|a, b| a.name.cmp(&b.name));
+        temper_mirrors_forecasts(&mut hosts, &disks);
         let view = ClusterView { hosts, disks, etcd_trouble, halted, ..ClusterView::default() };
         Ok(view.with_problems())
     }
@@ -212,4 +213,42 @@ pub(super) fn newest_claims(answers: &Answers) -> BTreeMap<DiskId, Claim<'_>> {
         }
     }
     claims
+}
+
+/// A mirror has only its trend to go by, which errs on the short side. But it cannot be full before some disk
+/// that it holds is slowed, and the disks' owners know when that will be.
+fn temper_mirrors_forecasts(hosts: &mut [HostView], disks: &[DiskView]) {
+    for host in hosts {
+        let Some(trend) = host.seconds_to_full else { continue };
+        let held =
+            disks.iter().filter(|it| it.log_bytes.is_some() && it.holders.contains(&host.name));
+        let slowed = held.map(|it| it.seconds_to_full.unwrap_or(f64::INFINITY)).reduce(f64::min);
+        host.seconds_to_full = Some(trend.max(slowed.unwrap_or(0.0))).filter(|it| it.is_finite());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mirror_is_not_forecast_to_fill_before_any_disk_that_it_holds_is_slowed() {
+        let name = "h2".parse().unwrap();
+        let forecast = |of_disks: &[Option<f64>]| {
+            let mut hosts = [HostView { seconds_to_full: Some(10.0), ..HostView::unheard(name) }];
+            let disk = |&seconds_to_full| DiskView {
+                holders: vec![name],
+                log_bytes: Some(1),
+                seconds_to_full,
+                ..DiskView::default()
+            };
+            temper_mirrors_forecasts(&mut hosts, &of_disks.iter().map(disk).collect::<Vec<_>>());
+            hosts[0].seconds_to_full
+        };
+        assert_eq!(forecast(&[Some(90.0), None, Some(40.0)]), Some(40.0));
+        assert_eq!(
+            [forecast(&[None]), forecast(&[Some(5.0)]), forecast(&[])],
+            [None, Some(10.0), Some(10.0)]
+        );
+    }
 }

@@ -5,6 +5,7 @@ use tandem_log::{DiskId, Epoch, HostId};
 use utoipa::ToSchema;
 
 use crate::destage::drain_rate::share_array;
+use crate::destage::outlook::{Outlook, forecast_filling};
 use crate::recovery::HostLedger;
 use crate::{
     Breakage, Change, Doubt, Era, FlashState, Generation, JobName, Policy, Slowdown, Stamp, Timings,
@@ -355,9 +356,11 @@ pub struct HostReport {
 }
 
 impl HostReport {
-    /// Works out how long its disks would take to drain together. Until then each disk's forecast is for
-    /// its present share of the array, and the host has none. Call it once, on the report of all shards.
-    pub fn forecast_drains(&mut self) {
+    /// Works out how long its disks would take to drain together, and to fill the flash. Until then each
+    /// disk's time to drain is for its present share of the array, and the times to full are trends. Call it
+    /// once, on the report of all shards. It takes some milliseconds if the flash is filling.
+    pub fn forecast(&mut self) {
+        forecast_filling(self);
         share_array(self.disks.iter_mut().filter_map(|disk| disk.figures.as_mut()));
         let mut drains = self.disks.iter().map(|disk| disk.figures.as_ref()?.seconds_to_drain);
         self.seconds_to_drain = drains.try_fold(0.0, |all, one| Some(one?.max(all)));
@@ -532,6 +535,9 @@ pub struct DiskFigures {
     /// About how many array writes a drain would take.
     #[serde(default)]
     pub writes_to_drain: u64,
+    /// What `seconds_to_full` is worked out from.
+    #[serde(default)]
+    pub outlook: Outlook,
     /// How long flash, its mirrors and the array have lately taken.
     #[serde(default)]
     pub timings: Timings,

@@ -8,40 +8,85 @@ use tandem_log::{SECTOR_BYTES, Sector, Seq, Span};
 const STRIPE_SECTORS: u64 = (1 << 20) / SECTOR_BYTES;
 /// Stripes are skipped, so that those which are looked at have about this much dirty data.
 const SAMPLE_BYTES: u64 = 32 << 20;
+const NEAR_SECTORS: u64 = 64;
 
 /// One pass through the disk.
 pub struct Census {
     from: Sector,
     /// It looks at one stripe in so many.
     stride: u64,
+    count: Count,
+}
+
+/// What a census has found.
+#[derive(Clone, Copy)]
+pub struct Count {
+    /// The disk's dirty data when it began.
+    pub dirty_bytes: u64,
     /// The most that one write covers.
     write_sectors: u64,
     /// Whether a write may cover a gap of which the cache has nothing.
     bridges: bool,
-    writes: u64,
+    pub writes: u64,
+    /// The dirty sectors in the sample, and how many unbroken runs they form.
+    sectors: u64,
+    runs: u64,
+    /// How many of those runs begin within `NEAR_SECTORS` of the last one's end.
+    near_runs: u64,
+}
+
+impl Count {
+    /// The mean length of a run of dirty data.
+    pub fn run_bytes(&self) -> f64 {
+        (self.sectors.max(1) * SECTOR_BYTES) as f64 / self.runs.max(1) as f64
+    }
+
+    /// The part of the disk that is dirty where dirty data lies, if it lies there at random.
+    pub fn density(&self) -> f64 {
+        let far = 1.0 - self.near_runs as f64 / (self.runs + 1) as f64;
+        let gap_bytes = (NEAR_SECTORS * SECTOR_BYTES) as f64 / far.recip().ln();
+        self.run_bytes() / (self.run_bytes() + gap_bytes)
+    }
+
+    /// How much of the disk one write can cover.
+    pub fn reach_bytes(&self) -> f64 {
+        let most = (self.write_sectors * SECTOR_BYTES) as f64;
+        if self.bridges { most } else { most.min(self.dirty_bytes as f64 / self.writes as f64) }
+    }
 }
 
 impl Census {
     pub fn new(dirty_bytes: u64, write_sectors: u64, bridges: bool) -> Self {
         // An even stride could fall into step with a file system's layout.
         let stride = (dirty_bytes / SAMPLE_BYTES) | 1;
-        Self { from: Sector(0), stride, write_sectors, bridges, writes: 0 }
+        let count = Count {
+            dirty_bytes,
+            write_sectors,
+            bridges,
+            writes: 0,
+            sectors: 0,
+            runs: 0,
+            near_runs: 0,
+        };
+        Self { from: Sector(0), stride, count }
     }
 
     /// Takes one short step. After the last it returns the estimate for the whole disk.
-    pub fn step(&mut self, index: &Index) -> Option<u64> {
+    pub fn step(&mut self, index: &Index) -> Option<Count> {
         let found = match index.search_dirty(self.from, Seq::LIMIT) {
             Search::Found(sector) => sector,
             Search::ResumeAt(sector) => {
                 self.from = sector;
                 return None;
             }
-            Search::Exhausted => return Some(self.writes * self.stride),
+            Search::Exhausted => {
+                return Some(Count { writes: self.count.writes * self.stride, ..self.count });
+            }
         };
         let start =
             Sector((found.0 / STRIPE_SECTORS).next_multiple_of(self.stride) * STRIPE_SECTORS);
         self.from = start + STRIPE_SECTORS;
-        self.count(index.pieces(start..self.from));
+        self.count.add(index.pieces(start..self.from));
         // A long trim needs next to no writes, and may cover millions of stripes.
         let trim = index.pieces(self.from..SECTOR_LIMIT.max(self.from)).next();
         if let Some(trim) = trim.filter(|it| it.version.is_zero()) {
@@ -49,14 +94,23 @@ impl Census {
         }
         None
     }
+}
 
-    fn count(&mut self, pieces: impl Iterator<Item = Piece>) {
+impl Count {
+    fn add(&mut self, pieces: impl Iterator<Item = Piece>) {
+        let mut dirty_until = None;
         let (mut reach, mut cached_until) = (Sector(0), Sector(0));
         for Piece { range, version } in pieces {
             if range.start > cached_until && !self.bridges {
                 reach = Sector(0);
             }
             cached_until = range.end;
+            if version.is_dirty() && !version.is_zero() {
+                let gap = dirty_until.replace(range.end).map(|end| range.start - end);
+                self.sectors += range.sectors();
+                self.runs += u64::from(gap != Some(0));
+                self.near_runs += u64::from(matches!(gap, Some(1..=NEAR_SECTORS)));
+            }
             if !version.is_dirty() || range.end <= reach {
                 continue;
             }
@@ -85,7 +139,7 @@ mod tests {
             index.apply(&RecordMeta { seqs: Seq(seq)..Seq(seq + 1), kind, range });
         }
         let mut census = Census::new(dirty_bytes, 128, bridges);
-        (0..100_000).find_map(|_| census.step(&index)).unwrap()
+        (0..100_000).find_map(|_| census.step(&index)).unwrap().writes
     }
 
     #[test]

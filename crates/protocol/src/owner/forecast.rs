@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use tandem_log::SECTOR_BYTES;
 
-use super::Owner;
 use super::array::OPERATION_SECTORS;
+use super::{Owner, Phase};
 use crate::Urgency;
-use crate::destage::census::Census;
+use crate::destage::census::{Census, Count};
 use crate::destage::drain_rate::{DrainRate, Sample};
 use crate::destage::fill_rate::Earned;
+use crate::destage::load::{LoadMeter, Tally};
+use crate::destage::outlook::Outlook;
+use crate::fullness::Fullness;
 use crate::task::yield_now;
 
 const SHORTEST_REST: Duration = Duration::from_secs(1);
@@ -21,9 +24,11 @@ const REST_PER_STEP: Duration = Duration::from_millis(1);
 pub struct Forecast {
     rate: DrainRate,
     earned: Earned,
-    /// By the last census, if there has been one.
-    writes_per_byte: Option<f64>,
+    meter: LoadMeter,
+    /// The last census, if there has been one.
+    count: Option<Count>,
     is_counting: bool,
+    was_sweeping: bool,
 }
 
 impl Owner {
@@ -37,6 +42,19 @@ impl Owner {
         forecast.rate.sample(Sample { at, array_writes, settled_bytes, sweep });
         let watermark_bytes = self.watermark().0 * SECTOR_BYTES;
         forecast.earned.sample(settled_bytes, watermark_bytes, log_bytes, dirty_bytes);
+        if self.phase() >= Phase::Serving && self.is_index_loaded() {
+            let logged_bytes = (self.committed().0 * SECTOR_BYTES) as f64;
+            let headers = self.writes.borrow().admission.completed();
+            let tally = Tally {
+                logged_bytes,
+                written_bytes: logged_bytes - (headers * self.node.geometry.sector_bytes) as f64,
+                dirtied_bytes: (dirty_bytes + settled_bytes) as f64,
+                array_writes: array_writes as f64,
+            };
+            let was_sweeping = std::mem::replace(&mut forecast.was_sweeping, sweep.is_some());
+            let others_sweep = self.node.totals.get().sweeping > u32::from(was_sweeping);
+            forecast.meter.sample(at, tally, log_bytes, sweep.is_some() || others_sweep);
+        }
         if dirty_bytes > 0 && !std::mem::replace(&mut forecast.is_counting, true) {
             self.spawn(Urgency::Background, Self::take_census);
         }
@@ -51,9 +69,23 @@ impl Owner {
     pub(super) fn forecast_drain(&self) -> (u64, Option<f64>) {
         let (dirty_bytes, forecast) = (self.dirty_data_bytes(), self.forecast.borrow());
         // What is left may be only trims, or a log that waits for its stamp.
-        let writes_per_byte = forecast.writes_per_byte.or((dirty_bytes == 0).then_some(0.0));
+        let counted = forecast.count.map(|it| it.writes as f64 / it.dirty_bytes as f64);
+        let writes_per_byte = counted.or((dirty_bytes == 0).then_some(0.0));
         let writes = writes_per_byte.map(|it| (it * dirty_bytes as f64).max(1.0) as u64);
         (writes.unwrap_or(0), writes.and_then(|it| forecast.rate.seconds_for(it)))
+    }
+
+    pub(super) fn outlook(&self, pressure: Fullness) -> Outlook {
+        let Forecast { meter, count, .. } = &*self.forecast.borrow();
+        let (dirty_bytes, size_bytes) = (self.dirty_data_bytes(), self.entry().spec.size_bytes);
+        Outlook {
+            load: count.and_then(|it| meter.load(&it, dirty_bytes, size_bytes, self.weight())),
+            array_writes_per_second: meter.array_writes_per_second(),
+            unstamped_bytes: self.unstamped_bytes(),
+            seconds_between_stamps: self.node.tuning.get().stamp_interval.as_secs_f64(),
+            hold_seconds: self.node.tuning.get().hold.as_secs_f64(),
+            pressure: pressure.fraction(),
+        }
     }
 
     fn dirty_data_bytes(&self) -> u64 {
@@ -66,14 +98,14 @@ impl Owner {
         let bridges =
             node.tuning.get().bridge_from_array && node.share.reads_are_cheaper(node.now());
         let (mut census, mut steps) = (Census::new(dirty_bytes, OPERATION_SECTORS, bridges), 0u32);
-        let writes = loop {
-            if let Some(writes) = census.step(&self.loaded_index()) {
-                break writes;
+        let count = loop {
+            if let Some(count) = census.step(&self.loaded_index()) {
+                break count;
             }
             steps += 1;
             yield_now().await;
         };
-        self.forecast.borrow_mut().writes_per_byte = Some(writes as f64 / dirty_bytes as f64);
+        self.forecast.borrow_mut().count = Some(count);
         let rest = REST_PER_STEP * steps.saturating_mul(node.totals.get().disks);
         node.clock.sleep(rest.max(SHORTEST_REST)).await;
         self.forecast.borrow_mut().is_counting = false;

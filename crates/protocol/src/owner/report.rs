@@ -185,6 +185,7 @@ impl Owner {
             seconds_to_full: self.node.fill_rate.borrow().seconds_for(headroom_bytes),
             seconds_to_drain: if dirty_bytes == Some(0) { Some(0.0) } else { seconds_to_drain },
             writes_to_drain,
+            outlook: self.outlook(pressure),
             timings: (self.writes.borrow().timings)
                 .timings(self.node.now(), &self.array.timings.borrow()),
             ..self.figures.borrow().clone()

@@ -81,12 +81,12 @@ impl Host {
     /// The host's report, with the forecasts that an operator sees.
     pub fn report(&mut self) -> Verdict<HostReport> {
         let mut report = self.world.report(OWNER)?.expect("the host runs");
-        report.forecast_drains();
+        report.forecast();
         Ok(report)
     }
 
     pub fn full_percent(&mut self) -> Verdict<f64> {
-        let report = self.report()?;
+        let report = self.world.report(OWNER)?.expect("the host runs");
         Ok(report.held_bytes as f64 * 100.0 / report.flash_bytes as f64)
     }
 

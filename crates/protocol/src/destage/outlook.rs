@@ -1,0 +1,121 @@
+//! When a host's flash will be full, by running its disks' loads through the model.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::load::Load;
+use super::model::{Means, Model};
+use crate::HostReport;
+use crate::fullness::Fullness;
+
+/// With less of the held flash than this in its own logs, a host is mostly a mirror. It cannot model other
+/// hosts' disks, and keeps to its trend.
+const LEAST_OWN_PART: f64 = 0.2;
+/// The model looks ahead until it has logged so many times the flash. Beyond that, its own trend is followed.
+const HORIZON: f64 = 8.0;
+/// If dirty data grows by less than this part of the flash in the second half of that, it has levelled off.
+const LEAST_GROWTH: f64 = 0.03;
+
+/// What the forecast of time to full needs to know of one disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Outlook {
+    /// Its recent writes, if it has had any.
+    pub load: Option<Load>,
+    /// Its recent share of the array.
+    pub array_writes_per_second: f64,
+    /// The part of its log that has been swept, and waits for a stamp.
+    pub unstamped_bytes: u64,
+    /// How long it may wait for one.
+    pub seconds_between_stamps: f64,
+    /// How long its dirty data waits for a sweep.
+    pub hold_seconds: f64,
+    /// How full the fullest thing is that its writes use up, from 0 to 1.
+    pub pressure: f64,
+}
+
+/// Replaces the trends in the report of a host that is filling with what the model says.
+pub fn forecast_filling(report: &mut HostReport) {
+    let fullness = report.held_bytes as f64 / report.flash_bytes as f64;
+    let Some(growth) = report.seconds_to_full.and_then(|_| Growth::of(report)) else { return };
+    report.seconds_to_full = growth.seconds_to_slow_from(fullness);
+    for disk in report.disks.iter_mut().filter_map(|it| it.figures.as_mut()) {
+        disk.seconds_to_full = growth.seconds_to_slow_from(disk.outlook.pressure.max(fullness));
+    }
+}
+
+/// When the logs will first reach each multiple of their present size.
+struct Growth {
+    /// Each multiple, and the seconds from now.
+    peaks: Vec<(f64, f64)>,
+    /// How fast the multiple grows after the last of those, if it does.
+    then_per_second: Option<f64>,
+}
+
+impl Growth {
+    fn of(report: &HostReport) -> Option<Self> {
+        let disks = || report.disks.iter().filter_map(|it| it.figures.as_ref());
+        let log_bytes = disks().map(|it| it.log_bytes).sum::<u64>() as f64;
+        let largest = disks().max_by_key(|it| it.log_bytes)?.outlook;
+        let held = largest.pressure.max(report.held_bytes as f64 / report.flash_bytes as f64);
+        let written = || disks().filter_map(|it| Some((it, it.outlook.load?)));
+        let loads: Vec<_> = written().map(|(_, load)| load).collect();
+        let is_mirror = log_bytes <= report.held_bytes as f64 * LEAST_OWN_PART;
+        if is_mirror || loads.is_empty() || held >= Fullness::SLOW.fraction() {
+            return None;
+        }
+        let capacity = log_bytes / held;
+        let means = Means {
+            log_capacity_bytes: capacity,
+            array_writes_per_second: disks().map(|it| it.outlook.array_writes_per_second).sum(),
+            seconds_between_stamps: largest.seconds_between_stamps,
+            hold_seconds: largest.hold_seconds,
+        };
+        let unstamped = disks().map(|it| it.outlook.unstamped_bytes).sum::<u64>() as f64 / capacity;
+        let live_bytes = written().map(|(disk, load)| {
+            disk.dirty_bytes.unwrap_or(0) as f64 / load.run_bytes * load.log_bytes_per_run()
+        });
+        let live = live_bytes.sum::<f64>() / capacity;
+
+        let mut model = Model::new(means, &loads);
+        let goal = progress(held - unstamped, live);
+        while progress(model.unswept(), model.live()) < goal && model.logged() < HORIZON {
+            model.step();
+        }
+        Some(Self::ahead_of(model, held))
+    }
+
+    fn ahead_of(mut model: Model, held: f64) -> Self {
+        let (start, logged) = (model.seconds(), model.logged());
+        let (mut peaks, mut highest, mut halfway) = (vec![(1.0, 0.0)], held, (model.live(), start));
+        while highest < 1.0 && model.logged() < logged + HORIZON {
+            model.step();
+            if model.held() > highest {
+                highest = model.held();
+                peaks.push((highest / held, model.seconds() - start));
+            }
+            if model.logged() < logged + HORIZON / 2.0 {
+                halfway = (model.live(), model.seconds());
+            }
+        }
+        let (gain, seconds) = (model.live() - halfway.0, model.seconds() - halfway.1);
+        Self { peaks, then_per_second: (gain >= LEAST_GROWTH).then(|| gain / held / seconds) }
+    }
+
+    /// How long something that is now this full, and grows with the logs, takes to slow writers.
+    fn seconds_to_slow_from(&self, fullness: f64) -> Option<f64> {
+        let multiple = Fullness::SLOW.fraction() / fullness;
+        match self.peaks.iter().find(|(reached, _)| *reached >= multiple) {
+            Some((_, seconds)) => Some(*seconds),
+            None => {
+                let (reached, seconds) = self.peaks.last()?;
+                Some(seconds + (multiple - reached) / self.then_per_second?)
+            }
+        }
+    }
+}
+
+/// How far a host has come on its way to full. While sweeps are whole, the log is a sawtooth and dirty data
+/// grows steadily. Once they are short, dirty data levels off sooner than the log does.
+fn progress(unswept: f64, live: f64) -> f64 {
+    live + 16.0 * (unswept - Fullness::SHORT.fraction()).max(0.0)
+}
