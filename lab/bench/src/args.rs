@@ -25,13 +25,19 @@ pub struct Args {
     /// 'NAME=PATH' or 'NAME=[PATH] --cores 1 --set KEY=VALUE' [default: tandem, and the floor if
     /// the scenario has one]
     #[arg(long, value_delimiter = ',', value_name = "LIST")]
-    subjects: Vec<Subject>,
+    pub(crate) subjects: Vec<Subject>,
     /// Measure these NBD URIs or vhost-user sockets, one disk each. THEIR DATA IS OVERWRITTEN
     #[arg(long = "uri", value_name = "URI", conflicts_with_all = ["subjects", "binary", "disks"])]
     pub(crate) uris: Vec<String>,
     /// How many times to measure each subject
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub(crate) runs: u32,
+    /// Keep all variants of tandem up at once, and give them turns of 0.1 s on the same cores, with
+    /// the same arrivals. This shows differences that are smaller than those between whole runs
+    #[arg(long, conflicts_with = "trace")]
+    pub(crate) turns: bool,
+    #[arg(skip)]
+    pub(crate) place: Option<std::sync::Arc<crate::rota::Place>>,
     /// Print every figure of every run, as well as the comparison
     #[arg(long)]
     pub(crate) details: bool,

@@ -14,6 +14,7 @@ use crate::load::{Control, Expect, Guest, Job, Load, Pace, Record, Seat};
 use crate::parallel;
 use crate::plan::{Plan, host_name};
 use crate::report::{FLASH_PATH, Figures, Report};
+use crate::rota::{LEAD_IN_SECONDS, Place, TURN_SECONDS, UnmeasuredTurns};
 use crate::subject::ceph::Ceph;
 use crate::subject::peers::{IMAGE_BYTES, Peers};
 use crate::subject::usage::{Meter, Server};
@@ -66,6 +67,7 @@ pub struct Trial<'a> {
     started: Instant,
     /// What the array had done before the guests' first write.
     earlier_array_ops: u64,
+    unmeasured_turns: Option<UnmeasuredTurns>,
 }
 
 impl<'a> Trial<'a> {
@@ -141,7 +143,7 @@ impl<'a> Trial<'a> {
             },
         )?;
         report.figures.set("start_seconds", started.elapsed().as_secs_f64());
-        let trial = Self {
+        let mut trial = Self {
             plan,
             guests,
             report,
@@ -150,8 +152,14 @@ impl<'a> Trial<'a> {
             hosts_confine_themselves,
             started,
             earlier_array_ops,
+            unmeasured_turns: None,
         };
         trial.confine_servers()?;
+        if let Some(place) = &trial.plan.args.place {
+            let processes = trial.hosts()?.iter().map(|it| it.pid).collect();
+            place.meet();
+            trial.unmeasured_turns = Some(UnmeasuredTurns::start(place.clone(), processes));
+        }
         Ok(trial)
     }
 
@@ -228,6 +236,10 @@ impl<'a> Trial<'a> {
         }
     }
 
+    fn hosts(&self) -> Result<Vec<Server>> {
+        Ok(self.servers()?.into_iter().filter(|it| it.host().is_some()).collect())
+    }
+
     /// Gives each disk a working set that is clean, and has been read often enough to be cached.
     pub fn warm(&mut self) -> Result<()> {
         let cluster = self.cluster()?;
@@ -242,7 +254,9 @@ impl<'a> Trial<'a> {
 
     /// Gives each guest its job, if it has one, and waits until all are done. Nothing is measured.
     pub fn prepare(&mut self, job: impl Fn(&Seat) -> Option<Job>) -> Result<()> {
-        let threads = self.layout.generator.clone();
+        let mut threads = self.layout.generator.clone();
+        // They would spin through the other subjects' turns.
+        threads.polling &= self.unmeasured_turns.is_none();
         let load = Load { threads, warm_up_seconds: 0.0, expected_seconds: 0.0 };
         load.run(&mut self.guests, job, |control| control.wait(f64::INFINITY)).map(drop)
     }
@@ -303,7 +317,54 @@ impl<'a> Trial<'a> {
     /// Runs the plan's open-loop load for as long as it says.
     pub fn steady(&mut self) -> Result<Record> {
         let plan = self.plan.clone();
-        Ok(self.run(|seat| plan.job(seat), |control| control.wait(plan.seconds))?.0)
+        self.hold(|seat| plan.job(seat))
+    }
+
+    /// Runs any load for as long as the plan says.
+    pub fn hold(&mut self, job: impl Fn(&Seat) -> Job) -> Result<Record> {
+        let seconds = self.plan.seconds;
+        match &self.plan.args.place {
+            Some(place) => self.take_turns(place, job),
+            None => Ok(self.run(job, |control| control.wait(seconds))?.0),
+        }
+    }
+
+    /// Destage is not reported, because the array saves up its budget between turns.
+    fn take_turns(&mut self, place: &Arc<Place>, job: impl Fn(&Seat) -> Job) -> Result<Record> {
+        let load = Load {
+            threads: self.layout.generator.clone(),
+            warm_up_seconds: LEAD_IN_SECONDS,
+            expected_seconds: TURN_SECONDS,
+        };
+        let hosts = self.hosts()?;
+        let processes: Vec<_> = hosts.iter().map(|it| it.pid).collect();
+        let turns = |seconds: f64| (seconds / (LEAD_IN_SECONDS + TURN_SECONDS)).ceil() as u64;
+        let first = turns(self.plan.warm_up_seconds());
+        let end = first + turns(self.plan.seconds);
+        let busy_cores = self.layout.unused.iter().copied().filter(|_| self.plan.args.build.busy);
+        cores::confine_this_thread(&self.layout.services)?;
+        place.meet();
+        self.unmeasured_turns = None;
+        let (mut meter, mut whole) = (Meter::start(Vec::new()), None::<Record>);
+        for turn in 0..end {
+            if turn == first {
+                (meter, whole) = (Meter::start(hosts.clone()), None);
+            }
+            meter.leave_out(|| place.await_turn(turn, &processes))?;
+            let _busy = BusyCores::start(busy_cores.clone());
+            let (record, ()) =
+                load.run(&mut self.guests, |it| Some(job(it)), |it| it.wait(TURN_SECONDS))?;
+            match &mut whole {
+                Some(whole) => whole.append(record),
+                None => whole = Some(record),
+            }
+        }
+        meter.read(&mut self.report.figures);
+        self.unmeasured_turns = Some(UnmeasuredTurns::start(place.clone(), processes));
+        cores::confine_this_thread(self.plan.args.machine_cores())?;
+        let whole = whole.context("no turn was measured")?;
+        self.report.add_record(&whole);
+        Ok(whole)
     }
 
     /// Runs a load until `script` returns, and reports the figures that every scenario has.
@@ -392,9 +453,16 @@ impl<'a> Trial<'a> {
         self.report.figures.set("sectors_checked_in_reads", in_reads);
         self.report.figures.set("sectors_checked_at_end", checked(&self.guests) - in_reads);
         self.report.headline = headline;
+        self.leave_rota();
         // Leaving the servers in place would make `drop` keep the logs.
         self.servers = Servers::Elsewhere;
         Ok(std::mem::take(&mut self.report))
+    }
+
+    /// Stopping a cluster takes longer than the others' hosts may be kept stopped.
+    fn leave_rota(&mut self) {
+        self.unmeasured_turns = None;
+        self.plan.args.place.iter().for_each(|place| place.leave());
     }
 
     fn drain_and_check(&mut self, cluster: &Cluster) -> Result<()> {
@@ -421,6 +489,7 @@ impl<'a> Trial<'a> {
 impl Drop for Trial<'_> {
     /// A trial that did not finish has failed, and its logs may say why.
     fn drop(&mut self) {
+        self.leave_rota();
         if let Servers::Cluster(cluster) = &self.servers {
             cluster.keep_logs();
         }

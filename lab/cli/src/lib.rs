@@ -25,6 +25,8 @@ enum Command {
     Demo(tandem_cluster::demo::Args),
     /// Measure latency under load, beside the floor and other systems
     Bench(Box<tandem_bench::Args>),
+    /// Measure the data path against each of its goals
+    BenchGoals(tandem_bench::GoalArgs),
     /// Draw a benchmark's plot again
     BenchPlot {
         /// The CSV file that `bench --plot` left beside it
@@ -52,6 +54,10 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
         Command::Bench(args) => {
             tandem::raise_file_limit();
             global.print(&tandem_bench::run(&args, global.timeout)?, ToString::to_string)
+        }
+        Command::BenchGoals(args) => {
+            tandem::raise_file_limit();
+            global.print(&tandem_bench::measure_goals(&args, global.timeout)?, ToString::to_string)
         }
         Command::BenchPlot { figures } => tandem_bench::redraw(&figures),
         Command::Chaos(args) => {

@@ -84,7 +84,16 @@ fn flash_in_memory_is_reached_as_a_drive_is_unless_it_is_to_be_mapped() {
     let args = format!("{SMALL} --hosts 2 --subjects tandem,mapped=--flash-io=mapped --dirty 0");
     let runs = runs_in(in_memory(), &args);
     let paths: Vec<_> = runs.iter().map(|run| &run["conditions"]["flash_reached_by"]).collect();
-    assert_eq!(paths, ["io_uring, direct, polled stand-in", "mapped memory"]);
+    assert_eq!(paths, ["polled, direct", "mapped memory"]);
+}
+
+#[test]
+fn variants_that_take_turns_each_get_their_own_figures() {
+    let subjects = "--turns --subjects tandem,nbd=--front-end=nbd";
+    let runs = runs_in(in_memory(), &format!("{SMALL} --hosts 2 --dirty 0 {subjects}"));
+    let front_ends: Vec<_> = runs.iter().map(|run| &run["conditions"]["front_end"]).collect();
+    assert_eq!(front_ends, ["vhost", "nbd"]);
+    assert!(runs.iter().all(|run| run["figures"]["sectors_checked_at_end"].as_u64() > Some(0)));
 }
 
 #[test]

@@ -121,6 +121,7 @@ impl<'a> DiskLoad<'a> {
         let mut samples = std::hint::black_box(vec![touched; expected_samples]);
         samples.clear();
         guest.buffers.reset();
+        guest.picker.reseed();
         let mut source = Source::new(&job, &mut guest.picker);
         Self {
             wanted: source.next(&job.shape, &mut guest.picker),

@@ -78,6 +78,18 @@ pub struct Record {
 }
 
 impl Record {
+    /// Adds the measured part of a later run of the same disks, as if it had followed at once.
+    pub fn append(&mut self, later: Self) {
+        let (start, shift) = (later.measured.start, self.measured.end - later.measured.start);
+        self.measured.end += later.seconds();
+        for (track, later) in self.tracks.iter_mut().zip(later.tracks) {
+            let measured =
+                later.samples.into_iter().filter(|it| f64::from(it.due_seconds) >= start);
+            let shifted = |it: Sample| Sample { due_seconds: it.due_seconds + shift as f32, ..it };
+            track.samples.extend(measured.map(shifted));
+        }
+    }
+
     pub fn seconds(&self) -> f64 {
         self.measured.end - self.measured.start
     }

@@ -3,7 +3,7 @@
 use indexmap::IndexMap;
 use serde::Serialize;
 
-use super::{MAIN_NUMBER, PER_HOST, Report, TOTAL};
+use super::{BEHIND, MAIN_NUMBER, MEAN_CORES, PER_HOST, Report, TOTAL, TYPICAL, US_PER_MIB};
 use crate::subject::floor::Flash;
 
 /// Which end of a figure is the bad one.
@@ -18,6 +18,7 @@ use Worst::{Highest, Lowest};
 const COMPARED: &[(&str, Worst)] = &[
     ("worst_host_p50_us", Highest),
     (MAIN_NUMBER, Highest),
+    (TYPICAL, Highest),
     ("worst_host_p99_9_us", Highest),
     ("small_write_beside_bulk_p50_us", Highest),
     ("small_write_beside_bulk_p99_us", Highest),
@@ -32,7 +33,7 @@ const COMPARED: &[(&str, Worst)] = &[
     ("large_read_p50_us", Highest),
     ("large_read_p99_us", Highest),
     ("backlog_at_end_us", Highest),
-    ("hosts_that_fell_behind", Highest),
+    (BEHIND, Highest),
     ("errors", Highest),
     ("offered_writes_per_second", Lowest),
     (TOTAL, Lowest),
@@ -42,6 +43,7 @@ const COMPARED: &[(&str, Worst)] = &[
     ("share_of_limit_when_overloaded", Lowest),
     ("write_megabytes_per_second", Lowest),
     ("read_megabytes_per_second", Lowest),
+    (US_PER_MIB, Highest),
     ("fair_share_p99_us", Highest),
     ("seconds_without_progress", Highest),
     ("bulk_megabytes_per_second_per_host", Lowest),
@@ -102,7 +104,7 @@ const COMPARED: &[(&str, Worst)] = &[
     ("array_busy_share", Lowest),
     ("guest_writes_per_array_op", Lowest),
     ("host_cores_most", Highest),
-    ("host_cores_mean", Highest),
+    (MEAN_CORES, Highest),
     ("host_ram_most_bytes", Highest),
     ("generator_lateness_p99_us", Highest),
     ("generator_busy_share", Highest),

@@ -11,10 +11,12 @@ use serde::Serialize;
 use serde_json::Value;
 pub use summary::Summary;
 
-use self::comparison::Comparison;
+pub use self::comparison::{Comparison, Spread};
+pub use self::table::number;
 use crate::args::spelling;
 use crate::load::{Fate, Kind, Record, Sample};
 use crate::plan::{Plan, host_name, is_in_memory};
+use crate::rota::TURN_SECONDS;
 use crate::subject::Subject;
 use crate::subject::array::Bare;
 use crate::workload::BULK_BLOCK_BYTES;
@@ -24,6 +26,12 @@ pub const MAIN_NUMBER: &str = "worst_host_p99_us";
 /// Writes acknowledged each second, on all hosts and on an average owner.
 pub const TOTAL: &str = "achieved_writes_per_second";
 pub const PER_HOST: &str = "writes_per_second_per_host";
+/// The median of the p99s of each tenth of a second, on the worst host. Rare stalls do not move it.
+const TYPICAL: &str = "typical_p99_us";
+pub const BEHIND: &str = "hosts_that_fell_behind";
+pub const MEAN_CORES: &str = "host_cores_mean";
+/// The processor time of all hosts together, polling included, for each MiB that a guest writes.
+pub const US_PER_MIB: &str = "processor_time_per_mib_us";
 /// The condition that says how flash was reached.
 pub const FLASH_PATH: &str = "flash_reached_by";
 /// A host has fallen behind if most requests in the last tenth of the run took longer than this.
@@ -88,6 +96,7 @@ impl Report {
             if let Some(gigabits) = args.build.link {
                 conditions.set("link_gigabits_per_second", gigabits);
             }
+            conditions.set("in_turns", args.turns);
             conditions.set("tls", !args.build.no_tls);
             conditions.set("polling", args.build.polling.as_deref().unwrap_or("default"));
             conditions.set("tuning", args.build.tuning.clone());
@@ -171,7 +180,7 @@ impl Report {
         let at_end = of_each_host(record, |sample| f64::from(sample.due_seconds) >= last_tenth);
         let backlogs = at_end.iter().filter_map(|host| host.p50);
         self.figures.set("backlog_at_end_us", backlogs.clone().reduce(f64::max));
-        self.figures.set("hosts_that_fell_behind", backlogs.filter(|us| *us > BEHIND_US).count());
+        self.figures.set(BEHIND, backlogs.filter(|us| *us > BEHIND_US).count());
     }
 
     fn add_small_writes(&mut self, record: &Record) {
@@ -192,15 +201,30 @@ impl Report {
         let disks = record.tracks.iter().map(|track| record.measured_in(track).filter(small));
         self.add_latency("worst_disk", Summary::worst(disks.map(Summary::of_samples)));
 
-        // What is left over after the last whole second counts with it.
-        let mut seconds = vec![Vec::new(); (record.seconds() as usize).max(1)];
-        for sample in record.all().filter(small) {
-            let second = (f64::from(sample.due_seconds) - record.measured.start) as usize;
-            let second = second.min(seconds.len() - 1);
-            seconds[second].push(sample.latency_us);
-        }
-        self.add_latency("worst_second", Summary::worst(seconds.into_iter().map(Summary::of)));
+        let seconds = of_each_span(record, 1.0, record.all().filter(small));
+        self.add_latency("worst_second", Summary::worst(seconds));
+        let typical = |host| {
+            let own = record.of(|seat| seat.host == host).filter(small);
+            let p99s = of_each_span(record, TURN_SECONDS, own).into_iter().filter_map(|it| it.p99);
+            Summary::of(p99s.map(|us| us as f32)).p50
+        };
+        self.figures.set(TYPICAL, (0..owners).filter_map(typical).reduce(f64::max));
     }
+}
+
+/// What is left over after the last whole span counts with it.
+fn of_each_span<'a>(
+    record: &Record,
+    span_seconds: f64,
+    samples: impl Iterator<Item = &'a Sample>,
+) -> Vec<Summary> {
+    let mut spans = vec![Vec::new(); ((record.seconds() / span_seconds) as usize).max(1)];
+    for sample in samples {
+        let span = (f64::from(sample.due_seconds) - record.measured.start) / span_seconds;
+        let span = (span as usize).min(spans.len() - 1);
+        spans[span].push(sample.latency_us);
+    }
+    spans.into_iter().map(Summary::of).collect()
 }
 
 fn of_each_host(record: &Record, counted: impl Fn(&Sample) -> bool) -> Vec<Summary> {

@@ -125,7 +125,7 @@ fn cell(name: &str, value: &Value) -> String {
 }
 
 /// About three significant figures.
-fn number(value: f64) -> String {
+pub fn number(value: f64) -> String {
     let places = match value.abs() {
         size if !size.is_finite() => return "-".into(),
         size if size >= 100.0 || size.fract() == 0.0 => 0,

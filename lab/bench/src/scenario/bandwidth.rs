@@ -3,9 +3,9 @@
 use anyhow::Result;
 
 use crate::args::Args;
-use crate::load::{Job, Pace, Record};
+use crate::load::{Job, Pace};
 use crate::plan::{self, Defaults, Plan};
-use crate::report::Report;
+use crate::report::{MEAN_CORES, Report, US_PER_MIB};
 use crate::subject::Subject;
 use crate::trial::Trial;
 use crate::workload::{LARGE, LARGEST};
@@ -34,15 +34,16 @@ fn measure(plan: Plan, depth: usize, subject: &Subject) -> Result<Report> {
     trial.report.conditions.set("depth", depth);
     trial.fill(|_| true)?;
 
-    let (shape, seconds) = (trial.plan.shape, trial.plan.seconds);
-    let mut flat_out = |shape| -> Result<Record> {
-        let job = Job { shape, pace: Pace::Closed { depth, requests: u64::MAX } };
-        Ok(trial.run(|_| job, |control| control.wait(seconds))?.0)
-    };
-    let (writes, reads) = (flat_out(shape.only_writes())?, flat_out(shape.only_scattered_reads())?);
+    let shape = trial.plan.shape;
+    let flat_out = |shape| Job { shape, pace: Pace::Closed { depth, requests: u64::MAX } };
+    let writes = trial.hold(|_| flat_out(shape.only_writes()))?;
+    let cores = trial.report.figures.get(MEAN_CORES).map(|mean| mean * trial.plan.hosts as f64);
+    let reads = trial.hold(|_| flat_out(shape.only_scattered_reads()))?;
     trial.warn_if_flash_was_small(writes.achieved_writes_per_second());
     let figures = &mut trial.report.figures;
     figures.set("write_megabytes_per_second", writes.achieved_bytes_per_second() / 1e6);
+    let mib_per_us = writes.achieved_bytes_per_second() / f64::from(1 << 20) / 1e6;
+    figures.set(US_PER_MIB, cores.map(|cores| cores / mib_per_us));
     figures.set("read_megabytes_per_second", reads.achieved_bytes_per_second() / 1e6);
     figures.set("generator_busy_share_in_reads", reads.busiest_thread_share);
     trial.finish("write_megabytes_per_second")

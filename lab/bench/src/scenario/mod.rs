@@ -78,6 +78,13 @@ impl Scenario {
         matches!(self, Self::Latency | Self::MaxRate | Self::Machine)
     }
 
+    /// Whether nothing happens in it but the load, so that it can be cut into turns.
+    pub fn is_steady(self, args: &Args) -> bool {
+        use Scenario::{Bandwidth, Latency, MaxRate, OneDisk, Reads};
+        matches!(self, Latency | Reads | MaxRate | Bandwidth | OneDisk)
+            && args.workload != Some(Workload::Debt)
+    }
+
     pub fn run(self, args: &Args, subject: &Subject) -> Result<Report> {
         let scenario = match self {
             Self::Latency if args.workload == Some(Workload::Debt) => debt::run,

@@ -116,9 +116,9 @@ fn flat_out(mut plan: Plan, subject: &Subject, headline: &'static str) -> Result
     let mut trial = Trial::start(plan, subject)?;
     trial.fill(|_| true)?;
 
-    let (shape, seconds) = (trial.plan.shape, trial.plan.seconds);
+    let shape = trial.plan.shape;
     let job = Job { shape, pace: Pace::Closed { depth: CLOSED_LOOP_DEPTH, requests: u64::MAX } };
-    let (record, ()) = trial.run(|_| job, |control| control.wait(seconds))?;
+    let record = trial.hold(|_| job)?;
     let total = record.achieved_writes_per_second();
     trial.warn_if_flash_was_small(total);
     trial.report.figures.set(PER_HOST, total / trial.plan.owners as f64);

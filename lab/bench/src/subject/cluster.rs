@@ -81,8 +81,8 @@ pub fn flash_path(cluster: &Cluster) -> Result<String> {
     let direct =
         std::fs::read_dir(process.join("fd"))?.flatten().filter_map(is_direct).any(|it| it);
     let calls = if maps.contains("[io_uring]") { "io_uring" } else { "pwrite" };
-    let polled = stand_in_thread(&process).map_or("", |_| ", polled stand-in");
-    Ok(format!("{calls}, {}{polled}", if direct { "direct" } else { "buffered" }))
+    let calls = stand_in_thread(&process).map_or(calls, |_| "polled");
+    Ok(format!("{calls}, {}", if direct { "direct" } else { "buffered" }))
 }
 
 /// The flash that a host has filled, with records that are needed or with clean data.

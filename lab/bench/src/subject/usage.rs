@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 
-use crate::report::Figures;
+use crate::report::{Figures, MEAN_CORES};
 
 /// A process whose cost is reported.
 #[derive(Clone, Debug)]
@@ -35,6 +35,13 @@ impl Meter {
         Self { started: Instant::now(), servers }
     }
 
+    /// Leaves out the time that `wait` takes, during which the servers are stopped.
+    pub fn leave_out<T>(&mut self, wait: impl FnOnce() -> T) -> T {
+        let (stopped, outcome) = (Instant::now(), wait());
+        self.started += stopped.elapsed();
+        outcome
+    }
+
     /// Adds cores and RAM to `figures`. A process that has died since the start is left out.
     pub fn read(&self, figures: &mut Figures) {
         let elapsed = self.started.elapsed().as_secs_f64();
@@ -52,7 +59,7 @@ impl Meter {
         if !hosts.is_empty() {
             let cores = hosts.iter().map(|(_, (cores, _))| *cores);
             figures.set("host_cores_most", cores.clone().fold(0.0, f64::max));
-            figures.set("host_cores_mean", cores.sum::<f64>() / hosts.len() as f64);
+            figures.set(MEAN_CORES, cores.sum::<f64>() / hosts.len() as f64);
             figures.set("host_ram_most_bytes", hosts.iter().map(|(_, (_, ram))| *ram).max());
         }
         for (name, (cores, _)) in others {

@@ -76,6 +76,11 @@ pub struct Picker {
 }
 
 impl Picker {
+    /// Draws from this thread's random numbers, so that subjects with one seed choose alike.
+    pub fn reseed(&mut self) {
+        self.rng = Rng::new();
+    }
+
     /// `rank` is the disk's place among its host's. It decides which guests are misaligned, so that
     /// their share of the load is the same in every run.
     pub fn new(rng: Rng, size_bytes: u64, cold_share: f64, rank: usize) -> Self {

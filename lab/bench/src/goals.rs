@@ -1,0 +1,245 @@
+//! `tandem-lab bench-goals`: every goal for the data path, a line each.
+
+use std::fmt::{self, Display, Formatter};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use clap::builder::PossibleValuesParser;
+use indexmap::IndexMap;
+use serde::Serialize;
+
+use crate::report::{
+    BEHIND, Comparison, MAIN_NUMBER, MEAN_CORES, PER_HOST, Report, Spread, US_PER_MIB, number,
+};
+use crate::{Args, interrupt};
+
+/// The arguments of `tandem-lab bench-goals`.
+#[derive(clap::Args)]
+pub struct GoalArgs {
+    /// The goals to measure [default: all]
+    #[arg(value_delimiter = ',', value_parser = PossibleValuesParser::new(GOALS.map(|it| it.name)))]
+    goals: Vec<String>,
+    /// How many times to go through them
+    #[arg(long, default_value_t = 3, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    runs: u32,
+    /// Flags of `tandem-lab bench`, for every run. A goal's own flags override them
+    #[arg(last = true)]
+    flags: Vec<String>,
+}
+
+#[derive(Parser)]
+#[command(name = "bench", no_binary_name = true, args_override_self = true)]
+struct BenchLine {
+    #[command(flatten)]
+    args: Args,
+}
+
+#[derive(Clone, Copy)]
+struct Goal {
+    name: &'static str,
+    /// The arguments of `tandem-lab bench`. Goals that have the same ones share their runs.
+    run: &'static str,
+    figure: &'static str,
+    limit: Limit,
+}
+
+#[derive(Clone, Copy)]
+enum Limit {
+    AtLeast(f64),
+    AtMost(f64),
+    /// At most `us`, or `times` the main number of the run `of` if that is more.
+    Relative {
+        us: f64,
+        times: f64,
+        of: &'static str,
+    },
+}
+use Limit::{AtLeast, AtMost, Relative};
+
+const PEAK: &str = "--workload peak";
+const MIXED: &str = "--workload mixed";
+const FLOOR: &str = "--subjects floor";
+const QUIET_FLOOR: &str = "--subjects floor --rate 167 --duration 8s";
+const QEMU: &str = "--subjects qemu --workload plain --front-end nbd";
+const TWO_FLOORS: Limit = Relative { us: 200.0, times: 2.0, of: FLOOR };
+const THREE_FLOORS: Limit = Relative { us: 300.0, times: 3.0, of: FLOOR };
+/// What an owner and a mirror cannot avoid spending on a MiB. See journal/measuring.md.
+const FLOOR_US_PER_MIB: f64 = 380.0 + 230.0;
+
+const GOALS: [Goal; 14] = [
+    goal("peak", PEAK, MAIN_NUMBER, Relative { us: 200.0, times: 1.5, of: FLOOR }),
+    goal(
+        "quiet",
+        "--rate 167 --duration 8s",
+        MAIN_NUMBER,
+        Relative { us: 200.0, times: 1.5, of: QUIET_FLOOR },
+    ),
+    goal("mixed", MIXED, MAIN_NUMBER, TWO_FLOORS),
+    goal("database", "--workload database", MAIN_NUMBER, TWO_FLOORS),
+    goal("mixed-migrating", "migration --workload mixed", "other_disks_p99_us", TWO_FLOORS),
+    goal("database-migrating", "migration --workload database", "other_disks_p99_us", TWO_FLOORS),
+    goal("two-cores", "--workload mixed --cores 2", MAIN_NUMBER, THREE_FLOORS),
+    goal("mixed-nbd", "--workload mixed --front-end nbd", MAIN_NUMBER, THREE_FLOORS),
+    goal("twice-peak", "--workload mixed --rate 16666", MAIN_NUMBER, AtMost(1000.0)),
+    goal("peak-cores", PEAK, MEAN_CORES, AtMost(1.25)),
+    goal("mixed-cores", MIXED, MEAN_CORES, AtMost(2.0)),
+    goal(
+        "max-rate",
+        "max-rate --flash-io mapped --rate 500000 --duration 1s",
+        PER_HOST,
+        AtLeast(500_000.0),
+    ),
+    // Polling would count as work.
+    goal(
+        "mib",
+        "one-disk --polling never --hosts 2 --duration 1s",
+        US_PER_MIB,
+        AtMost(2.0 * FLOOR_US_PER_MIB),
+    ),
+    goal(
+        "plain-nbd",
+        "--workload plain --front-end nbd",
+        MAIN_NUMBER,
+        Relative { us: 0.0, times: 0.2, of: QEMU },
+    ),
+];
+
+const fn goal(name: &'static str, run: &'static str, figure: &'static str, limit: Limit) -> Goal {
+    Goal { name, run, figure, limit }
+}
+
+/// What `tandem-lab bench-goals` found. `Display` gives its table.
+#[derive(Serialize)]
+pub struct Goals(Vec<Verdict>);
+
+#[derive(Serialize)]
+struct Verdict {
+    goal: &'static str,
+    subject: String,
+    figure: &'static str,
+    measured: Spread,
+    /// The main number of the floor or the peer that the limit follows.
+    beside: Option<Spread>,
+    limit: f64,
+    fell_behind: bool,
+    had_errors: bool,
+    is_met: bool,
+}
+
+/// Measures the chosen goals, and what each is compared with, in turn.
+pub fn measure_goals(args: &GoalArgs, timeout: Option<Duration>) -> Result<Goals> {
+    interrupt::install(timeout)?;
+    let is_chosen =
+        |it: &&Goal| args.goals.is_empty() || args.goals.iter().any(|name| name == it.name);
+    let goals = GOALS.iter().filter(is_chosen);
+    let runs = goals.clone().flat_map(|it| [Some(it.run), it.compared_with()]).flatten();
+    let mut reports: IndexMap<_, Vec<Report>> = runs.map(|run| (run, Vec::new())).collect();
+    for round in 1..=args.runs {
+        for (run, reports) in &mut reports {
+            eprintln!("run {round} of {}: {run}", args.runs);
+            let flags = args.flags.iter().map(String::as_str);
+            let line = BenchLine::try_parse_from(flags.chain(run.split(' ')))?.args;
+            let subjects = match &line.subjects[..] {
+                [] => vec![crate::Subject::tandem()],
+                [.., own] if run.starts_with("--subjects") => vec![own.clone()],
+                given => given.to_vec(),
+            };
+            reports.extend(crate::run_once(&line.with_machine_cores()?, subjects)?);
+        }
+    }
+    let found = |run: &str| Comparison::new(&reports[run]);
+    let verdicts = goals.map(|goal| goal.judge(found(goal.run), goal.compared_with().map(found)));
+    Ok(Goals(verdicts.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect()))
+}
+
+impl Goal {
+    fn compared_with(&self) -> Option<&'static str> {
+        if let Relative { of, .. } = self.limit { Some(of) } else { None }
+    }
+
+    fn judge(&self, own: Comparison, other: Option<Comparison>) -> Result<Vec<Verdict>> {
+        let beside = other.and_then(|it| it.0.first()?.1.get(MAIN_NUMBER).copied());
+        let limit = match self.limit {
+            AtLeast(limit) | AtMost(limit) => limit,
+            Relative { us, times, .. } => us.max(times * beside.map_or(0.0, |it| it.median)),
+        };
+        let judge = |(subject, figures): (String, IndexMap<_, Spread>)| {
+            let measured = *figures
+                .get(self.figure)
+                .with_context(|| format!("{} gave no figure", self.name))?;
+            let ever = |name| figures.get(name).is_some_and(|it| it.worst > 0.0);
+            let (fell_behind, had_errors) = (ever(BEHIND), ever("errors"));
+            let is_within = match self.limit {
+                AtLeast(_) => measured.median >= limit,
+                _ => measured.median <= limit,
+            };
+            let (goal, figure) = (self.name, self.figure);
+            let is_met = is_within && !fell_behind && !had_errors;
+            Ok(Verdict {
+                goal,
+                subject,
+                figure,
+                measured,
+                beside,
+                limit,
+                fell_behind,
+                had_errors,
+                is_met,
+            })
+        };
+        own.0.into_iter().map(judge).collect()
+    }
+}
+
+impl Display for Goals {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let mut row = |[goal, subject, measured, beside, limit, verdict]: [&str; 6]| {
+            writeln!(f, "{goal:<18} {subject:<7} {measured:>15} {beside:>11} {limit:>6} {verdict}")
+        };
+        row(["goal", "subject", "median (worst)", "beside", "limit", ""])?;
+        let spread = |it: Spread| format!("{} ({})", number(it.median), number(it.worst));
+        self.0.iter().try_for_each(|it| {
+            let verdict = match it {
+                Verdict { is_met: true, .. } => "met",
+                Verdict { had_errors: true, .. } => "ERRORS",
+                Verdict { fell_behind: true, .. } => "FELL BEHIND",
+                _ => "MISSED",
+            };
+            let beside = it.beside.map(spread).unwrap_or_default();
+            row([it.goal, &it.subject, &spread(it.measured), &beside, &number(it.limit), verdict])
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_goal_is_a_command_line_that_the_benchmark_takes() {
+        for run in GOALS.iter().flat_map(|it| [Some(it.run), it.compared_with()]).flatten() {
+            assert!(BenchLine::try_parse_from(run.split(' ')).is_ok(), "{run}");
+        }
+    }
+
+    #[test]
+    fn a_slow_floor_raises_the_limit_and_one_run_that_falls_behind_misses_it() {
+        let runs = |runs: &[(f64, u8)]| {
+            let report = |&(p99_us, behind)| {
+                let mut report = Report::default();
+                report.figures.set(MAIN_NUMBER, p99_us);
+                report.figures.set(BEHIND, behind);
+                report
+            };
+            Comparison::new(&runs.iter().map(report).collect::<Vec<_>>())
+        };
+        let is_met = |own, floor_us| {
+            let goal = goal("mixed", MIXED, MAIN_NUMBER, TWO_FLOORS);
+            goal.judge(runs(own), Some(runs(&[(floor_us, 0)]))).unwrap()[0].is_met
+        };
+        assert!(is_met(&[(190.0, 0)], 50.0) && is_met(&[(250.0, 0)], 130.0));
+        assert!(!is_met(&[(250.0, 0)], 120.0));
+        assert!(!is_met(&[(150.0, 0), (150.0, 0), (9e5, 1)], 120.0));
+    }
+}
