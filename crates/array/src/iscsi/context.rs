@@ -1,33 +1,27 @@
 //! A safe face on one libiscsi context. It never blocks, and never reconnects.
 #![allow(unsafe_code)]
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ffi::{CStr, CString, c_int, c_void};
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
-use std::ptr::null_mut;
-use std::rc::{Rc, Weak};
+use std::ptr::{null_mut, without_provenance_mut};
 
 use bytes::Bytes;
 use rustix::event::PollFlags;
-use tokio::sync::oneshot;
 
-use super::ending::Caller;
 use super::library::{self, Handle, Libiscsi, Task};
 use super::names::SessionName;
-use super::scsi::{Command, Fault, MEDIUM_ERROR, Sense, Transfer};
+use super::scsi::{Command, Fault, Sense, Transfer};
+use super::traffic::{Answer, Tag};
 use super::uri::{Lun, with_port};
 
-/// Resolves when a step ends. It is dropped unresolved if the context is.
-pub(super) type Completion = oneshot::Receiver<Result<Bytes, Fault>>;
-type Completer = oneshot::Sender<Result<Bytes, Fault>>;
+thread_local! {
+    /// What libiscsi has called back about during the present call.
+    static FINISHED: RefCell<Vec<(Tag, c_int)>> = const { RefCell::new(Vec::new()) };
+}
 
-/// Where a durable write is given the code of a deferred medium error, which it must then fail with.
-pub(super) type Blame = Cell<Option<u16>>;
-
-/// What libiscsi has called back about, with a null task for connecting, logging in and resetting.
-type Finished = RefCell<Vec<(*mut Task, c_int)>>;
 /// Statuses of our own, which libiscsi never gives.
 const RESET_REFUSED: c_int = c_int::MIN;
 const RESET_UNSUPPORTED: c_int = c_int::MIN + 1;
@@ -35,18 +29,11 @@ const RESET_UNSUPPORTED: c_int = c_int::MIN + 1;
 pub(super) struct Context {
     api: &'static Libiscsi,
     handle: Handle,
-    /// The first two bytes of each command's LUN field.
-    pub(super) address: u16,
-    /// On the heap, since libiscsi keeps its address.
-    finished: Rc<Finished>,
-    setup: Option<Completer>,
-    running: HashMap<*mut Task, (Buffers, Completer)>,
-    /// Those who wait for some of the running commands, whoever else does.
-    hearings: Vec<(Vec<*mut Task>, Completer)>,
-    blames: Vec<Weak<Blame>>,
+    /// How many requests have taken a place in the command window. It wraps.
+    pub(super) numbered: u32,
+    running: HashMap<Tag, Buffers>,
     /// A target may fail a write early, while libiscsi still has its data queued to send.
     failed: Vec<Buffers>,
-    caller: Option<Caller>,
 }
 
 /// A task and the memory that it points to.
@@ -64,25 +51,24 @@ impl Drop for Buffers {
     }
 }
 
-unsafe extern "C" fn on_command(_: Handle, status: c_int, task: *mut c_void, list: *mut c_void) {
-    // SAFETY: `list` is a context's `finished`, which outlives its handle.
-    unsafe { &*list.cast::<Finished>() }.borrow_mut().push((task.cast(), status));
+extern "C" fn on_answer(_: Handle, status: c_int, _: *mut c_void, tag: *mut c_void) {
+    // A context that is dropped as its thread ends has nobody to tell.
+    let _ = FINISHED.try_with(|all| all.borrow_mut().push((Tag(tag.addr()), status)));
 }
 
-unsafe extern "C" fn on_setup(handle: Handle, status: c_int, _: *mut c_void, list: *mut c_void) {
-    // SAFETY: the same `list`.
-    unsafe { on_command(handle, status, null_mut(), list) }
-}
-
-unsafe extern "C" fn on_reset(handle: Handle, status: c_int, code: *mut c_void, list: *mut c_void) {
+unsafe extern "C" fn on_reset(handle: Handle, status: c_int, code: *mut c_void, tag: *mut c_void) {
     // SAFETY: with a status of zero, `code` is null or points to the target's response.
     let status = match (status == 0).then(|| unsafe { code.cast::<u32>().as_ref() }.copied()) {
         None | Some(Some(library::FUNCTION_COMPLETE)) => status,
         Some(Some(library::FUNCTION_UNSUPPORTED)) => RESET_UNSUPPORTED,
         Some(_) => RESET_REFUSED,
     };
-    // SAFETY: the same `list`.
-    unsafe { on_command(handle, status, null_mut(), list) }
+    on_answer(handle, status, null_mut(), tag)
+}
+
+/// What libiscsi hands back to a callback.
+fn private_data(tag: Tag) -> *mut c_void {
+    without_provenance_mut(tag.0)
 }
 
 fn c_string(text: &str) -> Result<CString, Fault> {
@@ -98,19 +84,7 @@ impl Context {
         if handle.is_null() {
             return Err(Fault::Lost("libiscsi cannot make a context".into()));
         }
-        let (finished, setup, running, hearings, blames, failed) = Default::default();
-        let this = Self {
-            api,
-            handle,
-            address: 0,
-            finished,
-            setup,
-            running,
-            hearings,
-            blames,
-            failed,
-            caller: lun.caller.clone(),
-        };
+        let this = Self { api, handle, numbered: 0, running: HashMap::new(), failed: Vec::new() };
         // SAFETY: the handle is live, and these copy their strings.
         unsafe {
             // A new connection would resend writes, and hide that the target may have restarted.
@@ -129,19 +103,19 @@ impl Context {
     }
 
     /// Starts connecting, and returns a copy of the socket.
-    pub(super) fn connect(&mut self, portal: SocketAddr) -> Result<(OwnedFd, Completion), Fault> {
+    pub(super) fn connect(&mut self, portal: SocketAddr) -> Result<OwnedFd, Fault> {
         let (api, portal) = (self.api, c_string(&portal.to_string())?);
         // SAFETY: the handle is live. After a success it has an open socket.
         let socket = unsafe {
             self.check((api.iscsi_connect_async)(
                 self.handle,
                 portal.as_ptr(),
-                on_setup,
-                self.list(),
+                on_answer,
+                private_data(Tag::SESSION),
             ))?;
             BorrowedFd::borrow_raw((api.iscsi_get_fd)(self.handle))
         };
-        Ok((socket.try_clone_to_owned()?, self.await_setup()))
+        Ok(socket.try_clone_to_owned()?)
     }
 
     /// Has libiscsi use `socket` in place of its own. It must not have used that yet.
@@ -153,30 +127,29 @@ impl Context {
         if code < 0 { Err(std::io::Error::last_os_error().into()) } else { Ok(()) }
     }
 
-    pub(super) fn login(&mut self) -> Result<Completion, Fault> {
+    pub(super) fn login(&mut self) -> Result<(), Fault> {
+        let tag = private_data(Tag::SESSION);
         // SAFETY: the handle is live.
-        self.check(unsafe { (self.api.iscsi_login_async)(self.handle, on_setup, self.list()) })?;
-        Ok(self.await_setup())
+        self.check(unsafe { (self.api.iscsi_login_async)(self.handle, on_answer, tag) })
     }
 
-    /// Sends LOGICAL UNIT RESET. The answer to an earlier one that is still owed completes it too.
-    pub(super) fn reset(&mut self) -> Result<Completion, Fault> {
+    /// Sends NOP-Out.
+    pub(super) fn ping(&mut self) -> Result<(), Fault> {
+        let (send, tag) = (self.api.iscsi_nop_out_async, private_data(Tag::SESSION));
+        self.numbered = self.numbered.wrapping_add(1);
+        // SAFETY: the handle is live, and there is no data.
+        self.check(unsafe { send(self.handle, on_answer, null_mut(), 0, tag) })
+    }
+
+    /// Sends LOGICAL UNIT RESET.
+    pub(super) fn reset(&mut self, tag: Tag, address: u16) -> Result<(), Fault> {
         const NO_TASK: u32 = u32::MAX;
-        let (send, lun) = (self.api.iscsi_task_mgmt_async, self.address.into());
+        let (send, lun, tag) = (self.api.iscsi_task_mgmt_async, address.into(), private_data(tag));
         // SAFETY: the handle is live.
-        self.check(unsafe {
-            send(self.handle, lun, library::LUN_RESET, NO_TASK, 0, on_reset, self.list())
-        })?;
-        Ok(self.await_setup())
+        self.check(unsafe { send(self.handle, lun, library::LUN_RESET, NO_TASK, 0, on_reset, tag) })
     }
 
-    fn await_setup(&mut self) -> Completion {
-        let (completer, completion) = oneshot::channel();
-        self.setup = Some(completer);
-        completion
-    }
-
-    pub(super) fn start(&mut self, command: &Command) -> Result<Completion, Fault> {
+    pub(super) fn start(&mut self, tag: Tag, address: u16, command: &Command) -> Result<(), Fault> {
         let (direction, incoming, outgoing) = match &command.transfer {
             Transfer::None => (library::TRANSFER_NONE, Vec::new(), Bytes::new()),
             Transfer::In(len) => (library::TRANSFER_READ, vec![0; *len], Bytes::new()),
@@ -202,54 +175,12 @@ impl Context {
                 }
             })?;
             let send = api.iscsi_scsi_command_async;
-            self.check(send(
-                self.handle,
-                self.address.into(),
-                task,
-                on_command,
-                null_mut(),
-                self.list(),
-            ))?;
+            let (lun, tag) = (address.into(), private_data(tag));
+            self.check(send(self.handle, lun, task, on_answer, null_mut(), tag))?;
         }
-        let (completer, completion) = oneshot::channel();
-        self.running.insert(task, (buffers, completer));
-        Ok(completion)
-    }
-
-    /// Completes once the target has answered every command that is running now.
-    pub(super) fn hear_out(&mut self) -> Completion {
-        let (completer, completion) = oneshot::channel();
-        self.hearings.push((self.running.keys().copied().collect(), completer));
-        self.end_hearings();
-        completion
-    }
-
-    fn end_hearings(&mut self) {
-        for (tasks, _) in &mut self.hearings {
-            tasks.retain(|task| self.running.contains_key(task));
-        }
-        for (_, completer) in self.hearings.extract_if(.., |(tasks, _)| tasks.is_empty()) {
-            let _ = completer.send(Ok(Bytes::new()));
-        }
-    }
-
-    /// Until the result is dropped, it can take one deferred medium error, and the session goes on.
-    pub(super) fn offer_blame(&mut self) -> Rc<Blame> {
-        let blame = Rc::default();
-        self.blames.retain(|it| it.strong_count() > 0);
-        self.blames.push(Rc::downgrade(&blame));
-        blame
-    }
-
-    /// Returns whether a durable write has taken the error.
-    fn blame_a_write(&mut self, code: u16) -> bool {
-        let blame = std::iter::from_fn(|| self.blames.pop()).find_map(|it| it.upgrade());
-        blame.map(|blame| blame.set(Some(code))).is_some()
-    }
-
-    /// Whether the target owes an answer.
-    pub(super) fn is_waiting(&self) -> bool {
-        self.setup.is_some() || !self.running.is_empty()
+        self.numbered = self.numbered.wrapping_add(1);
+        self.running.insert(tag, buffers);
+        Ok(())
     }
 
     /// What to poll the socket for.
@@ -258,15 +189,20 @@ impl Context {
         PollFlags::from_bits_truncate(unsafe { (self.api.iscsi_which_events)(self.handle) } as u16)
     }
 
-    /// Reads and writes as `ready` allows, and completes what has ended. An error is final.
-    pub(super) fn service(&mut self, ready: PollFlags) -> Result<(), Fault> {
+    /// Reads and writes as `ready` allows, and passes on each answer. An error is final.
+    pub(super) fn service(
+        &mut self,
+        ready: PollFlags,
+        mut answered: impl FnMut(Tag, Answer),
+    ) -> Result<(), Fault> {
+        // Another context has called back as it was dropped.
+        FINISHED.take();
         // SAFETY: the handle is live, and so are the buffers of every task that it knows.
         let code = unsafe { (self.api.iscsi_service)(self.handle, ready.bits().into()) };
-        for (task, status) in self.finished.take() {
-            self.finish(task, status)?;
+        for (tag, status) in FINISHED.take() {
+            answered(tag, self.finish(tag, status)?);
         }
         self.check(code)?;
-        self.end_hearings();
         // SAFETY: the handle is live.
         let queued = unsafe { (self.api.iscsi_out_queue_length)(self.handle) };
         if queued == 0 && !self.interest().contains(PollFlags::OUT) {
@@ -275,13 +211,13 @@ impl Context {
         Ok(())
     }
 
-    fn finish(&mut self, task: *mut Task, status: c_int) -> Result<(), Fault> {
-        if let RESET_REFUSED | RESET_UNSUPPORTED = status {
-            let fault = if status == RESET_REFUSED { Fault::ResetRefused } else { Fault::NoReset };
-            let _ = self.setup.take().map(|reset| reset.send(Err(fault)));
-            return Ok(());
+    fn finish(&mut self, tag: Tag, status: c_int) -> Result<Answer, Fault> {
+        match status {
+            RESET_REFUSED => return Ok(Err(Fault::ResetRefused)),
+            RESET_UNSUPPORTED => return Ok(Err(Fault::NoReset)),
+            _ => {}
         }
-        if task.is_null()
+        if tag == Tag::SESSION
             && status != 0
             && let Some(portal) = self.redirection(status)
         {
@@ -289,17 +225,11 @@ impl Context {
         }
         // Anything wider than a SCSI status is libiscsi giving up.
         let status = u8::try_from(status).map_err(|_| self.last_error())?;
-        let Some((mut buffers, completer)) = self.running.remove(&task) else {
-            if status != 0 {
-                return Err(self.last_error());
-            }
-            if let Some(setup) = self.setup.take_if(|_| task.is_null()) {
-                let _ = setup.send(Ok(Bytes::new()));
-            }
-            return Ok(());
+        let Some(mut buffers) = self.running.remove(&tag) else {
+            return if status == 0 { Ok(Ok(Bytes::new())) } else { Err(self.last_error()) };
         };
         // SAFETY: `buffers` keeps the task alive.
-        let task = unsafe { &*task };
+        let task = unsafe { &*buffers.task };
         let missing =
             if task.residual_status == library::RESIDUAL_UNDERFLOW { task.residual } else { 0 };
         let sense = Sense {
@@ -307,29 +237,17 @@ impl Context {
             key: task.sense_key as u8,
             code: task.sense_code as u16,
         };
-        let result = match Fault::of_status(status, sense) {
+        Ok(match Fault::of_status(status, sense) {
             None if missing == 0 || buffers.outgoing.is_empty() => {
                 let mut data = std::mem::take(&mut buffers.incoming);
                 data.truncate(data.len().saturating_sub(missing));
                 Ok(data.into())
             }
-            // The command that it has met is sent again.
-            Some(Fault::Deferred { key: MEDIUM_ERROR, code }) if self.blame_a_write(code) => {
-                self.failed.push(buffers);
-                Err(Fault::Busy)
-            }
-            // It may meet any command, even one that nobody waits for. No later answer may be believed.
-            Some(deferred @ Fault::Deferred { .. }) => {
-                self.failed.push(buffers);
-                return Err(deferred);
-            }
             fault => {
                 self.failed.push(buffers);
                 Err(fault.unwrap_or(Fault::Short))
             }
-        };
-        let _ = completer.send(result);
-        Ok(())
+        })
     }
 
     /// Where the target has sent a login that ended with `status`.
@@ -345,10 +263,6 @@ impl Context {
         address.to_str().ok()?.split(',').next().filter(|it| !it.is_empty()).map(with_port)
     }
 
-    fn list(&self) -> *mut c_void {
-        Rc::as_ptr(&self.finished).cast_mut().cast()
-    }
-
     fn check(&self, code: c_int) -> Result<(), Fault> {
         if code == 0 { Ok(()) } else { Err(self.last_error()) }
     }
@@ -362,9 +276,6 @@ impl Context {
 
 impl Drop for Context {
     fn drop(&mut self) {
-        if self.running.values().any(|(buffers, _)| !buffers.outgoing.is_empty()) {
-            self.caller.iter().for_each(Caller::note_unanswered_write);
-        }
         // SAFETY: this runs before the fields that libiscsi points to are dropped.
         unsafe { (self.api.iscsi_destroy_context)(self.handle) };
     }

@@ -1,166 +1,151 @@
-//! Ending a host's sessions, so that no write which is held up on its way can reach the LUN.
+//! Ending sessions at the target, so that no write which is held up on its way can reach a LUN.
+//!
+//! A login ends the session that has its name and ISID, for all of that session's LUNs. So one login
+//! serves every LUN that had asked before it began.
 
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use tandem_log::HostId;
-use tandem_protocol::SessionsOf;
-use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
 
-use super::names::{self, SessionName};
-use super::path::{self, PATIENCE};
+use super::names;
 use super::scsi::Fault;
-use super::session::Session;
-use super::uri::Lun;
-use crate::liveness::LINGER_AFTER_RELEASE;
+use super::session::{Nexus, PATIENCE, Session, SessionState};
+use super::uri::{Chap, Lun};
 
-/// What this host has left behind at each LUN.
-pub(crate) struct OwnSessions {
-    /// `None` in a program that is no host.
-    host: Option<HostId>,
-    luns: HashMap<String, Arc<Traces>>,
-    /// For each LUN and portal. Each [`Caller`] that may log in there has a receiver.
-    callers: HashMap<(String, String), watch::Sender<()>>,
+/// How often a login is made at a portal that works, if other logins under its name keep cutting it.
+const MAX_TRIES: u32 = 8;
+/// The pause after the first cut is at most this long. It doubles with each further one.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+
+/// What one program has done to end sessions, by the target's name.
+#[derive(Default)]
+pub(super) struct Endings(RefCell<HashMap<(String, Step), Rc<Progress>>>);
+
+#[derive(PartialEq, Eq, Hash)]
+enum Step {
+    /// Seeing that a login at this portal does end a session.
+    Trial {
+        portal: String,
+        initiator: String,
+    },
+    Login(Nexus),
 }
 
-#[derive(Debug, Default)]
-struct Traces {
-    /// How many sessions were closed with a write unanswered.
-    cut_short: AtomicU64,
-    /// How many of those have been ended at the target since.
-    ended: AtomicU64,
+#[derive(Default)]
+struct Progress {
+    /// When the last try that succeeded began.
+    done_at: Cell<Option<Instant>>,
+    /// Held during a try. It has the last failure: when, with which password, and why.
+    trying: Mutex<Option<(Instant, Option<Chap>, Fault)>>,
 }
 
-/// A host's use of a LUN under one token. Whatever can still send under that token has a copy.
-#[derive(Clone, Debug)]
-pub(super) struct Caller {
-    pub host: HostId,
-    traces: Arc<Traces>,
-    _in_use: Vec<watch::Receiver<()>>,
+/// `lost_portal`, or else all of the LUN's.
+pub(super) fn portals(lun: &Lun, lost_portal: Option<&str>) -> Vec<String> {
+    lost_portal.map_or_else(|| lun.portals.clone(), |portal| vec![portal.to_owned()])
 }
 
-impl Caller {
-    /// A session is being closed before the target has answered one of its writes.
-    pub(super) fn note_unanswered_write(&self) {
-        self.traces.cut_short.fetch_add(1, Relaxed);
-    }
+/// Every session through which a host can have used the LUN at these portals until `since`.
+pub(super) fn all_of(
+    host: HostId,
+    initiator: &str,
+    lun: &Lun,
+    portals: &[String],
+    since: Instant,
+) -> Vec<(Nexus, Instant)> {
+    let names = names::of_host(host, initiator, lun).concat();
+    let each = portals.iter().flat_map(|portal| names.iter().map(move |name| (name, portal)));
+    each.map(|(name, portal)| (Nexus { name: name.clone(), portal: portal.clone() }, since))
+        .collect()
 }
 
-impl OwnSessions {
-    pub(crate) fn new(host: Option<HostId>) -> Self {
-        Self { host, luns: HashMap::new(), callers: HashMap::new() }
+impl Endings {
+    fn progress(&self, lun: &Lun, step: Step) -> Rc<Progress> {
+        self.0.borrow_mut().entry((lun.target.clone(), step)).or_default().clone()
     }
 
-    fn traces(&mut self, lun: &Lun) -> Arc<Traces> {
-        self.luns.entry(lun.to_string()).or_default().clone()
+    /// A host's ordinary login has ended the earlier session of its nexus too.
+    pub(super) fn note_login(&self, lun: &Lun, session: &SessionState) {
+        let progress = self.progress(lun, Step::Login(session.nexus.clone()));
+        progress.done_at.update(|at| at.max(Some(session.began_at)));
     }
 
-    fn callers(&mut self, lun: &Lun, portal: &str) -> &watch::Sender<()> {
-        self.callers.entry((lun.to_string(), portal.to_owned())).or_default()
-    }
-
-    pub(super) fn caller(&mut self, lun: &Lun) -> Option<Caller> {
-        let (host, traces) = (self.host?, self.traces(lun));
-        let _in_use = lun.portals.iter().map(|it| self.callers(lun, it).subscribe()).collect();
-        Some(Caller { host, traces, _in_use })
-    }
-
-    /// Ends sessions at `lost_portal`, or else at all of the LUN's portals.
-    pub(super) fn end(
-        &mut self,
-        lun: Lun,
-        whose: SessionsOf,
-        lost_portal: Option<String>,
-    ) -> impl Future<Output = Result<(), Fault>> + use<> {
-        let (own, traces) = (self.host, self.traces(&lun));
-        // A LUN never loses its first portal, so all of its callers have that.
-        let callers = self.callers(&lun, lost_portal.as_ref().unwrap_or(&lun.portals[0])).clone();
-        async move {
-            let lost_portal = lost_portal.as_deref();
-            let (host, initiator) = match &whose {
-                SessionsOf::Host { host, initiator } => (*host, initiator.as_str()),
-                SessionsOf::ThisRun => {
-                    let no_host = || Fault::Unusable("only a host can end its sessions".into());
-                    (own.ok_or_else(no_host)?, names::initiator_name())
-                }
+    /// Sees that each nexus has had a login since its time. It fails if any portal does, and tries the
+    /// others all the same.
+    pub(super) async fn end(&self, lun: &Lun, sessions: &[(Nexus, Instant)]) -> Result<(), Fault> {
+        let (asked_at, mut failures) = (Instant::now(), Vec::new());
+        for (nexus @ Nexus { name, portal }, since) in sessions {
+            if failures.iter().any(|(failed, _)| *failed == portal) {
+                continue;
+            }
+            let trial = Step::Trial { portal: portal.clone(), initiator: name.usual().initiator };
+            let [trial, login] =
+                [trial, Step::Login(nexus.clone())].map(|it| self.progress(lun, it));
+            let end = async {
+                trial.once(lun, *since, asked_at, try_ending(nexus, lun)).await?;
+                login.once(lun, *since, asked_at, log_in_and_out(nexus, lun)).await
             };
-            if Some(host) != own {
-                return end_all(host, initiator, &lun, lost_portal).await;
-            }
-            let closed = timeout(2 * LINGER_AFTER_RELEASE, callers.closed());
-            closed.await.map_err(|_| Fault::Lost("this host still uses it".into()))?;
-            let cut_short = traces.cut_short.load(Relaxed);
-            // An ending at the present portals says nothing of a lost one, or the other way round.
-            let ended = if lost_portal.is_none() { &traces.ended } else { &AtomicU64::new(0) };
-            if whose != SessionsOf::ThisRun || cut_short > ended.load(Relaxed) {
-                end_all(host, initiator, &lun, lost_portal).await?;
-                ended.fetch_max(cut_short, Relaxed);
-            }
-            Ok(())
+            failures.extend(end.await.err().map(|fault| (portal, fault)));
+        }
+        match failures.first() {
+            Some((portal, fault)) => Err(Fault::Lost(format!("through {portal}, {fault}"))),
+            None => Ok(()),
         }
     }
 }
 
-/// Logs in and out as each of a host's sessions, at `lost_portal` or else at every portal. It fails if
-/// any portal does, and tries the others all the same.
-pub(super) async fn end_all(
-    host: HostId,
-    initiator: &str,
-    lun: &Lun,
-    lost_portal: Option<&str>,
-) -> Result<(), Fault> {
-    let names = names::of_host(host, initiator, lun);
-    if let Some(portal) = lost_portal {
-        return end_at(&names, lun, portal).await;
+impl Progress {
+    /// Does `work`, unless a try that began after `since` has succeeded, or one has failed since `asked_at`.
+    async fn once(
+        &self,
+        lun: &Lun,
+        since: Instant,
+        asked_at: Instant,
+        work: impl Future<Output = Result<(), Fault>>,
+    ) -> Result<(), Fault> {
+        let mut failure = self.trying.lock().await;
+        match &*failure {
+            _ if self.done_at.get() > Some(since) => return Ok(()),
+            Some((at, chap, why)) if *at > asked_at && *chap == lun.chap => return Err(why.clone()),
+            _ => {}
+        }
+        let began_at = Instant::now();
+        let result = work.await;
+        *failure = result.clone().err().map(|why| (Instant::now(), lun.chap.clone(), why));
+        result.map(|()| self.done_at.update(|at| at.max(Some(began_at))))
     }
-    let mut result = Ok(());
-    // One at a time, since logins at two portals of one target port get in each other's way.
-    for portal in &lun.portals {
-        result = result.and(end_at(&names, lun, portal).await);
-    }
-    result
 }
 
-/// [`end_all`] for a command. A host may be ending the same sessions, and its login then ends one of
-/// ours. So a connection that is lost within the first second is tried again.
-pub(super) async fn end_all_beside_hosts(
-    host: HostId,
-    initiator: &str,
-    lun: &Lun,
-    lost_portal: Option<&str>,
-) -> Result<(), Fault> {
-    let began = tokio::time::Instant::now();
+/// A target says nothing of the session that a login has ended, or has failed to. So this has one
+/// session of ours end another, under an ISID that nobody else uses.
+async fn try_ending(nexus: &Nexus, lun: &Lun) -> Result<(), Fault> {
+    let own = Nexus { name: nexus.name.usual().with_random_isid(), ..nexus.clone() };
+    let witness = Session::log_in(&own, lun, true).await?;
+    let _successor = Session::log_in(&own, lun, true).await?;
+    let kept = "it keeps a session although another has logged in with its name and ISID";
+    let closed = timeout(PATIENCE, witness.state.ended_at.wait()).await;
+    closed.map(drop).map_err(|_| Fault::Unusable(kept.into()))
+}
+
+/// On LIO such a login inherits the host's reservations, so it sends no command.
+///
+/// Every taker of a host's disks ends the same sessions, and so may `disk remove` and the host itself.
+/// The target cuts a login when the next one under its name arrives. So a login that is cut is made again.
+async fn log_in_and_out(nexus: &Nexus, lun: &Lun) -> Result<(), Fault> {
+    let mut tries = 0;
     loop {
-        match end_all(host, initiator, lun, lost_portal).await {
-            Err(Fault::Lost(_)) if began.elapsed().as_secs() < 1 => {
-                tokio::time::sleep(std::time::Duration::from_millis(150)).await;
-            }
-            result => return result,
+        let began_at = Instant::now();
+        match Session::log_in(nexus, lun, true).await {
+            // The host cannot have had a session under a name that the target refuses.
+            Err(Fault::NotAdmitted(_)) if nexus.name.is_optional => return Ok(()),
+            Err(Fault::Lost(_)) if tries + 1 < MAX_TRIES && began_at.elapsed() < PATIENCE / 2 => {}
+            logged_in => return logged_in.map(drop),
         }
+        sleep((FIRST_PAUSE * (1 << tries)).mul_f64(fastrand::f64())).await;
+        tries += 1;
     }
-}
-
-/// On LIO such a login inherits the host's reservation, so it sends no command.
-async fn end_at(names: &[SessionName; 3], lun: &Lun, portal: &str) -> Result<(), Fault> {
-    let log_in = async |name| {
-        let at = async |portal: &str, _| Session::log_in(name, lun, portal, Some(PATIENCE)).await;
-        path::following_redirections(portal, at).await
-    };
-    let end = async {
-        // A target says nothing of the session that a login has ended, or has failed to. So one of
-        // the logins has a session of ours to end.
-        let witness = log_in(&names[0]).await?;
-        for name in names {
-            match log_in(name).await {
-                // The host cannot have had a session under a name that the target refuses.
-                Err(Fault::NotAdmitted(_)) if name.is_optional => {}
-                logged_in => drop(logged_in?),
-            }
-        }
-        let kept = "it keeps a session although another has logged in with its name and ISID";
-        timeout(PATIENCE, witness.closed()).await.map_err(|_| Fault::Unusable(kept.into()))
-    };
-    end.await.map_err(|fault| Fault::Lost(format!("through {portal}, {fault}")))
 }

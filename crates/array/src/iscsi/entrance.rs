@@ -14,10 +14,12 @@
 //! its disk's journal further on. One that finds no mark may also read the superblock before it writes one.
 
 use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
 
 use bytes::Bytes;
 use tandem_protocol::{ArrayError, ArrayOp};
 
+use super::caller::Caller;
 use super::initiator::Look;
 use super::reservation::Key;
 use super::scsi::Fault;
@@ -35,11 +37,11 @@ pub(crate) struct Entrance {
 
 impl Entrance {
     /// Goes as far as it can without the registry.
-    pub(super) async fn begin(lun: &Lun, key: Key) -> Result<Self, Fault> {
-        let look = Look::at(lun, key).await?;
+    pub(super) async fn begin(caller: Rc<Caller>, lun: &Lun, key: Key) -> Result<Self, Fault> {
+        let look = Look::at(caller, lun, key).await?;
         mark::check(look.mark, key)?;
         let has_owner = look.keys.iter().any(|key| key.is_an_owners());
-        if !has_owner && layout::has_journal_further_on(&look.session, lun).await? {
+        if !has_owner && layout::has_journal_further_on(&look.channel, lun).await? {
             return Err(Fault::Fenced);
         }
         let is_fenced = has_owner && look.mark.is_some() == lun.mark_sector.is_some();

@@ -2,8 +2,8 @@
 
 use tandem_protocol::VolumeId;
 
+use super::channel::Channel;
 use super::scsi::{Command, Fault, field};
-use super::session::Session;
 
 /// The kinds of designator that are unique worldwide, best first: each one's type and its prefix.
 const KINDS: [(u8, &str); 5] = [(3, "naa"), (2, "eui"), (0xa, "uuid"), (8, "name"), (1, "t10")];
@@ -11,22 +11,22 @@ const KINDS: [(u8, &str); 5] = [(3, "naa"), (2, "eui"), (0xa, "uuid"), (8, "name
 const ASSOCIATION: u8 = 0x30;
 
 /// The LUN's best designator.
-pub(super) async fn read(session: &Session) -> Result<VolumeId, Fault> {
-    best(read_all(session).await?)
+pub(super) async fn read(channel: &Channel) -> Result<VolumeId, Fault> {
+    best(read_all(channel).await?)
 }
 
 /// Any designator will do, since new firmware may add a better one.
-pub(super) async fn check(session: &Session, expected: Option<&VolumeId>) -> Result<(), Fault> {
+pub(super) async fn check(channel: &Channel, expected: Option<&VolumeId>) -> Result<(), Fault> {
     let Some(expected) = expected else { return Ok(()) };
-    let all = read_all(session).await?;
+    let all = read_all(channel).await?;
     if all.contains(expected) {
         return Ok(());
     }
     Err(Fault::WrongLun { expected: expected.clone(), found: best(all)? })
 }
 
-async fn read_all(session: &Session) -> Result<Vec<VolumeId>, Fault> {
-    match session.retry(&Command::device_identification()).await {
+async fn read_all(channel: &Channel) -> Result<Vec<VolumeId>, Fault> {
+    match channel.retry(&Command::device_identification()).await {
         Err(Fault::Unsupported(_)) => Ok(Vec::new()),
         page => designators(&page?),
     }

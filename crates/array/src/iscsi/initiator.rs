@@ -1,38 +1,33 @@
-//! Logging in and taking the reservation, under whichever of this host's [`names`] can.
+//! Taking a LUN's reservation, through whichever session of a pair can.
 
 use std::cell::Cell;
+use std::rc::Rc;
 
-use super::names::{self, SessionName};
+use super::caller::Caller;
+use super::channel::{Channel, LOOK_EVERY};
+use super::mark;
+use super::pair::Side;
 use super::reservation::{self, Key, Registrar, Reservations};
 use super::scsi::Fault;
-use super::session::{LOOK_EVERY, Session};
 use super::taker::Taker;
 use super::uri::Lun;
-use super::{mark, path};
 
-/// More than there are names, since the holder's name can change while takers race.
-const MAX_LOGINS: usize = 12;
+/// How often the two sessions take turns. The holder's name can change while takers race.
+const MAX_TURNS: usize = 12;
 
-fn own_names(lun: &Lun) -> [SessionName; 3] {
-    match &lun.caller {
-        Some(caller) => names::of_host(caller.host, names::initiator_name(), lun),
-        None => names::of_command(),
-    }
+/// Logs in for a command, under this machine's usual name.
+pub(super) async fn login(lun: &Lun) -> Result<Channel, Fault> {
+    Ok(Caller::of_command(lun, 0).open(lun).await?.1)
 }
 
-/// Logs in under this machine's usual name.
-pub(super) async fn login(lun: &Lun) -> Result<Session, Fault> {
-    path::open(&own_names(lun)[0], lun, 0).await
-}
-
-/// Takes the reservation for `key`, whatever the mark says.
+/// Takes the reservation for a command's `key`, whatever the mark says.
 pub(super) async fn login_and_take(lun: &Lun, key: Key) -> Result<Taken, Fault> {
-    Look::at(lun, key).await?.take(lun, key).await
+    Look::for_command(lun, key).await?.take(lun, key).await
 }
 
-/// The session that holds the reservation.
+/// The channel that holds the reservation.
 pub(super) struct Taken {
-    pub session: Session,
+    pub channel: Channel,
     /// The highest key that it has preempted.
     pub displaced: Option<Key>,
 }
@@ -46,82 +41,93 @@ impl Taken {
 
 /// A login that has changed nothing yet, and what it has found.
 pub(super) struct Look {
-    pub session: Session,
+    caller: Rc<Caller>,
+    side: Side,
+    pub channel: Channel,
     pub mark: Option<Key>,
     pub keys: Vec<Key>,
 }
 
 impl Look {
+    /// [`Self::at`], through sessions of its own.
+    pub(super) async fn for_command(lun: &Lun, key: Key) -> Result<Self, Fault> {
+        Self::at(Caller::of_command(lun, key.token()?.number()).into(), lun, key).await
+    }
+
     /// Logs in, and fails if the LUN's keys rule `key` out. So a host that is already fenced leaves
     /// no key behind. On a drive that has stalled it waits here, where that does no harm.
-    pub(super) async fn at(lun: &Lun, key: Key) -> Result<Self, Fault> {
-        let session = path::open(&own_names(lun)[0], lun, key.token()?.number()).await?;
-        let registrar = Registrar { session: &session, abort: false };
-        let mark = unless_fenced(&registrar, key, mark::of(&session, lun)).await?;
+    pub(super) async fn at(caller: Rc<Caller>, lun: &Lun, key: Key) -> Result<Self, Fault> {
+        let (side, channel) = caller.open(lun).await?;
+        let registrar = Registrar { channel: &channel, abort: false };
+        let mark = unless_fenced(&registrar, key, mark::of(&channel, lun)).await?;
         let keys = reservation::keys_up_to(&registrar, key).await?;
         if keys.contains(&key) {
             return Err(Fault::TokenUsed);
         }
-        Ok(Self { session, mark, keys })
+        Ok(Self { caller, side, channel, mark, keys })
     }
 
     /// Takes the reservation for `key`.
     pub(super) async fn take(self, lun: &Lun, key: Key) -> Result<Taken, Fault> {
-        let (mut first, mut turned_down) = (Some(self.session), Vec::new());
-        let (mut heir, mut refusal) = (None, None);
-        let (settled, displaced) = (Cell::new(self.mark), Cell::new(None));
-        for name in std::iter::repeat_with(|| own_names(lun)).flatten().take(MAX_LOGINS) {
-            let session = match first.take() {
-                Some(session) => session,
-                None => match path::open(&name, lun, key.token()?.number()).await {
-                    Err(fault @ Fault::NotAdmitted(_)) if name.is_optional => {
-                        refusal = Some(fault);
-                        continue;
-                    }
-                    opened => opened?,
-                },
-            };
-            let registrar = Registrar { session: &session, abort: lun.abort };
-            // The look holds for a later session only if the target has not restarted in between.
-            // That would have ended the session before it, or dropped the key that one registered.
-            if let Some(session) = &heir.take() {
-                reservation::keys_up_to(&Registrar { session, abort: false }, key).await?;
-            } else if !turned_down.is_empty()
-                && !reservation::keys_up_to(&registrar, key).await?.contains(&key)
-            {
-                return Err(Fault::Lost("its reservations have gone".into()));
+        let Self { caller, mut side, mut channel, mark, .. } = self;
+        let (settled, displaced) = (Cell::new(mark), Cell::new(None));
+        // The channel on the other side, and whether the key is registered through each.
+        let (mut spare, mut registered) = (None, [false; 2]);
+        for _ in 0..MAX_TURNS {
+            let registrar = Registrar { channel: &channel, abort: lun.abort };
+            let held = if caller.is_host() { held_by_session(&registrar).await? } else { None };
+            // If this session made the last fence, and has had every change answered since, no command is
+            // left to stop. A new key is then enough, which is better than ending the other session.
+            let is_own_fence = held.is_some_and(|held| {
+                channel.session.fences.borrow().get(&lun.number) == Some(&held)
+            });
+            if is_own_fence && spare.is_none() {
+                spare = caller.open_promptly(side.other(), lun).await.ok();
             }
-            if lun.caller.is_some() && has_inherited(&registrar).await? {
-                heir = Some(session);
-                continue;
-            }
-            let taker =
-                Taker { registrar: &registrar, lun, settled: &settled, displaced: &displaced };
-            match unless_fenced(&registrar, key, reservation::take(&taker, key)).await {
-                Err(Fault::Conflict) => turned_down.push(session),
-                Err(fault) => return Err(fault),
-                Ok(()) => {
-                    // These hold nothing, and the key stays registered through the holder.
-                    for session in &turned_down {
-                        let _ = Registrar { session, abort: false }.register(Key::NONE).await;
+            if held.is_none() || (is_own_fence && spare.is_none()) {
+                let taker = Taker::new(&registrar, lun, &settled, &displaced, &caller);
+                registered[side as usize] = true;
+                match unless_fenced(&registrar, key, reservation::take(&taker, key)).await {
+                    Err(Fault::Conflict) => {}
+                    Err(fault) => return Err(fault),
+                    Ok(()) => {
+                        channel.session.fences.borrow_mut().insert(lun.number, key);
+                        caller.history.note_fence(side);
+                        // That one holds nothing, and the key stays registered through the holder.
+                        if let Some(channel) = &spare.filter(|_| registered[side.other() as usize])
+                        {
+                            let _ = Registrar { channel, abort: false }.register(Key::NONE).await;
+                        }
+                        return Ok(Taken { channel, displaced: displaced.get().max(held) });
                     }
-                    return Ok(Taken { session, displaced: displaced.get() });
                 }
             }
+            let other = match spare.take() {
+                Some(other) => other,
+                None => caller.insist_on(side.other(), lun).await?,
+            };
+            // The look holds for the other session only if the target has not restarted in between,
+            // which would have ended this one.
+            let keys = reservation::keys_up_to(&registrar, key).await?;
+            if registered.contains(&true) && !keys.contains(&key) {
+                return Err(Fault::Lost("its reservations have gone".into()));
+            }
+            (side, spare) = (side.other(), Some(std::mem::replace(&mut channel, other)));
         }
+        let refusal = caller.pair.refusal.borrow().clone();
         Err(refusal.unwrap_or(Fault::Conflict))
     }
 }
 
-/// Whether a new session holds the reservation, which an earlier one of its name took. Registering
-/// would then make it the holder without a PREEMPT, and so abort nothing. RESERVE succeeds only for the
-/// holder, and changes nothing.
-async fn has_inherited(registrar: &Registrar<'_>) -> Result<bool, Fault> {
-    let Some(holder) = registrar.holder().await? else { return Ok(false) };
+/// The holder's key, if this session holds the reservation. It may have taken that for an earlier token, or
+/// inherited it from an earlier session of its name. Registering would then make it the holder without a
+/// PREEMPT, and so abort nothing. RESERVE succeeds only for the holder, and changes nothing.
+async fn held_by_session(registrar: &Registrar<'_>) -> Result<Option<Key>, Fault> {
+    let Some(holder) = registrar.holder().await? else { return Ok(None) };
     match registrar.reserve(holder).await {
         // LIO gives the second answer if the reservation is changing hands just then.
-        Err(Fault::Conflict | Fault::Failed { .. }) => Ok(false),
-        reserved => reserved.map(|()| true),
+        Err(Fault::Conflict | Fault::Failed { .. }) => Ok(None),
+        reserved => reserved.map(|()| Some(holder)),
     }
 }
 
@@ -129,10 +135,10 @@ async fn has_inherited(registrar: &Registrar<'_>) -> Result<bool, Fault> {
 /// ABORT would have. tgt answers only the last of the resets that wait for one command, and that may
 /// be a stale taker's, so it is sent again.
 pub(super) async fn outwait_losers(taken: &Taken, key: Key) -> Result<(), Fault> {
-    let session = &taken.session;
-    let (registrar, mut limit) = (Registrar { session, abort: false }, 2 * LOOK_EVERY);
+    let channel = &taken.channel;
+    let (registrar, mut limit) = (Registrar { channel, abort: false }, 2 * LOOK_EVERY);
     loop {
-        match tokio::time::timeout(limit, unless_fenced(&registrar, key, session.reset())).await {
+        match tokio::time::timeout(limit, unless_fenced(&registrar, key, channel.reset())).await {
             // `disk add` refuses such a target, but a disk that 0.2.0 put there must be able to leave it.
             Ok(Err(Fault::NoReset)) if !taken.had_an_owner() => return Ok(()),
             Ok(Err(why @ Fault::NoReset)) => {

@@ -9,14 +9,14 @@ use tandem_log::SECTOR_BYTES;
 use tandem_protocol::recovery::{JournalSuperblock, VolumeFacts};
 use tandem_protocol::{Token, Volume};
 
+use super::channel::Channel;
 use super::initiator::login;
 use super::mark::is_mark;
 use super::probe::{
-    READS_AT_ONCE, confirm_unused, keeping_path, mark_offset, on_own_thread, place_mark,
-    places_for_mark, read_unless_bad, run_until_disturbed, searched_places,
+    READS_AT_ONCE, confirm_unused, mark_offset, on_own_thread, place_mark, places_for_mark,
+    read_unless_bad, run_until_disturbed, searched_places,
 };
 use super::scsi::{Command, Fault};
-use super::session::Session;
 use super::tenure::Limits;
 use super::uri::Lun;
 use crate::AdminError;
@@ -37,23 +37,22 @@ pub(super) fn with_findable_journal(lun: &Lun, mut journal: Range<u64>) -> Optio
 
 /// Whether the disk has had its journal further on than `lun` has it. Only a mark that follows this disk's
 /// own superblock counts: its guest has never reached that, and an earlier disk's guest did not know its id.
-pub(super) async fn has_journal_further_on(session: &Session, lun: &Lun) -> Result<bool, Fault> {
+pub(super) async fn has_journal_further_on(channel: &Channel, lun: &Lun) -> Result<bool, Fault> {
     let (Some(disk), Some(_)) = (lun.disk, lun.mark_sector) else { return Ok(false) };
-    let (own_end, lun_bytes) = (mark_offset(lun), Limits::read(session).await?.size_bytes);
+    let (own_end, lun_bytes) = (mark_offset(lun), Limits::read(channel).await?.size_bytes);
     let shows_move = async |place| {
-        let sector = read_unless_bad(session, place, SECTOR_BYTES).await?;
+        let sector = read_unless_bad(channel, place, SECTOR_BYTES).await?;
         if !sector.is_some_and(|it| is_mark(&it)) {
             return Ok(false);
         }
         let (start, len) = (place - JournalSuperblock::BYTES, JournalSuperblock::BYTES / 2);
-        let first = read_unless_bad(session, start, len).await?;
-        let second = read_unless_bad(session, start + len, len).await?;
+        let first = read_unless_bad(channel, start, len).await?;
+        let second = read_unless_bad(channel, start + len, len).await?;
         let facts = VolumeFacts::new(Token::default(), lun_bytes, &[first, second]);
         Ok(facts.last_entry().is_some_and(|it| it.spec.id == disk && it.had_journal_past(own_end)))
     };
     let places = stream::iter(searched_places(own_end.saturating_add(1)..lun_bytes));
-    keeping_path(session, places.map(&shows_move).buffer_unordered(READS_AT_ONCE).try_any(ready))
-        .await
+    places.map(&shows_move).buffer_unordered(READS_AT_ONCE).try_any(ready).await
 }
 
 /// Durably writes `data` at each offset. It registers no key, so any owner's reservation stops it.
@@ -64,13 +63,13 @@ pub(super) async fn write_unless_reserved(
     recheck: Recheck,
 ) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
-        let session = login(lun).await?;
+        let channel = login(lun).await?;
         // This uses up any unit attention from before the login.
-        session.retry(&Command::read_capacity()).await?;
+        channel.retry(&Command::read_capacity()).await?;
         confirm_unused(recheck).await?;
         let writes = offsets.map(|offset| Command::write(offset, data.clone()));
         for command in writes.into_iter().chain([Command::synchronize_cache()]) {
-            run_until_disturbed(&session, command).await?;
+            run_until_disturbed(&channel, command).await?;
         }
         Ok(())
     })

@@ -55,6 +55,7 @@ library! {
     iscsi_login_async(Handle, Callback, *mut c_void) -> c_int;
     iscsi_scsi_command_async(Handle, c_int, *mut Task, Callback, *mut c_void, *mut c_void) -> c_int;
     iscsi_task_mgmt_async(Handle, c_int, c_int, u32, u32, Callback, *mut c_void) -> c_int;
+    iscsi_nop_out_async(Handle, Callback, *mut u8, c_int, *mut c_void) -> c_int;
     iscsi_get_fd(Handle) -> c_int;
     iscsi_which_events(Handle) -> c_int;
     iscsi_out_queue_length(Handle) -> c_int;

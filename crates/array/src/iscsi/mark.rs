@@ -16,9 +16,9 @@ use tandem_log::SECTOR_BYTES;
 use tandem_protocol::Token;
 use tandem_protocol::recovery::JournalSuperblock;
 
+use super::channel::Channel;
 use super::reservation::Key;
 use super::scsi::{Command, Fault, field};
-use super::session::Session;
 use super::uri::Lun;
 
 const MAGIC: &[u8; 8] = b"TNDMFNC1";
@@ -32,20 +32,20 @@ pub(super) struct Mark {
 }
 
 /// The key in the LUN's mark, if it has one.
-pub(super) async fn of(session: &Session, lun: &Lun) -> Result<Option<Key>, Fault> {
+pub(super) async fn of(channel: &Channel, lun: &Lun) -> Result<Option<Key>, Fault> {
     match lun.mark_sector {
-        Some(sector) => read(session, sector.saturating_mul(SECTOR_BYTES)).await,
+        Some(sector) => read(channel, sector.saturating_mul(SECTOR_BYTES)).await,
         None => Ok(None),
     }
 }
 
 /// The key in the sector at `offset`, or `None` if it holds anything else.
-pub(super) async fn read(session: &Session, offset: u64) -> Result<Option<Key>, Fault> {
-    Ok(read_whole(session, offset).await?.map(|mark| mark.key))
+pub(super) async fn read(channel: &Channel, offset: u64) -> Result<Option<Key>, Fault> {
+    Ok(read_whole(channel, offset).await?.map(|mark| mark.key))
 }
 
-pub(super) async fn read_whole(session: &Session, offset: u64) -> Result<Option<Mark>, Fault> {
-    let sector = match session.retry(&Command::read(offset, SECTOR_BYTES)).await {
+pub(super) async fn read_whole(channel: &Channel, offset: u64) -> Result<Option<Mark>, Fault> {
+    let sector = match channel.retry(&Command::read(offset, SECTOR_BYTES)).await {
         // Overwriting it would heal it, and might let an old owner in.
         Err(Fault::Medium(_)) => {
             return Err(Fault::Unusable(format!(
@@ -75,16 +75,16 @@ pub(super) fn tokens_in(sectors: &[u8]) -> Vec<Token> {
 }
 
 /// Whether the mark in `sector` says that the LUN ignores unmaps, or may.
-pub(super) async fn may_ignore_unmap(session: &Session, sector: u64) -> Result<bool, Fault> {
-    match read_whole(session, sector.saturating_mul(SECTOR_BYTES)).await {
+pub(super) async fn may_ignore_unmap(channel: &Channel, sector: u64) -> Result<bool, Fault> {
+    match read_whole(channel, sector.saturating_mul(SECTOR_BYTES)).await {
         Err(Fault::Unusable(_) | Fault::Failed { .. }) => Ok(true),
         found => Ok(found?.is_some_and(|mark| mark.ignores_unmap)),
     }
 }
 
 /// Whether a resize that was given up has left its superblock on the mark, whatever that said.
-pub(super) async fn is_covered(session: &Session, offset: u64) -> Result<bool, Fault> {
-    Ok(JournalSuperblock::starts_slot(&session.retry(&Command::read(offset, SECTOR_BYTES)).await?))
+pub(super) async fn is_covered(channel: &Channel, offset: u64) -> Result<bool, Fault> {
+    Ok(JournalSuperblock::starts_slot(&channel.retry(&Command::read(offset, SECTOR_BYTES)).await?))
 }
 
 /// Fails if the mark that was `found` rules `own` out.

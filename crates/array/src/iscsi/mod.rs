@@ -1,17 +1,23 @@
 //! Volumes on a real SAN, through libiscsi, fenced by SCSI-3 persistent reservations.
 //!
-//! Each token has a session of its own, and ends with it. [`reservation`] has the fencing rules.
+//! A host has a [`pair`] of sessions to each target, and each token has a [`channel`] on one of them.
+//! [`reservation`] has the fencing rules, and journal/shared-iscsi-sessions.md says why sharing keeps them.
 
 mod address;
+mod caller;
+mod channel;
 mod context;
 mod ending;
 mod entrance;
+mod history;
+mod host;
 mod identity;
 mod initiator;
 mod layout;
 mod library;
 mod mark;
 mod names;
+mod pair;
 mod path;
 mod probe;
 mod reservation;
@@ -21,12 +27,14 @@ mod session;
 mod taker;
 mod tenure;
 mod thin;
+mod traffic;
 mod unmapping;
 mod uri;
 
+use std::fmt;
 use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -34,8 +42,10 @@ use futures_util::future::LocalBoxFuture;
 use tandem_log::{Epoch, HostId, SECTOR_BYTES};
 use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, Growth, SessionsOf, Token, Volume};
 
-pub(crate) use self::ending::OwnSessions;
+use self::caller::Caller;
+use self::ending::Endings;
 use self::entrance::Entrance;
+pub(crate) use self::host::OwnSessions;
 pub(crate) use self::mark::is_mark;
 pub use self::names::initiator_name;
 use self::reservation::Key;
@@ -83,8 +93,9 @@ impl Backend for Lun {
         token: Token,
         host: &mut HostResources,
     ) -> Rc<dyn Session> {
-        let lun = Self { caller: host.iscsi.caller(self), disk: Some(disk.id), ..self.clone() };
-        login::session(lun, token, host.complete.clone())
+        let lun = Self { disk: Some(disk.id), ..self.clone() };
+        let caller = host.iscsi.caller(self, token).into();
+        login::session(LunLogin { lun, caller }, token, host.complete.clone())
     }
 
     fn end_sessions(
@@ -103,10 +114,9 @@ impl Backend for Lun {
         initiator: &str,
         lost_portal: Option<&str>,
     ) -> Result<(), AdminError> {
-        let (initiator, portal) = (initiator.to_owned(), lost_portal.map(str::to_owned));
-        let end = async move |lun: &Self| {
-            ending::end_all_beside_hosts(host, &initiator, lun, portal.as_deref()).await
-        };
+        let portals = ending::portals(self, lost_portal);
+        let sessions = ending::all_of(host, initiator, self, &portals, Instant::now());
+        let end = async move |lun: &Self| Endings::default().end(lun, &sessions).await;
         probe::on_own_thread(self.clone(), end).await
     }
 
@@ -191,15 +201,27 @@ impl Backend for Lun {
     }
 }
 
-impl Login for Lun {
+struct LunLogin {
+    lun: Lun,
+    caller: Rc<Caller>,
+}
+
+impl fmt::Display for LunLogin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.lun.fmt(f)
+    }
+}
+
+impl Login for LunLogin {
     type Tenure = Entrance;
 
     async fn begin(&self, token: Token) -> Result<Entrance, ArrayError> {
-        let begin = async { Entrance::begin(self, Key::of(token)?).await };
+        let begin =
+            async { Entrance::begin(self.caller.clone(), &self.lun, Key::of(token)?).await };
         begin.await.map_err(|fault| fault.to_array_error(self))
     }
 
     async fn apply(&self, entrance: &Entrance, request: ArrayOp) -> Result<Bytes, ArrayError> {
-        entrance.apply(self, request).await
+        entrance.apply(&self.lun, request).await
     }
 }

@@ -3,40 +3,47 @@
 //! Under a Write Exclusive reservation only one session can write. So a token has one path, and
 //! changing path is a new fence with the next connection number, as any other reconnection is.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use super::channel::Channel;
 use super::names::{self, SessionName};
 use super::reservation::{Key, Registrar, Reservations};
-use super::scsi::{Command, Fault};
-use super::session::Session;
+use super::scsi::Fault;
+use super::session::{Nexus, Session};
 use super::uri::Lun;
 
 /// How long a portal has to itself before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(500);
-/// How long a path may leave every command unanswered, if a new login could take another. The target
-/// is asked for its reservations each second meanwhile, which it answers from memory.
-pub(super) const PATIENCE: Duration = Duration::from_secs(4);
-const MAX_REDIRECTIONS: usize = 4;
+/// How long a login waits for its LUN to say whether the portal suits it. Other LUNs may be waiting too.
+const LUN_CHECK_LIMIT: Duration = Duration::from_secs(2);
 
-/// Logs in through the first portal that works. Each `turn` starts at the next portal, so one that
-/// takes logins and then fails is not chosen twice in a row.
+/// Logs in through the first of `portals` that works for the LUN.
 ///
 /// Two logins under one name end each other if their portals share a target port. So a portal that is
 /// tried beside another gets a login under another ISID, which only shows that it works.
-pub(super) async fn open(name: &SessionName, lun: &Lun, turn: u64) -> Result<Session, Fault> {
-    let count = lun.portals.len();
+pub(super) async fn open(
+    name: &SessionName,
+    lun: &Lun,
+    portals: &[String],
+) -> Result<Rc<Session>, Fault> {
     let open_active = async |name: &SessionName, portal: &str| {
-        let session = open_at(name, lun, portal).await?;
-        match count == 1 || is_active(&session).await? {
-            true => Ok(session),
-            false => Err(Fault::Standby),
+        let session = log_in(name, lun, portal).await?;
+        if portals.len() > 1 {
+            let channel = Channel::open(&session, lun)?;
+            let check = async {
+                channel.find(lun).await?;
+                channel.check_active().await
+            };
+            timeout(LUN_CHECK_LIMIT, check).await.unwrap_or(Ok(()))?;
         }
+        Ok(session)
     };
-    let mut untried = lun.portals.iter().cycle().skip(turn as usize % count).take(count);
+    let mut untried = portals.iter();
     let (mut trying, mut failures) = (FuturesUnordered::new(), Vec::new());
     let working = loop {
         let trial = (!trying.is_empty()).then(|| name.with_random_isid());
@@ -61,11 +68,15 @@ pub(super) async fn open(name: &SessionName, lun: &Lun, turn: u64) -> Result<Ses
 /// Checks that each portal leads to the LUN, and to the same reservation, and returns its holder.
 /// Portals that are `known` have been checked before, and may be down.
 pub(super) async fn check_all(lun: &Lun, known: &[String]) -> Result<Option<Key>, Fault> {
-    let mut sessions = Vec::new();
+    let mut channels = Vec::new();
     for portal in &lun.portals {
         let [name, ..] = names::of_command();
-        match open_at(&name, lun, portal).await {
-            Ok(session) => sessions.push(session),
+        let open = async {
+            let channel = Channel::open(&log_in(&name, lun, portal).await?, lun)?;
+            channel.find(lun).await.map(|()| channel)
+        };
+        match open.await {
+            Ok(channel) => channels.push(channel),
             Err(Fault::Lost(_)) if known.contains(portal) => {}
             Err(Fault::Lost(why)) => return Err(Fault::Lost(format!("through {portal}, {why}"))),
             Err(fault) => return Err(Fault::Unusable(format!("through {portal}, {fault}"))),
@@ -73,8 +84,8 @@ pub(super) async fn check_all(lun: &Lun, known: &[String]) -> Result<Option<Key>
     }
     loop {
         let mut holders = Vec::new();
-        for session in sessions.iter().chain(sessions.first()) {
-            holders.push(Registrar { session, abort: false }.holder().await?);
+        for channel in channels.iter().chain(channels.first()) {
+            holders.push(Registrar { channel, abort: false }.holder().await?);
         }
         if holders.iter().all(|holder| *holder == holders[0]) {
             return Ok(holders.pop().flatten());
@@ -90,36 +101,9 @@ pub(super) async fn check_all(lun: &Lun, known: &[String]) -> Result<Option<Key>
     }
 }
 
-async fn open_at(name: &SessionName, lun: &Lun, portal: &str) -> Result<Session, Fault> {
-    let open = async |portal: &str, is_redirected| {
-        let has_other_paths = lun.portals.len() > 1 || is_redirected;
-        Session::open(name, lun, portal, has_other_paths.then_some(PATIENCE)).await
-    };
-    following_redirections(portal, open).await
-}
-
-/// Logs in at `portal`, or wherever that redirects to. A redirection holds for one login only.
-pub(super) async fn following_redirections(
-    portal: &str,
-    log_in: impl AsyncFn(&str, bool) -> Result<Session, Fault>,
-) -> Result<Session, Fault> {
-    let mut portal = portal.to_owned();
-    for redirections in 0..=MAX_REDIRECTIONS {
-        match log_in(&portal, redirections > 0).await {
-            Err(Fault::Redirected(next)) => portal = next,
-            opened => return opened,
-        }
-    }
-    Err(Fault::Lost("it keeps redirecting the login".into()))
-}
-
-/// A standby controller takes logins and reservations, but no reads or writes.
-async fn is_active(session: &Session) -> Result<bool, Fault> {
-    match session.retry(&Command::test_unit_ready()).await {
-        Err(Fault::Standby) => Ok(false),
-        Err(lost @ Fault::Lost(_)) => Err(lost),
-        _ => Ok(true),
-    }
+async fn log_in(name: &SessionName, lun: &Lun, portal: &str) -> Result<Rc<Session>, Fault> {
+    let nexus = Nexus { name: name.clone(), portal: portal.to_owned() };
+    Session::log_in(&nexus, lun, lun.portals.len() > 1).await
 }
 
 /// A portal that answered has the most to say.

@@ -15,10 +15,10 @@ use tokio::sync::oneshot;
 use tokio::task::{LocalSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
+use super::channel::{Channel, LOOK_EVERY};
 use super::initiator::{self, login, login_and_take};
 use super::reservation::{Key, Registrar, Reservations};
 use super::scsi::{Command, Fault};
-use super::session::{LOOK_EVERY, Session};
 use super::tenure::{Limits, Tenure};
 use super::uri::Lun;
 use super::{identity, mark, path, unmapping};
@@ -47,9 +47,9 @@ const NO_ABORT_RISK: &str = "a write that an old owner had already sent when it 
 /// It changes nothing, so it ends when its caller gives up. A login that hangs would keep its thread.
 pub(super) async fn inspect(lun: Lun) -> Result<VolumeInfo, AdminError> {
     let look = async |lun: &Lun| {
-        let session = login(lun).await?;
-        let identity = identity::read(&session).await?;
-        let size_bytes = Limits::read(&session).await?.size_bytes;
+        let channel = login(lun).await?;
+        let identity = identity::read(&channel).await?;
+        let size_bytes = Limits::read(&channel).await?.size_bytes;
         Ok(VolumeInfo { identity, size_bytes, fence: Token::default() })
     };
     let (_waiting, given_up) = oneshot::channel::<()>();
@@ -108,9 +108,9 @@ pub(super) async fn lay_out_if_reserved(
     mut journal: Range<u64>,
 ) -> Result<Option<Volume>, AdminError> {
     on_own_thread(lun, async move |lun| {
-        let (session, mut lun) = (login(lun).await?, lun.clone());
-        let keys = Registrar { session: &session, abort: false }.keys().await?;
-        find_or_place_mark(&session, &mut lun, &mut journal).await?;
+        let (channel, mut lun) = (login(lun).await?, lun.clone());
+        let keys = Registrar { channel: &channel, abort: false }.keys().await?;
+        find_or_place_mark(&channel, &mut lun, &mut journal).await?;
         let (uri, journal_bytes) = (lun.to_stored(), journal.end - journal.start);
         let volume = Volume { uri, identity: lun.identity.clone(), journal_bytes };
         Ok((last_epoch(&keys)? > Epoch(0)).then_some(volume))
@@ -120,12 +120,12 @@ pub(super) async fn lay_out_if_reserved(
 
 pub(super) async fn end_reservation(lun: Lun) -> Result<(), AdminError> {
     on_own_thread(Lun { abort: false, ..lun }, async move |lun| {
-        let keys = Registrar { session: &login(lun).await?, abort: false }.keys().await?;
+        let keys = Registrar { channel: &login(lun).await?, abort: false }.keys().await?;
         let key = next_key(&keys, last_epoch(&keys)?)?;
         let taken = login_and_take(lun, key).await?;
         // No later taker will find a key by which to abort the last owner's writes.
         initiator::outwait_losers(&taken, key).await?;
-        Registrar { session: &taken.session, abort: false }.register(Key::NONE).await
+        Registrar { channel: &taken.channel, abort: false }.register(Key::NONE).await
     })
     .await
 }
@@ -139,20 +139,18 @@ pub(super) async fn search_for_marks(
 ) -> Result<Vec<Token>, AdminError> {
     on_own_thread(lun, async move |lun| {
         let [short, long] = only_further_on.map_or([Duration::MAX; 2], |it| [SHORT_SILENCE, it]);
-        let session = unless_silent(short, login(lun)).await?;
+        let channel = unless_silent(short, login(lun)).await?;
         let Limits { size_bytes: lun_bytes, transfer_bytes, .. } =
-            unless_silent(short, Limits::read(&session)).await?;
+            unless_silent(short, Limits::read(&channel)).await?;
         let within = if only_further_on.is_some() { mark_offset(lun) + 1 } else { 0 }..lun_bytes;
         let sectors = searched_places(within).into_iter().map(|place| (place, SECTOR_BYTES));
         let read = async |(offset, len)| {
-            let bytes = read_unless_bad(&session, offset, len).await?;
+            let bytes = read_unless_bad(&channel, offset, len).await?;
             Ok::<_, Fault>(mark::tokens_in(&bytes.unwrap_or_default()))
         };
         let mut reads = stream::iter(sectors).map(&read).buffer_unordered(READS_AT_ONCE);
         let mut tokens = Vec::new();
-        while let Some(found) =
-            unless_silent(long, keeping_path(&session, reads.try_next())).await?
-        {
+        while let Some(found) = unless_silent(long, reads.try_next()).await? {
             tokens.extend(found);
         }
         if only_further_on.is_some() {
@@ -166,8 +164,7 @@ pub(super) async fn search_for_marks(
         let last = before(lun_bytes).max(near.end)..lun_bytes;
         for Range { start, end } in [near, last] {
             for offset in (start..end).step_by(transfer_bytes as usize) {
-                let read = read((offset, transfer_bytes.min(end - offset)));
-                tokens.extend(keeping_path(&session, read).await?);
+                tokens.extend(read((offset, transfer_bytes.min(end - offset))).await?);
             }
         }
         Ok(tokens)
@@ -184,11 +181,11 @@ pub(super) fn searched_places(within: Range<u64>) -> BTreeSet<u64> {
 
 /// A bad sector among a guest's data must not keep its LUN out, so a search passes over it.
 pub(super) async fn read_unless_bad(
-    session: &Session,
+    channel: &Channel,
     offset: u64,
     len: u64,
 ) -> Result<Option<Bytes>, Fault> {
-    match session.retry(&Command::read(offset, len)).await {
+    match channel.retry(&Command::read(offset, len)).await {
         Err(Fault::Medium(_) | Fault::Unusable(_) | Fault::Failed { .. }) => Ok(None),
         bytes => bytes.map(Some),
     }
@@ -203,21 +200,6 @@ async fn unless_silent<T>(
         .unwrap_or_else(|_| Err(Fault::Lost(format!("it has not answered for {limit:?}"))))
 }
 
-/// Does `work`, and reads the keys while that waits. On a LUN with several portals, a slow sector
-/// would otherwise pass for a dead path.
-pub(super) async fn keeping_path<T>(session: &Session, work: impl Future<Output = T>) -> T {
-    let ask = async {
-        loop {
-            sleep(LOOK_EVERY).await;
-            let _ = Registrar { session, abort: false }.keys().await;
-        }
-    };
-    tokio::select! {
-        done = work => done,
-        never = ask => never,
-    }
-}
-
 /// It registers no key, so any reservation stops its writes. On tgt none stops an unmap, so it ends at the unit
 /// attention that an owner's login leaves. It makes no flush, which could take an owner's error.
 pub(super) async fn try_unmapping(
@@ -226,10 +208,10 @@ pub(super) async fn try_unmapping(
     recheck: Recheck,
 ) -> Result<(String, Option<String>), AdminError> {
     on_own_thread(lun, async move |lun| {
-        let session = login(lun).await?;
-        let mut limits = Limits::read(&session).await?;
+        let channel = login(lun).await?;
+        let mut limits = Limits::read(&channel).await?;
         confirm_unused(recheck).await?;
-        let run = async |command| run_until_disturbed(&session, command).await;
+        let run = async |command| run_until_disturbed(&channel, command).await;
         limits.granules.take_if(|_| !lun.unmap);
         // Another `disk add` writes zeros there, once, if its own unmap is ignored.
         let twice = async {
@@ -260,11 +242,11 @@ pub(super) async fn confirm_unused(recheck: Recheck) -> Result<(), Fault> {
 
 /// Runs a command, and ends the session at a unit attention, which may be the only sign of an owner's login.
 pub(super) async fn run_until_disturbed(
-    session: &Session,
+    channel: &Channel,
     command: Command,
 ) -> Result<Bytes, Fault> {
-    match session.run(&command).await {
-        Err(event @ Fault::Attention(_)) => Err(session.end(event)),
+    match channel.run(&command).await {
+        Err(event @ Fault::Attention(_)) => Err(channel.end(event)),
         answer => answer,
     }
 }
@@ -273,9 +255,9 @@ pub(super) async fn run_until_disturbed(
 pub(super) async fn erase_mark(lun: Lun) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
         let Some(sector) = lun.mark_sector else { return Ok(()) };
-        let (session, zeros) = (login(lun).await?, vec![0; SECTOR_BYTES as usize]);
-        session.retry(&Command::write(sector * SECTOR_BYTES, zeros.into())).await?;
-        session.retry(&Command::synchronize_cache()).await.map(drop)
+        let (channel, zeros) = (login(lun).await?, vec![0; SECTOR_BYTES as usize]);
+        channel.retry(&Command::write(sector * SECTOR_BYTES, zeros.into())).await?;
+        channel.retry(&Command::synchronize_cache()).await.map(drop)
     })
     .await
 }
@@ -292,12 +274,12 @@ pub(super) async fn read_spare(
     journal: Range<u64>,
 ) -> Result<(Vec<u8>, Option<u64>), AdminError> {
     on_own_thread(lun, async move |lun| {
-        let session = unless_silent(LONGEST_SILENCE, login(lun)).await?;
-        let most = unless_silent(LONGEST_SILENCE, Limits::read(&session)).await?.transfer_bytes;
+        let channel = unless_silent(LONGEST_SILENCE, login(lun)).await?;
+        let most = unless_silent(LONGEST_SILENCE, Limits::read(&channel)).await?.transfer_bytes;
         let mut ring = Vec::new();
         for offset in journal.clone().step_by(most as usize) {
             let read = Command::read(offset, most.min(journal.end - offset));
-            let read = keeping_path(&session, session.retry(&read));
+            let read = channel.retry(&read);
             ring.extend_from_slice(&unless_silent(LONGEST_SILENCE, read).await?);
         }
         if ring.len() as u64 != journal.end - journal.start {
@@ -307,8 +289,8 @@ pub(super) async fn read_spare(
             return Ok((ring, None));
         };
         let is_free = async {
-            Ok(is_zeros(&session.retry(&Command::read(offset, SECTOR_BYTES)).await?)
-                || mark::read(&session, offset).await?.is_some())
+            Ok(is_zeros(&channel.retry(&Command::read(offset, SECTOR_BYTES)).await?)
+                || mark::read(&channel, offset).await?.is_some())
         };
         let is_free = unless_silent(LONGEST_SILENCE, is_free).await?;
         Ok((ring, (!is_free).then_some(offset)))
@@ -322,18 +304,18 @@ pub(super) async fn peek(
     extents: [Range<u64>; 2],
 ) -> Result<(Token, [Option<Bytes>; 2]), AdminError> {
     on_own_thread(lun, async move |lun| {
-        let session = login(lun).await?;
+        let channel = login(lun).await?;
         let mut bytes = [None, None];
         for (read, Range { start, end }) in bytes.iter_mut().zip(extents) {
             let command = Command::read(start, end - start);
-            *read = match read_finding_bad_sectors(&session, lun, &command).await {
+            *read = match read_finding_bad_sectors(&channel, lun, &command).await {
                 Err(Fault::Medium(_)) => None,
                 result => Some(result?),
             };
         }
-        let mut keys = Registrar { session: &session, abort: false }.keys().await?;
+        let mut keys = Registrar { channel: &channel, abort: false }.keys().await?;
         if let Some(sector) = lun.mark_sector {
-            keys.extend(mark::read(&session, sector.saturating_mul(SECTOR_BYTES)).await?);
+            keys.extend(mark::read(&channel, sector.saturating_mul(SECTOR_BYTES)).await?);
         }
         let fence = keys.into_iter().max().map(Key::token).transpose()?.unwrap_or_default();
         Ok((fence, bytes))
@@ -343,18 +325,18 @@ pub(super) async fn peek(
 
 /// LIO does not say that a sector is bad. One is, if it fails again between two reads of the mark that work.
 async fn read_finding_bad_sectors(
-    session: &Session,
+    channel: &Channel,
     lun: &Lun,
     read: &Command,
 ) -> Result<Bytes, Fault> {
-    let first = match session.retry(read).await {
+    let first = match channel.retry(read).await {
         Err(fault) if fault.is_vague() && lun.mark_sector.is_some() => fault,
         result => return result,
     };
-    mark::of(session, lun).await?;
-    match session.retry(read).await {
+    mark::of(channel, lun).await?;
+    match channel.retry(read).await {
         Err(again @ Fault::Failed { code, .. }) if again == first => {
-            mark::of(session, lun).await.and(Err(Fault::Medium(code)))
+            mark::of(channel, lun).await.and(Err(Fault::Medium(code)))
         }
         result => result,
     }
@@ -364,9 +346,9 @@ async fn read_finding_bad_sectors(
 /// a try that was cut short may have registered it, and preempted nobody.
 pub(super) async fn fence(lun: Lun, token: Token) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
-        let (own, session) = (Key::of(token)?, login(lun).await?);
-        let registrar = Registrar { session: &session, abort: false };
-        let (mark, keys) = (mark::of(&session, lun).await?, registrar.keys().await?);
+        let (own, channel) = (Key::of(token)?, login(lun).await?);
+        let registrar = Registrar { channel: &channel, abort: false };
+        let (mark, keys) = (mark::of(&channel, lun).await?, registrar.keys().await?);
         let holder = registrar.holder().await?;
         // A later owner's mark may have moved with its journal.
         let has_later_owner =
@@ -393,16 +375,16 @@ pub(super) async fn fence(lun: Lun, token: Token) -> Result<(), AdminError> {
 
 pub(super) async fn give_back(lun: Lun, epoch: Epoch) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
-        let session = login(lun).await?;
-        let mut keys = Registrar { session: &session, abort: false }.keys().await?;
+        let channel = login(lun).await?;
+        let mut keys = Registrar { channel: &channel, abort: false }.keys().await?;
         if let Some(sector) = lun.mark_sector {
-            keys.extend(mark::read(&session, sector.saturating_mul(SECTOR_BYTES)).await?);
+            keys.extend(mark::read(&channel, sector.saturating_mul(SECTOR_BYTES)).await?);
         }
         let key = next_key(&keys, epoch)?.max(Key::of(Token::giving_back(epoch))?);
         let tenure = Tenure::begin(lun, key).await?;
         // The LUN's next disk tries unmapping afresh.
         tenure.rewrite_mark(Some(false)).await?;
-        Registrar { session: &tenure.session, abort: false }.register(Key::NONE).await
+        Registrar { channel: &tenure.channel, abort: false }.register(Key::NONE).await
     })
     .await
 }
@@ -481,17 +463,17 @@ pub(super) fn place_mark(lun: &mut Lun, journal: &mut Range<u64>, lun_bytes: u64
 /// The same, unless a disk of this size has left its mark in another place that it can have, whether it
 /// filled its LUN then or not. Version 0.2.0 put every mark at the last. Of several, the latest counts.
 async fn find_or_place_mark(
-    session: &Session,
+    channel: &Channel,
     lun: &mut Lun,
     journal: &mut Range<u64>,
 ) -> Result<u64, Fault> {
-    let lun_bytes = Limits::read(session).await?.size_bytes;
+    let lun_bytes = Limits::read(channel).await?.size_bytes;
     let lasts = [journal.end, journal.end - MARK_ROOM_BYTES];
     let places: BTreeSet<_> = lasts.into_iter().flat_map(places_for_mark).chain(lasts).collect();
     place_mark(lun, journal, lun_bytes);
     let mut marks = Vec::new();
     for &place in places.range(..lun_bytes) {
-        marks.extend(mark::read(session, place).await?.map(|key| (key, place)));
+        marks.extend(mark::read(channel, place).await?.map(|key| (key, place)));
     }
     if let Some((_, place)) = marks.into_iter().max() {
         (journal.end, lun.mark_sector) = (place, Some(place / SECTOR_BYTES));
@@ -506,8 +488,8 @@ async fn examine(
 ) -> Result<Adopted, Fault> {
     // Before anything is registered, in case a portal leads elsewhere.
     path::check_all(&lun, &[]).await?;
-    let session = login(&lun).await?;
-    let mark_offset = find_or_place_mark(&session, &mut lun, &mut journal).await?;
+    let channel = login(&lun).await?;
+    let mark_offset = find_or_place_mark(&channel, &mut lun, &mut journal).await?;
 
     // Another `disk add` removes this one's keys, and then the trial proves nothing.
     let aborts = match try_fencing(&lun, allow_no_abort).await {
@@ -529,7 +511,7 @@ async fn examine(
         warnings.push(format!("fencing without PREEMPT AND ABORT has a risk: {NO_ABORT_RISK}"));
     }
 
-    let mark = mark::read(&session, mark_offset).await?;
+    let mark = mark::read(&channel, mark_offset).await?;
     let fence_epoch = mark.map(Key::token).transpose()?.unwrap_or_default().epoch;
     let volume = Volume {
         uri: lun.to_stored(),
@@ -542,7 +524,7 @@ async fn examine(
 /// Has one session fence another, through the next portal if there are several, and leaves the LUN as it was. Returns whether the target has
 /// PREEMPT AND ABORT, or `None` if the trial was disturbed.
 async fn try_fencing(lun: &Lun, allow_no_abort: bool) -> Result<Option<bool>, Fault> {
-    let keys = Registrar { session: &login(lun).await?, abort: false }.keys().await;
+    let keys = Registrar { channel: &login(lun).await?, abort: false }.keys().await;
     let keys = keys.map_err(|fault| match fault {
         Fault::Unsupported(_) => Fault::Unusable(
             "the target has no SCSI-3 persistent reservations, so it cannot stop an old owner \
@@ -555,7 +537,7 @@ async fn try_fencing(lun: &Lun, allow_no_abort: bool) -> Result<Option<bool>, Fa
     let take =
         async |step, abort| login_and_take(&Lun { abort, ..lun.clone() }, Key(first + step)).await;
 
-    let mut sessions = vec![take(0, false).await?.session];
+    let mut channels = vec![take(0, false).await?.channel];
     let trial = async {
         if path::check_all(lun, &[]).await? != Some(Key(first)) {
             return Ok(None);
@@ -564,11 +546,11 @@ async fn try_fencing(lun: &Lun, allow_no_abort: bool) -> Result<Option<bool>, Fa
             Err(Fault::Unsupported(_)) => (take(2, false).await?, false),
             taken => (taken?, true),
         };
-        sessions.push(new.session);
+        channels.push(new.channel);
         if new.displaced < Some(Key(first)) {
             return Ok(None);
         }
-        match sessions[1].retry(&Command::synchronize_cache()).await {
+        match channels[1].retry(&Command::synchronize_cache()).await {
             Err(fault @ (Fault::Unsupported(_) | Fault::Failed { .. })) => {
                 return Err(Fault::Unusable(format!(
                     "SYNCHRONIZE CACHE does not work ({fault}), so nothing destaged would be known \
@@ -578,13 +560,13 @@ async fn try_fencing(lun: &Lun, allow_no_abort: bool) -> Result<Option<bool>, Fa
             flushed => flushed?,
         };
         if !aborts && allow_no_abort {
-            try_reset(&sessions[1]).await?;
+            try_reset(&channels[1]).await?;
         }
-        let registrar = Registrar { session: &sessions[1], abort: false };
+        let registrar = Registrar { channel: &channels[1], abort: false };
         let holder = Key(first + if aborts { 1 } else { 2 });
         // The bytes that are there already, in case the target lets them through.
-        let sector = sessions[1].retry(&Command::read(0, SECTOR_BYTES)).await?;
-        match sessions[0].retry(&Command::write(0, sector)).await {
+        let sector = channels[1].retry(&Command::read(0, SECTOR_BYTES)).await?;
+        match channels[0].retry(&Command::write(0, sector)).await {
             Err(Fault::Conflict) => Ok(Some(aborts)),
             Err(fault) => Err(fault),
             Ok(_) if registrar.holder().await? != Some(holder) => Ok(None),
@@ -594,15 +576,15 @@ async fn try_fencing(lun: &Lun, allow_no_abort: bool) -> Result<Option<bool>, Fa
         }
     };
     let fencing = trial.await;
-    if let Some(session) = sessions.last() {
-        Registrar { session, abort: false }.register(Key::NONE).await?;
+    if let Some(channel) = channels.last() {
+        Registrar { channel, abort: false }.register(Key::NONE).await?;
     }
     fencing
 }
 
 /// tgt answers only the last of the resets that wait for one command, so silence is no refusal.
-async fn try_reset(session: &Session) -> Result<(), Fault> {
-    match timeout(10 * LOOK_EVERY, session.reset()).await {
+async fn try_reset(channel: &Channel) -> Result<(), Fault> {
+    match timeout(10 * LOOK_EVERY, channel.reset()).await {
         Ok(Err(why @ (Fault::NoReset | Fault::ResetRefused))) => Err(Fault::Unusable(format!(
             "the target has no PREEMPT AND ABORT, and {why}: use another target"
         ))),

@@ -12,8 +12,8 @@
 use tandem_log::Epoch;
 use tandem_protocol::Token;
 
+use super::channel::Channel;
 use super::scsi::{Change, Command, Fault, Query, WRITE_EXCLUSIVE, field};
-use super::session::Session;
 
 /// A reservation key. Ours have the epoch plus a constant in their upper half and the connection in
 /// their lower, and so are ordered as their tokens are.
@@ -103,7 +103,7 @@ pub(super) async fn keys_up_to(lun: &impl Reservations, own: Key) -> Result<Vec<
 
 /// The reservations of a real LUN.
 pub(super) struct Registrar<'a> {
-    pub session: &'a Session,
+    pub channel: &'a Channel,
     /// Whether preempting also aborts the commands that the loser has in the target.
     pub abort: bool,
 }
@@ -121,19 +121,19 @@ impl Registrar<'_> {
         other: Key,
         persist: bool,
     ) -> Result<(), Fault> {
-        self.session.retry(&Command::change(change, own.0, other.0, persist)).await.map(drop)
+        self.channel.retry(&Command::change(change, own.0, other.0, persist)).await.map(drop)
     }
 }
 
 impl Reservations for Registrar<'_> {
     async fn keys(&self) -> Result<Vec<Key>, Fault> {
-        let answer = self.session.retry(&Command::query(Query::Keys)).await?;
+        let answer = self.channel.retry(&Command::query(Query::Keys)).await?;
         let count = field(&answer, 4, 4)? as usize / 8;
         (1..=count).map(|n| field(&answer, 8 * n, 8).map(Key)).collect()
     }
 
     async fn holder(&self) -> Result<Option<Key>, Fault> {
-        decode_holder(&self.session.retry(&Command::query(Query::Reservation)).await?)
+        decode_holder(&self.channel.retry(&Command::query(Query::Reservation)).await?)
     }
 
     async fn register(&self, own: Key) -> Result<(), Fault> {

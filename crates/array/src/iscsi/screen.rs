@@ -3,7 +3,7 @@
 //! A SCSI Response has a response code as well as a status, and the status means nothing unless that
 //! code is zero (RFC 7143, 11.4.2). libiscsi 1.19 drops the code, so a command that has failed can pass
 //! for GOOD. It is therefore given one end of a pair of sockets in place of its TCP connection. The
-//! screen copies bytes both ways, and ends the session at such an answer.
+//! screen copies bytes both ways, and gives such an answer a status that says what has happened.
 //!
 //! It also keeps stale commands from leaving this host. The LUN may have no reservation left to stop them.
 
@@ -12,20 +12,24 @@ use std::future::poll_fn;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::task::Poll;
 use std::time::Instant;
 
+use crc_fast::CrcAlgorithm::Crc32Iscsi;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, copy_buf};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{interval, timeout};
 
-use super::scsi::{Fault, field};
+use super::scsi::{Fault, TARGET_FAILURE, field};
 use crate::liveness;
 
 const BUFFER_BYTES: usize = 128 << 10;
 const HEADER_BYTES: usize = 48;
 const DIGEST_BYTES: usize = 4;
+const STATUS_AT: usize = 3;
 const SCSI_RESPONSE: u8 = 0x21;
 const LOGIN_RESPONSE: u8 = 0x23;
 /// The flags of the login response that begins the full feature phase: transit, and the next stage.
@@ -37,8 +41,26 @@ pub(super) struct Screen {
     connected_at: Instant,
     /// The URI has no user, so the login must not offer CHAP.
     pub(super) has_no_user: bool,
-    /// Set if the login turns `ImmediateData` off, which libiscsi keeps to itself.
-    pub(super) no_immediate_data: Arc<OnceLock<()>>,
+    pub(super) terms: Arc<Terms>,
+}
+
+/// What the target allows a session, which libiscsi keeps to itself.
+#[derive(Default)]
+pub(super) struct Terms {
+    no_immediate_data: AtomicBool,
+    /// How many commands it has had room for since the login, by its MaxCmdSN. It wraps.
+    granted: AtomicU32,
+}
+
+impl Terms {
+    pub(super) fn has_immediate_data(&self) -> bool {
+        !self.no_immediate_data.load(Relaxed)
+    }
+
+    /// How many places of the command window are free, after this many commands.
+    pub(super) fn free_places(&self, sent: u32) -> usize {
+        self.granted.load(Relaxed).wrapping_sub(sent).cast_signed().try_into().unwrap_or(0)
+    }
 }
 
 impl Screen {
@@ -51,9 +73,9 @@ impl Screen {
         }
         liveness::discard_when_stale(target.as_fd())?;
         let (library, other_end) = UnixStream::pair()?;
-        let (connected_at, no_immediate_data) = (Instant::now(), Arc::default());
+        let (connected_at, terms) = (Instant::now(), Arc::default());
         Ok((
-            Self { target, library, connected_at, has_no_user: false, no_immediate_data },
+            Self { target, library, connected_at, has_no_user: false, terms },
             other_end.into_std()?.into(),
         ))
     }
@@ -86,11 +108,10 @@ impl Screen {
             Ok(())
         };
         let answers = async {
-            let no_immediate_data = self.no_immediate_data;
-            let mut answers = Answers { no_immediate_data, ..Answers::default() };
+            let mut answers = Answers { terms: self.terms, ..Answers::default() };
             let mut buffer = Vec::with_capacity(BUFFER_BYTES);
             while from_target.read_buf(&mut buffer).await? > 0 {
-                answers.check(&buffer)?;
+                answers.check(&mut buffer)?;
                 to_library.write_all(&buffer).await?;
                 buffer.clear();
             }
@@ -139,19 +160,32 @@ struct Answers {
     skip_bytes: usize,
     has_agreed_on_digests: bool,
     digest_bytes: usize,
-    no_immediate_data: Arc<OnceLock<()>>,
+    /// How each byte of that PDU's digest is to change, the next one lowest.
+    digest_change: u32,
+    /// The CmdSN of the session's first command.
+    first_number: u32,
+    terms: Arc<Terms>,
 }
 
 impl Answers {
-    fn check(&mut self, mut bytes: &[u8]) -> Result<(), Fault> {
+    fn check(&mut self, mut bytes: &mut [u8]) -> Result<(), Fault> {
         while !bytes.is_empty() {
-            let skipped = self.skip_bytes.min(bytes.len());
-            self.skip_bytes -= skipped;
-            bytes = &bytes[skipped..];
+            let (skipped, taken);
+            (skipped, bytes) = bytes.split_at_mut(self.skip_bytes.min(bytes.len()));
+            self.skip_bytes -= skipped.len();
+            for byte in skipped.iter_mut().take(DIGEST_BYTES) {
+                *byte ^= self.digest_change as u8;
+                self.digest_change >>= 8;
+            }
 
-            let taken = (self.wanted_bytes()? - self.pdu.len()).min(bytes.len());
-            self.pdu.extend_from_slice(&bytes[..taken]);
-            bytes = &bytes[taken..];
+            let seen = self.pdu.len();
+            (taken, bytes) = bytes.split_at_mut((self.wanted_bytes()? - seen).min(bytes.len()));
+            self.pdu.extend_from_slice(taken);
+            if let Some(status) = STATUS_AT.checked_sub(seen).and_then(|at| taken.get_mut(at))
+                && self.is_target_failure()
+            {
+                *status = TARGET_FAILURE;
+            }
             if self.pdu.len() == self.wanted_bytes()? {
                 self.skip_bytes = self.whole_bytes()? - self.pdu.len();
                 self.examine()?;
@@ -182,24 +216,33 @@ impl Answers {
         Ok(HEADER_BYTES + self.digest_bytes + data_bytes.next_multiple_of(4))
     }
 
+    fn is_target_failure(&self) -> bool {
+        self.opcode() == SCSI_RESPONSE && self.pdu[2] != 0
+    }
+
     fn examine(&mut self) -> Result<(), Fault> {
-        match (self.opcode(), self.pdu[2]) {
-            (SCSI_RESPONSE, code @ 1..) => {
-                return Err(Fault::Lost(format!(
-                    "it reports a failure of its own (response code {code:02X}h)"
-                )));
+        let (expected, last) = (field(&self.pdu, 28, 4)? as u32, field(&self.pdu, 32, 4)? as u32);
+        let is_login = self.opcode() == LOGIN_RESPONSE;
+        if is_login {
+            let mut keys = self.pdu[HEADER_BYTES..].split(|byte| *byte == 0);
+            if keys.clone().any(|key| key == b"ImmediateData=No") {
+                self.terms.no_immediate_data.store(true, Relaxed);
             }
-            (LOGIN_RESPONSE, _) => {
-                let mut keys = self.pdu[HEADER_BYTES..].split(|byte| *byte == 0);
-                if keys.clone().any(|key| key == b"ImmediateData=No") {
-                    self.no_immediate_data.get_or_init(|| ());
-                }
-                self.has_agreed_on_digests |= keys.any(|key| key == b"HeaderDigest=CRC32C");
-                if self.pdu[1] & LOGGED_IN == LOGGED_IN && self.has_agreed_on_digests {
-                    self.digest_bytes = DIGEST_BYTES;
-                }
+            self.has_agreed_on_digests |= keys.any(|key| key == b"HeaderDigest=CRC32C");
+            if self.pdu[1] & LOGGED_IN == LOGGED_IN && self.has_agreed_on_digests {
+                self.digest_bytes = DIGEST_BYTES;
             }
-            _ => {}
+            self.first_number = expected;
+        } else if self.is_target_failure() && self.digest_bytes > 0 {
+            // A digest that was wrong stays wrong.
+            let before = crc_fast::checksum(Crc32Iscsi, &self.pdu);
+            self.pdu[STATUS_AT] = TARGET_FAILURE;
+            self.digest_change = (before ^ crc_fast::checksum(Crc32Iscsi, &self.pdu)) as u32;
+        }
+        // A window never shrinks (RFC 7143, 4.2.2.1).
+        let granted = last.wrapping_sub(self.first_number).wrapping_add(1);
+        if is_login || self.terms.free_places(granted) == 0 {
+            self.terms.granted.store(granted, Relaxed);
         }
         Ok(())
     }
@@ -324,17 +367,30 @@ mod tests {
         pdu
     }
 
-    /// The same judgement, on a stream that is all there.
-    fn has_a_fault(mut stream: &[u8]) -> bool {
-        let (mut has_agreed, mut digest_bytes) = (false, 0);
-        while let Some(header) = stream.first_chunk::<HEADER_BYTES>() {
-            let opcode = header[0] & 0x3f;
-            if header[4] != 0 || (opcode == SCSI_RESPONSE && header[2] != 0) {
-                return true;
+    /// What libiscsi gets of a stream that comes in pieces of this size.
+    fn screened(stream: &[u8], step: usize) -> Result<Vec<u8>, Fault> {
+        let (mut stream, mut answers) = (stream.to_vec(), Answers::default());
+        stream.chunks_mut(step).try_for_each(|it| answers.check(it)).map(|()| stream)
+    }
+
+    /// The same, for a stream that is all there.
+    fn screened_whole(mut stream: Vec<u8>) -> Option<Vec<u8>> {
+        let (mut has_agreed, mut digest_bytes, mut rest) = (false, 0, &mut stream[..]);
+        while rest.len() > STATUS_AT {
+            let (opcode, sent) = (rest[0] & 0x3f, rest.first_chunk::<HEADER_BYTES>().copied());
+            if opcode == SCSI_RESPONSE && rest[2] != 0 {
+                rest[STATUS_AT] = TARGET_FAILURE;
             }
+            let Some(header) = sent else { break };
+            if header[4] != 0 {
+                return None;
+            }
+            let change = (digest(&header) ^ digest(rest)).to_le_bytes();
+            let digest = rest[HEADER_BYTES..].iter_mut().take(digest_bytes);
+            digest.zip(change).for_each(|(byte, change)| *byte ^= change);
             let data_bytes = u32::from_be_bytes([0, header[5], header[6], header[7]]) as usize;
             let whole_bytes = HEADER_BYTES + digest_bytes + data_bytes.next_multiple_of(4);
-            let Some((pdu, rest)) = stream.split_at_checked(whole_bytes) else { break };
+            let Some((pdu, next)) = rest.split_at_mut_checked(whole_bytes) else { break };
             if opcode == LOGIN_RESPONSE {
                 let mut keys = pdu[HEADER_BYTES..].split(|byte| *byte == 0);
                 has_agreed |= keys.any(|key| key == b"HeaderDigest=CRC32C");
@@ -342,9 +398,13 @@ mod tests {
                     digest_bytes = DIGEST_BYTES;
                 }
             }
-            stream = rest;
+            rest = next;
         }
-        false
+        Some(stream)
+    }
+
+    fn digest(pdu: &[u8]) -> u32 {
+        crc_fast::checksum(Crc32Iscsi, &pdu[..HEADER_BYTES]) as u32
     }
 
     #[test]
@@ -363,30 +423,33 @@ mod tests {
                 let values = [0, 1, 4, SCSI_RESPONSE, LOGIN_RESPONSE, LOGGED_IN, rng.u8(..)];
                 pdus[rng.usize(..truth.len())][rng.usize(..8)] = rng.choice(values).unwrap();
             }
-            let (stream, mut answers) = (pdus.concat(), Answers::default());
-            let verdict = stream.chunks(rng.usize(1..200)).try_for_each(|it| answers.check(it));
-            assert_eq!(verdict.is_err(), has_a_fault(&stream), "{stream:02x?}");
-            faults += usize::from(verdict.is_err());
+            let stream = pdus.concat();
+            let passed = screened(&stream, rng.usize(1..200)).ok();
+            assert_eq!(passed, screened_whole(stream.clone()), "{stream:02x?}");
+            faults += usize::from(passed != Some(stream));
         }
         assert!((10_000..90_000).contains(&faults), "{faults}");
     }
 
     #[test]
     fn only_a_real_response_code_is_noticed_however_the_stream_is_cut() {
-        for (text, digest) in [("A=B\0HeaderDigest=CRC32C\0", 4), ("HeaderDigest=None\0", 0)] {
-            let failure = pdu([SCSI_RESPONSE, 0x80, 1], 0, &[]);
+        for (text, digest_bytes) in [("A=B\0HeaderDigest=CRC32C\0", 4), ("HeaderDigest=None\0", 0)]
+        {
+            let failure = |status| {
+                let mut pdu = pdu([SCSI_RESPONSE, 0x80, 1], 0, &[]);
+                pdu[STATUS_AT] = status;
+                [&pdu[..], &digest(&pdu).to_le_bytes()[..digest_bytes]].concat()
+            };
             let harmless = [
                 pdu([LOGIN_RESPONSE, 0x04, 0], 0, text.as_bytes()),
                 pdu([LOGIN_RESPONSE, 0x87, 0], 0, &[]),
-                pdu([DATA_IN, 0x80, 0], digest, &failure.repeat(3)[..141]),
-                pdu([SCSI_RESPONSE, 0x80, 0], digest, &[]),
-            ]
-            .concat();
-            for step in 1..=harmless.len() {
-                let mut answers = Answers::default();
-                let mut check = |all: &[u8]| all.chunks(step).try_for_each(|it| answers.check(it));
-                assert_eq!(check(&harmless), Ok(()));
-                assert!(check(&failure).is_err());
+                pdu([DATA_IN, 0x80, 0], digest_bytes, &failure(0).repeat(3)[..141]),
+                pdu([SCSI_RESPONSE, 0x80, 0], digest_bytes, &[]),
+            ];
+            let stream =
+                |status| [harmless.concat(), failure(status), harmless[3].clone()].concat();
+            for step in 1..=stream(0).len() {
+                assert_eq!(screened(&stream(0), step), Ok(stream(TARGET_FAILURE)));
             }
         }
     }

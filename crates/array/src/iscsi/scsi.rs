@@ -8,7 +8,13 @@ use tandem_protocol::{ArrayError, VolumeId};
 
 /// The type of reservation: only its one holder may write, while a backup may still read.
 pub(super) const WRITE_EXCLUSIVE: u8 = 1;
+const READ: u8 = 0x88;
+const WRITE: u8 = 0x8a;
 const WRITE_SAME: u8 = 0x93;
+const SYNCHRONIZE_CACHE: u8 = 0x35;
+/// The status that the screen gives a command which has met iSCSI's "Target Failure". It is ACA ACTIVE,
+/// which libiscsi passes on, and which none of our commands asks for.
+pub(super) const TARGET_FAILURE: u8 = 0x30;
 
 const RECOVERED_ERROR: u8 = 1;
 const NOT_READY: u8 = 2;
@@ -35,11 +41,13 @@ pub(super) struct Sense {
     pub code: u16,
 }
 
+#[derive(Clone)]
 pub(super) struct Command {
     pub cdb: Vec<u8>,
     pub transfer: Transfer,
 }
 
+#[derive(Clone)]
 pub(super) enum Transfer {
     None,
     /// At most this many bytes.
@@ -52,7 +60,7 @@ pub(super) enum Transfer {
 pub(super) enum Fault {
     #[error("libiscsi is not installed: install it, for example with `apt install libiscsi7`")]
     NoLibrary,
-    /// The session is over.
+    /// The channel is over, and perhaps its whole session.
     #[error("{0}")]
     Lost(String),
     /// The login must be made again at this portal.
@@ -63,6 +71,11 @@ pub(super) enum Fault {
     NotAdmitted(String),
     #[error("the controller on this path is not active")]
     Standby,
+    /// This session cannot take the LUN now, but another may.
+    #[error("its session is silent, is at another portal, or has an earlier write unanswered")]
+    Unsuitable,
+    #[error("it reports a failure of its own (response code 01h, or a vendor's)")]
+    TargetFailure,
     #[error("it is busy")]
     Busy,
     #[error("it is reserved for another")]
@@ -115,9 +128,20 @@ impl Fault {
             (0x02, UNIT_ATTENTION) => Self::Attention(code),
             (0x08 | 0x28, _) => Self::Busy,
             (0x18, _) => Self::Conflict,
+            (TARGET_FAILURE, _) => Self::TargetFailure,
             (0x40, _) => Self::Aborted,
             _ => Self::Failed { status, key, code },
         })
+    }
+
+    /// Why a channel ends when its LUN gets another.
+    pub(super) fn superseded() -> Self {
+        Self::Lost("a later token has taken its place".into())
+    }
+
+    /// Whether another session could serve a LUN that this one has failed in this way.
+    pub(super) fn is_of_the_session(&self) -> bool {
+        matches!(self, Self::Unsuitable | Self::Standby)
     }
 
     /// Whether the target has failed a command with sense data that does not say whose fault it is.
@@ -129,9 +153,9 @@ impl Fault {
         )
     }
 
-    /// The same as the reason why a session has ended. One command's failure would pass for that of every
-    /// later command, which its caller would go on sending to this session.
-    pub(super) fn of_whole_session(self) -> Self {
+    /// The same as the reason why a channel has ended. One command's failure would pass for that of every
+    /// later command, which its caller would go on sending to this channel.
+    pub(super) fn of_whole_channel(self) -> Self {
         match self {
             Self::Busy
             | Self::Attention(_)
@@ -193,13 +217,13 @@ impl Command {
     }
 
     pub(super) fn read(offset: u64, len: u64) -> Self {
-        Self::on_range(0x88, 0, offset, len, Transfer::In(len as usize))
+        Self::on_range(READ, 0, offset, len, Transfer::In(len as usize))
     }
 
     /// Only SYNCHRONIZE CACHE makes it durable, since the FUA bit cannot be relied on. Over a file, LIO
     /// drops the error of the sync that the bit asks for. Without a write cache, it rejects the bit.
     pub(super) fn write(offset: u64, data: Bytes) -> Self {
-        Self::on_range(0x8a, 0, offset, data.len() as u64, Transfer::Out(data))
+        Self::on_range(WRITE, 0, offset, data.len() as u64, Transfer::Out(data))
     }
 
     /// WRITE SAME.
@@ -208,12 +232,22 @@ impl Command {
         Self::on_range(WRITE_SAME, u8::from(unmap) << 3, offset, len, Transfer::Out(sector))
     }
 
+    /// Whether it can change the LUN's data or its reservations.
+    pub(super) fn is_change(&self) -> bool {
+        matches!(self.transfer, Transfer::Out(_))
+    }
+
+    /// Whether it waits while the LUN's drive is stalled.
+    pub(super) fn needs_the_drive(&self) -> bool {
+        [READ, WRITE, WRITE_SAME, SYNCHRONIZE_CACHE].contains(&self.cdb[0])
+    }
+
     pub(super) fn is_write_same(&self) -> bool {
         self.cdb[0] == WRITE_SAME
     }
 
     pub(super) fn synchronize_cache() -> Self {
-        Self { cdb: vec![0x35, 0, 0, 0, 0, 0, 0, 0, 0, 0], transfer: Transfer::None }
+        Self { cdb: vec![SYNCHRONIZE_CACHE, 0, 0, 0, 0, 0, 0, 0, 0, 0], transfer: Transfer::None }
     }
 
     pub(super) fn test_unit_ready() -> Self {

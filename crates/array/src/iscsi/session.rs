@@ -1,80 +1,100 @@
-//! One login to a LUN, as async calls. It needs a tokio `LocalSet`.
+//! One login to a target, which any number of its LUNs can share. It needs a tokio `LocalSet`.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::os::fd::{AsFd, OwnedFd};
 use std::rc::Rc;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::net::lookup_host;
-use tokio::sync::Notify;
-use tokio::task::{self, JoinHandle};
-use tokio::time::{interval, sleep};
+use tokio::sync::{Notify, SetOnce, oneshot};
+use tokio::task;
+use tokio::time::interval;
 
-use super::context::{Blame, Completion, Context};
+use super::context::Context;
 use super::names::SessionName;
-use super::screen::Screen;
-use super::scsi::{Command, Fault};
+use super::reservation::Key;
+use super::screen::{Screen, Terms};
+use super::scsi::Fault;
+use super::traffic::{ChannelId, Completer, Completion, Tag, Traffic};
 use super::uri::Lun;
-use super::{address, identity};
 use crate::liveness;
 
-pub(super) const BUSY_PAUSE: Duration = Duration::from_millis(10);
-/// A target may drop a preempted session's commands without a word, so one that waits looks at the
-/// reservations this often.
-pub(super) const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// A target queues only a few events for a session.
-pub(super) const MAX_ATTENTIONS: usize = 32;
+/// How long a session may leave a ping unanswered, if a new login could take another path.
+pub(super) const PATIENCE: Duration = Duration::from_secs(4);
+const MAX_REDIRECTIONS: usize = 4;
 
 /// The login statuses that an access list gives: authentication failure, authorization failure, not found.
 const BARRED: [&str; 3] = ["(513)", "(514)", "(515)"];
 
-/// Dropping it closes the connection. Its registration stays on the LUN.
-pub(super) struct Session {
-    shared: Rc<Shared>,
-    driver: JoinHandle<()>,
-    no_immediate_data: Arc<OnceLock<()>>,
+/// A name at one of a LUN's portals. A later login with both ends a session.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct Nexus {
+    pub name: SessionName,
+    pub portal: String,
 }
 
-struct Shared {
+/// Dropping it closes the connection. Its registrations stay on the LUNs.
+pub(super) struct Session {
+    pub state: Rc<SessionState>,
+    /// For each LUN, the last key whose fence has succeeded on this session.
+    pub fences: RefCell<HashMap<u16, Key>>,
+}
+
+/// What is known of a session, also after it has been closed.
+pub(super) struct SessionState {
+    pub nexus: Nexus,
+    /// When its login began.
+    pub began_at: Instant,
+    pub ended_at: SetOnce<Instant>,
+    pub traffic: RefCell<Traffic>,
     /// Or why the session has ended.
     context: RefCell<Result<Context, Fault>>,
+    terms: Arc<Terms>,
+    /// The step of the login, or the ping, that the target has yet to answer.
+    step: RefCell<Option<Completer>>,
     /// There may be something to send.
     wake: Notify,
-    /// How long the target may be silent while it owes an answer. Without it, only TCP's silence counts.
-    patience: Cell<Option<Duration>>,
-    /// How many commands have been sent.
-    sent: Cell<u64>,
+    /// Whether the target's silence ends it. Otherwise only TCP's silence does.
+    has_other_paths: Cell<bool>,
+    /// The first check since the target last sent anything.
+    silent_since: Cell<Option<Instant>>,
+    is_logged_in: Cell<bool>,
 }
 
 impl Session {
-    /// Logs in at one portal, and checks that the LUN is the one expected.
-    pub(super) async fn open(
-        name: &SessionName,
+    /// Logs in, which ends any other session of this nexus. It sends no command. A redirection holds for
+    /// this login only.
+    pub(super) async fn log_in(
+        nexus: &Nexus,
         lun: &Lun,
-        portal: &str,
-        patience: Option<Duration>,
-    ) -> Result<Self, Fault> {
-        let session = Self::log_in(name, lun, portal, patience).await?;
-        session.find(lun).await.map(|()| session)
+        has_other_paths: bool,
+    ) -> Result<Rc<Self>, Fault> {
+        let mut address = nexus.portal.clone();
+        for redirections in 0..=MAX_REDIRECTIONS {
+            match Self::log_in_at(&address, nexus, lun, has_other_paths || redirections > 0).await {
+                Err(Fault::Redirected(next)) => address = next,
+                logged_in => return logged_in.map(Rc::new),
+            }
+        }
+        Err(Fault::Lost("it keeps redirecting the login".into()))
     }
 
-    /// Logs in at one portal, which ends any other session of this name there. It sends no command.
-    pub(super) async fn log_in(
-        name: &SessionName,
+    async fn log_in_at(
+        address: &str,
+        nexus: &Nexus,
         lun: &Lun,
-        portal: &str,
-        patience: Option<Duration>,
+        has_other_paths: bool,
     ) -> Result<Self, Fault> {
-        let mut context = Context::new(name, lun)?;
-        let portal = lookup_host(portal).await?.next();
-        let portal = portal.ok_or_else(|| Fault::Lost("its name has no address".into()))?;
-        let (socket, connected) = context.connect(portal)?;
+        let (began_at, mut context) = (Instant::now(), Context::new(&nexus.name, lun)?);
+        let address = lookup_host(address).await?.next();
+        let address = address.ok_or_else(|| Fault::Lost("its name has no address".into()))?;
+        let socket = context.connect(address)?;
         liveness::keep_alive(socket.as_fd())?;
         let (mut screen, socket) = Screen::on(socket).await?;
         screen.has_no_user = lun.chap.is_none();
@@ -83,154 +103,117 @@ impl Session {
         // SAFETY: an `OwnedFd` stays open, and the same, until it is dropped.
         let socket = unsafe { AsyncFd::register(socket) }.map_err(std::io::Error::from)?;
 
-        let shared = Rc::new(Shared {
+        let state = Rc::new(SessionState {
+            nexus: nexus.clone(),
+            began_at,
+            ended_at: SetOnce::new(),
+            traffic: RefCell::default(),
             context: RefCell::new(Ok(context)),
+            terms: screen.terms.clone(),
+            step: RefCell::default(),
             wake: Notify::new(),
-            patience: patience.into(),
-            sent: Cell::default(),
+            has_other_paths: has_other_paths.into(),
+            silent_since: Cell::default(),
+            is_logged_in: Cell::default(),
         });
-        let (driven, no_immediate_data) = (shared.clone(), screen.no_immediate_data.clone());
-        let driver = task::spawn_local(async move {
-            let Err(fault) = tokio::try_join!(screen.run(), driven.drive(socket));
-            driven.end(fault);
+        let session = Self { state: state.clone(), fences: RefCell::default() };
+        task::spawn_local(async move {
+            tokio::select! {
+                // A session that has ended sends nothing more.
+                biased;
+                _ = state.ended_at.wait() => {}
+                Err(fault) = async { tokio::try_join!(screen.run(), state.drive(socket)) } => {
+                    state.end(fault);
+                }
+            }
         });
-        let session = Self { shared, driver, no_immediate_data };
-        session.wait(connected).await?;
-        match session.wait(session.shared.with(Context::login)?).await {
+        session.finish_step().await?;
+        session.state.with(Context::login)?;
+        match session.finish_step().await {
             // libiscsi tells a refusal from a broken connection only in its text.
             Err(Fault::Lost(reason)) if reason.contains("Status:") => {
                 let is_barred = BARRED.iter().any(|status| reason.ends_with(status));
                 let why = format!(
                     "{reason}. Check the target's name and the CHAP password, and that it admits {}",
-                    name.initiator
+                    nexus.name.initiator
                 );
-                Err(if is_barred { Fault::NotAdmitted(why) } else { Fault::Unusable(why) })
+                return Err(if is_barred { Fault::NotAdmitted(why) } else { Fault::Unusable(why) });
             }
-            logged_in => logged_in.map(|_| session),
+            logged_in => logged_in?,
         }
+        session.state.is_logged_in.set(true);
+        Ok(session)
     }
 
-    /// Directs all further commands to the LUN. Until then they go to LUN 0, which answers for the target.
-    async fn find(&self, lun: &Lun) -> Result<(), Fault> {
-        let address = match address::universal(lun.number) {
-            Some(address) => address,
-            None => address::reported(lun.number, &self.retry(&Command::report_luns()).await?)?,
-        };
-        self.shared.with(|context| {
-            context.address = address;
-            Ok(())
-        })?;
-        identity::check(self, lun.identity.as_ref()).await
+    async fn finish_step(&self) -> Result<(), Fault> {
+        let (completer, completion) = oneshot::channel();
+        self.state.step.replace(Some(completer));
+        self.wake();
+        let ended = |_| Err(self.state.end(Fault::Lost("the session has ended".into())));
+        completion.await.unwrap_or_else(ended).map(drop)
+    }
+
+    pub(super) fn traffic(&self) -> RefMut<'_, Traffic> {
+        self.state.traffic.borrow_mut()
+    }
+
+    /// Has it send what has been queued.
+    pub(super) fn wake(&self) {
+        self.state.wake.notify_one();
+    }
+
+    /// Sends LOGICAL UNIT RESET, which needs no place in the window.
+    pub(super) fn reset(&self, channel: ChannelId) -> Result<Completion, Fault> {
+        let (tag, address, completion) = self.traffic().reset(channel)?;
+        self.state.with(|context| context.reset(tag, address)).map(|()| completion)
     }
 
     /// Whether a write's first sector travels with its command. Otherwise later commands can overtake it.
     pub(super) fn has_immediate_data(&self) -> bool {
-        self.no_immediate_data.get().is_none()
+        self.state.terms.has_immediate_data()
     }
 
-    /// Lets the target be silent for at least this long.
-    pub(super) fn be_patient_for(&self, silence: Duration) {
-        self.shared.patience.set(self.shared.patience.get().map(|usual| usual.max(silence)));
+    pub(super) fn is_up(&self) -> bool {
+        !self.state.ended_at.initialized()
     }
 
-    /// Puts a command in line at once, and does not repeat it. The result waits for the answer.
-    pub(super) fn send(&self, command: &Command) -> impl Future<Output = Result<Bytes, Fault>> {
-        self.shared.sent.update(|count| count + 1);
-        let started = self.shared.with(|context| context.start(command));
-        async { self.wait(started?).await }
+    /// Whether the target has stopped answering, even pings.
+    pub(super) fn is_silent(&self) -> bool {
+        self.state.overdue_silence().is_some()
     }
 
-    /// How many commands have been sent, if all of them have been answered.
-    pub(super) fn sent_and_answered(&self) -> Result<Option<u64>, Fault> {
-        self.shared.with(|context| Ok((!context.is_waiting()).then(|| self.shared.sent.get())))
-    }
-
-    /// Runs a command, waiting for as long as the target is busy.
-    pub(super) async fn run(&self, command: &Command) -> Result<Bytes, Fault> {
-        loop {
-            match self.send(command).await {
-                Err(Fault::Busy) => sleep(BUSY_PAUSE).await,
-                result => return result,
-            }
-        }
-    }
-
-    /// Runs a command that is safe to send twice, again after a unit attention. When takers race,
-    /// LIO aborts the commands of bystanders too.
-    pub(super) async fn retry(&self, command: &Command) -> Result<Bytes, Fault> {
-        for _ in 0..MAX_ATTENTIONS {
-            match self.run(command).await {
-                Err(Fault::Attention(_) | Fault::Aborted) => {}
-                result => return result,
-            }
-        }
-        self.run(command).await
-    }
-
-    /// Runs a durable write, and fails it if any command meets a deferred medium error meanwhile. The
-    /// owner doubts all that is unflushed after any write's failure, and can then look for the bad
-    /// sector. Ending the session would tell it nothing.
-    pub(super) async fn taking_blame<T>(
-        &self,
-        write: impl Future<Output = Result<T, Fault>>,
-    ) -> Result<T, Fault> {
-        let blame: Rc<Blame> = self.shared.with(|context| Ok(context.offer_blame()))?;
-        let done = write.await?;
-        blame.get().map_or(Ok(done), |code| Err(Fault::Medium(code)))
-    }
-
-    /// Waits for the answers to all the commands that are running now.
-    pub(super) async fn hear_out(&self) -> Result<(), Fault> {
-        self.wait(self.shared.with(|context| Ok(context.hear_out()))?).await.map(drop)
-    }
-
-    /// Resets the LUN, and so waits until every session's commands have ended. Reservations stay, and
-    /// each session gets a unit attention.
-    pub(super) async fn reset(&self) -> Result<(), Fault> {
-        self.wait(self.shared.with(Context::reset)?).await.map(drop)
-    }
-
-    /// Waits until its connection has been closed.
-    pub(super) async fn closed(mut self) {
-        let _ = (&mut self.driver).await;
-    }
-
-    /// Fails every command, now and from now on, with `fault` or with an earlier reason.
-    pub(super) fn end(&self, fault: Fault) -> Fault {
-        self.driver.abort();
-        self.shared.end(fault)
-    }
-
-    async fn wait(&self, completion: Completion) -> Result<Bytes, Fault> {
-        self.shared.wake.notify_one();
-        let ended = |_| Err(self.end(Fault::Lost("the session has ended".into())));
-        completion.await.unwrap_or_else(ended)
+    /// Has silence end it from now on.
+    pub(super) fn note_other_paths(&self) {
+        self.state.has_other_paths.set(true);
     }
 }
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.driver.abort();
+        self.state.end(Fault::Lost("the session has ended".into()));
     }
 }
 
-impl Shared {
+impl SessionState {
     fn with<T>(&self, call: impl FnOnce(&mut Context) -> Result<T, Fault>) -> Result<T, Fault> {
         call(self.context.borrow_mut().as_mut().map_err(|fault| fault.clone())?)
     }
 
-    fn end(&self, fault: Fault) -> Fault {
-        let mut context = self.context.borrow_mut();
-        let reason = context.as_ref().err().cloned().unwrap_or_else(|| fault.of_whole_session());
-        *context = Err(reason.clone());
-        reason
+    /// Closes the connection, and ends every channel. Returns the first reason given.
+    pub(super) fn end(&self, fault: Fault) -> Fault {
+        if let Err(earlier) = self.with(|_| Ok(())) {
+            return earlier;
+        }
+        drop((self.context.replace(Err(fault.clone())), self.step.take()));
+        self.traffic.borrow_mut().end_all(&fault);
+        let _ = self.ended_at.set(Instant::now());
+        fault
     }
 
     async fn drive(&self, socket: AsyncFd<OwnedFd>) -> Result<Infallible, Fault> {
         let mut checks = interval(liveness::CHECK_EVERY);
-        // The first check since the target last sent anything, at which it owed an answer.
-        let mut silent_since: Option<Instant> = None;
         loop {
+            self.with(|context| self.send_queued(context))?;
             // libiscsi wants levels, and tokio reports edges. So `poll` decides, and tokio only
             // says when to ask again.
             let interest = self.with(|context| Ok(context.interest()))?;
@@ -245,8 +228,8 @@ impl Shared {
                 if drained && ready.intersects(PollFlags::RDHUP | PollFlags::HUP) {
                     return Err(Fault::Lost("it closed the connection".into()));
                 }
-                silent_since.take_if(|_| !drained);
-                self.with(|context| context.service(ready & interest))?;
+                self.silent_since.update(|since| since.filter(|_| drained));
+                self.with(|context| self.service(context, ready & interest))?;
                 task::yield_now().await;
                 continue;
             }
@@ -257,20 +240,48 @@ impl Shared {
             tokio::select! {
                 edge = socket.ready(edges) => edge?.clear_ready(),
                 () = self.wake.notified() => {}
-                _ = checks.tick() => self.check_silence(&mut silent_since)?,
+                _ = checks.tick() => self.check_silence()?,
             }
         }
     }
 
-    /// A controller that has hung may still acknowledge packets.
-    fn check_silence(&self, since: &mut Option<Instant>) -> Result<(), Fault> {
-        let is_waiting = self.with(|context| Ok(context.is_waiting()))?;
-        *since = is_waiting.then(|| since.unwrap_or_else(Instant::now));
-        match since.zip(self.patience.get()) {
-            Some((since, patience)) if since.elapsed() >= patience => {
-                Err(Fault::Lost(format!("this path has been silent for {patience:?}")))
-            }
-            _ => Ok(()),
+    fn send_queued(&self, context: &mut Context) -> Result<(), Fault> {
+        let mut traffic = self.traffic.borrow_mut();
+        while let Some((tag, address, command)) =
+            traffic.next(self.terms.free_places(context.numbered))
+        {
+            context.start(tag, address, &command)?;
         }
+        Ok(())
+    }
+
+    fn service(&self, context: &mut Context, ready: PollFlags) -> Result<(), Fault> {
+        context.service(ready, |tag, answer| match tag {
+            Tag::SESSION => drop(self.step.take().map(|step| step.send(answer))),
+            tag => self.traffic.borrow_mut().answer(tag, answer),
+        })
+    }
+
+    /// A controller that has hung may still acknowledge packets, and one LUN's commands may hang on a
+    /// good path. So a path is judged by NOP-Out, which is sent after a whole interval of silence.
+    fn check_silence(&self) -> Result<(), Fault> {
+        if self.silent_since.get().is_none() {
+            self.silent_since.set(Some(Instant::now()));
+        } else if self.is_logged_in.get() && self.step.borrow().is_none() {
+            self.step.replace(Some(oneshot::channel().0));
+            // If this process has been paused, the silence so far is not the target's.
+            self.silent_since.set(Instant::now().checked_sub(liveness::CHECK_EVERY));
+            self.with(Context::ping)?;
+        }
+        match self.overdue_silence().filter(|_| self.has_other_paths.get()) {
+            Some(limit) => Err(Fault::Lost(format!("this path has been silent for {limit:?}"))),
+            None => Ok(()),
+        }
+    }
+
+    /// The longest silence that is allowed, if the present one has lasted that long.
+    fn overdue_silence(&self) -> Option<Duration> {
+        let silence = Some(self.silent_since.get()?.elapsed()).filter(|it| *it >= PATIENCE)?;
+        Some(self.traffic.borrow().patience().max(PATIENCE)).filter(|limit| silence >= *limit)
     }
 }

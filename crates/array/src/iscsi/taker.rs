@@ -1,37 +1,75 @@
-//! Preempting a holder whose own PREEMPT AND ABORT may still be running.
+//! Resetting a LUN first, where a PREEMPT AND ABORT that had to wait would do harm.
 //!
-//! That command makes its sender the holder at once, and then waits for the loser's writes. A second
+//! The holder's own may still be running. That command makes its sender the holder at once, and then waits for the loser's writes. A second
 //! one names only the new holder, so it need not wait for those writes. Linux's LIO does wait, by
 //! spinning in the kernel, and can lock up for good. A holder writes the mark once its PREEMPT has
 //! been answered, so one whose key is above the mark is in doubt. A reset ends that doubt.
+//!
+//! LIO also answers nothing on a session while its PREEMPT AND ABORT waits for a stalled write, not even for
+//! other LUNs. A reset waits for the same write, and leaves the session free.
 
 use std::cell::Cell;
 
 use tokio::time::sleep;
 
+use super::caller::Caller;
+use super::channel::LOOK_EVERY;
 use super::mark;
 use super::reservation::{self, Key, Registrar, Reservations};
 use super::scsi::Fault;
-use super::session::LOOK_EVERY;
 use super::uri::Lun;
+
+/// How the identity of each of LIO's LUNs starts: NAA type 6, and its company's number.
+const LIO_IDENTITY: &str = "naa.6001405";
 
 /// The reservations of a real LUN, for a taker.
 pub(super) struct Taker<'a> {
-    pub registrar: &'a Registrar<'a>,
-    pub lun: &'a Lun,
+    registrar: &'a Registrar<'a>,
+    lun: &'a Lun,
     /// No key up to this one has a PREEMPT running.
-    pub settled: &'a Cell<Option<Key>>,
+    settled: &'a Cell<Option<Key>>,
     /// The highest key that has been preempted.
-    pub displaced: &'a Cell<Option<Key>>,
+    displaced: &'a Cell<Option<Key>>,
+    /// The next PREEMPT AND ABORT could hold up the session's other LUNs.
+    could_block: Cell<bool>,
 }
 
-impl Taker<'_> {
+impl<'a> Taker<'a> {
+    /// Another host's stalled write cannot be seen, so LIO is always reset. Any other array is reset only if
+    /// this host has a command unanswered, since a reset disturbs those who read the LUN.
+    pub(super) fn new(
+        registrar: &'a Registrar<'a>,
+        lun: &'a Lun,
+        settled: &'a Cell<Option<Key>>,
+        displaced: &'a Cell<Option<Key>>,
+        caller: &Caller,
+    ) -> Self {
+        let is_lio = lun.identity.as_ref().is_some_and(|it| it.0.starts_with(LIO_IDENTITY));
+        let could_block = lun.abort
+            && caller.has_neighbours()
+            && (is_lio || caller.history.may_have_stalled(lun));
+        Self { registrar, lun, settled, displaced, could_block: could_block.into() }
+    }
+
+    async fn reset(&self, own: Key) -> Result<(), Fault> {
+        reservation::keys_up_to(self, own).await?;
+        match self.registrar.channel.reset().await {
+            // A PREEMPT AND ABORT still stops the writes, and nothing else can end the wait.
+            Err(why @ (Fault::NoReset | Fault::ResetRefused)) => {
+                tracing::warn!(lun = %self.lun, "{why}")
+            }
+            reset => reset?,
+        }
+        self.could_block.set(false);
+        Ok(())
+    }
+
     async fn is_in_doubt(&self, key: Key) -> Result<bool, Fault> {
         let can_tell = self.lun.abort && self.lun.mark_sector.is_some() && key.is_an_owners();
         if !can_tell || Some(key) <= self.settled.get() || self.holder().await? != Some(key) {
             return Ok(false);
         }
-        Ok(Some(key) > mark::of(self.registrar.session, self.lun).await?)
+        Ok(Some(key) > mark::of(self.registrar.channel, self.lun).await?)
     }
 }
 
@@ -57,16 +95,12 @@ impl Reservations for Taker<'_> {
             // Lower takers see our key and stop, so that none starts a PREEMPT beside the reset.
             sleep(LOOK_EVERY).await;
             if self.is_in_doubt(other).await? {
-                reservation::keys_up_to(self, own).await?;
-                match self.registrar.session.reset().await {
-                    // The holder's own PREEMPT has aborted those writes, and only a later one can end the doubt.
-                    Err(why @ (Fault::NoReset | Fault::ResetRefused)) => {
-                        tracing::warn!(lun = %self.lun, "{why}")
-                    }
-                    reset => reset?,
-                }
+                self.reset(own).await?;
                 self.settled.set(Some(other));
             }
+        }
+        if self.could_block.get() {
+            self.reset(own).await?;
         }
         self.registrar.preempt(own, other).await?;
         self.displaced.update(|highest| highest.max(Some(other)));

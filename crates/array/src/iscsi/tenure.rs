@@ -1,4 +1,4 @@
-//! One token's use of a LUN, over one session.
+//! One token's use of a LUN, over one channel.
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
@@ -13,11 +13,11 @@ use tandem_protocol::{ArrayOp, MAX_ARRAY_BYTES, VolumeId};
 use tokio::sync::{Mutex, RwLock, Semaphore};
 use tokio::time::sleep;
 
+use super::channel::{BUSY_PAUSE, Channel, LOOK_EVERY, MAX_ATTENTIONS};
 use super::initiator::Look;
 use super::mark::Mark;
 use super::reservation::{self, Key, Registrar};
 use super::scsi::{Command, Fault, Query, field};
-use super::session::{BUSY_PAUSE, LOOK_EVERY, MAX_ATTENTIONS, Session};
 use super::thin::Granules;
 use super::uri::Lun;
 use super::{identity, initiator, mark, unmapping};
@@ -40,7 +40,7 @@ const RESET_EVENTS: u16 = 0x29;
 const CHANGE_EVENTS: u16 = 0x3f;
 
 pub(crate) struct Tenure {
-    pub(super) session: Session,
+    pub(super) channel: Channel,
     pub(super) limits: Limits,
     identity: Option<VolumeId>,
     key: Key,
@@ -53,7 +53,7 @@ pub(crate) struct Tenure {
     pub(super) found_no_mark: Cell<bool>,
     classes: [Semaphore; RequestClass::COUNT],
     confirming: Cell<bool>,
-    /// When the reservation was last seen to be ours, unless the session has been idle since.
+    /// When the reservation was last seen to be ours, unless the channel has been idle since.
     confirmed_at: Cell<Option<Instant>>,
     /// Each operation that is under way has a copy.
     busy: Rc<()>,
@@ -70,7 +70,7 @@ pub(crate) struct Tenure {
     has_unmapped_data: Cell<bool>,
     /// `disk add` saw the same.
     was_tried: bool,
-    /// Whether this session has begun a trial in the ring. It is held during any trial.
+    /// Whether this channel has begun a trial in the ring. It is held during any trial.
     trial: Mutex<bool>,
     /// Where the granules start whose last ragged end of a trim was refused, as a full pool would.
     refused_granules: RefCell<HashSet<u64>>,
@@ -92,15 +92,15 @@ pub(super) struct Limits {
 }
 
 impl Limits {
-    pub(super) async fn read(session: &Session) -> Result<Self, Fault> {
-        let capacity = session.retry(&Command::read_capacity()).await?;
+    pub(super) async fn read(channel: &Channel) -> Result<Self, Fault> {
+        let capacity = channel.retry(&Command::read_capacity()).await?;
         let sector_bytes = field(&capacity, 8, 4)?;
         if sector_bytes != SECTOR_BYTES {
             return Err(Fault::Unusable(format!(
                 "its sectors have {sector_bytes} bytes: present it with sectors of {SECTOR_BYTES}"
             )));
         }
-        let page = match session.retry(&Command::block_limits()).await {
+        let page = match channel.retry(&Command::block_limits()).await {
             Err(Fault::Unsupported(_)) => Bytes::new(),
             page => page?,
         };
@@ -120,7 +120,7 @@ impl Limits {
 impl Tenure {
     /// Logs in, and raises the fence to `key`, for a caller that has just read the disk's entry.
     pub(super) async fn begin(lun: &Lun, key: Key) -> Result<Self, Fault> {
-        let look = Look::at(lun, key).await?;
+        let look = Look::for_command(lun, key).await?;
         mark::check(look.mark, key)?;
         let tenure = Self::take(look, lun, key).await?;
         tenure.complete().await.map(|()| tenure)
@@ -132,16 +132,16 @@ impl Tenure {
         if !lun.abort {
             initiator::outwait_losers(&taken, key).await?;
         }
-        let (had_an_owner, session) = (taken.had_an_owner(), taken.session);
+        let (had_an_owner, channel) = (taken.had_an_owner(), taken.channel);
         // This also uses up the unit attention of a reset.
-        let limits = Limits::read(&session).await?;
+        let limits = Limits::read(&channel).await?;
         let classes = [(); RequestClass::COUNT].map(|()| Semaphore::new(CLASS_DEPTH));
         // `send_alone` is no fence for a command that others can overtake.
-        let is_write_same_fenced = lun.abort || session.has_immediate_data();
+        let is_write_same_fenced = lun.abort || channel.session.has_immediate_data();
         let (confirming, has_write_same) = (Cell::new(false), Cell::new(is_write_same_fenced));
         let identity = lun.identity.clone();
         let tenure = Self {
-            session,
+            channel,
             limits,
             identity,
             key,
@@ -171,7 +171,7 @@ impl Tenure {
             let started = Instant::now();
             let raised = tenure.raise_mark(offset, lun.old_mark_sector, had_an_owner).await;
             // A target whose queue is full of slow commands is silent too, and would be on any path.
-            tenure.session.be_patient_for(2 * started.elapsed());
+            tenure.channel.be_patient_for(2 * started.elapsed());
             // If it was preempted meanwhile, that is the better reason.
             tenure.confirm().await.and(raised)?;
         }
@@ -184,12 +184,12 @@ impl Tenure {
         old_sector: Option<u64>,
         had_an_owner: bool,
     ) -> Result<(), Fault> {
-        let found = self.watched(mark::read_whole(&self.session, offset)).await?;
+        let found = self.watched(mark::read_whole(&self.channel, offset)).await?;
         mark::check(found.map(|mark| mark.key), self.key)?;
         self.found_no_mark.set(found.is_none());
         let ignores_unmap = match (found, old_sector) {
-            (None, _) if self.watched(mark::is_covered(&self.session, offset)).await? => true,
-            (None, Some(old)) => self.watched(mark::may_ignore_unmap(&self.session, old)).await?,
+            (None, _) if self.watched(mark::is_covered(&self.channel, offset)).await? => true,
+            (None, Some(old)) => self.watched(mark::may_ignore_unmap(&self.channel, old)).await?,
             _ => found.is_some_and(|mark| mark.ignores_unmap),
         };
         if ignores_unmap {
@@ -212,7 +212,7 @@ impl Tenure {
         Ok(())
     }
 
-    /// This is the session's first write, so after a reset it is all that must be repeated.
+    /// This is the channel's first write, so after a reset it is all that must be repeated.
     async fn write_mark(&self, offset: u64) -> Result<(), Fault> {
         let ignores_unmap = self.ignores_unmap.lock().await;
         loop {
@@ -257,7 +257,7 @@ impl Tenure {
                 _ => attempt().await,
             }
         };
-        if is_durable { self.session.taking_blame(work).await } else { work.await }
+        if is_durable { self.channel.taking_blame(work).await } else { work.await }
     }
 
     /// An operation has met a bad sector if it fails again, between two of its kind that succeed on the
@@ -338,11 +338,11 @@ impl Tenure {
     /// Any command beside it may have taken a deferred error, however slow its answer is.
     async fn sync(&self) -> Result<(), Fault> {
         self.run(&Command::synchronize_cache()).await?;
-        self.watched(self.session.hear_out()).await?;
+        self.watched(self.channel.hear_out()).await?;
         // So may a write of the mark, whose failure has been noted once this is free.
         drop(self.ignores_unmap.lock().await);
         match self.has_taken_an_error.get() {
-            true => Err(self.session.end(Fault::Lost("it may have lost a cached write".into()))),
+            true => Err(self.channel.end(Fault::Lost("it may have lost a cached write".into()))),
             false => Ok(()),
         }
     }
@@ -458,7 +458,7 @@ impl Tenure {
         Ok(())
     }
 
-    /// Returns whether what has been unmapped reads as zeros. If not, this session unmaps no more.
+    /// Returns whether what has been unmapped reads as zeros. If not, this channel unmaps no more.
     async fn read_back(&self, ranges: &[Range<u64>]) -> Result<bool, Fault> {
         match self.reads_as_zeros(ranges).await {
             Ok(true) => return Ok(true),
@@ -525,7 +525,7 @@ impl Tenure {
         write.await
     }
 
-    /// Returns whether it worked. Once it has not, this session unmaps no more.
+    /// Returns whether it worked. Once it has not, this channel unmaps no more.
     async fn try_unmap(&self, offset: u64, len: u64) -> Result<bool, Fault> {
         if self.granules.get().is_none() {
             return Ok(false);
@@ -603,7 +603,7 @@ impl Tenure {
     async fn send_beside_others(&self, command: &Command) -> Result<Bytes, Fault> {
         let _shared = self.sending.read().await;
         self.commands.update(|count| count + 1);
-        self.watched(self.session.run(command)).await
+        self.watched(self.channel.run(command)).await
     }
 
     /// tgt takes WRITE SAME from a session that has lost the reservation. But a taker's reset leaves that
@@ -612,12 +612,12 @@ impl Tenure {
     async fn send_alone(&self, command: &Command) -> Result<Bytes, Fault> {
         let _alone = self.sending.write().await;
         loop {
-            self.watched(self.session.hear_out()).await?;
-            let Some(before) = self.session.sent_and_answered()? else { continue };
+            self.watched(self.channel.hear_out()).await?;
+            let Some(before) = self.channel.sent_and_answered()? else { continue };
             self.confirm().await?;
-            if self.session.sent_and_answered()? == Some(before + 1) {
+            if self.channel.sent_and_answered()? == Some(before + 1) {
                 self.commands.update(|count| count + 1);
-                match self.watched(self.session.send(command)).await {
+                match self.watched(self.channel.send_next(command)).await {
                     Err(Fault::Busy) => sleep(BUSY_PAUSE).await,
                     answer => return answer,
                 }
@@ -654,10 +654,10 @@ impl Tenure {
         if is_recent { Ok(()) } else { self.confirm().await }
     }
 
-    /// Succeeds if the reservation is still ours. Otherwise it ends the session, and says why.
+    /// Succeeds if the reservation is still ours. Otherwise it ends the channel, and says why.
     async fn confirm(&self) -> Result<(), Fault> {
         for _ in 0..MAX_ATTENTIONS {
-            match self.session.run(&Command::query(Query::Reservation)).await {
+            match self.channel.run(&Command::query(Query::Reservation)).await {
                 Ok(answer) if reservation::decode_holder(&answer) == Ok(Some(self.key)) => {
                     self.confirmed_at.set(Some(Instant::now()));
                     return Ok(());
@@ -666,21 +666,21 @@ impl Tenure {
                 _ => break,
             }
         }
-        let registrar = Registrar { session: &self.session, abort: false };
+        let registrar = Registrar { channel: &self.channel, abort: false };
         let reason = reservation::keys_up_to(&registrar, self.key).await.err();
-        Err(self.session.end(reason.unwrap_or(Fault::Lost("its reservation has gone".into()))))
+        Err(self.channel.end(reason.unwrap_or(Fault::Lost("its reservation has gone".into()))))
     }
 
     async fn end_if_reset_or_replaced(&self, fault: &Fault) -> Result<(), Fault> {
         match fault {
             // A taker that has lost may reset the LUN just after the winner's login.
             Fault::Attention(code) if code >> 8 == RESET_EVENTS && self.commands.get() > 0 => {
-                Err(self.session.end(Fault::Lost("it was reset".into())))
+                Err(self.channel.end(Fault::Lost("it was reset".into())))
             }
             Fault::Attention(code) if [RESET_EVENTS, CHANGE_EVENTS].contains(&(code >> 8)) => {
                 self.was_reset.set(true);
-                let same = identity::check(&self.session, self.identity.as_ref()).await;
-                same.map_err(|fault| self.session.end(fault))
+                let same = identity::check(&self.channel, self.identity.as_ref()).await;
+                same.map_err(|fault| self.channel.end(fault))
             }
             _ => Ok(()),
         }

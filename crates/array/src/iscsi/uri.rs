@@ -7,7 +7,6 @@ use tandem_log::DiskId;
 use tandem_protocol::VolumeId;
 
 use super::address::MAX_LUN;
-use super::ending::Caller;
 use crate::uri::{BadUri, has_port};
 
 const DEFAULT_PORT: u16 = 3260;
@@ -45,13 +44,11 @@ pub(crate) struct Lun {
     pub(super) old_mark_sector: Option<u64>,
     /// What every login must find there. It is kept beside the URI, and not in it.
     pub(super) identity: Option<VolumeId>,
-    /// The host that logs in, or `None` for a command.
-    pub(super) caller: Option<Caller>,
-    /// The disk for which that host logs in.
+    /// The disk for which a host logs in, or `None` for a command.
     pub(super) disk: Option<DiskId>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub(super) struct Chap {
     pub user: String,
     password: String,
@@ -109,7 +106,6 @@ impl Lun {
             mark_sector: None,
             old_mark_sector: None,
             identity,
-            caller: None,
             disk: None,
         };
         lun.add_portal(host)?;

@@ -98,7 +98,7 @@ impl<T: Relayed> Array for T {
     }
 }
 
-/// A client that uses one volume.
+/// A client that uses one volume at a time.
 pub struct Host {
     client: ArrayClient,
     volume: Arc<Volume>,
@@ -127,6 +127,12 @@ impl Host {
             done: HashMap::new(),
             submitted: 0,
         }
+    }
+
+    /// Directs what follows to another volume, through the same client.
+    pub fn at(&mut self, volume: &Volume) -> &mut Self {
+        self.volume = Arc::new(volume.clone());
+        self
     }
 
     pub fn submit(&mut self, token: Token, request: ArrayOp) -> OpId {

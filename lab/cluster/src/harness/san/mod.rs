@@ -1,4 +1,4 @@
-//! Real iSCSI targets for tests, each with one LUN behind CHAP.
+//! Real iSCSI targets for tests, each with one LUN behind CHAP, and more if a test asks.
 
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpListener};
@@ -76,6 +76,19 @@ impl San {
     pub fn restart_with_password(&mut self, password: &str) -> Result<()> {
         password.clone_into(&mut self.password);
         self.restart()
+    }
+
+    /// Restarts the target with this many more LUNs of the same size, whose numbers follow the first's.
+    /// Returns their URIs. LIO's guest has room for about twenty.
+    pub fn restart_with_neighbours(&mut self, count: u16) -> Result<Vec<String>> {
+        let (numbers, uri) = (self.number + 1..=self.number + count, self.uri());
+        for number in numbers.clone() {
+            let file = File::create(self.dir.path().join(format!("lun-{number}.raw")))?;
+            file.set_len(self.lun_path().metadata()?.len())?;
+        }
+        self.restart()?;
+        let (target, _) = uri.rsplit_once('/').context("a URI ends with its LUN")?;
+        Ok(numbers.map(|number| format!("{target}/{number}")).collect())
     }
 
     /// Restarts the target on a drive that can be made to fail.

@@ -1,0 +1,126 @@
+//! What a host's earlier tokens have left behind at one LUN.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::time::Instant;
+
+use tandem_log::Epoch;
+use tandem_protocol::SessionsOf;
+use tokio::sync::watch;
+
+use super::pair::Side;
+use super::scsi::Fault;
+use super::session::{Nexus, SessionState};
+use super::uri::Lun;
+
+/// Whose sessions are to end, and at which lost portal, if not at the present ones.
+pub(super) type Request = (SessionsOf, Option<String>);
+
+#[derive(Default)]
+pub(super) struct History {
+    /// The side that the last token used, or tried first.
+    pub side: Cell<Option<Side>>,
+    latest_caller: Cell<u64>,
+    /// For each portal. Each caller that may use it has a receiver.
+    callers: RefCell<HashMap<String, watch::Sender<()>>>,
+    /// The sessions that it has used, until they are seen to have been closed.
+    sessions: RefCell<Vec<Rc<SessionState>>>,
+    /// When each nexus was last closed with a change of this LUN unanswered.
+    cut_short: RefCell<HashMap<Nexus, Instant>>,
+    /// Since the last fence, a session has been closed with a command that may be in the LUN's drive.
+    has_lost_commands: Cell<bool>,
+    epoch: Cell<Epoch>,
+    /// The endings that have not succeeded yet in that epoch, and when each was first asked for.
+    requests: RefCell<Vec<(Request, Instant)>>,
+}
+
+impl History {
+    pub(super) fn next_caller(&self) -> u64 {
+        self.latest_caller.update(|number| number + 1);
+        self.latest_caller.get()
+    }
+
+    pub(super) fn is_latest(&self, caller: u64) -> bool {
+        self.latest_caller.get() == caller
+    }
+
+    pub(super) fn callers_at(&self, portal: &str) -> watch::Sender<()> {
+        self.callers.borrow_mut().entry(portal.to_owned()).or_default().clone()
+    }
+
+    pub(super) fn note_use(&self, session: &Rc<SessionState>, lun: &Lun) {
+        self.note_closed_sessions(lun);
+        let mut sessions = self.sessions.borrow_mut();
+        if !sessions.iter().any(|it| Rc::ptr_eq(it, session)) {
+            sessions.push(session.clone());
+        }
+    }
+
+    fn note_closed_sessions(&self, lun: &Lun) {
+        self.sessions.borrow_mut().retain(|session| {
+            let Some(&closed_at) = session.ended_at.get() else { return true };
+            let owed = session.traffic.borrow().owed(lun.number);
+            self.has_lost_commands.update(|has| has || owed.drive);
+            if owed.change {
+                let mut cut_short = self.cut_short.borrow_mut();
+                let last = cut_short.entry(session.nexus.clone()).or_insert(closed_at);
+                *last = closed_at.max(*last);
+            }
+            false
+        });
+    }
+
+    /// Whether a command of an earlier token may be held up in the LUN's drive.
+    pub(super) fn may_have_stalled(&self, lun: &Lun) -> bool {
+        self.note_closed_sessions(lun);
+        self.has_lost_commands.get()
+            || self.sessions.borrow().iter().any(|it| it.traffic.borrow().owed(lun.number).drive)
+    }
+
+    pub(super) fn note_fence(&self, side: Side) {
+        self.side.set(Some(side));
+        self.has_lost_commands.set(false);
+    }
+
+    /// Closes each session at these portals that has a change of the LUN unanswered. Returns those and
+    /// all earlier such sessions, each with the time after which a login ends it at the target.
+    pub(super) fn close_unanswered(&self, lun: &Lun, portals: &[String]) -> Vec<(Nexus, Instant)> {
+        for session in self.sessions.borrow().iter() {
+            let is_owed = session.traffic.borrow().owed(lun.number).change;
+            if is_owed && portals.contains(&session.nexus.portal) {
+                session.end(Fault::Lost(format!("its session had a write to {lun} unanswered")));
+            }
+        }
+        self.note_closed_sessions(lun);
+        let cut_short = self.cut_short.borrow().clone();
+        cut_short.into_iter().filter(|(nexus, _)| portals.contains(&nexus.portal)).collect()
+    }
+
+    /// Notes that the target has ended a session that was closed at this time.
+    pub(super) fn note_ended(&self, (nexus, closed_at): &(Nexus, Instant)) {
+        self.cut_short.borrow_mut().retain(|it, last| it != nexus || *last > *closed_at);
+    }
+
+    /// Another host may have had the disk before a new epoch, so no earlier ending counts for that.
+    pub(super) fn note_epoch(&self, epoch: Epoch) {
+        if self.epoch.replace(epoch) != epoch {
+            self.requests.take();
+        }
+    }
+
+    /// When an ending that is being repeated was first asked for.
+    pub(super) fn first_asked(&self, request: &Request) -> Instant {
+        let mut requests = self.requests.borrow_mut();
+        let earlier = requests.iter().find(|(it, _)| it == request).map(|(_, at)| *at);
+        earlier.unwrap_or_else(|| {
+            let now = Instant::now();
+            requests.push((request.clone(), now));
+            now
+        })
+    }
+
+    pub(super) fn note_done(&self, request: &Request) {
+        self.requests.borrow_mut().retain(|(it, _)| it != request);
+    }
+}

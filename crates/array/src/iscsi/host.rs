@@ -1,0 +1,100 @@
+//! All of one host's iSCSI sessions: which pair a LUN uses, and which sessions an ending must reach.
+
+use std::collections::HashMap;
+use std::rc::{Rc, Weak};
+use std::time::Instant;
+
+use tandem_log::HostId;
+use tandem_protocol::{SessionsOf, Token};
+use tokio::time::timeout;
+
+use super::caller::Caller;
+use super::ending::{self, Endings};
+use super::history::History;
+use super::names;
+use super::pair::Pair;
+use super::scsi::Fault;
+use super::uri::Lun;
+use crate::liveness::LINGER_AFTER_RELEASE;
+
+pub(crate) struct OwnSessions {
+    /// `None` in a program that is no host.
+    host: Option<HostId>,
+    started_at: Instant,
+    /// By their target's name. A pair logs out when its last caller has gone.
+    pairs: HashMap<String, Vec<Weak<Pair>>>,
+    luns: HashMap<String, Rc<History>>,
+    endings: Rc<Endings>,
+}
+
+impl OwnSessions {
+    pub(crate) fn new(host: Option<HostId>) -> Self {
+        let (pairs, luns, endings) = Default::default();
+        Self { host, started_at: Instant::now(), pairs, luns, endings }
+    }
+
+    fn history(&mut self, lun: &Lun) -> Rc<History> {
+        self.luns.entry(lun.to_string()).or_default().clone()
+    }
+
+    pub(super) fn caller(&mut self, lun: &Lun, token: Token) -> Caller {
+        let history = self.history(lun);
+        history.note_epoch(token.epoch);
+        Caller::of_host(self.pair(lun), history, lun, token.number())
+    }
+
+    /// Two arrays can have one target name, so only LUNs with a portal in common share a pair.
+    fn pair(&mut self, lun: &Lun) -> Rc<Pair> {
+        let pairs = self.pairs.entry(lun.target.to_lowercase()).or_default();
+        pairs.retain(|pair| pair.strong_count() > 0);
+        let live = || pairs.iter().filter_map(Weak::upgrade);
+        if let Some(pair) = live().find(|pair| lun.portals.contains(&pair.common_portal)) {
+            return pair;
+        }
+        let names = self.host.map_or_else(names::of_command, |host| {
+            let [usual, by_portal] = names::of_host(host, names::initiator_name(), lun);
+            if live().any(|pair| pair.names == usual) { by_portal } else { usual }
+        });
+        let pair = Pair::new(lun, names, self.endings.clone());
+        pairs.push(Rc::downgrade(&pair));
+        pair
+    }
+
+    /// Ends sessions at `lost_portal`, or else at all of the LUN's portals.
+    pub(super) fn end(
+        &mut self,
+        lun: Lun,
+        whose: SessionsOf,
+        lost_portal: Option<String>,
+    ) -> impl Future<Output = Result<(), Fault>> + use<> {
+        let (own, started_at) = (self.host, self.started_at);
+        let (history, endings) = (self.history(&lun), self.endings.clone());
+        async move {
+            let portals = ending::portals(&lun, lost_portal.as_deref());
+            let of_earlier_runs = match &whose {
+                SessionsOf::ThisRun => Vec::new(),
+                SessionsOf::Host { host, initiator } if Some(*host) == own => {
+                    ending::all_of(*host, initiator, &lun, &portals, started_at)
+                }
+                // A repeat leaves out what has worked. That host may be alive, and have other LUNs.
+                SessionsOf::Host { host, initiator } => {
+                    let request = (whose.clone(), lost_portal);
+                    let since = history.first_asked(&request);
+                    let sessions = ending::all_of(*host, initiator, &lun, &portals, since);
+                    return endings
+                        .end(&lun, &sessions)
+                        .await
+                        .map(|()| history.note_done(&request));
+                }
+            };
+            // A LUN never loses its first portal, so all of its callers have that.
+            let callers = history.callers_at(&portals[0]);
+            let closed = timeout(2 * LINGER_AFTER_RELEASE, callers.closed());
+            closed.await.map_err(|_| Fault::Lost("this host still uses it".into()))?;
+            let cut_short = history.close_unanswered(&lun, &portals);
+            endings.end(&lun, &[&cut_short[..], &of_earlier_runs].concat()).await?;
+            cut_short.iter().for_each(|session| history.note_ended(session));
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,367 @@
+//! Several LUNs on one host's two sessions, on real iSCSI targets.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use common::{Host, block_on, is_broken, token, write};
+use tandem_array::{ArrayAdmin, ClientOptions, initiator_name};
+use tandem_cluster::harness::{Cable, CableFault, FileMode, San, wait_until};
+use tandem_protocol::{ArrayError, ArrayOp, JOURNAL_BYTES, SessionsOf, Token, Volume};
+
+const DISK_BYTES: u64 = 32 << 20;
+const LUN_BYTES: u64 = DISK_BYTES + JOURNAL_BYTES + 512;
+
+/// Adds the target's own LUN, and then these others.
+fn adopt(san: &San, neighbours: Vec<String>) -> Vec<Volume> {
+    let admin = ArrayAdmin::new(ClientOptions::default());
+    let add = |uri: String| {
+        let identity = Some(block_on(admin.inspect(&uri.parse().unwrap())).unwrap().identity);
+        let volume = Volume { uri, identity, journal_bytes: JOURNAL_BYTES };
+        block_on(admin.adopt(&volume, DISK_BYTES, true)).unwrap().volume
+    };
+    [san.uri()].into_iter().chain(neighbours).map(add).collect()
+}
+
+fn luns(san: &mut San, count: u16) -> Vec<Volume> {
+    let neighbours = san.restart_with_neighbours(count - 1).unwrap();
+    adopt(san, neighbours)
+}
+
+fn through(luns: &[Volume], san: &San, portals: &[SocketAddr]) -> Vec<Volume> {
+    let others: String = portals[1..].iter().map(|it| format!("&portal={it}")).collect();
+    let moved = |it: &Volume| it.uri.replace(&san.portal().to_string(), &portals[0].to_string());
+    luns.iter().map(|it| Volume { uri: moved(it) + &others, ..it.clone() }).collect()
+}
+
+/// A host that has fenced these LUNs in this epoch.
+fn owner(name: &str, luns: &[Volume], epoch: u64) -> Host {
+    let options = ClientOptions { host: Some(name.parse().unwrap()), ..ClientOptions::default() };
+    let mut host = Host::on(luns[0].clone(), options);
+    luns.iter().for_each(|lun| host.at(lun).fence(token(epoch, 0)));
+    host
+}
+
+fn sessions_of(name: &str) -> SessionsOf {
+    SessionsOf::Host { host: name.parse().unwrap(), initiator: initiator_name().into() }
+}
+
+/// Gives each LUN data of its own, durably, and reads that back.
+fn check_that_they_work(host: &mut Host, luns: &[Volume], token: Token) {
+    let first = fastrand::u8(3..50);
+    for (lun, fill) in luns.iter().zip(first..) {
+        host.at(lun).run(token, write(1 << 20, fill, 4096)).unwrap();
+        host.run(token, ArrayOp::Flush).unwrap();
+    }
+    for (lun, fill) in luns.iter().zip(first..) {
+        assert!(host.at(lun).read(token, 1 << 20, 4096) == [fill; 4096][..]);
+    }
+}
+
+/// Keeps at that for long enough that a fence beside it has reached the point where it waits.
+fn check_that_they_keep_working(host: &mut Host, luns: &[Volume], token: Token) {
+    for _ in 0..15 {
+        check_that_they_work(host, luns, token);
+        thread::sleep(Duration::from_millis(200));
+    }
+}
+
+#[test]
+fn two_hundred_luns_have_two_sessions_and_none_once_they_are_released() {
+    let mut san = San::tgt(LUN_BYTES).unwrap();
+    let (luns, cable) = (luns(&mut san, 200), Cable::new(san.portal()).unwrap());
+    let luns = through(&luns, &san, &[cable.address()]);
+    let mut host = owner("h1", &luns, 1);
+    check_that_they_work(&mut host, &luns, token(1, 0));
+    assert_eq!(cable.connections(), 2);
+
+    let fence = |lun| host.at(lun).submit(token(1, 1), ArrayOp::Fence);
+    let fences: Vec<_> = luns.iter().map(fence).collect();
+    fences.into_iter().for_each(|op| drop(host.wait(op).unwrap()));
+    check_that_they_work(&mut host, &luns, token(1, 1));
+    assert_eq!(cable.connections(), 2);
+
+    for lun in &luns {
+        (0..2).for_each(|connection| host.at(lun).release(token(1, connection)));
+    }
+    wait_until("the sessions' end", || cable.connections() == 0).unwrap();
+}
+
+/// Relays connections to `portal`. `meddle` may change or empty each of an initiator's PDUs, and is also
+/// given the connection on which that would go.
+fn relay(
+    portal: SocketAddr,
+    meddle: impl Fn(&mut Vec<u8>, &Arc<Mutex<TcpStream>>) + Send + Sync + 'static,
+) -> SocketAddr {
+    let (listener, meddle) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(meddle));
+    let address = listener.local_addr().unwrap();
+    let pass = move |mut initiator: TcpStream, target: &Arc<Mutex<TcpStream>>| -> io::Result<()> {
+        loop {
+            let mut pdu = vec![0; 48];
+            initiator.read_exact(&mut pdu)?;
+            let data_bytes = u32::from_be_bytes([0, pdu[5], pdu[6], pdu[7]]) as usize;
+            pdu.resize(48 + data_bytes.next_multiple_of(4), 0);
+            initiator.read_exact(&mut pdu[48..])?;
+            // LIO would take up the offer of header digests, which this cannot follow.
+            if let Some(at) = pdu.windows(11).position(|it| it == b"CRC32C,None") {
+                pdu[at..at + 11].copy_from_slice(b"None,CRC32C");
+            }
+            meddle(&mut pdu, target);
+            target.lock().unwrap().write_all(&pdu)?;
+        }
+    };
+    thread::spawn(move || {
+        for initiator in listener.incoming().map(Result::unwrap) {
+            let (target, pass) = (TcpStream::connect(portal).unwrap(), pass.clone());
+            initiator.set_nodelay(true).and(target.set_nodelay(true)).unwrap();
+            let (mut from, mut to) = (target.try_clone().unwrap(), initiator.try_clone().unwrap());
+            thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+            let target = Arc::new(Mutex::new(target));
+            thread::spawn(move || {
+                (pass(initiator, &target), target.lock().unwrap().shutdown(Shutdown::Both))
+            });
+        }
+    });
+    address
+}
+
+/// A target asks whether a write's *session* holds the reservation, and asks when the data has come. Here
+/// only the data is held up, so the session works, and could take the reservation again.
+fn a_write_whose_data_is_late_does_not_land_when_its_lun_comes_back(mut san: San) {
+    const DATA_OUT: u8 = 5;
+    const BYTES: usize = 256 << 10;
+    let (direct, held) = (luns(&mut san, 2), Arc::new(Mutex::new(Vec::new())));
+    let holder = held.clone();
+    let relay = relay(san.portal(), move |pdu, target| {
+        if pdu[0] & 0x3f == DATA_OUT && pdu[48] == 1 {
+            holder.lock().unwrap().push((std::mem::take(pdu), target.clone()));
+        }
+    });
+    let luns = through(&direct, &san, &[relay]);
+    for (epoch, by_way_of_another_host) in [(1, true), (4, false)] {
+        let mut host = owner("h1", &luns, epoch);
+        host.at(&luns[0]).submit(token(epoch, 0), write(0, 1, BYTES));
+        wait_until("held data", || !held.lock().unwrap().is_empty()).unwrap();
+        if by_way_of_another_host {
+            owner("h2", &direct[..1], epoch + 1);
+        }
+        // Without the rule, the last of these would be on the write's own session.
+        let last = token(epoch + 2, if by_way_of_another_host { 0 } else { 1 });
+        (0..=last.connection).for_each(|connection| host.fence(Token { connection, ..last }));
+        host.run(last, write(0, 2, BYTES)).unwrap();
+
+        // The target may ask for the data in several parts.
+        for _ in 0..10 {
+            for (pdu, target) in std::mem::take(&mut *held.lock().unwrap()) {
+                drop(target.lock().unwrap().write_all(&pdu));
+            }
+            thread::sleep(Duration::from_millis(100));
+        }
+        let is_intact = std::fs::read(san.lun_path()).unwrap().starts_with(&[2; BYTES]);
+        assert!(is_intact, "by way of another host: {by_way_of_another_host}");
+    }
+}
+
+#[test]
+fn a_write_whose_data_is_late_does_not_land_when_its_lun_comes_back_on_tgt() {
+    a_write_whose_data_is_late_does_not_land_when_its_lun_comes_back(San::tgt(LUN_BYTES).unwrap());
+}
+
+#[test]
+fn a_write_whose_data_is_late_does_not_land_when_its_lun_comes_back_on_lio() {
+    a_write_whose_data_is_late_does_not_land_when_its_lun_comes_back(San::lio(LUN_BYTES).unwrap());
+}
+
+/// The stalled LUN has more commands than the window holds. Its owner then gives up three times, and
+/// another host takes it over. Neither host's other LUN needs a new token.
+fn a_stalled_lun_holds_up_no_other(mut san: San, stall: FileMode) {
+    let neighbours = san.restart_with_neighbours(2).unwrap();
+    let drive = san.restart_on_faulty_drive().unwrap();
+    let luns = adopt(&san, neighbours);
+    let (mut host, mut taker) = (owner("h1", &luns[..2], 1), owner("h2", &luns[2..], 1));
+    drive.set(stall);
+    for n in 0..100 {
+        host.at(&luns[0]).submit(token(1, 0), write(n * 4096, 1, 4096));
+        host.submit(token(1, 0), ArrayOp::Read { offset: (n + 1000) * 4096, len: 4096 });
+    }
+    wait_until("a command in the drive", || drive.hung_operations() > 0).unwrap();
+    for connection in 1..=3 {
+        check_that_they_work(&mut host, &luns[1..2], token(1, 0));
+        host.at(&luns[0]).release(token(1, connection - 1));
+        host.submit(token(1, connection), ArrayOp::Fence);
+        check_that_they_keep_working(&mut host, &luns[1..2], token(1, 0));
+    }
+    let fence = taker.at(&luns[0]).submit(token(2, 0), ArrayOp::Fence);
+    check_that_they_keep_working(&mut taker, &luns[2..], token(1, 0));
+    assert_eq!(taker.completed(), 0);
+
+    drive.set(FileMode::Working);
+    taker.wait(fence).unwrap();
+    check_that_they_work(&mut taker, &luns[..1], token(2, 0));
+    check_that_they_work(&mut host, &luns[1..2], token(1, 0));
+}
+
+#[test]
+fn a_stalled_lun_holds_up_no_other_on_tgt() {
+    a_stalled_lun_holds_up_no_other(San::tgt(LUN_BYTES).unwrap(), FileMode::Hung);
+}
+
+#[test]
+fn a_lun_whose_writes_stall_holds_up_no_other_on_tgt() {
+    a_stalled_lun_holds_up_no_other(San::tgt(LUN_BYTES).unwrap(), FileMode::WritesHung);
+}
+
+#[test]
+fn a_stalled_lun_holds_up_no_other_on_lio() {
+    a_stalled_lun_holds_up_no_other(San::lio(LUN_BYTES).unwrap(), FileMode::Hung);
+}
+
+#[test]
+fn a_lun_whose_writes_stall_holds_up_no_other_on_lio() {
+    a_stalled_lun_holds_up_no_other(San::lio(LUN_BYTES).unwrap(), FileMode::WritesHung);
+}
+
+/// LIO answers nothing on a session whose PREEMPT AND ABORT waits, and a taker cannot see the stalled write.
+#[test]
+fn taking_over_a_lun_with_a_stalled_write_holds_up_no_other_on_lio() {
+    let mut san = San::lio(LUN_BYTES).unwrap();
+    let neighbours = san.restart_with_neighbours(2).unwrap();
+    let drive = san.restart_on_faulty_drive().unwrap();
+    let luns = adopt(&san, neighbours);
+    let (mut old, mut taker) = (owner("h1", &luns[..1], 1), owner("h2", &luns[1..], 1));
+    // Each of the taker's sessions now has a LUN.
+    taker.fence(token(1, 1));
+    drive.set(FileMode::WritesHung);
+    old.submit(token(1, 0), write(0, 1, 4096));
+    wait_until("a write in the drive", || drive.hung_operations() > 0).unwrap();
+    let fence = taker.at(&luns[0]).submit(token(2, 0), ArrayOp::Fence);
+    check_that_they_keep_working(&mut taker, &luns[1..2], token(1, 0));
+    check_that_they_work(&mut taker, &luns[2..], token(1, 1));
+    assert_eq!(taker.completed(), 0);
+    drive.set(FileMode::Working);
+    taker.wait(fence).unwrap();
+}
+
+#[test]
+fn a_lun_that_moves_to_and_fro_does_not_disturb_its_neighbours() {
+    for start in [San::tgt, San::lio] {
+        let mut san = start(LUN_BYTES).unwrap();
+        let luns = luns(&mut san, 3);
+        let mut hosts = [owner("h1", &luns[1..2], 1), owner("h2", &luns[2..], 1)];
+        // On tgt, each move leaves the idle sessions one more unit attention.
+        for epoch in 1..80 {
+            let host = hosts[epoch as usize % 2].at(&luns[0]);
+            host.fence(token(epoch, 0));
+            check_that_they_work(host, &luns[..1], token(epoch, 0));
+            host.release(token(epoch, 0));
+            host.end_sessions(SessionsOf::ThisRun).unwrap();
+        }
+        hosts[1].fence(token(79, 1));
+        check_that_they_work(&mut hosts[0], &luns[1..2], token(1, 0));
+        check_that_they_work(&mut hosts[1], &luns[2..], token(1, 0));
+    }
+}
+
+#[test]
+fn a_restarted_host_gives_a_lun_up_without_ending_its_new_sessions() {
+    let mut san = San::tgt(LUN_BYTES).unwrap();
+    let luns = luns(&mut san, 3);
+    let mut earlier_run = owner("h1", &luns, 1);
+    earlier_run.fence(token(1, 1));
+    let mut host = owner("h1", &luns, 2);
+    host.fence(token(2, 1));
+    host.at(&luns[0]).release(token(2, 0));
+    host.end_sessions(sessions_of("h1")).unwrap();
+    check_that_they_work(&mut host, &luns[1..2], token(2, 0));
+    check_that_they_work(&mut host, &luns[2..], token(2, 1));
+}
+
+#[test]
+fn a_live_host_whose_sessions_are_ended_fences_its_other_luns_again_and_only_once() {
+    for start in [San::tgt, San::lio] {
+        let mut san = start(LUN_BYTES).unwrap();
+        let (luns, dead) = (luns(&mut san, 4), Cable::new(san.portal()).unwrap());
+        dead.fail(CableFault::Closed).unwrap();
+        let luns = through(&luns, &san, &[san.portal(), dead.address()]);
+        let (mut host, mut taker) = (owner("h1", &luns, 1), owner("h2", &luns[..1], 2));
+        assert!(taker.end_sessions(sessions_of("h1")).is_err());
+        for lun in &luns[1..] {
+            assert!(is_broken(&host.at(lun).run(token(1, 0), ArrayOp::Flush)));
+            host.fence(token(1, 1));
+        }
+        assert_eq!(host.at(&luns[0]).run(token(1, 1), ArrayOp::Fence), Err(ArrayError::Fenced));
+        assert!(taker.end_sessions(sessions_of("h1")).is_err());
+        check_that_they_work(&mut host, &luns[1..], token(1, 1));
+
+        // The first ending does not count for a later takeover.
+        host.at(&luns[0]).fence(token(3, 0));
+        taker.fence(token(4, 0));
+        assert!(taker.end_sessions(sessions_of("h1")).is_err());
+        assert!(is_broken(&host.at(&luns[1]).run(token(1, 1), ArrayOp::Flush)));
+    }
+}
+
+#[test]
+fn all_luns_change_path_together_and_each_portal_has_one_session() {
+    let mut san = San::lio(LUN_BYTES).unwrap();
+    let luns = luns(&mut san, 8);
+    let cables = [san.portal(), san.second_portal()].map(|it| Cable::new(it).unwrap());
+    let [a, b] = cables.each_ref().map(Cable::address);
+    let luns = [through(&luns[..4], &san, &[a, b]), through(&luns[4..], &san, &[b, a])].concat();
+    let mut host = owner("h1", &luns, 1);
+    wait_until("two sessions", || cables.iter().all(|it| it.connections() == 1)).unwrap();
+    let mut active = usize::from(cables[1].sent_bytes() > cables[0].sent_bytes());
+    for (connection, fault) in (1..).zip([CableFault::Silent, CableFault::Closed, CableFault::Cut])
+    {
+        cables[active].fail(fault).unwrap();
+        assert!(is_broken(&host.run(token(1, connection - 1), write(1 << 20, 1, 4096))));
+        let fence = |lun| host.at(lun).submit(token(1, connection), ArrayOp::Fence);
+        let fences: Vec<_> = luns.iter().map(fence).collect();
+        fences.into_iter().for_each(|op| drop(host.wait(op).unwrap()));
+        cables[active].mend();
+        check_that_they_work(&mut host, &luns, token(1, connection));
+        active = 1 - active;
+    }
+}
+
+#[test]
+fn luns_with_no_portal_in_common_neither_share_sessions_nor_end_each_others() {
+    let [mut san, other] = [(); 2].map(|()| San::tgt(LUN_BYTES).unwrap());
+    let mut luns = luns(&mut san, 3);
+    let cables = [(); 3].map(|()| Cable::new(san.portal()).unwrap());
+    for (n, cable) in cables.iter().enumerate() {
+        luns[n] = through(&luns, &san, &[cable.address()]).swap_remove(n);
+    }
+    // Another array with the same target name, and the same LUN number.
+    luns.extend(adopt(&other, Vec::new()));
+    let mut host = owner("h1", &luns, 1);
+    check_that_they_work(&mut host, &luns, token(1, 0));
+
+    owner("h2", &luns[2..3], 2).end_sessions(sessions_of("h1")).unwrap();
+    assert!(is_broken(&host.at(&luns[2]).run(token(1, 0), ArrayOp::Probe)), "it was only fenced");
+}
+
+/// Several takers of one host's disks do this, and `disk remove` may do it beside them.
+#[test]
+fn hosts_and_commands_that_end_the_same_sessions_at_once_all_succeed() {
+    for (san, rounds) in [(San::tgt(LUN_BYTES).unwrap(), 100), (San::lio(LUN_BYTES).unwrap(), 3)] {
+        let volume = &Volume { uri: san.uri(), identity: None, journal_bytes: JOURNAL_BYTES };
+        thread::scope(|scope| {
+            for _ in 0..3 {
+                scope.spawn(|| {
+                    let mut host = Host::on(volume.clone(), ClientOptions::default());
+                    (0..rounds).for_each(|_| drop(host.end_sessions(sessions_of("old")).unwrap()));
+                });
+            }
+            let (admin, old) = (ArrayAdmin::new(ClientOptions::default()), "old".parse().unwrap());
+            for _ in 0..rounds {
+                block_on(admin.end_sessions(volume, old, initiator_name(), None)).unwrap();
+            }
+        });
+    }
+}
