@@ -10,7 +10,7 @@ with Ceph() as ceph, Cluster(hosts=3, flash_size="128M") as c:
     c.run("disk", "add", "d", "--volume", ceph.image("d", "32M"), timeout=60)
     assert write(connect(attach(c, "h1")), 0, b"A") == 0; c.run("disk", "drain", "d")
     fence = next(name for name in ceph.run("rados -p rbd ls").split() if "fence" in name)
-    marks = lambda: [name for name in ceph.run(f"rados -p rbd listxattr {fence}").split() if "prolonging" in name]
+    marks = lambda: [name for name in ceph.run("rados -p rbd listxattr rbd_directory").split() if "prolonging" in name]
     ceph.run(f"ceph osd blocklist add {ceph.run(f'rados -p rbd getxattr {fence} tandem.fence').split()[3]} 3600")
     c.kill("h1"); ceph.run("ceph config set mon paxos_propose_interval 4"); ceph.run("ceph config set mon paxos_min_wait 4")
     taking = begin(c, "disk", "attach", "d", "--host", "h2", "--force")
@@ -19,7 +19,7 @@ with Ceph() as ceph, Cluster(hosts=3, flash_size="128M") as c:
     assert marks(), "the taker died too late"
     def is_taken(timeout): return cli(c, "disk", "attach", "d", "--host", "h3", "--force", timeout=timeout)[0] == 0 and cli(c, "disk", "drain", "d", timeout=timeout)[0] == 0
     waits = not is_taken(20) and "rmxattr" in str(brief(c)); say(brief(c))
-    for mark in marks(): ceph.run(f"rados -p rbd rmxattr {fence} {mark}")
+    for mark in marks(): ceph.run(f"rados -p rbd rmxattr {fence} {mark}"); ceph.run(f"rados -p rbd rmxattr rbd_directory {mark}")
     c.start("h2"); assert is_taken(60), ("the operator's remedy failed", brief(c))
     assert read(connect(attach(c, "h3")), 0)[1][:1] == b"A"
 finish(waits, "a disk waits for the operator, after its taker died as it replaced a short ban")

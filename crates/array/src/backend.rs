@@ -15,7 +15,7 @@ use tandem_protocol::{
     ArrayError, ArrayOp, DiskOnVolume, Growth, OpId, SessionsOf, Token, Volume, VolumeId,
 };
 
-use crate::rbd::{RbdImage, Standbys};
+use crate::rbd::{Clients, RbdImage, Standbys};
 use crate::recheck::Recheck;
 use crate::test_array::{Links, TestVolume};
 use crate::{AdminError, Adopted, BadUri, ClientOptions, VolumeInfo, iscsi};
@@ -63,7 +63,11 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     }
 
     /// Does the part of a login that fences nobody, if that is slow, since a session will soon follow.
-    fn prepare(&self, _host: &mut HostResources) -> LocalBoxFuture<'static, ()> {
+    fn prepare(
+        &self,
+        _disk: DiskOnVolume,
+        _host: &mut HostResources,
+    ) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})
     }
 
@@ -217,6 +221,7 @@ pub(crate) struct HostResources {
     pub keep_alive: KeepAlive,
     pub iscsi: iscsi::OwnSessions,
     pub test_arrays: Links,
+    pub ceph_clients: Clients,
     pub ceph_standbys: Standbys,
 }
 

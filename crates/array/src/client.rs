@@ -40,7 +40,7 @@ impl Drop for Closing {
 
 #[derive(Debug)]
 enum Order {
-    Prepare { op: OpId, volume: Arc<Volume> },
+    Prepare { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume },
     Submit { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume, token: Token, request: ArrayOp },
     Release { volume: Arc<Volume>, token: Token },
     EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf, lost_portal: Option<String> },
@@ -58,9 +58,17 @@ impl ArrayClient {
         let (orders, mut inbox) = mpsc::unbounded_channel();
         let (keep_alive, closed) = std::sync::mpsc::channel();
         std::thread::Builder::new().name("array-client".into()).spawn(move || {
-            let (complete, (test_arrays, ceph_standbys)) = (Arc::new(complete), Default::default());
+            let (complete, (test_arrays, ceph_clients, ceph_standbys)) =
+                (Arc::new(complete), Default::default());
             let iscsi = OwnSessions::new(options.host);
-            let host = HostResources { iscsi, complete, keep_alive, test_arrays, ceph_standbys };
+            let host = HostResources {
+                iscsi,
+                complete,
+                keep_alive,
+                test_arrays,
+                ceph_clients,
+                ceph_standbys,
+            };
             let mut router = Router { options, host, sessions: HashMap::new() };
             LocalSet::new().block_on(&runtime, async {
                 while let Some(order) = inbox.recv().await {
@@ -90,8 +98,8 @@ impl ArrayClient {
     }
 
     /// Gets ready to fence a volume soon. `op` completes when that is done, and never fails.
-    pub fn prepare(&self, op: OpId, volume: Arc<Volume>) {
-        self.order(Order::Prepare { op, volume });
+    pub fn prepare(&self, op: OpId, volume: Arc<Volume>, disk: DiskOnVolume) {
+        self.order(Order::Prepare { op, volume, disk });
     }
 
     /// Says that nothing more will be submitted under `token`. What is in flight still completes,
@@ -127,9 +135,9 @@ struct Router {
 impl Router {
     fn route(&mut self, order: Order) {
         match order {
-            Order::Prepare { op, volume } => {
+            Order::Prepare { op, volume, disk } => {
                 let backend = backend::of(&volume, &self.options);
-                let prepared = backend.map(|backend| backend.prepare(&mut self.host));
+                let prepared = backend.map(|backend| backend.prepare(disk, &mut self.host));
                 let complete = self.host.complete.clone();
                 tokio::task::spawn_local(async move {
                     OptionFuture::from(prepared.ok()).await;

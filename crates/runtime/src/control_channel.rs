@@ -17,7 +17,7 @@ use crate::relief::Records;
 /// An action that another thread carries out.
 pub enum DeferredCall {
     Array { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume, token: Token, request: ArrayOp },
-    Prepare { op: OpId, volume: Arc<Volume> },
+    Prepare { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume },
     EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf, lost_portal: Option<String> },
     Release { volume: Arc<Volume>, token: Token },
     Registry(RegistryCall),
@@ -90,7 +90,9 @@ impl ControlChannel {
                 DeferredCall::Array { op, volume, disk, token, request } => {
                     self.services.array.submit(op, volume, disk, token, request);
                 }
-                DeferredCall::Prepare { op, volume } => self.services.array.prepare(op, volume),
+                DeferredCall::Prepare { op, volume, disk } => {
+                    self.services.array.prepare(op, volume, disk)
+                }
                 DeferredCall::EndSessions { op, volume, whose, lost_portal } => {
                     self.services.array.end_sessions(op, volume, whose, lost_portal)
                 }

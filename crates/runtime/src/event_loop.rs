@@ -374,8 +374,8 @@ impl EventLoop {
             Action::Array { op, volume, disk, token, request } => {
                 self.control.defer(DeferredCall::Array { op, volume, disk, token, request });
             }
-            Action::PrepareVolume { op, volume } => {
-                self.control.defer(DeferredCall::Prepare { op, volume });
+            Action::PrepareVolume { op, volume, disk } => {
+                self.control.defer(DeferredCall::Prepare { op, volume, disk });
             }
             Action::EndSessions { op, volume, whose, lost_portal } => {
                 self.control.defer(DeferredCall::EndSessions { op, volume, whose, lost_portal });

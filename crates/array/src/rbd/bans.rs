@@ -9,6 +9,9 @@
 //! That is harmless until a new owner has used the image. But a taker may be paused just before the removal,
 //! for any time. So it marks the fence's object first, and no taker goes on while there is a mark.
 //! It notes the mark for its machine too, which removes it in the same way if the taker ends first.
+//!
+//! The takers of the banned client's other images rely on the same entry, so the mark also goes on an object that
+//! they all see. Release 0.3.0 knows only the mark on the fence, so no client is shared until it has gone.
 
 use std::ffi::{CStr, CString};
 use std::io;
@@ -19,6 +22,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use super::client::{Client, c_string};
 use super::fault::Fault;
 use super::fence::ClientId;
+use super::lock;
 
 const YEAR_SECONDS: u32 = 365 * 24 * 3600;
 const BAN_SECONDS: u32 = 10 * YEAR_SECONDS;
@@ -30,6 +34,8 @@ const RIVAL_PAUSE: Duration = Duration::from_millis(1500);
 /// What a client sent before it ended may be in the network, or queued at an OSD, for minutes.
 const LINGER_SECONDS: u64 = 3600;
 
+/// librbd's list of a namespace's images. It always exists, so even a full pool takes an attribute on it.
+const COMMON_OBJECT: &CStr = c"rbd_directory";
 const MARK_PREFIX: &str = "tandem.prolonging,";
 /// An OSD refuses an attribute with a longer name (`osd_max_attr_name_len`).
 const MAX_NAME_BYTES: usize = 100;
@@ -85,29 +91,42 @@ fn mark_of(own: &ClientId, banned: &str) -> String {
 pub(super) fn ban(client: &Client, fence: &CStr, banned: &ClientId) -> Result<(), Fault> {
     let (address, marks) = (&banned.address, format!("{MARK_PREFIX}{},", banned.address));
     let own = ClientId { address: client.address()?, machine: machine() };
-    client.blocklist(address, BAN_SECONDS)?;
+    // Each addition makes a new OSD map, even if the taker of another image has added the entry.
+    if client.blocklisted_until(address)?.is_none() {
+        client.blocklist(address, BAN_SECONDS)?;
+    }
     // Without the note the entry only stays longer, and a full pool must not stop a fence.
     if let Err(fault) = client.set_flag(&list_of(&banned.machine), &banned.address, true) {
         tracing::warn!(banned.address, %fault, "an entry in Ceph's blocklist will not be collected");
     }
     let began = Instant::now();
     loop {
+        let prolonging = lock(&client.prolonging);
         if !lasts_for_years(client, address)? {
             let note = format!("{}+{}", own.address, fence.to_string_lossy());
             // Without it, only the operator can remove a mark that stays.
             client.set_flag(&list_of(&own.machine), &note, true).ok();
             prolong(client, fence, address, &mark_of(&own, address))?;
         }
+        drop(prolonging);
         // In this order, a taker whose mark is not there yet will find the long entry, and leave it.
-        let names = client.attribute_names(fence)?;
-        let Some(mark) = names.iter().find(|name| name.starts_with(&marks)) else { return Ok(()) };
+        let mut found = Vec::new();
+        for object in [fence, COMMON_OBJECT] {
+            let names = client.attribute_names(object)?.into_iter();
+            found.extend(names.filter(|name| name.starts_with(&marks)).map(|name| (object, name)));
+        }
+        let Some((_, mark)) = found.first() else { return Ok(()) };
         if began.elapsed() > MARK_PATIENCE {
             // The mark may be this machine's, and the next try then finds it gone.
             collect(client, &own).ok();
-            let (other, fence) = (&mark[marks.len()..], fence.to_string_lossy());
+            let removal = |(object, _): &(&CStr, _)| {
+                format!("rados -p POOL rmxattr {} {mark}", object.to_string_lossy())
+            };
+            let removals: Vec<_> = found.iter().filter(|it| it.1 == *mark).map(removal).collect();
+            let (other, removals) = (&mark[marks.len()..], removals.join("; "));
             return Err(Fault::Unusable(format!(
                 "the client {other} has not finished prolonging the last owner's ban. If its process has \
-                 ended, and is not merely paused, run `rados -p POOL rmxattr {fence} {mark}`"
+                 ended, and is not merely paused, run `{removals}`"
             )));
         }
         std::thread::sleep(MARK_INTERVAL);
@@ -122,18 +141,20 @@ fn lasts_for_years(client: &Client, address: &str) -> Result<bool, Fault> {
 /// Replaces a short entry. After a failure the mark stays, since the removal may have landed, or may yet.
 fn prolong(client: &Client, fence: &CStr, address: &str, mark: &str) -> Result<(), Fault> {
     const TRIES: usize = 20;
-    client.set_flag(fence, mark, true)?;
+    let set_mark =
+        |is_set| [fence, COMMON_OBJECT].iter().try_for_each(|it| client.set_flag(it, mark, is_set));
+    set_mark(true)?;
     for attempt in 0..TRIES {
         // Another taker has removed this one's entry. Without a pause, each would go on removing the other's.
         if attempt > 0 && !lasts_for_years(client, address)? {
             std::thread::sleep(RIVAL_PAUSE.mul_f64(1.0 + fastrand::f64()));
         }
         if lasts_for_years(client, address)? {
-            return client.set_flag(fence, mark, false);
+            return set_mark(false);
         }
         match client.remove_from_blocklist(address) {
             Err(fault) if fault.is_denial() => {
-                client.set_flag(fence, mark, false)?;
+                set_mark(false)?;
                 return Err(Fault::Unusable(format!(
                     "another program has banned its last owner for a short time, and this user may not \
                      replace that entry: wait until it expires, or run `ceph osd blocklist rm {address}`"
@@ -161,7 +182,10 @@ pub(super) fn collect(client: &Client, own: &ClientId) -> Result<(), Fault> {
         match ended.parse::<u64>() {
             Ok(ended) if now.saturating_sub(ended) < LINGER_SECONDS => continue,
             Ok(_) if fence.is_empty() => client.remove_from_blocklist(address)?,
-            Ok(_) => remove_marks(client, &c_string(fence), address)?,
+            Ok(_) => {
+                remove_marks(client, &c_string(fence), address)?;
+                remove_marks(client, COMMON_OBJECT, address)?;
+            }
             Err(_) => client.set_flag(&list, &format!("{subject} {now}"), true)?,
         }
         client.set_flag(&list, note, false)?;
@@ -169,10 +193,10 @@ pub(super) fn collect(client: &Client, own: &ClientId) -> Result<(), Fault> {
     Ok(())
 }
 
-fn remove_marks(client: &Client, fence: &CStr, maker: &str) -> Result<(), Fault> {
-    let (names, end) = (client.attribute_names(fence)?, signature(maker));
+fn remove_marks(client: &Client, object: &CStr, maker: &str) -> Result<(), Fault> {
+    let (names, end) = (client.attribute_names(object)?, signature(maker));
     let mut marks = names.iter().filter(|it| it.starts_with(MARK_PREFIX) && it.ends_with(&end));
-    marks.try_for_each(|mark| client.set_flag(fence, mark, false))
+    marks.try_for_each(|mark| client.set_flag(object, mark, false))
 }
 
 #[cfg(test)]

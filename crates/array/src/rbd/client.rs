@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use rustix::io::Errno;
 
 use super::fault::{Fault, unless_missing};
+use super::groups::Visits;
 use super::library::{self, Handle, Librbd, Setting, Watcher};
 use super::uri::RbdImage;
 
@@ -39,7 +40,7 @@ const IMAGE_SETTINGS: [(&CStr, &CStr); 4] = [
     (c"rbd_non_blocking_aio", c"true"),
 ];
 
-/// A connection to one pool. The blocklist bans a whole client, so no two tokens share one.
+/// A connection to one pool. The blocklist bans a whole client, with all of its images.
 pub(super) struct Client {
     pub api: &'static Librbd,
     pub cluster: Handle,
@@ -47,6 +48,9 @@ pub(super) struct Client {
     /// Each request has a copy until it ends. librados does not wait for those before it frees the pool.
     pub in_use: Option<mpsc::Sender<Infallible>>,
     unused: Mutex<mpsc::Receiver<Infallible>>,
+    /// Held while it prolongs a ban, so that its images do not remove one another's entries.
+    pub prolonging: Mutex<()>,
+    pub visits: Visits,
 }
 
 /// Dropping it closes it.
@@ -95,7 +99,9 @@ impl Client {
         let (pool, namespace) = (c_string(&uri.pool), c_string(&uri.namespace));
         let (in_use, unused) = mpsc::channel();
         let (in_use, unused) = (Some(in_use), unused.into());
-        let mut this = Self { api, cluster: null_mut(), pool: null_mut(), in_use, unused };
+        let (prolonging, visits) = Default::default();
+        let mut this =
+            Self { api, cluster: null_mut(), pool: null_mut(), in_use, unused, prolonging, visits };
         // SAFETY: each call copies its strings, and each handle is used only once it has been made.
         unsafe {
             Fault::check(

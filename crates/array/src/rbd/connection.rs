@@ -24,6 +24,7 @@ const JOURNAL_OBJECT_BYTES: u64 = 4 << 20;
 
 /// The fence and the journal of an image. They are named after its id, which a new image under the
 /// same name does not share.
+#[derive(Clone)]
 pub(super) struct SideObjects {
     pub client: Arc<Client>,
     pub image_id: String,
@@ -44,7 +45,15 @@ pub(super) fn identity_prefix(client: &Client) -> Result<String, Fault> {
 impl Connection {
     /// Blocks. It checks that the image is the one expected, and writes nothing to it.
     pub(super) fn open(uri: &RbdImage, for_writing: bool) -> Result<Self, Fault> {
-        let client = Client::connect(uri)?;
+        Self::open_on(Client::connect(uri)?, uri, for_writing)
+    }
+
+    /// [`Self::open`], on a client that has connected already.
+    pub(super) fn open_on(
+        client: Arc<Client>,
+        uri: &RbdImage,
+        for_writing: bool,
+    ) -> Result<Self, Fault> {
         let image = client.open(&uri.name, for_writing)?;
         let image_id = image.id()?;
         let identity = VolumeId(identity_prefix(&client)? + &image_id);
@@ -55,17 +64,21 @@ impl Connection {
     }
 
     /// Blocks until `own` is the image's fence.
-    pub(super) fn take(&self, own: &Record) -> Result<(), Fault> {
-        Ok(block_on(fence::take(&self.taker(), own))??)
+    pub(super) fn take(&self, own: &Record, grace: Duration) -> Result<(), Fault> {
+        Ok(block_on(fence::take(&self.taker(grace), own))??)
     }
 
     /// Blocks until this client, which is `own`, holds the fence under the token that it had.
     pub(super) fn borrow(&self, own: &ClientId) -> Result<Record, Fault> {
-        block_on(fence::borrow(&self.taker(), own))
+        block_on(fence::borrow(&self.taker(fence::GRACE), own))
     }
 
-    fn taker(&self) -> Blocking<'_> {
-        Blocking { objects: &self.objects, image: Some(&self.image), began: Instant::now() }
+    fn taker(&self, grace: Duration) -> Blocking<'_> {
+        Blocking {
+            objects: &self.objects,
+            image: Some(&self.image),
+            grace_ends: Instant::now() + grace,
+        }
     }
 }
 
@@ -99,7 +112,7 @@ impl SideObjects {
     /// Blocks. The image has been closed.
     pub(super) fn let_go(&self, own: &Record, is_quiet: bool) -> Result<(), Fault> {
         block_on(fence::let_go(
-            &Blocking { objects: self, image: None, began: Instant::now() },
+            &Blocking { objects: self, image: None, grace_ends: Instant::now() },
             own,
             is_quiet,
         ))
@@ -160,7 +173,7 @@ impl SideObjects {
 struct Blocking<'a> {
     objects: &'a SideObjects,
     image: Option<&'a Image>,
-    began: Instant,
+    grace_ends: Instant,
 }
 
 impl Cluster for Blocking<'_> {
@@ -191,6 +204,6 @@ impl Cluster for Blocking<'_> {
     }
 
     async fn pause(&self) -> bool {
-        (self.began.elapsed() < fence::GRACE).then(|| std::thread::sleep(POLL_INTERVAL)).is_some()
+        (Instant::now() < self.grace_ends).then(|| std::thread::sleep(POLL_INTERVAL)).is_some()
     }
 }

@@ -18,9 +18,11 @@ use tandem_log::Epoch;
 use tandem_protocol::rules::{Rule, holds};
 use tandem_protocol::{ArrayOp, Token};
 
-/// How long a taker waits for the last client to let go by itself, as a migration's source does.
-/// Blocklisting takes up to a second, and leaves an entry in every OSD map.
+/// How long a taker waits for the last client to let go by itself. Blocklisting takes up to a second, leaves
+/// an entry in every OSD map, and makes that client's other images log in again.
 pub const GRACE: Duration = Duration::from_millis(250);
+/// How long it waits if that client is known to be closing the image: a migration's source, or its own host's.
+pub const HANDOVER_GRACE: Duration = Duration::from_secs(3);
 const VERSION: &str = "TNDMRBD1";
 
 /// One instance of a Ceph client.
@@ -66,7 +68,7 @@ pub trait Cluster {
     async fn fetch_latest_map(&self) -> Result<(), Self::Error>;
     /// Waits until every placement group that can hold a part of the image has this client's map.
     async fn spread_map(&self) -> Result<(), Self::Error>;
-    /// Waits a moment, unless the taker began over [`GRACE`] ago. Returns whether it did.
+    /// Waits a moment, unless the taker's [`GRACE`] is over. Returns whether it did.
     async fn pause(&self) -> bool;
 }
 

@@ -4,17 +4,24 @@
 //! until its map is as new as the sender's. A listing is the one request that an ordinary user can aim at a group.
 #![allow(unsafe_code)]
 
+use std::collections::HashMap;
 use std::ptr::{null, null_mut};
+use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::Instant;
 
 use super::client::{Client, Image, c_string, short_string};
 use super::fault::Fault;
 use super::library::{Handle, Listed};
+use super::lock;
 
 /// The calls block, and a pool may have thousands of groups.
 const THREADS: usize = 16;
 /// A listing covers one of this many parts of a pool, so that it ends at once.
 const SLICES: usize = 1 << 30;
+
+/// When a client began its last complete visit to each pool's groups. It is held during a visit.
+pub(super) type Visits = Mutex<HashMap<i64, Arc<Mutex<Option<Instant>>>>>;
 
 /// Returns when every group of the image's pool, and of its data pool, has this client's map or a later one.
 pub(super) fn spread_map(image: &Image) -> Result<(), Fault> {
@@ -23,7 +30,17 @@ pub(super) fn spread_map(image: &Image) -> Result<(), Fault> {
     let mut ids =
         unsafe { vec![(api.rados_ioctx_get_id)(*pool), (api.rbd_get_data_pool_id)(image.handle)] };
     ids.dedup();
-    ids.into_iter().try_for_each(|id| Pool::open(&image.client, id)?.visit_groups())
+    let asked_at = Some(Instant::now());
+    for id in ids {
+        let last = lock(&image.client.visits).entry(id).or_default().clone();
+        // A client's map only gets newer, so one visit serves all the images that had asked before it began.
+        let (mut last, now) = (lock(&last), Instant::now());
+        if *last <= asked_at {
+            Pool::open(&image.client, id)?.visit_groups()?;
+            *last = Some(now);
+        }
+    }
+    Ok(())
 }
 
 struct Pool<'a> {

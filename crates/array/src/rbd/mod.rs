@@ -11,17 +11,20 @@ mod fault;
 pub mod fence;
 mod groups;
 mod library;
+mod open_image;
 mod probe;
 mod removal;
+mod sharing;
 mod spare;
 mod standby;
 mod tenure;
+mod threads;
 mod uri;
 
 use std::fmt;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -31,11 +34,14 @@ use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, Growth, Token, Volume};
 
 use self::fault::Fault;
+use self::open_image::Opener;
+pub(crate) use self::sharing::Clients;
 use self::standby::Standby;
 pub(crate) use self::standby::Standbys;
-use self::tenure::{OpenImage, Tenure};
+use self::tenure::Tenure;
+use self::threads::on_own_thread;
 pub(crate) use self::uri::RbdImage;
-use crate::backend::{Backend, HostResources, KeepAlive, Session};
+use crate::backend::{Backend, HostResources, Session};
 use crate::login::{self, Login};
 use crate::{AdminError, Adopted, VolumeInfo, wire};
 
@@ -49,8 +55,8 @@ impl Backend for RbdImage {
         true
     }
 
-    fn prepare(&self, host: &mut HostResources) -> LocalBoxFuture<'static, ()> {
-        Box::pin(host.ceph_standbys.prepare(self.clone(), host.keep_alive.clone()))
+    fn prepare(&self, disk: DiskOnVolume, host: &mut HostResources) -> LocalBoxFuture<'static, ()> {
+        Box::pin(host.ceph_standbys.prepare(Opener::new(self, disk, host)))
     }
 
     fn session(
@@ -59,13 +65,9 @@ impl Backend for RbdImage {
         token: Token,
         host: &mut HostResources,
     ) -> Rc<dyn Session> {
-        let disk_bytes = disk.size_bytes;
-        let (standby, keep_alive) = (host.ceph_standbys.take(self), host.keep_alive.clone());
-        login::session(
-            ImageLogin { uri: self.clone(), disk_bytes, standby, keep_alive },
-            token,
-            host.complete.clone(),
-        )
+        let (opener, standby) = (Opener::new(self, disk, host), host.ceph_standbys.take(self));
+        let login = ImageLogin { opener, disk_bytes: disk.size_bytes, standby };
+        login::session(login, token, host.complete.clone())
     }
 
     async fn inspect(&self) -> Result<VolumeInfo, AdminError> {
@@ -129,7 +131,7 @@ impl RbdImage {
         static BUSY: Mutex<Vec<Weak<RbdImage>>> = Mutex::new(Vec::new());
         let turn = Arc::new(self.clone());
         let take_turn = || {
-            let mut busy = BUSY.lock().expect("nothing panics under this lock");
+            let mut busy = lock(&BUSY);
             busy.retain(|it| it.strong_count() > 0);
             let is_free = !busy.iter().filter_map(Weak::upgrade).any(|it| it == turn);
             busy.extend(is_free.then(|| Arc::downgrade(&turn)));
@@ -143,15 +145,15 @@ impl RbdImage {
 }
 
 struct ImageLogin {
-    uri: RbdImage,
+    opener: Opener,
     disk_bytes: u64,
-    standby: Standby,
-    keep_alive: KeepAlive,
+    /// Only a migration's destination has one.
+    standby: Option<Standby>,
 }
 
 impl fmt::Display for ImageLogin {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.uri.fmt(f)
+        self.opener.uri.fmt(f)
     }
 }
 
@@ -160,11 +162,17 @@ impl Login for ImageLogin {
 
     async fn begin(&self, token: Token) -> Result<Tenure, ArrayError> {
         let begin = async {
-            let open = match self.standby.lock().await.take() {
-                Some(open) => open,
-                None => OpenImage::open(self.uri.clone(), self.keep_alive.clone()).await?,
+            let prepared = match &self.standby {
+                Some(standby) => standby.lock().await.take(),
+                None => None,
             };
-            Tenure::begin(open, self.disk_bytes, self.uri.has_spare, token).await
+            let open = match prepared {
+                Some(open) => open,
+                None => self.opener.open().await?,
+            };
+            let is_handover = self.standby.is_some() || token.number() > 0;
+            let grace = if is_handover { fence::HANDOVER_GRACE } else { fence::GRACE };
+            Tenure::begin(open, self.disk_bytes, self.opener.uri.has_spare, token, grace).await
         };
         begin.await.map_err(|fault| fault.to_array_error(self))
     }
@@ -175,18 +183,8 @@ impl Login for ImageLogin {
     }
 }
 
-/// Runs calls that block for as long as Ceph is away. A runtime's own pool would wait for them at its end.
-async fn on_own_thread<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, Fault> + Send + 'static,
-) -> Result<T, Fault> {
-    let (done, result) = tokio::sync::oneshot::channel();
-    spawn(move || drop(done.send(work())))?;
-    result.await.expect("the thread always answers")
-}
-
-fn spawn(work: impl FnOnce() + Send + 'static) -> Result<(), Fault> {
-    let thread = std::thread::Builder::new().name("rbd".into()).spawn(work);
-    thread.map(drop).map_err(|error| Fault::Unusable(format!("cannot start a thread: {error}")))
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics under this lock")
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use super::bans::Presence;
 use super::client::Client;
 use super::connection::Connection;
 use super::fault::Fault;
-use super::fence::Record;
+use super::fence::{GRACE, Record};
 use super::removal::erase_under;
 use super::uri::RbdImage;
 use crate::{Adopted, VolumeInfo};
@@ -138,7 +138,7 @@ pub(super) fn peek(
 fn take_for_nobody(uri: &RbdImage, token: Token) -> Result<(), Fault> {
     let connection = Connection::open(uri, true)?;
     let presence = Presence::of(&connection.objects.client)?;
-    let result = connection.take(&Record { token, holder: None });
+    let result = connection.take(&Record { token, holder: None }, GRACE);
     drop((connection, presence));
     result
 }

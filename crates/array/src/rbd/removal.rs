@@ -13,7 +13,7 @@ use super::bans::Presence;
 use super::client::{Client, c_string};
 use super::connection::{Connection, SideObjects};
 use super::fault::{Fault, unless_missing};
-use super::fence::Record;
+use super::fence::{GRACE, Record};
 use super::spare::SpareStamp;
 use super::uri::RbdImage;
 
@@ -30,7 +30,7 @@ pub(super) fn erase_under(
     let connection = Connection::open(uri, true)?;
     let presence = Presence::of(&connection.objects.client)?;
     let own = Record { token, holder: Some(presence.id.clone()) };
-    connection.take(&own)?;
+    connection.take(&own, GRACE)?;
     erase(&connection)?;
     let Connection { objects, .. } = { connection };
     let result = objects.let_go(&own, true);

@@ -1,12 +1,9 @@
-//! One token's use of an image, through a client of its own.
+//! One token's use of an image.
 
 use std::cell::Cell;
 use std::convert::Infallible;
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -16,15 +13,14 @@ use tandem_protocol::{ArrayOp, JOURNAL_BYTES, Token};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use super::bans::{self, Presence};
+use super::bans;
 use super::client::Image;
 use super::connection::Connection;
 use super::fault::Fault;
 use super::fence::{self, Record};
-use super::on_own_thread;
+use super::open_image::OpenImage;
 use super::spare::{SPARE_BYTES, SpareStamp};
-use super::uri::RbdImage;
-use crate::backend::KeepAlive;
+use super::threads::{self, on_own_thread};
 
 /// librbd may hold a blocklisted client's requests for ever, so one that waits looks at the fence this often.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -35,78 +31,6 @@ const SUSPECT_EVERY: Duration = Duration::from_secs(10);
 
 /// Where the superblock is among the journal's bytes.
 const SUPERBLOCK_START: u64 = JOURNAL_BYTES - JournalSuperblock::BYTES;
-
-type Call = Box<dyn FnOnce(&Image) + Send>;
-
-/// A host's connection to an image. A thread of its own makes the calls that block, and closes it once this is dropped.
-pub(super) struct OpenImage {
-    connection: Arc<Connection>,
-    status: Arc<Status>,
-    /// Dropped after `connection`, which leaves that thread with the last reference.
-    calls: mpsc::Sender<Call>,
-}
-
-struct Status {
-    presence: Presence,
-    /// Set before the fence is tried, since one that fails may still land.
-    record: std::sync::OnceLock<Record>,
-    /// The requests that have been sent and have not succeeded.
-    unsettled: AtomicU64,
-}
-
-impl OpenImage {
-    /// Connects and opens the image. It fences nobody.
-    pub(super) async fn open(uri: RbdImage, keep_alive: KeepAlive) -> Result<Self, Fault> {
-        let (opened, result) = tokio::sync::oneshot::channel();
-        super::spawn(move || {
-            let (connection, status) = match open(&uri) {
-                Ok(both) => both,
-                Err(fault) => return drop(opened.send(Err(fault))),
-            };
-            let (calls, inbox) = mpsc::channel::<Call>();
-            drop(opened.send(Ok(Self {
-                connection: connection.clone(),
-                status: status.clone(),
-                calls,
-            })));
-            inbox.into_iter().for_each(|call| call(&connection.image));
-            let Connection { image, objects, .. } =
-                Arc::into_inner(connection).expect("its users have gone");
-            drop(image);
-            if let Some(own) = status.record.get() {
-                // If this fails, the next owner uses the blocklist.
-                let _ = objects.let_go(own, status.unsettled.load(SeqCst) == 0);
-            }
-            drop((objects, status, keep_alive));
-        })?;
-        result.await.expect("the thread always answers")
-    }
-
-    /// Makes a call that may block, unless nobody waits for it any longer when its turn comes.
-    async fn call<T: Send + 'static>(
-        &self,
-        work: impl FnOnce(&Image) -> Result<T, Fault> + Send + 'static,
-    ) -> Result<T, Fault> {
-        let (done, result) = tokio::sync::oneshot::channel();
-        let call = move |image: &Image| {
-            if !done.is_closed() {
-                drop(done.send(work(image)));
-            }
-        };
-        self.calls.send(Box::new(call)).expect("the thread lasts as long as this does");
-        result.await.expect("the thread always answers")
-    }
-}
-
-fn open(uri: &RbdImage) -> Result<(Arc<Connection>, Arc<Status>), Fault> {
-    let connection = Connection::open(uri, true)?;
-    connection.image.check_settings()?;
-    let presence = Presence::of(&connection.objects.client)?;
-    Ok((
-        Arc::new(connection),
-        Arc::new(Status { presence, record: Default::default(), unsettled: 0.into() }),
-    ))
-}
 
 pub(crate) struct Tenure {
     open: OpenImage,
@@ -130,12 +54,13 @@ impl Tenure {
         journal_offset: u64,
         has_spare: bool,
         token: Token,
+        grace: Duration,
     ) -> Result<Self, Fault> {
-        let own = Record { token, holder: Some(open.status.presence.id.clone()) };
+        let own = Record { token, holder: Some(open.status.id.clone()) };
         let own = open.status.record.get_or_init(|| own).clone();
         let (open, own) = on_own_thread(move || {
             open.connection.image.check_size(journal_offset)?;
-            open.connection.take(&own)?;
+            open.connection.take(&own, grace).inspect_err(|fault| open.status.seat.note(fault))?;
             match open.connection.image.hold_lock() {
                 // A full pool must not stop reads. No roll-back can be written to it either.
                 Err(fault) if fault.is_no_space() => {}
@@ -145,12 +70,13 @@ impl Tenure {
         })
         .await?;
         let spare = SpareStamp::load(&open.connection, journal_offset, has_spare).await?.into();
-        let (client, status) = (open.connection.objects.client.clone(), open.status.clone());
-        super::spawn(move || {
-            if let Err(fault) = bans::collect(&client, &status.presence.id) {
+        let (client, seat) = (open.connection.objects.client.clone(), open.status.seat.clone());
+        let id = open.status.id.clone();
+        threads::spawn(move || {
+            if let Err(fault) = bans::collect(&client, &id) {
                 tracing::debug!(%fault, "cannot collect entries of Ceph's blocklist");
             }
-            drop((client, status));
+            drop((client, seat));
         })?;
         Ok(Self {
             open,
@@ -186,9 +112,10 @@ impl Tenure {
             }
             Ok(data.into())
         };
-        // The blocklist's only word is that some taker has come. The next fence will say which is newer.
+        // The blocklist's only word is that some taker has come, perhaps for another image. The next fence will say which is newer.
         result
             .await
+            .inspect_err(|fault| self.open.status.seat.note(fault))
             .map_err(|fault| if fault == Fault::Blocklisted { Fault::Fenced } else { fault })
     }
 
@@ -204,7 +131,7 @@ impl Tenure {
     }
 
     async fn send(&self, request: ArrayOp) -> Result<Vec<u8>, Fault> {
-        let Connection { image, objects, .. } = &*self.open.connection;
+        let Connection { image, objects, .. } = &self.open.connection;
         let mut read = Vec::new();
         match request {
             // A write is durable when it completes.
@@ -341,9 +268,9 @@ impl Tenure {
         if !self.open.call(Image::is_journaled).await? {
             return Ok(());
         }
-        let (client, status) =
-            (self.open.connection.objects.client.clone(), self.open.status.clone());
-        let is_full = on_own_thread(move || (client.is_pool_full(), status).0).await;
+        let (client, seat) =
+            (self.open.connection.objects.client.clone(), self.open.status.seat.clone());
+        let is_full = on_own_thread(move || (client.is_pool_full(), drop(client), seat).0).await;
         match is_full {
             Ok(true) => Ok(()),
             Ok(false) | Err(_) => Err(Fault::Unusable(
@@ -370,7 +297,7 @@ impl Tenure {
         Ok(())
     }
 
-    /// The record never returns to a client, so finding it ours proves that it was so all along.
+    /// The record never returns to a token, so finding it ours proves that it was so all along.
     async fn confirm(&self) -> Result<(), Fault> {
         match self.open.connection.objects.read_fence().await? {
             Some(record) if record == self.own => {

@@ -104,6 +104,7 @@ pub struct Host {
     volume: Arc<Volume>,
     /// It matters only to an RBD image.
     pub disk_bytes: u64,
+    pub may_meet_last_release: bool,
     completions: mpsc::Receiver<(OpId, Outcome)>,
     done: HashMap<OpId, Outcome>,
     submitted: u64,
@@ -123,6 +124,7 @@ impl Host {
             client: client.unwrap(),
             volume,
             disk_bytes: 0,
+            may_meet_last_release: false,
             completions,
             done: HashMap::new(),
             submitted: 0,
@@ -140,7 +142,11 @@ impl Host {
         self.client.submit(
             OpId(self.submitted),
             self.volume.clone(),
-            DiskOnVolume { size_bytes: self.disk_bytes, ..Default::default() },
+            DiskOnVolume {
+                size_bytes: self.disk_bytes,
+                may_meet_last_release: self.may_meet_last_release,
+                ..Default::default()
+            },
             token,
             request,
         );

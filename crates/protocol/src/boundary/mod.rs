@@ -190,7 +190,7 @@ pub enum Action {
     Array { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume, token: Token, request: ArrayOp },
     /// This host will probably fence the volume within [`PREPARED_VOLUME_LIFETIME`](crate::PREPARED_VOLUME_LIFETIME).
     /// Do what makes that quick and disturbs nobody, and then answer as for any array operation.
-    PrepareVolume { op: OpId, volume: Arc<Volume> },
+    PrepareVolume { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume },
     /// Nothing more will be sent under this token: its connection can be closed. What is still in
     /// flight must complete soon, if only as broken.
     ReleaseVolume { volume: Arc<Volume>, token: Token },

@@ -1,6 +1,5 @@
 //! Getting a destination's array client ready, since its guest's first request waits for the fence.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use crate::disk::Disk;
@@ -22,7 +21,7 @@ impl Preparation {
         if self.0.is_some_and(|at| node.now() - at < PREPARED_VOLUME_LIFETIME / 3) {
             return;
         }
-        let prepared = node.prepare_volume(Arc::new(entry.spec.volume.clone()));
+        let prepared = node.prepare_volume(&entry.spec);
         if self.0.replace(node.now()).is_none() {
             let arrival = disk.changed.until(|| disk.arrived.get() == Some(intent));
             unless(arrival, node.clock.within(LONGEST_WAIT, prepared)).await;

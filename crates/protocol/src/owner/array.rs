@@ -29,9 +29,7 @@ use crate::rules::{Rule, holds};
 use crate::share::Permit;
 use crate::task::{Signal, unless};
 use crate::timings::ArrayTimings;
-use crate::{
-    Action, ArrayError, ArrayOp, DiskOnVolume, Entry, Slowdown, Time, Token, Tuning, Volume,
-};
+use crate::{Action, ArrayError, ArrayOp, Entry, Slowdown, Time, Token, Tuning, Volume};
 
 /// The array charges one operation for each of these that is started.
 pub const OPERATION_SECTORS: u64 = 128;
@@ -82,7 +80,7 @@ pub struct Connection {
     /// As the entry had it at the last login. Its paths may have changed since.
     volume: RefCell<Arc<Volume>>,
     /// A disk grows only between claims.
-    disk: DiskOnVolume,
+    disk_bytes: u64,
     number: Cell<u64>,
     /// The fence is in place, and the superblock has shown that the volume can be used.
     fenced: Cell<bool>,
@@ -109,7 +107,7 @@ impl Connection {
         let misses = Misses::default();
         Self {
             volume,
-            disk: DiskOnVolume { id: entry.spec.id, size_bytes: entry.spec.size_bytes },
+            disk_bytes: entry.spec.size_bytes,
             number,
             fenced,
             checking,
@@ -350,7 +348,8 @@ impl Owner {
         let (sent, limit) = (node.now(), array.deadline.borrow().current());
         let _in_flight = InFlight::new(&array.timings, sent);
         let volume = array.volume.borrow().clone();
-        let answer = node.clock.within(limit, node.array(volume, array.disk, token, request));
+        let disk = node.on_volume(self.disk.id, array.disk_bytes);
+        let answer = node.clock.within(limit, node.array(volume, disk, token, request));
         let Some(result) = answer.await else {
             node.counters.borrow_mut().array_timeouts += 1;
             array.deadline.borrow_mut().missed(limit);

@@ -1,0 +1,134 @@
+//! An image that a host has open for one token, on one of its [shared clients](super::sharing).
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+
+use tandem_protocol::DiskOnVolume;
+use tokio::sync::Mutex;
+
+use super::client::Image;
+use super::connection::{Connection, SideObjects};
+use super::fault::Fault;
+use super::fence::{ClientId, Record};
+use super::sharing::{Clients, Seat};
+use super::threads;
+use super::uri::RbdImage;
+use crate::backend::{HostResources, KeepAlive};
+
+/// What a host needs to open an image.
+#[derive(Clone)]
+pub(super) struct Opener {
+    pub uri: RbdImage,
+    /// `None` while a taker may run 0.3.0, which could lift a ban that another image relies on. See [`super::bans`].
+    clients: Option<Clients>,
+    keep_alive: KeepAlive,
+}
+
+/// Dropping it closes the image on another thread, and lets go of the fence if every write has succeeded.
+pub(super) struct OpenImage {
+    /// Only `drop` takes it.
+    held: Option<Arc<Held>>,
+    /// The image makes one call at a time, so if it hangs, it keeps only one thread.
+    calling: Arc<Mutex<()>>,
+}
+
+/// Dropping it blocks. The image is closed before the status is dropped.
+pub(super) struct Held {
+    pub connection: Connection,
+    pub status: Status,
+}
+
+pub(super) struct Status {
+    pub id: ClientId,
+    /// Set before the fence is tried, since one that fails may still land.
+    pub record: OnceLock<Record>,
+    /// The requests that have been sent and have not succeeded.
+    pub unsettled: AtomicU64,
+    objects: SideObjects,
+    /// It must outlast every other reference to the client.
+    pub seat: Arc<Seat>,
+    _keep_alive: KeepAlive,
+}
+
+impl Opener {
+    pub(super) fn new(uri: &RbdImage, disk: DiskOnVolume, host: &HostResources) -> Self {
+        let clients = (!disk.may_meet_last_release).then(|| host.ceph_clients.clone());
+        Self { uri: uri.clone(), clients, keep_alive: host.keep_alive.clone() }
+    }
+
+    /// Opens the image. It fences nobody.
+    pub(super) async fn open(&self) -> Result<OpenImage, Fault> {
+        let this = self.clone();
+        threads::on_own_thread(move || {
+            let Some(clients) = &this.clients else {
+                return this.open_on(Seat::alone(&this.uri).into());
+            };
+            let seat = Arc::new(clients.seat(&this.uri, false));
+            match this.open_on(seat.clone()) {
+                // The client may have been banned while idle, or its key or pool may have been replaced.
+                Err(fault) if !seat.is_first => {
+                    let next = clients.seat(&this.uri, fault != Fault::Blocklisted);
+                    this.open_on(next.into()).inspect(|_| seat.retire())
+                }
+                opened => opened,
+            }
+        })
+        .await
+    }
+
+    fn open_on(&self, seat: Arc<Seat>) -> Result<OpenImage, Fault> {
+        let (client, presence) = seat.log_in()?;
+        let connection = Connection::open_on(client.clone(), &self.uri, true);
+        let connection = connection.inspect_err(|fault| seat.note(fault))?;
+        connection.image.check_settings()?;
+        let status = Status {
+            id: presence.id.clone(),
+            record: OnceLock::new(),
+            unsettled: 0.into(),
+            objects: connection.objects.clone(),
+            seat,
+            _keep_alive: self.keep_alive.clone(),
+        };
+        Ok(OpenImage { held: Some(Held { connection, status }.into()), calling: Arc::default() })
+    }
+}
+
+impl OpenImage {
+    /// Makes a call that may block, unless nobody waits for it any longer when its turn comes.
+    pub(super) async fn call<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Image) -> Result<T, Fault> + Send + 'static,
+    ) -> Result<T, Fault> {
+        let turn = self.calling.clone().lock_owned().await;
+        let held = self.held.clone().expect("it has not been dropped");
+        threads::quickly(move || (work(&held.connection.image), turn).0).await
+    }
+}
+
+impl std::ops::Deref for OpenImage {
+    type Target = Held;
+
+    fn deref(&self) -> &Held {
+        self.held.as_ref().expect("it has not been dropped")
+    }
+}
+
+impl Drop for OpenImage {
+    fn drop(&mut self) {
+        let held = self.held.take();
+        let _ = threads::spawn(move || drop(held));
+    }
+}
+
+impl Drop for Status {
+    /// If this fails, the next owner uses the blocklist.
+    fn drop(&mut self) {
+        let is_quiet = self.unsettled.load(SeqCst) == 0;
+        match self.record.get().map_or(Ok(()), |own| self.objects.let_go(own, is_quiet)) {
+            Ok(()) if is_quiet => self.seat.note_let_go(),
+            Ok(()) => {}
+            Err(fault) => self.seat.note(&fault),
+        }
+    }
+}
