@@ -56,6 +56,8 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [upgrades.md](upgrades.md): two numbers for rolling upgrades, fixtures that find new messages by themselves, and leaving 0.2.
 - [iscsi-fencing.md](iscsi-fencing.md): making a fence that only rises out of SCSI reservations.
 - [iscsi-paths.md](iscsi-paths.md): several portals with one active path, and noticing a controller that has hung.
+- [shared-iscsi-sessions.md](shared-iscsi-sessions.md): two sessions for all of a target's LUNs, and the write that such a session lets past a fence.
+- [shared-ceph-clients.md](shared-ceph-clients.md): four clients for all of a pool's images, although a ban hits a whole client.
 - [ceph.md](ceph.md): making a fence that only rises out of Ceph's blocklist, and handing over without it.
 - [giving-space-back.md](giving-space-back.md): trims that free a thin LUN, and still read as zeros.
 - [array-errors.md](array-errors.md): bad sectors, full pools and lost commands at the array.

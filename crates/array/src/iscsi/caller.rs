@@ -49,13 +49,18 @@ impl Caller {
     }
 
     /// Opens the token's first channel. After a failure it prefers the session that the LUN did not have.
+    /// Otherwise it prefers one that is logged in, and then the one at the URI's own portal.
     pub(super) async fn open(&self, lun: &Lun) -> Result<(Side, Channel), Fault> {
         self.check_is_latest()?;
         for session in Side::BOTH.into_iter().filter_map(|side| self.pair.live(side)) {
             session.traffic().end_lun(lun.number, Fault::superseded());
         }
         let (failed, mut sides) = (self.history.side.get().filter(|_| self.turn > 0), Side::BOTH);
-        sides.sort_by_key(|side| (Some(*side) == failed, self.pair.live(*side).is_none()));
+        sides.sort_by_key(|side| {
+            let is_further =
+                self.pair.live(*side).map(|it| it.state.nexus.portal != lun.portals[0]);
+            (Some(*side) == failed, is_further.is_none(), is_further)
+        });
         let [preferred, other] = sides;
         self.history.side.set(Some(preferred));
         let has_choice = self.pair.live(other).is_some();
