@@ -367,3 +367,21 @@ fn hosts_and_commands_that_end_the_same_sessions_at_once_all_succeed() {
         });
     }
 }
+
+/// The relay does what the target does in that race: it closes a login's connection before the last answer.
+#[test]
+fn an_ending_outlasts_rivals_that_cut_its_login_but_does_not_count_a_login_that_was_cut() {
+    const LOGIN: u8 = 3;
+    let san = San::tgt(LUN_BYTES).unwrap();
+    for (cuts, succeeds) in [(3, true), (1000, false)] {
+        let left = Mutex::new(0..cuts);
+        let relay = relay(san.portal(), move |pdu, target| {
+            let is_first_name = pdu[0] & 0x3f == LOGIN && pdu[12..14] == [0, 0];
+            if is_first_name && left.lock().unwrap().next().is_some() {
+                target.lock().unwrap().shutdown(Shutdown::Both).unwrap();
+            }
+        });
+        let mut host = Host::new(&san.uri_at(relay), ClientOptions::default());
+        assert_eq!(host.end_sessions(sessions_of("old")).is_ok(), succeeds);
+    }
+}
