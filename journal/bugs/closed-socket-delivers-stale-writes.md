@@ -121,3 +121,10 @@ By reading, the list cannot grow while a portal is down: it has one item for eac
 
 `.ci/run` failed at b4d2be83, in `a_former_owner_stays_listed_for_a_portal_that_is_taken_away`, which had passed in two earlier runs. Just after the portal came back, the target closed a connection of `disk remove`, which then refused.
 The likely cause is a host that was ending the same sessions, under the same names. That was not proved. The command now tries again for a second. The test is unchanged, and none forces that race.
+
+It has since been proved, with the client of b4d2be83. A command ended one host's sessions 900 times on tgt, while a host kept ending sessions beside it. If those were the same host's, the command failed 46 times, 26 of them with the very words of that run.
+If they were another host's, it never failed. The target ends a session as soon as the next login under its name arrives, even before it has sent the first login's last answer.
+
+Shared sessions make that common, since every taker of a dead host's disks ends the same sessions. The witness now has a random ISID, so no rival can touch it or close it on the target's behalf. The logins under the host's own names cannot be kept apart:
+cutting a session is their purpose, and a lock in etcd would not bind the host itself, or `disk remove` after a pause. So the retry for a second is gone, and a single login that is cut, at a portal that has just passed the trial, is made again, up to eight times, by hosts and commands alike.
+`hosts_and_commands_that_end_the_same_sessions_at_once_all_succeed` has the real race, and `an_ending_outlasts_rivals_that_cut_its_login…` forces it. Both fail with one try.

@@ -315,19 +315,18 @@ fn all_luns_change_path_together_and_each_portal_has_one_session() {
     let luns = [through(&luns[..4], &san, &[a, b]), through(&luns[4..], &san, &[b, a])].concat();
     let mut host = owner("h1", &luns, 1);
     wait_until("two sessions", || cables.iter().all(|it| it.connections() == 1)).unwrap();
-    // The last LUN's own portal is the second.
-    luns.iter().for_each(|lun| host.at(lun).fence(token(2, 0)));
-    let mut active = 1;
     for (connection, fault) in (1..).zip([CableFault::Silent, CableFault::Closed, CableFault::Cut])
     {
+        let before = cables[1].sent_bytes();
+        host.run(token(1, connection - 1), write(0, 2, 1 << 20)).unwrap();
+        let active = usize::from(cables[1].sent_bytes() > before + (1 << 20));
         cables[active].fail(fault).unwrap();
-        assert!(is_broken(&host.run(token(2, connection - 1), write(1 << 20, 1, 4096))));
-        let fence = |lun| host.at(lun).submit(token(2, connection), ArrayOp::Fence);
+        assert!(is_broken(&host.run(token(1, connection - 1), write(1 << 20, 1, 4096))));
+        let fence = |lun| host.at(lun).submit(token(1, connection), ArrayOp::Fence);
         let fences: Vec<_> = luns.iter().map(fence).collect();
         fences.into_iter().for_each(|op| drop(host.wait(op).unwrap()));
         cables[active].mend();
-        check_that_they_work(&mut host, &luns, token(2, connection));
-        active = 1 - active;
+        check_that_they_work(&mut host, &luns, token(1, connection));
     }
 }
 
