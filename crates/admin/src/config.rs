@@ -68,6 +68,9 @@ pub struct ArraySection {
     /// Its budget of writes a second, and separately of reads.
     #[serde(default = "default_array_iops")]
     pub iops: u64,
+    /// A request costs one of those for each started stretch of this size, from 64K to 1M.
+    #[serde(default = "default_array_operation_bytes", deserialize_with = "deserialize_size")]
+    pub operation_bytes: u64,
     /// How long it takes to answer.
     #[serde(default = "default_array_latency", with = "time")]
     pub latency: Duration,
@@ -199,6 +202,10 @@ fn default_array_iops() -> u64 {
     150_000
 }
 
+fn default_array_operation_bytes() -> u64 {
+    64 << 10
+}
+
 fn default_array_latency() -> Duration {
     Duration::from_millis(4)
 }
@@ -312,6 +319,11 @@ impl Config {
         }
         if self.array.as_ref().is_some_and(|array| array.iops == 0) {
             return Err("array.iops is 0: give the array a budget".into());
+        }
+        let is_operation =
+            |bytes: u64| (64 << 10..=1 << 20).contains(&bytes) && bytes.is_multiple_of(4096);
+        if self.array.as_ref().is_some_and(|array| !is_operation(array.operation_bytes)) {
+            return Err("array.operation_bytes must be a multiple of 4K, from 64K to 1M".into());
         }
         if self.tuning.repair_bytes_per_second == 0 {
             return Err("tuning.repair_bytes_per_second is 0: repair cannot be turned off".into());

@@ -98,6 +98,9 @@ pub struct DiskView {
     pub state: State,
     pub dirty_bytes: Option<u64>,
     pub dirty_zero_bytes: Option<u64>,
+    pub dirty_age_seconds: Option<f64>,
+    #[serde(skip)]
+    pub outlook: Option<tandem_protocol::Outlook>,
     /// Never 0 while the write set has a member whose loss is not yet made good.
     pub underprotected_bytes: Option<u64>,
     pub guest_writes: Option<u64>,
@@ -236,6 +239,7 @@ impl DiskView {
                 state: if entry.attachment.is_some() { State::Closed } else { State::Detached },
                 dirty_bytes: Some(0),
                 dirty_zero_bytes: Some(0),
+                dirty_age_seconds: Some(0.0),
                 underprotected_bytes: Some(0),
                 log_bytes: Some(0),
                 ..view
@@ -262,6 +266,8 @@ impl DiskView {
             dirty_bytes: figures.and_then(|it| it.dirty_bytes),
             dirty_zero_bytes: figures.and_then(|it| it.dirty_zero_bytes),
             underprotected_bytes: figures.and_then(underprotected_bytes),
+            dirty_age_seconds: figures.and_then(|it| it.dirty_age_seconds),
+            outlook: figures.map(|it| it.outlook),
             guest_writes: count(|it| it.guest_writes),
             array_writes: count(|it| it.array_writes),
             array_write_ops: count(|it| it.array_write_ops),
@@ -285,6 +291,7 @@ impl DiskView {
             detail: Some(detail),
             dirty_bytes: None,
             dirty_zero_bytes: None,
+            dirty_age_seconds: None,
             underprotected_bytes: None,
             log_bytes: None,
             waiting_for: Vec::new(),
@@ -366,6 +373,7 @@ pub struct HostView {
     pub index_bytes: Option<u64>,
     pub dirty_bytes: Option<u64>,
     pub repaired_bytes: Option<u64>,
+    pub drive_writes_per_day: Option<f64>,
     pub seconds_to_full: Option<f64>,
     pub seconds_to_drain: Option<f64>,
 }
@@ -435,6 +443,7 @@ impl HostView {
             cached_bytes: report.map(|it| it.cached_bytes),
             index_bytes: report.map(|it| it.index_bytes),
             dirty_bytes: owned.and_then(|disks| disks.map(|it| it.dirty_bytes).sum()),
+            drive_writes_per_day: report.and_then(|it| it.drive_writes_per_day),
             repaired_bytes: report.map(|it| it.counters.repaired_bytes),
             seconds_to_full: report.and_then(|it| it.seconds_to_full),
             seconds_to_drain: report.and_then(|it| it.seconds_to_drain),

@@ -17,6 +17,7 @@ mod list;
 pub mod manual;
 mod operate;
 mod recover;
+mod sizing;
 mod status;
 mod tables;
 mod top;
@@ -61,6 +62,8 @@ enum Command {
     Certs(certs::Args),
     /// Check this machine as a host, and say what to mend
     Doctor(doctor::Args),
+    /// Say whether a day's peak fits, how long it can last, and what would lengthen it
+    Sizing(sizing::Args),
     /// Follow a rolling upgrade, and commit the cluster to it
     #[command(subcommand)]
     Upgrade(upgrade::Command),
@@ -85,6 +88,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<u8> {
         Command::Recover(args) => recover::run(&global, args),
         Command::Doctor(args) => doctor::run(&global, args),
         Command::Upgrade(command) => upgrade::run(&global, command),
+        Command::Sizing(args) => sizing::run(&global, args),
         Command::Top => top::run(&global),
         Command::Manual(command) => manual::run::<Cli>(command),
         Command::Certs(args) => certs::run(&global, args),

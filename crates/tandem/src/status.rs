@@ -2,6 +2,7 @@
 
 use tandem_admin::problems::{Problem, Severity, count, tally};
 use tandem_admin::view::{ClusterView, DiskView};
+use tandem_protocol::units::format_seconds;
 
 use crate::global::Global;
 use crate::operate::look;
@@ -94,8 +95,15 @@ fn summary(view: &ClusterView) -> String {
     align([
         [count(view.hosts.len(), "host"), hosts],
         [count(view.disks.len(), "disk"), disks + &moving],
-        ["data".into(), data],
+        ["data".into(), data + &age_and_wear(view).unwrap_or_default()],
     ])
+}
+
+/// The highest of each in the cluster, once some data has waited for a minute.
+fn age_and_wear(view: &ClusterView) -> Option<String> {
+    let age = view.disks.iter().filter_map(|it| it.dirty_age_seconds).reduce(f64::max)?;
+    let wear = view.hosts.iter().filter_map(|it| it.drive_writes_per_day).reduce(f64::max)?;
+    (age >= 60.0).then(|| format!("; oldest {}, wear {wear:.1} DWPD", format_seconds(age)))
 }
 
 /// As in `220 up, 20 down`.
@@ -123,6 +131,22 @@ mod tests {
     use tandem_protocol::DiskState::{Caretaker, Recovering, Waiting, WriteBack, WriteThrough};
 
     use super::*;
+
+    #[test]
+    fn the_summary_gives_the_oldest_dirty_data_and_the_worst_wear() {
+        let disk = |age| DiskView { dirty_age_seconds: age, ..DiskView::default() };
+        let host = |wear| HostView {
+            drive_writes_per_day: wear,
+            ..HostView::unheard("h1".parse().unwrap())
+        };
+        let (disks, hosts) = ([Some(5.0), None, Some(12_000.0)], [Some(0.5), Some(2.3), None]);
+        let view = ClusterView {
+            disks: disks.map(disk).into(),
+            hosts: hosts.map(host).into(),
+            ..Default::default()
+        };
+        assert!(summary(&view).contains("; oldest 3h20m, wear 2.3 DWPD"));
+    }
 
     #[test]
     fn a_total_admits_the_disks_that_it_could_not_count() {

@@ -122,6 +122,7 @@ pub fn disk(disk: &DiskView) -> String {
         ("epoch", disk.epoch.to_string()),
         ("holders", list(&disk.holders)),
         ("dirty", size(disk.dirty_bytes)),
+        ("dirty for", time(disk.dirty_age_seconds)),
         ("underprotected", size(disk.underprotected_bytes)),
         ("guest writes", known(disk.guest_writes)),
         ("array writes", known(disk.array_writes)),

@@ -21,6 +21,7 @@ pub fn run(global: &Global, Command::Run: Command) -> anyhow::Result<()> {
         listen: listen_address(&array.address, array.listen),
         dir: array.dir.clone(),
         iops: array.iops,
+        operation_bytes: array.operation_bytes,
         write_early: array.write_early,
         latency: array.latency,
         credentials,

@@ -110,8 +110,10 @@ pub struct Speeds {
     pub flash_depth: usize,
     /// A request to the array, there and back.
     pub array: Duration,
-    /// The array's budget for writes, and again for reads. It charges for each started 64 KiB.
+    /// The array's budget for writes, and again for reads.
     pub array_ops_per_second: u64,
+    /// It charges one operation for each of these that is started.
+    pub array_operation_bytes: u64,
     /// Whether reads of journals and superblocks count against that budget.
     pub charges_journal_reads: bool,
     /// A request to the registry, there and back.
@@ -129,6 +131,7 @@ impl Default for Speeds {
             flash_depth: usize::MAX,
             array: ms(4),
             array_ops_per_second: 150_000,
+            array_operation_bytes: 64 << 10,
             charges_journal_reads: true,
             registry: ms(2),
             processors: None,

@@ -31,6 +31,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 fn measure(iops: u64, depth: usize, durable: bool) -> Result<f64, Box<dyn Error>> {
     let dir = tempfile::tempdir_in(std::env::args().nth(1).unwrap_or("/dev/shm".into()))?;
     let server = Server::start(ServerConfig {
+        operation_bytes: 64 << 10,
         listen: "127.0.0.1:0".parse()?,
         dir: dir.path().into(),
         iops,

@@ -38,8 +38,10 @@ pub struct ServerConfig {
     pub listen: SocketAddr,
     /// Where volume NAME is the file `NAME.raw`, and its fence is `NAME.fence`.
     pub dir: PathBuf,
-    /// Write operations a second, and separately reads: one for each started 64 KiB.
+    /// Write operations a second, and separately reads.
     pub iops: u64,
+    /// A request costs one operation for each of these that it starts.
+    pub operation_bytes: u64,
     /// How long a request takes when it need not queue.
     pub latency: Duration,
     /// Start each write on its way to the disk at once. A flush then does not flood a disk that
@@ -94,7 +96,8 @@ struct Array {
 impl Server {
     /// Returns once it listens.
     pub fn start(config: ServerConfig) -> Result<Self, ServerError> {
-        let ServerConfig { listen, dir, iops, latency, write_early, credentials } = config;
+        let ServerConfig { listen, dir, iops, operation_bytes, latency, write_early, credentials } =
+            config;
         if iops == 0 {
             return Err(ServerError::NoBudget);
         }
@@ -111,7 +114,7 @@ impl Server {
             .map_err(|source| ServerError::Listen { address: listen, source })?;
 
         let landing = Landing::start(threads, latency, write_early, runtime.handle())?;
-        let throttle = || Throttle::start(iops, latency, landing.clone());
+        let throttle = || Throttle::start(iops, operation_bytes, latency, landing.clone());
         let (reads, writes) = (throttle()?, throttle()?);
         let array = Array { store, landing, reads, writes, credentials, started: Instant::now() };
         runtime.spawn(listener::accept(listener, Arc::new(array)));

@@ -12,7 +12,6 @@ use crate::landing::{Job, Landing};
 use tandem_array::BudgetStats;
 use tandem_array::wire::RequestClass;
 
-const DATA_BYTES_PER_OP: u64 = 64 << 10;
 const ZERO_BYTES_PER_OP: u64 = 64 << 20;
 
 /// Holds requests back until the budget allows them, and then passes them on to land.
@@ -23,12 +22,18 @@ struct Shared {
     budget: Mutex<Option<Budget<Job>>>,
     backlog: Condvar,
     landing: Landing,
+    operation_bytes: u64,
 }
 
 impl Throttle {
-    pub(crate) fn start(iops: u64, latency: Duration, landing: Landing) -> io::Result<Self> {
+    pub(crate) fn start(
+        iops: u64,
+        operation_bytes: u64,
+        latency: Duration,
+        landing: Landing,
+    ) -> io::Result<Self> {
         let budget = Mutex::new(Some(Budget::new(iops, latency, Instant::now())));
-        let shared = Arc::new(Shared { budget, backlog: Condvar::new(), landing });
+        let shared = Arc::new(Shared { budget, backlog: Condvar::new(), landing, operation_bytes });
         let throttle = Self(shared.clone());
         // A thread, since tokio's timers round up to a millisecond: a quarter of the usual latency.
         std::thread::Builder::new().name("array-throttle".into()).spawn(move || shared.pace())?;
@@ -38,7 +43,7 @@ impl Throttle {
     pub(crate) fn submit(&self, job: Job, class: RequestClass) {
         let Some(budget) = &mut *self.0.budget.lock() else { return };
         let had_backlog = budget.next_at().is_some();
-        let (from, ops) = (job.claim.connection, ops(&job.op));
+        let (from, ops) = (job.claim.connection, ops(&job.op, self.0.operation_bytes));
         budget.push(
             from,
             class == RequestClass::Durable,
@@ -83,10 +88,10 @@ impl Shared {
     }
 }
 
-fn ops(op: &ArrayOp) -> u64 {
+fn ops(op: &ArrayOp, operation_bytes: u64) -> u64 {
     let ops = match op {
-        ArrayOp::Read { len, .. } => len.div_ceil(DATA_BYTES_PER_OP),
-        ArrayOp::Write { data, .. } => (data.len() as u64).div_ceil(DATA_BYTES_PER_OP),
+        ArrayOp::Read { len, .. } => len.div_ceil(operation_bytes),
+        ArrayOp::Write { data, .. } => (data.len() as u64).div_ceil(operation_bytes),
         ArrayOp::Zero { len, .. } => len.div_ceil(ZERO_BYTES_PER_OP),
         ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush | ArrayOp::Grow { .. } => 0,
     };

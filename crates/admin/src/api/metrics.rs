@@ -28,6 +28,7 @@ const HOST_GAUGES: &[Metric<HostReport, Option<f64>>] = &[
     ("held_bytes", "Flash that holds records still needed", |it| Some(it.held_bytes as f64)),
     ("cached_bytes", "Flash that holds clean data", |it| Some(it.cached_bytes as f64)),
     ("index_bytes", "RAM in indexes", |it| Some(it.index_bytes as f64)),
+    ("drive_writes_per_day", "How fast it has lately worn its flash", |it| it.drive_writes_per_day),
     ("array_window", "Destage requests kept in flight", |it| Some(it.array_window.into())),
     ("time_to_full_seconds", "When writers will be slowed", |it| it.seconds_to_full),
     ("time_to_drain_seconds", "When it would be clean if writes stopped", |it| it.seconds_to_drain),
@@ -40,6 +41,7 @@ const HOST_COUNTERS: &[Metric<Counters, u64>] = &[
     ("hedges", "Times that late records went to a standby", |it| it.hedges),
     ("write_throughs", "Writes that went straight to the array", |it| it.write_throughs),
     ("journal_bytes", "Bytes appended to array journals", |it| it.journal_bytes),
+    ("flash_written_bytes", "Bytes of records written to flash", |it| it.flash_written_bytes),
     ("repaired_bytes", "Bytes copied to restore protection", |it| it.repaired_bytes),
     ("damaged_segments", "Times that a segment was found damaged", |it| it.damaged_segments),
     ("array_medium_errors", "Array commands that met a bad sector", |it| it.array_medium_errors),
@@ -52,6 +54,7 @@ const HOST_COUNTERS: &[Metric<Counters, u64>] = &[
 #[rustfmt::skip]
 const DISK_GAUGES: &[Metric<DiskFigures, Option<f64>>] = &[
     ("dirty_bytes", "Data not yet in place on the array", |it| Some(it.dirty_bytes? as f64)),
+    ("dirty_age_seconds", "The age of the oldest data in its log", |it| it.dirty_age_seconds),
     ("log_bytes", "The log above the watermark", |it| Some(it.log_bytes as f64)),
     ("underprotected_bytes", "Log with too few copies", |it| Some(underprotected_bytes(it)? as f64)),
     ("write_set_sound", "Whether all its write set answers", |it| Some(it.write_set_sound.into())),

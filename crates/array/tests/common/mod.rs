@@ -208,6 +208,7 @@ impl TestArray {
     pub fn start(iops: u64, latency: Duration) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let mut config = ServerConfig {
+            operation_bytes: 64 << 10,
             listen: "127.0.0.1:0".parse().unwrap(),
             dir: dir.path().join("array"),
             iops,

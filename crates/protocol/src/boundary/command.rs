@@ -347,6 +347,9 @@ pub struct HostReport {
     pub seconds_to_full: Option<f64>,
     /// When all its disks would be clean if writes stopped. `None` if that can't be known yet.
     pub seconds_to_drain: Option<f64>,
+    /// How often in a day it would write all of its flash, at the rate of the last ten minutes.
+    #[serde(default)]
+    pub drive_writes_per_day: Option<f64>,
     /// How many destage requests it keeps in flight.
     pub array_window: u32,
     /// Totals since it started.
@@ -406,6 +409,9 @@ pub struct Counters {
     pub array_logins: u64,
     /// Records from peers that were dropped because they did not pass their checks.
     pub rejected_records: u64,
+    /// Bytes of records written to flash: its own, other hosts', and cached reads.
+    #[serde(default)]
+    pub flash_written_bytes: u64,
 }
 
 impl Counters {
@@ -424,6 +430,7 @@ impl Counters {
             array_timeouts,
             array_logins,
             rejected_records,
+            flash_written_bytes,
         } = other;
         self.takeovers += takeovers;
         self.handovers += handovers;
@@ -437,6 +444,7 @@ impl Counters {
         self.array_timeouts += array_timeouts;
         self.array_logins += array_logins;
         self.rejected_records += rejected_records;
+        self.flash_written_bytes += flash_written_bytes;
     }
 }
 
@@ -508,6 +516,9 @@ pub struct DiskFigures {
     /// The space that has been trimmed or zeroed, and not yet on the array. It takes next to no flash.
     #[serde(default)]
     pub dirty_zero_bytes: Option<u64>,
+    /// How long ago the oldest data in its log was written. What its owner took over counts from then.
+    #[serde(default)]
+    pub dirty_age_seconds: Option<f64>,
     /// The log above the watermark, overwritten records and headers included.
     pub log_bytes: u64,
     /// The part of that log with too few copies on hosts that answer and are in service.

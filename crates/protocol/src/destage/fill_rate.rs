@@ -1,4 +1,4 @@
-//! How long until a host's flash is full.
+//! How fast a host's flash has lately been written, and has been filling. `outlook` improves on this trend.
 //!
 //! Space comes back in lumps, when a sweep ends, so the flash in use is a sawtooth whose teeth can last
 //! for minutes. Two things smooth it. What running sweeps have already written is counted as freed. And the
@@ -59,15 +59,22 @@ struct Sample {
     held_bytes: u64,
     /// The part of that which no sweep has written yet.
     owed_bytes: u64,
+    written_bytes: u64,
 }
 
 impl FillRate {
-    pub fn sample(&mut self, at: Time, held_bytes: u64, earned_bytes: u64) {
+    pub fn sample(&mut self, at: Time, held_bytes: u64, earned_bytes: u64, written_bytes: u64) {
         if self.samples.front().is_none_or(|last| at >= last.at + SAMPLE_INTERVAL) {
             let owed_bytes = held_bytes.saturating_sub(earned_bytes);
-            self.samples.push_front(Sample { at, held_bytes, owed_bytes });
+            self.samples.push_front(Sample { at, held_bytes, owed_bytes, written_bytes });
             self.samples.truncate(MOST_SAMPLES);
         }
+    }
+
+    pub fn written_bytes_per_second(&self) -> Option<f64> {
+        let (now, then) = (self.samples.front()?, self.samples.back()?);
+        let bytes = now.written_bytes - then.written_bytes;
+        (now.at > then.at).then(|| bytes as f64 / (now.at - then.at).as_secs_f64())
     }
 
     /// How long it would take to use up `room_bytes`, if the flash is filling.
@@ -93,7 +100,7 @@ mod tests {
     fn forecast(held: impl Iterator<Item = u64>, room_bytes: u64) -> Option<u64> {
         let mut rate = FillRate::default();
         for (held_bytes, second) in held.zip(0..) {
-            rate.sample(Time(0) + Duration::from_secs(second), held_bytes, 0);
+            rate.sample(Time(0) + Duration::from_secs(second), held_bytes, 0, 0);
         }
         rate.seconds_for(room_bytes).map(|seconds| seconds.round() as u64)
     }

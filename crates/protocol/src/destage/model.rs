@@ -114,11 +114,12 @@ impl Model {
         bytes.sum::<f64>() * self.scale / self.means.log_capacity_bytes
     }
 
-    pub fn step(&mut self) {
+    /// Lets a moment pass, in which guests write this part of their loads.
+    pub fn step(&mut self, pace: f64) {
         let share = self.step_seconds / self.scale;
         self.seconds += self.step_seconds;
         for disk in &mut self.disks {
-            disk.arrivals += disk.load.runs_per_second * share;
+            disk.arrivals += disk.load.runs_per_second * pace * share;
             while disk.arrivals >= 1.0 {
                 disk.arrivals -= 1.0;
                 disk.append(self.random.u64(..disk.places));

@@ -79,7 +79,7 @@ impl Growth {
         let mut model = Model::new(means, &loads);
         let goal = progress(held - unstamped, live);
         while progress(model.unswept(), model.live()) < goal && model.logged() < HORIZON {
-            model.step();
+            model.step(1.0);
         }
         Some(Self::ahead_of(model, held))
     }
@@ -88,7 +88,7 @@ impl Growth {
         let (start, logged) = (model.seconds(), model.logged());
         let (mut peaks, mut highest, mut halfway) = (vec![(1.0, 0.0)], held, (model.live(), start));
         while highest < 1.0 && model.logged() < logged + HORIZON {
-            model.step();
+            model.step(1.0);
             if model.held() > highest {
                 highest = model.held();
                 peaks.push((highest / held, model.seconds() - start));

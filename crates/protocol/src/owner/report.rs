@@ -173,7 +173,9 @@ impl Owner {
         let (short, unswept) = (self.underprotected(), self.stamped().swept()..Seq::LIMIT);
         let exposed = short.iter().filter_map(|seqs| seqs.overlap(&unswept));
         let (writes_to_drain, seconds_to_drain) = self.forecast_drain();
+        let age = self.sweeps.borrow().ages.oldest(self.node.now(), entry.watermark);
         DiskFigures {
+            dirty_age_seconds: Some(if log_bytes == 0 { 0.0 } else { age.as_secs_f64() }),
             dirty_bytes,
             dirty_zero_bytes: dirty.map(|(_, zeros)| zeros * SECTOR_BYTES),
             log_bytes,

@@ -95,7 +95,7 @@ impl Fleet {
     }
 
     /// Stops the guests, and counts what it costs to make the array current.
-    fn measure_drain(&mut self) -> Verdict {
+    pub(super) fn measure_drain(&mut self) -> Verdict {
         self.world.set_workload(None);
         let answered = |world: &mut crate::World| Ok(world.promises.unanswered().next().is_none());
         self.world.run_until(secs(30), answered)?;

@@ -66,7 +66,7 @@ pub struct Fleet {
 /// mean and the first just the mean. A tenth of the disks make 40%.
 fn activity(report: &Report, index: usize) -> f64 {
     let host = match report.storm {
-        Storm::Benchmark => 1.0,
+        Storm::Benchmark | Storm::Full | Storm::Week => 1.0,
         _ => [1.0, 1.5, 0.5, 1.25, 0.75][index % report.hosts % 5],
     };
     let weight = |index: usize| if index / report.hosts % 10 == 5 { 6.0 } else { 1.0 };

@@ -22,7 +22,9 @@ pub enum Shape {
     /// Writes from 512 B to 1 MiB, sequential runs, and one guest in five misaligned. It reads
     /// little, since a cold cache at this rate would wait for the array's reads alone.
     Mixed,
-    /// The same with the traces' mean size, and as many reads as writes.
+    /// Uniform 4 KiB writes, but two in three go to 16 blocks of the disk.
+    Overwriting,
+    /// Like `Mixed`, with the traces' mean size, and as many reads as writes.
     #[value(skip)]
     Traced,
     /// Random 16 KiB writes.
@@ -95,6 +97,7 @@ impl Workload for Load {
             Shape::Mixed | Shape::Traced if rng.one_in(5) => habit.cursor,
             Shape::Mixed | Shape::Traced if disk.0.is_multiple_of(5) => anywhere + 7,
             Shape::Hot if rng.bool() => rng.u64(..64) * (disk_sectors / 64),
+            Shape::Overwriting if !rng.one_in(3) => rng.u64(..16) * BLOCK_SECTORS,
             _ => anywhere,
         };
         let start = start.min(disk_sectors - sectors);

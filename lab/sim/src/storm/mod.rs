@@ -6,6 +6,7 @@ mod benchmark;
 mod death;
 mod debt;
 mod fleet;
+mod full;
 mod load;
 mod maintenance;
 mod plot;
@@ -39,6 +40,10 @@ pub enum Storm {
     Maintenance,
     /// The peak lasts until it has left a burst's dirty data, which then drains.
     Burst,
+    /// On hosts that are equally busy, the peak goes on for 200 hours, most of them with flash full.
+    Full,
+    /// Hosts that are equally busy have four hours of peak on each of seven days.
+    Week,
     /// A light load with overwrites, which the array keeps up with.
     Calm,
     /// A host loses all its peers, and must write to the array.
@@ -90,6 +95,7 @@ impl Storm {
     fn scale(self) -> Scale {
         let (shrink, slow) = match self {
             Self::Debt | Self::Burst | Self::Calm | Self::Island => (50_000, 10),
+            Self::Full | Self::Week => (50_000, 10),
             Self::Reprotection | Self::Rack => (10_000, 1000),
             Self::Benchmark => (4, 4),
             Self::Maintenance => (100_000, 200),
@@ -119,6 +125,8 @@ impl Storm {
             Self::Benchmark => fleet.benchmark(),
             Self::Maintenance => fleet.maintenance(plan.workload),
             Self::Burst => fleet.burst(plan.workload),
+            Self::Full => fleet.full(plan.workload),
+            Self::Week => fleet.week(plan.workload),
             Self::Calm => fleet.calm(),
             Self::Island => fleet.island(plan.workload),
         }?;
