@@ -179,6 +179,11 @@ impl<'a> Trial<'a> {
         Ok(())
     }
 
+    /// For a scenario that sends requests from its own thread.
+    pub fn move_to_generators_core(&self) -> Result<()> {
+        cores::confine_this_thread(&self.layout.generator.cores[0])
+    }
+
     /// Up to two of the cores that nothing else has been given.
     pub fn spare_cores(&self) -> Vec<usize> {
         let is_idle = |_: &usize| !self.plan.args.build.busy;
@@ -434,6 +439,7 @@ impl<'a> Trial<'a> {
     pub fn finish(mut self, headline: &'static str) -> Result<Report> {
         let checked =
             |guests: &[Guest]| guests.iter().map(|it| it.ledger.checked_sectors()).sum::<u64>();
+        cores::confine_this_thread(self.plan.args.machine_cores())?;
         let in_reads = checked(&self.guests);
         match &self.servers {
             _ if self.plan.args.no_drain => {}

@@ -160,6 +160,15 @@ fn a_replayed_trace_has_its_misses_counted() {
 }
 
 #[test]
+fn every_operation_is_timed_and_the_array_ends_with_its_zeros() {
+    let dir = in_memory();
+    let printed = run_tool(&mut bench(&dir, "operations --dirty 64M --flash-size 512M --cores 0"));
+    let outcome: Value = serde_json::from_str(&printed.unwrap()).unwrap();
+    assert_eq!(outcome["runs"][0]["latency_us"].as_object().unwrap().len(), 8);
+    assert!(outcome["runs"][0]["figures"]["sectors_checked_at_end"].as_u64() > Some(0));
+}
+
+#[test]
 fn a_run_can_be_traced() {
     let dir = tempfile::tempdir().unwrap();
     let args = format!("{SMALL} --subjects tandem --dirty 0 --hosts 2 --trace 1s");

@@ -11,6 +11,7 @@ mod full_size;
 mod host_failover;
 mod migration;
 mod mirror_loss;
+mod operations;
 mod rate;
 mod replay;
 mod steady;
@@ -40,6 +41,8 @@ pub enum Scenario {
     OneDisk,
     /// Reads that hit flash, and misses beside the bare array's
     Reads,
+    /// Reads, trims, zeroes, a checkpoint's export and a drain, small and large, on idle hosts
+    Operations,
     /// The cores that hosts use with nothing to do
     Idle,
     /// The wait and the repair when a mirror dies or goes silent
@@ -96,6 +99,7 @@ impl Scenario {
             Self::Bandwidth => bandwidth::one_host,
             Self::OneDisk => bandwidth::one_disk,
             Self::Reads => steady::reads,
+            Self::Operations => operations::run,
             Self::Idle => steady::idle,
             Self::MirrorLoss => mirror_loss::run,
             Self::DeadFlash => failed_flash::dead_mirror,
