@@ -11,6 +11,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [write-cost.md](write-cost.md): batching, allocations, admission in steps, and mapping flash that is in memory.
 - [shards.md](shards.md): several threads for the data path, with one identity and one pool of flash, and the order of a turn.
 - [tail.md](tail.md): tracing the slowest writes, comparing designs within one run, and why one thread missed 200 µs.
+- [measuring.md](measuring.md): a stand-in for a drive under the real io_uring code, and clusters that take turns on the same cores.
 - [reads.md](reads.md): a checksum for each block, finding a block without its header, and reads without a task.
 - [cold-start.md](cold-start.md): what a miss fetches, and keeping cold disks' queue off the array.
 - [warm-restart.md](warm-restart.md): keeping the read cache across a clean restart, and what ends its token.
