@@ -82,3 +82,6 @@ An idle session is pinged about once a second.
 
 - *After a failure, the other session is a good one.* Both end up on one portal if the second logs in while the other portal is down. When that portal then failed, the fence failed too, although another worked. A session that dies while a channel is being opened is now logged in again at once.
 - *A target queues only a few unit attentions.* By its source, tgt adds one for each reset to every session, also for a LUN that the session does not use. A new channel therefore uses up all that there are.
+- *A refusal of `.second` shows that no such session exists.* That held while each ending began with a login under the usual name. Once a trial served later tries and other LUNs, a wrong password passed for a refused name, and the second session was never ended.
+  Such a refusal now counts only if the usual name is admitted just afterwards: `a_password_that_goes_out_of_date_during_an_ending…`.
+- *Unit attentions are for one LUN.* The standard lets a target report a change to its LUNs only once on a session, so the other LUNs would not have checked their identities. The session now passes it on to each.

@@ -384,3 +384,67 @@ fn an_ending_outlasts_rivals_that_cut_its_login_but_does_not_count_a_login_that_
         assert_eq!(host.end_sessions(sessions_of("old")).is_ok(), succeeds);
     }
 }
+
+/// A refusal of `.second` shows that no such session exists only if the password was not its cause.
+#[test]
+fn a_password_that_goes_out_of_date_during_an_ending_does_not_pass_for_a_refused_name() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let is_out_of_date = Arc::new(Mutex::new(None));
+    let state = is_out_of_date.clone();
+    let relay = relay(san.portal(), move |pdu, _| {
+        let find = |text: &[u8]| pdu.windows(text.len()).position(|it| it == text);
+        let (second, user) = (find(b".second\0"), find(b"CHAP_N="));
+        if let Some(is_out_of_date) = &mut *state.lock().unwrap() {
+            *is_out_of_date |= second.is_some();
+            user.filter(|_| *is_out_of_date).into_iter().for_each(|at| pdu[at + 7] = b'x');
+        }
+    });
+    let luns = through(&adopt(&san, Vec::new()), &san, &[relay]);
+    let mut old = owner("old", &luns, 1);
+    old.fence(token(1, 1));
+    let mut taker = Host::on(luns[0].clone(), ClientOptions::default());
+    *is_out_of_date.lock().unwrap() = Some(false);
+    assert!(taker.end_sessions(sessions_of("old")).is_err());
+    *is_out_of_date.lock().unwrap() = None;
+    taker.end_sessions(sessions_of("old")).unwrap();
+    assert!(is_broken(&old.run(token(1, 1), ArrayOp::Probe)));
+}
+
+/// Takers race for one LUN while its last owner's writes are in flight, all through sessions that have
+/// held it before. Each host has a neighbour, which may have to fence again, and must keep its data.
+#[test]
+fn no_write_in_flight_outlives_a_race_of_takers_on_shared_sessions() {
+    for (start, rounds) in [(San::tgt as fn(_) -> _, 40), (San::lio, 12)] {
+        let mut san: San = start(LUN_BYTES).unwrap();
+        let luns = luns(&mut san, 4);
+        let mut hosts = [1, 2, 3].map(|n| owner(&format!("h{n}"), &luns[n..=n], 1));
+        hosts.iter_mut().for_each(|host| drop(host.run(token(1, 0), write(0, 7, 4096)).unwrap()));
+        for round in 1..=rounds {
+            let mut order = [0, 1, 2];
+            fastrand::shuffle(&mut order);
+            let tokens = [0, 1, 2].map(|rank| token(3 * round + rank, 0));
+            for (n, token) in order.into_iter().zip(tokens) {
+                hosts[n].at(&luns[0]).submit(token, ArrayOp::Fence);
+            }
+            // A loser's reset may break the winner's token, as it may on a session of its own.
+            let (winner, mut own, fill) = (order[2], tokens[2], round as u8 + 1);
+            hosts[winner].fence(own);
+            let mut insist = |request: ArrayOp| loop {
+                match hosts[winner].run(own, request.clone()) {
+                    Ok(data) => break data,
+                    Err(_) => own.connection += 1,
+                }
+                hosts[winner].fence(own);
+            };
+            insist(write(0, fill, 16 * 4096));
+            thread::sleep(Duration::from_millis(100));
+            let read = insist(ArrayOp::Read { offset: 0, len: 16 * 4096 });
+            assert!(read.iter().all(|byte| *byte == fill), "in round {round}");
+            (0..256).for_each(|n| _ = hosts[winner].submit(own, write(n % 16 * 4096, 1, 4096)));
+        }
+        for (host, lun) in hosts.iter_mut().zip(&luns[1..]) {
+            host.at(lun).fence(token(1, 1));
+            assert!(host.read(token(1, 1), 0, 4096) == [7; 4096][..]);
+        }
+    }
+}

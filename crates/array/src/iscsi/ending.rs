@@ -120,10 +120,15 @@ impl Progress {
     }
 }
 
+/// The same machine's usual name at the same portal, with an ISID that ends nobody's session.
+fn harmless(nexus: &Nexus) -> Nexus {
+    Nexus { name: nexus.name.usual().with_random_isid(), ..nexus.clone() }
+}
+
 /// A target says nothing of the session that a login has ended, or has failed to. So this has one
 /// session of ours end another, under an ISID that nobody else uses.
 async fn try_ending(nexus: &Nexus, lun: &Lun) -> Result<(), Fault> {
-    let own = Nexus { name: nexus.name.usual().with_random_isid(), ..nexus.clone() };
+    let own = harmless(nexus);
     let witness = Session::log_in(&own, lun, true).await?;
     let _successor = Session::log_in(&own, lun, true).await?;
     let kept = "it keeps a session although another has logged in with its name and ISID";
@@ -140,8 +145,11 @@ async fn log_in_and_out(nexus: &Nexus, lun: &Lun) -> Result<(), Fault> {
     loop {
         let began_at = Instant::now();
         match Session::log_in(nexus, lun, true).await {
-            // The host cannot have had a session under a name that the target refuses.
-            Err(Fault::NotAdmitted(_)) if nexus.name.is_optional => return Ok(()),
+            // The host cannot have had a session under a name that the target refuses. But the cause
+            // must be the name, and the trial may have had another password, or come before a change of it.
+            Err(Fault::NotAdmitted(_)) if nexus.name.is_optional => {
+                return Session::log_in(&harmless(nexus), lun, true).await.map(drop);
+            }
             Err(Fault::Lost(_)) if tries + 1 < MAX_TRIES && began_at.elapsed() < PATIENCE / 2 => {}
             logged_in => return logged_in.map(drop),
         }

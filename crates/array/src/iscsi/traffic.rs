@@ -13,6 +13,9 @@ use tokio::sync::oneshot;
 
 use super::scsi::{Command, Fault, MEDIUM_ERROR};
 
+/// REPORTED LUNS DATA HAS CHANGED, which a target may tell only one of a session's LUNs (SAM-4, 5.14).
+const LUNS_CHANGED: Fault = Fault::Attention(0x3f0e);
+
 pub(super) type Answer = Result<Bytes, Fault>;
 /// Resolves when a step ends. It is dropped unresolved if its channel ends first.
 pub(super) type Completion = oneshot::Receiver<Answer>;
@@ -92,6 +95,8 @@ struct Open {
     blames: Vec<Weak<Blame>>,
     reset: Option<Completer>,
     patience: Duration,
+    /// Another channel has taken [`LUNS_CHANGED`]. This one is told in place of its next write.
+    has_missed_a_change: bool,
 }
 
 struct Sent {
@@ -192,6 +197,9 @@ impl Traffic {
     ) -> Result<Completion, Fault> {
         let (tag, (completer, completion)) = (self.new_tag(), oneshot::channel());
         let open = self.get(id)?;
+        if queue == Queue::Writes && std::mem::take(&mut open.has_missed_a_change) {
+            return Err(LUNS_CHANGED);
+        }
         open.given += 1;
         open.completers.insert(tag, completer);
         open.queues[queue as usize].push_back((tag, command));
@@ -235,6 +243,10 @@ impl Traffic {
             let reset = self.get(ChannelId(tag)).ok().and_then(|open| open.reset.take());
             return drop(reset.map(|completer| completer.send(answer)));
         };
+        if answer == Err(LUNS_CHANGED) {
+            let others = self.channels.values_mut().flatten().filter(|open| open.lun != lun);
+            others.for_each(|open| open.has_missed_a_change = true);
+        }
         let Some(Ok(open)) = self.channels.get_mut(&channel) else {
             // The LUN's present channel will never hear what this command was told in its place.
             if let Err(news @ (Fault::Deferred { .. } | Fault::Attention(_))) = answer {

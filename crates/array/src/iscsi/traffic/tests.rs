@@ -82,3 +82,15 @@ fn the_answer_to_an_earlier_channels_reset_does_not_complete_a_later_ones() {
     traffic.answer(new, Ok(Bytes::new()));
     assert!(done.try_recv().is_ok());
 }
+
+#[test]
+fn news_that_the_targets_luns_have_changed_reaches_every_lun_before_its_next_write() {
+    let mut traffic = Traffic::default();
+    let [told, other] = [1, 2].map(|lun| traffic.open(lun).unwrap());
+    let _read = give(&mut traffic, told, Command::read(0, 512));
+    let tags = send(&mut traffic);
+    traffic.answer(tags[0], Err(LUNS_CHANGED));
+    assert_eq!(traffic.enqueue(other, write(), Queue::Writes).err(), Some(LUNS_CHANGED));
+    let _writes = [told, other].map(|channel| give(&mut traffic, channel, write()));
+    assert_eq!(send(&mut traffic).len(), 2);
+}
