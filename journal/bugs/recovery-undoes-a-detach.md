@@ -49,11 +49,13 @@ In 642066764, etcd was emptied and the recovery brought the attachment back. Why
 | Wait until every holder's ledger has the detach. | The attached host is away in just this case, and ledgers can be lost. |
 | Open and close one more epoch, as for a dirty disk. | Built. |
 
-`DetachMarksVolume`: a host that ends another host's attachment of a disk at rest sets `owes_stamp` in the same swap. The disk is then draining, so the usual path opens an epoch, writes the superblock and closes it, and a repeated
+`DetachMarksVolume`: a host that ends the attachment of a disk at rest sets `owes_stamp` in the same swap. The disk is then draining, so the usual path opens an epoch, writes the superblock and closes it, and a repeated
 command waits for the same. That adds no state, and 0.3.0 knows the field. The swap still empties the list of holders, so the takeover needs no witness, and a detach remains the way to free a disk whose last hosts are all off.
 `--no-wait` at another host than the attached one waits for the superblock too. It used to return at once for any closed epoch, a dirty one included.
 
 The cost is that such a detach waits while the array refuses the superblock, as on a full pool. The command needed to read the volume already.
 `a_restore_undoes_a_detach` and `a_restore_does_not_undo_a_detach_that_did_not_wait` fail without the rule.
 
-The attached host's own detach of a disk at rest keeps the short cut, so that an attach which never got to the volume can be undone. That host is the only one that could serve the old guest again, and its ledger, or else another's, has the detach.
+At first the attached host's own detach kept the short cut, on the guess that only that host could serve the old guest again. That was wrong twice. On real processes, a forced attach to a host that could not reach the array,
+and then a detach there, left nothing on the volume for the first host to find. And seed 644002653 gave the same generation to two hosts in that way. Now only a disk that has never been opened keeps the short cut,
+so that a first attach to a volume that does not work can be undone. No guest has been served from such a disk.

@@ -97,7 +97,7 @@ pub enum Rule {
     SealBeforeDetached,
     /// A detach is confirmed only once some host's ledger has it.
     LedgerBeforeDetached,
-    /// A detach at another host than the attached one is confirmed only once the superblock has a later epoch.
+    /// A detach of a disk with no open epoch is confirmed only once the superblock has a later epoch.
     DetachMarksVolume,
     /// Whichever host has the log of a disk without an attachment drains it and closes it, unasked.
     DetachedDiskDrains,

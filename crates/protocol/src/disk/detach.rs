@@ -6,7 +6,7 @@
 
 use std::rc::Rc;
 
-use tandem_log::HostId;
+use tandem_log::{Epoch, HostId};
 
 use super::Disk;
 use super::commands::owner;
@@ -33,7 +33,7 @@ pub async fn end_attachment(
     let is_sealed = |entry: &Entry| entry.owner.is_none_or(|it| it.host == disk.node.me.host);
     // After a restore of the registry, only the volume can tell that host that its attachment is over.
     let is_final = |entry: &Entry| {
-        was_attached_here
+        (was_attached_here && entry.owner.is_some())
             || entry.is_at_rest()
             || disk.claim().is_some_and(|owner| owner.phase() >= Phase::Serving)
             || !holds(Rule::DetachMarksVolume)
@@ -70,10 +70,9 @@ async fn store_detach(
         let may_go_on = disk.serving().is_some_and(|owner| owner.epoch == entry.epoch);
         if entry.is_at_rest() && (has_ended_one || entry.taker.is_some()) {
             let_go(entry, me);
-            // The attached host may never hear of this. So one more epoch is opened and closed, which
-            // leaves the superblock ahead of every entry that has the attachment.
-            let was_elsewhere = has_ended_one && found.is_some_and(|it| it.host != me);
-            if was_elsewhere && holds(Rule::DetachMarksVolume) {
+            // A host that had the disk may never hear of this. So one more epoch is opened and closed, which
+            // leaves the superblock ahead of every entry that has an attachment.
+            if has_ended_one && entry.log.opened > Epoch(0) && holds(Rule::DetachMarksVolume) {
                 (entry.taker, entry.owes_stamp) = (Some(me), true);
             }
         } else if has_ended_one && !may_go_on {

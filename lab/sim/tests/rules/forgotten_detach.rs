@@ -31,14 +31,13 @@ fn lose_the_registry(world: &mut World, flashless: Node) -> Verdict {
     try_at(world, OWNER, Ask::Read(0..8))
 }
 
-/// The attached host has not got as far as to open an epoch, so its own detach leaves nothing on the volume.
+/// The array is away, so the drain that follows leaves nothing on the volume.
 pub fn a_host_without_flash_detaches_a_disk(seed: u64) -> Verdict {
-    let (mut world, _) = disk_at_rest(seed)?;
+    let (mut world, mirror) = scene(seed, 4)?;
     world.inject(Fault::ArrayDown);
-    world.lift(Fault::ShutDown(OWNER));
-    world.run_for(secs(5))?;
+    world.inject(Fault::Down(mirror));
     world.inject(Fault::FlashFails(OWNER));
-    world.require(OWNER, DETACH)?;
+    world.require(OWNER, Command::EndAttachment { disk: DISK, force: true })?;
     lose_the_registry(&mut world, OWNER)
 }
 
