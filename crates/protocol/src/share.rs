@@ -1,13 +1,14 @@
 //! This host's share of the array, and each disk's share of that.
 //!
 //! Hosts share the array without a coordinator. Each has a window of requests in flight, and
-//! adjusts it from the latency that it sees, as FAST TCP does, to keep between one and eight of
+//! adjusts it from the latency that it sees (see [`controller`]), to keep between one and eight of
 //! them queued at the array. The array's throughput divides in proportion to those numbers, so a
 //! fuller host keeps more queued. Within a host, disks share the window by weighted fair queueing.
 //!
 //! One volume may be far slower than the others, or hang. So a disk pays for the time for which it
 //! keeps a permit beyond what is usual, and loses the permit once its work is overdue.
 
+mod controller;
 mod misses;
 
 use std::cell::{Cell, OnceCell, RefCell};
@@ -17,16 +18,18 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 
+use self::controller::{Aim, Controller, Demand};
 pub use self::misses::{MissDemand, MissShare};
 use crate::Time;
 use crate::fullness::Fullness;
 use crate::task::Signal;
 
-const MAX_WINDOW: f64 = 256.0;
-/// A request counts as having queued at the array if its latency is above the lowest ever seen,
-/// times `JITTER`, plus `SCHEDULING` for delays on this host.
-const JITTER: f64 = 1.35;
-const SCHEDULING: Duration = Duration::from_micros(500);
+const WRITES: Aim = Aim {
+    tolerance: 1.25,
+    scheduling: Duration::from_micros(500),
+    gain: 0.5,
+    starts_with_batch: false,
+};
 /// The most permits that go to keeping one request queued, however slow this host's flash is.
 const MOST_PERMITS_EACH: f64 = 4.0;
 /// Destage stops reading from the array when guests' reads take this multiple of the unqueued
@@ -38,22 +41,22 @@ const READS_RESERVED_FOR: Duration = Duration::from_secs(2);
 /// still limits the load on one that is slow for every volume.
 const OVERDUE_MULTIPLE: u32 = 4;
 const SHORTEST_OVERDUE: Duration = Duration::from_millis(50);
+const MOST_DOUBLINGS: u32 = 8;
 
 pub struct ArrayShare(Rc<State>);
 
-#[derive(Default)]
 struct State {
     /// How many shards divide the host's share among them.
     shards: usize,
-    /// The window, less the one request that is always allowed.
-    extra_window: Cell<f64>,
+    controller: RefCell<Controller>,
     in_flight: Cell<u32>,
     need: Cell<Fullness>,
-    best_latency: Cell<Option<Duration>>,
     write_latency: Smoothed,
     read_latency: Smoothed,
     /// How long the work of one permit usually takes.
     work_time: Smoothed,
+    /// How many permits have been given up since any work last ended in time.
+    overdue_in_a_row: Cell<u32>,
     reads_reserved_until: Cell<Time>,
     /// Requests for permits, in the order of their virtual finishing times and then of their
     /// arrival.
@@ -114,15 +117,18 @@ pub struct Permit {
 }
 
 impl Permit {
-    /// How long its work may keep it.
+    /// How long its work may keep it. That doubles while all work is overdue, or the window would limit
+    /// nothing at an array that has fallen far behind.
     pub fn overdue_after(&self) -> Duration {
-        (self.state.work_time.0.get() * OVERDUE_MULTIPLE).max(SHORTEST_OVERDUE)
+        let usual = (self.state.work_time.0.get() * OVERDUE_MULTIPLE).max(SHORTEST_OVERDUE);
+        usual.max(SHORTEST_OVERDUE * (1 << self.state.overdue_in_a_row.get().min(MOST_DOUBLINGS)))
     }
 
     /// Frees the slot, which was `held` so long, although the work goes on.
     pub fn give_up(&mut self, held: Duration) {
         self.pay_for(held);
         self.turn.0.overdue.update(|count| count + u32::from(self.slot.is_some()));
+        self.state.overdue_in_a_row.update(|count| count.saturating_add(1));
         self.slot = None;
     }
 
@@ -130,6 +136,9 @@ impl Permit {
     pub fn finish(self, took: Duration) {
         self.pay_for(took);
         self.state.work_time.add(took.min(self.overdue_after()));
+        if self.slot.is_some() {
+            self.state.overdue_in_a_row.set(0);
+        }
     }
 
     fn pay_for(&self, held: Duration) {
@@ -164,12 +173,16 @@ impl Drop for Slot {
 }
 
 impl State {
-    fn window(&self) -> f64 {
-        1.0 + self.extra_window.get()
+    fn window(&self) -> u32 {
+        (self.controller.borrow().window() as u32).max(1)
+    }
+
+    fn is_waited_for(&self) -> bool {
+        !self.waiting.borrow().is_empty()
     }
 
     fn grant(self: &Rc<Self>) {
-        while self.in_flight.get() < self.window() as u32 {
+        while self.in_flight.get() < self.window() {
             let Some(((finish, _), sender)) = self.waiting.borrow_mut().pop_first() else { return };
             self.virtual_now.set(finish);
             match sender.send(Slot(Some(self.clone()))) {
@@ -180,19 +193,38 @@ impl State {
     }
 
     fn unqueued_latency(&self) -> Option<Duration> {
-        self.best_latency.get().map(|best| best.mul_f64(JITTER) + SCHEDULING)
+        self.controller.borrow().tolerated()
     }
 }
 
 impl ArrayShare {
     pub fn new(shards: usize) -> Self {
-        Self(Rc::new(State { shards, ..State::default() }))
+        Self::aiming_at(&WRITES, shards)
+    }
+
+    fn aiming_at(aim: &'static Aim, shards: usize) -> Self {
+        Self(Rc::new(State {
+            shards,
+            controller: Controller::new(aim).into(),
+            in_flight: Cell::default(),
+            need: Cell::default(),
+            write_latency: Smoothed::default(),
+            read_latency: Smoothed::default(),
+            work_time: Smoothed::default(),
+            overdue_in_a_row: Cell::default(),
+            reads_reserved_until: Cell::default(),
+            waiting: RefCell::default(),
+            virtual_now: Cell::default(),
+            arrivals: Cell::default(),
+            background_reads: OnceCell::new(),
+            misses: OnceCell::new(),
+        }))
     }
 
     /// A queue of its own, whose window stays at one, for reads that no guest waits for. They then
     /// neither crowd out a takeover's reads, nor keep a permit from a write.
     pub fn background_reads(&self) -> Self {
-        Self(self.0.background_reads.get_or_init(Rc::default).clone())
+        Self(self.0.background_reads.get_or_init(|| Self::new(1).0).clone())
     }
 
     /// The window for guests' reads.
@@ -211,28 +243,21 @@ impl ArrayShare {
         Permit { slot: Some(slot), state: state.clone(), turn: turn.clone(), weight }
     }
 
-    /// Adjusts the window from the latency of a write that the array charged as one operation. Call
-    /// it while the write's permit is still held. It had been for `gathering` when the write was sent.
-    pub fn wrote_in(&self, latency: Duration, gathering: Duration) {
+    /// Adjusts the window from the latency of a write. Call it while the write's permit is still held.
+    /// It had been for `gathering` when the write was sent.
+    pub fn wrote_in(&self, now: Time, latency: Duration, gathering: Duration) {
         let state = &self.0;
-        state.best_latency.set(Some(state.best_latency.get().map_or(latency, |b| b.min(latency))));
-        let unqueued = state.unqueued_latency().unwrap_or(latency);
-        let seconds = latency.as_secs_f64().max(1e-9);
-        let speed = (unqueued.as_secs_f64() / seconds).min(JITTER);
         state.write_latency.add(latency);
         // Slow volumes may do most of the work, but one quick write shows that they are not the array.
         state.work_time.0.update(|usual| usual.min((latency + gathering) * OVERDUE_MULTIPLE));
 
-        let window = state.window();
         // A request that is still gathering its data has a permit, but no place in the array's queue.
+        let seconds = latency.as_secs_f64().max(1e-9);
         let permits_each = (1.0 + gathering.as_secs_f64() / seconds).min(MOST_PERMITS_EACH);
         let queued = permits_each * (1.0 + 7.0 * state.need.get().fraction()) / state.shards as f64;
-        let step = (window * speed + queued - window) / window / 2.0;
-        // A window that is not being used has not been tested, and must not grow.
-        if step < 0.0 || !state.waiting.borrow().is_empty() {
-            state.extra_window.set((state.extra_window.get() + step).clamp(0.0, MAX_WINDOW - 1.0));
-            state.grant();
-        }
+        let demand = Demand { queued, least_window: 1.0, is_waiting: state.is_waited_for() };
+        state.controller.borrow_mut().took(now, latency, demand);
+        state.grant();
     }
 
     /// Records the latency of a guest's read. If those queue, destage leaves the array's reads to
@@ -256,7 +281,7 @@ impl ArrayShare {
 
     /// Whether writes queue, at the array or for permits.
     pub fn is_busy(&self) -> bool {
-        self.is_congested() || !self.0.waiting.borrow().is_empty()
+        self.is_congested() || self.0.is_waited_for()
     }
 
     /// Sets how badly this host needs the array: the fuller it is, the more requests it keeps
@@ -266,7 +291,7 @@ impl ArrayShare {
     }
 
     pub fn window(&self) -> u32 {
-        self.0.window() as u32
+        self.0.window()
     }
 }
 
@@ -282,15 +307,15 @@ mod tests {
         share.set_need(Fullness::FULL);
         share.0.in_flight.set(u32::MAX);
         share.0.waiting.borrow_mut().insert((0, 0), oneshot::channel().0);
-        share.wrote_in(Duration::from_millis(4), gathering);
-        (0..5000).for_each(|_| share.wrote_in(Duration::from_millis(20), gathering));
+        share.wrote_in(Time(0), Duration::from_millis(4), gathering);
+        (0..5000).for_each(|_| share.wrote_in(Time(0), Duration::from_millis(20), gathering));
         share.window()
     }
 
     #[test]
     fn work_that_takes_twice_the_usual_time_costs_two_permits_on_a_congested_array_too() {
         let (share, turn, ms) = (ArrayShare::new(1), Turn::default(), Duration::from_millis);
-        share.wrote_in(ms(4), Duration::ZERO);
+        share.wrote_in(Time(0), ms(4), Duration::ZERO);
         share.0.work_time.0.set(ms(100));
         share.permit(&turn, 1).now_or_never().unwrap().finish(ms(200));
         assert_eq!(turn.0.place.get(), 2 * Turn::cost(1));

@@ -182,7 +182,7 @@ impl Owner {
         let asked = self.node.now();
         self.attempt(write).await?;
         if priority == Priority::BesideDestage {
-            self.node.share.wrote_in(self.node.now() - asked, Duration::ZERO);
+            self.node.share.wrote_in(self.node.now(), self.node.now() - asked, Duration::ZERO);
         }
         Ok(())
     }
