@@ -13,6 +13,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [tail.md](tail.md): tracing the slowest writes, comparing designs within one run, and why one thread missed 200 µs.
 - [measuring.md](measuring.md): a stand-in for a drive under the real io_uring code, and clusters that take turns on the same cores.
 - [reads.md](reads.md): a checksum for each block, finding a block without its header, and reads without a task.
+- [array-windows.md](array-windows.md): telling a queue at the array from an array that is slower, and sizing zeros by their time.
 - [cold-start.md](cold-start.md): what a miss fetches, and keeping cold disks' queue off the array.
 - [warm-restart.md](warm-restart.md): keeping the read cache across a clean restart, and what ends its token.
 - [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.

@@ -35,3 +35,7 @@ In the audit's round with that load on four shared cores, run once with the firs
 ## Cost
 
 A shard may keep four reads at an array that has just become congested, for 128 reads. With a saturated array, on ten seeds of the simulator, the first version took the median of a neighbour's slowest miss from 9.7 to 9.9 ms on one host, and from 7.5 to 7.4 ms on six.
+
+## Replaced
+
+That rule has given way to [a trial of the window](../array-windows.md), which also covers a host that delays every read. The test stays.

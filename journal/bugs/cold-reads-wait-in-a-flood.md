@@ -41,3 +41,8 @@ The shard with the lowest baseline took the others' reads for a queue and gave w
 
 This is not fixed. One baseline for the host would close every shard's window on the same noise, so a cure probably needs one window for the host.
 `still_open_cold_reads…` in `lab/sim/tests/known_issues.rs` shows a window that closes on a delay which its own reads do not cause.
+
+## Closed
+
+The window now [tests whether shrinking helps](../array-windows.md), so a delay that is no queue of its own holds it back for half a second or so. All of a host's shards hold that trial together, and so find the same baseline.
+The test is `cold_reads_do_not_go_one_at_a_time…` in `lab/sim/tests/misses.rs`. The flood has not been run again.

@@ -25,10 +25,11 @@ use crate::fullness::Fullness;
 use crate::task::Signal;
 
 const WRITES: Aim = Aim {
-    tolerance: 1.25,
+    tolerance: 1.15,
     scheduling: Duration::from_micros(500),
     gain: 0.5,
-    starts_with_batch: false,
+    trial_part: 0.75,
+    rounds_between_trials: 40.0,
 };
 /// The most permits that go to keeping one request queued, however slow this host's flash is.
 const MOST_PERMITS_EACH: f64 = 4.0;
@@ -41,7 +42,7 @@ const READS_RESERVED_FOR: Duration = Duration::from_secs(2);
 /// still limits the load on one that is slow for every volume.
 const OVERDUE_MULTIPLE: u32 = 4;
 const SHORTEST_OVERDUE: Duration = Duration::from_millis(50);
-const MOST_DOUBLINGS: u32 = 8;
+const LONGEST_EXTENSION: Duration = Duration::from_secs(10);
 
 pub struct ArrayShare(Rc<State>);
 
@@ -49,14 +50,18 @@ struct State {
     /// How many shards divide the host's share among them.
     shards: usize,
     controller: RefCell<Controller>,
+    /// When the array last answered.
+    time_of_day: Cell<Time>,
     in_flight: Cell<u32>,
     need: Cell<Fullness>,
     write_latency: Smoothed,
     read_latency: Smoothed,
     /// How long the work of one permit usually takes.
     work_time: Smoothed,
-    /// How many permits have been given up since any work last ended in time.
-    overdue_in_a_row: Cell<u32>,
+    /// Twice the time after which a permit was last given up, until some work is quick again. Otherwise
+    /// the window would limit nothing at an array that has fallen far behind.
+    extended_time: Cell<Duration>,
+    reads_were_cheaper_at: Cell<Option<Time>>,
     reads_reserved_until: Cell<Time>,
     /// Requests for permits, in the order of their virtual finishing times and then of their
     /// arrival.
@@ -117,34 +122,38 @@ pub struct Permit {
 }
 
 impl Permit {
-    /// How long its work may keep it. That doubles while all work is overdue, or the window would limit
-    /// nothing at an array that has fallen far behind.
+    /// How long its work may keep it.
     pub fn overdue_after(&self) -> Duration {
-        let usual = (self.state.work_time.0.get() * OVERDUE_MULTIPLE).max(SHORTEST_OVERDUE);
-        usual.max(SHORTEST_OVERDUE * (1 << self.state.overdue_in_a_row.get().min(MOST_DOUBLINGS)))
+        let usual = self.state.work_time.0.get() * OVERDUE_MULTIPLE;
+        usual.max(self.state.extended_time.get()).max(SHORTEST_OVERDUE)
     }
 
     /// Frees the slot, which was `held` so long, although the work goes on.
     pub fn give_up(&mut self, held: Duration) {
         self.pay_for(held);
         self.turn.0.overdue.update(|count| count + u32::from(self.slot.is_some()));
-        self.state.overdue_in_a_row.update(|count| count.saturating_add(1));
+        self.state.extended_time.set((2 * held).min(LONGEST_EXTENSION));
         self.slot = None;
+    }
+
+    /// Puts its disk as far back as so many more permits would.
+    pub fn charge(&self, permits: u64) {
+        self.turn.charge(permits as f64, self.weight);
     }
 
     /// Its work has ended, and `took` so long.
     pub fn finish(self, took: Duration) {
         self.pay_for(took);
         self.state.work_time.add(took.min(self.overdue_after()));
-        if self.slot.is_some() {
-            self.state.overdue_in_a_row.set(0);
-        }
+        self.state.extended_time.update(|time| time.min(2 * took));
     }
 
     fn pay_for(&self, held: Duration) {
         if let Some(unqueued) = self.state.unqueued_latency().filter(|_| self.slot.is_some()) {
             // One permit buys the usual time, however long the array's queue makes that.
             let usual = self.state.work_time.0.get();
+            // The baseline may be that of slow volumes.
+            let unqueued = unqueued.min(SHORTEST_OVERDUE / OVERDUE_MULTIPLE);
             let permits = held.saturating_sub(usual).div_duration_f64(usual.max(unqueued));
             self.turn.charge(permits, self.weight);
         }
@@ -206,12 +215,14 @@ impl ArrayShare {
         Self(Rc::new(State {
             shards,
             controller: Controller::new(aim).into(),
+            time_of_day: Cell::default(),
             in_flight: Cell::default(),
             need: Cell::default(),
             write_latency: Smoothed::default(),
             read_latency: Smoothed::default(),
             work_time: Smoothed::default(),
-            overdue_in_a_row: Cell::default(),
+            extended_time: Cell::default(),
+            reads_were_cheaper_at: Cell::default(),
             reads_reserved_until: Cell::default(),
             waiting: RefCell::default(),
             virtual_now: Cell::default(),
@@ -232,6 +243,17 @@ impl ArrayShare {
         self.0.misses.get_or_init(MissShare::default)
     }
 
+    /// Tells the windows when the answer came that they are about to hear of.
+    pub fn set_time_of_day(&self, time: Time) {
+        self.0.time_of_day.set(time);
+        self.misses().queue.0.time_of_day.set(time);
+    }
+
+    /// How many pieces of work that take `expected` fit in the usual time of a permit, and at least one.
+    pub fn fits_in_permit(&self, expected: Duration) -> u64 {
+        (self.0.work_time.0.get().div_duration_f64(expected) as u64).clamp(1, 1000)
+    }
+
     pub async fn permit(&self, turn: &Turn, weight: u64) -> Permit {
         let (state, place) = (&self.0, &turn.0.place);
         place.set(place.get().max(state.virtual_now.get()) + Turn::cost(weight));
@@ -245,18 +267,25 @@ impl ArrayShare {
 
     /// Adjusts the window from the latency of a write. Call it while the write's permit is still held.
     /// It had been for `gathering` when the write was sent.
-    pub fn wrote_in(&self, now: Time, latency: Duration, gathering: Duration) {
+    pub fn wrote_in(&self, latency: Duration, gathering: Duration) {
         let state = &self.0;
-        state.write_latency.add(latency);
+        if !state.controller.borrow().is_on_trial() {
+            state.write_latency.add(latency);
+        }
         // Slow volumes may do most of the work, but one quick write shows that they are not the array.
-        state.work_time.0.update(|usual| usual.min((latency + gathering) * OVERDUE_MULTIPLE));
+        let most = (latency + gathering) * OVERDUE_MULTIPLE;
+        for queue in [state, &self.background_reads().0] {
+            queue.work_time.0.update(|usual| usual.min(most));
+            queue.extended_time.update(|time| time.min(most));
+        }
 
         // A request that is still gathering its data has a permit, but no place in the array's queue.
         let seconds = latency.as_secs_f64().max(1e-9);
         let permits_each = (1.0 + gathering.as_secs_f64() / seconds).min(MOST_PERMITS_EACH);
         let queued = permits_each * (1.0 + 7.0 * state.need.get().fraction()) / state.shards as f64;
-        let demand = Demand { queued, least_window: 1.0, is_waiting: state.is_waited_for() };
-        state.controller.borrow_mut().took(now, latency, demand);
+        let demand =
+            Demand { queued, least_window: 1.0, gathering, is_waiting: state.is_waited_for() };
+        state.controller.borrow_mut().took(state.time_of_day.get(), latency, demand);
         state.grant();
     }
 
@@ -272,7 +301,15 @@ impl ArrayShare {
     /// Whether writes queue at the array and reads do not. Destage then reads the gap between two
     /// dirty ranges, so that it can write both in one request.
     pub fn reads_are_cheaper(&self, now: Time) -> bool {
-        self.is_congested() && now >= self.0.reads_reserved_until.get()
+        let are_cheaper = self.is_congested() && now >= self.0.reads_reserved_until.get();
+        self.0.reads_were_cheaper_at.update(|at| are_cheaper.then_some(now).or(at));
+        are_cheaper
+    }
+
+    /// The same for a forecast, which must not jump whenever the array's queue is empty for a moment.
+    pub fn reads_were_lately_cheaper(&self, now: Time) -> bool {
+        self.reads_are_cheaper(now)
+            || self.0.reads_were_cheaper_at.get().is_some_and(|at| now - at < READS_RESERVED_FOR)
     }
 
     fn is_congested(&self) -> bool {
@@ -307,15 +344,16 @@ mod tests {
         share.set_need(Fullness::FULL);
         share.0.in_flight.set(u32::MAX);
         share.0.waiting.borrow_mut().insert((0, 0), oneshot::channel().0);
-        share.wrote_in(Time(0), Duration::from_millis(4), gathering);
-        (0..5000).for_each(|_| share.wrote_in(Time(0), Duration::from_millis(20), gathering));
+        share.wrote_in(Duration::from_millis(4), gathering);
+        share.set_time_of_day(Time(0) + Duration::from_millis(400));
+        (0..5000).for_each(|_| share.wrote_in(Duration::from_millis(20), gathering));
         share.window()
     }
 
     #[test]
     fn work_that_takes_twice_the_usual_time_costs_two_permits_on_a_congested_array_too() {
         let (share, turn, ms) = (ArrayShare::new(1), Turn::default(), Duration::from_millis);
-        share.wrote_in(Time(0), ms(4), Duration::ZERO);
+        share.wrote_in(ms(4), Duration::ZERO);
         share.0.work_time.0.set(ms(100));
         share.permit(&turn, 1).now_or_never().unwrap().finish(ms(200));
         assert_eq!(turn.0.place.get(), 2 * Turn::cost(1));
@@ -324,6 +362,6 @@ mod tests {
     #[test]
     fn a_host_whose_flash_is_busy_keeps_as_many_writes_at_the_array_within_a_limit() {
         let windows = [0, 40, 5000].map(|ms| settled_window(Duration::from_millis(ms)));
-        assert_eq!(windows, [11, 34, 45]);
+        assert_eq!(windows, [10, 32, 42]);
     }
 }

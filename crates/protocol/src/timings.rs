@@ -210,6 +210,7 @@ impl WriteTimings {
 #[derive(Default)]
 pub struct ArrayTimings {
     answers: Meter,
+    last_took: Duration,
     in_flight: u32,
     /// The last answer, or else when the first command that is still in flight was sent.
     silent_since: Time,
@@ -227,7 +228,12 @@ impl ArrayTimings {
 
     pub fn answered(&mut self, now: Time, sent: Time) {
         (self.silent_since, self.gave_up) = (now, false);
+        self.last_took = now - sent;
         self.answers.record(now, now - sent);
+    }
+
+    pub fn last_answer_took(&self) -> Duration {
+        self.last_took
     }
 
     /// The silence goes on through the pause before the next login.

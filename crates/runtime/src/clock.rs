@@ -20,6 +20,12 @@ pub fn now() -> Time {
     Time(tv_sec as u64 * NANOS_PER_SECOND + tv_nsec as u64)
 }
 
+/// The time since 1970, on which hosts agree as far as their clocks are synchronised.
+pub fn time_of_day() -> Time {
+    let Timespec { tv_sec, tv_nsec } = clock_gettime(ClockId::Realtime);
+    Time(tv_sec as u64 * NANOS_PER_SECOND + tv_nsec as u64)
+}
+
 /// How long this thread has been on a core.
 pub fn thread_time() -> Duration {
     let Timespec { tv_sec, tv_nsec } = clock_gettime(ClockId::ThreadCPUTime);

@@ -314,6 +314,9 @@ impl EventLoop {
 
     /// `now` must have been read after the event arrived: the process may have been paused before.
     fn tell(&mut self, now: Time, event: Event) {
+        if let Event::ArrayDone { .. } = event {
+            self.host.set_time_of_day(clock::time_of_day());
+        }
         self.host.handle(now, event);
         self.work_left = true;
     }

@@ -131,34 +131,6 @@ fn still_open_a_snapshot_of_a_later_era_costs_a_guest_its_disk() -> Verdict {
     world.read_back(OWNER, DISK)
 }
 
-mod slow_links {
-    use tandem_log::{DiskId, SECTOR_BYTES};
-    use tandem_sim::{Ask, Layout, Node, Verdict, World, ms, secs};
-
-    const MIB: u64 = (1 << 20) / SECTOR_BYTES;
-    const OWNER: Node = Node(0);
-
-    /// The simulated array is not behind the link, so the story gives it the link's delay by hand.
-    #[test]
-    fn still_open_cold_reads_go_one_at_a_time_after_a_delay_that_is_no_queue_of_theirs() -> Verdict
-    {
-        let (mut layout, disk) = (Layout::plain(2), DiskId(1));
-        (layout.speeds.array, layout.speeds.array_ops_per_second) = (ms(8), 100_000);
-        layout.disks[0].spec.size_bytes = 64 << 20;
-        let mut world = World::new(layout, 1);
-        world.attach(OWNER, disk)?;
-        (0..16).try_for_each(|at| world.read(OWNER, disk, at * MIB..(at + 1) * MIB))?;
-        world.speeds_mut().array = ms(16);
-        let guest = world.connect(OWNER, disk).expect("the disk is attached");
-        let reads = (32..64).map(|at| world.ask(guest, Ask::Read(at * MIB..(at + 1) * MIB)));
-        let reads: Vec<_> = reads.collect();
-        // Four at a time, their 256 slices would take a second.
-        world.run_for(secs(3))?;
-        assert!(reads.iter().any(|read| world.answer(*read).is_none()));
-        Ok(())
-    }
-}
-
 /// The write went through for want of a mirror. Newer writes show that the log would take it.
 #[test]
 fn still_open_a_write_through_waits_for_the_array_although_a_mirror_is_back() -> Verdict {

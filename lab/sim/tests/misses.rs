@@ -17,11 +17,15 @@ const BARE_ARRAY_P99: Duration = Duration::from_micros(4850);
 
 /// Every disk is attached to the first host.
 fn attached(disks: u64, array_ops_per_second: u64) -> Verdict<World> {
+    attached_with_seed(disks, array_ops_per_second, 1)
+}
+
+fn attached_with_seed(disks: u64, array_ops_per_second: u64, seed: u64) -> Verdict<World> {
     let mut layout = Layout::plain(2);
     layout.disks = (1..=disks).map(|number| DiskLayout::new(number, DISK_SECTORS * 512)).collect();
     layout.speeds.array_ops_per_second = array_ops_per_second;
     layout.hosts[OWNER.0].shards = 3;
-    let mut world = World::new(layout, 1);
+    let mut world = World::new(layout, seed);
     world.disks().into_iter().try_for_each(|disk| world.attach(OWNER, disk))?;
     world.run_for(secs(1))?;
     Ok(world)
@@ -105,12 +109,15 @@ fn a_write_that_comes_while_its_range_is_fetched_ahead_is_not_hidden() -> Verdic
 
 #[test]
 fn cold_disks_use_all_of_the_array_and_a_neighbours_miss_takes_under_twice_as_long() -> Verdict {
-    let mut world = attached(11, 1250)?;
-    let alone = slowest_of_a_hundred_misses(&mut world, 0)?.min(BARE_ARRAY_P99);
-    start_cold_disks(&mut world)?;
-    let beside_them = slowest_of_a_hundred_misses(&mut world, 512)?;
-    assert!(beside_them < 2 * alone, "{beside_them:?} against {alone:?}");
-    assert!(array_reads_in_a_second(&mut world)? > 1100);
+    let mut seen = Vec::new();
+    for seed in 1..=10 {
+        let mut world = attached_with_seed(11, 1250, seed)?;
+        let alone = slowest_of_a_hundred_misses(&mut world, 0)?.min(BARE_ARRAY_P99);
+        start_cold_disks(&mut world)?;
+        let beside_them = slowest_of_a_hundred_misses(&mut world, 512)?;
+        seen.push((beside_them.div_duration_f64(alone), array_reads_in_a_second(&mut world)?));
+    }
+    assert!(seen.iter().all(|(slowdown, reads)| *slowdown < 2.0 && *reads > 1100), "{seen:.2?}");
     Ok(())
 }
 
@@ -137,6 +144,20 @@ fn a_host_whose_cores_are_busy_does_not_take_its_own_delays_for_a_queue_at_the_a
     let reads = (0..8).map(|_| reads_in_a_busy_second()).collect::<Verdict<Vec<_>>>()?;
     // One at a time, with rests between them, there are about a hundred.
     assert!(reads.iter().all(|it| *it > 200), "{reads:?}");
+    Ok(())
+}
+
+#[test]
+fn cold_reads_do_not_go_one_at_a_time_after_a_delay_that_is_no_queue_of_theirs() -> Verdict {
+    const MIB: u64 = 2048;
+    let mut world = attached(1, 100_000)?;
+    world.speeds_mut().array = ms(8);
+    (0..16).try_for_each(|at| world.read(OWNER, DISK, at * MIB..(at + 1) * MIB))?;
+    world.speeds_mut().array = ms(16);
+    let began = world.now();
+    cost_of(&mut world, (32..64).map(|at| at * MIB), MIB)?;
+    // One at a time, with rests between them, their 256 slices take 6 s.
+    assert!(world.now() - began < secs(2), "{:?}", world.now() - began);
     Ok(())
 }
 

@@ -27,6 +27,9 @@ use crate::wire::RequestClass;
 /// Operations in the target from each class. The rest wait here, where urgent ones can pass them.
 const CLASS_DEPTH: usize = 32;
 const MAX_WRITE_SAME_BYTES: u64 = 16 << 20;
+/// tgt carries out a WRITE SAME one sector at a time, and the session's other commands must wait for it.
+/// Longer runs of zeros go to it as plain writes.
+const MAX_LONE_WRITE_SAME_BYTES: u64 = 16 << 10;
 /// How much is read back at each end of a range that has been unmapped.
 const UNMAP_CHECK_BYTES: u64 = 64 << 10;
 /// No journal's ring is shorter.
@@ -365,7 +368,8 @@ impl Tenure {
 
     async fn zero(&self, offset: u64, len: u64) -> Result<(), Fault> {
         for (at, step) in pieces(len, self.limits.write_same_bytes) {
-            if self.has_write_same.get() {
+            let is_too_slow = self.is_fenced_by_reset && step > MAX_LONE_WRITE_SAME_BYTES;
+            if self.has_write_same.get() && !is_too_slow {
                 match self.run(&Command::write_zeros(offset + at, step, false)).await {
                     Ok(_) => continue,
                     Err(Fault::Unsupported(_)) => self.has_write_same.set(false),

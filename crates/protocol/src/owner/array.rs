@@ -8,6 +8,7 @@ mod backoff;
 mod deadline;
 mod errors;
 mod vouching;
+mod zeros;
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -23,6 +24,8 @@ use self::deadline::Deadline;
 use self::errors::RecentErrors;
 pub(super) use self::vouching::Streak;
 use self::vouching::{Company, Vouching};
+pub(super) use self::zeros::ZERO_BYTES_PER_PERMIT;
+use self::zeros::ZeroSize;
 use super::misses::Misses;
 use super::{Owner, Phase};
 use crate::rules::{Rule, holds};
@@ -93,6 +96,7 @@ pub struct Connection {
     errors: RefCell<RecentErrors>,
     pub(super) timings: RefCell<ArrayTimings>,
     pub(super) misses: Misses,
+    pub(super) zero_size: ZeroSize,
     vouching: Vouching,
     /// The array has failed writes since the last complete pass of destage.
     pub(super) has_failed_writes: Cell<bool>,
@@ -117,6 +121,7 @@ impl Connection {
             errors,
             timings,
             misses,
+            zero_size: ZeroSize::default(),
             vouching: Vouching::default(),
             has_failed_writes: Cell::default(),
         }
@@ -463,7 +468,14 @@ impl Owner {
         self.figures.borrow_mut().array_writes += charged.min(1);
         self.figures.borrow_mut().array_write_ops += charged;
 
-        let bytes = self.send_with_deadline(token, request.clone()).await?;
+        let sent = self.node.now();
+        let result = self.send_with_deadline(token, request.clone()).await;
+        if let ArrayOp::Zero { len, .. } | ArrayOp::Grow { len, .. } = request {
+            self.array
+                .zero_size
+                .note(if result.is_ok() { *len } else { 0 }, self.node.now() - sent);
+        }
+        let bytes = result?;
         match bytes.len() as u64 == expected_bytes {
             true => Ok(bytes),
             false => Err(ArrayError::Broken(format!("its answer has {} bytes", bytes.len()))),

@@ -96,7 +96,7 @@ impl Owner {
     async fn take_census(self: Rc<Self>) {
         let (dirty_bytes, node) = (self.dirty_data_bytes().max(1), &self.node);
         let bridges =
-            node.tuning.get().bridge_from_array && node.share.reads_are_cheaper(node.now());
+            node.tuning.get().bridge_from_array && node.share.reads_were_lately_cheaper(node.now());
         let (mut census, mut steps) = (Census::new(dirty_bytes, OPERATION_SECTORS, bridges), 0u32);
         let count = loop {
             if let Some(count) = census.step(&self.loaded_index()) {

@@ -254,7 +254,7 @@ impl Owner {
         };
         // A failure can be quick, and says nothing of the array's queue. Nor does a wait behind the stamp's read.
         if result.is_ok() && !is_beside_stamp {
-            let rest = share.took(node.now(), node.now() - sent, node.shard.is_link_flooded());
+            let rest = share.took(node.now() - sent, node.shard.is_link_flooded());
             if let Some(permit) = permit.filter(|_| !rest.is_zero()) {
                 let clock = node.clock.clone();
                 node.spawn(Urgency::Guest, async move {

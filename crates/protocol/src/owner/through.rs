@@ -59,7 +59,7 @@ impl Owner {
         self.progress.until(|| self.writes.borrow().admission.is_next_to_finish(&whole)).await;
         self.node.counters.borrow_mut().write_throughs += 1;
         let limit = match (payload.has_data(), priority) {
-            (false, _) => MAX_RANGE_SECTORS,
+            (false, _) => self.array.zero_size.sectors(),
             (true, Priority::AheadOfDestage) => MAX_ARRAY_BYTES / SECTOR_BYTES,
             (true, Priority::BesideDestage) => OPERATION_SECTORS,
         };
@@ -182,7 +182,7 @@ impl Owner {
         let asked = self.node.now();
         self.attempt(write).await?;
         if priority == Priority::BesideDestage {
-            self.node.share.wrote_in(self.node.now(), self.node.now() - asked, Duration::ZERO);
+            self.node.share.wrote_in(self.node.now() - asked, Duration::ZERO);
         }
         Ok(())
     }

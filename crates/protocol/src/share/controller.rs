@@ -4,35 +4,32 @@
 //! and shrinks when they take longer. But a longer time need not be a queue. The array may have become
 //! slower, this host's cores may be busy, or the baseline may have come from a faster volume.
 //!
-//! So a window that latency has held back for a while is put to a *trial*. It is made small enough to empty
-//! the queue, if there is one. If latency then falls, the queue was real. If it stays where it was,
-//! shrinking does not help, and that latency becomes the baseline.
+//! So twice a second the window is put to a *trial*: for a few round trips it is small enough to leave the
+//! array without a queue. The delay that shrinking does not remove is the baseline.
 //!
-//! One host among hundreds cannot empty the array's queue by itself. But all hosts see the same queue, and
-//! a trial lasts longer than any of them keeps a queue without starting a trial of its own. So their trials
-//! come to overlap, and none takes the others' queue for the baseline. See journal/array-windows.md.
+//! One host among hundreds cannot empty the array's queue by itself, so all hold their trials at the same
+//! time of day. Hosts whose clocks disagree keep a longer queue at the array, and that is all that it
+//! costs. See journal/array-windows.md.
 
 use std::time::Duration;
 
 use crate::Time;
 
 const MAX_WINDOW: f64 = 256.0;
-/// How many round trips latency may hold a window back before its trial.
-const ROUNDS_BEFORE_TRIAL: f64 = 20.0;
-/// How many round trips a trial waits for latency to fall.
-const ROUNDS_OF_TRIAL: f64 = 36.0;
-/// A trial keeps this part of the window that would just leave the array without a queue.
-const TRIAL_PART: f64 = 0.75;
-/// Latency has changed only if it has moved by this part of itself, and by its standard deviation.
-const LEAST_CHANGE: f64 = 0.05;
-/// After a trial, the window grows by at least this part of itself in each round trip.
-const REOPENING_STEP: f64 = 0.25;
-/// The baseline falls to that of any batch of this many requests.
-const BATCH: u32 = 32;
-/// No trial starts or fails on fewer requests than this.
-const FEWEST_SAMPLES: u32 = 8;
-
-const _: () = assert!(ROUNDS_OF_TRIAL > 1.5 * ROUNDS_BEFORE_TRIAL, "hosts' trials must overlap");
+/// Trials start at multiples of this, or of a power of two times this if round trips are long.
+const TRIAL_PERIOD: Duration = Duration::from_millis(500);
+/// By how much hosts' clocks may differ without any effect.
+const CLOCK_SKEW: Duration = Duration::from_millis(2);
+/// A window that opens quickly grows by this part of itself in each round trip.
+const OPENING_STEP: f64 = 0.25;
+/// It grows back from a trial by this much.
+const REGROWTH_STEP: f64 = 0.5;
+/// A trial's request replaces the baseline if it is off by this many deviations, and by this part of the
+/// baseline. Others only nudge it.
+const DEVIATIONS_OF_A_CHANGE: f64 = 3.0;
+const LEAST_CHANGE: f64 = 0.02;
+/// The standard deviation of a normal distribution, over the mean difference between two of its samples.
+const DEVIATION_PER_DIFFERENCE: f64 = 0.89;
 
 /// How much of a queue one kind of request puts up with.
 pub struct Aim {
@@ -41,8 +38,10 @@ pub struct Aim {
     pub scheduling: Duration,
     /// The part of its error that the window makes up in one round trip.
     pub gain: f64,
-    /// Whether the window stays at one until a whole batch has given the first baseline.
-    pub starts_with_batch: bool,
+    /// A trial keeps this part of the window that would just leave the array without a queue.
+    pub trial_part: f64,
+    /// The fewest round trips from one trial to the next. Each trial costs the work of about one.
+    pub rounds_between_trials: f64,
 }
 
 /// What the window's user wants at the moment.
@@ -51,94 +50,91 @@ pub struct Demand {
     /// How many requests to keep queued at the array. Its throughput divides in proportion to these.
     pub queued: f64,
     pub least_window: f64,
+    /// How long the request had its place in the window before it was sent.
+    pub gathering: Duration,
     /// Requests wait for the window. One that is not being used has not been tested, and must not grow.
     pub is_waiting: bool,
 }
 
-/// Some latencies, in seconds.
-#[derive(Clone, Copy, Default)]
-struct Samples {
-    count: u32,
-    sum: f64,
-    last: Option<f64>,
-    /// Of the difference between each and the one before.
-    squares: f64,
-}
-
-impl Samples {
-    fn add(&mut self, seconds: f64) {
-        self.count += 1;
-        self.sum += seconds;
-        self.squares += self.last.replace(seconds).map_or(0.0, |last| (seconds - last).powi(2));
-    }
-
-    fn mean(&self) -> f64 {
-        self.sum / f64::from(self.count)
-    }
-
-    /// Their standard deviation, without that of a queue which comes and goes slowly.
-    fn deviation(&self) -> f64 {
-        (self.squares / f64::from(2 * self.count)).sqrt()
-    }
-
-    /// How far from their mean a latency must be to differ from them.
-    fn margin(&self) -> f64 {
-        self.deviation().max(self.mean() * LEAST_CHANGE)
-    }
-
-    /// Whether there are enough of them, and `elapsed` is so many of their round trips.
-    fn span(&self, elapsed: Duration, rounds: f64) -> bool {
-        self.count >= FEWEST_SAMPLES && elapsed.as_secs_f64() >= rounds * self.mean()
-    }
-
-    fn baseline(&self) -> Baseline {
-        Baseline { seconds: self.mean() + self.deviation(), deviation: self.deviation() }
-    }
-}
-
-/// How long a request takes while the array has no queue.
+/// What is known of the array's latency, in seconds.
 #[derive(Clone, Copy)]
-struct Baseline {
-    /// The mean plus the deviation, so that an array which is uneven by nature does not seem to queue.
-    seconds: f64,
+struct Latency {
+    last: f64,
+    /// The mean of about one round trip.
+    recent: f64,
+    /// The mean while the array has no queue.
+    unqueued: f64,
+    /// Taken between one request and the next, so that it leaves out a queue that comes and goes.
     deviation: f64,
 }
 
-enum Phase {
-    /// There is no sign of a queue.
-    Free,
-    /// Latency went beyond what is tolerated at `since`.
-    Held { since: Time, seen: Samples },
-    /// The window was shrunk at `since`, and may not grow.
-    Trial { since: Time, before: Samples, old_baseline: f64, seen: Samples, lowest: f64 },
+impl Latency {
+    fn add(&mut self, seconds: f64, window: f64) {
+        let difference = (seconds - std::mem::replace(&mut self.last, seconds)).abs();
+        self.deviation +=
+            (DEVIATION_PER_DIFFERENCE * difference.min(self.unqueued) - self.deviation) / 32.0;
+        self.recent += (seconds - self.recent) / window.max(4.0);
+        // Quicker requests need no trial.
+        self.unqueued = self.unqueued.min(self.recent + 1.5 * self.deviation);
+    }
+
+    /// The last request was sent in a trial. Returns whether it shows that the array has become slower.
+    fn found_no_queue(&mut self) -> bool {
+        let error = self.last - self.unqueued;
+        let margin = (DEVIATIONS_OF_A_CHANGE * self.deviation).max(LEAST_CHANGE * self.unqueued);
+        self.unqueued += if error.abs() > margin { error } else { error / 8.0 };
+        error > margin
+    }
+
+    /// It allows for the deviation, so that an array which is uneven by nature does not seem to queue.
+    fn baseline(&self) -> f64 {
+        self.unqueued + self.deviation / 3.0
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Trial {
+    began: Time,
+    /// The requests that are sent from here until its `end` find no queue.
+    drained: Time,
+    end: Time,
+    /// Limits the window, until it has grown back after the trial.
+    limit: Option<f64>,
+}
+
+impl Trial {
+    /// When the last one was due.
+    fn due(now: Time, round: Duration, aim: &Aim) -> Time {
+        let periods = round.div_duration_f64(TRIAL_PERIOD) * aim.rounds_between_trials;
+        let period = TRIAL_PERIOD.as_nanos() as u64 * (periods.ceil() as u64).next_power_of_two();
+        Time(now.0 - now.0 % period)
+    }
 }
 
 pub struct Controller {
     aim: &'static Aim,
     window: f64,
-    /// The window grows quickly up to here, unless a queue shows first.
-    reopen_to: f64,
-    baseline: Option<Baseline>,
-    /// The last trial found the baseline as it was.
-    is_confirmed: bool,
-    batch: Samples,
-    /// The mean latency of about the last round trip.
-    recent: Option<f64>,
-    phase: Phase,
+    /// No trial has begun in a queue since the baseline was last raised, so the window may be far too small.
+    is_opening: bool,
+    latency: Option<Latency>,
+    trial: Option<Trial>,
 }
 
 impl Controller {
     pub fn new(aim: &'static Aim) -> Self {
-        let (baseline, is_confirmed, batch, recent) = Default::default();
-        Self { aim, window: 1.0, reopen_to: MAX_WINDOW, baseline, is_confirmed, batch, recent, phase: Phase::Free }
+        Self { aim, window: 1.0, is_opening: true, latency: None, trial: None }
     }
 
     pub fn window(&self) -> f64 {
-        self.window
+        self.trial.and_then(|it| it.limit).map_or(self.window, |limit| self.window.min(limit))
+    }
+
+    pub fn is_on_trial(&self) -> bool {
+        self.trial.is_some_and(|it| it.limit.is_some())
     }
 
     pub fn baseline(&self) -> Option<Duration> {
-        self.baseline.map(|it| Duration::from_secs_f64(it.seconds))
+        self.latency.map(|it| Duration::from_secs_f64(it.baseline()))
     }
 
     /// The longest that a request takes without having queued.
@@ -146,91 +142,57 @@ impl Controller {
         self.baseline().map(|it| it.mul_f64(self.aim.tolerance) + self.aim.scheduling)
     }
 
-    /// Adjusts the window to a request that has just succeeded.
-    pub fn took(&mut self, now: Time, latency: Duration, demand: Demand) {
-        let seconds = latency.as_secs_f64().max(1e-9);
-        let recent = self.recent.map_or(seconds, |it| it + (seconds - it) / self.window.max(4.0));
-        self.recent = Some(recent);
-        self.lower_baseline(seconds, recent);
-        let Some(tolerated) = self.tolerated().map(|it| it.as_secs_f64()) else { return };
-        if recent > tolerated && matches!(self.phase, Phase::Free) {
-            self.phase = Phase::Held { since: now, seen: Samples::default() };
-            self.reopen_to = 0.0;
+    /// Adjusts the window to a request that has just succeeded. `now` is the time of day, which may jump.
+    pub fn took(&mut self, now: Time, took: Duration, demand: Demand) {
+        let seconds = took.as_secs_f64().max(1e-9);
+        let sent = Time(now.0.saturating_sub(took.as_nanos() as u64));
+        let first = Latency { last: seconds, recent: seconds, unqueued: seconds, deviation: 0.0 };
+        let mut latency = self.latency.unwrap_or(first);
+        latency.add(seconds, self.window());
+        let mut trial = self.current_trial(now, &latency, demand);
+        if trial.drained <= sent && sent + CLOCK_SKEW < trial.end {
+            self.is_opening |= latency.found_no_queue();
+            // That is long enough for every host to send a request.
+            let enough = Duration::from_secs_f64(2.0 * latency.unqueued) + CLOCK_SKEW;
+            trial.end = trial.end.min(trial.drained + enough);
         }
+        if now > trial.end {
+            trial.limit = trial.limit.map(|it| it + REGROWTH_STEP).filter(|it| *it < self.window);
+        }
+        if trial.limit.is_none() && sent > trial.end {
+            self.follow(&latency, demand);
+        }
+        (self.latency, self.trial) = (Some(latency), Some(trial));
+    }
 
-        let speed = (tolerated / seconds).min(2.0);
+    /// The last trial, or a new one if that is due.
+    fn current_trial(&mut self, now: Time, latency: &Latency, demand: Demand) -> Trial {
+        let round = Duration::from_secs_f64(latency.recent);
+        let began = Trial::due(now, round, self.aim);
+        match self.trial {
+            Some(last) if began <= last.end && last.began <= now => return last,
+            Some(_) => self.is_opening &= Some(round) < self.tolerated(),
+            None => {}
+        }
+        let gathering = demand.gathering.as_secs_f64();
+        let unqueued_part = (gathering + latency.unqueued) / (gathering + latency.recent);
+        let part = self.aim.trial_part * unqueued_part.min(1.0);
+        let limit = (self.window * part).max(demand.least_window);
+        let drained = began + CLOCK_SKEW + round;
+        Trial { began, drained, end: drained + 2 * round + CLOCK_SKEW, limit: Some(limit) }
+    }
+
+    fn follow(&mut self, latency: &Latency, demand: Demand) {
+        let tolerated = latency.baseline() * self.aim.tolerance + self.aim.scheduling.as_secs_f64();
+        let speed = (tolerated / latency.last).min(2.0);
         let mut step = (speed - 1.0 + demand.queued / self.window) * self.aim.gain;
-        if self.window < self.reopen_to && matches!(self.phase, Phase::Free) {
-            step = step.max(REOPENING_STEP);
+        if self.is_opening && latency.recent.max(latency.last) < tolerated {
+            step = step.max(OPENING_STEP);
         }
-        let is_tested = demand.is_waiting || self.window < 1.0;
-        if matches!(self.phase, Phase::Trial { .. }) {
-            step = (tolerated / recent - 1.0).min(0.0);
-        } else if !is_tested {
-            step = if recent > tolerated { step.min(0.0) } else { 0.0 };
-        }
-        if !matches!(self.phase, Phase::Trial { since, .. } if now - since < latency) {
+        if step < 0.0 || demand.is_waiting || self.window < 1.0 {
             self.window += step * self.window.min(1.0);
-            self.advance(now, seconds, recent, demand.is_waiting);
         }
         self.window = self.window.clamp(demand.least_window, MAX_WINDOW);
-    }
-
-    /// Quicker requests need no trial: they show that the baseline had a queue in it, or is out of date.
-    fn lower_baseline(&mut self, seconds: f64, recent: f64) {
-        match &mut self.baseline {
-            Some(it) => it.seconds = it.seconds.min(recent + 2.0 * it.deviation),
-            None if self.aim.starts_with_batch => {}
-            None => self.baseline = Some(Baseline { seconds, deviation: 0.0 }),
-        }
-        self.batch.add(seconds);
-        if self.batch.count == BATCH {
-            let found = std::mem::take(&mut self.batch).baseline();
-            self.baseline = self.baseline.filter(|it| it.seconds < found.seconds).or(Some(found));
-        }
-    }
-
-    /// Starts and ends trials.
-    fn advance(&mut self, now: Time, seconds: f64, recent: f64, is_waiting: bool) {
-        let Some(Baseline { seconds: baseline, .. }) = self.baseline else { return };
-        match &mut self.phase {
-            Phase::Free => {}
-            Phase::Held { since, seen } => {
-                seen.add(seconds);
-                let (rounds, part) = match self.is_confirmed {
-                    true => (ROUNDS_BEFORE_TRIAL, TRIAL_PART),
-                    false => (2.0, 0.0),
-                };
-                if !seen.span(now - *since, rounds) {
-                    return;
-                }
-                self.phase = if is_waiting && seen.mean() > baseline {
-                    self.reopen_to = self.window;
-                    self.window *= part * baseline / seen.mean();
-                    let (before, seen) = (*seen, Samples::default());
-                    Phase::Trial { since: now, before, old_baseline: baseline, seen, lowest: recent }
-                } else {
-                    Phase::Free
-                };
-            }
-            Phase::Trial { since, before, old_baseline, seen, lowest } => {
-                seen.add(seconds);
-                *lowest = lowest.min(recent);
-                if self.is_confirmed && recent < (baseline * 1.02).min(before.mean() - before.margin()) {
-                    self.phase = Phase::Free;
-                } else if seen.span(now - *since, ROUNDS_OF_TRIAL) {
-                    let mut found = seen.baseline();
-                    found.seconds = found.seconds.min(*lowest + 2.0 * found.deviation);
-                    self.is_confirmed = (found.seconds - *old_baseline).abs() < seen.margin();
-                    if found.seconds > *old_baseline && (!self.is_confirmed || seen.mean() > baseline) {
-                        self.baseline = Some(found);
-                        if !self.is_confirmed { self.reopen_to = MAX_WINDOW; }
-                        self.is_confirmed = false;
-                    }
-                    self.phase = Phase::Free;
-                }
-            }
-        }
     }
 }
 

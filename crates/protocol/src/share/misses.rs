@@ -21,7 +21,8 @@ pub(super) const READS: Aim = Aim {
     tolerance: 1.02,
     scheduling: Duration::from_micros(100),
     gain: 1.0,
-    starts_with_batch: true,
+    trial_part: 0.6,
+    rounds_between_trials: 24.0,
 };
 /// Every window grows by this much in a round trip, so that hosts' windows come to be equal.
 const FAIRNESS_STEP: f64 = 0.05;
@@ -34,7 +35,7 @@ const OVERDUE_BASELINES: u32 = 16;
 
 /// One shard's window.
 pub struct MissShare {
-    queue: ArrayShare,
+    pub(super) queue: ArrayShare,
 }
 
 /// One disk's use of it.
@@ -70,12 +71,14 @@ impl MissDemand {
 
 pub(super) const fn demand(is_waiting: bool, is_link_flooded: bool) -> Demand {
     let least_window = if is_link_flooded { LEAST_WINDOW_IN_A_FLOOD } else { LEAST_WINDOW };
-    Demand { queued: FAIRNESS_STEP, least_window, is_waiting }
+    Demand { queued: FAIRNESS_STEP, least_window, gathering: Duration::ZERO, is_waiting }
 }
 
-/// In a window of less than one, the only permit rests for this long between reads.
+/// In a window of less than one, the only permit rests for this long between reads. A disk could miss
+/// after `LIGHT_INTERVAL` without a permit, so no rest is longer.
 pub(super) fn rest(controller: &Controller) -> Duration {
-    controller.baseline().unwrap_or_default().mul_f64((1.0 / controller.window() - 1.0).max(0.0))
+    let reads = (1.0 / controller.window() - 1.0).max(0.0);
+    controller.baseline().unwrap_or_default().mul_f64(reads).min(LIGHT_INTERVAL)
 }
 
 impl Default for MissShare {
@@ -103,15 +106,15 @@ impl MissShare {
     /// How long a read may keep its permit.
     pub fn overdue_after(&self) -> Duration {
         let baseline = self.queue.0.controller.borrow().baseline();
-(baseline.unwrap_or_default() * OVERDUE_BASELINES).max(SHORTEST_OVERDUE)
+        (baseline.unwrap_or_default() * OVERDUE_BASELINES).max(SHORTEST_OVERDUE)
     }
 
     /// Adjusts the window from a miss's time at the array. Call it while the permit is still held.
     /// Returns how much longer that must be.
-    pub fn took(&self, now: Time, latency: Duration, is_link_flooded: bool) -> Duration {
+    pub fn took(&self, latency: Duration, is_link_flooded: bool) -> Duration {
         let queue = &self.queue.0;
         let demand = demand(queue.is_waited_for(), is_link_flooded);
-        queue.controller.borrow_mut().took(now, latency, demand);
+        queue.controller.borrow_mut().took(queue.time_of_day.get(), latency, demand);
         queue.grant();
         rest(&queue.controller.borrow())
     }

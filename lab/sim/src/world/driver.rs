@@ -210,6 +210,9 @@ impl World {
             if let Some(action) = daemon.interrupted.take().or_else(next_action) {
                 self.intercept(process, action)?;
             } else if let Some(event) = daemon.inbox.pop_front() {
+                if let Event::ArrayDone { .. } = event {
+                    daemon.host.set_time_of_day(now);
+                }
                 trace::inside(process.node, || daemon.host.handle(reading, event));
             } else if more && slices > 0 {
                 more = trace::inside(process.node, || daemon.host.work(reading));

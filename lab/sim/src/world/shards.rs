@@ -34,6 +34,10 @@ impl Shards {
         (0..count).map(move |step| (first + step) % count)
     }
 
+    pub fn set_time_of_day(&mut self, time: Time) {
+        self.hosts.iter_mut().for_each(|host| host.set_time_of_day(time));
+    }
+
     pub fn handle(&mut self, now: Time, mut event: Event) {
         let count = self.hosts.len();
         let recipient = event.recipient(count);

@@ -57,6 +57,22 @@ fn world_of(disks: u64, flash_mib: u32) -> Verdict<World> {
 }
 
 #[test]
+fn an_array_that_was_faster_once_drains_as_quickly_as_one_that_never_was() -> Verdict {
+    let drain_after = |earlier_latency| {
+        let (disk, mut world) = (DiskId(1), world_of(1, 256)?);
+        world.speeds_mut().array = earlier_latency;
+        scatter(&mut world, disk, 200)?;
+        time_drain(&mut world, disk)?;
+        world.speeds_mut().array = ms(12);
+        scatter(&mut world, disk, 2000)?;
+        time_drain(&mut world, disk)
+    };
+    let (usual, slowed) = (drain_after(ms(12))?, drain_after(ms(1))?);
+    assert!(slowed < usual + secs(1), "{slowed:?} against {usual:?}");
+    Ok(())
+}
+
+#[test]
 fn slow_volumes_do_not_starve_the_destage_of_a_healthy_one() -> Verdict {
     let healthy = DiskId(1);
     for (slow_disks, late_millis, most) in [(1, 40, 3), (1, 2000, 10), (8, 2000, 40)] {

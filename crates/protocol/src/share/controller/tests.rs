@@ -8,8 +8,10 @@ use crate::share::{WRITES, misses};
 
 const READER: (&Aim, Demand) = (&misses::READS, misses::demand(true, false));
 /// One of the three shards of a host that is full.
-const WRITER: (&Aim, Demand) =
-    (&WRITES, Demand { queued: 8.0 / 3.0, least_window: 1.0, is_waiting: true });
+const WRITER: (&Aim, Demand) = (
+    &WRITES,
+    Demand { queued: 8.0 / 3.0, least_window: 1.0, gathering: Duration::ZERO, is_waiting: true },
+);
 
 struct Fleet {
     demand: Demand,
@@ -23,6 +25,8 @@ struct Fleet {
     latency: Duration,
     /// The part of `latency` by which a request may be quicker or slower.
     spread: f64,
+    /// The windows' clocks are spread evenly over this time.
+    skew: Duration,
     rng: fastrand::Rng,
 }
 
@@ -44,20 +48,22 @@ impl Fleet {
             busy_until: Time(0),
             ops_per_second,
             latency: Duration::from_millis(4),
-            spread: 0.2,
+            spread: 0.25,
+            skew: Duration::from_millis(5),
             rng: fastrand::Rng::with_seed(1),
         }
     }
 
     fn run(&mut self, seconds: f64) -> Outcome {
-        let (end, mut all) = (self.now + Duration::from_secs_f64(seconds), Samples::default());
+        let (end, mut all) = (self.now + Duration::from_secs_f64(seconds), Vec::new());
         while self.now < end {
             let Reverse((now, at, latency)) = self.events.pop().unwrap();
+            let count = self.windows.len() as u32;
             let (controller, in_flight) = &mut self.windows[at];
             self.now = now;
             if let Some(latency) = latency {
-                all.add(latency.as_secs_f64());
-                controller.took(now, latency, self.demand);
+                all.push(latency.as_secs_f64());
+                controller.took(now + self.skew * at as u32 / count, latency, self.demand);
                 if controller.window() < 1.0 {
                     self.events.push(Reverse((now + misses::rest(controller), at, None)));
                     continue;
@@ -73,25 +79,44 @@ impl Fleet {
                 self.events.push(Reverse((done, at, Some(done - now))));
             }
         }
-        Outcome { ops_per_second: f64::from(all.count) / seconds, mean_ms: all.mean() * 1e3 }
+        Outcome {
+            ops_per_second: all.len() as f64 / seconds,
+            mean_ms: all.iter().sum::<f64>() / all.len() as f64 * 1e3,
+        }
     }
 }
 
 #[test]
-fn explore() {
-    for (name, kind) in [("read", READER), ("write", WRITER)] {
-        for (n, ops) in [(1, 150_000), (1, 10_000), (3, 1250), (12, 15000), (72, 15_000)] {
-            for spread in [0.02, 0.25, 0.9] {
-                let mut fleet = Fleet::new(kind, n, ops);
-                fleet.spread = spread;
-                let mut line = format!("{name} n={n} ops={ops} s={spread}:");
-                for (ms, secs) in [(4, 6.0), (4, 10.0), (4, 30.0), (12, 1.0), (12, 1.0), (12, 10.0), (12, 30.0), (4, 5.0), (5, 5.0)] {
-                    fleet.latency = Duration::from_millis(ms);
-                    let it = fleet.run(secs);
-                    line += &format!(" [{ms}] {:.0}% {:.1}", it.ops_per_second / f64::from(ops) * 100.0, it.mean_ms);
-                }
-                println!("{line}");
-            }
+fn a_fleet_that_fills_the_array_never_takes_its_own_queue_for_the_baseline() {
+    // The writers mean to keep 192 requests queued, which is 13 ms.
+    for (kind, most_ms) in [(READER, 5.5), (WRITER, 20.0)] {
+        let mut fleet = Fleet::new(kind, 72, 15_000);
+        fleet.run(30.0);
+        let settled = fleet.run(5.0);
+        assert!(settled.ops_per_second > 14_500.0 && settled.mean_ms < most_ms, "{settled:?}");
+    }
+}
+
+#[test]
+fn an_array_that_changes_its_speed_is_in_full_use_again_within_a_second() {
+    for (kind, spread) in [READER, WRITER].into_iter().flat_map(|it| [(it, 0.02), (it, 0.9)]) {
+        let mut fleet = Fleet { spread, ..Fleet::new(kind, 1, 10_000) };
+        fleet.run(3.0);
+        for millis in [12, 4, 5, 1, 4] {
+            fleet.latency = Duration::from_millis(millis);
+            fleet.run(1.0);
+            let then = fleet.run(2.0);
+            assert!(then.ops_per_second > 8500.0, "{then:?} at {millis} ms, spread by {spread}");
         }
+    }
+}
+
+#[test]
+fn hosts_whose_clocks_disagree_keep_a_longer_queue_that_does_not_grow_for_ever() {
+    for kind in [READER, WRITER] {
+        let mut fleet = Fleet { skew: TRIAL_PERIOD, ..Fleet::new(kind, 72, 15_000) };
+        fleet.run(120.0);
+        let settled = fleet.run(20.0);
+        assert!(settled.ops_per_second > 14_500.0 && settled.mean_ms < 250.0, "{settled:?}");
     }
 }

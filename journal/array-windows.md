@@ -1,0 +1,88 @@
+# Telling a queue at the array from an array that is slower
+
+## The problem
+
+Each shard has a window for its writes at the array, and one for its misses. Both took any latency above the best that they had seen for a queue, and shrank. Four stalls came from that:
+
+- An idle array slowed from 4 to 12 ms, and cold reads waited for 25 s.
+- The same made drains ten times slower, until a restart.
+- So did one fast volume, even after it was detached.
+- [Busy cores](bugs/busy-host-closes-its-miss-window.md) or [a busy link](bugs/cold-reads-wait-in-a-flood.md) closed the window for misses.
+
+The obvious cure is to test whether shrinking helped, and to take the latency as the new baseline if it did not. The trap is that one shard among 720 cannot move the array's queue at all. Shrinking never helps it, so it
+adopts the others' queue and adds to it, and then they adopt that.
+
+## The model
+
+`share/controller/tests.rs` has windows that always have work, at an array with one queue. It runs a minute of 72 shards in a tenth of a second, and it refuted three designs that had each looked sound on paper. The
+figures are the mean latency of a 4 ms array that 72 shards have saturated for 15 to 45 s, after starting one by one. Requests vary by a quarter either way. The writers mean to keep 13 ms queued, so 17 ms is right for them.
+
+| design | reads, ms | writes, ms |
+| --- | ---: | ---: |
+| 1. Shrink by a quarter after 20 round trips in a queue, and adopt the latency if it has not fallen in 36. | 23 | 89 |
+| 2. The same, but a baseline that no trial has confirmed closes its window at once, and fully. | 12 | 30 |
+| 2, and adopt only a steady latency. One shard alone then used 6 to 32% of an array that had slowed. | 13 | 22 |
+| 3. Adopt on probation, and keep the baseline only if the window then grows fourfold without a queue (360 shards). | 24 | 235 |
+| **4. All shrink at the same time of day, twice a second.** | 5.1 | 17.2 |
+
+The first three relied on hosts falling into step, because they all see one queue. They did not. A host left its trial as soon as latency fell a little, so the queue never emptied. The first is the commit before the one that added this file.
+The other two were variations of it in the model only.
+
+The fourth is also the shortest, and replaced two special cases in the window for misses. It needs clocks that agree, which nothing else in Tandem does. With 360 shards, before the tuning below:
+
+| clocks are spread over | reads, ms | writes, ms |
+| --- | ---: | ---: |
+| 1 ms | 4.9 | 17.2 |
+| 10 ms | 5.0 | 17.2 |
+| 50 ms | 11 | 19 |
+| 500 ms, which is no agreement at all | 69 | 149 |
+
+So wrong clocks cost latency at a saturated array, and the cost is bounded. Throughput stayed at 100%.
+
+## Tuning it in the simulator
+
+| try | result |
+| --- | --- |
+| Writes keep half of their window in a trial, at least 8 round trips apart. | The burst storm kept the array 81% busy, against 93% before and a goal of 90. |
+| Seven tenths, 32 round trips apart. | 89.5% |
+| **Three quarters, 40 round trips apart.** | 91.7% |
+| A trial ends two unqueued round trips after the queue has gone, and allows for writes that are still gathering their data. | Needed at arrays of a few hundred operations a second, where a load that levels off was otherwise forecast to fill the flash in 84 seconds of 120. |
+| No trial unless there seems to be a queue. | 92.1%, but a neighbour's slowest miss took 2.2 times its usual time, and the model lost a third of an array that had slowed. Undone. |
+| The baseline is the mean plus one deviation. | That miss took 2.15 times its usual time, against a limit of 2. |
+| Plus a quarter of one. | 1.5 to 1.8 times on ten seeds, but one seed used only 86% of the array. |
+| **Plus a third.** | All ten seeds meet both limits. The old window passed that test by the luck of its one seed. |
+
+## Permits that leaked
+
+Work that was overdue gave up its permit after 50 ms, until some work had ended and shown what is usual. At an array that is seconds behind, the queue for superblocks' reads so let twenty through each second, and takeovers missed their deadlines behind them.
+The limit now doubles with each permit that is given up, and one quick write brings it back. By itself that was not measured. With the new window, every disk of the dead rack has an owner after 19 s, against 105 s before and 21 s in 0.3.0.
+
+Twenty slow volumes then held a healthy disk's drain for over 120 s. We blamed the charge for slow work, and were wrong. A log showed that its data was written after 20 s, and that its stamp then waited for eight turns of every slow disk.
+A superblock's place in the queue now depends on how quickly its own volume last answered, and that drain takes 17 s. It took 39 s with the old window.
+
+## Zeros
+
+One request could zero 1 GiB for one permit, however long that took.
+
+- A volume's requests now start at 64 MiB, and follow what it zeroes in half a second (`owner/array/zeros.rs`). Cutting them up inside the connection would have needed no caller to know, but the range lock and the wait of a flush would still have covered the whole.
+- A disk pays a permit for each 64 MiB. Charging by time fails, because the neighbours' writes wait behind the zeros and take as long.
+- tgt carries out a WRITE SAME one sector at a time, and it must run alone there. Over 16 KiB, it now gets plain writes. Short WRITE SAMEs would have freed the reads, but a resize would still have waited for all of them.
+
+## On real processes
+
+One run each, of a debug build on four cores of a busy machine.
+
+| case | before | now | its control now |
+| --- | ---: | ---: | ---: |
+| the longest cold read, after the array slows from 4 to 12 ms | 20.6 s | 1.7 s | 2.0 s |
+| a drain after the same | 17.9 s | 2.7 s | 1.6 s |
+| a drain after a fast volume | 7.1 s | 0.8 s | 0.8 s |
+| a drain beside a neighbour's trim | 15.0 s | 3.7 s | 1.8 s |
+| a read during a trim, on a thick LUN of tgt | 13.1 s | 0.02 s | 0.04 s |
+| a write during a resize there | 12.1 s | 0.35 s | 0.18 s |
+
+## What is left
+
+- Trials cost about 2% of a saturated array's throughput at 4 ms, and more where round trips are longer.
+- A shard has one baseline for all of its volumes. Volumes of very different speeds are kept apart only by the charge for overdue work.
+- Nothing warns of clocks that disagree.
