@@ -5,6 +5,7 @@ use std::time::Duration;
 use humantime::format_duration;
 use tandem_log::HostId;
 use tandem_protocol::VolumeId;
+use tandem_registry::MOST_DISKS_IN_GROUP;
 
 use crate::api::Problem;
 use crate::config::ConfigError;
@@ -204,6 +205,36 @@ pub enum Error {
     StillAttached { host: HostId, disks: Vec<String> },
     #[error("{host}'s flash may have the last copy of disks that etcd lacks: {}. Run `tandem recover`, and evacuate again", disks.join(", "))]
     UnknownDisks { host: HostId, disks: Vec<String> },
+    #[error(
+        "{0:?} is not a group's name: use at most 128 bytes, and no slash or control character"
+    )]
+    BadGroup(String),
+    #[error("group {0} would have over {MOST_DISKS_IN_GROUP} disks: use two groups")]
+    GroupTooLarge(String),
+    #[error("a host that runs 0.3 would ignore {0}: run `tandem upgrade commit` first")]
+    NeedsCommit(&'static str),
+    #[error("{0} differs from disk to disk: name only one disk")]
+    OneDiskOnly(&'static str),
+    #[error("no disk of its group was moved, because of {0}")]
+    GroupNotMoved(String),
+    #[error("{host} cannot take disks, because {why}: choose another host")]
+    UnfitHost { host: HostId, why: &'static str },
+    #[error(
+        "disk {name} is attached to {attached}, and on {host} {user}: stop that first, or migrate the guest"
+    )]
+    GuestElsewhere { name: String, attached: HostId, host: HostId, user: String },
+    #[error(
+        "disk {name} is attached to {attached}, and its guest may still run on {host}: {why}. If {host} is dead, run `tandem host failover {host} --to HOST`"
+    )]
+    MayBeAlive { name: String, attached: HostId, host: HostId, why: String },
+    #[error(
+        "disk {name} is on {host}, which is silent, and taking it by force would make the saved memory unusable. If no guest has run there since the save, run `tandem disk attach --force --resume` for each disk"
+    )]
+    RestoreNeedsForce { name: String, host: HostId },
+    #[error("guest {guest} is not admitted, because {why}")]
+    GuestNotAdmitted { guest: String, why: String },
+    #[error("{done}: {cause}")]
+    Partly { done: String, cause: Box<Error> },
     #[error("gave up after {}: {waiting}. {advice}", format_duration(*after))]
     TimedOut { after: Duration, waiting: String, advice: &'static str },
 }
@@ -217,6 +248,7 @@ impl Error {
     pub fn code(&self) -> &str {
         match self {
             Self::Registry(error) => registry_code(error),
+            Self::Partly { cause, .. } => cause.code(),
             Self::Unusable(refusal) => refusal.into(),
             Self::Refused { problem, .. } => {
                 problem.reason.as_deref().unwrap_or(problem.code.into())

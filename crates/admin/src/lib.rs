@@ -3,8 +3,10 @@
 
 pub mod api;
 pub mod certificates;
+pub mod commands;
 pub mod config;
 mod error;
+pub mod guest_run;
 pub mod operations;
 mod placement;
 pub mod problems;

@@ -13,10 +13,12 @@ const ARRIVAL_FACTOR: f64 = 4.0;
 /// Logs that are all smaller than this say nothing of load.
 const LEAST_MEAN_LOG_BYTES: f64 = (64 << 20) as f64;
 
-/// A disk that needs a host.
+/// A disk that needs a host. A group is placed as one disk, which has all of its logs.
 #[derive(Clone, Debug)]
 pub struct Orphan {
     pub disk: DiskId,
+    /// How many disks it stands for.
+    pub count: usize,
     pub log_bytes: u64,
     /// How much of that log each host has.
     pub held_bytes: BTreeMap<HostId, u64>,
@@ -54,7 +56,7 @@ pub fn place(orphans: &[Orphan], candidates: &[Candidate]) -> BTreeMap<DiskId, H
     let mut order: Vec<_> = orphans.iter().collect();
     order.sort_by_key(|it| (it.bound_for.is_none(), std::cmp::Reverse(it.log_bytes), it.disk));
     let choose = |disk: &Orphan| {
-        let arrival = ARRIVAL_FACTOR * load(disk.log_bytes);
+        let arrival = ARRIVAL_FACTOR * (load(disk.log_bytes) + (disk.count - 1) as f64);
         let lacks_bytes =
             |host| disk.log_bytes.saturating_sub(disk.held_bytes.get(&host).copied().unwrap_or(0));
         let rank = |it: &Target| {
@@ -101,7 +103,7 @@ mod tests {
 
     fn orphan(disk: u64, log_bytes: u64, holder: u64) -> Orphan {
         let held_bytes = [(name(holder), log_bytes)].into();
-        Orphan { disk: DiskId(disk), log_bytes, held_bytes, bound_for: None }
+        Orphan { disk: DiskId(disk), count: 1, log_bytes, held_bytes, bound_for: None }
     }
 
     fn counts(orphans: &[Orphan], hosts: &[Candidate]) -> Vec<usize> {

@@ -105,6 +105,11 @@ impl RunningConfig {
         Self { host, path: path.into(), config: watch::Sender::new(config) }
     }
 
+    /// The config that is in effect now.
+    pub(crate) fn current(&self) -> Config {
+        self.config.borrow().clone()
+    }
+
     /// What is in effect now.
     pub fn settings(&self) -> Settings {
         self.config.borrow().settings_of(self.host).unwrap_or_default()

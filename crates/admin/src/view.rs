@@ -130,6 +130,10 @@ pub struct DiskView {
     pub shared: Option<bool>,
     /// As guests see it over vhost-user.
     pub serial: Option<String>,
+    /// Whether clients' writes are refused.
+    pub read_only: Option<bool>,
+    /// Names its guest, whose disks move together.
+    pub group: Option<String>,
     /// What makes it slow, the weightiest first.
     pub slow: Vec<Slowdown>,
     pub timings: Option<Timings>,
@@ -220,6 +224,8 @@ impl DiskView {
             weight: Some(spec.weight),
             shared: Some(spec.is_shared),
             serial: Some(spec.serial_number()),
+            read_only: Some(spec.is_read_only),
+            group: spec.group.clone(),
             checkpoint: CheckpointView::of(entry),
             ..Self::default()
         };

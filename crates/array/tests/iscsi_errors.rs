@@ -174,6 +174,8 @@ impl Scene {
             write_limit: None,
             weight: 1,
             is_shared: false,
+            is_read_only: false,
+            group: None,
             serial: None,
             unknown: Default::default(),
         }

@@ -84,8 +84,8 @@ pub trait Connection {
     fn is_established(&self) -> bool;
     /// The disk has grown. `is_relayed` says whether a relay stands between it and its client.
     fn grow(&mut self, _size_bytes: u64, _is_relayed: bool) {}
-    /// The operator has chosen this serial number.
-    fn set_serial(&mut self, _serial: Option<String>) {}
+    /// The operator has changed the serial number, or whether the disk is read-only.
+    fn change_settings(&mut self, _export: &Export) {}
     fn ring_state(&self) -> RingState {
         RingState::Stopped
     }

@@ -65,6 +65,12 @@ pub struct Process {
 }
 
 impl Process {
+    /// The process that has `pid` now.
+    pub fn with_pid(pid: i32) -> Option<Self> {
+        let started = start_time(&fs::read(format!("/proc/{pid}/stat")).ok()?)?;
+        Some(Self { pid, started, inode: 0 })
+    }
+
     /// All that holds of it for a daemon that has other pids or another clock.
     pub fn unseen(self) -> Self {
         Self { pid: 0, started: Tick(0), ..self }

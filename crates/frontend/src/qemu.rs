@@ -14,6 +14,7 @@ const BY_LIBVIRT: &[u8] = b"\0-name\0guest=";
 /// A process that runs a guest. Tools such as `qemu-img` and `qemu-storage-daemon` do not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Qemu {
+    /// The process.
     pub process: Process,
     /// It was started with `-incoming` or `-loadvm`, so its guest comes from a migration or a saved image. That
     /// stays true after the guest has arrived.
@@ -25,6 +26,17 @@ impl Qemu {
     /// long as the process holds its memory-map lock, so a data thread must not call it.
     pub fn recognise(process: Process) -> Option<Self> {
         Self::from_command_line(process, &fs::read(format!("/proc/{}/cmdline", process.pid)).ok()?)
+    }
+
+    /// Every QEMU whose `-name` is `guest`. It can wait as [`Self::recognise`] does.
+    pub fn all_named(guest: &str) -> Vec<Self> {
+        let find = |file: fs::DirEntry| {
+            let process = Process::with_pid(file.file_name().to_str()?.parse().ok()?)?;
+            let command_line = fs::read(file.path().join("cmdline")).ok()?;
+            let is_it = guest_name(&command_line)? == guest && !process.is_dying();
+            Self::from_command_line(process, &command_line).filter(|_| is_it)
+        };
+        fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(find).collect()
     }
 
     /// Describes it to the host. `boot_id` tells it from a process of an earlier boot.
@@ -50,6 +62,15 @@ impl Qemu {
             .any(|it| matches!(it, b"-incoming" | b"--incoming" | b"-loadvm" | b"--loadvm"));
         is_qemu.then_some(Self { process, is_incoming })
     }
+}
+
+/// Reads `-name NAME` or `-name guest=NAME`. Options follow a comma, and a comma in the name is doubled.
+fn guest_name(command_line: &[u8]) -> Option<String> {
+    let arguments = command_line.split(|&byte| byte == 0);
+    let value = arguments.skip_while(|it| !matches!(*it, b"-name" | b"--name")).nth(1)?;
+    let value = str::from_utf8(value).ok()?.replace(",,", "\0");
+    let name = value.split(',').next()?;
+    Some(name.strip_prefix("guest=").unwrap_or(name).replace('\0', ","))
 }
 
 impl fmt::Display for Qemu {
@@ -91,6 +112,14 @@ mod tests {
     fn an_emulator_of_any_name_is_known_if_libvirt_started_it() {
         assert_eq!(is_incoming("/opt/vmm -name guest=web,debug-threads=on -S"), Some(false));
         assert_eq!(is_incoming("/opt/vmm -name guest=web -loadvm before"), Some(true));
+    }
+
+    #[test]
+    fn a_guests_name_is_read_in_each_spelling() {
+        let name = |value| guest_name(format!("kvm\0-name\0{value}\0-S\0").as_bytes());
+        assert_eq!(name("web").as_deref(), Some("web"));
+        assert_eq!(name("guest=a,,b c,debug-threads=on").as_deref(), Some("a,b c"));
+        assert_eq!(guest_name(b"kvm\0-S\0"), None);
     }
 
     #[test]

@@ -91,6 +91,8 @@ fn used_flash() -> Vec<u8> {
         write_limit: None,
         weight: 1,
         is_shared: false,
+        is_read_only: false,
+        group: None,
         serial: None,
         unknown: Default::default(),
     });

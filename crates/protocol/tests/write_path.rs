@@ -62,6 +62,8 @@ impl Pair {
             write_limit: None,
             weight: 1,
             is_shared: false,
+            is_read_only: false,
+            group: None,
             serial: None,
             unknown: Default::default(),
         });

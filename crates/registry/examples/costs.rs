@@ -31,6 +31,8 @@ async fn add_disk(registry: &Registry, id: u64) {
         write_limit: None,
         weight: 1,
         is_shared: false,
+        is_read_only: false,
+        group: None,
         serial: None,
         unknown: Default::default(),
     });

@@ -190,6 +190,8 @@ impl Registry {
         let (disk, key) = (entry.spec.id, self.keys().disk(entry.spec.id));
         let mut writes = vec![TxnOp::put(&*key, encode(entry), None)];
         writes.extend(self.add_roles(entry));
+        // Only commands change a disk's group, and they name no connection.
+        writes.extend(self.add_membership(&entry.spec).filter(|_| connection.is_none()));
         // To etcd a missing key is at revision 0, and a compare-and-swap must not bring a removed
         // disk back.
         let exists = present(&key);
@@ -251,6 +253,7 @@ impl Registry {
         let key = self.keys().disk(disk.entry.spec.id);
         let era = self.cluster().await?.era()?;
         let mut writes = self.release_unique_keys(&disk.entry.spec);
+        writes.extend(self.end_membership(&disk.entry.spec));
         let tombstone = Entry { era: disk.entry.era.min(era), ..disk.entry.tombstone() };
         writes.push(TxnOp::put(&*key, encode(&tombstone), None));
         let remove = Txn::new()

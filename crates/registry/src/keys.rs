@@ -11,6 +11,7 @@
 //! volumes/PLACE         NAME; likewise, so that no volume serves two disks
 //! volume-ids/IDENTITY   NAME; likewise, however the volume's address is spelled
 //! roles/HOST/ID         empty; there whenever the entry concerns HOST, and for a while after
+//! groups/GROUP/ID       empty; there whenever the disk is in GROUP, and for a while after
 //! fleet/records/HOST    the host's record
 //! fleet/live/HOST       the host's present run; under its lease
 //! runs/HOST             the run that joined last, which alone may change entries for HOST
@@ -82,6 +83,14 @@ impl Keys {
         format!("{}{disk}", self.roles(host))
     }
 
+    pub fn group(&self, group: &str) -> String {
+        format!("{}/groups/{group}/", self.prefix)
+    }
+
+    pub fn membership(&self, group: &str, disk: DiskId) -> String {
+        format!("{}{disk}", self.group(group))
+    }
+
     pub fn fleet(&self) -> String {
         format!("{}/fleet/", self.prefix)
     }
@@ -111,7 +120,7 @@ fn last_part(pair: &KeyValue) -> Option<&str> {
     pair.key_str().ok()?.rsplit('/').next()
 }
 
-/// The disk that a key under `disks/` or `roles/` is about.
+/// The disk that a key under `disks/`, `roles/` or `groups/` is about.
 pub(crate) fn disk_of(pair: &KeyValue) -> Option<DiskId> {
     u64::from_str_radix(last_part(pair)?, 16).ok().map(DiskId)
 }

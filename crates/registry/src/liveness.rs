@@ -61,6 +61,19 @@ impl Registry {
         }
     }
 
+    /// Whether `host` has renewed its lease within the last second. That shows its death two seconds
+    /// sooner than the lapse does.
+    pub async fn has_just_renewed(&self, host: tandem_log::HostId) -> Result<bool> {
+        const { assert!(RENEWAL_PERIOD.as_millis() < 1000) };
+        let live = self.read(self.keys().live(host), None).await?.take_kvs().pop();
+        let Some(lease) = live.map(|it| it.lease()) else { return Ok(false) };
+        let ask = |mut client: etcd_client::Client| async move {
+            client.lease_time_to_live(lease, None).await
+        };
+        // A key without a lease never lapses. etcd rounds the time that is left down to whole seconds.
+        Ok(lease == 0 || self.call(ask).await?.ttl() >= LEASE_SECONDS - 1)
+    }
+
     pub(crate) async fn grant_lease(&self) -> Result<i64> {
         let grant = |mut client: etcd_client::Client| async move {
             client.lease_grant(LEASE_SECONDS, None).await

@@ -84,7 +84,10 @@ impl Registry {
         };
         let mut writes = vec![TxnOp::put(key, encode(entry), None)];
         match gives_up {
-            None => writes.extend(self.take_unique_keys(&entry.spec)),
+            None => {
+                writes.extend(self.take_unique_keys(&entry.spec));
+                writes.extend(self.add_membership(&entry.spec));
+            }
             Some(spec) => {
                 let name = self.keys().name(&spec.name);
                 let is_ours = Compare::value(name, CompareOp::Equal, encode(&spec.id));

@@ -41,7 +41,9 @@ impl Registry {
             let Some(stored) = stored else { continue };
             let concerns = |host| stored.entry.as_ref().is_some_and(|entry| entry.concerns(host));
             let former = hosts.iter().filter(|host| !concerns(**host));
-            stale.extend(former.map(|host| self.forget_role(*host, &stored)));
+            stale.extend(
+                former.map(|host| self.forget(self.keys().role(*host, stored.disk), &stored)),
+            );
             if hosts.iter().copied().any(concerns) {
                 found.extend(Disk::from_stored(stored));
             }
@@ -50,17 +52,17 @@ impl Registry {
         Ok(found)
     }
 
-    /// Removes a role's key, unless the entry has changed and may have given the role back.
-    fn forget_role(&self, host: HostId, seen: &Stored) -> TxnOp {
+    /// Removes a key of an index, unless the entry has changed and may need it again.
+    pub(crate) fn forget(&self, key: String, seen: &Stored) -> TxnOp {
         let entry = self.keys().disk(seen.disk);
         let same =
             if seen.entry.is_some() { unchanged(&entry, seen.revision) } else { absent(&entry) };
-        let delete = TxnOp::delete(self.keys().role(host, seen.disk), None);
+        let delete = TxnOp::delete(key, None);
         TxnOp::txn(Txn::new().when([same]).and_then([delete]))
     }
 
     /// Nothing waits for this, and what it fails to remove the next scan finds again.
-    fn tidy(&self, removals: Vec<TxnOp>) {
+    pub(crate) fn tidy(&self, removals: Vec<TxnOp>) {
         let registry = self.clone();
         tokio::spawn(async move {
             for batch in removals.chunks(BATCH_KEYS) {

@@ -33,6 +33,8 @@ fn entry(id: u64, name: &str, volume: &str) -> Entry {
         write_limit: None,
         weight: 1,
         is_shared: false,
+        is_read_only: false,
+        group: None,
         serial: None,
         unknown: Default::default(),
     })

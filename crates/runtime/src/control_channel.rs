@@ -138,6 +138,14 @@ impl ControlChannel {
                 reply.send(guests.attachments_with_qemu(disk)).ok();
                 None
             }
+            ControlMessage::IsInUse(disk, generation, reply) => {
+                reply.send(guests.frontends.is_in_use(disk, generation)).ok();
+                None
+            }
+            ControlMessage::AdmitGuest(disk, generation, qemu, reply) => {
+                reply.send(guests.frontends.admit_guest(disk, generation, qemu)).ok();
+                None
+            }
             ControlMessage::StartTrace(id) => {
                 guests.tracer.start(id);
                 None

@@ -32,8 +32,8 @@ impl Guests {
     }
 
     pub fn export(&mut self, export: Export) {
-        let key = (export.disk, export.is_read_only());
-        if !export.is_read_only() {
+        let key = (export.disk, export.generation.is_checkpoint());
+        if !export.generation.is_checkpoint() {
             self.stopwatch.add_disk(export.disk);
         }
         self.unexported.remove(&key);

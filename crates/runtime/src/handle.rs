@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_util::future::{join_all, try_join_all};
+use tandem_frontend::{NotAdmitted, Qemu};
 use tandem_log::DiskId;
 use tandem_protocol::{
-    Command, CommandId, Event, Export, Generation, OpId, Outcome, Recipient, Refusal, RegistryOp,
-    shard_of,
+    Command, CommandId, Event, Export, Generation, OpId, Outcome, QemuId, Recipient, Refusal,
+    RegistryOp, shard_of,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
@@ -53,6 +54,8 @@ pub(crate) enum ControlMessage {
     Abandon(CommandId),
     Latencies(oneshot::Sender<Latencies>),
     AttachmentsWithQemu(DiskId, oneshot::Sender<Vec<Generation>>),
+    IsInUse(DiskId, Generation, oneshot::Sender<bool>),
+    AdmitGuest(DiskId, Generation, Qemu, oneshot::Sender<Result<QemuId, NotAdmitted>>),
     FailedExports(oneshot::Sender<Vec<(Export, String)>>),
     StartTrace(TraceId),
     StopTrace(TraceId, oneshot::Sender<Summary>),
@@ -164,6 +167,32 @@ impl Handle {
     pub async fn attachments_with_qemu(&self, disk: DiskId) -> Result<Vec<Generation>, Stopped> {
         let each = self.ask_all(|reply| ControlMessage::AttachmentsWithQemu(disk, reply));
         Ok(try_join_all(each).await.map_err(|_| Stopped)?.concat())
+    }
+
+    /// Whether an attachment or an intent has a client, connected or expected back.
+    pub async fn is_in_use(&self, disk: DiskId, generation: Generation) -> Result<bool, Stopped> {
+        self.ask_about(disk, |reply| ControlMessage::IsInUse(disk, generation, reply)).await
+    }
+
+    /// Lets one running QEMU hot-plug a disk at its fixed address.
+    pub async fn admit_guest(
+        &self,
+        disk: DiskId,
+        generation: Generation,
+        qemu: Qemu,
+    ) -> Result<Result<QemuId, NotAdmitted>, Stopped> {
+        self.ask_about(disk, |reply| ControlMessage::AdmitGuest(disk, generation, qemu, reply))
+            .await
+    }
+
+    async fn ask_about<T>(
+        &self,
+        disk: DiskId,
+        question: impl FnOnce(oneshot::Sender<T>) -> ControlMessage,
+    ) -> Result<T, Stopped> {
+        let (reply, answer) = oneshot::channel();
+        self.shards[tandem_protocol::shard_of(disk, self.shards.len())].send(question(reply));
+        answer.await.map_err(|_| Stopped)
     }
 
     /// Starts to trace writes, unless too many traces are running.

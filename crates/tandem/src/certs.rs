@@ -57,29 +57,20 @@ pub fn run(global: &Global, Args { command }: Args) -> anyhow::Result<()> {
         Some(Command::Check) => check(global),
         Some(Command::Revoke { host }) => {
             let untried = act(global, CHANGE_LIMIT, async |it| it.revoke_key(host).await)?;
-            print_revocation(global, host, "", Some(untried))
+            let document = json!({ "name": host, "key_revoked": true, "not_checked": untried });
+            global.print(&document, |_| describe_revocation(host, &untried))
         }
         Some(Command::Rotate { step, force }) => rotate(global, step, force),
     }
 }
 
-/// `untried` has the ports that could not be tried with the key, or is `None` if no key was revoked.
-pub fn print_revocation(
-    global: &Global,
-    host: HostId,
-    preamble: &str,
-    untried: Option<Vec<Finding>>,
-) -> anyhow::Result<()> {
-    let document =
-        json!({ "name": host, "key_revoked": untried.is_some(), "not_checked": untried });
-    global.print(&document, |_| {
-        let Some(untried) = &untried else { return preamble.into() };
-        let untried: String = untried.iter().map(|it| format!("Not checked: {it}.\n")).collect();
-        format!(
-            "{preamble}{host}'s key is revoked; `tandem host bundle {host}` makes a new one.\n{untried}\
-             etcd keeps connections that are open. If the key may be in other hands, restart its members in turn, and then run `tandem certs check`."
-        )
-    })
+/// `untried` has the ports that could not be tried with the key.
+pub fn describe_revocation(host: HostId, untried: &[Finding]) -> String {
+    let untried: String = untried.iter().map(|it| format!("Not checked: {it}.\n")).collect();
+    format!(
+        "{host}'s key is revoked; `tandem host bundle {host}` makes a new one.\n{untried}\
+         etcd keeps connections that are open. If the key may be in other hands, restart its members in turn, and then run `tandem certs check`."
+    )
 }
 
 fn issue(global: &Global) -> anyhow::Result<()> {
@@ -131,7 +122,7 @@ fn rotate(global: &Global, step: Step, force: bool) -> anyhow::Result<()> {
         Step::Switch => (
             RotationStep::Switch,
             "Every key has been replaced.",
-            "and give Prometheus the new monitor.crt and monitor.key",
+            "and give Prometheus the new monitor.crt and monitor.key, and any control plane control.crt and control.key",
             "tandem certs rotate finish",
         ),
         Step::Finish => (

@@ -58,9 +58,9 @@ mod tests {
         let variants = [tandem_admin::Error::VARIANTS, Refusal::VARIANTS, ProblemCode::VARIANTS];
         let of_etcd = ["etcd-unavailable", "etcd-full", "etcd-halted", "etcd-empty", "name-in-use"];
         let mut codes = BTreeSet::from_iter([&variants.concat()[..], &of_etcd].concat());
-        codes.extend([FAILED, UNFINISHED, USAGE]);
-        // These two always give the code of the refusal in them.
-        codes.retain(|code| !["refused", "unusable"].contains(code));
+        codes.extend([FAILED, UNFINISHED, USAGE, "cancelled"]);
+        // These always give the code of the refusal or the error in them.
+        codes.retain(|code| !["refused", "unusable", "partly"].contains(code));
         let differing: Vec<_> = codes.symmetric_difference(&documented).collect();
         assert!(differing.is_empty(), "docs/scripting.md and the code differ in {differing:?}");
     }

@@ -6,17 +6,16 @@
 mod bundle;
 mod certs;
 mod daemon;
-mod disk;
 mod doctor;
 mod failure;
 mod global;
 mod host;
 mod inspect;
 mod libvirt;
-mod list;
 pub mod manual;
 mod operate;
 mod recover;
+mod shared;
 mod sizing;
 mod status;
 mod tables;
@@ -27,6 +26,7 @@ mod upgrade;
 use std::io::Write;
 
 use clap::{Parser, Subcommand};
+use tandem_admin::commands;
 
 pub use crate::daemon::{prepare_process, raise_file_limit};
 pub use crate::global::Global;
@@ -52,7 +52,7 @@ enum Command {
     Top,
     /// Make, attach, move and drain disks
     #[command(subcommand)]
-    Disk(disk::Command),
+    Disk(commands::DiskCommand),
     /// Run a host, or take one out of service
     #[command(subcommand)]
     Host(host::Command),
@@ -83,7 +83,7 @@ enum Command {
 fn run(Cli { global, command }: Cli) -> anyhow::Result<u8> {
     match command {
         Command::Status(args) => return status::run(&global, &args),
-        Command::Disk(command) => disk::run(&global, command),
+        Command::Disk(command) => shared::run(&global, commands::Command::Disk(command)),
         Command::Host(command) => host::run(&global, command),
         Command::Recover(args) => recover::run(&global, args),
         Command::Doctor(args) => doctor::run(&global, args),

@@ -5,6 +5,8 @@ use std::ffi::OsString;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
+pub use tandem_admin::commands::CHANGE_LIMIT;
+use tandem_admin::commands::LOOK_LIMIT;
 use tandem_admin::operations::Progress;
 use tandem_admin::units::format_seconds;
 use tandem_admin::{Error, Operator};
@@ -14,13 +16,6 @@ use tokio::sync::watch;
 use tokio::time::{interval, sleep};
 
 use crate::global::Global;
-
-/// For a command that only reads.
-const LOOK_LIMIT: Duration = Duration::from_secs(10);
-/// For one that changes entries, and may wait out an election or a takeover.
-pub const CHANGE_LIMIT: Duration = Duration::from_secs(5 * 60);
-/// For one that moves data. A full cache of small writes takes days to drain.
-pub const MOVE_LIMIT: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
 const QUIET_START: Duration = Duration::from_millis(700);
 const REDRAW_PERIOD: Duration = Duration::from_millis(120);
@@ -69,24 +64,6 @@ pub fn act<T>(
         eprintln!("tandem: no host answered, so this command is in no host's log");
     }
     Ok(outcome?)
-}
-
-/// The same for an operation whose first step stands even if its second fails. The error then begins with
-/// `done`, which tells the operator so.
-pub fn act_in_two_steps<T>(
-    global: &Global,
-    default_limit: Duration,
-    first: impl AsyncFnOnce(&Operator) -> Result<(), Error>,
-    done: String,
-    second: impl AsyncFnOnce(&Operator) -> Result<T, Error>,
-) -> anyhow::Result<T> {
-    let mut is_done = false;
-    let outcome = act(global, default_limit, async |operator| {
-        first(operator).await?;
-        is_done = true;
-        second(operator).await
-    });
-    outcome.map_err(|error| if is_done { error.context(done) } else { error })
 }
 
 /// Runs an operation with a host's own key. The daemons that it asks put it on record.

@@ -133,6 +133,8 @@ pub fn disk(disk: &DiskView) -> String {
         ("to be zeroed", disk.dirty_zero_bytes.filter(|it| *it > 0).map(format_size)),
         ("portals", disk.portals.as_ref().filter(|it| !it.is_empty()).map(|it| it.join(", "))),
         ("write limit", disk.write_limit.map(|iops| format!("{iops} a second"))),
+        ("group", disk.group.clone()),
+        ("read-only", disk.read_only.filter(|it| *it).map(|_| "yes".into())),
         ("serial", disk.serial.clone().filter(|it| *it != disk.name)),
         ("shared", disk.shared.filter(|it| *it).map(|_| "by any number of QEMUs".into())),
         ("checkpoint", disk.checkpoint.as_ref().map(ToString::to_string)),

@@ -11,6 +11,7 @@
 //! etcd.crt  .key          etcd.tandem
 //! admin.crt  .key         admin.tandem
 //! monitor.crt  .key       monitor.tandem
+//! control.crt  .key       control.tandem
 //! ```
 
 mod authority;

@@ -26,6 +26,8 @@ pub enum Role {
     Admin,
     /// Prometheus, or another tool that may read hosts' figures but not command them.
     Monitor,
+    /// A cloud's control plane, which may manage disks through the admin API.
+    Control,
 }
 
 impl Role {
@@ -39,6 +41,7 @@ impl Role {
             ("etcd", _) => Some(Self::Etcd),
             ("admin", _) => Some(Self::Admin),
             ("monitor", _) => Some(Self::Monitor),
+            ("control", _) => Some(Self::Control),
             (name, _) => name.strip_suffix(".host")?.parse().ok().map(Self::Host),
         }
     }
@@ -69,6 +72,7 @@ impl fmt::Display for Role {
             Self::Etcd => f.write_str("etcd"),
             Self::Admin => f.write_str("admin"),
             Self::Monitor => f.write_str("monitor"),
+            Self::Control => f.write_str("control"),
         }
     }
 }

@@ -111,7 +111,8 @@ impl Thief {
         let paths = document["paths"].as_object().context("it has paths")?;
         let changes: Vec<_> = paths.iter().filter(|(_, it)| it.get("post").is_some()).collect();
         assert!(changes.len() >= 6);
-        for (path, _) in changes {
+        let is_its_own = |path| self.key.role() == Role::Control && path == "/v1/operations";
+        for (path, _) in changes.into_iter().filter(|(path, _)| !is_its_own(*path)) {
             let path = path.replace("{name}", "vm").replace("{verb}", "abort-migration");
             let status = self.post("h1", &path.replace("{host}", "h2").replace("{id}", "1"))?;
             assert!(matches!(status, None | Some(403)), "{path} answered {status:?}");
@@ -166,6 +167,12 @@ fn the_monitors_key_can_change_nothing() -> Result<()> {
     cluster.replace_etcd_data(None)?;
     cluster.start("etcd")?;
     thief.assert_powerless()
+}
+
+#[test]
+fn a_control_planes_key_can_change_nothing_except_by_an_operation() -> Result<()> {
+    let cluster = cluster()?;
+    Thief::of(&cluster, Role::Control)?.assert_powerless()
 }
 
 #[test]

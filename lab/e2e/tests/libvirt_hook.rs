@@ -7,7 +7,8 @@ use std::process::{Command, Stdio};
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use tandem_cluster::harness::Cluster;
+use tandem_cluster::harness::{Cluster, TIMEOUT};
+use tandem_guest::Client;
 
 const BOOT: [&str; 3] = ["prepare begin", "start begin", "started begin"];
 const RECEIVE: [&str; 4] = ["migrate begin", "prepare begin", "start begin", "started begin"];
@@ -15,7 +16,12 @@ const END: [&str; 2] = ["stopped end", "release end"];
 
 /// A cluster with a guest that was started on h1.
 fn running_guest() -> Result<Cluster> {
-    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("32M").up()?;
+    running_guest_among(3)
+}
+
+fn running_guest_among(hosts: usize) -> Result<Cluster> {
+    let cluster =
+        Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).hosts(hosts).flash_size("32M").up()?;
     cluster.create_disk("root", "16M")?;
     cluster.create_disk("data", "16M")?;
     assert!(hook(&cluster, "h1", &BOOT)?);
@@ -227,6 +233,116 @@ fn a_guests_end_holds_libvirt_up_only_briefly_if_its_destination_is_down() -> Re
     cluster.kill("h2")?;
     let released = call(&cluster, "h1", ["guest", "release"], &definition(&cluster, "h1"))?;
     assert!(released.as_ref().is_err_and(|it| it.contains("gave up after 15s")), "{released:?}");
+    Ok(())
+}
+
+/// Returns the complaint, if the guest may not boot on `host`.
+fn boot(cluster: &Cluster, host: &str) -> Result<Option<String>> {
+    Ok(call(cluster, host, ["guest", "prepare"], &definition(cluster, host))?.err())
+}
+
+#[track_caller]
+fn expect_no_boot(cluster: &Cluster, host: &str, why: &str) -> Result<()> {
+    let refusal = boot(cluster, host)?.unwrap_or_default();
+    assert!(refusal.contains(why), "{refusal}");
+    assert_disks(cluster, "h1", None)
+}
+
+#[test]
+fn a_guest_that_has_stopped_starts_anywhere_once_nothing_uses_any_of_its_disks() -> Result<()> {
+    let cluster = running_guest()?;
+    assert_eq!(cluster.json::<Value>(&["disk", "show", "data"])?["group"], "guest");
+    cluster.kill("h1")?;
+    cluster.start("h1")?;
+    cluster.wait_until_up("h1")?;
+    expect_no_boot(&cluster, "h2", "guest guest is running or starting")?;
+
+    let mut tool = Client::connect(&cluster.attach("root", "h1")?.nbd, TIMEOUT)?;
+    tool.write(0, &[7; 512])?;
+    assert!(hook(&cluster, "h1", &END)?);
+    expect_no_boot(&cluster, "h2", "a tool has it open")?;
+
+    drop(tool);
+    assert!(hook(&cluster, "h2", &BOOT)?);
+    assert!(
+        Client::connect(&cluster.attach("root", "h2")?.nbd, TIMEOUT)?.read(0, 512)? == [7; 512]
+    );
+    assert_disks(&cluster, "h2", None)
+}
+
+#[test]
+fn of_several_starts_at_once_exactly_one_succeeds() -> Result<()> {
+    let cluster = &running_guest()?;
+    let mut last = "h1";
+    for round in 0..8 {
+        assert!(hook(cluster, last, &END)?);
+        if round % 4 == 3 {
+            ["root", "data"].into_iter().try_for_each(|disk| cluster.detach(disk))?;
+        }
+        let hosts = &["h1", "h2", "h3"][round % 2..];
+        let refusals = std::thread::scope(|scope| {
+            let starts =
+                Vec::from_iter(hosts.iter().map(|host| scope.spawn(|| boot(cluster, host))));
+            starts
+                .into_iter()
+                .map(|it| it.join().expect("it does not panic"))
+                .collect::<Result<Vec<_>>>()
+        })?;
+        let winners = Vec::from_iter(hosts.iter().zip(&refusals).filter(|(_, it)| it.is_none()));
+        assert_eq!(winners.len(), 1, "{refusals:?}");
+        last = winners[0].0;
+        assert_disks(cluster, last, None)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_start_takes_the_disks_of_a_silent_host_unless_another_domain_is_silent_too() -> Result<()> {
+    let cluster = running_guest_among(5)?;
+    let mut old = Client::connect(&cluster.attach("root", "h1")?.nbd, TIMEOUT)?;
+    old.write(0, &[7; 512])?;
+    cluster.pause("h5")?;
+    cluster.pause("h1")?;
+    expect_no_boot(&cluster, "h2", "so are other fault domains (h5)")?;
+    cluster.resume("h5")?;
+    cluster.wait_until_up("h5")?;
+
+    let restored = call(&cluster, "h2", ["guest", "restore"], &definition(&cluster, "h2"))?;
+    assert!(
+        restored.as_ref().is_err_and(|it| it.contains("saved memory unusable")),
+        "{restored:?}"
+    );
+    assert!(hook(&cluster, "h2", &BOOT)?);
+    cluster.resume("h1")?;
+    assert!(old.write(0, &[8; 512]).is_err());
+    assert!(
+        Client::connect(&cluster.attach("root", "h2")?.nbd, TIMEOUT)?.read(0, 512)? == [7; 512]
+    );
+    assert!(hook(&cluster, "h1", &END)?);
+    assert_disks(&cluster, "h2", None)
+}
+
+#[test]
+fn a_guest_that_was_leaving_a_dead_host_is_not_started_on_a_third() -> Result<()> {
+    let cluster = running_guest()?;
+    receive_on_h2(&cluster)?;
+    cluster.kill("h1")?;
+    let refusal = boot(&cluster, "h3")?.unwrap_or_default();
+    assert!(refusal.contains("on h2 guest guest is running or starting"), "{refusal}");
+    assert_disks(&cluster, "h1", Some("h2"))
+}
+
+#[test]
+fn before_an_upgrade_is_committed_no_start_takes_a_disk_and_a_failover_still_does() -> Result<()> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("32M").up()?;
+    cluster.start_again_in_first_format()?;
+    ["root", "data"].into_iter().try_for_each(|disk| cluster.create_disk(disk, "16M"))?;
+    assert!(hook(&cluster, "h1", &BOOT)? && hook(&cluster, "h1", &END)?);
+    expect_no_boot(&cluster, "h2", "attached to h1")?;
+    assert!(cluster.refusal(&["disk", "set", "root", "--group", "a"])?.contains("upgrade commit"));
+    cluster.kill("h1")?;
+    cluster.run(&["host", "failover", "h1", "--to", "h2"])?;
+    assert_eq!(boot(&cluster, "h2")?, None);
     Ok(())
 }
 

@@ -85,6 +85,8 @@ impl DiskLayout {
             write_limit: None,
             weight: 1,
             is_shared: false,
+            is_read_only: false,
+            group: None,
             serial: None,
             unknown: Default::default(),
         };

@@ -49,3 +49,23 @@ fn a_host_that_is_nobodys_partner_is_still_heard() -> Verdict {
     assert!(matches!(answer, Ok(Outcome::Witness(witness)) if witness.hears_host));
     Ok(())
 }
+
+#[test]
+fn a_disk_that_moves_with_its_group_keeps_its_data_and_counts_only_a_force_as_one() -> Verdict {
+    for is_force in [false, true] {
+        let mut world = World::new(Layout::plain(3), 1);
+        let disk = world.disks()[0];
+        world.attach(DEAD, disk)?;
+        world.write(DEAD, disk, 0..8)?;
+        let serve = world.move_with_group(disk, FIRST, is_force).expect("it is attached elsewhere");
+        let served = world.order(FIRST, serve)?;
+        assert!(matches!(served, Ok(Outcome::Exported(_))));
+        assert_eq!(world.entry(disk).times_forced, u32::from(is_force));
+        world.read_back(FIRST, disk)?;
+
+        let again =
+            world.order(FIRST, Command::Attach { disk, force: true, accept_loss: false })?;
+        assert_eq!(again == served, is_force, "only a force can be repeated");
+    }
+    Ok(())
+}

@@ -1,7 +1,10 @@
 //! Who may ask for what, and the record of who did.
 //!
 //! Any key of the cluster may `GET`. Everything else takes the admin's, except that a host's key may
-//! do what the libvirt hook needs.
+//! do what the libvirt hook needs, and a control plane's may start operations.
+//!
+//! A daemon that carries out an operation has judged its caller, and the other hosts take its word. That
+//! gives a host's key nothing new, since it can write every entry in etcd.
 
 use std::net::SocketAddr;
 
@@ -20,11 +23,14 @@ use super::{Overrides, Problem, ProblemCode, Verb};
 /// The account that the caller says it runs under. Unlike its role, that is not proved.
 pub(super) const USER_HEADER: &str = "tandem-user";
 
+/// Names the key whose request a daemon is carrying out. It counts only from a host.
+pub(super) const BEHALF_HEADER: &str = "tandem-on-behalf-of";
+
 /// Stands in front of every route.
 pub(super) async fn guard(
     Extension(role): Extension<Role>,
     Extension(address): Extension<SocketAddr>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     if request.method() == Method::GET {
@@ -32,14 +38,20 @@ pub(super) async fn guard(
     }
     let user = request.headers().get(USER_HEADER).and_then(|it| it.to_str().ok()).unwrap_or("");
     let (key, uri) = (role.dns_name(), request.uri().to_string());
-    let change = tracing::info_span!("change", key, from = %address.ip(), user, uri);
+    let on_behalf_of = request.headers().get(BEHALF_HEADER).and_then(|it| it.to_str().ok());
+    let change = tracing::info_span!("change", key, from = %address.ip(), user, uri, on_behalf_of);
+    let is_deputy = matches!(role, Role::Host(_)) && on_behalf_of.is_some() && is_step(&uri);
+    let role = if is_deputy { Role::Admin } else { role };
+    request.extensions_mut().insert(role);
     let may_ask = match role {
         Role::Admin => true,
         // The route judges it, once it has the disk's entry.
         Role::Host(_) => {
             let path = request.uri().path();
-            is_disk_command(path) || path.starts_with("/v1/resumptions/")
+            is_disk_command(path) || path.starts_with("/v1/resumptions/") || path == "/v1/starts"
         }
+        // The route judges the command.
+        Role::Control => uri.starts_with("/v1/operations"),
         _ => false,
     };
     let carry_out = async {
@@ -52,6 +64,12 @@ pub(super) async fn guard(
         response
     };
     carry_out.instrument(change).await
+}
+
+/// Whether a `disk` or `host` command can ask a host for this. None starts an operation or a recovery.
+fn is_step(uri: &str) -> bool {
+    let is_recovery = uri.starts_with("/v1/ledger") && uri != "/v1/ledger?freeze=0";
+    uri.starts_with("/v1/") && !uri.starts_with("/v1/operations") && !is_recovery
 }
 
 fn is_disk_command(path: &str) -> bool {

@@ -1,5 +1,6 @@
 //! Calling one host.
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -11,15 +12,18 @@ use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tandem_log::{DiskId, HostId};
-use tandem_protocol::{Change, Decisions, Doubt, Era, FORMATS, Resumption, Revision, Witness};
+use tandem_protocol::{
+    Change, Decisions, Doubt, Era, FORMATS, Resumption, Revision, Ticket, Witness,
+};
 use tandem_tls::{Credentials, Role, dial, root_cause};
 use tokio::time::timeout;
 
-use super::access::USER_HEADER;
+use super::access::{BEHALF_HEADER, USER_HEADER};
 use super::{
     AS_OF_HEADER, FORMAT_HEADER, HostStatus, LatencyReport, LedgerAnswer, NO_WAIT_HEADER,
     Overrides, Problem, Sockets, TraceReport, Verb,
 };
+use crate::operations::{Attempt, Start, Taking};
 use crate::settings::Reload;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -31,6 +35,11 @@ static USER: LazyLock<String> = LazyLock::new(|| {
     let number = || Some(format!("uid {}", std::fs::metadata("/proc/self").ok()?.uid()));
     name.or_else(number).unwrap_or_default().escape_default().to_string()
 });
+
+tokio::task_local! {
+    /// In a daemon, whose request this task is carrying out.
+    pub(super) static ON_BEHALF_OF: Role;
+}
 
 type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -103,6 +112,36 @@ impl HostClient {
     ) -> Result<Sockets, CallError> {
         let path = format!("/v1/disks/{disk}/take-from/{from}");
         self.send_as_of(Method::POST, &path, Bytes::new(), Some(as_of)).await
+    }
+
+    /// Has it take groups of disks, and returns what came of each disk.
+    pub(crate) async fn take(
+        &self,
+        groups: &[Vec<Taking>],
+    ) -> Result<BTreeMap<String, Attempt>, CallError> {
+        self.send(Method::POST, "/v1/takeovers", serde_json::json!(groups).to_string().into()).await
+    }
+
+    /// Has it bring a starting guest's disks to itself.
+    pub(crate) async fn start(&self, start: &Start) -> Result<(), CallError> {
+        let body = serde_json::json!(start).to_string();
+        self.send::<serde::de::IgnoredAny>(Method::POST, "/v1/starts", body.into()).await.map(drop)
+    }
+
+    /// What uses a disk there, apart from the run `except`.
+    pub(crate) async fn user_of(
+        &self,
+        disk: &str,
+        except: Option<Ticket>,
+    ) -> Result<Option<String>, CallError> {
+        let query = except.map(|Ticket(number)| format!("?except={number}")).unwrap_or_default();
+        self.call(Method::GET, &format!("/v1/guests/{disk}{query}")).await
+    }
+
+    /// Has it let a running guest hot-plug a disk.
+    pub(crate) async fn admit_guest(&self, disk: &str, guest: &str) -> Result<(), CallError> {
+        let (path, body) = (format!("/v1/guests/{disk}"), guest.to_owned().into());
+        self.send::<serde::de::IgnoredAny>(Method::POST, &path, body).await.map(drop)
     }
 
     /// Has it change a disk's size, copies or policy, however long that takes.
@@ -243,6 +282,9 @@ impl HostClient {
         let request = Request::builder().method(method).uri(path).header(USER_HEADER, &*USER);
         let mut request = request.header(header::HOST, &self.address).body(Full::new(body))?;
         request.headers_mut().extend(headers);
+        if let Ok(caller) = ON_BEHALF_OF.try_with(|role| role.dns_name()) {
+            request.headers_mut().insert(BEHALF_HEADER, caller.try_into()?);
+        }
         let conversation = async move {
             let (head, body) = sender.send_request(request).await?.into_parts();
             let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await?.to_bytes();

@@ -32,6 +32,8 @@ pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, dae
     let router = router(daemon);
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     let readers = Arc::new(Semaphore::new(MAX_READERS));
+    // A control plane's callers wait for operations, which need the hosts' places to end.
+    let controllers = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     let mut handshakes = VecDeque::<JoinHandle<_>>::new();
     loop {
         let Ok((socket, address)) = listener.accept().await else {
@@ -44,15 +46,15 @@ pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, dae
             handshakes.pop_front().inspect(JoinHandle::abort);
         }
         let (credentials, router) = (credentials.cloned(), router.clone());
-        let (places, readers) = (places.clone(), readers.clone());
+        let (places, readers, controllers) = (places.clone(), readers.clone(), controllers.clone());
         handshakes.push_back(tokio::spawn(timeout(INPUT_TIMEOUT, async move {
             let (stream, certificate) = authenticate(socket, credentials.as_ref()).await?;
             let role = certificate.as_ref().map_or(Some(Role::Admin), Certificate::role)?;
             let router = router.layer(Extension(role)).layer(Extension(address));
-            let is_trusted = matches!(role, Role::Admin | Role::Host(_));
-            let place = match is_trusted {
-                true => places.acquire_owned().await.ok()?,
-                false => readers.try_acquire_owned().ok()?,
+            let (place, is_trusted) = match role {
+                Role::Admin | Role::Host(_) => (places.acquire_owned().await.ok()?, true),
+                Role::Control => (controllers.acquire_owned().await.ok()?, true),
+                _ => (readers.try_acquire_owned().ok()?, false),
             };
             tokio::spawn(async move {
                 tokio::select! {

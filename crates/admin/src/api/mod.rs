@@ -4,13 +4,20 @@
 mod access;
 mod client;
 mod disk_size;
+mod errands;
+mod guests;
+mod input;
 mod latency;
 mod listener;
 mod metrics;
 mod openapi;
+mod operation_table;
+mod operations;
+mod problem;
 mod restart;
 mod resumption;
 mod routes;
+mod takeovers;
 mod trace;
 mod volume_path;
 
@@ -213,4 +220,10 @@ pub enum ProblemCode {
     Unavailable,
     /// A migration's destination cannot reach the disk's volume. Ask again.
     NoPath,
+    /// The request is malformed, or there is no such route.
+    BadRequest,
+    /// The request's body is over the limit.
+    TooLarge,
+    /// This host knows of no such operation. It may have restarted: send the command again.
+    NoSuchOperation,
 }

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use axum::body::{Body, to_bytes};
+use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router};
 use serde::Serialize;
@@ -17,7 +17,7 @@ use tandem_protocol::{
     Change, Command, Decisions, Entry, Era, FIRST_FORMAT, HostReport, Outcome, Refusal, Revision,
     Witness,
 };
-use tandem_registry::{Fleet, HostRecord, Registry};
+use tandem_registry::{Disk, Fleet, HostRecord, Registry};
 use tandem_runtime::{FlashKeeper, Handle, Stopped};
 use tandem_tls::{Credentials, Role};
 use tokio::sync::watch;
@@ -27,17 +27,17 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::access::{forbidden, guard, host_may_command};
+use super::errands::Errands;
 use super::openapi::Preamble;
-use super::resumption;
+use super::operation_table::OperationTable;
 use super::{
     AS_OF_HEADER, FORMAT_HEADER, HostStatus, LONGEST_TRACE, LatencyReport, LedgerAnswer,
     NO_WAIT_HEADER, Overrides, Problem, ProblemCode, Sockets, TraceReport, Verb, metrics,
 };
+use super::{guests, input, operations, resumption, takeovers};
 use crate::settings::{Reload, RunningConfig};
 
 pub(super) const ASK_AGAIN: &str = "The host is stopping, or cannot reach etcd. Ask again.";
-const MAX_DOUBTS_BYTES: usize = 32 << 20;
-const MAX_COMMAND_BYTES: usize = 16 << 10;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The running host that the API speaks for.
@@ -110,10 +110,21 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(witness))
         .routes(routes!(take_from))
         .routes(routes!(resumption::decide, resumption::has_old_qemu))
+        .routes(routes!(takeovers::take))
+        .routes(routes!(guests::start))
+        .routes(routes!(guests::user_of, guests::admit_guest))
+        .routes(routes!(operations::begin, operations::list))
+        .routes(routes!(operations::begin_as, operations::follow, operations::cancel))
 }
 
 pub(super) fn router(daemon: Arc<Daemon>) -> Router {
-    Router::from(documented_routes().with_state(daemon)).layer(axum::middleware::from_fn(guard))
+    let errands = Errands::start(&daemon);
+    Router::from(documented_routes().with_state(daemon))
+        .layer(Extension(errands))
+        .layer(Extension(Arc::new(OperationTable::default())))
+        .layer(axum::extract::DefaultBodyLimit::disable())
+        .layer(axum::middleware::from_fn(input::check))
+        .layer(axum::middleware::from_fn(guard))
 }
 
 /// The OpenAPI document, as JSON. It is made from the same definitions as the routes.
@@ -222,7 +233,7 @@ async fn ledger(
     State(daemon): State<Arc<Daemon>>,
     Query(LedgerQuery { freeze }): Query<LedgerQuery>,
     headers: HeaderMap,
-    body: Body,
+    body: Bytes,
 ) -> Answer<Json<LedgerAnswer>> {
     let format = daemon.flash.format();
     let callers = headers.get(FORMAT_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
@@ -235,7 +246,6 @@ async fn ledger(
     let bad = |cause: String| {
         Problem::new(ProblemCode::Conflict, format!("the doubts cannot be read: {cause}"))
     };
-    let body = to_bytes(body, MAX_DOUBTS_BYTES).await.map_err(|it| bad(it.to_string()))?;
     let doubts = match body.is_empty() {
         true => Vec::new(),
         false => serde_json::from_slice(&body).map_err(|it| bad(it.to_string()))?,
@@ -307,9 +317,7 @@ async fn record(
         (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
     ),
 )]
-async fn log_command(body: Body) -> Answer<Json<Empty>> {
-    let body = to_bytes(body, MAX_COMMAND_BYTES).await;
-    let body = body.map_err(|error| Problem::new(ProblemCode::Conflict, error))?;
+async fn log_command(body: Bytes) -> Answer<Json<Empty>> {
     tracing::info!(command = &*String::from_utf8_lossy(&body), "an operator runs a command");
     Ok(Json(Empty {}))
 }
@@ -335,7 +343,7 @@ async fn log_command(body: Body) -> Answer<Json<Empty>> {
     ),
     responses(
         (status = OK, description = "It is done.", body = Done),
-        (status = BAD_REQUEST, description = "The verb or the query is wrong. The body says how, in plain text."),
+        (status = BAD_REQUEST, description = "The verb or the query is wrong.", body = Problem),
         (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
         (status = NOT_FOUND, description = "There is no such disk.", body = Problem),
         (status = CONFLICT, description = "The disk's state forbids it, or another host must be asked.", body = Problem),
@@ -399,7 +407,7 @@ async fn change(
     State(daemon): State<Arc<Daemon>>,
     Path(name): Path<String>,
     Query(Patience { go_on_after_ms, announced_as }): Query<Patience>,
-    body: axum::body::Bytes,
+    body: Bytes,
 ) -> Answer<Response> {
     let bad =
         |cause| Problem::new(ProblemCode::Conflict, format!("the change cannot be read: {cause}"));
@@ -429,7 +437,7 @@ struct Patience {
 
 /// Whether this host hears another, and what it could do for that host's disks
 ///
-/// `tandem host failover` asks every host this before it chooses where the disks go.
+/// `tandem host failover` asks this before it chooses where the disks go. A host that is asked about itself answers at once.
 #[utoipa::path(
     get,
     path = "/v1/witness/{host}",
@@ -478,13 +486,17 @@ async fn take_from(
 
 impl Daemon {
     pub(super) async fn entry_of(&self, name: &str) -> Answer<Entry> {
+        Ok(self.find(name).await?.entry)
+    }
+
+    pub(super) async fn find(&self, name: &str) -> Answer<Disk> {
         let (registry, wanted) = (self.registry.clone(), name.to_owned());
         let found = self.registry_thread.spawn(async move { registry.find(&wanted).await }).await;
         let found = found.map_err(Problem::unavailable)?.map_err(Problem::unavailable)?;
-        Ok(found.ok_or(Refusal::NoSuchDisk)?.entry)
+        Ok(found.ok_or(Refusal::NoSuchDisk)?)
     }
 
-    async fn disk_to_open(&self, name: &str) -> Answer<DiskId> {
+    pub(super) async fn disk_to_open(&self, name: &str) -> Answer<DiskId> {
         let entry = self.entry_of(name).await?;
         self.check_size(&entry, Overrides::default()).await.map(|()| entry.spec.id)
     }
@@ -495,8 +507,19 @@ impl Daemon {
         name: &str,
         disk: DiskId,
     ) -> Answer<Response> {
+        let sockets = self.export_by(command, name, disk).await?;
+        Ok(Json(sockets.map_or(Done::Empty(Empty {}), Done::Sockets)).into_response())
+    }
+
+    /// Carries out a command, and returns the sockets that it has exported the disk at, if any.
+    pub(super) async fn export_by(
+        &self,
+        command: Command,
+        name: &str,
+        disk: DiskId,
+    ) -> Answer<Option<Sockets>> {
         let Outcome::Exported(generation) = self.handle.command(command).await?? else {
-            return Ok(Json(Done::Empty(Empty {})).into_response());
+            return Ok(None);
         };
         let mut failed = self.handle.failed_exports().await?.into_iter();
         if let Some((_, why)) =
@@ -514,7 +537,7 @@ impl Daemon {
                 "their files have been deleted, and only a restart of its daemon makes them again";
             return Err(Problem::unavailable(self.no_sockets(why)));
         }
-        Ok(Json(Done::Sockets(Sockets { nbd: nbd_uri, vhost_user })).into_response())
+        Ok(Some(Sockets { nbd: nbd_uri, vhost_user }))
     }
 
     fn no_sockets(&self, why: &str) -> String {
@@ -578,51 +601,5 @@ impl Daemon {
         }
         let stuck = |_| Problem::unavailable("the data path does not answer");
         Ok(Some(timeout(REPORT_TIMEOUT, call).await.map_err(stuck)??))
-    }
-}
-
-impl Problem {
-    pub(super) fn new(code: ProblemCode, message: impl ToString) -> Self {
-        Self { code, reason: None, message: message.to_string() }
-    }
-
-    /// Whether the command was refused only because another has come since its caller read the entry.
-    pub(crate) fn is_overtaken(&self) -> bool {
-        self.reason.as_deref() == Some((&Refusal::ChangedMeanwhile).into())
-    }
-
-    pub(super) fn unavailable(message: impl ToString) -> Self {
-        Self::new(ProblemCode::Unavailable, message)
-    }
-}
-
-impl From<Stopped> for Problem {
-    fn from(stopped: Stopped) -> Self {
-        Self::unavailable(stopped)
-    }
-}
-
-impl From<Refusal> for Problem {
-    fn from(refusal: Refusal) -> Self {
-        let code = match refusal {
-            Refusal::NoSuchDisk => ProblemCode::NoSuchDisk,
-            Refusal::NotOwner => ProblemCode::NotOwner,
-            Refusal::NotAttached => ProblemCode::NotAttached,
-            Refusal::DataLost(_) => ProblemCode::DataLost,
-            _ => ProblemCode::Conflict,
-        };
-        Self { reason: Some(<&str>::from(&refusal).into()), ..Self::new(code, refusal) }
-    }
-}
-
-impl IntoResponse for Problem {
-    fn into_response(self) -> Response {
-        let status = match self.code {
-            ProblemCode::Forbidden => StatusCode::FORBIDDEN,
-            ProblemCode::NoSuchDisk => StatusCode::NOT_FOUND,
-            ProblemCode::Unavailable | ProblemCode::NoPath => StatusCode::SERVICE_UNAVAILABLE,
-            _ => StatusCode::CONFLICT,
-        };
-        (status, Json(self)).into_response()
     }
 }

@@ -15,10 +15,12 @@ use crate::api::{Overrides, Sockets, Verb};
 use crate::error::Result;
 use crate::view::claimant;
 
+pub(super) const ATTACH_ADVICE: &str = "The disk may be attached there already, or soon. Start no guest until `tandem disk attach` has succeeded: mend what `tandem status` names, and repeat it";
+
 impl Operator {
     /// Attaches a disk to a host, and returns when it is served there.
     pub async fn attach(&self, name: &str, host: HostId, overrides: Overrides) -> Result<Sockets> {
-        self.advise("The disk may be attached there already, or soon. Start no guest until `tandem disk attach` has succeeded: mend what `tandem status` names, and repeat it");
+        self.advise(ATTACH_ADVICE);
         self.export(name, host, Verb::Attach, overrides).await
     }
 

@@ -8,8 +8,7 @@ use tandem_array::{AdminError, ArrayAdmin, ClientOptions, ForeignData, VolumeInf
 use tandem_log::{DiskId, Epoch, SECTOR_BYTES};
 use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{
-    DiskSpec, Entry, FIRST_FORMAT, JOURNAL_BYTES, LAST_EPOCH, MAX_DISK_BYTES, Policy, Token,
-    Unproved, Volume,
+    DiskSpec, Entry, JOURNAL_BYTES, LAST_EPOCH, MAX_DISK_BYTES, Policy, Token, Unproved, Volume,
 };
 use tandem_registry::{Disk, Insertion};
 use tokio::time::{sleep, timeout};
@@ -17,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::attachment::has_lost_its_fence;
 use super::{Operator, POLL, TIMEOUT};
 use crate::Error;
+use crate::api::{CallError, HostClient, ProblemCode};
 use crate::error::{MAKE_FINDABLE, Result};
 
 const MAX_NAME_BYTES: usize = 64;
@@ -65,6 +65,8 @@ pub struct Limits {
     pub weight: Option<u32>,
     /// Whether several QEMUs may use it at once.
     pub is_shared: Option<bool>,
+    /// Whether clients' writes are refused.
+    pub is_read_only: Option<bool>,
 }
 
 impl NewDisk {
@@ -124,6 +126,8 @@ impl NewDisk {
             write_limit: None,
             weight: 1,
             is_shared: false,
+            is_read_only: false,
+            group: None,
             serial: None,
             unknown: Default::default(),
         };
@@ -306,10 +310,6 @@ impl Operator {
             let _ = self.with_retries(|| self.registry.compare_and_swap(revision, &entry)).await?;
         }
         Ok(warning)
-    }
-
-    async fn has_second_format(&self) -> Result<bool> {
-        Ok(self.with_retries(|| self.registry.format()).await? > FIRST_FORMAT)
     }
 
     /// Nothing in a superblock tells an owner's from a guest's imitation. But a guest's space ends before
@@ -530,14 +530,27 @@ impl Operator {
         Ok(())
     }
 
-    /// Changes a disk's limits. Its owner follows within moments.
+    /// Changes a disk's limits. Its owner follows within moments, and has done so if the disk is to be read-only.
     pub async fn set_limits(&self, name: &str, limits: Limits) -> Result<DiskSpec> {
-        self.change_settings(name, |Entry { spec, .. }| {
+        let change = |Entry { spec, .. }: &mut Entry| {
             spec.write_limit = limits.write_limit.unwrap_or(spec.write_limit);
             spec.weight = limits.weight.unwrap_or(spec.weight).max(1);
             spec.is_shared = limits.is_shared.unwrap_or(spec.is_shared);
-        })
-        .await
+            spec.is_read_only = limits.is_read_only.unwrap_or(spec.is_read_only);
+        };
+        let spec = self.change_settings(name, change).await?;
+        if limits.is_read_only.is_some() {
+            let entry = self.entry(name).await?;
+            for right in entry.attachment.iter().chain(&entry.migration) {
+                let call = async |client: &HostClient| match client.record(spec.id).await {
+                    // It has read the entry, even if its ledger does not take that.
+                    Err(CallError::Answered(it)) if it.code == ProblemCode::Conflict => Ok(()),
+                    answer => answer,
+                };
+                self.retry_call(right.host, name, false, call).await?;
+            }
+        }
+        Ok(spec)
     }
 
     pub(super) async fn change_settings(

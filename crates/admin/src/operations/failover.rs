@@ -6,29 +6,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use serde::Serialize;
-use tandem_log::{DiskId, HostId};
-use tandem_protocol::{DiskState, Entry, Refusal, Witness};
-use tandem_registry::{Fleet, HostRecord, Member};
-use tokio::time::{Instant, sleep, timeout};
+use tandem_log::HostId;
+use tandem_protocol::{Entry, Refusal, Witness};
+use tandem_registry::{Fleet, HostRecord, MOST_DISKS_IN_GROUP};
+use tokio::time::{Instant, sleep};
 
-use super::owner_routing::progress_of;
+use super::silence::{Verdict, WITNESS_TIMEOUT, Witnesses, is_in_service};
+use super::taking::{Attempt, PATIENCE, Taking};
 use super::{Operator, POLL};
 use crate::Error;
-use crate::api::{CallError, ProblemCode, Sockets};
+use crate::api::Sockets;
 use crate::error::Result;
 use crate::placement::{Candidate, Orphan, place};
-use crate::view::State;
 
-/// How long the host has to show that it runs. A machine that is off says nothing, so every
-/// fail-over from one waits this long.
-const LAST_CALL: Duration = Duration::from_millis(250);
-/// How long survivors have to answer at first. It doubles for as long as none does.
-const SURVEY_TIMEOUT: Duration = Duration::from_millis(750);
-/// A disk that cannot be served for this long is reported, so that it does not hold up the others.
-const PATIENCE: Duration = Duration::from_secs(5);
-const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// After so many rounds in which hosts have declined a group, the fault is taken to be the group's.
+const MOST_DECLINES: usize = 3;
 
 /// Where a dead host's disks are now.
 #[derive(Clone, Debug, Serialize)]
@@ -58,106 +52,222 @@ pub struct MovedDisk {
     pub moved_earlier: bool,
 }
 
-/// What came of asking one host for one disk.
-enum Attempt {
-    Served(Sockets),
-    /// It needs the operator, or a host that is down.
-    Stuck(String),
-    /// The entry or the host was not as expected.
-    Missed(String),
+/// What one run of the command has done so far.
+#[derive(Default)]
+struct Run {
+    done: BTreeMap<String, MovedDisk>,
+    /// The disks that it has found on the dead host.
+    orphans: BTreeSet<String>,
+    /// When it first asked for any.
+    first_asked: Option<Instant>,
+    /// The hosts that have declined a group, and in how many rounds any has.
+    decliners: BTreeSet<HostId>,
+    declines: usize,
+}
+
+impl Run {
+    fn settle(&mut self, name: &str, host: HostId, outcome: std::result::Result<Sockets, String>) {
+        let (sockets, problem) = (outcome.clone().ok(), outcome.err());
+        let (name, moved_earlier) = (name.to_owned(), !self.orphans.contains(name));
+        self.done.insert(name.clone(), MovedDisk { name, host, sockets, problem, moved_earlier });
+    }
+
+    /// Returns the groups that can leave `dead`. One with a stopped disk stays.
+    fn movable_groups<'a>(&mut self, entries: &'a [Entry], dead: HostId) -> Vec<Vec<&'a Entry>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for entry in entries.iter().filter(|it| attached_to(it) == Some(dead)) {
+            self.orphans.insert(entry.spec.name.clone());
+            groups.entry(entry.spec.group.as_ref().ok_or(entry.spec.id)).or_default().push(entry);
+        }
+        groups.retain(|_, group| {
+            let stopped = group.iter().find_map(|it| Some((&it.spec.name, it.why_stopped()?)));
+            let Some((culprit, reason)) = stopped else { return true };
+            for name in group.iter().map(|it| &it.spec.name) {
+                let why = match name == culprit {
+                    true => Refusal::Stopped(reason.clone()).to_string(),
+                    false => {
+                        Error::GroupNotMoved(format!("{culprit}, which is stopped")).to_string()
+                    }
+                };
+                self.settle(name, dead, Err(why));
+            }
+            false
+        });
+        // Commands that ran at once can have made a group too large for one swap.
+        groups.values().flat_map(|it| it.chunks(MOST_DISKS_IN_GROUP)).map(Vec::from).collect()
+    }
 }
 
 fn attached_to(entry: &Entry) -> Option<HostId> {
     entry.attachment.map(|right| right.host)
 }
 
-fn live(fleet: &Fleet) -> impl Iterator<Item = HostId> {
-    fleet.iter().filter(|(_, it)| it.live).map(|(host, _)| *host)
+fn survivors(fleet: &Fleet, dead: HostId) -> impl Iterator<Item = HostId> {
+    fleet.iter().filter(move |(host, it)| it.live && **host != dead).map(|(host, _)| *host)
+}
+
+fn check_heir(host: HostId, dead: HostId, fleet: &Fleet) -> Result<()> {
+    let member = fleet.get(&host).ok_or(Error::NoSuchHost(host))?;
+    let flaws = [
+        (host == dead, "it is the one that is failed over"),
+        (!is_in_service(member), "it is out of service"),
+        (!member.live, "it is down"),
+    ];
+    flaws.into_iter().find(|it| it.0).map_or(Ok(()), |(_, why)| Err(Error::UnfitHost { host, why }))
 }
 
 impl Operator {
-    /// Attaches the disks of `dead` to other hosts, and returns when each is served or cannot be.
-    /// Unless `force`, it refuses if that host answers anybody, and waits until its lease has lapsed.
-    pub async fn fail_over(&self, dead: HostId, force: bool) -> Result<Failover> {
-        let (mut done, mut first_round) = (BTreeMap::<DiskId, MovedDisk>::new(), None);
-        let (mut survey_timeout, mut answers) = (SURVEY_TIMEOUT, None);
+    /// Attaches the disks of `dead` to `to`, or else spreads its groups over the other hosts. Returns when each
+    /// disk is served or cannot be. Unless `force`, it refuses if that host answers anybody.
+    pub async fn fail_over(
+        &self,
+        dead: HostId,
+        to: Option<HostId>,
+        force: bool,
+    ) -> Result<Failover> {
+        let (mut run, mut survey_timeout, mut answers) = (Run::default(), WITNESS_TIMEOUT, None);
         loop {
-            let (mut entries, fleet) = self.disks_of(dead).await?;
-            entries.retain(|entry| !done.contains_key(&entry.spec.id));
+            let (entries, fleet) = self.disks_of(dead, &run).await?;
+            to.map_or(Ok(()), |to| check_heir(to, dead, &fleet))?;
             if entries.is_empty() {
-                let unconfirmed = match done.is_empty() {
+                let unconfirmed = match run.done.is_empty() {
                     true => self.confirm_no_disks(dead).await.map(|()| Vec::new())?,
                     false => self.silent_hosts(dead, &fleet, answers).await,
                 };
-                let mut disks: Vec<_> = done.into_values().collect();
-                disks.sort_by(|a, b| a.name.cmp(&b.name));
+                let disks = run.done.into_values().collect();
                 return Ok(Failover { host: dead, disks, unconfirmed });
             }
-            let orphans: Vec<_> = entries
-                .iter()
-                .filter(|it| attached_to(it) == Some(dead) && it.why_stopped().is_none())
-                .collect();
-            let mut places = BTreeMap::new();
-            if !orphans.is_empty() {
-                let (witnesses, heard_by) = self.survey(dead, live(&fleet), survey_timeout).await;
-                match heard_by {
-                    _ if force => {}
-                    Some(asker) => return Err(Error::NotDead { host: dead, asker }),
-                    None if fleet[&dead].live => {
-                        self.wait_for_lease(dead).await;
-                        continue;
-                    }
-                    None => {}
+
+            let mut plan = BTreeMap::<HostId, Vec<Vec<Taking>>>::new();
+            let (groups, mut heirs) = (run.movable_groups(&entries, dead), Witnesses::new());
+            if !groups.is_empty() {
+                let survey = self.survey_survivors(dead, &fleet, force, survey_timeout);
+                let Some(witnesses) = survey.await? else { continue };
+                heirs.clone_from(answers.insert(witnesses));
+                heirs.retain(|host, it| it.ready && is_in_service(&fleet[host]));
+                if to.is_none() && heirs.keys().any(|host| !run.decliners.contains(host)) {
+                    heirs.retain(|host, _| !run.decliners.contains(host));
                 }
-                places = choose_hosts(&orphans, &fleet, &witnesses);
-                if places.is_empty() {
-                    self.note(format!("no other host is up and in service to take {dead}'s disks"));
+                if to.map_or(heirs.is_empty(), |to| !heirs.contains_key(&to)) {
+                    let nobody = to.map_or("no other host is".into(), |to| format!("{to} is not"));
+                    self.note(format!("{nobody} up and in service to take {dead}'s disks"));
                     survey_timeout = (2 * survey_timeout).min(PATIENCE);
                     sleep(POLL).await;
                     continue;
                 }
-                self.remember(dead, &orphans).await?;
-                answers = Some(witnesses);
+                self.remember(dead, &groups.concat()).await?;
+                for (group, host) in groups.iter().zip(choose_hosts(&groups, &heirs, to)) {
+                    let group = group.iter().map(|entry| Taking::by_force(entry, dead));
+                    plan.entry(host).or_default().push(group.collect());
+                }
             }
-            let is_retry = first_round.is_some();
-            let (started, moved_now): &(_, BTreeSet<_>) = first_round
-                .get_or_insert_with(|| (Instant::now(), places.keys().copied().collect()));
+            for entry in &entries {
+                if let Some(host) = attached_to(entry).filter(|host| *host != dead) {
+                    match entry.why_stopped().map(Refusal::Stopped) {
+                        Some(why) => run.settle(&entry.spec.name, host, Err(why.to_string())),
+                        None => {
+                            plan.entry(host).or_default().push(vec![Taking::by_force(entry, dead)])
+                        }
+                    }
+                }
+            }
+            if run.first_asked.is_some() {
+                self.renew_counts(dead, plan.values_mut().flatten().flatten()).await?;
+            }
 
             self.note(format!("{} of {dead}'s disks are being taken over", entries.len()));
-            let moves = entries.iter().map(async |entry| {
-                let (id, name) = (entry.spec.id, entry.spec.name.clone());
-                let planned = places.get(&id).copied();
-                let host = planned.or(attached_to(entry))?;
-                let (sockets, problem) = match self.hand_to(host, entry, dead, is_retry).await {
-                    Attempt::Served(sockets) => (Some(sockets), None),
-                    Attempt::Stuck(why) => (None, Some(why)),
-                    Attempt::Missed(why) if planned.is_none() && started.elapsed() > PATIENCE => {
-                        (None, Some(format!("{why}; if {host} is dead too, fail it over")))
+            let first_asked = *run.first_asked.get_or_insert_with(Instant::now);
+            let outcomes = try_join_all(plan.iter().map(|(host, it)| self.hand_to(*host, it)));
+            let outcomes = plan.keys().zip(outcomes.await?);
+            let outcomes = outcomes.flat_map(|(host, all)| all.into_iter().map(|it| (*host, it)));
+            let outcomes = Vec::from_iter(outcomes);
+
+            let declined =
+                outcomes.iter().filter(|(_, (_, it))| matches!(it, Attempt::Declined(_)));
+            run.declines += declined.clone().count().min(1);
+            run.decliners.extend(declined.map(|(host, _)| host));
+            let may_try_others = to.is_none()
+                && run.declines < MOST_DECLINES
+                && heirs.keys().any(|host| !run.decliners.contains(host));
+            let planned = BTreeSet::from_iter(groups.iter().flatten().map(|it| &it.spec.name));
+            let mut is_finished = true;
+            for (host, (name, attempt)) in outcomes {
+                match attempt {
+                    Attempt::Served(sockets) => run.settle(&name, host, Ok(sockets)),
+                    Attempt::Stuck(why) => run.settle(&name, host, Err(why)),
+                    Attempt::Declined(why) if !may_try_others => {
+                        run.settle(&name, dead, Err(Error::GroupNotMoved(why).to_string()));
                     }
-                    Attempt::Missed(why) => {
+                    Attempt::Missed(why)
+                        if !planned.contains(&name) && first_asked.elapsed() > PATIENCE =>
+                    {
+                        let why = format!("{why}; if {host} is dead too, fail it over");
+                        run.settle(&name, host, Err(why));
+                    }
+                    Attempt::Missed(why) | Attempt::Declined(why) => {
                         self.note(format!("{name} is not served yet: {why}"));
-                        sleep(POLL).await;
-                        return None;
+                        is_finished = false;
                     }
-                };
-                let moved_earlier = !moved_now.contains(&id);
-                Some((id, MovedDisk { name, host, sockets, problem, moved_earlier }))
-            });
-            done.extend(join_all(moves).await.into_iter().flatten());
+                }
+            }
+            if !is_finished {
+                sleep(POLL).await;
+            }
         }
     }
 
+    /// Asks the other hosts what they have. Returns `None` if it is too early to say that `dead` is dead.
+    async fn survey_survivors(
+        &self,
+        dead: HostId,
+        fleet: &Fleet,
+        force: bool,
+        limit: Duration,
+    ) -> Result<Option<Witnesses>> {
+        let verdict = async {
+            if force { Ok(Verdict::Silent) } else { self.judge_silence(dead, fleet).await }
+        };
+        let (verdict, witnesses) =
+            tokio::join!(verdict, self.ask_witnesses(survivors(fleet, dead), None, limit));
+        match verdict? {
+            Verdict::HeardBy(asker) => Err(Error::NotDead { host: dead, asker }),
+            Verdict::Silent => Ok(Some(witnesses)),
+            // The operator says that it is dead, and etcd stands in for the missing witness.
+            Verdict::TooFewWitnesses if !fleet[&dead].live => Ok(Some(witnesses)),
+            Verdict::TooFewWitnesses | Verdict::RenewsLease => {
+                self.wait_for_lease(dead).await;
+                Ok(None)
+            }
+        }
+    }
+
+    /// The counts are from before the survey, and commands that keep coming would overtake every try.
+    async fn renew_counts(
+        &self,
+        dead: HostId,
+        disks: impl Iterator<Item = &mut Taking>,
+    ) -> Result<()> {
+        let entries = self.scan(dead).await?.into_iter().map(|disk| disk.entry);
+        let counts = BTreeMap::from_iter(entries.map(|it| (it.spec.name, it.decisions)));
+        disks.for_each(|it| it.as_of = counts.get(&it.name).copied().unwrap_or(it.as_of));
+        Ok(())
+    }
+
     /// The disks that are attached to `dead`, and those that were failed over and are attached elsewhere.
-    async fn disks_of(&self, dead: HostId) -> Result<(Vec<Entry>, Fleet)> {
+    /// Those that `run` is done with are left out.
+    async fn disks_of(&self, dead: HostId, run: &Run) -> Result<(Vec<Entry>, Fleet)> {
         let scanned = self.scan(dead).await?;
         let here = scanned.into_iter().filter(|disk| attached_to(&disk.entry) == Some(dead));
         // A disk is on record before it moves, so one that the scan has missed is found here.
         let fleet = self.with_retries(|| self.registry.fleet()).await?;
         let earlier = &fleet.get(&dead).ok_or(Error::NoSuchHost(dead))?.record.failed_over;
-        let moved = try_join_all(earlier.iter().map(|name| self.find(name))).await?;
+        let earlier = || earlier.iter().filter(|name| !run.done.contains_key(*name));
+        let moved = || try_join_all(earlier().map(|name| self.registry.find(name)));
+        let moved = self.believe(moved).await?;
         let all = here.chain(moved.into_iter().flatten()).map(|it| (it.entry.spec.id, it.entry));
         let newest: BTreeMap<_, _> = all.collect();
-        Ok((newest.into_values().filter(|entry| entry.attachment.is_some()).collect(), fleet))
+        let is_left = |it: &Entry| it.attachment.is_some() && !run.done.contains_key(&it.spec.name);
+        Ok((newest.into_values().filter(is_left).collect(), fleet))
     }
 
     /// No takeover has compared etcd with a volume, so the ledgers must bear it out. This does not wait
@@ -176,11 +286,11 @@ impl Operator {
         &self,
         dead: HostId,
         fleet: &Fleet,
-        answers: Option<BTreeMap<HostId, Witness>>,
+        answers: Option<Witnesses>,
     ) -> Vec<HostId> {
         let answers = match answers {
             Some(answers) => answers,
-            None => self.survey(dead, live(fleet), SURVEY_TIMEOUT).await.0,
+            None => self.ask_witnesses(survivors(fleet, dead), None, WITNESS_TIMEOUT).await,
         };
         let mut domains = self.fault_domains(fleet);
         let own = domains.remove(&dead);
@@ -193,26 +303,6 @@ impl Operator {
     pub(super) async fn wait_for_lease(&self, host: HostId) {
         self.note(format!("{host} is silent, but it still renews its lease in etcd"));
         sleep(POLL).await;
-    }
-
-    /// Asks each of `peers` what it has. Also returns whom `dead` has answered, if anybody.
-    pub(super) async fn survey(
-        &self,
-        dead: HostId,
-        peers: impl Iterator<Item = HostId>,
-        limit: Duration,
-    ) -> (BTreeMap<HostId, Witness>, Option<String>) {
-        let ask = async |host, limit| {
-            let asking = async { self.client(host).await.ok()?.witness(dead).await.ok() };
-            Some((host, timeout(limit, asking).await.ok()??))
-        };
-        let asks = peers.filter(|host| *host != dead).map(|host| ask(host, limit));
-        let asks = asks.chain([ask(dead, LAST_CALL)]);
-        let mut witnesses: BTreeMap<_, _> = join_all(asks).await.into_iter().flatten().collect();
-        let answers_us = witnesses.remove(&dead).map(|_| "this command".to_owned());
-        let answers_peer = witnesses.iter().find(|(_, it)| it.hears_host);
-        let heard_by = answers_us.or(answers_peer.map(|(peer, _)| peer.to_string()));
-        (witnesses, heard_by)
     }
 
     /// Puts back what [`Self::remember`] had noted, once a recovery has rebuilt the entries. Those do not
@@ -244,81 +334,42 @@ impl Operator {
         };
         self.amend(dead, add).await.map(drop)
     }
-
-    async fn hand_to(&self, host: HostId, entry: &Entry, dead: HostId, is_retry: bool) -> Attempt {
-        if let Some(reason) = entry.why_stopped() {
-            return Attempt::Stuck(Refusal::Stopped(reason).to_string());
-        }
-        let name = &entry.spec.name;
-        let asking = async {
-            let unasked = |error: Error| CallError::Silent(error.to_string());
-            let client = self.client(host).await.map_err(unasked)?;
-            // `entry` is from before the survey, and commands that keep coming would overtake every try.
-            let as_of = match is_retry {
-                true => self.disk(name).await.map_err(unasked)?.entry.decisions,
-                false => entry.decisions,
-            };
-            client.take_from(name, dead, as_of).await
-        };
-        tokio::select! {
-            answer = asking => match answer {
-                Ok(sockets) => Attempt::Served(sockets),
-                Err(CallError::Answered(problem))
-                    if matches!(problem.code, ProblemCode::DataLost | ProblemCode::Forbidden) =>
-                {
-                    Attempt::Stuck(problem.message)
-                }
-                Err(error) => Attempt::Missed(error.to_string()),
-            },
-            setback = self.setback(host, name) => setback,
-        }
-    }
-
-    /// Returns if `host` has fallen silent, or its takeover has been waiting for a while.
-    async fn setback(&self, host: HostId, name: &str) -> Attempt {
-        let mut unblocked = Instant::now();
-        loop {
-            sleep(CHECK_EVERY).await;
-            if let Some(problem) = self.problem_at(host).await {
-                return Attempt::Missed(problem);
-            }
-            let Ok(view) = self.show(name).await else { continue };
-            let progress = progress_of(&view);
-            // A takeover that is merely long has no note.
-            if view.detail.is_none() || view.state == State::Reported(DiskState::Caretaker) {
-                unblocked = Instant::now();
-            } else if unblocked.elapsed() > PATIENCE {
-                return Attempt::Stuck(progress.waiting);
-            }
-            self.progress.send_replace(progress);
-        }
-    }
 }
 
-fn choose_hosts(
-    orphans: &[&Entry],
-    fleet: &Fleet,
-    witnesses: &BTreeMap<HostId, Witness>,
-) -> BTreeMap<DiskId, HostId> {
-    let is_orphan = |disk| orphans.iter().any(|entry| entry.spec.id == disk);
-    let in_service = |it: &Member| !it.record.evacuating && !it.record.is_retired();
-    let able = witnesses.iter().filter(|(host, it)| it.ready && in_service(&fleet[host]));
-    let candidate = |(host, it): (&HostId, &Witness)| Candidate {
-        host: *host,
-        log_bytes: it.owned.iter().filter(|it| !is_orphan(it.disk)).map(|it| it.bytes).collect(),
-        room_bytes: it.room_bytes,
+/// A host for each group, among `heirs`, of which there must be one. A guest that was migrating may be
+/// running at its destination, so that comes before `to`.
+fn choose_hosts(groups: &[Vec<&Entry>], heirs: &Witnesses, to: Option<HostId>) -> Vec<HostId> {
+    let bound_for = |group: &Vec<&Entry>| {
+        let mut intents = group.iter().filter_map(|entry| entry.migration);
+        intents.find(|it| heirs.contains_key(&it.host)).map(|it| it.host)
     };
-    let orphan = |entry: &&Entry| {
-        let held = witnesses.iter().filter_map(|(host, witness)| {
-            Some((*host, witness.held.iter().find(|log| log.disk == entry.spec.id)?.bytes))
-        });
-        let held_bytes: BTreeMap<_, _> = held.collect();
-        Orphan {
-            disk: entry.spec.id,
-            log_bytes: held_bytes.values().sum::<u64>() / (entry.spec.copies.max(2) as u64 - 1),
-            held_bytes,
-            bound_for: entry.migration.map(|right| right.host),
+    if let Some(to) = to {
+        return groups.iter().map(|group| bound_for(group).unwrap_or(to)).collect();
+    }
+    let orphans = BTreeSet::from_iter(groups.iter().flatten().map(|entry| entry.spec.id));
+    let candidate = |(host, it): (&HostId, &Witness)| {
+        let own = it.owned.iter().filter(|it| !orphans.contains(&it.disk));
+        let log_bytes = own.map(|it| it.bytes).collect();
+        Candidate { host: *host, log_bytes, room_bytes: it.room_bytes }
+    };
+    let mut holders = BTreeMap::<_, Vec<_>>::new();
+    for (host, witness) in heirs {
+        for log in witness.held.iter().filter(|log| orphans.contains(&log.disk)) {
+            holders.entry(log.disk).or_default().push((*host, log.bytes));
         }
+    }
+    let orphan = |group: &Vec<&Entry>| {
+        let (mut held_bytes, mut log_bytes) = (BTreeMap::new(), 0);
+        for Entry { spec, .. } in group {
+            for (host, bytes) in holders.get(&spec.id).into_iter().flatten() {
+                *held_bytes.entry(*host).or_default() += bytes;
+                log_bytes += bytes / (spec.copies.max(2) as u64 - 1);
+            }
+        }
+        let (disk, count) = (group[0].spec.id, group.len());
+        Orphan { disk, count, log_bytes, held_bytes, bound_for: bound_for(group) }
     };
-    place(&Vec::from_iter(orphans.iter().map(orphan)), &Vec::from_iter(able.map(candidate)))
+    let candidates = Vec::from_iter(heirs.iter().map(candidate));
+    let places = place(&Vec::from_iter(groups.iter().map(orphan)), &candidates);
+    groups.iter().map(|group| places[&group[0].spec.id]).collect()
 }

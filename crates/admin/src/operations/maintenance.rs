@@ -166,9 +166,12 @@ impl Operator {
             let fleet = self.with_retries(|| self.registry.fleet()).await?;
             // Hosts without a lease are asked too, since a whole rack may have lost etcd.
             let peers = fleet.iter().filter(|(_, it)| !it.record.is_retired()).map(|(it, _)| *it);
-            let (answer, (_, heard_by)) =
-                tokio::join!(self.ask(host, sleep(LAST_CALL)), self.survey(host, peers, LAST_CALL));
-            if heard_by.is_some() || !matches!(answer, Err(CallError::Silent(_))) {
+            let witnesses =
+                self.ask_witnesses(peers.filter(|it| *it != host), Some(host), LAST_CALL);
+            let (answer, witnesses) = tokio::join!(self.ask(host, sleep(LAST_CALL)), witnesses);
+            if witnesses.values().any(|it| it.hears_host)
+                || !matches!(answer, Err(CallError::Silent(_)))
+            {
                 return Err(Error::StillRunning(host));
             }
             let had_lease = fleet.get(&host).is_some_and(|it| it.live);

@@ -17,16 +17,20 @@ use crate::error::Result;
 /// An abort is one compare-and-swap. A host that takes longer is passed over, and asked again last.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(3);
 
+pub(super) const PREPARE_ADVICE: &str = "The guest can stay where it is, but the migration may be on record. Repeat the command, or call it off with `tandem disk migrate --abort`";
+pub(super) const FINISH_ADVICE: &str = "The disk may have moved, or may yet. Mend what `tandem status` names, and repeat `tandem disk migrate --finish`";
+pub(super) const ABORT_ADVICE: &str = "A guest at the destination may still take the disk. Stop that QEMU, and repeat `tandem disk migrate --abort`";
+
 impl Operator {
     /// Records the intent to move a disk, and returns when `to` is ready for it.
     pub async fn prepare_migration(&self, name: &str, to: HostId) -> Result<Sockets> {
-        self.advise("The guest can stay where it is, but the migration may be on record. Repeat the command, or call it off with `tandem disk migrate --abort`");
+        self.advise(PREPARE_ADVICE);
         self.export(name, to, Verb::PrepareMigration, Overrides::default()).await
     }
 
     /// Moves ownership to the destination, unless it has moved already.
     pub async fn finish_migration(&self, name: &str) -> Result<()> {
-        self.advise("The disk may have moved, or may yet. Mend what `tandem status` names, and repeat `tandem disk migrate --finish`");
+        self.advise(FINISH_ADVICE);
         self.overtake_late_swaps(name).await?;
         let route = async |Disk { entry, .. }: &Disk| match (entry.migration, entry.attachment) {
             (Some(destination), _) => Ok(Step::Ask(destination.host)),
@@ -46,7 +50,7 @@ impl Operator {
     ///
     /// The destination is asked if it is up, so that it answers with errors once this returns.
     pub async fn abort_migration(&self, name: &str) -> Result<Option<HostId>> {
-        self.advise("A guest at the destination may still take the disk. Stop that QEMU, and repeat `tandem disk migrate --abort`");
+        self.advise(ABORT_ADVICE);
         self.overtake_late_swaps(name).await?;
         let mut entry = self.disk(name).await?.entry;
         let mut tried = BTreeSet::new();

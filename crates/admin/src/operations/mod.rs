@@ -7,6 +7,7 @@ mod change;
 mod checkpoint;
 mod detach;
 mod failover;
+mod groups;
 mod keys;
 mod ledgers;
 mod maintenance;
@@ -18,18 +19,24 @@ mod reload;
 mod resumption;
 mod serial;
 mod sessions;
+mod silence;
+mod start;
 mod survey;
+mod taking;
 mod upgrade;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
 
 pub use catalog::{AddRisks, ForgottenDisk, Limits, NewDisk};
 pub use failover::{Failover, MovedDisk};
+pub use groups::GroupSockets;
 pub use keys::{Finding, Flaw, RotationStep};
 pub use reload::HostReload;
+pub use start::{Purpose, Start};
+pub(crate) use taking::{Attempt, Taking, attempt_all};
 use tandem_log::HostId;
-use tandem_protocol::Era;
+use tandem_protocol::{Era, SECOND_FORMAT};
 use tandem_registry::{Disk, Registry};
 use tandem_tls::{Credentials, Role};
 use tokio::sync::watch;
@@ -59,10 +66,12 @@ pub struct Operator {
     deadline: Cell<Option<Instant>>,
     /// What to do if it does.
     advice: Cell<&'static str>,
+    /// What the present operation has done that stands even if it goes on to fail.
+    done: RefCell<Option<String>>,
 }
 
 /// What the present operation is waiting for.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, serde::Serialize, utoipa::ToSchema)]
 pub struct Progress {
     /// In words.
     pub waiting: String,
@@ -90,6 +99,7 @@ impl Operator {
             time_limit: TIMEOUT.into(),
             deadline: Cell::default(),
             advice: Cell::default(),
+            done: RefCell::default(),
         })
     }
 
@@ -108,11 +118,30 @@ impl Operator {
         self.deadline.set(Instant::now().checked_add(limit));
         self.note("etcd has not answered");
         self.advise(USUAL_ADVICE);
-        timeout(limit, operation).await.unwrap_or_else(|_| {
+        let outcome = timeout(limit, operation).await.unwrap_or_else(|_| {
             let etcd = self.registry.connection_error().map(tandem_registry::Error::Unavailable);
             let waiting = etcd.map_or(self.progress.borrow().waiting.clone(), |it| it.to_string());
             Err(Error::TimedOut { after: limit, waiting, advice: self.advice.get() })
+        });
+        outcome.map_err(|cause| match self.done.take() {
+            Some(done) => Error::Partly { done, cause: cause.into() },
+            None => cause,
         })
+    }
+
+    /// Has any error of the present operation begin with `done`.
+    pub(crate) fn note_done(&self, done: String) {
+        self.done.replace(Some(done));
+    }
+
+    /// Whether any upgrade from 0.3.0 is committed.
+    pub async fn has_second_format(&self) -> Result<bool> {
+        Ok(self.with_retries(|| self.registry.format()).await? >= SECOND_FORMAT)
+    }
+
+    /// Refuses an `option` that a host of release 0.3.0 would ignore.
+    pub(crate) async fn require_commit(&self, option: &'static str) -> Result<()> {
+        self.has_second_format().await?.then_some(()).ok_or(Error::NeedsCommit(option))
     }
 
     /// A host's admin API, at the address in the config or else the one that it registered.

@@ -3,12 +3,12 @@
 use futures_util::future::join_all;
 use tandem_frontend::is_address_of;
 use tandem_log::HostId;
-use tandem_protocol::{Decisions, Entry, Generation, Resumption, SECOND_FORMAT};
+use tandem_protocol::{Decisions, Entry, Generation, Resumption};
 use tokio::time::timeout;
 
 use super::Operator;
 use crate::Error;
-use crate::api::{HostClient, Overrides, Sockets};
+use crate::api::{HostClient, Sockets};
 use crate::error::Result;
 
 impl Operator {
@@ -31,18 +31,6 @@ impl Operator {
         Ok(sockets)
     }
 
-    /// Like [`Self::attach`], and lets the next guest resume there, whatever Tandem knows of it.
-    pub async fn attach_to_resume(
-        &self,
-        name: &str,
-        host: HostId,
-        overrides: Overrides,
-    ) -> Result<Sockets> {
-        let sockets = self.attach(name, host, overrides).await?;
-        self.decide_resumption(name, host, Resumption::Vouch { from: None }).await?;
-        Ok(sockets)
-    }
-
     /// Has the host with the attachment or the intent take a step. Until an upgrade from 0.3.0 is
     /// committed there are no tickets, and this does nothing.
     pub async fn decide_resumption(
@@ -51,7 +39,7 @@ impl Operator {
         host: HostId,
         step: Resumption,
     ) -> Result<()> {
-        if !self.checks_guests().await? {
+        if !self.has_second_format().await? {
             return Ok(());
         }
         self.until_not_overtaken(name, async |as_of| self.send_step(name, host, &step, as_of).await)
@@ -63,7 +51,7 @@ impl Operator {
     pub(super) async fn unlist_departed_guests(&self, name: &str, host: HostId) -> Result<()> {
         self.until_not_overtaken(name, async |as_of| {
             let entry = self.entry(name).await?;
-            if entry.forced_out.hosts().is_empty() || !self.checks_guests().await? {
+            if entry.forced_out.hosts().is_empty() || !self.has_second_format().await? {
                 return Ok(());
             }
             let fleet = self.with_retries(|| self.registry.fleet()).await?;
@@ -88,10 +76,6 @@ impl Operator {
             }
         })
         .await
-    }
-
-    async fn checks_guests(&self) -> Result<bool> {
-        Ok(self.with_retries(|| self.registry.format()).await? >= SECOND_FORMAT)
     }
 
     async fn send_step(

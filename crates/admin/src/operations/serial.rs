@@ -1,6 +1,6 @@
 //! The serial numbers that guests see over vhost-user, and make `/dev/disk/by-id` from.
 
-use tandem_protocol::{DiskSpec, Generation, SECOND_FORMAT, SERIAL_BYTES};
+use tandem_protocol::{DiskSpec, Generation, SERIAL_BYTES};
 
 use super::Operator;
 use crate::Error;
@@ -13,7 +13,7 @@ impl Operator {
         if !(1..=SERIAL_BYTES).contains(&serial.len()) || !serial.chars().all(is_allowed) {
             return Err(Error::BadSerial(serial.into()));
         }
-        if !self.hosts_know_serials().await? {
+        if !self.has_second_format().await? {
             return Err(Error::SerialNeedsCommit);
         }
         self.change_settings(name, |entry| entry.spec.serial = Some(serial.into())).await.map(drop)
@@ -24,7 +24,7 @@ impl Operator {
     pub(super) async fn ensure_own_serial(&self, spec: DiskSpec) -> Result<DiskSpec> {
         if spec.serial.is_some()
             || spec.name.len() < SERIAL_BYTES
-            || !self.hosts_know_serials().await?
+            || !self.has_second_format().await?
         {
             return Ok(spec);
         }
@@ -40,10 +40,6 @@ impl Operator {
             }
         })
         .await
-    }
-
-    async fn hosts_know_serials(&self) -> Result<bool> {
-        Ok(self.with_retries(|| self.registry.format()).await? >= SECOND_FORMAT)
     }
 }
 

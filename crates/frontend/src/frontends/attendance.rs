@@ -69,6 +69,15 @@ impl Frontends {
         found
     }
 
+    /// Whether an attachment or an intent has a client, connected or expected back.
+    pub fn is_in_use(&self, disk: DiskId, generation: Generation) -> bool {
+        match self.offers.get(&disk).filter(|it| it.export.generation == generation) {
+            Some(offer) => self.present_clients(disk).count() + offer.absentees.iter().count() > 0,
+            // This run has yet to offer it.
+            None => self.directory.lock().log.may_have_client(disk, generation),
+        }
+    }
+
     /// The connections of a disk's latest attachment.
     pub(super) fn present_clients(&self, disk: DiskId) -> impl Iterator<Item = &Client> + Clone {
         let latest = self.offers[&disk].export.generation;

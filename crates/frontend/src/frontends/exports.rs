@@ -118,7 +118,8 @@ impl Frontends {
             if told.generation != export.generation {
                 continue;
             }
-            client.connection.set_serial(export.serial.clone());
+            told.refuses_writes = export.refuses_writes;
+            client.connection.change_settings(export);
             if told.size_bytes < export.size_bytes {
                 told.size_bytes = export.size_bytes;
                 client.connection.grow(export.size_bytes, client.relayed.is_some());

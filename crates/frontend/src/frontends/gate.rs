@@ -4,7 +4,7 @@ use std::io;
 
 use mio::net::UnixStream;
 use tandem_log::DiskId;
-use tandem_protocol::Generation;
+use tandem_protocol::{Generation, QemuId};
 
 use super::Frontends;
 use crate::connection::Hangup;
@@ -38,6 +38,22 @@ pub(super) enum Refusal {
          Give the guest's printed address to `tandem disk migrate --to HOST --from ADDRESS`, or for saved memory run `tandem disk attach --resume`"
     )]
     UncheckedGuest(i32),
+}
+
+/// Why a running guest may not hot-plug a disk at its fixed address.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum NotAdmitted {
+    #[error("the attachment has ended meanwhile: repeat the command")]
+    NotOffered,
+    #[error(
+        "{0} had the disk when it was taken away, so its guest's memory is out of date: restart that guest"
+    )]
+    Stale(Qemu),
+    #[error("{0} has the disk: unplug it there first")]
+    InUse(Qemu),
+    #[error("the daemon cannot note it beside the disk's sockets: {0}")]
+    NotNoted(#[from] io::Error),
 }
 
 /// A connection that may come in.
@@ -124,9 +140,35 @@ impl Frontends {
         Ok(())
     }
 
+    /// Lets one running QEMU use a disk's fixed address, although it is older than the attachment.
+    pub fn admit_guest(
+        &self,
+        disk: DiskId,
+        generation: Generation,
+        qemu: Qemu,
+    ) -> Result<QemuId, NotAdmitted> {
+        let offer = self.offers.get(&disk).filter(|it| it.export.generation == generation);
+        let export = &offer.ok_or(NotAdmitted::NotOffered)?.export;
+        let stale = self.clients(disk).filter(|it| it.generation() != generation);
+        let is_stale = stale.filter_map(|it| it.process).any(|it| it.returns_as(qemu.process));
+        let other = self.qemus(disk).find(|it| !it.process.returns_as(qemu.process));
+        if let Some(other) = other.filter(|it| !export.is_shared && !it.process.is_dying()) {
+            return Err(NotAdmitted::InUse(other));
+        }
+        let log = &mut self.directory.lock().log;
+        if is_stale || log.has_lost_disk(export, qemu.process) {
+            return Err(NotAdmitted::Stale(qemu));
+        }
+        log.admit(export, qemu.process)?;
+        Ok(qemu.describe(log.boot_id()).id)
+    }
+
     /// The generation that a process gets at the fixed address.
     fn stamp_by_age(&mut self, disk: DiskId, process: Process) -> Result<Generation, Refusal> {
         let offer = self.offers.get_mut(&disk).expect("a listener has an offer");
+        if self.directory.lock().log.has_admitted(&offer.export, process) {
+            return Ok(offer.export.generation);
+        }
         let standing = self.directory.lock().log.standing(&offer.export, process.started);
         match standing {
             Standing::Younger => Ok(offer.export.generation),

@@ -19,6 +19,7 @@ use std::{io, mem};
 
 use checkpoints::CheckpointOffer;
 use exports::{Listener, Offer};
+pub use gate::NotAdmitted;
 use held_reads::HeldReads;
 use lobby::Lobby;
 use mio::net::UnixStream;

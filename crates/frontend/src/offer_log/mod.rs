@@ -39,6 +39,9 @@ struct Record {
     /// Its clients when this was last written.
     #[serde(flatten)]
     attendance: Attendance,
+    /// The one older process that the operator has let in at the fixed address.
+    #[serde(default)]
+    admitted: Option<Process>,
     /// 0.3.0 did not note which of the clients are QEMUs.
     #[serde(default)]
     lists_qemus: bool,
@@ -148,6 +151,7 @@ impl OfferLog {
                 first_offered: now,
                 exact,
                 attendance: Attendance::default(),
+                admitted: None,
                 lists_qemus: true,
                 pid_namespace: pid_namespace(),
                 is_restored: false,
@@ -173,6 +177,34 @@ impl OfferLog {
         let Some(record) = record.filter(|it| it.attendance != now) else { return Ok(()) };
         record.attendance = now;
         replace(&path, &serde_json::to_vec(record)?).map(drop)
+    }
+
+    /// Lets `process` use the fixed address under an attachment that has been noted, in place of any
+    /// that was admitted before.
+    pub fn admit(&mut self, export: &Export, process: Process) -> io::Result<()> {
+        let record = self.records.get_mut(&(export.disk, export.generation));
+        record.expect("it is on offer").admitted = Some(process);
+        self.note(export, Tick::now())
+    }
+
+    pub fn has_admitted(&self, export: &Export, process: Process) -> bool {
+        let record = &self.records[&(export.disk, export.generation)];
+        record.admitted.is_some_and(|it| it.returns_as(process))
+    }
+
+    /// Whether `process` still had the disk when an attachment before this one ended.
+    pub fn has_lost_disk(&self, export: &Export, process: Process) -> bool {
+        let earlier = (export.disk, Generation::NONE)..(export.disk, export.generation);
+        let mut qemus = self.records.range(earlier).flat_map(|(_, it)| &it.attendance.qemus);
+        qemus.any(|it| it.process.returns_as(process))
+    }
+
+    /// Whether a client that was last noted for an attachment may still run.
+    pub fn may_have_client(&self, disk: DiskId, generation: Generation) -> bool {
+        self.records.get(&(disk, generation)).is_some_and(|Record { attendance, .. }| {
+            let mut clients = attendance.nbd_clients.iter().chain(&attendance.vhost_clients);
+            clients.any(|it| !it.is_seen() || it.watch().is_some())
+        })
     }
 
     /// Names this boot of the machine.
@@ -259,6 +291,7 @@ impl Record {
         let former_namespace = std::mem::replace(&mut self.pid_namespace, pid_namespace());
         if former_namespace != self.pid_namespace || self.origin != *origin {
             self.attendance = self.attendance.unseen();
+            self.admitted = None;
         }
         if self.origin.boot_id != origin.boot_id {
             // Every process has started since.

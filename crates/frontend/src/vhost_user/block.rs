@@ -43,6 +43,11 @@ pub const FEATURES: u64 = 1 << VIRTIO_F_VERSION_1
     | VhostUserVirtioFeatures::LOG_ALL.bits()
     | VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits();
 
+/// What the device of `export` offers.
+pub fn features_of(export: &Export) -> u64 {
+    FEATURES | u64::from(export.is_read_only()) << VIRTIO_BLK_F_RO
+}
+
 /// `len` bytes of the configuration space of a disk of `size_bytes`. Past its end are zeros.
 pub fn read_config(size_bytes: u64, offset: u32, len: u32) -> Vec<u8> {
     let mut space = vec![0; size_of::<virtio_blk_config>()];
@@ -173,6 +178,7 @@ impl Request {
             }
             _ => Some(Command::Finish(Status::Unsupported)),
         };
+        let command = command.filter(|it| !export.is_read_only() || it.written().is_none());
         let command = command.unwrap_or(Command::Finish(Status::IoError));
         Ok(Self {
             ring,

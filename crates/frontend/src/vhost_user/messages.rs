@@ -50,7 +50,7 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn get_features(&mut self) -> Result<u64> {
-        Ok(FEATURES)
+        Ok(block::features_of(&self.export))
     }
 
     /// QEMU sends this again, with the rings running, to turn the dirty log on and off.

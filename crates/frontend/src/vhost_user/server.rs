@@ -132,8 +132,9 @@ impl Connection for Server {
         }
     }
 
-    fn set_serial(&mut self, serial: Option<String>) {
-        self.device.export.serial = serial;
+    fn change_settings(&mut self, export: &Export) {
+        self.device.export.serial.clone_from(&export.serial);
+        self.device.export.refuses_writes = export.refuses_writes;
     }
 
     fn ring_state(&self) -> RingState {

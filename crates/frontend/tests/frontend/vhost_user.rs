@@ -83,6 +83,22 @@ fn a_guest_reads_the_serial_number_that_its_disk_has_been_given() {
 }
 
 #[test]
+fn a_read_only_disk_says_so_to_new_guests_and_refuses_every_guests_writes() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (early, _vmm) = Guest::boot(&host, "a");
+    host.export_disk(Export { refuses_writes: true, ..export("a", 1) });
+    let (late, vmm) = Guest::boot(&host, "a");
+    assert_ne!(vmm.get_features().unwrap() & 1 << VIRTIO_BLK_F_RO, 0);
+    for guest in [early, late] {
+        assert_eq!(guest.ask(0, OUT, 0, &[(DATA, 512, 0)]), VIRTIO_BLK_S_IOERR);
+        guest.poke(DATA, &(1u128 | 2 << 64).to_le_bytes());
+        assert_eq!(guest.ask(0, VIRTIO_BLK_T_DISCARD, 0, &[(DATA, 16, 0)]), VIRTIO_BLK_S_IOERR);
+        assert_eq!(guest.ask(0, IN, 0, &[(DATA, 512, WRITABLE)]), OK);
+    }
+}
+
+#[test]
 fn a_bad_descriptor_stops_that_device_alone() {
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());

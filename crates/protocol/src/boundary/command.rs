@@ -77,6 +77,9 @@ pub enum Command {
     AwaitTakeovers,
     /// For the host that has the attachment or the intent. It waits until the second format is committed.
     Resumption(DiskId, Resumption),
+    /// The [move of a group](crate::Entry::move_with_group) has given this host the attachment
+    /// `generation`. Done when it is exported and served.
+    Serve { disk: DiskId, generation: Generation, was_forced: bool },
 }
 
 /// A step in deciding which guest may resume with a disk on this host.
@@ -97,6 +100,8 @@ pub enum Resumption {
     Vouch { from: Option<Generation> },
     /// For any host: these hosts were forced out, and have no old QEMU now.
     OldGuestsGone(Vec<HostId>),
+    /// The guest with this ticket, which runs in `qemu`, is about to hot-plug the disk.
+    Plug { ticket: crate::Ticket, qemu: crate::QemuId },
 }
 
 impl Command {
@@ -106,6 +111,7 @@ impl Command {
             Self::Attach { disk, .. }
             | Self::AttachRestored { disk, .. }
             | Self::TakeFrom { disk, .. }
+            | Self::Serve { disk, .. }
             | Self::PrepareMigration(disk)
             | Self::FinishMigration(disk)
             | Self::AbortMigration(disk)
@@ -306,6 +312,9 @@ pub struct Witness {
     pub owned: Vec<LogSize>,
     /// The disks that it has records of, with the flash that those take.
     pub held: Vec<LogSize>,
+    /// For how many seconds it has seen each host without a lease in etcd.
+    #[serde(default)]
+    pub lapsed_seconds: std::collections::BTreeMap<HostId, u64>,
 }
 
 /// How much there is of a disk's log.

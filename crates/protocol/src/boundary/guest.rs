@@ -36,6 +36,9 @@ pub struct Export {
     /// Whether a new QEMU with `-incoming` is refused, because it could bring a guest that was forced out.
     #[serde(default)]
     pub refuses_incoming: bool,
+    /// Whether the operator has made the disk read-only.
+    #[serde(default)]
+    pub refuses_writes: bool,
 }
 
 impl Export {
@@ -49,12 +52,13 @@ impl Export {
             is_shared: false,
             serial: None,
             refuses_incoming: false,
+            refuses_writes: false,
         }
     }
 
-    /// Whether it is a checkpoint's, and not an attachment's.
+    /// Whether it is a checkpoint's, or a read-only disk's.
     pub fn is_read_only(&self) -> bool {
-        self.generation.is_checkpoint()
+        self.refuses_writes || self.generation.is_checkpoint()
     }
 
     /// What a connection is stamped with if it comes to the address of the attachment `address`,

@@ -217,6 +217,7 @@ impl Disk {
             is_shared,
             serial,
             refuses_incoming,
+            refuses_writes: entry.spec.is_read_only,
         };
         if let Some(offered) = &mut *self.export.borrow_mut()
             && offered.generation == generation

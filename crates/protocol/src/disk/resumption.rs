@@ -196,6 +196,15 @@ fn apply(
                 entry.tickets.end_run();
             }
         }
+        Resumption::Plug { ticket, qemu: plugger } => {
+            if !is_attached {
+                return Err(Refusal::Migrating(right.host));
+            } else if qemu.is_some_and(|it| it.id != plugger) {
+                return Err(Refusal::NotPresentGuest);
+            } else if !entry.spec.is_shared {
+                entry.tickets.issue(Run { ticket, generation, qemu: plugger });
+            }
+        }
         Resumption::AdmitIncoming => entry.admit_incoming(generation),
         Resumption::Vouch { from } => {
             if from.is_some_and(|from| entry.attachment.map(|it| it.generation) != Some(from)) {

@@ -114,6 +114,11 @@ impl Tickets {
         self.valid().map(|run| run.ticket)
     }
 
+    /// Whether the QEMU of the run with this ticket is known to have connected.
+    pub fn has_seen(&self, ticket: Ticket) -> bool {
+        self.valid().iter().chain(&self.next).any(|run| run.ticket == ticket)
+    }
+
     /// The present ticket, if it was issued to `qemu`.
     pub(crate) fn held_by(&self, qemu: QemuId) -> Option<Ticket> {
         self.valid().filter(|run| run.qemu == qemu).map(|run| run.ticket)

@@ -67,6 +67,8 @@ pub fn attached_entry() -> Entry {
         write_limit: None,
         weight: 1,
         is_shared: false,
+        is_read_only: false,
+        group: None,
         serial: None,
         unknown: Default::default(),
     };

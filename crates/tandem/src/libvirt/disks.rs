@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tandem_admin::api::Overrides;
+use tandem_admin::operations::{Purpose, Start};
 use tandem_admin::{Error, Operator};
 use tandem_log::HostId;
 use tandem_protocol::{Entry, LastRun, Resumption, Ticket};
@@ -56,6 +57,20 @@ impl Moment {
 }
 
 impl Guest<'_> {
+    /// Waits until this host's daemon answers. Until it has started, there may be no folder for notes.
+    pub fn await_daemon(&self) -> Result<()> {
+        let wait = async |it: &Operator| it.await_host(self.here).await;
+        act_as_host(self.global, self.here, Moment::Booting.time_limit(), wait)
+    }
+
+    /// Has this host's daemon do what concerns all of the disks together.
+    pub fn gather(&self, purpose: Purpose, ticket: Option<Ticket>) -> Result<()> {
+        let start = Start { guest: self.name.into(), ticket, disks: self.disks.clone(), purpose };
+        let ask = async |it: &Operator| it.ask_to_start(self.here, &start).await;
+        act_as_host(self.global, self.here, Moment::Booting.time_limit(), ask)
+            .with_context(|| format!("guest {}", self.name))
+    }
+
     /// All at once, so that one disk's wait or failure does not leave the others half moved. Returns the
     /// disks' counts of forces, which only a boot reads.
     pub fn follow(&self, now: Moment) -> Result<Counts> {
@@ -97,6 +112,11 @@ impl Guest<'_> {
             Moment::Booting | Moment::BeforeBooting => {
                 // A boot gets the count from before its attach, because any later force may have been against it.
                 let entry = operator.entry(disk).await?;
+                let is_elsewhere = entry.attachment.is_some_and(|right| right.host != here);
+                if is_elsewhere && matches!(now, Moment::BeforeBooting) {
+                    // The start that follows finds out whether it may be taken.
+                    return Ok(times_forced);
+                }
                 // Never by force: the attachment is what keeps one guest from running on two hosts.
                 operator.attach(disk, here, Overrides::default()).await?;
                 // This may be a restore.

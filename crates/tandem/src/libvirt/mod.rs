@@ -19,6 +19,8 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::Context;
+use tandem_admin::guest_run::GuestRun;
+use tandem_admin::operations::Purpose;
 use tandem_log::HostId;
 
 use self::autostart::PendingRestore;
@@ -53,15 +55,19 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let xml = xml?;
     let domain = Domain::parse(&xml).context("cannot read the guest's XML")?;
     // A guest that has nothing to do with Tandem starts even where Tandem is not set up.
+    let follow_without_disks = || {
+        prepare_for_hot_plug(global, &args, &domain).ok();
+        origin::forget(&args.operation, &xml, &domain)
+    };
     if domain.disks.is_empty() || !global.config.exists() {
-        return origin::forget(&args.operation, &xml, &domain);
+        return follow_without_disks();
     }
     let host = args.host.map_or_else(machine_name, Ok)?;
     let config = global.load_config()?;
     let (guest, socket_dir) = (args.guest.as_str(), &config.host(host)?.socket_dir);
     let disks: BTreeSet<_> = domain.disks_in(socket_dir).map(|(name, _)| name).collect();
     if disks.is_empty() {
-        return origin::forget(&args.operation, &xml, &domain);
+        return follow_without_disks();
     }
 
     let followed = Guest { global, name: guest, here: host, disks, forced: &domain.forced };
@@ -85,6 +91,13 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         }
     };
     let leave = |note: Note| note.leave(socket_dir, guest).with_context(|| cannot_note(socket_dir));
+    let note_run = |ticket| {
+        GuestRun::note(socket_dir, guest, ticket, followed.disks.clone())
+            .with_context(|| cannot_note(socket_dir))
+    };
+    if args.operation == "release" {
+        GuestRun::forget(socket_dir, guest);
+    }
     let last = domain.ticket.filter(|ticket| !snapshots::may_be_snapshot(guest, *ticket));
     match (args.operation.as_str(), Note::take(socket_dir, guest)) {
         // Nothing may follow this, so it changes nothing that would have to be undone.
@@ -102,28 +115,33 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
                     Err(error).context(cannot_note(socket_dir))
                 }
                 // The `prepare` that follows cannot tell this from a boot.
-                _ => follow(Moment::Restoring { last }).map(drop).map_err(give_up),
+                _ => follow(Moment::Restoring { last })
+                    .and_then(|_| followed.gather(Purpose::Restore, None))
+                    .map_err(give_up),
             }
         }
         ("prepare", Some(ref note @ Note::Announced { ticket, last, from, .. }))
             if note.announces(guest, domain.ticket) =>
         {
+            let ticket = ticket.unwrap_or_else(ticket::new);
+            note_run(ticket)?;
             follow(Moment::Arriving { last, from })?;
-            leave(Note::Prepared {
-                ticket: ticket.unwrap_or_else(ticket::new),
-                last,
-                is_arrival: true,
-            })
+            followed.gather(Purpose::Arrival, Some(ticket))?;
+            leave(Note::Prepared { ticket, last, is_arrival: true })
         }
         ("prepare", _) => {
             let ticket = ticket::new();
-            let prepared = follow(Moment::Booting).and_then(|counts| {
+            let prepared = followed.await_daemon().and_then(|()| {
+                note_run(ticket)?;
+                followed.gather(Purpose::Boot, Some(ticket))?;
+                let counts = follow(Moment::Booting)?;
                 leave(Note::Prepared { ticket, last, is_arrival: false })?;
                 ticket::hand_to_guest(ticket, &domain)?;
                 forced::hand_to_guest(&counts, &domain)?;
                 origin::hand_to_guest(host, &domain)
             });
             prepared.map_err(|error| {
+                GuestRun::forget(socket_dir, guest);
                 leave(Note::Refused).ok();
                 give_up(error)
             })
@@ -149,6 +167,21 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             follow(Moment::Gone { spent }).map(drop)
         }
     }
+}
+
+/// A guest that has no disk of Tandem's gets a ticket all the same, for any that it is given later.
+fn prepare_for_hot_plug(global: &Global, args: &Args, domain: &Domain) -> anyhow::Result<()> {
+    let (config, ticket) = (global.load_config()?, ticket::new());
+    let socket_dir = &config.host(args.host.map_or_else(machine_name, Ok)?)?.socket_dir;
+    match args.operation.as_str() {
+        "prepare" => {
+            GuestRun::note(socket_dir, &args.guest, ticket, BTreeSet::new())?;
+            ticket::hand_to_guest(ticket, domain)?;
+        }
+        "release" => GuestRun::forget(socket_dir, &args.guest),
+        _ => {}
+    }
+    Ok(())
 }
 
 fn announce(

@@ -52,11 +52,15 @@ impl Libvirtd {
     }
 
     pub fn migrate_with(&self, flags: &str, other: &Self) -> Result<String> {
+        self.migrate_guest("example", flags, other)
+    }
+
+    pub fn migrate_guest(&self, guest: &str, flags: &str, other: &Self) -> Result<String> {
         // An emulated guest on a busy machine may never converge on a shorter pause.
-        self.virsh("migrate-setmaxdowntime example 1000")?;
+        self.virsh(&format!("migrate-setmaxdowntime {guest} 1000"))?;
         let stream = other.root.join("migration");
         let (uri, stream) = (other.uri(), stream.display());
-        self.virsh(&format!("migrate {flags} example {uri} --migrateuri unix://{stream}"))
+        self.virsh(&format!("migrate {flags} {guest} {uri} --migrateuri unix://{stream}"))
     }
 
     /// A file of this libvirtd's machine.
@@ -73,13 +77,18 @@ impl Libvirtd {
         Ok(String::from_utf8([output.stdout, output.stderr].concat())?)
     }
 
+    /// What the last guest here has printed.
+    pub fn console(&self) -> Result<String> {
+        Ok(fs::read_to_string(self.root.join("run/console"))?)
+    }
+
     /// Waits until the guest has done and verified more I/O here.
     pub fn expect_work(&self) -> Result<()> {
-        let progress = || progress_in(&fs::read_to_string(self.root.join("run/console"))?);
+        let progress = || progress_in(&self.console()?);
         let target = progress()?.unwrap_or(0) + 4;
         wait_for("the guest to work", || match progress() {
             Ok(now) if now < Some(target) => {
-                let console = fs::read_to_string(self.root.join("run/console"))?;
+                let console = self.console()?;
                 anyhow::bail!("it is at {now:?}, and its console has:\n{console}")
             }
             settled => Ok(settled),

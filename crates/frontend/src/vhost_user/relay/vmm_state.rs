@@ -19,7 +19,7 @@ use super::message::{FIRST_REGION_AT, Message, announce_new_config, malformed};
 use super::setup::Setup;
 use crate::connection::SECTOR_BYTES;
 use crate::vhost_user::Fault;
-use crate::vhost_user::block::{self, FEATURES, MAX_QUEUE_SIZE, MAX_QUEUES};
+use crate::vhost_user::block::{self, MAX_QUEUE_SIZE, MAX_QUEUES};
 use crate::vhost_user::memory::{MAX_REGIONS, Memory};
 use crate::vhost_user::messages::PROTOCOL_FEATURES;
 use crate::vhost_user::outstanding::{HOLD_TAG, Rings};
@@ -66,6 +66,8 @@ fn has_size(rings: &Rings) -> bool {
 pub struct VmmState<'a> {
     pub allows_files: bool,
     pub size_bytes: u64,
+    /// What the device offers.
+    features: u64,
     /// The size that the VMM is known to have read. QEMU does not read it when it reconnects.
     told_bytes: u64,
     /// The size that it has been asked to read since its rings started.
@@ -94,6 +96,7 @@ impl<'a> VmmState<'a> {
         Self {
             allows_files: attachment.allows_files,
             size_bytes: attachment.export.size_bytes,
+            features: block::features_of(&attachment.export),
             told_bytes: 0,
             announced_bytes: 0,
             channel: None,
@@ -356,7 +359,7 @@ impl<'a> VmmState<'a> {
         const SUCCESS: u64 = 0;
         let number = |number: u64| message.reply(number.as_slice());
         Ok(match message.request {
-            GET_FEATURES => number(FEATURES),
+            GET_FEATURES => number(self.features),
             GET_PROTOCOL_FEATURES => number(OFFERED_FEATURES),
             GET_STATUS => number(self.status),
             GET_QUEUE_NUM => number(MAX_QUEUES.into()),

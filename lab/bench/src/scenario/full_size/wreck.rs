@@ -110,6 +110,8 @@ fn entry(id: DiskId, owner: Identity) -> Entry {
         write_limit: None,
         weight: 1,
         is_shared: false,
+        is_read_only: false,
+        group: None,
         serial: None,
         unknown: Default::default(),
     });

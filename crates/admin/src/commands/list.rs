@@ -4,16 +4,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use clap::builder::PossibleValuesParser;
-use serde_json::json;
 use strum::VariantArray;
-use tandem_admin::Error;
-use tandem_admin::problems::{Kind, Problem};
-use tandem_admin::view::{ClusterView, DiskView, HostState, HostView, State};
 use tandem_log::HostId;
 
-use crate::global::Global;
-use crate::operate::look;
-use crate::tables::{self, word};
+use super::Outcome;
+use crate::Error;
+use crate::error::Result;
+use crate::problems::{Kind, Problem};
+use crate::view::{ClusterView, DiskView, HostState, HostView, State, word};
 
 const ANY_PROBLEM: &str = "any";
 
@@ -101,46 +99,40 @@ impl Filters {
     }
 }
 
-pub fn hosts(global: &Global, HostFilters { common, state }: &HostFilters) -> anyhow::Result<()> {
-    let view = look(global, async |it| it.status().await)?;
-    let troubled: BTreeSet<_> = common.problems(&view).flat_map(|it| &it.hosts).collect();
-    let is_wanted = |host: &&HostView| {
-        common.passes(host.name.as_str(), host.domain.as_ref(), troubled.contains(&host.name))
-            && (state.is_empty() || state.contains(&word(&host.state)))
-    };
-    let mut hosts: Vec<_> = view.hosts.iter().filter(is_wanted).cloned().collect();
-    hosts.sort_by_key(|host| common.key(host.dirty_bytes, host.seconds_to_drain));
-    global.print(&json!({ "hosts": hosts }), |_| match common.quiet {
-        true => hosts.iter().map(|host| format!("{}\n", host.name)).collect(),
-        false => tables::hosts_with_notes(&hosts),
-    })
+impl HostFilters {
+    pub(super) fn apply(&self, view: ClusterView) -> Outcome {
+        let Self { common, state } = self;
+        let troubled: BTreeSet<_> = common.problems(&view).flat_map(|it| &it.hosts).collect();
+        let is_wanted = |host: &&HostView| {
+            common.passes(host.name.as_str(), host.domain.as_ref(), troubled.contains(&host.name))
+                && (state.is_empty() || state.contains(&word(&host.state)))
+        };
+        let mut hosts: Vec<_> = view.hosts.iter().filter(is_wanted).cloned().collect();
+        hosts.sort_by_key(|host| common.key(host.dirty_bytes, host.seconds_to_drain));
+        Outcome::Hosts { hosts, only_names: common.quiet }
+    }
 }
 
-pub fn disks(global: &Global, filters: &DiskFilters) -> anyhow::Result<()> {
-    let DiskFilters { common, state, host, holder, slow } = filters;
-    let view = look(global, async |it| it.status().await)?;
-    let find_host = |name: HostId| view.hosts.iter().find(|it| it.name == name);
-    if let Some(unknown) = host.iter().chain(holder).find(|it| find_host(**it).is_none()) {
-        return Err(Error::NoSuchHost(*unknown).into());
+impl DiskFilters {
+    pub(super) fn apply(&self, view: ClusterView) -> Result<Outcome> {
+        let Self { common, state, host, holder, slow } = self;
+        let find_host = |name: HostId| view.hosts.iter().find(|it| it.name == name);
+        if let Some(unknown) = host.iter().chain(holder).find(|it| find_host(**it).is_none()) {
+            return Err(Error::NoSuchHost(*unknown));
+        }
+        let troubled: BTreeSet<_> = common.problems(&view).flat_map(|it| &it.disks).collect();
+        let is_wanted = |disk: &&DiskView| {
+            let home = disk.attached_to.or(disk.owner).and_then(find_host);
+            let domain = home.and_then(|it| it.domain.as_ref());
+            common.passes(&disk.name, domain, troubled.contains(&disk.name))
+                && (state.is_empty() || state.contains(&disk.state.to_string()))
+                && (host.is_none()
+                    || [disk.attached_to, disk.migrating_to, disk.owner].contains(host))
+                && holder.is_none_or(|holder| disk.holders.contains(&holder))
+                && (!slow || !disk.slow.is_empty())
+        };
+        let mut disks: Vec<_> = view.disks.iter().filter(is_wanted).cloned().collect();
+        disks.sort_by_key(|disk| common.key(disk.dirty_bytes, disk.seconds_to_drain));
+        Ok(Outcome::Disks { disks, etcd_trouble: view.etcd_trouble, only_names: common.quiet })
     }
-    if let Some(why) = &view.etcd_trouble {
-        eprintln!("warning: etcd is down ({why}), so only disks that hosts report are listed");
-    }
-    let troubled: BTreeSet<_> = common.problems(&view).flat_map(|it| &it.disks).collect();
-    let is_wanted = |disk: &&DiskView| {
-        let home = disk.attached_to.or(disk.owner).and_then(find_host);
-        let domain = home.and_then(|it| it.domain.as_ref());
-        common.passes(&disk.name, domain, troubled.contains(&disk.name))
-            && (state.is_empty() || state.contains(&disk.state.to_string()))
-            && (host.is_none() || [disk.attached_to, disk.migrating_to, disk.owner].contains(host))
-            && holder.is_none_or(|holder| disk.holders.contains(&holder))
-            && (!slow || !disk.slow.is_empty())
-    };
-    let mut disks: Vec<_> = view.disks.iter().filter(is_wanted).cloned().collect();
-    disks.sort_by_key(|disk| common.key(disk.dirty_bytes, disk.seconds_to_drain));
-    let document = json!({ "disks": disks, "etcd_trouble": view.etcd_trouble });
-    global.print(&document, |_| match common.quiet {
-        true => disks.iter().map(|disk| format!("{}\n", disk.name)).collect(),
-        false => tables::disks_with_notes(&disks),
-    })
 }

@@ -1,0 +1,75 @@
+//! Running the operator's operations inside a daemon, for a caller of its API.
+//!
+//! They have a thread of their own, since one can read every entry of the cluster, and other hosts must
+//! not find this one's API silent meanwhile.
+
+use std::sync::Arc;
+
+use futures_util::FutureExt;
+use futures_util::future::LocalBoxFuture;
+use tandem_log::HostId;
+use tandem_tls::Role;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{LocalSet, spawn_local};
+use tracing::Instrument;
+
+use super::client::ON_BEHALF_OF;
+use super::routes::Answer;
+use super::{Daemon, Problem};
+use crate::Operator;
+use crate::settings::RunningConfig;
+
+/// What the command line has, on its main thread.
+const STACK_BYTES: usize = 8 << 20;
+
+type Errand = Box<dyn FnOnce() -> LocalBoxFuture<'static, ()> + Send>;
+
+/// The way to that thread, which ends with the last of these.
+#[derive(Clone)]
+pub(super) struct Errands {
+    queue: mpsc::UnboundedSender<Errand>,
+    host: HostId,
+    config: Arc<RunningConfig>,
+}
+
+impl Errands {
+    pub fn start(daemon: &Daemon) -> Self {
+        let (queue, mut errands) = mpsc::unbounded_channel::<Errand>();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let runtime = runtime.expect("a daemon that is starting has descriptors to spare");
+        let serve = move || {
+            LocalSet::new().block_on(&runtime, async {
+                while let Some(errand) = errands.recv().await {
+                    spawn_local(errand());
+                }
+            });
+        };
+        let thread = std::thread::Builder::new().name("operations".into()).stack_size(STACK_BYTES);
+        thread.spawn(serve).expect("a daemon that is starting can start a thread");
+        Self { queue, host: daemon.host, config: daemon.config.clone() }
+    }
+
+    /// Does `work` with the authority of `caller`. Dropping the result abandons it.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        caller: Role,
+        work: impl AsyncFnOnce(&Operator) -> T + Send + 'static,
+    ) -> Answer<T> {
+        let (mut reply, answer) = oneshot::channel();
+        let (host, config, span) = (self.host, self.config.clone(), tracing::Span::current());
+        let errand = move || {
+            let work = async move {
+                Ok(work(&Operator::with_role(Role::Host(host), config.current())?).await)
+            };
+            let until_abandoned = async move {
+                tokio::select! {
+                    outcome = ON_BEHALF_OF.scope(caller, work) => drop(reply.send(outcome)),
+                    () = reply.closed() => {}
+                }
+            };
+            until_abandoned.instrument(span).boxed_local()
+        };
+        self.queue.send(Box::new(errand)).ok();
+        answer.await.map_err(|_| Problem::unavailable("the daemon is stopping"))?
+    }
+}

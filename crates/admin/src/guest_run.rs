@@ -1,0 +1,82 @@
+//! The libvirt hook's note of each guest on its host, for the daemon.
+//!
+//! It is there from before the guest's disks are attached until libvirt has released the guest. So the
+//! daemon knows of a guest whose QEMU has yet to connect, and the ticket of one that hot-plugs a disk.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tandem_protocol::Ticket;
+
+const EXTENSION: &str = "run";
+
+/// One run of a guest.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GuestRun {
+    pub(crate) guest: String,
+    pub(crate) ticket: Ticket,
+    /// The disks that it was started with.
+    pub(crate) disks: BTreeSet<String>,
+    /// The folder need not be one that a reboot empties.
+    boot_id: String,
+}
+
+impl GuestRun {
+    /// Notes a run, in place of the guest's last.
+    pub fn note(
+        socket_dir: &Path,
+        guest: &str,
+        ticket: Ticket,
+        disks: BTreeSet<String>,
+    ) -> io::Result<()> {
+        let run = Self { guest: guest.to_owned(), ticket, disks, boot_id: boot_id()? };
+        Self::forget(socket_dir, guest);
+        // The folder is the daemon's, so root follows no link in it.
+        let mut file = File::create_new(path(socket_dir, guest))?;
+        file.set_permissions(fs::Permissions::from_mode(0o644))?;
+        file.write_all(&serde_json::to_vec(&run)?)
+    }
+
+    /// The guest has stopped, or will not start.
+    pub fn forget(socket_dir: &Path, guest: &str) {
+        fs::remove_file(path(socket_dir, guest)).ok();
+    }
+
+    /// The runs since this machine booted. A note that is half written is left out: its hook has yet to
+    /// ask for any disk.
+    pub(crate) fn all(socket_dir: &Path) -> io::Result<Vec<Self>> {
+        let (files, boot_id) = (fs::read_dir(socket_dir)?.flatten(), boot_id()?);
+        let notes =
+            files.map(|it| it.path()).filter(|it| it.extension() == Some(EXTENSION.as_ref()));
+        let runs = notes.filter_map(|it| serde_json::from_slice::<Self>(&fs::read(it).ok()?).ok());
+        Ok(runs.filter(|run| run.boot_id == boot_id).collect())
+    }
+}
+
+fn path(socket_dir: &Path, guest: &str) -> PathBuf {
+    socket_dir.join(format!("{guest}.{EXTENSION}"))
+}
+
+fn boot_id() -> io::Result<String> {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_from_before_a_reboot_does_not_count() {
+        let dir = tempfile::tempdir().unwrap();
+        GuestRun::note(dir.path(), "web.1", Ticket(1), BTreeSet::new()).unwrap();
+        assert_eq!(GuestRun::all(dir.path()).unwrap().len(), 1);
+        let file = path(dir.path(), "web.1");
+        let note = fs::read_to_string(&file).unwrap();
+        fs::write(file, note.replace(boot_id().unwrap().trim(), "earlier")).unwrap();
+        assert_eq!(GuestRun::all(dir.path()).unwrap(), []);
+    }
+}

@@ -1,0 +1,242 @@
+//! Deciding whether a guest that starts on one host may take its disks from others, and hot-plugging.
+//!
+//! The hook notes a [run](crate::guest_run) on its own host before it touches any disk. A taker reads the
+//! entries, asks their hosts, and then moves the disks only if no command has been counted in them since.
+//! So of two starts at once, the later either sees the other's note or loses its swap.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tandem_log::HostId;
+use tandem_protocol::{Entry, Ticket};
+use tandem_registry::MOST_DISKS_IN_GROUP;
+use tokio::time::{sleep, timeout};
+
+use super::groups::group_of_guest;
+use super::silence::Verdict;
+use super::taking::Taking;
+use super::{Operator, POLL};
+use crate::Error;
+use crate::api::{CallError, HostClient, Overrides, ProblemCode};
+use crate::error::Result;
+
+/// How long a host has to answer before its partners are asked about it.
+const FIRST_CALL: Duration = Duration::from_millis(250);
+/// How long it has once somebody has heard it.
+const SECOND_CALL: Duration = Duration::from_secs(3);
+/// How often a host is asked before its word that a disk is in use stands. It notices a QEMU's exit
+/// a moment after libvirt does.
+const TIMES_ASKED: usize = 4;
+
+/// A guest that libvirt is starting.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Start {
+    /// Its name.
+    pub guest: String,
+    /// The ticket of this run, whose own note is no obstacle.
+    pub ticket: Option<Ticket>,
+    /// Its disks.
+    pub disks: BTreeSet<String>,
+    /// What libvirt is about to do.
+    pub purpose: Purpose,
+}
+
+/// What a [`Start`] is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Purpose {
+    /// The disks are taken if they may be, and become the guest's group.
+    Boot,
+    /// Nothing changes. It is refused if the `Boot` that follows would be, or would use force.
+    Restore,
+    /// The disks only become the guest's group, since they migrate.
+    Arrival,
+}
+
+impl Operator {
+    /// Has `here` do what a guest's start needs. Until an upgrade from 0.3.0 is committed, and for more
+    /// disks than a group can have, this does nothing.
+    pub async fn ask_to_start(&self, here: HostId, start: &Start) -> Result<()> {
+        if start.disks.len() > MOST_DISKS_IN_GROUP || !self.has_second_format().await? {
+            return Ok(());
+        }
+        self.ask_until_able(here, async |client| client.start(start).await).await?;
+        // Two starts at once must not each attach some of the disks, so both begin with the same one.
+        if let Some(first) = start.disks.first().filter(|_| start.purpose == Purpose::Boot)
+            && self.entry(first).await?.attachment.is_none()
+        {
+            self.attach(first, here, Overrides::default()).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once a host's daemon answers.
+    pub async fn await_host(&self, host: HostId) -> Result<()> {
+        self.ask_until_able(host, async |client| client.witness(host).await.map(drop)).await
+    }
+
+    async fn ask_until_able(
+        &self,
+        host: HostId,
+        call: impl AsyncFn(&HostClient) -> std::result::Result<(), CallError>,
+    ) -> Result<()> {
+        let client = self.client(host).await?;
+        self.note(format!("{host} has not answered"));
+        loop {
+            match call(&client).await {
+                Ok(()) => return Ok(()),
+                Err(CallError::Answered(problem))
+                    if problem.code != ProblemCode::Unavailable && !problem.is_overtaken() =>
+                {
+                    return Err(Error::Refused { host, problem });
+                }
+                Err(error) => self.note(error),
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Lets a guest that runs on `host` hot-plug a disk that is attached there, at its fixed address.
+    pub async fn admit_guest(&self, name: &str, host: HostId, guest: &str) -> Result<()> {
+        self.ask_until_able(host, async |client| client.admit_guest(name, guest).await).await?;
+        if self.entry(name).await?.spec.is_shared {
+            return Ok(());
+        }
+        self.set_group(&[name.to_owned()], Some(&group_of_guest(guest))).await
+    }
+
+    /// Makes the guest's group consist of these disks. A shared disk is no one guest's, and is left as it is.
+    pub(crate) async fn form_group(&self, start: &Start) -> Result<()> {
+        let group = group_of_guest(&start.guest);
+        let members = self.group(&group).await?.into_iter().map(|it| it.spec.name);
+        let (staying, leaving): (Vec<_>, Vec<_>) = members.partition(|it| start.disks.contains(it));
+        let new = start.disks.iter().filter(|name| !staying.contains(name));
+        let new = try_join_all(new.map(|name| self.entry(name))).await?.into_iter();
+        let new = Vec::from_iter(new.filter(|it| !it.spec.is_shared).map(|it| it.spec.name));
+        self.set_group(&leaving, None).await?;
+        if new.is_empty() { Ok(()) } else { self.set_group(&new, Some(&group)).await }
+    }
+
+    /// The disks that `here` must take for a guest to start there. It fails if any may be in use.
+    pub(crate) async fn plan_start(&self, here: HostId, start: &Start) -> Result<Vec<Taking>> {
+        let mut asked = 0;
+        loop {
+            asked += 1;
+            match self.try_to_plan(here, start).await {
+                Ok(Some(plan)) => return Ok(plan),
+                Err(Error::GuestElsewhere { .. }) if asked < TIMES_ASKED => {}
+                Ok(None) => {}
+                Err(error) => return Err(error),
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Returns `None` if some host cannot tell yet.
+    async fn try_to_plan(&self, here: HostId, start: &Start) -> Result<Option<Vec<Taking>>> {
+        let mut away = try_join_all(start.disks.iter().map(|name| self.entry(name))).await?;
+        away.retain(|entry| entry.attachment.is_some_and(|right| right.host != here));
+        let mut silent = BTreeSet::new();
+        for host in BTreeSet::from_iter(away.iter().flat_map(possible_hosts)) {
+            let disks = away.iter().filter(|entry| possible_hosts(entry).any(|it| it == host));
+            match self.is_silent_or_unused(host, &Vec::from_iter(disks), start).await? {
+                Some(true) => silent.extend([host]),
+                Some(false) => {}
+                None => return Ok(None),
+            }
+        }
+        let take = |entry: &Entry| Taking {
+            is_force: possible_hosts(entry).any(|host| silent.contains(&host)),
+            ..Taking::by_force(entry, attached_host(entry))
+        };
+        Ok(Some(away.iter().map(take).collect()))
+    }
+
+    /// Returns true if `host` is silent, false if it says that nothing uses `disks`, and `None` if it cannot
+    /// tell yet. In any other case it fails.
+    async fn is_silent_or_unused(
+        &self,
+        host: HostId,
+        disks: &[&Entry],
+        start: &Start,
+    ) -> Result<Option<bool>> {
+        let (name, attached) = (disks[0].spec.name.clone(), attached_host(disks[0]));
+        let may_be_alive = |why| Error::MayBeAlive { name: name.clone(), attached, host, why };
+        let mut answer = self.users_at(host, disks, start.ticket, FIRST_CALL).await;
+        if let Err(CallError::Silent(_)) = answer {
+            let fleet = self.with_retries(|| self.registry.fleet()).await?;
+            let (verdict, also_silent) = tokio::join!(
+                self.judge_silence(host, &fleet),
+                self.domains_silent_with(host, &fleet)
+            );
+            answer = match verdict? {
+                Verdict::HeardBy(_) => self.users_at(host, disks, start.ticket, SECOND_CALL).await,
+                // An election in etcd renews every lease, so this may pass.
+                Verdict::RenewsLease => {
+                    self.wait_for_lease(host).await;
+                    return Ok(None);
+                }
+                _ if !also_silent.is_empty() => {
+                    return Err(may_be_alive(format!(
+                        "it is silent, but so are other fault domains ({}), so the network may be at fault",
+                        also_silent.join(", ")
+                    )));
+                }
+                Verdict::TooFewWitnesses => {
+                    let why = "it is silent, but hosts in two other fault domains must say so";
+                    return Err(may_be_alive(why.into()));
+                }
+                Verdict::Silent if start.purpose == Purpose::Restore => {
+                    return Err(Error::RestoreNeedsForce { name, host });
+                }
+                Verdict::Silent => return Ok(Some(true)),
+            };
+        }
+        match answer {
+            Ok(users) => match disks.iter().zip(users).find_map(|(disk, user)| Some((disk, user?)))
+            {
+                Some((disk, user)) => {
+                    let (name, attached) = (disk.spec.name.clone(), attached_host(disk));
+                    Err(Error::GuestElsewhere { name, attached, host, user })
+                }
+                None => Ok(Some(false)),
+            },
+            Err(CallError::Silent(why)) => {
+                Err(may_be_alive(format!("it is heard, although {why}")))
+            }
+            Err(CallError::Answered(problem)) => {
+                self.note(format!(
+                    "{host} cannot say whether it runs the guest: {}",
+                    problem.message
+                ));
+                Ok(None)
+            }
+        }
+    }
+
+    /// What uses each of `disks` on `host`, apart from the run `except`.
+    pub(super) async fn users_at(
+        &self,
+        host: HostId,
+        disks: &[&Entry],
+        except: Option<Ticket>,
+        limit: Duration,
+    ) -> std::result::Result<Vec<Option<String>>, CallError> {
+        let client = self.client(host).await.map_err(|it| CallError::Silent(it.to_string()))?;
+        let asking = try_join_all(disks.iter().map(|disk| client.user_of(&disk.spec.name, except)));
+        let silent = |_| CallError::Silent(format!("{host} does not answer (timed out)"));
+        timeout(limit, asking).await.map_err(silent)?
+    }
+}
+
+/// Where a disk's guest may be running.
+fn possible_hosts(entry: &Entry) -> impl Iterator<Item = HostId> {
+    entry.attachment.iter().chain(&entry.migration).map(|right| right.host)
+}
+
+fn attached_host(entry: &Entry) -> HostId {
+    entry.attachment.expect("only attached disks are taken").host
+}

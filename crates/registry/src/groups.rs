@@ -1,0 +1,59 @@
+//! Finding a group's disks, and replacing their entries all at once.
+
+use etcd_client::{Txn, TxnOp};
+use tandem_protocol::DiskSpec;
+
+use crate::disks::{absent, unchanged};
+use crate::keys::{disk_of, encode};
+use crate::scan::NOW;
+use crate::{Disk, Registry, Result};
+
+/// etcd allows 128 operations in a transaction, and moving a disk takes two.
+pub const MOST_DISKS_IN_GROUP: usize = 64;
+
+impl Registry {
+    /// The disks of a group. The cost follows their number, not the fleet's.
+    pub async fn group(&self, group: &str) -> Result<Vec<Disk>> {
+        let (pairs, moment) = self.read_folder(&self.keys().group(group), NOW).await?;
+        let listed = Vec::from_iter(pairs.iter().filter_map(disk_of));
+        let (mut members, mut stale) = (Vec::new(), Vec::new());
+        for stored in self.get_many(&listed, moment).await?.into_iter().flatten() {
+            let forget = self.forget(self.keys().membership(group, stored.disk), &stored);
+            match Disk::from_stored(stored) {
+                Some(disk) if disk.entry.spec.group.as_deref() == Some(group) => members.push(disk),
+                _ => stale.push(forget),
+            }
+        }
+        self.tidy(stale);
+        members.sort_by(|a, b| a.entry.spec.name.cmp(&b.entry.spec.name));
+        Ok(members)
+    }
+
+    /// Stores entries that have [moved](tandem_protocol::Entry::move_with_group), if each is still at
+    /// its revision. Otherwise it stores none, and returns false.
+    pub async fn move_together(&self, moved: &[Disk]) -> Result<bool> {
+        let (mut conditions, mut writes) = (Vec::from_iter(self.is_own_cluster()), Vec::new());
+        let registration = self.registration().clone();
+        conditions.extend(registration.map(|it| it.is_latest(self)));
+        let eras = std::collections::BTreeSet::from_iter(moved.iter().map(|it| it.entry.era));
+        conditions.extend(eras.into_iter().map(|era| self.is_open_in(era)));
+        for Disk { entry, revision } in moved {
+            let key = self.keys().disk(entry.spec.id);
+            conditions.push(unchanged(&key, *revision));
+            writes.push(TxnOp::put(key, encode(entry), None));
+            // No other host gains a role.
+            let role = entry.attachment.map(|it| self.keys().role(it.host, entry.spec.id));
+            writes.extend(role.map(|key| TxnOp::put(key, [], None)));
+        }
+        Ok(self.transact(Txn::new().when(conditions).and_then(writes)).await?.succeeded())
+    }
+
+    pub(crate) fn add_membership(&self, spec: &DiskSpec) -> Option<TxnOp> {
+        let key = self.keys().membership(spec.group.as_ref()?, spec.id);
+        Some(TxnOp::txn(Txn::new().when([absent(&key)]).and_then([TxnOp::put(key, [], None)])))
+    }
+
+    pub(crate) fn end_membership(&self, spec: &DiskSpec) -> Option<TxnOp> {
+        Some(TxnOp::delete(self.keys().membership(spec.group.as_ref()?, spec.id), None))
+    }
+}

@@ -1,0 +1,226 @@
+//! The `disk` and `host` commands through the admin API, as `curl` sends them.
+
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use tandem_admin::Config;
+use tandem_cluster::harness::{Cluster, TIMEOUT, run_tool, wait_for};
+use tandem_guest::Client;
+
+fn cluster() -> Result<Cluster> {
+    Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"))
+        .hosts(4)
+        .flash_size("64M")
+        .set("hold", "1h")
+        .up()
+}
+
+/// One host's API, as the holder of one key finds it.
+struct Api {
+    config: Config,
+    host: &'static str,
+    key: &'static str,
+}
+
+impl Api {
+    fn new(cluster: &Cluster, host: &'static str, key: &'static str) -> Result<Self> {
+        Ok(Self { config: Config::load(&cluster.config_path())?, host, key })
+    }
+
+    fn call(&self, method: &str, path: &str, options: &[&str]) -> Result<(u16, Value)> {
+        let (key, address) = (self.key, &self.config.host(self.host.parse()?)?.admin);
+        let mut curl = Command::new("curl");
+        curl.current_dir(&self.config.certs).args(["-sS", "--noproxy", "*", "--cacert", "ca.crt"]);
+        curl.args(["--cert", &format!("{key}.crt"), "--key", &format!("{key}.key")]);
+        curl.args(["-w", "\n%{http_code}", "-X", method, &format!("https://{address}{path}")]);
+        let output = run_tool(curl.args(options))?;
+        let (body, status) = output.rsplit_once('\n').context("no status")?;
+        Ok((status.parse()?, serde_json::from_str(body).context(output.clone())?))
+    }
+
+    fn put(&self, id_and_query: &str, request: &Value) -> Result<(u16, Value)> {
+        self.call("PUT", &format!("/v1/operations/{id_and_query}"), &["-d", &request.to_string()])
+    }
+
+    fn post(&self, request: Value) -> Result<(u16, Value)> {
+        self.call("POST", "/v1/operations?wait=1h", &["-d", &request.to_string()])
+    }
+
+    /// Returns the result of a command that succeeds.
+    fn run(&self, request: Value) -> Result<Value> {
+        let (status, mut operation) = self.post(request)?;
+        ensure!(status == 200 && operation["state"] == "done", "{operation}");
+        Ok(operation["result"].take())
+    }
+
+    fn dirty_disk(&self) -> Result<Client> {
+        self.run(json!({ "command": "disk create", "name": "vm", "size": "16M" }))?;
+        let mut client =
+            connect(&self.run(json!({ "command": "disk attach", "name": "vm", "host": "h1" }))?)?;
+        client.write(0, &[7; 4096])?;
+        Ok(client)
+    }
+}
+
+fn connect(sockets: &Value) -> Result<Client> {
+    Ok(Client::connect(sockets["nbd"].as_str().context("no address")?, TIMEOUT)?)
+}
+
+#[test]
+fn a_control_plane_takes_a_disk_through_its_life_by_asking_a_host_that_never_has_it() -> Result<()>
+{
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h4", "control")?;
+    drop(api.dirty_disk()?);
+    let has_data = |sockets: &Value| anyhow::Ok(connect(sockets)?.read(0, 4096)? == [7; 4096]);
+
+    let set =
+        api.run(json!({ "command": "disk set", "name": ["vm"], "group": "web", "serial": "v-1" }))?;
+    assert_eq!(set, cluster.json::<Value>(&["disk", "set", "vm", "--weight", "1"])?);
+    assert_eq!(json!([set["group"], set["serial"]]), json!(["web", "v-1"]));
+    assert_eq!(
+        api.run(json!({ "command": "disk resize", "name": "vm", "size": 32 << 20 }))?["size"],
+        32 << 20
+    );
+    assert!(has_data(
+        &api.run(json!({ "command": "disk checkpoint", "name": "vm", "job": "j" }))?
+    )?);
+    api.run(json!({ "command": "disk checkpoint", "name": "vm", "job": "j", "release": true }))?;
+    assert!(has_data(&api.run(json!({ "command": "disk migrate", "name": "vm", "to": "h2" }))?)?);
+    api.run(json!({ "command": "disk migrate", "name": "vm", "finish": true }))?;
+    api.run(json!({ "command": "host evacuate", "name": "h1" }))?;
+    api.run(json!({ "command": "host resume", "name": "h1" }))?;
+
+    cluster.kill("h2")?;
+    let failover = api.run(json!({ "command": "host failover", "name": "h2", "to": "h3" }))?;
+    assert!(has_data(&failover["disks"][0])?);
+    assert_eq!(api.run(json!({ "command": "disk list", "host": "h3" }))?["disks"][0]["name"], "vm");
+    api.run(json!({ "command": "disk detach", "name": "vm", "force": true }))?;
+    let volume = api.run(json!({ "command": "disk show", "name": "vm" }))?["volume"].take();
+    for _ in 0..2 {
+        api.run(json!({ "command": "disk remove", "name": "vm" }))?;
+    }
+    let (status, gone) = api.post(json!({ "command": "disk show", "name": "vm" }))?;
+    assert_eq!((status, &gone["error"]["code"]), (422, &json!("no-such-disk")));
+
+    api.run(json!({ "command": "disk add", "name": "again", "volume": volume, "size": "32M" }))?;
+    assert!(has_data(
+        &api.run(json!({ "command": "disk attach", "name": "again", "host": "h1" }))?
+    )?);
+    Ok(())
+}
+
+#[test]
+fn a_long_operation_outlives_its_caller_and_can_be_followed_or_cancelled() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h2", "control")?;
+    api.dirty_disk()?;
+    cluster.pause("array")?;
+    let drain = json!({ "command": "disk drain", "name": "vm" });
+    let impatient = ["--max-time", "1", "-d", &drain.to_string()];
+    wait_for("the operation to say what it waits for", || {
+        ensure!(api.call("PUT", "/v1/operations/kept?wait=1h", &impatient).is_err());
+        let (status, running) = api.call("GET", "/v1/operations/kept?wait=0", &[])?;
+        ensure!(status == 202 && running["progress"]["remaining_bytes"] == 4096, "{running}");
+        Ok(())
+    })?;
+    assert_eq!(api.put("dropped?wait=0", &drain)?.0, 202);
+    assert_eq!(api.call("DELETE", "/v1/operations/dropped", &[])?.1["error"]["code"], "cancelled");
+    let (_, running) = api.call("GET", "/v1/operations", &[])?;
+    assert_eq!(json!([running[0]["id"], running[1]]), json!(["kept", null]));
+
+    cluster.resume("array")?;
+    assert_eq!(api.call("GET", "/v1/operations/kept?wait=1h", &[])?.1["state"], "done");
+    assert!(std::fs::read(cluster.array_path("vm"))?.starts_with(&[7; 4096]));
+
+    cluster.kill("h2")?;
+    cluster.start("h2")?;
+    cluster.wait_until_up("h2")?;
+    assert_eq!(api.call("GET", "/v1/operations/kept", &[])?.1["code"], "no-such-operation");
+    assert_eq!(api.put("kept?wait=1h", &drain)?.0, 200);
+    Ok(())
+}
+
+#[test]
+fn a_late_repeat_of_a_forced_detach_leaves_the_next_guest_alone() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h2", "control")?;
+    api.dirty_disk()?;
+    let detach = json!({ "command": "disk detach", "name": "vm", "force": true, "no_wait": true });
+    let first = api.put("one?wait=1h", &detach)?;
+    let mut next = Client::connect(&cluster.attach("vm", "h3")?.nbd, TIMEOUT)?;
+    assert_eq!((200, first.1), api.put("one", &detach)?);
+    next.write(0, &[1; 512])?;
+    assert_eq!(api.put("one", &json!({ "command": "disk drain", "name": "vm" }))?.0, 409);
+    Ok(())
+}
+
+#[test]
+fn each_key_is_held_to_its_own_commands() -> Result<()> {
+    let cluster = cluster()?;
+    let [admin, control, monitor, host] =
+        ["admin", "control", "monitor", "host-h2"].map(|key| Api::new(&cluster, "h1", key));
+    let (admin, control, monitor, host) = (admin?, control?, monitor?, host?);
+    admin.dirty_disk()?;
+    for request in [
+        json!({ "command": "disk attach", "name": "vm", "host": "h1", "accept_loss": true }),
+        json!({ "command": "disk add", "name": "a", "volume": "a.raw", "recover": true }),
+        json!({ "command": "host retire", "name": "h2", "keep_key": true }),
+        json!({ "command": "host reload" }),
+    ] {
+        assert_eq!(control.post(request.clone())?.0, 403, "{request}");
+        assert_ne!(admin.post(request.clone())?.0, 403, "{request}");
+    }
+    assert_eq!(admin.post(json!({ "command": "host retire", "name": "h2" }))?.0, 403);
+    admin.run(json!({ "command": "host trace", "name": "h2", "for": "10ms" }))?;
+
+    let show = json!({ "command": "disk show", "name": "vm" });
+    assert_eq!(admin.put("admins?wait=1h", &show)?.0, 200);
+    let deputy = ["-H", "tandem-on-behalf-of: admin.tandem", "-d", &show.to_string()];
+    for other in [&control, &monitor, &host] {
+        assert_eq!(other.call("GET", "/v1/operations/admins", &[])?.0, 404);
+        assert_eq!(other.call("POST", "/v1/ledger?freeze=9", &deputy)?.0, 403);
+    }
+    for other in [&monitor, &host] {
+        assert_eq!(other.call("POST", "/v1/operations", &deputy)?.0, 403);
+    }
+    assert_eq!(control.call("POST", "/v1/ledger?freeze=0", &deputy)?.0, 403);
+    for path in ["/v1/takeovers", "/v1/starts", "/v1/guests/vm"] {
+        assert_eq!(host.call("POST", path, &["-d", "[]"])?.0, 403, "{path}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_bad_request_is_refused_with_its_cause_even_while_etcd_is_down() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h1", "admin")?;
+    cluster.kill("etcd")?;
+    let (large, deep) = ("x".repeat(65 << 10), "[".repeat(60_000));
+    let cases: [(&str, &[&str], u16, &str); 10] = [
+        ("operations", &["-d", "{"], 400, "not the expected JSON"),
+        ("operations", &["-d", &format!(r#"{{"name":{deep}"#)], 400, "recursion limit"),
+        ("operations", &["-d", r#"{"command":"recover"}"#], 400, "disk attach"),
+        (
+            "operations",
+            &["-d", r#"{"command":"disk create","name":"a","size":"big"}"#],
+            400,
+            "--size",
+        ),
+        ("operations?wait=soon", &["-d", r#"{"command":"host list"}"#], 400, "soon"),
+        ("operations", &["-H", "Content-Length: 99999999999", "-d", "{"], 413, "65536 bytes"),
+        ("operations", &["-H", "Transfer-Encoding: chunked", "-d", &large], 413, "65536 bytes"),
+        ("operations", &["-H", "Content-Length: 9", "-d", "{"], 400, "did not arrive"),
+        ("disks/vm/explode", &[], 400, "explode"),
+        ("nothing", &[], 404, "openapi.json"),
+    ];
+    for (path, options, expected, cause) in cases {
+        let (status, problem) = api.call("POST", &format!("/v1/{path}"), options)?;
+        assert!(
+            status == expected && problem["message"].to_string().contains(cause),
+            "{status} {problem}"
+        );
+    }
+    Ok(())
+}

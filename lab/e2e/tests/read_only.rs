@@ -1,0 +1,30 @@
+//! `tandem disk set --read-only`.
+
+use std::process::Command;
+
+use anyhow::Result;
+use tandem_cluster::harness::{Cluster, TIMEOUT, run_tool};
+use tandem_guest::Client;
+
+#[test]
+fn a_read_only_disk_refuses_old_and_new_clients_writes_wherever_it_moves() -> Result<()> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("64M").up()?;
+    cluster.create_disk("vm", "16M")?;
+    let mut client = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    client.write(0, &[7; 512])?;
+    let check = |client: &mut Client| {
+        assert!(client.write(0, &[8; 512]).is_err() && client.zero(0, 512).is_err());
+        assert!(client.read(0, 512)? == [7; 512]);
+        anyhow::Ok(())
+    };
+    cluster.run(&["disk", "set", "vm", "--read-only"])?;
+    check(&mut client)?;
+
+    cluster.kill("h1")?;
+    let address = cluster.force_attach("vm", "h2")?.nbd;
+    run_tool(Command::new("nbdinfo").args(["--is", "read-only", &address]))?;
+    check(&mut Client::connect(&address, TIMEOUT)?)?;
+
+    cluster.run(&["disk", "set", "vm", "--read-only=false"])?;
+    Ok(Client::connect(&address, TIMEOUT)?.write(0, &[9; 512])?)
+}
