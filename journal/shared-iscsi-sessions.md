@@ -70,6 +70,7 @@ With the shares and the reset taken out, the two tests of them on LIO were still
 
 An ending now hits all of a live host's LUNs on that target, so it must be rare. One login serves every LUN that had asked before it began. A repeat after a failure leaves out the logins that worked,
 or one dead portal would cut a live host off every 15 s. A host's own ordinary login counts as the ending of its earlier run's session, and a host that leaves a write unanswered ends only the session that had it.
+If other LUNs use that session, it first waits up to five minutes for the answer. Without that wait, moving a stalled disk away cost its neighbours their session.
 
 ## Results
 

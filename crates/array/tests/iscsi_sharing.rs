@@ -197,11 +197,15 @@ fn a_stalled_lun_holds_up_no_other(mut san: San, stall: FileMode) {
         check_that_they_keep_working(&mut host, &luns[1..2], token(1, 0));
     }
     let fence = taker.at(&luns[0]).submit(token(2, 0), ArrayOp::Fence);
+    host.at(&luns[0]).release(token(1, 3));
+    let ending = host.begin_ending(SessionsOf::ThisRun);
     check_that_they_keep_working(&mut taker, &luns[2..], token(1, 0));
+    check_that_they_keep_working(&mut host, &luns[1..2], token(1, 0));
     assert_eq!(taker.completed(), 0);
 
     drive.set(FileMode::Working);
     taker.wait(fence).unwrap();
+    host.wait(ending).unwrap();
     check_that_they_work(&mut taker, &luns[..1], token(2, 0));
     check_that_they_work(&mut host, &luns[1..2], token(1, 0));
 }

@@ -83,14 +83,20 @@ impl History {
         self.has_lost_commands.set(false);
     }
 
+    /// The sessions at these portals that have a change of the LUN unanswered.
+    pub(super) fn unanswered(&self, lun: &Lun, portals: &[String]) -> Vec<Rc<SessionState>> {
+        let mut sessions = self.sessions.borrow().clone();
+        sessions.retain(|it| {
+            it.traffic.borrow().owed(lun.number).change && portals.contains(&it.nexus.portal)
+        });
+        sessions
+    }
+
     /// Closes each session at these portals that has a change of the LUN unanswered. Returns those and
     /// all earlier such sessions, each with the time after which a login ends it at the target.
     pub(super) fn close_unanswered(&self, lun: &Lun, portals: &[String]) -> Vec<(Nexus, Instant)> {
-        for session in self.sessions.borrow().iter() {
-            let is_owed = session.traffic.borrow().owed(lun.number).change;
-            if is_owed && portals.contains(&session.nexus.portal) {
-                session.end(Fault::Lost(format!("its session had a write to {lun} unanswered")));
-            }
+        for session in self.unanswered(lun, portals) {
+            session.end(Fault::Lost(format!("its session had a write to {lun} unanswered")));
         }
         self.note_closed_sessions(lun);
         let cut_short = self.cut_short.borrow().clone();

@@ -2,11 +2,11 @@
 
 use std::collections::HashMap;
 use std::rc::{Rc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tandem_log::HostId;
 use tandem_protocol::{SessionsOf, Token};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::caller::Caller;
 use super::ending::{self, Endings};
@@ -16,6 +16,11 @@ use super::pair::Pair;
 use super::scsi::Fault;
 use super::uri::Lun;
 use crate::liveness::LINGER_AFTER_RELEASE;
+
+/// How long a host that has given a LUN up waits for its last writes, before it ends a session that other
+/// LUNs use. A stalled write is answered in the end, but a target may drop an aborted one without a word.
+const WAIT_FOR_ANSWERS: Duration = Duration::from_secs(300);
+const ANSWER_POLL: Duration = Duration::from_millis(100);
 
 pub(crate) struct OwnSessions {
     /// `None` in a program that is no host.
@@ -90,7 +95,17 @@ impl OwnSessions {
             // A LUN never loses its first portal, so all of its callers have that.
             let callers = history.callers_at(&portals[0]);
             let closed = timeout(2 * LINGER_AFTER_RELEASE, callers.closed());
-            closed.await.map_err(|_| Fault::Lost("this host still uses it".into()))?;
+            let in_use = || Fault::Lost("this host still uses it".into());
+            closed.await.map_err(|_| in_use())?;
+            let would_disturb = || {
+                let sessions = history.unanswered(&lun, &portals);
+                sessions.iter().any(|it| it.traffic.borrow().serves_others_than(lun.number))
+            };
+            let given_up_at = Instant::now();
+            while would_disturb() && given_up_at.elapsed() < WAIT_FOR_ANSWERS {
+                sleep(ANSWER_POLL).await;
+                callers.is_closed().then_some(()).ok_or_else(in_use)?;
+            }
             let cut_short = history.close_unanswered(&lun, &portals);
             endings.end(&lun, &[&cut_short[..], &of_earlier_runs].concat()).await?;
             cut_short.iter().for_each(|session| history.note_ended(session));

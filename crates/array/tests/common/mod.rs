@@ -154,9 +154,14 @@ impl Host {
     }
 
     pub fn end_sessions(&mut self, whose: SessionsOf) -> Outcome {
+        let op = self.begin_ending(whose);
+        self.wait(op)
+    }
+
+    pub fn begin_ending(&mut self, whose: SessionsOf) -> OpId {
         self.submitted += 1;
         self.client.end_sessions(OpId(self.submitted), self.volume.clone(), whose, None);
-        self.wait(OpId(self.submitted))
+        OpId(self.submitted)
     }
 
     pub fn release(&self, token: Token) {
