@@ -148,3 +148,34 @@ fn an_owner_that_restarts_prefers_mirrors_that_have_the_registry() -> Verdict {
     }
     world.read_back(SOURCE, DISK)
 }
+
+/// How many disks of other hosts the first host to boot after a power cut claims within 30 s.
+fn claims_of_the_first_host(policy: Policy) -> Verdict<usize> {
+    let (mut layout, first) = (Layout::plain(4), Node(3));
+    let model = layout.disks.remove(0);
+    let disks = Vec::from_iter((1..=48).map(DiskId));
+    for id in &disks {
+        let mut disk = model.clone();
+        (disk.spec.id, disk.spec.name, disk.spec.policy) = (*id, format!("d{}", id.0), policy);
+        disk.spec.volume.uri.clone_from(&disk.spec.name);
+        layout.disks.push(disk);
+    }
+    let mut world = World::new(layout, 1);
+    world.inject(Fault::Down(first));
+    disks.iter().try_for_each(|id| world.attach(Node(id.0 as usize % 3), *id))?;
+    let epochs = |world: &World| Vec::from_iter(disks.iter().map(|id| world.entry(*id).epoch));
+    let before = epochs(&world);
+    (0..3).for_each(|host| world.inject(Fault::Down(Node(host))));
+    // No claim can finish, and so none makes room for another.
+    world.inject(Fault::ArrayDown);
+    world.lift(Fault::Down(first));
+    world.run_for(secs(30))?;
+    Ok(epochs(&world).iter().zip(before).filter(|(now, before)| **now > *before).count())
+}
+
+#[test]
+fn the_first_host_to_boot_claims_only_disks_that_it_could_open_and_only_so_many() -> Verdict {
+    assert_eq!(claims_of_the_first_host(Policy::WriteBack)?, 0);
+    assert_eq!(claims_of_the_first_host(Policy::WriteThrough)?, 32);
+    Ok(())
+}

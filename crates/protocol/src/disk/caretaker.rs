@@ -10,12 +10,13 @@ use futures_util::future::join_all;
 use tandem_log::HostId;
 
 use super::Disk;
+use crate::fleet::Fleet;
 use crate::limits::HEARTBEAT;
 use crate::message::Body;
 use crate::node::Node;
 use crate::owner::{Owner, Phase};
 use crate::task::either;
-use crate::{Entry, Lane, Refusal, RegistryOp, RegistryReply};
+use crate::{Entry, Lane, Refusal, RegistryOp, RegistryReply, Stored};
 
 /// The hosts that could become caretaker take turns, so that they do not supersede one another. The
 /// first waits this long after the disk's host goes absent, the second twice as long, and so on.
@@ -25,6 +26,9 @@ const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 const MOST_DOUBLINGS: u32 = 8;
 /// How many hosts look for each absent host's disks.
 const MONITORS: usize = 2;
+/// How many of those disks a shard looks after at a time. After a power cut, the first hosts to boot
+/// monitor the whole fleet.
+const MOST_ADOPTED: usize = 32;
 const SCAN_INTERVALS: std::ops::Range<Duration> = Duration::from_secs(2)..Duration::from_secs(60);
 
 /// Whether the disk needs an owner: it has a log to drain, or a migration's destination or a
@@ -33,19 +37,30 @@ fn needs_owner(entry: &Entry) -> bool {
     !entry.is_at_rest() || entry.migration.is_some() || entry.held_checkpoint().is_some()
 }
 
+/// Whether no other host that runs has the disk's attachment or its newest claim.
+fn is_unattended(entry: &Entry, node: &Node) -> bool {
+    let fleet = node.fleet.borrow();
+    let absent = |host| fleet.is_absent(host, node.now());
+    entry.attachment.is_none_or(|attachment| absent(attachment.host))
+        && entry.taker.is_none_or(|taker| taker == node.me.host || absent(taker))
+}
+
 impl Disk {
     /// Whether the disk needs an owner, while its attached host and its last taker are both absent.
     pub(super) fn is_orphan(&self) -> bool {
         self.entry().is_some_and(|entry| needs_owner(&entry)) && self.is_unattended()
     }
 
-    /// Whether no other host that runs has the disk's attachment or its newest claim.
     pub(super) fn is_unattended(&self) -> bool {
-        let Some(entry) = self.entry() else { return false };
-        let fleet = self.node.fleet.borrow();
-        let absent = |host| fleet.is_absent(host, self.node.now());
-        entry.attachment.is_none_or(|attachment| absent(attachment.host))
-            && entry.taker.is_none_or(|taker| taker == self.node.me.host || absent(taker))
+        self.entry().is_some_and(|entry| is_unattended(&entry, &self.node))
+    }
+
+    /// Whether this host waits for its turn to take care of the disk, or has a claim that is getting on.
+    fn is_in_care(&self) -> bool {
+        match self.claim() {
+            Some(owner) => self.attached().is_none() && owner.blocked.borrow().is_none(),
+            None => self.is_orphan() && !self.is_stopped(),
+        }
     }
 
     /// A live host that has claimed the log and not opened its epoch. It may not know of its own
@@ -170,11 +185,35 @@ fn monitored_hosts(node: &Node) -> Vec<HostId> {
     nearby.copied().filter(|host| fleet.is_absent(*host, node.now())).collect()
 }
 
+/// Whether enough of a disk's hosts are live, or given up, for a takeover to get anywhere.
+fn is_within_reach(entry: &Entry, fleet: &Fleet) -> bool {
+    let is_awaited = |host, flash| !fleet.is_live(host) && !fleet.is_retired(host, flash);
+    let awaited = entry.counted_members().iter().filter(|it| is_awaited(it.host, it.flash));
+    let is_shut_away = entry.owner.is_none()
+        && entry.holders.len() >= entry.spec.copies
+        && entry.holders.iter().all(|it| is_awaited(it.host, it.flash));
+    awaited.count() < entry.spec.copies && !is_shut_away
+}
+
 /// Scans the registry for absent hosts' disks. Holders watch their own disks, so this is for those
 /// that have no live holder, such as a disk without a mirror.
 pub async fn find_orphans(node: Rc<Node>) {
     let (mut last, mut interval, mut due) = (Vec::new(), SCAN_INTERVALS.start, node.now());
+    let (mut waiting, mut adopted) = (Vec::<Stored>::new(), BTreeSet::new());
     loop {
+        adopted.retain(|id| node.known_disk(*id).is_some_and(|disk| disk.is_in_care()));
+        let is_ready = |it: &mut Stored| {
+            it.entry.as_ref().is_some_and(|entry| is_within_reach(entry, &node.fleet.borrow()))
+        };
+        let mut ready = waiting.extract_if(.., is_ready);
+        while adopted.len() < MOST_ADOPTED
+            && let Some(stored) = ready.next()
+        {
+            adopted.insert(stored.disk);
+            Disk::follow(&node, stored.disk);
+        }
+        drop(ready);
+
         node.clock.tick(Duration::from_secs(1)).await;
         let absent = monitored_hosts(&node);
         if absent != last {
@@ -185,9 +224,13 @@ pub async fn find_orphans(node: Rc<Node>) {
             continue;
         }
         if let RegistryReply::Found(found) = node.registry(RegistryOp::Scan(absent)).await {
-            for stored in found.into_iter().filter(|stored| node.shard.has(stored.disk)) {
-                Disk::follow(&node, stored.disk).observe(stored);
-            }
+            // A live taker that has not opened its epoch may need reminding.
+            let is_orphan = |it: &Entry| {
+                needs_owner(it) && (is_unattended(it, &node) || it.log.opened < it.epoch)
+            };
+            let is_wanted =
+                |it: &Stored| node.shard.has(it.disk) && it.entry.as_ref().is_some_and(is_orphan);
+            waiting = found.into_iter().filter(is_wanted).collect();
             interval = (interval * 2).min(SCAN_INTERVALS.end);
             due = node.now() + interval;
         }
