@@ -16,6 +16,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [array-windows.md](array-windows.md): telling a queue at the array from an array that is slower, and sizing zeros by their time.
 - [cold-start.md](cold-start.md): what a miss fetches, and keeping cold disks' queue off the array.
 - [warm-restart.md](warm-restart.md): keeping the read cache across a clean restart, and what ends its token.
+- [power-cut-of-the-site.md](power-cut-of-the-site.md): early hosts that claimed the fleet's disks, and which disks can do without a host that stays off.
 - [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.
 - [large-writes.md](large-writes.md): how large writes were first kept from delaying small ones.
 - [drafts.md](drafts.md): sending a large write before it has a position, and moving its bytes on any core.

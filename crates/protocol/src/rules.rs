@@ -99,6 +99,8 @@ pub enum Rule {
     LedgerBeforeDetached,
     /// A detach of a disk with no open epoch is confirmed only once the superblock has a later epoch.
     DetachMarksVolume,
+    /// The first record of a disk whose entry says that it is idle commits only on every member.
+    WakeEveryMember,
     /// Whichever host has the log of a disk without an attachment drains it and closes it, unasked.
     DetachedDiskDrains,
     /// A migration's destination hears of every write, write-throughs included.

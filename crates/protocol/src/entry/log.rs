@@ -34,6 +34,12 @@ impl Entry {
         self.write_set.get(usize::from(self.owner_is_flashless)..).unwrap_or_default()
     }
 
+    /// Whether any record past `committed` was preceded by one on every member. A rebuilt entry may lack
+    /// the swap that withdrew that.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.idle_at == Some(self.committed) && !self.rebuilt
+    }
+
     /// Makes the newest claim on the log. From here on the old owner can change nothing.
     pub(crate) fn claim(&mut self, taker: HostId) {
         self.epoch = Epoch(self.epoch.0 + 1);
@@ -52,7 +58,7 @@ impl Entry {
         if self.owner.take().is_none() {
             return;
         }
-        self.write_set.clear();
+        self.set_write_set(Vec::new());
         self.owner_is_flashless = false;
         self.committed = end;
         if holds(Rule::VoidPastEnd) {
@@ -112,6 +118,7 @@ impl Entry {
                 None => self.holders.push(Holder { host: member.host, flash: member.flash }),
             }
         }
+        self.idle_at.take_if(|_| self.write_set != write_set);
         self.write_set = write_set;
     }
 

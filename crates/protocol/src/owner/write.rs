@@ -302,9 +302,16 @@ impl WritePath<'_> {
             let meta = record.meta();
             owner.index.borrow_mut().change(&meta.range, |index| index.apply(meta));
         }
+        let wakes = commits.must_wake_members() && commits.oldest().is_none();
         let pending = commits.push(record, waiter, self.node.now());
         send_to_mirrors(owner, replicas, pending, staged);
         store_locally(owner, pending);
+        if wakes {
+            for host in replicas.standbys() {
+                let (asked, record) = (owner.asking(), pending.record.bytes());
+                self.node.send(host, Lane::Fast, Body::Append { asked, record });
+            }
+        }
         self.watch_oldest();
     }
 
@@ -571,11 +578,26 @@ impl WritePath<'_> {
             self.node.counters.borrow_mut().hedges += u64::from(replicas.hedge(self.node));
             self.send_pending();
         }
-        if now >= journal_due {
+        if now >= journal_due || self.is_late_to_wake() {
             owner.changed.notify();
         }
         let dues = [hedge_due, journal_due, resend_due];
         dues.into_iter().filter(|due| *due > now).for_each(|due| owner.alarm.set(due));
+    }
+
+    /// Whether a record that needs every member has waited as long as for a hedge.
+    pub fn is_late_to_wake(&self) -> bool {
+        let commits = &self.state.commits;
+        let is_late = |it: &Pending<_>| self.node.now() >= it.appended_at + self.hedge_delay();
+        commits.must_wake_members() && commits.oldest().is_some_and(is_late)
+    }
+
+    /// The registry has confirmed an entry that does not call the disk idle.
+    pub fn stop_waking_members(&mut self) {
+        if self.state.commits.must_wake_members() {
+            self.state.commits.set_members_to_wake(None);
+            self.commit();
+        }
     }
 
     /// Sends the uncommitted records to the active members that lack them.

@@ -139,7 +139,8 @@ impl Evidence {
         let end =
             expected.iter().find_map(|seqs| found.gaps(seqs).next()).map_or(limit, |gap| gap.start);
 
-        let sees_all = self.last_commit.is_some() && end >= committed;
+        let sees_all =
+            (self.last_commit.is_some() && end >= committed) || self.has_stayed_idle(entry, &found);
         let reason = self.out_of_sight(entry, fleet, end.max(committed)).filter(|_| !sees_all);
         // A holder that may return could know of a later epoch, so the owner's word ends no wait.
         let reason = reason.filter(|it| {
@@ -175,6 +176,25 @@ impl Evidence {
         let log: RangeSet<Seq> = entry.log_until(end).intersection(&found).collect();
         let tail = log.iter().filter_map(|seqs| seqs.overlap(&(committed..end))).collect();
         Ok(Adoption { end, log, tail, lost })
+    }
+
+    /// Whether the log still ends where the entry calls it idle. The next record would be on every member,
+    /// and of `copies` that lack it, not all can have old flash. A restored registry may show a promise that
+    /// was withdrawn since, so the others must also be too few to have committed anything.
+    fn has_stayed_idle(&self, entry: &Entry, found: &RangeSet<Seq>) -> bool {
+        let is_whole = |listed: &&Identity| {
+            self.answers.get(&listed.host).is_some_and(|SealReply { from, health, inventory }| {
+                from.flash == listed.flash
+                    && health.flash.is_readable()
+                    && !inventory.incomplete
+                    && inventory.damaged_until.max(inventory.committed) <= entry.committed
+            })
+        };
+        let (heard, copies) = (entry.write_set.iter().filter(is_whole).count(), entry.spec.copies);
+        entry.is_idle()
+            && heard >= copies
+            && entry.write_set.len() - heard < copies
+            && !found.overlaps(&(entry.committed..Seq::FIRST_FILL))
     }
 
     /// Step 3: says why an acknowledged record might be missing from the answers, if one might.

@@ -22,6 +22,8 @@ pub struct CommitQueue<W> {
     pending: VecDeque<Pending<W>>,
     resent_at: Time,
     frozen: bool,
+    /// The members that must all have the record at `committed`, as must the owner's flash.
+    to_wake: Option<MemberSet>,
 }
 
 /// A record in the queue, and where it is known to be durable.
@@ -52,6 +54,12 @@ pub struct Quorum {
 }
 
 impl<W> Pending<W> {
+    fn has_reached(&self, members: MemberSet) -> bool {
+        self.journaled
+            || (self.local == LocalCopy::Durable && self.acknowledged.has(members))
+            || !holds(Rule::WakeEveryMember)
+    }
+
     fn is_safe(&self, quorum: Quorum) -> bool {
         let local = usize::from(self.local == LocalCopy::Durable && quorum.own_flash_counts);
         let needed = if holds(Rule::CommitWithCopies) { quorum.copies } else { 1 };
@@ -63,7 +71,14 @@ impl<W> CommitQueue<W> {
     /// An empty queue for a log that is committed up to `start`.
     pub fn new(start: Seq) -> Self {
         let pending = VecDeque::new();
-        Self { committed: start, next: start, pending, resent_at: Time(0), frozen: false }
+        Self {
+            committed: start,
+            next: start,
+            pending,
+            resent_at: Time(0),
+            frozen: false,
+            to_wake: None,
+        }
     }
 
     /// The commit point: every record before it is safe.
@@ -148,9 +163,21 @@ impl<W> CommitQueue<W> {
 
     /// Commits the oldest record if it is safe.
     pub fn pop_committed(&mut self, quorum: Quorum) -> Option<Pending<W>> {
-        let done = self.pending.pop_front_if(|it| !self.frozen && it.is_safe(quorum))?;
-        self.committed = done.record.seqs().end;
+        let done = self.pending.pop_front_if(|it| {
+            !self.frozen && it.is_safe(quorum) && self.to_wake.is_none_or(|all| it.has_reached(all))
+        })?;
+        (self.committed, self.to_wake) = (done.record.seqs().end, None);
         Some(done)
+    }
+
+    /// Sets the members that must all have the next record to commit. See [`crate::Entry::idle_at`].
+    pub fn set_members_to_wake(&mut self, members: Option<MemberSet>) {
+        self.to_wake = members;
+    }
+
+    /// Whether the next record to commit needs every member.
+    pub fn must_wake_members(&self) -> bool {
+        self.to_wake.is_some()
     }
 
     /// Nothing more commits, because the epoch is being closed at the commit point.

@@ -157,6 +157,11 @@ impl ReplicaSet {
         self.side(true).map(|member| member.identity.host).collect()
     }
 
+    /// The hosts of the others.
+    pub fn standbys(&self) -> impl Iterator<Item = HostId> {
+        self.side(false).map(|member| member.identity.host)
+    }
+
     fn side(&self, active: bool) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(move |member| self.active.has(member.bit) == active)
     }
@@ -199,6 +204,11 @@ impl ReplicaSet {
     ) -> impl Iterator<Item = (HostId, MemberSet)> + use<'a> {
         let before = std::mem::replace(sent, sent.with(self.active));
         self.side(true).filter(move |it| !before.has(it.bit)).map(|it| (it.identity.host, it.bit))
+    }
+
+    /// Every member, active or not.
+    pub fn all(&self) -> MemberSet {
+        self.members.iter().map(|member| member.bit).collect()
     }
 
     /// Whether enough active members are in a set for a record to commit with those alone.

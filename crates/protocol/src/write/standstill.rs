@@ -1,7 +1,8 @@
 //! When a commit point that has stopped moving is worth a swap of the entry.
 //!
 //! Each record carries the commit point of its time, so only the last records have no witness. If
-//! their last copy rots, a takeover cannot tell that they existed, unless the entry says so.
+//! their last copy rots, a takeover cannot tell that they existed, unless the entry says so. The same
+//! swap calls the disk idle: see [`crate::Entry::idle_at`].
 
 use std::time::Duration;
 
@@ -20,12 +21,12 @@ pub struct Standstill {
 }
 
 impl Standstill {
-    /// Whether to raise the entry's `recorded` commit point now. That is done at most once in `interval`.
-    pub fn is_due(&mut self, now: Time, committed: Seq, recorded: Seq, interval: Duration) -> bool {
+    /// Whether to record the commit point now, if that `is_news`. It is done at most once in `interval`.
+    pub fn is_due(&mut self, now: Time, committed: Seq, is_news: bool, interval: Duration) -> bool {
         if committed != self.committed {
             (self.committed, self.since) = (committed, now);
         }
-        committed > recorded
+        is_news
             && now - self.since >= STILL_FOR
             && self.recorded_at.is_none_or(|at| now - at >= interval)
     }
@@ -43,17 +44,12 @@ mod tests {
     fn only_a_commit_point_that_stands_still_is_recorded_and_not_too_often() {
         let (mut standstill, interval) = (Standstill::default(), Duration::from_secs(10));
         let at = |second| Time(0) + Duration::from_secs(second);
-        assert!((1..=20).all(|second| !standstill.is_due(
-            at(second),
-            Seq(second),
-            Seq(0),
-            interval
-        )));
-        assert!(standstill.is_due(at(22), Seq(20), Seq(0), interval));
+        assert!((1..=20).all(|second| !standstill.is_due(at(second), Seq(second), true, interval)));
+        assert!(standstill.is_due(at(22), Seq(20), true, interval));
         standstill.note_recorded(at(22));
-        assert!(!standstill.is_due(at(23), Seq(21), Seq(20), interval));
-        assert!(!standstill.is_due(at(31), Seq(21), Seq(20), interval));
-        assert!(standstill.is_due(at(32), Seq(21), Seq(20), interval));
-        assert!(!standstill.is_due(at(99), Seq(21), Seq(21), interval));
+        assert!(!standstill.is_due(at(23), Seq(21), true, interval));
+        assert!(!standstill.is_due(at(31), Seq(21), true, interval));
+        assert!(standstill.is_due(at(32), Seq(21), true, interval));
+        assert!(!standstill.is_due(at(99), Seq(21), false, interval));
     }
 }

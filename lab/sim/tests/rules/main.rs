@@ -8,6 +8,7 @@ mod erased_segments;
 mod failed_destage;
 mod forgotten_detach;
 mod forgotten_disks;
+mod idle;
 mod lost_registry;
 mod random_tickets;
 mod saved_cache;
@@ -22,6 +23,7 @@ use erased_segments::*;
 use failed_destage::*;
 use forgotten_detach::*;
 use forgotten_disks::*;
+use idle::*;
 use lost_registry::*;
 use saved_cache::*;
 use short_rollbacks::*;
@@ -149,6 +151,8 @@ needed! {
     a_guest_is_served_after_its_disk_was_detached:
         SealBeforeDetached, a_disk_is_detached_from_a_live_owner => OneOwner;
     a_restore_undoes_a_detach: DetachMarksVolume, a_detach_is_missed_and_the_registry_restored => OneOwner;
+    an_idle_disk_loses_the_write_that_woke_it:
+        WakeEveryMember, a_disk_wakes_just_before_a_power_cut => LatestRead;
     a_recovery_undoes_a_detach: LedgerBeforeDetached, a_host_without_flash_detaches_a_disk => OneOwner;
     a_guest_reads_what_a_power_loss_takes_back:
         FlushFailedDestage, a_takeovers_destage_fails_half_way => LatestRead;
