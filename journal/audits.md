@@ -44,6 +44,9 @@ A round that fails once has found a bug, even if it then passes.
 | 6ed71b16 | 611000000 | 45 | 45 | 1 | 15,305,430 | 1,172 | 861 | 62 | none, but an episode's set-up failed, and C21 was not tried |
 | 0979a5b8 | 641000000 | 45 | 45 | 0 | 15,627,473 | 1,197 | 852 | 63 | none, but `san-power-cuts` was vacuous |
 | ab6db645 | 643000000 | 45 | 45 | 0 | 15,734,763 | 1,258 | 773 | 63 | none |
+| c8f55164 | 657000000 | 45 | 45 | 0 | 15,585,187 | 1,085 | 557 | 63 | none |
+| c8f55164 | 657001010 | 3 | 3 | 1 | 518,218 | 27 | 17 | 17 | none, but a new episode had a mistake |
+| 18b5d28b | 657001020 | 1 | 1 | 0 | 429,184 | 14 | 6 | 11 | none, but the new `slow-links` was vacuous |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |

@@ -170,3 +170,10 @@ New space is zeroed in batches that double from 1 GiB, so a TiB costs 11 stamps,
 Zeroing the new space again in the takeover would need no stamp before the switch, but the guest would wait for all of it. That was not built. As elsewhere, a stamp that the array refuses three times is not waited for.
 
 The four stories are in `lab/sim/tests/rules/short_rollbacks.rs`, and each breaks `LatestRead` without the rule.
+
+### Attack
+
+On real processes, a LUN of tgt had junk past its journal. It was copied at a random moment of a resize, and put back 3 to 500 ms later under a restart of tgt. In three tries of ten the owner was killed too.
+Before the fix, the guest read wrong bytes in its new space after 3 of 124 tries. With it there were none in 110: the disk stopped 45 times, and went on 65 times. Growth of over 1 GiB and RBD were not tried.
+
+A first version of that test took a hang for a bug. An idle disk finds the roll-back only at its next login, so the test had asked for the disk's state too early.

@@ -272,9 +272,15 @@ def holder_on_a_slow_link(r, disk):
 
 @episode("B1 D2")
 def packets_lost(r, disk):
-    """A host that cannot receive large packets cannot read from its peers either, so its own guests may wait."""
-    host, how = r.rng.choice([disk.host, disk.mirrors()[0]]), r.rng.choice(["losing packets", "losing large packets", "sending only small packets"])
-    _bear(r, r.rig.cut(host, [other for other in r.hosts if other != host], how), must_serve=how == "losing packets")
+    host = r.rng.choice([disk.host, disk.mirrors()[0]])
+    _bear(r, r.rig.cut(host, [other for other in r.hosts if other != host], "losing packets"))
+
+
+@episode("B1 D2")
+def large_packets_lost(r, disk):
+    """As with a wrong MTU. No data can then be read across that link, so guests may wait."""
+    host, how = r.rng.choice([(disk.host, "sending only small packets"), (disk.host, "losing large packets"), (disk.mirrors()[0], "losing large packets")])
+    _bear(r, r.rig.cut(host, [other for other in r.hosts if other != host], how), must_serve=False)
 
 
 @episode("A6 D2")

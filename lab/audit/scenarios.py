@@ -25,6 +25,8 @@ LOSSES = [owner_destroyed, host_destroyed_amid_outages, everything_killed_and_on
 AMID = [outages, forced_attach_amid_outages, migrations_amid_outages, host_destroyed_amid_outages, everything_killed, rolling_restart]
 OPERATIONS = (drain, resize, change, checkpoint, checkpoint, retune)
 ONE_DISK, TWO_DISKS = ({},), ({}, {"base_mib": 4084})
+MANY_DISKS = ({"span_mib": 6, "pace": 0.2},) * 12
+SHARING = [storm, forced_attach, forced_attach_amid_outages, outages, maintenance]  # for disks that share a host's sessions with the array
 ROOMY, ANY_FLASH, SCRUB = {"flash_mib": 256}, {"flash": "any", "flash_mib": 64}, {"scrub_bytes_per_second": 64 * MIB}
 DRIVES = {"hosts": 3, "flash_mib": 64, "flash_sector": "4K", "drives": ("h1", "h2", "h3")}
 SMALL_SAN = {"hosts": 3, "flash_mib": 64, "san": True}
@@ -38,10 +40,12 @@ SCENARIOS = {
     "storm-on-two-hosts": Scenario([storm], "", OPERATIONS, {"hosts": 2, "flash_mib": 32}, disks=TWO_DISKS),
     "storm-without-etcd": Scenario([etcd_lost_amid_moves], "fault: etcd emptied", OPERATIONS),
     "storm-with-rot": Scenario([flash_rots_in_a_storm], "fault: flash rotted", (drain, checkpoint, change), ANY_FLASH, SCRUB),
-    "waves": Scenario([maintenance, forced_attach, owner_destroyed, outages], "move: migration", disks=({"span_mib": 6, "pace": 0.2},) * 12),
+    "waves": Scenario([maintenance, forced_attach, owner_destroyed, outages], "move: migration", disks=MANY_DISKS),
     "san": Scenario([storm, *AMID, forced_attach, owner_alone, etcd_lost], "", (drain, resize, change, checkpoint), {"san": True}),
     "ceph": Scenario([storm, *AMID[:4], forced_attach, etcd_lost], "resizes, drains compared", (drain, resize, change, checkpoint), {"ceph": True},
                      disks=({}, {"copies": 3})),
+    "shared-sessions": Scenario(SHARING, "move: forced attach", cluster={"hosts": 3, "san": True, "luns": len(MANY_DISKS)}, disks=MANY_DISKS),
+    "shared-clients": Scenario(SHARING, "move: forced attach", cluster={"hosts": 3, "ceph": True}, disks=MANY_DISKS),
 
     # One kind of fault
     "outages": Scenario([*OUTAGES, copies_counted], "censuses"),
@@ -96,7 +100,7 @@ SCENARIOS = {
     "half-connected": Scenario([mirror_without_etcd, mirror_without_array, owner_without_array], cluster={"hosts": 5}, disks=TWO_DISKS),
     "slow-drives": Scenario([drive_slow, drive_slow, migrations], "times that slow flash was met", cluster=DRIVES | {"hosts": 4, "drives": ("h1", "h2", "h3", "h4")},
                             disks=TWO_DISKS),
-    "slow-links": Scenario([holder_on_a_slow_link, packets_lost, packets_lost, array_slower], "slow parts, cuts that dropped packets"),
+    "slow-links": Scenario([holder_on_a_slow_link, packets_lost, large_packets_lost, array_slower], "slow parts, cuts that dropped packets"),
     "hostile": Scenario(hostile_vmms, "hostile connections", cluster={"hosts": 3, "shards": [1]}, disks=TWO_DISKS),
 
     # Narrow cases, each of which needs one rule of the protocol
