@@ -375,6 +375,18 @@ def flash_full(r, disk):
     r.census("B4")
 
 
+@episode("B1 B7 C1")
+def in_debt(r, disk):
+    """Flash stays full of scattered writes for long enough that destage does all it can to free some. Then a host loses its flash."""
+    flash_full(r, disk)
+    r.rig.sleep(3, 8)
+    r.rng.choice([drain, checkpoint, lambda *_: None, lambda *_: None])(r, disk)
+    r.census("B7")
+    r.protected()
+    with r.lose(r.rng.choice(r.hosts)):
+        r.rig.sleep(0, 1)
+
+
 # ---- Flash that goes bad under its daemon
 
 def _outlive_the_other_copy(r, disk, host):

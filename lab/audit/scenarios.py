@@ -66,6 +66,8 @@ SCENARIOS = {
     "two-hosts": Scenario([owner_alone, *AMID], "censuses", cluster={"hosts": 2}, disks=(*TWO_DISKS, {"policy": "write-through"})),
     "full": Scenario([flash_full, flash_full, owner_destroyed, *AMID[:4]], "times that flash was full", cluster={"flash_mib": 32, "array_iops": 600},
                      load=("large", "surges and large", "mixed")),
+    "debt": Scenario([in_debt, in_debt, owner_destroyed, *AMID[:4]], "times that flash was full", cluster={"hosts": 3, "flash_mib": 32, "array_iops": 500},
+                     disks=({"span_mib": 96},) * 2, load=("surges", "surges", "mixed")),
     "cramped": Scenario([*AMID, owner_alone, flash_full], "", OPERATIONS, {"hosts": 3, "flash_mib": 32, "array_iops": 1500}, {"index_budget_bytes": 150_000}),
     "slow-array": Scenario([outages, migrations, forced_attach], "checkpoints read", (checkpoint, drain), {"array_iops": 150, "array_latency": "10ms"} | ROOMY,
                            disks=({"span_mib": 12}, {"base_mib": 4090, "span_mib": 12}), load=("trickle", "reads")),
