@@ -4,8 +4,14 @@
 //! so that guest can have made them sum as any contents that it expects, such as zeros. A record
 //! therefore also has a digest that is not linear, and whose keys follow from its disk, its epoch, its
 //! position, the commit point and its address. Old data was laid before those were settled.
+//!
+//! A large write is summed before it has a position, so its records state a key of their own.
 
-use crate::SECTOR_BYTES;
+use std::num::NonZeroU64;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{SECTOR_BYTES, Sector};
 
 const SECTOR: usize = SECTOR_BYTES as usize;
 /// The fractional parts of the golden ratio and of the square root of 2.
@@ -24,9 +30,35 @@ fn mix(word: u64) -> u64 {
     word ^ fold(product(word ^ SALT, STEP))
 }
 
+fn seed(numbers: [u64; 5]) -> u64 {
+    numbers.into_iter().fold(0, |seed, number| mix(seed ^ number))
+}
+
+/// A digest that does not depend on its record's position in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyedDigest {
+    pub(crate) key: Key,
+    pub(crate) value: u64,
+}
+
+/// What a [`KeyedDigest`] depends on, besides the data and its address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Key(pub(crate) NonZeroU64);
+
+impl Key {
+    /// No guest may have been able to predict all of `numbers`.
+    pub fn new(numbers: [u64; 5]) -> Self {
+        Self(NonZeroU64::new(seed(numbers)).unwrap_or(NonZeroU64::MIN))
+    }
+
+    pub(crate) fn digest(self, start: Sector, data: &[u8]) -> KeyedDigest {
+        KeyedDigest { key: self, value: of([self.0.get(), 0, 0, 0, start.0], data) }
+    }
+}
+
 /// The digest of some whole sectors. It is never 0, which stands for none.
 pub(crate) fn of(numbers: [u64; 5], data: &[u8]) -> u64 {
-    let seed = numbers.into_iter().fold(0, |seed, number| mix(seed ^ number));
+    let seed = seed(numbers);
     let keys: [u64; SECTOR / 8] =
         std::array::from_fn(|at| mix(seed.wrapping_add(STEP.wrapping_mul(at as u64 + 1))));
     let mut digest = seed;
@@ -49,7 +81,7 @@ mod tests {
     use crate::record::tests::sample;
     use crate::record::{Header, Kind, Record, RecordMeta};
     use crate::segment::Summary;
-    use crate::{DiskId, Sector, Seq, frame};
+    use crate::{DiskId, Seq, frame};
 
     /// Adding CRC-32C's polynomial to any bytes leaves their checksum as it is.
     const POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
@@ -66,8 +98,12 @@ mod tests {
             let meta = RecordMeta::new(Seq(8), Kind::Data, Sector(0)..Sector(sectors), align_bytes);
             let header = Header { meta, ..sample(8, 1).header().clone() };
             let zeros = vec![0; sectors as usize * SECTOR];
-            let drafted = Draft::new(Sector(0), zeros.clone().into()).record(header.clone());
-            for record in [Record::new(header, &zeros), drafted.unwrap()] {
+            let [drafted, keyed] = [None, Some(Key::new([1; 5]))].map(|key| {
+                Draft::new(Sector(0), zeros.clone().into(), key)
+                    .record(header.clone(), None)
+                    .unwrap()
+            });
+            for record in [Record::new(header, &zeros), drafted, keyed] {
                 let whole = frame::encode(0, &[record]);
                 assert!(is_found(&whole) && frame::decode(DiskId(7), 0, &whole).is_some());
                 for at in (2 * SECTOR..2 * SECTOR + zeros.len() - 5).step_by(101) {
@@ -85,6 +121,8 @@ mod tests {
     fn the_digest_depends_on_each_number_and_is_what_it_was() {
         let data = [7; 2 * SECTOR];
         assert_eq!(of([1, 2, 3, 4, 5], &data), 627_051_887_216_830_337);
+        let keyed = Key(NonZeroU64::MAX).digest(Sector(5), &data);
+        assert_eq!(keyed.value, of([u64::MAX, 0, 0, 0, 5], &data));
         for at in 0..5 {
             let mut numbers = [1, 2, 3, 4, 5];
             numbers[at] += 1;

@@ -2,7 +2,8 @@
 //!
 //! Nearly all the work of a write is on its bytes: checksums, encryption and the copy to a mirror.
 //! None of that depends on the position, so any thread can do it beforehand. Giving a draft its
-//! position then only makes a header sector for each record, which reads the data once for its digest.
+//! position then only makes a header sector for each record. A draft without a [`Key`], as in the
+//! first format, is read once more at that moment, for its digests.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -11,28 +12,39 @@ use arrayvec::ArrayVec;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::digest::{Key, KeyedDigest};
 use crate::record::{BLOCK_BYTES, Header, Kind, MAX_DATA_SECTORS, Record, SECTOR_LIMIT};
 use crate::{SECTOR_BYTES, Sector, Span, checksum, cut, escape};
 
 /// The most data in one draft.
 pub const MAX_DRAFT_SECTORS: u64 = 4 * MAX_DATA_SECTORS;
-const MAX_BLOCKS: usize = (MAX_DRAFT_SECTORS * SECTOR_BYTES / BLOCK_BYTES) as usize;
+const MAX_BLOCKS: usize = (MAX_DATA_SECTORS * SECTOR_BYTES / BLOCK_BYTES) as usize;
 
 /// The data of consecutive records. Clones share the data and its checksums.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Draft {
     start: Sector,
     data: Bytes,
-    /// Of the whole blocks of each record in turn. Each host computes its own, from its own copy.
-    /// Data that must be escaped has none, and is copied into its records.
+    /// Only the owner has it. A mirror is told each digest.
     #[serde(skip)]
-    checksums: Arc<OnceLock<Option<ArrayVec<u32, MAX_BLOCKS>>>>,
+    key: Option<Key>,
+    /// Of each record in turn. Each host computes its own, from its own copy. A record that must be
+    /// escaped has none, and its data is copied.
+    #[serde(skip)]
+    sums: Arc<OnceLock<Vec<Option<Sums>>>>,
+}
+
+/// All that a record's header says about its data.
+#[derive(Debug)]
+struct Sums {
+    whole_blocks: ArrayVec<u32, MAX_BLOCKS>,
+    digest: Option<KeyedDigest>,
 }
 
 impl Draft {
     /// The draft of `data`, which belongs at `start` on the disk.
-    pub fn new(start: Sector, data: Bytes) -> Self {
-        let draft = Self { start, data, checksums: Arc::default() };
+    pub fn new(start: Sector, data: Bytes, key: Option<Key>) -> Self {
+        let draft = Self { start, data, key, sums: Arc::default() };
         assert!(draft.is_sound());
         draft
     }
@@ -62,19 +74,24 @@ impl Draft {
     /// Computes the checksums now, so that the thread that makes the records need not.
     pub fn precompute(&self) {
         if self.is_sound() {
-            self.checksums();
+            self.sums();
         }
     }
 
-    fn checksums(&self) -> Option<&[u32]> {
+    fn sums(&self) -> &[Option<Sums>] {
         // They are computed outside the cell, so that no thread waits for one that has lost its core.
-        let checksums = self.checksums.get().unwrap_or_else(|| {
-            let blocks = |part| self.data[self.bytes_of(&part)].chunks_exact(BLOCK_BYTES as usize);
-            let checksums = self.parts().flat_map(blocks).map(checksum).collect();
-            let checksums = (!escape::is_needed(&self.data)).then_some(checksums);
-            self.checksums.get_or_init(|| checksums)
-        });
-        checksums.as_deref()
+        self.sums.get().unwrap_or_else(|| {
+            let sums = self.parts().map(|part| self.sum(&part)).collect();
+            self.sums.get_or_init(|| sums)
+        })
+    }
+
+    /// A record fits in the processor's first cache, so only the first of these passes waits for memory.
+    fn sum(&self, part: &Range<Sector>) -> Option<Sums> {
+        let data = &self.data[self.bytes_of(part)];
+        let whole_blocks = data.chunks_exact(BLOCK_BYTES as usize).map(checksum).collect();
+        let digest = self.key.map(|key| key.digest(part.start, data));
+        (!escape::is_needed(data)).then_some(Sums { whole_blocks, digest })
     }
 
     /// The ranges of its records.
@@ -87,15 +104,15 @@ impl Draft {
     }
 
     /// The record with this header, if that describes one of a sound draft's records.
-    pub fn record(&self, header: Header) -> Option<Record> {
+    /// A mirror passes the `digest` that the owner's record has, if that is keyed.
+    pub fn record(&self, header: Header, digest: Option<KeyedDigest>) -> Option<Record> {
         let meta = Some(&header.meta).filter(|meta| meta.kind == Kind::Data && meta.is_sound())?;
-        let blocks = |part: Range<Sector>| (part.bytes() / BLOCK_BYTES) as usize;
         let place = self.parts().position(|part| part == meta.range)?;
-        let skipped: usize = self.parts().take(place).map(blocks).sum();
         let data = self.data.slice(self.bytes_of(&meta.range));
-        let Some(checksums) = self.checksums() else { return Some(Record::new(header, &data)) };
-        let checksums = &checksums[skipped..][..blocks(meta.range.clone())];
-        Some(Record::around(header, data, checksums))
+        Some(match &self.sums()[place] {
+            Some(sums) => Record::around(header, data, &sums.whole_blocks, digest.or(sums.digest)),
+            None => Record::new(header, &data),
+        })
     }
 }
 
@@ -112,7 +129,7 @@ mod tests {
 
     fn draft(start: u64, sectors: u64) -> Draft {
         let data: Vec<u8> = (0..sectors * SECTOR_BYTES).map(|at| (at / 7 % 251) as u8).collect();
-        Draft::new(Sector(start), data.into())
+        Draft::new(Sector(start), data.into(), None)
     }
 
     #[test]
@@ -122,7 +139,7 @@ mod tests {
             for (part, align) in draft.parts().flat_map(|it| [(it.clone(), 512), (it, 4096)]) {
                 let header = header(part.clone(), align);
                 let copied = Record::new(header.clone(), &draft.data[draft.bytes_of(&part)]);
-                let drafted = draft.record(header).unwrap();
+                let drafted = draft.record(header, None).unwrap();
                 assert_eq!(drafted.bytes(), copied.bytes());
                 assert_eq!(drafted.data(&part), copied.data(&part));
             }
@@ -130,10 +147,27 @@ mod tests {
     }
 
     #[test]
+    fn a_mirror_that_is_told_each_digest_makes_its_owners_records_and_only_a_marked_one_is_copied()
+    {
+        let mut data = draft(3, 250).data.to_vec();
+        data[100 * SECTOR_BYTES as usize..][..2].copy_from_slice(&escape::MARK);
+        let [owner, mirror] = [Some(Key::new([1; 5])), None]
+            .map(|key| Draft::new(Sector(3), data.clone().into(), key));
+        for (part, align) in owner.parts().flat_map(|it| [(it.clone(), 512), (it, 4096)]) {
+            let made = owner.record(header(part.clone(), align), None).unwrap();
+            assert_eq!(made.keyed_digest().is_none(), part.contains(&Sector(103)));
+            let mirrored = mirror.record(made.header().clone(), made.keyed_digest()).unwrap();
+            assert_eq!(mirrored.bytes(), made.bytes());
+            let read = Record::parse(&mirrored.bytes()).unwrap();
+            assert!(read.is_untorn() && read.data(&part).unwrap() == data[owner.bytes_of(&part)]);
+        }
+    }
+
+    #[test]
     fn a_header_that_is_cut_otherwise_gets_no_record() {
         for sectors in [0..8, 8..64, 256..264] {
             let header = header(Sector(sectors.start)..Sector(sectors.end), 512);
-            assert!(draft(0, 256).record(header).is_none());
+            assert!(draft(0, 256).record(header, None).is_none());
         }
     }
 }

@@ -67,8 +67,8 @@ mod tests {
     /// A record with this data, as a small write makes it and as a large one does.
     fn carriers(data: &[u8], align_bytes: u64) -> [Record; 2] {
         let header = header(data.len() as u64 / SECTOR_BYTES, align_bytes);
-        let draft = Draft::new(Sector(0), data.to_vec().into());
-        [Record::new(header.clone(), data), draft.record(header).unwrap()]
+        let draft = Draft::new(Sector(0), data.to_vec().into(), None);
+        [Record::new(header.clone(), data), draft.record(header, None).unwrap()]
     }
 
     #[test]

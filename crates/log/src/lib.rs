@@ -3,7 +3,7 @@
 //! This crate holds the formats of that log and the index over it. It does no I/O.
 
 pub mod buffer;
-mod digest;
+pub mod digest;
 pub mod draft;
 pub mod escape;
 pub mod excerpt;

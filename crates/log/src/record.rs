@@ -14,6 +14,7 @@
 //!
 //! The data is [escaped](crate::escape), so that none of its sectors can be taken for a header.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use crate::digest::{Key, KeyedDigest};
 use crate::{DiskId, Epoch, SECTOR_BYTES, Sector, Seq, Span, buffer, checksum, digest, escape};
 
 /// The most data in one record.
@@ -147,15 +149,25 @@ struct RawHeader {
     escaped: U64,
     /// The [`digest`] of the data as it is stored, or 0 in a record from before there was one.
     digest: U64,
+    /// The digest's key, or 0 if that follows from the numbers above. Only the second format has one.
+    digest_key: U64,
 }
 
 impl RawHeader {
+    fn key(&self) -> Option<Key> {
+        NonZeroU64::new(self.digest_key.get()).map(Key)
+    }
+
     /// `stored` is what follows the header, with or without the padding.
     fn digest_of(&self, stored: &[u8]) -> u64 {
         let has_data = self.kind.get() == Kind::Data as u16;
         let data_bytes = if has_data { self.range_sectors.get() as usize * SECTOR } else { 0 };
+        let data = &stored[..data_bytes.min(stored.len())];
         let numbers = [self.disk, self.epoch, self.seq, self.committed, self.start];
-        digest::of(numbers.map(U64::get), &stored[..data_bytes.min(stored.len())])
+        match self.key() {
+            Some(key) => key.digest(Sector(self.start.get()), data).value,
+            None => digest::of(numbers.map(U64::get), data),
+        }
     }
 }
 
@@ -164,12 +176,22 @@ const _: () = assert!(MAX_DATA_SECTORS <= u64::BITS as u64, "each sector needs a
 /// Computes the checksums of the record that fills `bytes`, and stores them in its header.
 pub fn write_checksums(bytes: &mut [u8]) {
     let (sector, blocks) = bytes.split_at_mut(SECTOR);
-    finish_header(sector, blocks, blocks.chunks(BLOCK).map(checksum));
+    finish_header(sector, blocks, None, blocks.chunks(BLOCK).map(checksum));
 }
 
-fn finish_header(sector: &mut [u8], stored: &[u8], block_checksums: impl Iterator<Item = u32>) {
+fn finish_header(
+    sector: &mut [u8],
+    stored: &[u8],
+    digest: Option<KeyedDigest>,
+    block_checksums: impl Iterator<Item = u32>,
+) {
     let (raw, _) = RawHeader::mut_from_prefix(sector).expect("a header fits in a sector");
-    raw.digest.set(raw.digest_of(stored));
+    match digest {
+        Some(KeyedDigest { key, value }) => {
+            (raw.digest, raw.digest_key) = (value.into(), key.0.get().into())
+        }
+        None => raw.digest.set(raw.digest_of(stored)),
+    }
     raw.block_checksums.iter_mut().zip(block_checksums).for_each(|(slot, sum)| slot.set(sum));
     let sum = checksum(&sector[CHECKED_FROM..]);
     sector[MAGIC.len()..CHECKED_FROM].copy_from_slice(&sum.to_le_bytes());
@@ -195,6 +217,7 @@ impl Header {
             block_checksums: Default::default(),
             escaped: 0.into(),
             digest: 0.into(),
+            digest_key: 0.into(),
         };
         let mut bytes = buffer::take(capacity);
         bytes.extend_from_slice(raw.as_bytes());
@@ -317,14 +340,19 @@ impl Record {
     }
 
     /// Builds a record without copying its data, given the checksums of that data's whole blocks.
-    /// The data must need no escaping.
-    pub(crate) fn around(header: Header, data: Bytes, whole_blocks: &[u32]) -> Self {
+    /// The data must need no escaping. Given its digest too, this does not read those blocks.
+    pub(crate) fn around(
+        header: Header,
+        data: Bytes,
+        whole_blocks: &[u32],
+        digest: Option<KeyedDigest>,
+    ) -> Self {
         let (mut sector, checked) = (header.begin(&data, SECTOR), whole_blocks.len() * BLOCK);
         let rest_bytes = header.meta.seqs.bytes() as usize - SECTOR - checked;
         let mut rest = data[checked..].to_vec();
         rest.resize(rest_bytes, 0);
         let checksums = whole_blocks.iter().copied().chain(rest.chunks(BLOCK).map(checksum));
-        finish_header(&mut sector, &data, checksums);
+        finish_header(&mut sector, &data, digest, checksums);
         Self { header, front: sector.freeze(), apart: data }
     }
 
@@ -404,6 +432,12 @@ impl Record {
     /// The checksum of its header, which covers the checksums of all its blocks.
     pub fn checksum(&self) -> u32 {
         self.raw_header().checksum.get()
+    }
+
+    /// Its digest, if that has a key of its own.
+    pub fn keyed_digest(&self) -> Option<KeyedDigest> {
+        let raw = self.raw_header();
+        raw.key().map(|key| KeyedDigest { key, value: raw.digest.get() })
     }
 
     fn raw_header(&self) -> &RawHeader {

@@ -66,6 +66,33 @@ fn a_draft_that_was_never_numbered_takes_no_flash_and_is_never_read() -> Verdict
 }
 
 #[test]
+fn digests_get_keys_only_once_an_upgrade_is_committed_and_a_power_cut_keeps_both_kinds() -> Verdict
+{
+    let mut layout = Layout { format: 1, ..Layout::plain(3) };
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let (mut world, keyed) = (World::new(layout, 1), Rc::new(RefCell::new(0)));
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    let count = keyed.clone();
+    world.tamper_with_messages(move |message| {
+        *count.borrow_mut() += u32::from(format!("{message:?}").starts_with("Message(AppendKeyed"));
+        message
+    });
+    world.write(OWNER, DISK, 3..300)?;
+    assert_eq!(*keyed.borrow(), 0);
+    world.commit_upgrade();
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 203..500)?;
+    assert_eq!(*keyed.borrow(), 5);
+    world.inject(Fault::Destroyed(OWNER));
+    (1..3).for_each(|node| world.inject_for(Fault::Down(Node(node)), ms(10)));
+    world.retire(OWNER);
+    world.run_for(secs(1))?;
+    world.attach(Node(1), DISK)?;
+    world.read_back(Node(1), DISK)
+}
+
+#[test]
 fn when_drafts_are_lost_the_records_go_whole() -> Verdict {
     let (mut world, mirror) = start()?;
     lose(&mut world, "Message(Stage ");

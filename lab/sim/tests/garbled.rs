@@ -115,10 +115,12 @@ fn inflate(message: &Message, at: usize) -> Option<Message> {
 
 #[test]
 fn no_number_in_a_large_writes_messages_stops_a_host_or_the_write() -> Verdict {
-    for name in ["Message(Stage ", "Message(Staged ", "Message(AppendStaged "] {
+    let names =
+        ["Message(Stage ", "Message(Staged ", "Message(AppendStaged ", "Message(AppendKeyed "];
+    for (name, format) in names.into_iter().zip([2, 2, 1, 2]) {
         let garbled = Rc::new(Cell::new(0));
-        for at in 1..32 {
-            let mut world = World::new(Layout::plain(3), 1);
+        for at in 1..52 {
+            let mut world = World::new(Layout { format, ..Layout::plain(3) }, 1);
             let (disk, count) = (world.disks()[0], garbled.clone());
             world.attach(Node(0), disk)?;
             world.write(Node(0), disk, 0..8)?;

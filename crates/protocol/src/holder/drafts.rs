@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use tandem_log::digest::KeyedDigest;
 use tandem_log::draft::Draft;
 use tandem_log::record::{Header, Record};
 use tandem_log::{Epoch, Span};
@@ -56,12 +57,13 @@ impl Drafts {
         &mut self,
         id: DraftId,
         header: Header,
+        digest: Option<KeyedDigest>,
         checksum: u32,
     ) -> Result<Record, NoRecord> {
         let name = (header.epoch, id);
         let kept = self.0.iter_mut().find(|kept| kept.name == name).ok_or(NoRecord::Unknown)?;
         let is_same = |it: &Record| it.checksum() == checksum || !holds(Rule::DraftMatchesRecord);
-        let record = kept.draft.record(header).filter(is_same).ok_or(NoRecord::Differs)?;
+        let record = kept.draft.record(header, digest).filter(is_same).ok_or(NoRecord::Differs)?;
         kept.unused_bytes = kept.unused_bytes.saturating_sub(record.meta().range.bytes());
         let oldest = (name.0, DraftId(id.0.saturating_sub(MAX_OVERTAKING_DRAFTS)));
         self.0.retain(|it| it.name >= oldest && it.unused_bytes > 0);
@@ -83,7 +85,7 @@ mod tests {
     use super::*;
 
     fn draft(byte: u8) -> Draft {
-        Draft::new(Sector(0), vec![byte; (MAX_DRAFT_SECTORS * SECTOR_BYTES) as usize].into())
+        Draft::new(Sector(0), vec![byte; (MAX_DRAFT_SECTORS * SECTOR_BYTES) as usize].into(), None)
     }
 
     /// Asks for a draft's record number `place`, as an owner whose data is all `byte` would.
@@ -91,8 +93,8 @@ mod tests {
         let range = Sector(place * 64)..Sector(place * 64 + 64);
         let meta = RecordMeta::new(Seq(0), Kind::Data, range, SECTOR_BYTES);
         let header = Header { disk: DiskId(1), epoch: Epoch(epoch), committed: Seq(0), meta };
-        let checksum = draft(byte).record(header.clone()).unwrap().checksum();
-        drafts.record(DraftId(id), header, checksum).err()
+        let checksum = draft(byte).record(header.clone(), None).unwrap().checksum();
+        drafts.record(DraftId(id), header, None, checksum).err()
     }
 
     #[test]

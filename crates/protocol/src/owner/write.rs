@@ -17,6 +17,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
+use tandem_log::digest::Key;
 use tandem_log::draft::MAX_DRAFT_SECTORS;
 use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Record, RecordMeta};
 use tandem_log::{HostId, SECTOR_BYTES, Sector, Seq, Span};
@@ -114,6 +115,13 @@ impl Owner {
     pub fn write_path(&self) -> WritePath<'_> {
         let (entry, state) = (self.entry.borrow(), self.writes.borrow_mut());
         WritePath { owner: self, node: &self.node, entry, state }
+    }
+
+    /// The key for the digests of a draft that is made now. 0.3.0 would take such records for torn.
+    fn digest_key(&self) -> Option<Key> {
+        let (node, incarnation) = (&self.node, self.node.me.incarnation.0);
+        let numbers = [self.disk.id.0, self.epoch.0, node.me.flash.0, incarnation, node.now().0];
+        node.has_second_format().then(|| Key::new(numbers))
     }
 }
 
@@ -243,7 +251,8 @@ impl WritePath<'_> {
         let log_bytes = header.meta.seqs.bytes();
         let (record, staged) = match self.state.staging.next_of(key) {
             Some(staged) => {
-                let record = staged.draft.record(header).expect("drafts are cut as records are");
+                let record =
+                    staged.draft.record(header, None).expect("drafts are cut as records are");
                 (record, Some((staged.id, staged.holders(self.node.now()))))
             }
             None => (Record::new(header, &data.unwrap_or_default()), None),
@@ -418,8 +427,11 @@ fn send_to_mirrors(
         let body = match staged.filter(|(_, holders)| holders.has(member)) {
             Some((draft, _)) => {
                 let Header { meta, committed, .. } = record.header().clone();
-                let record = StagedRecord { draft, meta, committed, checksum: record.checksum() };
-                Body::AppendStaged { asked, record }
+                let staged = StagedRecord { draft, meta, committed, checksum: record.checksum() };
+                match record.keyed_digest() {
+                    Some(digest) => Body::AppendKeyed { asked, record: staged, digest },
+                    None => Body::AppendStaged { asked, record: staged },
+                }
             }
             None => Body::Append { asked, record: record.bytes() },
         };
@@ -463,7 +475,9 @@ impl WritePath<'_> {
             }
             let has_room = staging.bytes(active) < window_bytes
                 && draft_window.has_room(staging.unconfirmed_bytes(active), is_overdue);
-            let Some((write, draft)) = has_room.then(|| admission.next_draft()).flatten() else {
+            let Some((write, draft)) =
+                has_room.then(|| admission.next_draft(self.owner.digest_key())).flatten()
+            else {
                 return;
             };
             staging.push(write, draft, replicas.mirrors_needed(self.node), now);
