@@ -37,3 +37,22 @@ could [stop destage for good](stuck-write-through-stops-destage.md), which is fi
 With a dozen unwritable sectors as well, and writes to those, a few of these writes were never answered. Write-throughs that had begun were not counted against the room, so when some was given out, all that waited
 went at once. In a journal of 1 MiB, 600 records overshot the room for blocks that are logged again, and the watermark could not pass those. Each write-through now counts as one record from when it asks for its
 lock. The test is `a_deep_queue_leaves_the_journal_room_for_unwritable_blocks` in `lab/sim/tests/scarcity.rs`. The data of writes that go on to fail is still not counted in advance.
+
+## Packing the records
+
+Pacing was not enough. With 110 MB dirty and 60 operations a second, each of 32 overwrites in flight waited for half a minute. An invalidation record says a few numbers, but fills a sector of flash, and took as much of the journal.
+
+| option | gain | verdict |
+| --- | --- | --- |
+| Use more than a quarter of the journal. | Twice the room, at most. | The rest is needed for writes in flight and for a takeover's tail. |
+| Destage a whole region, and invalidate that with one record. | Nothing for the first overwrite in each region. | Not built. |
+| Rewrite the journal compactly when it fills. | The most. | Not built: it needs a second place, and a swap to switch to that. |
+| **Pack up to 28 records into a frame of one sector.** | 9 times the room for one overwrite at a time, and over 200 times for a deep queue, on 4K sectors. | Built, in format 2 (`log/src/frame/packed.rs`). |
+
+A reader makes the very same records from the frame, so nothing else had to change. The writer unpacks each frame before it uses it, and writes an ordinary one if any byte differs.
+
+Pacing had to change with it. Each waiting write had counted as a whole sector, so writes would have been let go one by one, and never have shared a frame. They now count as a 28th of one towards the pace, and as a whole one towards the hard limit.
+
+The test is `a_deep_queue_of_such_overwrites…` in `lab/sim/tests/scarcity.rs`. The simulator's two checkers that read the journal had to learn of packed frames, and reported unprotected writes until they did.
+
+**What is left.** About 8,000 frames are spread over the drain of the log. So an overwrite waits for a second once that drain takes over two hours, and longer in proportion.

@@ -6,11 +6,16 @@
 //!
 //! The journal is a ring. A frame states its own position, counted without wrapping, which tells
 //! it from a frame of an earlier lap. The records carry their own checksums.
+//!
+//! Records without data can be [packed](pack) into the header's sector.
+
+mod packed;
 
 use bytes::Bytes;
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+pub use self::packed::{MAX_PACKED_RECORDS, pack, unpack};
 use crate::record::Record;
 use crate::{DiskId, SECTOR_BYTES, Span};
 
@@ -31,16 +36,22 @@ struct RawHeader {
     bytes: U64,
 }
 
+impl RawHeader {
+    fn new(magic: [u8; 8], position: u64, first: &Record, bytes: u64) -> Self {
+        Self {
+            magic,
+            disk: first.header().disk.0.into(),
+            position: position.into(),
+            first_seq: first.seqs().start.0.into(),
+            bytes: bytes.into(),
+        }
+    }
+}
+
 /// Builds the frame that goes at `position`, from at least one record.
 pub fn encode(position: u64, records: &[Record]) -> Bytes {
     let body = Record::join(records);
-    let header = RawHeader {
-        magic: MAGIC,
-        disk: records[0].header().disk.0.into(),
-        position: position.into(),
-        first_seq: records[0].seqs().start.0.into(),
-        bytes: (HEADER_BYTES + body.len() as u64).into(),
-    };
+    let header = RawHeader::new(MAGIC, position, &records[0], HEADER_BYTES + body.len() as u64);
     let mut bytes = header.as_bytes().to_vec();
     bytes.resize(HEADER_BYTES as usize, 0);
     bytes.extend_from_slice(&body);
@@ -50,20 +61,28 @@ pub fn encode(position: u64, records: &[Record]) -> Bytes {
 /// The size of the frame that starts `bytes`, if one of `disk`'s was begun at `position`.
 pub fn peek(disk: DiskId, position: u64, bytes: &[u8]) -> Option<u64> {
     let (raw, _) = RawHeader::ref_from_prefix(bytes).ok()?;
-    let ours = raw.magic == MAGIC && raw.disk == disk.0 && raw.position == position;
-    Some(raw.bytes.get()).filter(|size| ours && (HEADER_BYTES + 1..=MAX_BYTES).contains(size))
+    let sizes = match raw.magic {
+        MAGIC => HEADER_BYTES + 1..=MAX_BYTES,
+        packed::MAGIC => HEADER_BYTES..=HEADER_BYTES,
+        _ => return None,
+    };
+    let ours = raw.disk == disk.0 && raw.position == position;
+    Some(raw.bytes.get()).filter(|size| ours && sizes.contains(size))
 }
 
 /// The position that a frame's header states, whichever disk's it is.
 pub fn stated_position(bytes: &[u8]) -> Option<u64> {
     let (raw, _) = RawHeader::ref_from_prefix(bytes).ok()?;
-    (raw.magic == MAGIC).then_some(raw.position.get())
+    [MAGIC, packed::MAGIC].contains(&raw.magic).then_some(raw.position.get())
 }
 
 /// The records of that frame, if it was written whole.
 pub fn decode(disk: DiskId, position: u64, bytes: &Bytes) -> Option<Vec<Record>> {
     let size = peek(disk, position, bytes).filter(|size| *size <= bytes.len() as u64)?;
     let (raw, _) = RawHeader::ref_from_prefix(bytes).ok()?;
+    if raw.magic == packed::MAGIC {
+        return unpack(&bytes[..size as usize]);
+    }
     let records = Record::parse_run(disk, &bytes.slice(HEADER_BYTES as usize..size as usize));
     let seqs = records.first()?.seqs().start..records.last()?.seqs().end;
     let is_all = raw.first_seq == seqs.start.0 && HEADER_BYTES + seqs.bytes() == size;

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tandem_log::escape::MARK;
+use tandem_log::record::Header;
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::GuestId;
 
@@ -105,4 +106,10 @@ impl fmt::Display for Content {
             Self::Foreign => f.write_str("bytes never written there"),
         }
     }
+}
+
+/// The header of the record that starts in a sector, or those of the records that are packed in it.
+pub(crate) fn headers_in(sector: &[u8]) -> impl Iterator<Item = Header> + use<> {
+    let packed = tandem_log::frame::unpack(sector).into_iter().flatten();
+    packed.map(|record| record.header().clone()).chain(Header::peek(sector))
 }

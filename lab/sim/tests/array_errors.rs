@@ -427,9 +427,12 @@ fn they_do_so_while_their_disk_is_being_slowed_too() -> Verdict {
 }
 
 /// The owner is alone for one write, whose invalidation record is the journal's only frame, and
-/// then dies.
+/// then dies. The frame is not packed, so it has a header and a record that can each be spoilt.
 fn owner_dies_after_one_frame() -> Verdict<World> {
-    let mut world = attached(never_sweep_unasked)?;
+    let mut world = attached(|layout| {
+        layout.format = tandem_protocol::FIRST_FORMAT;
+        never_sweep_unasked(layout);
+    })?;
     world.write(OWNER, DISK, 0..8)?;
     world.inject(Fault::Isolated(OWNER));
     world.inject(Fault::RegistryCut(OWNER));

@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use tandem_protocol::{Command, DiskState, Tuning};
+use tandem_log::Geometry;
+use tandem_protocol::{Command, DiskState, FIRST_FORMAT, Tuning};
 use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const OWNER: Node = Node(0);
@@ -132,6 +133,8 @@ fn disks_that_only_read_give_up_their_clean_index_when_memory_is_short() -> Verd
 fn without_a_mirror_overwrites_go_on_while_a_long_log_is_destaged() -> Verdict {
     const BLOCKS: u64 = 3000;
     let mut layout = Layout::plain(2);
+    // Packed frames would not fill the journal.
+    layout.format = FIRST_FORMAT;
     layout.disks = vec![DiskLayout::new(1, BLOCKS << 17)];
     layout.speeds.array_ops_per_second = 100;
     for host in &mut layout.hosts {
@@ -155,6 +158,39 @@ fn without_a_mirror_overwrites_go_on_while_a_long_log_is_destaged() -> Verdict {
     world.read_back(OWNER, disk)
 }
 
+/// On such flash a record takes 4 KiB, so without packing the journal would have room for 60 of them.
+#[test]
+fn a_deep_queue_of_such_overwrites_waits_little_longer_than_the_array_needs() -> Verdict {
+    const BLOCKS: u64 = 3000;
+    let mut layout = Layout::plain(2);
+    layout.disks = vec![DiskLayout::new(1, BLOCKS << 17)];
+    layout.speeds.array_ops_per_second = 100;
+    for host in &mut layout.hosts {
+        (host.geometry, host.tuning.hold) = (Geometry::new(4096, 128 << 10, 1024), secs(3600));
+    }
+    let mut world = World::new(layout, 1);
+    let (disk, sectors) = (world.disks()[0], |block| block * 256..block * 256 + 8);
+    world.attach(OWNER, disk)?;
+    (0..BLOCKS).try_for_each(|block| world.write(OWNER, disk, sectors(block)))?;
+    world.inject(Fault::Isolated(OWNER));
+    world.run_for(secs(2))?;
+
+    let (guest, mut in_flight) = (world.connect(OWNER, disk).unwrap(), VecDeque::new());
+    for block in (BLOCKS - 600..BLOCKS).rev() {
+        in_flight.push_back(world.ask(guest, Ask::Write(sectors(block))));
+        if in_flight.len() == 32 {
+            let write = in_flight.pop_front().unwrap();
+            assert!(world.succeeds(write, TIMEOUT)?);
+            let (_, took) = world.answer(write).unwrap();
+            assert!(took < secs(3), "block {block} took {took:?}");
+        }
+    }
+    // The mirror has the old data, and only the journal says that it is old.
+    world.inject(Fault::Destroyed(OWNER));
+    world.require(Node(1), Command::Attach { disk, force: true, accept_loss: false })?;
+    (BLOCKS - 600..BLOCKS).try_for_each(|block| world.read(Node(1), disk, sectors(block)))
+}
+
 /// The write can be logged only once destage has got past the dirty block just before it.
 #[test]
 fn a_write_to_a_bad_sector_does_not_keep_destage_from_emptying_a_full_journal() -> Verdict {
@@ -173,6 +209,8 @@ fn nor_do_requests_that_wait_for_that_write() -> Verdict {
 fn write_to_a_bad_sector_with_a_full_journal(followers: fn(u64) -> Vec<Ask>) -> Verdict {
     const BLOCKS: u64 = 3000;
     let mut layout = Layout::plain(2);
+    // Packed frames would not fill the journal.
+    layout.format = FIRST_FORMAT;
     layout.disks = vec![DiskLayout::new(1, BLOCKS << 17)];
     layout.speeds.array_ops_per_second = 100;
     for host in &mut layout.hosts {

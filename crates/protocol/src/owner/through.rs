@@ -212,8 +212,7 @@ impl Owner {
         loop {
             let lock = self.lock(range.clone(), Mode::Exclusive).await;
             // Each of the others may need a record too, and all that wait are woken together.
-            let coming_bytes =
-                (self.locks.borrow().writers() - 1) * self.node.geometry.sector_bytes;
+            let coming_bytes = self.journal_bytes_for(self.locks.borrow().writers() - 1);
             let has_room = self.journal.borrow().has_paced_room(coming_bytes)
                 || self.write_path().check_write_back().is_ok();
             let may_go = self.takes_writes() && (has_room || !self.is_logged(range));

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tandem_log::record::Record;
+use tandem_log::record::{Kind, Record};
 use tandem_log::{Seq, Span, frame};
 
 use crate::limits::MAX_RECORD_BYTES;
@@ -129,11 +129,11 @@ impl Journal {
         self.seqs().filter(move |seqs| doubted.is_none_or(|frame| frame.seqs != *seqs))
     }
 
-    /// Notes a frame of consecutive records that is at the tail.
-    pub fn push(&mut self, records: &[Record]) {
+    /// Notes a frame of consecutive records that is at the tail, and has so many bytes.
+    pub fn push(&mut self, records: &[Record], bytes: u64) {
         let seqs = records[0].seqs().start..records[records.len() - 1].seqs().end;
         let position = self.tail;
-        self.tail += frame::HEADER_BYTES + seqs.bytes();
+        self.tail += bytes;
         self.frames.push_back(Frame { position, seqs });
     }
 
@@ -151,6 +151,14 @@ impl Journal {
         let Frame { position, seqs } = self.frame_with(seq)?;
         let records = position + frame::HEADER_BYTES;
         Some(records + (seqs.start..seq).bytes()..records + seqs.bytes())
+    }
+
+    /// The positions of the frame that has `seq`, if that is a packed one.
+    pub fn packed_frame_with(&self, seq: Seq) -> Option<Range<u64>> {
+        let mut frames = self.frames.iter().skip_while(|frame| !frame.seqs.contains(&seq));
+        let (start, end) =
+            (frames.next()?.position, frames.next().map_or(self.tail, |it| it.position));
+        (end == start + frame::HEADER_BYTES).then_some(start..end)
     }
 
     /// The frame with this record has a bad sector.
@@ -204,18 +212,19 @@ impl Journal {
 
     /// The same for a write that can wait. Room comes back only once all of the log before the frames
     /// has been destaged, which can take hours. So when the journal starts to fill, half of what is left
-    /// is kept back, and [`Self::pace`] gives that out. `coming_bytes` are promised to other writes.
+    /// is kept back, and [`Self::pace`] gives that out. `coming_bytes` are the least and the most that
+    /// other writes have been promised.
     ///
     /// There is none behind an inherited frame. If the array has lost that, only destage can pass it.
-    pub fn has_paced_room(&self, coming_bytes: u64) -> bool {
+    pub fn has_paced_room(&self, coming_bytes: Range<u64>) -> bool {
         if self.is_filling() && self.paced_tail.get().is_none() {
             self.paced_tail.set(Some(self.tail.midpoint(self.last_tail_with_room())));
         }
-        let tail = self.tail + coming_bytes;
+        let (likely_tail, tail) = (self.tail + coming_bytes.start, self.tail + coming_bytes.end);
         self.has_room()
             && self.inherited_frame().is_none()
             && tail <= self.last_tail_with_room()
-            && self.paced_tail.get().is_none_or(|paced| tail <= paced)
+            && self.paced_tail.get().is_none_or(|paced| likely_tail <= paced)
     }
 
     /// Gives out as large a part of the room that is kept back, as a rise of the watermark is of its
@@ -254,19 +263,29 @@ impl Journal {
     }
 }
 
-/// The leading records that fit in one frame of at most `room_bytes`.
-pub fn one_frame<'a>(records: impl Iterator<Item = &'a Record>, room_bytes: u64) -> Vec<Record> {
+/// The leading records that fit in one frame of at most `room_bytes`. If frames `may_be_packed`, one
+/// that begins with a record without data has only as many such records as can be packed.
+pub fn one_frame<'a>(
+    records: impl Iterator<Item = &'a Record>,
+    room_bytes: u64,
+    may_be_packed: bool,
+) -> Vec<Record> {
     let mut size = frame::HEADER_BYTES;
     let fits = |record: &&Record| {
         size += record.seqs().bytes();
         size <= room_bytes.min(frame::MAX_BYTES)
     };
-    records.take_while(fits).cloned().collect()
+    let mut records: Vec<_> = records.take_while(fits).cloned().collect();
+    let without_data = records.iter().take_while(|it| it.meta().kind != Kind::Data).count();
+    if may_be_packed && without_data > 0 {
+        records.truncate(without_data.min(frame::MAX_PACKED_RECORDS));
+    }
+    records
 }
 
 #[cfg(test)]
 mod tests {
-    use tandem_log::record::{Header, Kind, RecordMeta};
+    use tandem_log::record::{Header, RecordMeta};
     use tandem_log::{DiskId, Epoch, Sector};
 
     use super::*;
@@ -280,7 +299,8 @@ mod tests {
         for seq in 0..frames {
             let meta = RecordMeta::new(Seq(seq), Kind::Zero, Sector(0)..Sector(8), 512);
             let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), meta };
-            journal.push(&[Record::new(header, &[])]);
+            let records = [Record::new(header, &[])];
+            journal.push(&records, frame::encode(0, &records).len() as u64);
         }
         journal
     }

@@ -10,7 +10,7 @@ use tandem_log::record::{Header, Kind};
 use tandem_protocol::{DiskSpec, GuestId, Policy};
 
 use super::{Promise, Verdict, ensure};
-use crate::stamp::{Content, SECTOR, Stamp, ZEROS};
+use crate::stamp::{Content, SECTOR, Stamp, ZEROS, headers_in};
 use crate::{Layout, Node};
 
 /// Follows each unanswered write's sectors to wherever they become durable.
@@ -121,10 +121,12 @@ impl Protection {
             if let Some(write) = self.watched.get_mut(&(disk, write)) {
                 write.mark(sector..sector + 1, mark);
             }
-        } else if let Ok(Header { disk, meta, .. }) = Header::peek(bytes)
-            && matches!(meta.kind, Kind::Zero | Kind::AllocatedZero)
-        {
-            self.mark_zeros(disk, meta.range.start.0..meta.range.end.0, mark);
+            return;
+        }
+        for Header { disk, meta, .. } in headers_in(bytes) {
+            if matches!(meta.kind, Kind::Zero | Kind::AllocatedZero) {
+                self.mark_zeros(disk, meta.range.start.0..meta.range.end.0, &mark);
+            }
         }
     }
 

@@ -45,7 +45,7 @@ impl World {
         for disk in records.keys().map(|(disk, _)| *disk).collect::<BTreeSet<_>>() {
             let volume = &self.array.volumes[&disk];
             for sector in volume.disk_sectors..volume.sectors {
-                if let Ok(header) = Header::peek(&volume.durable.sector(sector)) {
+                for header in crate::stamp::headers_in(&volume.durable.sector(sector)) {
                     records.remove(&(disk, header.meta.seqs.start));
                 }
             }
