@@ -73,6 +73,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [halting.md](halting.md): which evidence may halt the cluster: stray members, old and foreign flash, and other releases.
 - [modules.md](modules.md): cutting the owner into modules that own their state, and showing that nothing else changed.
 - [two-programs.md](two-programs.md): keeping the test tools out of the daemon, and why the simulator keeps its own stamps.
+- [sick-parts.md](sick-parts.md): going round the owner's own drive, a slow holder and a link that drops packets, and an owner that is cut off.
 - [slow-disks.md](slow-disks.md): naming why a disk is slow without taking load for a fault, and estimating a drain.
 - [fleet-views.md](fleet-views.md): a status that fits 240 hosts, errors' codes, and reloading settings.
 - [nbd-under-libvirt.md](nbd-under-libvirt.md): an NBD disk that outlives its daemon under a libvirt that drops `<reconnect>`.

@@ -49,6 +49,7 @@ pub enum Kind {
     DomainDown,
     HostDown,
     HostUnreachable,
+    HostIsolated,
     EtcdMemberDown,
     HostStarting,
     FlashFailing,
@@ -86,6 +87,7 @@ impl Kind {
             | Self::WaitingForEtcd
             | Self::EtcdUnreachable
             | Self::DomainDown
+            | Self::HostIsolated
             | Self::FlashFailing
             | Self::ArrayUnreachable
             | Self::DataLost
@@ -157,6 +159,7 @@ fn of_kind(view: &ClusterView, kind: Kind) -> Option<Problem> {
         Kind::DomainDown => domains_down(view),
         Kind::HostDown => hosts_down(view),
         Kind::HostUnreachable => hosts("out of reach from here, with a current lease"),
+        Kind::HostIsolated => hosts("cut off from the array and all peers, and guests there wait"),
         Kind::EtcdMemberDown => etcd_members_down(view),
         Kind::HostStarting => hosts("starting"),
         Kind::FlashFailing => hosts("with flash that no longer counts as a copy"),

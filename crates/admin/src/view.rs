@@ -472,6 +472,9 @@ fn trouble_of(name: HostId, answer: &Result<HostStatus, CallError>) -> Option<(K
         ),
         Some(why) => (Kind::EtcdUnreachable, format!("{name} cannot use etcd ({why})")),
         None if !report.ready => (Kind::HostStarting, format!("{name} is starting")),
+        None if report.is_isolated => {
+            (Kind::HostIsolated, format!("{name} reaches neither the array nor any other host"))
+        }
         None if report.flash_failing => {
             (Kind::FlashFailing, format!("{name}'s flash {}", report.flash_state))
         }

@@ -30,6 +30,7 @@ pub fn keep_alive(socket: BorrowedFd<'_>) -> io::Result<()> {
     let keepalive = TcpKeepalive::new().with_time(second).with_interval(second).with_retries(4);
     let socket = SockRef::from(&socket);
     socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_thin_linear_timeouts(true)?;
     socket.set_tcp_keepalive(&keepalive)
 }
 

@@ -113,6 +113,11 @@ impl Calls {
         }
     }
 
+    /// How slow a peer's replies with records have lately been.
+    pub fn patience_for_records(&self, host: HostId, urgency: Urgency) -> Patience {
+        self.patience.get(&(host, Traffic::Records(urgency))).copied().unwrap_or_default()
+    }
+
     pub fn fail_all_to(&mut self, host: HostId) {
         self.waiting.retain(|_, call| call.callee != host);
     }

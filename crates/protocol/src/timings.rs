@@ -7,8 +7,9 @@
 
 use std::time::Duration;
 
-use tandem_log::HostId;
+use tandem_log::{HostId, Seq};
 
+use crate::write::commit_queue::{Laggard, Pending, Quorum};
 use crate::write::fallback::NoWriteBack;
 use crate::{Cause, PeerTiming, Slowdown, Time, Timing, Timings, Tuning};
 
@@ -82,6 +83,30 @@ impl Meter {
     }
 }
 
+/// In which of the last slots something has happened.
+#[derive(Default)]
+struct Occurrences {
+    newest_slot: u64,
+    /// A bit for each slot, the newest lowest.
+    bits: u8,
+}
+
+const _: () = assert!(SLOTS == u8::BITS as usize);
+
+impl Occurrences {
+    fn bits(&self, now: Time) -> u8 {
+        self.bits.unbounded_shl(((now.0 >> SLOT_BITS) - self.newest_slot).min(SLOTS as u64) as u32)
+    }
+
+    fn note(&mut self, now: Time) {
+        *self = Self { bits: self.bits(now) | 1, newest_slot: now.0 >> SLOT_BITS };
+    }
+
+    fn slots(&self, now: Time) -> usize {
+        self.bits(now).count_ones() as usize
+    }
+}
+
 /// The time for which one thing has held a disk's writes back.
 #[derive(Default)]
 pub struct HeldTime {
@@ -110,7 +135,7 @@ struct PeerMeters {
     link: Meter,
 }
 
-/// What a disk's writes have waited for.
+/// What a disk's writes have waited for, and whether its reads have waited for holders.
 #[derive(Default)]
 pub struct WriteTimings {
     own_flash: Meter,
@@ -119,12 +144,46 @@ pub struct WriteTimings {
     pub throttled: HeldTime,
     /// When a write last had to go to the array, and why.
     fell_back: Option<(Time, NoWriteBack)>,
+    /// What the last record committed without.
+    laggard: Option<Laggard>,
+    /// When records have committed without each kind of laggard.
+    passed_over: [Occurrences; 2],
+    /// The end of one record that has committed without the owner's copy, and when it was appended.
+    unstored: Option<(Seq, Time)>,
+    stranded_reads: Occurrences,
 }
 
 impl WriteTimings {
-    /// Records that have committed without this copy, and so have no `appended`, are left out.
-    pub fn stored_locally(&mut self, now: Time, appended: Option<Time>) {
-        appended.into_iter().for_each(|at| self.own_flash.record(now, now - at));
+    pub fn committed<W>(&mut self, now: Time, done: &Pending<W>, quorum: Quorum) {
+        self.laggard = done.passed_over(quorum);
+        self.laggard.into_iter().for_each(|it| self.passed_over[it as usize].note(now));
+        if self.laggard == Some(Laggard::OwnFlash) {
+            self.unstored.get_or_insert((done.record.seqs().end, done.appended_at));
+        }
+    }
+
+    pub fn do_mirrors_lag(&self) -> bool {
+        self.laggard == Some(Laggard::Mirrors)
+    }
+
+    pub fn has_gone_round_own_flash(&self, now: Time) -> bool {
+        self.passed_over[Laggard::OwnFlash as usize].slots(now) >= SLOTS_FOR_A_VERDICT
+    }
+
+    /// A read has found no holder of its data that answers.
+    pub fn read_is_stranded(&mut self, now: Time) {
+        self.stranded_reads.note(now);
+    }
+
+    /// Whether that has gone on for the whole window.
+    pub fn have_reads_been_stranded(&self, now: Time) -> bool {
+        self.stranded_reads.slots(now) == SLOTS
+    }
+
+    /// The records up to `end` are durable. Those that have committed already have no `appended`.
+    pub fn stored_locally(&mut self, now: Time, end: Seq, appended: Option<Time>) {
+        let sample = self.unstored.take_if(|(seq, _)| *seq <= end).map(|(_, appended)| appended);
+        appended.or(sample).into_iter().for_each(|at| self.own_flash.record(now, now - at));
     }
 
     /// A peer has acknowledged records that were sent at `sent`, and says that it `took` so long.
@@ -157,6 +216,16 @@ impl WriteTimings {
         }
     }
 
+    /// A link that drops large packets carries pings, and so passes for a working one.
+    fn lagging_mirrors(&self, now: Time) -> Option<Slowdown> {
+        let what = "its mirrors acknowledge no records, so writes wait for the array journal; \
+                    check the MTU of its owner's link";
+        let is_lasting =
+            self.passed_over[Laggard::Mirrors as usize].slots(now) >= SLOTS_FOR_A_VERDICT;
+        let are_silent = self.peers.iter().all(|it| it.link.floor(now).is_none());
+        (is_lasting && are_silent).then(|| slowdown(Cause::Link, None, what.into()))
+    }
+
     /// What slows writes, the weightiest first. A slow peer is a cause only while it is one of the
     /// `mirrors`: a disk that has moved to its standby no longer waits for it.
     pub fn slowdowns(&self, now: Time, tuning: &Tuning, mirrors: &[HostId]) -> Vec<Slowdown> {
@@ -175,6 +244,7 @@ impl WriteTimings {
             fell_back.map(|(_, why)| {
                 slowdown(why.into(), None, format!("writes wait for the array, because {why}"))
             }),
+            self.lagging_mirrors(now),
         ]
         .into_iter()
         .flatten()
@@ -230,6 +300,10 @@ impl ArrayTimings {
         (self.silent_since, self.gave_up) = (now, false);
         self.last_took = now - sent;
         self.answers.record(now, now - sent);
+    }
+
+    pub fn has_answered_lately(&self, now: Time) -> bool {
+        self.answers.floor(now).is_some()
     }
 
     pub fn last_answer_took(&self) -> Duration {
@@ -299,7 +373,7 @@ mod tests {
     /// Makes a write every 10 ms, whose time on flash is what `took` says.
     fn write(timings: &mut WriteTimings, millis: std::ops::Range<u64>, took: fn(u64) -> Duration) {
         for start in millis.step_by(10) {
-            timings.stored_locally(at(start) + took(start), Some(at(start)));
+            timings.stored_locally(at(start) + took(start), Seq(0), Some(at(start)));
         }
     }
 

@@ -304,6 +304,9 @@ pub enum Refusal {
 pub struct Witness {
     /// Whether the other host answered a ping that was sent after the question came.
     pub hears_host: bool,
+    /// Whether this one has given its disks up: see [`HostReport::is_isolated`].
+    #[serde(default)]
+    pub is_isolated: bool,
     /// Whether this one can take disks.
     pub ready: bool,
     /// What its flash can take before writers are slowed. Flash that does not work has no room.
@@ -329,6 +332,7 @@ impl Witness {
     fn merge(mut self, other: Self) -> Self {
         self.hears_host |= other.hears_host;
         self.ready &= other.ready;
+        self.is_isolated |= other.is_isolated;
         self.owned.extend(other.owned);
         self.held.extend(other.held);
         self
@@ -340,6 +344,9 @@ impl Witness {
 pub struct HostReport {
     /// Whether it has read its flash and learned its disks from the registry.
     pub ready: bool,
+    /// Whether it reaches neither the array nor any other host, so that its guests can write nothing.
+    #[serde(default)]
+    pub is_isolated: bool,
     /// Whether its flash has stopped counting as a copy.
     pub flash_failing: bool,
     /// How far it trusts its flash, and why.
@@ -381,6 +388,7 @@ impl HostReport {
     /// The figures of the flash as a whole are the same in every shard's report.
     fn merge(mut self, other: Self) -> Self {
         self.ready &= other.ready;
+        self.is_isolated |= other.is_isolated;
         self.cached_bytes += other.cached_bytes;
         self.index_bytes += other.index_bytes;
         self.array_window += other.array_window;

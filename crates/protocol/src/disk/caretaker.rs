@@ -46,9 +46,11 @@ fn is_unattended(entry: &Entry, node: &Node) -> bool {
 }
 
 impl Disk {
-    /// Whether the disk needs an owner, while its attached host and its last taker are both absent.
+    /// Whether the disk needs an owner, while its attached host and its last taker are both absent,
+    /// or have left it to its holders.
     pub(super) fn is_orphan(&self) -> bool {
-        self.entry().is_some_and(|entry| needs_owner(&entry)) && self.is_unattended()
+        self.entry().is_some_and(|entry| needs_owner(&entry))
+            && (self.is_unattended() || self.is_left_to_holders())
     }
 
     pub(super) fn is_unattended(&self) -> bool {
@@ -143,7 +145,9 @@ impl Disk {
             if let Some(taker) = self.stalled_taker() {
                 node.clock.tick(TURN).await;
                 node.send(taker, Lane::Bulk, Body::Remind(self.id));
-            } else if attachment.is_some_and(|it| node.fleet.borrow().is_live(it.host)) {
+            } else if attachment.is_some_and(|it| node.fleet.borrow().is_live(it.host))
+                && since.is_none()
+            {
                 either(node.fleet_changed.next(), self.changed.next()).await;
             } else {
                 node.clock.tick(HEARTBEAT).await;

@@ -62,6 +62,7 @@ impl Owner {
         range: &Range<Sector>,
     ) -> Result<(), GuestRequest> {
         if read_urgency(range) != Urgency::Guest
+            || self.node.holder.responsiveness.is_slow()
             || self.is_in_doubt(range)
             || self.locks.borrow().has_writer(range)
         {
@@ -210,6 +211,7 @@ impl Owner {
             if stranded.into_iter().any(|it| holes.contains(&it.seq()) && hopeless(it)) {
                 return Err(GuestError::Damaged);
             }
+            self.writes.borrow_mut().timings.read_is_stranded(self.node.now());
             self.node.clock.sleep(RETRY).await;
         }
     }

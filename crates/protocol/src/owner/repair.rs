@@ -116,9 +116,13 @@ impl Owner {
         }
     }
 
-    /// The log that this host lacks, if a guest reads it here and there is room to spare.
+    /// The log that this host lacks, if a guest reads it here and its flash has room and time to spare.
     fn away(&self) -> RangeSet<Seq> {
-        if self.disk.attached().is_none() || self.node.health().fullness >= Fullness::SHORT {
+        if self.disk.attached().is_none()
+            || self.node.health().fullness >= Fullness::SHORT
+            || self.node.holder.responsiveness.is_slow()
+            || self.writes.borrow().timings.has_gone_round_own_flash(self.node.now())
+        {
             return RangeSet::new();
         }
         let mut log = self.log_outside_journal();

@@ -50,6 +50,12 @@ impl Owner {
         let (writes, now, tuning) =
             (self.writes.borrow(), self.node.now(), &self.node.tuning.get());
         let mut all = writes.timings.slowdowns(now, tuning, &writes.replicas.mirrors());
+        if let Some(delay) = self.node.holder.responsiveness.lasting_delay()
+            && !all.iter().any(|it| it.cause == Cause::OwnFlash)
+        {
+            let detail = format!("a read of its owner's flash takes {delay:.1?} or more");
+            all.push(Slowdown { cause: Cause::OwnFlash, peer: None, detail });
+        }
         all.extend(self.array.slowdown(now, tuning));
         all
     }

@@ -329,7 +329,7 @@ impl WritePath<'_> {
         let local = if result.is_ok() { LocalCopy::Durable } else { LocalCopy::Missing };
         let appended = self.state.commits.mark_local(&seqs, local);
         if result.is_ok() {
-            self.state.timings.stored_locally(self.node.now(), appended);
+            self.state.timings.stored_locally(self.node.now(), seqs.end, appended);
             self.probe(|| Probe::Durable(seqs.clone(), Place::OwnFlash));
             self.owner.replica_map.borrow_mut().add(self.node.me, self.node.health(), seqs);
         }
@@ -380,7 +380,9 @@ impl WritePath<'_> {
             let meta = done.record.meta();
             self.probe(|| Probe::Committed(meta.seqs.end));
             owner.change_index(&meta.range, |index| index.apply(meta));
-            self.state.replicas.keep_quickest(self.node, done.sent, done.acknowledged);
+            let needed = done.acknowledgements_needed(quorum);
+            self.state.replicas.keep_quickest(needed, done.sent, done.acknowledged);
+            self.state.timings.committed(self.node.now(), &done, quorum);
             match done.waiter {
                 Waiter::Guest(part) => self.finish(&part),
                 Waiter::Task(sender) => drop(sender.send(())),
@@ -554,13 +556,22 @@ impl WritePath<'_> {
         }
     }
 
-    /// When the oldest record should go to the array journal: at once, if flash cannot commit it.
+    /// When the oldest record should go to the array journal: at once, if flash cannot commit it,
+    /// and with its hedge if the journal was quicker than the mirrors last time.
     pub fn journal_due(&self) -> Option<Time> {
         let (oldest, replicas) = (self.state.commits.oldest()?, &self.state.replicas);
         let refused =
             oldest.local == LocalCopy::Missing && replicas.quorum(self.node).own_flash_counts;
-        let hopeless = refused || !replicas.is_mirrored(self.node);
-        Some(oldest.appended_at + if hopeless { Duration::ZERO } else { self.resend_delay() })
+        let hopeless = (refused && replicas.active().len() < self.entry.spec.copies)
+            || !replicas.is_mirrored(self.node);
+        let delay = if hopeless {
+            Duration::ZERO
+        } else if self.state.timings.do_mirrors_lag() && !self.owner.journal.borrow().is_filling() {
+            self.hedge_delay()
+        } else {
+            self.resend_delay()
+        };
+        Some(oldest.appended_at + delay)
     }
 
     fn hedge_delay(&self) -> Duration {
@@ -588,7 +599,7 @@ impl WritePath<'_> {
         let (oldest, resend_due) =
             (commits.oldest().expect("a record is waiting"), resend_due(commits));
         let hedge_due = oldest.appended_at + hedge_delay;
-        if now >= hedge_due && oldest.acknowledged.len() < replicas.mirrors_needed(self.node) {
+        if now >= hedge_due {
             self.node.counters.borrow_mut().hedges += u64::from(replicas.hedge(self.node));
             self.send_pending();
         }

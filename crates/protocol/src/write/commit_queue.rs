@@ -46,6 +46,14 @@ pub enum LocalCopy {
     Durable,
 }
 
+/// What a record can commit without.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Laggard {
+    OwnFlash,
+    /// The array journal took their place.
+    Mirrors,
+}
+
 /// Which copies make a record safe.
 #[derive(Clone, Copy)]
 pub struct Quorum {
@@ -60,10 +68,26 @@ impl<W> Pending<W> {
             || !holds(Rule::WakeEveryMember)
     }
 
+    /// How many members must acknowledge it, unless its owner's copy becomes durable first.
+    pub fn acknowledgements_needed(&self, quorum: Quorum) -> usize {
+        quorum.copies - usize::from(self.local == LocalCopy::Durable && quorum.own_flash_counts)
+    }
+
+    /// What it has committed without, although that was asked to take it.
+    pub fn passed_over(&self, quorum: Quorum) -> Option<Laggard> {
+        let mirrors = quorum.copies - usize::from(quorum.own_flash_counts);
+        if self.acknowledged.len() < mirrors {
+            (self.sent.len() >= mirrors).then_some(Laggard::Mirrors)
+        } else {
+            let lags = quorum.own_flash_counts && self.local == LocalCopy::Writing;
+            lags.then_some(Laggard::OwnFlash)
+        }
+    }
+
     fn is_safe(&self, quorum: Quorum) -> bool {
-        let local = usize::from(self.local == LocalCopy::Durable && quorum.own_flash_counts);
-        let needed = if holds(Rule::CommitWithCopies) { quorum.copies } else { 1 };
-        self.journaled || local + self.acknowledged.len() >= needed
+        let copies = if holds(Rule::CommitWithCopies) { quorum.copies } else { 1 };
+        let needed = self.acknowledgements_needed(Quorum { copies, ..quorum });
+        self.journaled || self.acknowledged.len() >= needed
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Just enough members are *active* to commit a record. The others are standbys. When a record is
 //! late it goes to them too, which is a *hedge*, and whoever answers first is active from then on.
+//! If the owner's own flash is the late one, one more member stays active for as long as that lasts.
 //! None of that needs a change in the registry.
 
 use std::time::Duration;
@@ -291,10 +292,10 @@ impl ReplicaSet {
         !before.has(self.active)
     }
 
-    /// Ends a hedge when a record that went to every active member commits: those that have
-    /// acknowledged it stay active.
-    pub fn keep_quickest(&mut self, hosts: &impl Hosts, sent: MemberSet, acknowledged: MemberSet) {
-        let (mut quick, needed) = (self.active.0 & acknowledged.0, self.mirrors_needed(hosts));
+    /// Ends a hedge when a record that went to every active member commits. Of those that have
+    /// acknowledged it, as many stay active as it `needed`.
+    pub fn keep_quickest(&mut self, needed: usize, sent: MemberSet, acknowledged: MemberSet) {
+        let mut quick = self.active.0 & acknowledged.0;
         if sent.has(self.active) && MemberSet(quick).len() >= needed {
             while MemberSet(quick).len() > needed {
                 quick &= quick - 1;
@@ -424,7 +425,7 @@ mod tests {
         assert!(replicas.hedge(&BOTH_EMPTY));
         assert_eq!(recipients(&replicas, &mut sent), ["h1"]);
         let standby = replicas.acknowledged(member(1), Time(0), Time(1), true).unwrap();
-        replicas.keep_quickest(&BOTH_EMPTY, sent, standby);
+        replicas.keep_quickest(1, sent, standby);
         assert_eq!(active(&replicas), ["h1"]);
     }
 

@@ -185,6 +185,8 @@ impl Local {
 
 fn configure(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    // Otherwise each loss of the same packet doubles the wait, and a lossy link holds guests for seconds.
+    SockRef::from(socket).set_tcp_thin_linear_timeouts(true)?;
     tandem_tls::avoid_pacing(socket);
     SockRef::from(socket).set_tcp_user_timeout(Some(BLACK_HOLE_TIMEOUT))
 }

@@ -44,6 +44,9 @@ impl Network {
         if bytes > MAX_MESSAGE_BYTES / 2 || agenda.rng.one_in(16) {
             message = through_the_wire(&message)?;
         }
+        if bytes > 1000 && agenda.suffers(Fault::LosesLargeMessages(sender.node)) {
+            return Ok(());
+        }
         let cut = [Fault::Cut(sender.node, to), Fault::Isolated(sender.node), Fault::Isolated(to)];
         if !listening
             || cut.into_iter().any(|fault| agenda.suffers(fault))

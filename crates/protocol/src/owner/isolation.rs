@@ -1,0 +1,69 @@
+//! What an owner can tell of its own isolation.
+
+use std::rc::Rc;
+
+use tandem_log::HostId;
+
+use super::{Owner, Phase};
+use crate::node::Node;
+use crate::task::{OnDrop, unless};
+use crate::{Cause, Entry};
+
+impl Node {
+    /// Whether it is the caretaker of a disk whose own host is alive. It then takes no mirrors, because that
+    /// host could take the disk back only after hearing from one of them.
+    pub(super) fn drains_for_stranded_host(&self, entry: &Entry) -> bool {
+        let is_alive = |host| host != self.me.host && self.fleet.borrow().is_live(host);
+        entry.migration.is_none() && entry.attachment.is_some_and(|it| is_alive(it.host))
+    }
+
+    /// Whether it reaches neither the array nor any other host, although the registry hears some.
+    pub fn is_isolated(&self) -> bool {
+        let (fleet, claims, now) = (self.fleet.borrow(), self.claims(), self.now());
+        let is_cut_off = |owner: &Rc<Owner>| {
+            let slowdown = owner.array.slowdown(now, &self.tuning.get());
+            slowdown.is_some_and(|it| it.cause == Cause::ArrayUnreachable)
+        };
+        fleet.partners().iter().any(|host| fleet.is_live(*host))
+            && fleet.hosts().all(|it| fleet.up(it.host).is_none())
+            && claims.iter().any(is_cut_off)
+            && !claims.iter().any(|owner| owner.array.timings.borrow().has_answered_lately(now))
+    }
+}
+
+impl Owner {
+    /// The holders that may have what it lacks of its log, and that the registry hears while it does not.
+    pub fn cut_off_holders(&self) -> Vec<HostId> {
+        let ((missing, mut silent), fleet) = (self.out_of_reach(), self.node.fleet.borrow());
+        silent.retain(|it| !missing.is_empty() && fleet.is_live(*it) && fleet.up(*it).is_none());
+        silent
+    }
+
+    /// Returns once its guest's reads have waited for seconds, and a drain by a holder could end that.
+    pub async fn stranded(&self) {
+        let is_stranded = || {
+            self.writes.borrow().timings.have_reads_been_stranded(self.node.now())
+                && self.node.has_second_format()
+                && self.takes_writes()
+                && self.disk.attached().is_some()
+                && self.entry().migration.is_none()
+                && self.entry().held_checkpoint().is_none()
+                && self.array.is_fenced()
+                && !self.cut_off_holders().is_empty()
+        };
+        self.changed.until(is_stranded).await;
+    }
+
+    /// Closes its epoch without waiting for writes in flight, and leaves the disk to whichever host wants it.
+    pub async fn withdraw(self: &Rc<Self>) {
+        let _end = OnDrop(|| self.end("its log is out of reach"));
+        self.enter(Phase::Closing);
+        self.writes.borrow_mut().commits.freeze();
+        let leave = |entry: &mut Entry| {
+            entry.taker = None;
+            self.record_owed_stamp(entry);
+            Ok(())
+        };
+        unless(self.ended(), self.close_at_commit_point(leave)).await;
+    }
+}
