@@ -40,3 +40,9 @@ would need a new argument for the order of overlapping writes, and a mistake the
 A tester ran six rounds of the audit's guests and checker at 4abad847. All of the volume was full, or every other 512 KiB, and half of the refused writes of over 4 KiB landed in part. The owner was cut off from its mirrors 38 times,
 and in 27 of those some writes waited for over a second. Each time all guests were served within 2 s of the mirrors' return. After further cuts the owner was wiped, restarted or migrated from, or the disk's copies were changed
 and a checkpoint was asked for. Every read, census and drained volume was right.
+
+## Closed
+
+No write-through now begins without a connection to the array. The write stays queued until that or a mirror is back. One that was in flight when the array went goes into the log, under its lock, as soon as write-back works.
+That one may still land, but only before the next fence, and nothing is destaged before that fence. The range is dirty meanwhile, so no read looks at the array. The test is `a_write_through_that_finds_the_array_away…` in `lab/sim/tests/sick_parts.rs`.
+A write that was already waiting for destage to release its range, in the milliseconds before the array went, still waits for the array.

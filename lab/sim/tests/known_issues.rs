@@ -130,21 +130,3 @@ fn still_open_a_snapshot_of_a_later_era_costs_a_guest_its_disk() -> Verdict {
     world.attach(OWNER, DISK)?;
     world.read_back(OWNER, DISK)
 }
-
-/// The write went through for want of a mirror. Newer writes show that the log would take it.
-#[test]
-fn still_open_a_write_through_waits_for_the_array_although_a_mirror_is_back() -> Verdict {
-    let (mut world, _) = scene(2)?;
-    world.inject(Fault::ArrayDown);
-    world.inject(Fault::Isolated(OWNER));
-    world.run_for(secs(2))?;
-    let write = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(64..72));
-    world.run_for(secs(2))?;
-    world.lift(Fault::Isolated(OWNER));
-    world.run_for(secs(10))?;
-    world.write(OWNER, DISK, 128..136)?;
-    assert!(!world.succeeds(write, secs(60))?, "the bug is fixed");
-    world.lift(Fault::ArrayDown);
-    assert!(world.succeeds(write, secs(60))?);
-    Ok(())
-}

@@ -161,3 +161,41 @@ fn an_owner_says_that_it_is_isolated_only_while_it_reaches_neither_peers_nor_the
     }
     Ok(())
 }
+
+#[test]
+fn a_write_through_that_finds_the_array_away_goes_into_the_log_once_a_mirror_is_back() -> Verdict {
+    // The write is sent just before the array goes, or finds it gone.
+    for is_in_flight in [true, false] {
+        let mut world = scene(0)?;
+        let guest = world.connect(OWNER, DISK).expect("it is attached");
+        world.inject(Fault::Isolated(OWNER));
+        world.inject(if is_in_flight { Fault::ArrayStalls(OWNER) } else { Fault::ArrayDown });
+        world.run_for(secs(2))?;
+        let write = world.ask(guest, Ask::Write(block(0)));
+        world.run_for(secs(1))?;
+        world.inject(Fault::ArrayDown);
+        world.run_for(secs(1))?;
+        world.lift(Fault::Isolated(OWNER));
+        assert!(world.succeeds(write, secs(10))?);
+        world.write(OWNER, DISK, block(0))?;
+        world.heal();
+        world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+        world.attach(OWNER, DISK)?;
+        world.read(OWNER, DISK, block(0))?;
+    }
+    Ok(())
+}
+
+/// Destage has the lock on its range, and keeps that for as long as the array is away.
+#[test]
+fn so_does_one_beside_dirty_data() -> Verdict {
+    let mut world = scene(0)?;
+    world.inject(Fault::ArrayDown);
+    world.inject(Fault::Isolated(OWNER));
+    world.run_for(secs(2))?;
+    let write = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(64..72));
+    world.run_for(secs(2))?;
+    world.lift(Fault::Isolated(OWNER));
+    assert!(world.succeeds(write, secs(10))?);
+    Ok(())
+}

@@ -283,6 +283,7 @@ impl Owner {
         array.fenced.set(is_usable);
         if is_usable {
             self.stamping.note_check(sent);
+            self.admissible.notify();
         }
         array.checking.set(false);
         array.changed.notify();

@@ -11,7 +11,8 @@
 //! array's cache may show what it has failed to write, so that holds even where the write cannot be
 //! acknowledged from there: if this host died, its successor would read the write, and later lose it.
 //! `super::unfinished` covers a host that dies before it has logged the write.
-//! A write that the array refuses, as when its pool is full, goes into the log once write-back works again.
+//! A write that the array refuses, as when its pool is full, or that finds it away, goes
+//! into the log once write-back works again.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -27,7 +28,7 @@ use super::payload::Payload;
 use super::write::Waiter;
 use super::{NotLoaded, Owner};
 use crate::rules::{Rule, holds};
-use crate::task::yield_now;
+use crate::task::{unless, yield_now};
 use crate::write::admission::WritePart;
 use crate::write::cut;
 use crate::{ArrayOp, Breakage, MAX_ARRAY_BYTES, Policy};
@@ -106,7 +107,14 @@ impl Owner {
         let write = payload.to_request(true);
         let (mut backoff, mut is_in_log) = (Backoff::default(), false);
         let mut listed = None;
+        let log_takes_it = || {
+            self.entry().spec.policy == Policy::WriteBack
+                && self.write_path().check_write_back().is_ok()
+        };
         let mut attempt = async || {
+            unless(self.changed.until(|| !self.array.is_fenced() && log_takes_it()), self.fenced())
+                .await
+                .ok_or(Failure::Disconnected)?;
             let work = async {
                 // It keeps its old place in the list until it has a new one, unless others need the room.
                 listed.take_if(|_| self.unfinished.is_crowded());
@@ -120,8 +128,9 @@ impl Owner {
             self.with_priority(priority, work).await
         };
         while let Err(failure) = attempt().await {
-            // The next try waits for the next fence, which backs off by itself.
-            if failure == Failure::Disconnected {
+            // The next try waits for the next fence, which backs off by itself. If the log takes the write
+            // instead, this try can land only before that fence, and so before the range is destaged.
+            if failure == Failure::Disconnected && !log_takes_it() {
                 continue;
             }
             // This comes first, since a record may have to wait for destage.
@@ -131,8 +140,7 @@ impl Owner {
                 || (self.is_logged(&payload.range)
                     && self.journal.borrow().has_room_to_log_again());
             let is_write_back = self.entry().spec.policy == Policy::WriteBack;
-            let belongs_in_log = failure == Failure::Medium
-                || (is_write_back && self.write_path().check_write_back().is_ok());
+            let belongs_in_log = failure == Failure::Medium || log_takes_it();
             if belongs_in_log && !is_in_log && has_room {
                 // A disk with the write-through policy promises that the volume has what it
                 // acknowledges, so it goes on trying. It must leave room for its invalidation records.

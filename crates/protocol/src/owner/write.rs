@@ -230,6 +230,10 @@ impl WritePath<'_> {
             return Route::Wait(why.into(), None);
         }
         self.state.timings.fell_back(now, why);
+        // From here it can go either way, but not once it waits for the lock on its range.
+        if !self.owner.array.is_fenced() {
+            return Route::Wait(why.into(), None);
+        }
         match why {
             NoWriteBack::FlashAndMirrors | NoWriteBack::Mirrors => {
                 Route::Through(Priority::AheadOfDestage)
