@@ -106,6 +106,9 @@ pub struct Args {
     /// What happens to the host in `mirror-loss` and `host-failover`
     #[arg(long, value_enum, default_value_t = Fault::Kill, help_heading = "The load")]
     pub(crate) fault: Fault,
+    /// Have `host-failover` pass --force, and so not wait to see that the host is silent
+    #[arg(long, help_heading = "The load")]
+    pub(crate) force: bool,
     /// The generator's threads [default: by the load and the cores]
     #[arg(long, value_name = "N", help_heading = "The load")]
     pub(crate) threads: Option<usize>,

@@ -1,4 +1,6 @@
-//! `tandem-lab bench-goals`: every goal for the data path, a line each.
+//! `tandem-lab bench-goals`: every goal for the data path, or under faults, a line each.
+
+mod faults;
 
 use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
@@ -17,9 +19,12 @@ use crate::{Args, interrupt};
 /// The arguments of `tandem-lab bench-goals`.
 #[derive(clap::Args)]
 pub struct GoalArgs {
-    /// The goals to measure [default: all]
-    #[arg(value_delimiter = ',', value_parser = PossibleValuesParser::new(GOALS.map(|it| it.name)))]
+    /// The goals to measure [default: all of the data path's]
+    #[arg(value_delimiter = ',', value_parser = PossibleValuesParser::new(all_goals().map(|it| it.name)))]
     goals: Vec<String>,
+    /// Measure the goals under faults instead. Needs root
+    #[arg(long, conflicts_with = "goals")]
+    faults: bool,
     /// How many times to go through them
     #[arg(long, default_value_t = 3, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
@@ -105,6 +110,10 @@ const GOALS: [Goal; 14] = [
     ),
 ];
 
+fn all_goals() -> impl Iterator<Item = &'static Goal> + Clone {
+    GOALS.iter().chain(&faults::GOALS)
+}
+
 const fn goal(name: &'static str, run: &'static str, figure: &'static str, limit: Limit) -> Goal {
     Goal { name, run, figure, limit }
 }
@@ -130,9 +139,11 @@ struct Verdict {
 /// Measures the chosen goals, and what each is compared with, in turn.
 pub fn measure_goals(args: &GoalArgs, timeout: Option<Duration>) -> Result<Goals> {
     interrupt::install(timeout)?;
-    let is_chosen =
-        |it: &&Goal| args.goals.is_empty() || args.goals.iter().any(|name| name == it.name);
-    let goals = GOALS.iter().filter(is_chosen);
+    let is_chosen = |it: &&Goal| match &args.goals[..] {
+        [] => faults::GOALS.iter().any(|goal| goal.name == it.name) == args.faults,
+        names => names.iter().any(|name| name == it.name),
+    };
+    let goals = all_goals().filter(is_chosen);
     let runs = goals.clone().flat_map(|it| [Some(it.run), it.compared_with()]).flatten();
     let mut reports: IndexMap<_, Vec<Report>> = runs.map(|run| (run, Vec::new())).collect();
     for round in 1..=args.runs {
@@ -218,7 +229,7 @@ mod tests {
 
     #[test]
     fn every_goal_is_a_command_line_that_the_benchmark_takes() {
-        for run in GOALS.iter().flat_map(|it| [Some(it.run), it.compared_with()]).flatten() {
+        for run in all_goals().flat_map(|it| [Some(it.run), it.compared_with()]).flatten() {
             assert!(BenchLine::try_parse_from(run.split(' ')).is_ok(), "{run}");
         }
     }

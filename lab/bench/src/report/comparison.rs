@@ -68,6 +68,8 @@ const COMPARED: &[(&str, Worst)] = &[
     ("array_read_ops", Highest),
     ("cached_bytes", Highest),
     ("reading_seconds", Highest),
+    ("longest_request_us", Highest),
+    ("settled_p99_us", Highest),
     ("longest_write_us", Highest),
     ("longest_small_write_us", Highest),
     ("bulk_writes_in_flight_at_fault", Lowest),

@@ -84,13 +84,14 @@ pub fn hung_owner(args: &Args, subject: &Subject) -> Result<Report> {
     let script = |control: &Control<'_>| {
         control.wait(plan.seconds * HEALTHY_SHARE)?;
         device.set(FileMode::Hung);
-        control.wait(plan.seconds * (1.0 - HEALTHY_SHARE))
+        let struck = control.now();
+        control.wait(plan.seconds * (1.0 - HEALTHY_SHARE)).map(|()| struck)
     };
-    let (record, ()) = trial.run(|seat| plan.job(seat), script)?;
+    let (record, struck) = trial.run(|seat| plan.job(seat), script)?;
     ensure!(device.hung_operations() > 0, "nothing hung");
+    super::sick_parts::add_waits(&mut trial.report, &record, struck);
     let figures = &mut trial.report.figures;
     figures.set("fullest_flash_share", fullest_flash(&cluster)?);
-    figures.set("longest_request_us", Summary::of_samples(record.all()).max);
     let elsewhere = Summary::of_samples(record.of(|seat| seat.host != 0));
     figures.set("longest_request_on_other_hosts_us", elsewhere.max);
 

@@ -129,7 +129,9 @@ pub(super) fn fail_over(
     args: &Args,
     struck: f64,
 ) -> Result<(Failover, f64)> {
-    let failover = cluster.json::<Failover>(&["host", "failover", &host_name(0)])?;
+    let host = host_name(0);
+    let line = ["host", "failover", &host].into_iter().chain(args.force.then_some("--force"));
+    let failover = cluster.json::<Failover>(&Vec::from_iter(line))?;
     let commanded = control.now();
     parallel::map(&failover.disks, |disk| {
         let client = cluster::connect(&disk.attachment, args.front_end())?;

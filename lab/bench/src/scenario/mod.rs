@@ -14,6 +14,7 @@ mod mirror_loss;
 mod operations;
 mod rate;
 mod replay;
+mod sick_parts;
 mod steady;
 
 use anyhow::Result;
@@ -51,6 +52,16 @@ pub enum Scenario {
     DeadFlash,
     /// The longest wait, and the drain, when an owner's flash hangs
     HungFlash,
+    /// The waits when an owner's flash takes 20 ms
+    SlowFlash,
+    /// The same for a mirror's flash
+    SlowMirror,
+    /// The waits when a host that migrated disks still read from gets a link of 10 Mbit/s
+    SlowHolder,
+    /// The waits when the array becomes three times slower
+    SlowArray,
+    /// The time to serve every disk again after all processes were killed
+    PowerCut,
     /// The time to serve a dirty disk again: on another host, and after a crash
     Failover,
     /// The time to serve and to protect a dead host's disks, with every survivor at peak
@@ -104,6 +115,11 @@ impl Scenario {
             Self::MirrorLoss => mirror_loss::run,
             Self::DeadFlash => failed_flash::dead_mirror,
             Self::HungFlash => failed_flash::hung_owner,
+            Self::SlowFlash => sick_parts::slow_owner,
+            Self::SlowMirror => sick_parts::slow_mirror,
+            Self::SlowHolder => sick_parts::slow_holder,
+            Self::SlowArray => sick_parts::slow_array,
+            Self::PowerCut => sick_parts::power_cut,
             Self::Failover => failover::run,
             Self::HostFailover => host_failover::run,
             Self::ColdStart => cold::arrival,

@@ -40,18 +40,20 @@ impl Cluster {
 
     /// Limits each host's link to `bits_per_second`, in each direction.
     pub fn limit_links(&self, bits_per_second: u64) -> Result<()> {
+        self.hosts().iter().try_for_each(|host| self.limit_link(host, bits_per_second))
+    }
+
+    /// The same for one host.
+    pub fn limit_link(&self, host: &str, bits_per_second: u64) -> Result<()> {
         // The bucket holds a quarter of a millisecond, or two of the kernel's largest packets.
         let burst_bytes = (bits_per_second / 8 / 4000).max(128 << 10);
         let bucket = format!("root tbf rate {bits_per_second}bit burst {burst_bytes} latency 5ms");
-        for host in self.hosts() {
-            let own =
-                self.process(&host)?.netns.context("links need a cluster built with `netns`")?;
-            let switch = format!("{}switch", own.trim_end_matches(&host));
-            for (netns, link) in [(&own, "eth0"), (&switch, &host)] {
-                let mut tc = Command::new("tc");
-                tc.args(["-netns", netns, "qdisc", "replace", "dev", link]);
-                run_tool(tc.args(bucket.split(' ')))?;
-            }
+        let own = self.process(host)?.netns.context("links need a cluster built with `netns`")?;
+        let switch = format!("{}switch", own.trim_end_matches(host));
+        for (netns, link) in [(&own, "eth0"), (&switch, host)] {
+            let mut tc = Command::new("tc");
+            tc.args(["-netns", netns, "qdisc", "replace", "dev", link]);
+            run_tool(tc.args(bucket.split(' ')))?;
         }
         Ok(())
     }
