@@ -371,3 +371,20 @@ fn commands_that_keep_coming_do_not_hold_a_failover_up() -> Result<()> {
     })?;
     check_served(&cluster, &disks, 1)
 }
+
+#[test]
+fn a_host_that_reaches_neither_its_peers_nor_the_array_says_so_and_needs_no_force() -> Result<()> {
+    let cluster = hosts(3).netns().up()?;
+    dirty_disks(&cluster, 2)?;
+    cluster.cut(&["h1"], &["h2", "h3"])?;
+    cluster.refusal(&FAILOVER)?;
+
+    cluster.cut(&["h1"], &["array"])?;
+    wait_for("status to name the host", || {
+        let status = cluster.status()?;
+        let problems = status["problems"].as_array().context("no problems")?;
+        ensure!(problems.iter().any(|it| it["code"] == "host-isolated" && it["hosts"][0] == "h1"));
+        Ok(())
+    })?;
+    check_served(&cluster, &fail_over(&cluster)?, 2)
+}

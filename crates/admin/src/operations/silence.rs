@@ -58,9 +58,13 @@ impl Operator {
                 }
             }
         };
-        let answers = async { !self.ask_witnesses([host], None, 2 * SILENCE).await.is_empty() };
+        let answer = async { self.ask_witnesses([host], None, 2 * SILENCE).await.remove(&host) };
         let verdict = tokio::select! {
-            true = answers => Verdict::HeardBy("this command".into()),
+            Some(own) = answer => match own.is_isolated {
+                // Its guests can write nothing, so it has given its disks up.
+                true => return Ok(Verdict::Silent),
+                false => Verdict::HeardBy("this command".into()),
+            },
             verdict = by_partners => verdict,
         };
         let renews = !matches!(verdict, Verdict::HeardBy(_))
