@@ -1,6 +1,6 @@
 # A guest whose memory is a file can migrate to a host that refuses it
 
-This is still open, and no fix has been built.
+This is fixed under libvirt, and open for migrations by hand.
 
 ## How it showed
 
@@ -15,12 +15,14 @@ It came with [the refusal of such memory](hung-guest-memory-stops-shard.md). QEM
 
 ## Fix
 
-None yet. The relay could hold such a guest, as it holds one with incomplete memory. But it cannot tell an arrival from a boot without reading that memory, so it would also hang every QEMU that boots with it.
+libvirt's hook refuses the arrival of a vhost-user guest whose memory is neither a memfd nor huge pages, if its present host has the setting and this one does not. Refusing every such guest would have stopped those whose file is on tmpfs, which work without it.
+
+By hand there is no definition to look at. The relay could hold such a guest, as it holds one with incomplete memory. But it cannot tell an arrival from a boot without reading that memory, so it would also hang every QEMU that boots with it.
 `tandem disk migrate` could refuse, if the source reported what memory its guest has. Until then, hosts that share guests need the same setting.
 
 ## Test
 
-`lab/known-issues/file_backed_guest_arrives_without_disk.py`.
+`a_guest_whose_memory_is_a_file…` in `lab/e2e/tests/libvirt_hook.rs`. `lab/known-issues/file_backed_guest_arrives_without_disk.py` shows what is left.
 
 ## Cost
 

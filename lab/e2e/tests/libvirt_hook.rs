@@ -31,10 +31,15 @@ fn running_guest_among(hosts: usize) -> Result<Cluster> {
 
 /// Makes the calls on `host` until one fails, and returns whether none did.
 fn hook(cluster: &Cluster, host: &str, calls: &[&str]) -> Result<bool> {
+    hook_with(cluster, host, calls, "")
+}
+
+/// The same, with more elements in the guest's definition.
+fn hook_with(cluster: &Cluster, host: &str, calls: &[&str], more: &str) -> Result<bool> {
     let sockets = cluster.dir().join("sockets").join(host);
     let sockets = sockets.display();
     let domain = format!(
-        "<domain><name>guest</name><devices>
+        "<domain><name>guest</name>{more}<devices>
            <disk type='vhostuser'><source type='unix' path='{sockets}/root.vhost'/></disk>
            <disk type='network'><source protocol='nbd' name='data'>
              <host transport='unix' socket='{sockets}/data.nbd'/></source></disk>
@@ -68,6 +73,24 @@ fn assert_disks(cluster: &Cluster, attached_to: &str, migrating_to: Option<&str>
         assert_eq!(found, json!([attached_to, migrating_to]), "{disk}");
     }
     Ok(())
+}
+
+#[test]
+fn a_guest_whose_memory_is_a_file_migrates_only_to_a_host_that_accepts_that() -> Result<()> {
+    let cluster = running_guest()?;
+    let accept_files = |host: &str| {
+        cluster.edit_config(|config| {
+            let section = config["hosts"][host].as_table_mut().expect("it is a section");
+            section.insert("guest_memory_in_files".into(), true.into());
+        })
+    };
+    let from_h1 = "<metadata><t:host xmlns:t='urn:tandem:libvirt:host:1'>h1</t:host></metadata>";
+    accept_files("h1")?;
+    assert!(!hook_with(&cluster, "h2", &RECEIVE, from_h1)?);
+    assert_disks(&cluster, "h1", None)?;
+    accept_files("h2")?;
+    assert!(hook_with(&cluster, "h2", &RECEIVE, from_h1)?);
+    assert_disks(&cluster, "h1", Some("h2"))
 }
 
 #[test]

@@ -19,13 +19,14 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::Context;
+use tandem_admin::Config;
 use tandem_admin::guest_run::GuestRun;
 use tandem_admin::operations::Purpose;
 use tandem_log::HostId;
 
 use self::autostart::PendingRestore;
 use self::disks::{Guest, Moment};
-use self::domain::Domain;
+use self::domain::{Domain, Form};
 use self::note::Note;
 use crate::global::Global;
 use crate::host::machine_name;
@@ -101,7 +102,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let last = domain.ticket.filter(|ticket| !snapshots::may_be_snapshot(guest, *ticket));
     match (args.operation.as_str(), Note::take(socket_dir, guest)) {
         // Nothing may follow this, so it changes nothing that would have to be undone.
-        ("migrate", _) => announce(&xml, guest, &domain, host, leave),
+        ("migrate", _) => {
+            check_memory(&config, &domain, host)?;
+            announce(&xml, guest, &domain, host, leave)
+        }
         ("restore", note) => {
             // libvirt calls this before it locks the guest, so another start may be under way.
             if let Some(note @ Note::Prepared { .. }) = note {
@@ -181,6 +185,23 @@ fn prepare_for_hot_plug(global: &Global, args: &Args, domain: &Domain) -> anyhow
         "release" => GuestRun::forget(socket_dir, &args.guest),
         _ => {}
     }
+    Ok(())
+}
+
+/// QEMU shares a guest's memory only after the switch-over, and runs the guest even if that is refused. A
+/// file on tmpfs needs no setting, so a guest is turned away only if its present host has it.
+fn check_memory(config: &Config, domain: &Domain, here: HostId) -> anyhow::Result<()> {
+    let section = config.host(here)?;
+    let source = domain.host.and_then(|host| config.host(host).ok());
+    let would_lose_disks = !domain.is_in_ram
+        && domain.disks_in(&section.socket_dir).any(|(_, disk)| disk.form == Form::VhostUser)
+        && source.is_some_and(|it| it.guest_memory_in_files)
+        && !section.guest_memory_in_files;
+    anyhow::ensure!(
+        !would_lose_disks,
+        "{} has its memory in a file, which {here} does not accept: set `guest_memory_in_files` for {here} too",
+        domain.name
+    );
     Ok(())
 }
 
