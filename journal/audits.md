@@ -47,6 +47,9 @@ A round that fails once has found a bug, even if it then passes.
 | c8f55164 | 657000000 | 45 | 45 | 0 | 15,585,187 | 1,085 | 557 | 63 | none |
 | c8f55164 | 657001010 | 3 | 3 | 1 | 518,218 | 27 | 17 | 17 | none, but a new episode had a mistake |
 | 18b5d28b | 657001020 | 1 | 1 | 0 | 429,184 | 14 | 6 | 11 | none, but the new `slow-links` was vacuous |
+| 6d2ced94 | 657004000 | 5 | 5 | 2 | 10,381,871 | 87 | 97 | 32 | C6, D2, M4 |
+| 96f5ba31 beside 0.3.0 | 657005000 | 4 | 4 | 0 | 2,118,772 | 107 | 93 | 35 | none, but `full` was vacuous |
+| 96f5ba31 | 657005100 | 4 | 4 | 0 | 1,233,484 | 55 | 25 | 32 | none |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |

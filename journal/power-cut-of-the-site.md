@@ -47,3 +47,10 @@ which [is a limit already](../docs/promises.md#data-can-be-lost-or-wrong).
 
 The first design let one member that had never restarted speak for all, which would have freed an idle disk from the death of two hosts at once. A restored etcd breaks that: S is cut off, the promise is withdrawn, a record commits on O and M,
 both die, and etcd goes back. To withdraw the promise in the superblock too would close it, but then one dead host would stall idle disks for as long as the array was away.
+
+## Attack
+
+On real processes, a disk was left until its entry called it idle. It was then written to, or not: with a small or a large write, and with a member cut off or paused, or with etcd out of reach as well. Every host was killed at once.
+One member stayed off, and either another member's flash or etcd was put back to the idle moment.
+
+In 75 tries no answer was wrong. All 10 disks that had stayed idle were served without the missing host, and all 65 that had woken waited for it. No first write hung, and every disk was right once that host was back.

@@ -86,3 +86,10 @@ An idle session is pinged about once a second.
 - *A refusal of `.second` shows that no such session exists.* That held while each ending began with a login under the usual name. Once a trial served later tries and other LUNs, a wrong password passed for a refused name, and the second session was never ended.
   Such a refusal now counts only if the usual name is admitted just afterwards: `a_password_that_goes_out_of_date_during_an_ending…`.
 - *Unit attentions are for one LUN.* The standard lets a target report a change to its LUNs only once on a session, so the other LUNs would not have checked their identities. The session now passes it on to each.
+
+## Attack
+
+The audit's new `shared-sessions` moves twelve LUNs of one tgt among three hosts while processes and links fail. Its first round, of 5.5 million requests, broke no promise.
+
+Three write-through guests then ran on one host while other LUNs of the same target were added, migrated, forced away and back, detached and removed. One LUN number was given to a new LUN. Another LUN was unmapped under its guest,
+replaced by a stranger, and put back. The stranger was not written to, and the disk drained afterwards. The neighbours' longest wait was 2.0 s, while the stranger was mapped, and otherwise 0.17 s. LIO was not tried.

@@ -59,3 +59,8 @@ The cost is that such a detach waits while the array refuses the superblock, as 
 At first the attached host's own detach kept the short cut, on the guess that only that host could serve the old guest again. That was wrong twice. On real processes, a forced attach to a host that could not reach the array,
 and then a detach there, left nothing on the volume for the first host to find. And seed 644002653 gave the same generation to two hosts in that way. Now only a disk that has never been opened keeps the short cut,
 so that a first attach to a volume that does not work can be undone. No guest has been served from such a disk.
+
+## Attack
+
+On real processes, a disk at rest was detached by force. Then etcd was restored, every other host's flash was wiped, and the old guest tried to write. Thirteen variants either stopped that guest or had failed the command:
+among them `--no-wait`, the old holders down, the array down, and old flash. One more, a forced attach that never reached the volume followed by a detach at that host, let the guest write. It no longer does.
