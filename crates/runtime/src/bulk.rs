@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::Duration;
 
 use mio::{Events, Poll};
-use tandem_frontend::CopyJob;
+use tandem_frontend::{CopyJob, Stepped};
 use tandem_log::HostId;
 use tandem_protocol::{Event, Lane, Message, Time};
 
@@ -144,12 +144,13 @@ impl BulkQueue {
                 work();
                 self.shards[from_shard].ring();
             }
-            Job::Copy(copy) => match copy.step() {
-                Some(rest) => {
-                    let (job, since) = (Job::Copy(rest), clock::now());
+            Job::Copy(mut copy) => match copy.step() {
+                Stepped::Unfinished => {
+                    let (job, since) = (Job::Copy(copy), clock::now());
                     self.insert(Waiting { job, since, from_shard, has_begun: true });
                 }
-                None => self.shards[from_shard].ring(),
+                Stepped::Finished => self.shards[from_shard].ring(),
+                Stepped::AheadOfOthers => {}
             },
         }
         true
