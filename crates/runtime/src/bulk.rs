@@ -112,7 +112,7 @@ impl BulkQueue {
         let patience = match self.bulk_thread {
             None => Duration::ZERO,
             Some(_) if is_own => SELF_HELP_AFTER,
-            Some(_) => HELP_AFTER,
+            Some(_) => HELP_AFTER * tandem_log::knob!("TH", 1) as u32,
         };
         Some(Time(since) + patience)
     }
@@ -150,6 +150,9 @@ impl BulkQueue {
                     self.insert(Waiting { job, since, from_shard, has_begun: true });
                 }
                 Stepped::Finished => self.shards[from_shard].ring(),
+                Stepped::AheadOfOthers if tandem_log::knob!("TW", 1) == 0 => {
+                    self.shards[from_shard].ring()
+                }
                 Stepped::AheadOfOthers => {}
             },
         }
