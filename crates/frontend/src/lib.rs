@@ -23,7 +23,7 @@ mod vhost_user;
 pub use address::{Addresses, is_address_of, shortcut};
 pub use directory::SocketDirectory;
 pub use frontends::{Frontends, NotAdmitted};
-pub use job::{CopyJob, Stepped};
+pub use job::CopyJob;
 pub use process::until_next_tick;
 pub use qemu::Qemu;
 pub use store::SocketStore;

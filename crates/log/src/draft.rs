@@ -17,7 +17,7 @@ use crate::record::{BLOCK_BYTES, Header, Kind, MAX_DATA_SECTORS, Record, SECTOR_
 use crate::{SECTOR_BYTES, Sector, Span, checksum, cut, escape};
 
 /// The most data in one draft.
-pub const MAX_DRAFT_SECTORS: u64 = 16 * MAX_DATA_SECTORS;
+pub const MAX_DRAFT_SECTORS: u64 = 4 * MAX_DATA_SECTORS;
 const MAX_BLOCKS: usize = (MAX_DATA_SECTORS * SECTOR_BYTES / BLOCK_BYTES) as usize;
 
 /// The data of consecutive records. Clones share the data and its checksums.

@@ -107,7 +107,7 @@ pub const STAGING_WINDOW_BYTES: u64 = 1 << 20;
 pub const SHARD_STAGING_WINDOW_BYTES: u64 = STAGING_WINDOW_BYTES;
 /// What a disk may have on its way whatever its neighbours have. On a flooded link it gets this much
 /// in each round trip, so a reserve of one draft would give less to a disk whose writes are shorter.
-pub const STAGING_RESERVE_BYTES: u64 = MAX_DRAFT_SECTORS / 4 * SECTOR_BYTES;
+pub const STAGING_RESERVE_BYTES: u64 = MAX_DRAFT_SECTORS * SECTOR_BYTES;
 /// A mirror keeps at most this much of one disk's drafts.
 pub const MAX_DRAFT_BYTES_KEPT: u64 = 4 << 20;
 /// An owner sends a draft's records whole if they are numbered this long after it was confirmed.

@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::Duration;
 
 use mio::{Events, Poll};
-use tandem_frontend::{CopyJob, Stepped};
+use tandem_frontend::CopyJob;
 use tandem_log::HostId;
 use tandem_protocol::{Event, Lane, Message, Time};
 
@@ -112,7 +112,7 @@ impl BulkQueue {
         let patience = match self.bulk_thread {
             None => Duration::ZERO,
             Some(_) if is_own => SELF_HELP_AFTER,
-            Some(_) => HELP_AFTER * tandem_log::knob!("TH", 1) as u32,
+            Some(_) => HELP_AFTER,
         };
         Some(Time(since) + patience)
     }
@@ -144,16 +144,12 @@ impl BulkQueue {
                 work();
                 self.shards[from_shard].ring();
             }
-            Job::Copy(mut copy) => match copy.step() {
-                Stepped::Unfinished => {
-                    let (job, since) = (Job::Copy(copy), clock::now());
+            Job::Copy(copy) => match copy.step() {
+                Some(rest) => {
+                    let (job, since) = (Job::Copy(rest), clock::now());
                     self.insert(Waiting { job, since, from_shard, has_begun: true });
                 }
-                Stepped::Finished => self.shards[from_shard].ring(),
-                Stepped::AheadOfOthers if tandem_log::knob!("TW", 1) == 0 => {
-                    self.shards[from_shard].ring()
-                }
-                Stepped::AheadOfOthers => {}
+                None => self.shards[from_shard].ring(),
             },
         }
         true

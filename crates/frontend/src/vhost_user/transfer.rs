@@ -4,7 +4,6 @@
 //! reaches the host only then, so it is read from the guest once, and while its connection lives.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicUsize, Ordering::AcqRel};
 use std::sync::{Arc, PoisonError, RwLock, mpsc};
 
 use bytes::{Bytes, BytesMut};
@@ -75,9 +74,7 @@ struct Transfer {
     /// The part of the guest's buffers that has been given to no job yet.
     rest: Buffers,
     data: Data,
-    /// The jobs that are out, as the shard knows them and as they count themselves.
     jobs: usize,
-    unfinished: Arc<AtomicUsize>,
     fault: Option<Fault>,
 }
 
@@ -134,16 +131,7 @@ impl Transfers {
 
     fn begin(&mut self, request: Request, permit: Permit, data: Data, memory: &Memory) -> usize {
         let (memory, rest) = (memory.share().into(), request.data.clone());
-        self.all.insert(Transfer {
-            request,
-            permit,
-            memory,
-            rest,
-            data,
-            jobs: 0,
-            unfinished: Arc::default(),
-            fault: None,
-        })
+        self.all.insert(Transfer { request, permit, memory, rest, data, jobs: 0, fault: None })
     }
 
     /// Makes as many jobs as may be out. Returns whether it made any.
@@ -202,12 +190,7 @@ impl Transfer {
         self.jobs += 1;
         let copy =
             PieceCopy { link: link.clone(), memory: self.memory.clone(), guest, transfer, piece };
-        let unfinished = self.unfinished.clone();
-        unfinished.fetch_add(1, AcqRel);
-        CopyJob::once(move || {
-            copy.run();
-            unfinished.fetch_sub(1, AcqRel) == 1
-        })
+        CopyJob::once(|| copy.run())
     }
 
     fn finish(self, memory: &Memory) -> Result<Copied, Fault> {

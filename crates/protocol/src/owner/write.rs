@@ -121,7 +121,7 @@ impl Owner {
     fn digest_key(&self) -> Option<Key> {
         let (node, incarnation) = (&self.node, self.node.me.incarnation.0);
         let numbers = [self.disk.id.0, self.epoch.0, node.me.flash.0, incarnation, node.now().0];
-        (node.has_second_format() && tandem_log::knob!("TK", 1) == 1).then(|| Key::new(numbers))
+        node.has_second_format().then(|| Key::new(numbers))
     }
 }
 
@@ -155,7 +155,7 @@ impl WritePath<'_> {
     /// Admits waiting writes for a few microseconds. Returns whether more may be able to go.
     pub fn admit_step(&mut self) -> bool {
         let (mut spent_bytes, mut has_more) = (0, true);
-        while has_more && spent_bytes < tandem_log::knob!("TS", STEP_BYTES >> 12) << 10 {
+        while has_more && spent_bytes < STEP_BYTES {
             self.stage();
             match self.admit_next() {
                 Some(log_bytes) => spent_bytes += log_bytes.max(SMALL_REQUEST_BYTES),

@@ -157,8 +157,7 @@ impl Admission {
         let rest = |write: &Write| write.drafted.max(write.admitted)..write.range.end;
         let key = *self.large.iter().find(|key| !rest(&self.writes[**key]).is_empty())?;
         let write = &mut self.writes[key];
-        let range =
-            cut(rest(write), MAX_DRAFT_SECTORS.min(2 * tandem_log::knob!("TD", 128))).next()?;
+        let range = cut(rest(write), MAX_DRAFT_SECTORS).next()?;
         write.drafted = range.end;
         Some((WriteKey(key), Draft::new(range.start, write.data(&range)?, digest_key)))
     }

@@ -89,11 +89,8 @@ impl<M: Payload> Peers<M> {
         bell: &Arc<Doorbell>,
     ) -> Self {
         let (report, reports) = bell.channel();
-        let bulk_step_bytes = if endpoint.is_bulk_thread() {
-            BULK_THREAD_STEP_BYTES * tandem_log::knob!("TD", 128).min(256) as usize / 128
-        } else {
-            SHARD_STEP_BYTES
-        };
+        let bulk_step_bytes =
+            if endpoint.is_bulk_thread() { BULK_THREAD_STEP_BYTES } else { SHARD_STEP_BYTES };
         Self {
             local: endpoint.host,
             registry,
