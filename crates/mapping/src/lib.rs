@@ -5,12 +5,11 @@
 //! trips a [`Fuse`], which the mapping's user checks before it relies on an access.
 #![allow(unsafe_code)]
 
-use std::cell::RefCell;
 use std::ffi::{c_int, c_void};
 use std::fs::File;
-use std::marker::PhantomData;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering, compiler_fence, fence};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::{io, mem, ptr};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
@@ -31,28 +30,30 @@ impl Fuse {
     }
 }
 
-thread_local! {
-    /// A [`Mapping`] cannot leave its thread, and a fault is delivered to the thread that caused it.
-    static GUARDED: RefCell<Vec<(Arc<MmapRegion>, Fuse)>> = const { RefCell::new(Vec::new()) };
+/// Where a mapping is, or was.
+struct Guarded {
+    addresses: Range<usize>,
+    region: Weak<MmapRegion>,
+    fuse: Fuse,
+}
+
+/// The handler may take this lock. A fault is delivered to the thread that caused it, and no thread
+/// touches a mapping while it has the lock.
+fn guarded() -> MutexGuard<'static, Vec<Guarded>> {
+    static ALL: Mutex<Vec<Guarded>> = Mutex::new(Vec::new());
+    ALL.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 static FORMER_HANDLER: OnceLock<libc::sigaction> = OnceLock::new();
 
-/// Part of a shared file. Each thread that touches it needs a [`Mapping`] of its own.
+/// Part of a shared file. It is guarded on every thread, for as long as it is mapped.
 #[derive(Clone, Debug)]
-pub struct SharedMapping {
+pub struct Mapping {
     region: Arc<MmapRegion>,
     fuse: Fuse,
 }
 
-/// Part of a shared file, guarded on this thread for as long as this lives.
-#[derive(Debug)]
-pub struct Mapping {
-    shared: SharedMapping,
-    _this_thread: PhantomData<*const ()>,
-}
-
-impl SharedMapping {
+impl Mapping {
     /// Maps `len` bytes of `file` for reading and writing.
     pub fn new(file: File, offset: u64, len: u64, fuse: &Fuse) -> io::Result<Self> {
         let filesystem = rustix::fs::fstatfs(&file)?;
@@ -66,49 +67,21 @@ impl SharedMapping {
         let region = MmapRegion::from_file(FileOffset::new(file, offset), len as usize);
         let region = region.map_err(io::Error::other)?;
         keep_out_of_core_dumps(&region)?;
-        Ok(Self { region: Arc::new(region), fuse: fuse.clone() })
-    }
-
-    /// The memory, which is not guarded by this alone.
-    pub fn region(&self) -> &Arc<MmapRegion> {
-        &self.region
-    }
-
-    /// Makes it safe for this thread to touch.
-    pub fn guard(&self) -> Mapping {
-        GUARDED.with_borrow_mut(|all| all.push((self.region.clone(), self.fuse.clone())));
-        Mapping { shared: self.clone(), _this_thread: PhantomData }
-    }
-}
-
-impl Mapping {
-    /// Maps `len` bytes of `file` for this thread alone.
-    pub fn new(file: File, offset: u64, len: u64, fuse: &Fuse) -> io::Result<Self> {
-        Ok(SharedMapping::new(file, offset, len, fuse)?.guard())
+        let (start, region) = (region.as_ptr().addr(), Arc::new(region));
+        let (addresses, mut all) = (start..start + region.size(), guarded());
+        all.retain(|it| it.region.strong_count() > 0);
+        all.push(Guarded { addresses, region: Arc::downgrade(&region), fuse: fuse.clone() });
+        Ok(Self { region, fuse: fuse.clone() })
     }
 
     /// The memory.
     pub fn region(&self) -> &Arc<MmapRegion> {
-        &self.shared.region
-    }
-
-    /// The same, for other threads to guard.
-    pub fn shared(&self) -> &SharedMapping {
-        &self.shared
+        &self.region
     }
 
     /// The fuse that it was made with.
     pub fn fuse(&self) -> &Fuse {
-        &self.shared.fuse
-    }
-}
-
-impl Drop for Mapping {
-    fn drop(&mut self) {
-        GUARDED.with_borrow_mut(|all| {
-            let at = all.iter().position(|(region, _)| Arc::ptr_eq(region, self.region()));
-            all.swap_remove(at.expect("a mapping is guarded until it is dropped"));
-        });
+        &self.fuse
     }
 }
 
@@ -147,16 +120,16 @@ fn install_handler() -> libc::sigaction {
 extern "C" fn on_bus_error(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
     // SAFETY: the kernel passes a valid `siginfo_t`, which for SIGBUS holds an address.
     let address = unsafe { (*info).si_addr() }.addr();
-    let rescue = |guarded: &RefCell<Vec<_>>| blank_out(&guarded.try_borrow().ok()?, address);
-    if let (None, Some(former)) = (GUARDED.try_with(rescue).ok().flatten(), FORMER_HANDLER.get()) {
+    if let (None, Some(former)) = (blank_out(address), FORMER_HANDLER.get()) {
         // SAFETY: this puts back what the kernel gave us. The access then faults again, into it.
         unsafe { libc::sigaction(libc::SIGBUS, former, ptr::null_mut()) };
     }
 }
 
-fn blank_out(guarded: &[(Arc<MmapRegion>, Fuse)], address: usize) -> Option<()> {
-    let holds = |region: &MmapRegion| address.wrapping_sub(region.as_ptr().addr()) < region.size();
-    let (region, fuse) = guarded.iter().find(|(region, _)| holds(region))?;
+fn blank_out(address: usize) -> Option<()> {
+    let if_mapped = |it: &Guarded| Some((it.region.upgrade()?, it.fuse.clone()));
+    let (region, fuse) =
+        guarded().iter().filter(|it| it.addresses.contains(&address)).find_map(if_mapped)?;
     fuse.0.store(true, Ordering::SeqCst);
     let access = ProtFlags::READ | ProtFlags::WRITE;
     let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
@@ -166,7 +139,7 @@ fn blank_out(guarded: &[(Arc<MmapRegion>, Fuse)], address: usize) -> Option<()> 
     // atomics, and never make a slice of it.
     unsafe { mmap_anonymous(region.as_ptr().cast(), region.size(), access, flags) }.ok()?;
     // The access can go on whether or not this succeeds.
-    let _ = keep_out_of_core_dumps(region);
+    let _ = keep_out_of_core_dumps(&region);
     Some(())
 }
 
@@ -192,8 +165,9 @@ mod tests {
         let mapping = Mapping::new(file.try_clone().unwrap(), 0, 4096, &Fuse::default()).unwrap();
         assert!(!is_dumped(&mapping));
         file.set_len(0).unwrap();
-        // SAFETY: it is mapped, and guarded on this thread.
-        unsafe { mapping.region().as_ptr().write_volatile(1) };
+        // SAFETY: it is mapped, and guarded.
+        let touch = || unsafe { mapping.region().as_ptr().write_volatile(1) };
+        std::thread::scope(|scope| scope.spawn(touch).join().unwrap());
         assert!(mapping.fuse().is_blown() && !is_dumped(&mapping));
     }
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU8, AtomicU16, Ordering};
 use std::{io, ptr};
 
 use bytes::BytesMut;
-use tandem_mapping::{Fuse, Mapping, SharedMapping};
+use tandem_mapping::{Fuse, Mapping};
 use vhost::vhost_user::message::VhostUserMemoryRegion;
 use vm_memory::{
     Bytes, GuestAddress, GuestMemoryBackend, GuestMemoryMmap, GuestRegionMmap, VolatileMemory,
@@ -55,15 +55,15 @@ pub struct Memory {
 pub struct SharedMemory {
     guest: GuestMemoryMmap,
     /// Each region, and its address for the guest.
-    regions: Vec<(u64, SharedMapping)>,
+    regions: Vec<(u64, Mapping)>,
 }
 
 impl SharedMemory {
     /// What is written through it is not logged for a migration.
     pub fn on_this_thread(&self) -> Memory {
-        let region = |(guest_address, shared): &(u64, SharedMapping)| {
+        let region = |(guest_address, shared): &(u64, Mapping)| {
             let (len, start) = (shared.region().size() as u64, shared.region().as_ptr());
-            let (guest_address, mapping) = (*guest_address, shared.guard());
+            let (guest_address, mapping) = (*guest_address, shared.clone());
             Region { guest_address, vmm_address: 0, len, start, mapping, _reaped: None }
         };
         let regions = self.regions.iter().map(region).collect();
@@ -83,7 +83,7 @@ impl Memory {
     }
 
     pub fn share(&self) -> SharedMemory {
-        let regions = self.regions.iter().map(|it| (it.guest_address, it.mapping.shared().clone()));
+        let regions = self.regions.iter().map(|it| (it.guest_address, it.mapping.clone()));
         SharedMemory { guest: self.guest.clone(), regions: regions.collect() }
     }
 

@@ -12,14 +12,13 @@ use bytes::Bytes;
 use tandem_protocol::{FlashOp, SMALL_REQUEST_BYTES};
 
 use super::buffer::Buffer;
-use super::memory_file::{MemoryFile, View};
+use super::memory_file::MemoryFile;
 use super::{Completion, Device, Ticket};
 use crate::bulk::HandOut;
 use crate::flash::Class;
 
 pub struct Inline {
     file: MemoryFile,
-    view: View,
     hand_out: HandOut,
     /// These make one job, at the next [`Device::submit`].
     bulk: Vec<(Ticket, FlashOp)>,
@@ -29,7 +28,7 @@ pub struct Inline {
     results: (mpsc::Sender<Vec<Completion>>, mpsc::Receiver<Vec<Completion>>),
 }
 
-fn copy(file: &View, request: &FlashOp) -> io::Result<Bytes> {
+fn copy(file: &MemoryFile, request: &FlashOp) -> io::Result<Bytes> {
     if let &FlashOp::Read { offset, len } = request {
         let mut buffer = Buffer::new(len as usize, 1);
         return file.read(offset, len as usize, &mut buffer).map(|()| buffer.into_bytes());
@@ -44,8 +43,8 @@ fn copy(file: &View, request: &FlashOp) -> io::Result<Bytes> {
 
 impl Inline {
     pub fn new(file: MemoryFile, hand_out: HandOut) -> Self {
-        let (view, results, (bulk, finished)) = (file.view(), mpsc::channel(), Default::default());
-        Self { file, view, hand_out, bulk, finished, jobs: 0, results }
+        let (results, (bulk, finished)) = (mpsc::channel(), Default::default());
+        Self { file, hand_out, bulk, finished, jobs: 0, results }
     }
 }
 
@@ -58,7 +57,7 @@ impl Device for Inline {
         };
         match is_bulk {
             true => self.bulk.push((ticket, request)),
-            false => self.finished.push_back((ticket, copy(&self.view, &request))),
+            false => self.finished.push_back((ticket, copy(&self.file, &request))),
         }
     }
 
@@ -68,9 +67,8 @@ impl Device for Inline {
             let (file, results) = (self.file.clone(), self.results.0.clone());
             self.jobs += 1;
             (self.hand_out)(Box::new(move || {
-                let view = file.view();
                 let done =
-                    bulk.into_iter().map(|(ticket, request)| (ticket, copy(&view, &request)));
+                    bulk.into_iter().map(|(ticket, request)| (ticket, copy(&file, &request)));
                 // The shard may have ended.
                 results.send(done.collect()).unwrap_or_default();
             }));

@@ -11,7 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use rustix::mm::{Advice, madvise};
-use tandem_mapping::{Fuse, Mapping, SharedMapping};
+use tandem_mapping::{Fuse, Mapping};
 use tandem_protocol::SMALL_REQUEST_BYTES;
 
 use super::buffer::Buffer;
@@ -23,12 +23,6 @@ const POPULATE_STEP_BYTES: usize = 2 << 20;
 #[derive(Clone)]
 pub struct MemoryFile {
     file: Arc<File>,
-    mapping: SharedMapping,
-}
-
-/// One thread's access to a [`MemoryFile`].
-pub struct View {
-    file: Arc<File>,
     mapping: Mapping,
 }
 
@@ -36,7 +30,7 @@ impl MemoryFile {
     /// Maps the first `len` bytes. A thread fills in the page tables, so that operations take no
     /// page faults and a restart does not wait for that.
     pub fn new(file: File, len: u64) -> io::Result<Self> {
-        let mapping = SharedMapping::new(file.try_clone()?, 0, len, &Fuse::default())?;
+        let mapping = Mapping::new(file.try_clone()?, 0, len, &Fuse::default())?;
         let region = Arc::downgrade(mapping.region());
         let populate = move |offset: usize| {
             let region = region.upgrade()?;
@@ -52,12 +46,6 @@ impl MemoryFile {
         Ok(Self { file: Arc::new(file), mapping })
     }
 
-    pub fn view(&self) -> View {
-        View { file: self.file.clone(), mapping: self.mapping.guard() }
-    }
-}
-
-impl View {
     pub fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         // SAFETY: `at` has room for `data`, which is not in the mapping. No reference into the
         // mapping exists.

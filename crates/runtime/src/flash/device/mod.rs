@@ -172,7 +172,7 @@ impl Drive {
         let mut buffer = Buffer::new(len as usize, DIRECT_ALIGN);
         match self {
             Self::Missing => Err(io::Error::other("this run has no flash")),
-            Self::Memory(file) => file.view().read(offset, len as usize, &mut buffer),
+            Self::Memory(file) => file.read(offset, len as usize, &mut buffer),
             Self::File { file, .. } | Self::StandIn { file, .. } => {
                 buffer.read(file, offset, len as usize)
             }
