@@ -34,11 +34,18 @@ fn version(word: u64) -> Version {
 /// Where `block`, or else the next one after it, is in the words of `chunk`.
 fn position(words: &[u64], chunk: u64, block: u64) -> usize {
     let slot = block.saturating_sub(chunk * CHUNK_BLOCKS).min(CHUNK_BLOCKS);
-    // Only absent blocks move a word from its own slot. Each probe of a cold chunk is a cache miss,
-    // and a chunk that is nearly full needs few.
-    let absent = CHUNK_BLOCKS as usize - words.len();
-    let (low, high) = ((slot as usize).saturating_sub(absent), words.len().min(slot as usize));
-    low + words[low..high].partition_point(|word| word >> Version::BITS < slot)
+    let is_before = |word: &u64| word >> Version::BITS < slot;
+    // Each probe of a cold chunk is a cache miss. So this starts where the word would be if the blocks
+    // were spread evenly, which is usually within a line or two, and doubles its steps from there.
+    let guess = words.len() * slot as usize / CHUNK_BLOCKS as usize;
+    let (mut low, mut high, mut step) = (guess, guess, 8);
+    while low > 0 && !is_before(&words[low - 1]) {
+        (low, high, step) = (low.saturating_sub(step), low - 1, step * 2);
+    }
+    while high < words.len() && is_before(&words[high]) {
+        (low, high, step) = (high + 1, words.len().min(high + step), step * 2);
+    }
+    low + words[low..high].partition_point(is_before)
 }
 
 fn chunks_of(blocks: &Range<u64>) -> Range<u64> {
