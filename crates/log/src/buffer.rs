@@ -9,6 +9,8 @@
 //! A buffer is handed out empty, so safe code cannot read what its last user left in it. Whoever
 //! calls `set_len` must have written every byte, padding included.
 
+#![allow(clippy::disallowed_macros, reason = "the pool keeps only buffers, which are `Send`")]
+
 use std::cell::RefCell;
 use std::collections::VecDeque;
 

@@ -23,7 +23,7 @@ use tandem_protocol::{Event, Lane, Message, Time};
 use crate::doorbell::Doorbell;
 use crate::event_loop::FIRST_PEER;
 use crate::handle::{ControlMessage, Handle};
-use crate::pacing::Poller;
+use crate::pacing::{Linger, Poller};
 use crate::peers::{PeerEvent, Peers};
 use crate::{Polling, clock};
 
@@ -31,7 +31,10 @@ use crate::{Polling, clock};
 /// wait, so it should not do so for a single large write.
 const HELP_AFTER: Duration = Duration::from_micros(100);
 /// The shard that has handed work out is the busy one, so it also leaves that to the other shards.
+/// While the host's guests make small writes, every shard waits this long.
 const SELF_HELP_AFTER: Duration = Duration::from_millis(1);
+/// After a small write, more are expected for between half of this and all of it.
+const SMALL_WRITES_LAST: Duration = Duration::from_millis(2);
 const NOTHING_WAITS: u64 = u64::MAX;
 
 /// Work that any thread can do.
@@ -64,6 +67,7 @@ pub struct BulkQueue {
     /// When the oldest was queued, and by which shard. Polling threads look here, and so stay off
     /// the lock.
     oldest: (AtomicU64, AtomicUsize),
+    small_writes_until: AtomicU64,
     bulk_thread: Option<Arc<Doorbell>>,
     shards: Vec<Arc<Doorbell>>,
 }
@@ -71,7 +75,20 @@ pub struct BulkQueue {
 impl BulkQueue {
     pub fn new(bulk_thread: Option<Arc<Doorbell>>, shards: Vec<Arc<Doorbell>>) -> Self {
         let oldest = (NOTHING_WAITS.into(), 0.into());
-        Self { waiting: Mutex::default(), oldest, bulk_thread, shards }
+        Self {
+            waiting: Mutex::default(),
+            oldest,
+            small_writes_until: 0.into(),
+            bulk_thread,
+            shards,
+        }
+    }
+
+    /// A guest has made a small write. Most calls only read, so threads do not fight over the line.
+    pub fn note_small_write(&self, now: Time) {
+        if self.small_writes_until.load(Relaxed) < (now + SMALL_WRITES_LAST / 2).0 {
+            self.small_writes_until.store((now + SMALL_WRITES_LAST).0, Relaxed);
+        }
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut VecDeque<Waiting>) -> T) -> T {
@@ -109,9 +126,10 @@ impl BulkQueue {
     pub fn help_due(&self, shard: usize) -> Option<Time> {
         let since = Some(self.oldest.0.load(Relaxed)).filter(|since| *since != NOTHING_WAITS)?;
         let is_own = self.oldest.1.load(Relaxed) == shard && self.shards.len() > 1;
+        let has_small_writes = since < self.small_writes_until.load(Relaxed);
         let patience = match self.bulk_thread {
             None => Duration::ZERO,
-            Some(_) if is_own => SELF_HELP_AFTER,
+            Some(_) if is_own || has_small_writes => SELF_HELP_AFTER,
             Some(_) => HELP_AFTER,
         };
         Some(Time(since) + patience)
@@ -169,7 +187,10 @@ pub struct BulkThread {
 impl BulkThread {
     /// Runs until told to stop.
     pub fn run(mut self, polling: Polling) -> io::Result<()> {
-        let (mut poller, mut events) = (Poller::new(polling), Events::with_capacity(64));
+        let (mut poller, mut events) = (
+            Poller::new(polling, Linger(Duration::from_micros(crate::knob!("BULK", 50)))),
+            Events::with_capacity(64),
+        );
         loop {
             for message in self.inbox.try_iter() {
                 match message {
@@ -239,6 +260,19 @@ mod tests {
         queue.push(nothing(), 0, Time(6));
         let due = [HELP_AFTER, SELF_HELP_AFTER].map(|patience| Some(Time(5) + patience));
         assert_eq!([0, 1].map(|shard| queue.help_due(shard)), due);
+    }
+
+    #[test]
+    fn shards_are_slow_to_help_only_while_guests_make_small_writes() {
+        let queue = queue(true, 2);
+        queue.note_small_write(Time(0));
+        for (at, patience) in
+            [(Time(5), SELF_HELP_AFTER), (Time(0) + SMALL_WRITES_LAST, HELP_AFTER)]
+        {
+            queue.push(nothing(), 1, at);
+            assert_eq!(queue.help_due(0), Some(at + patience));
+            assert!(queue.take_step(|_, _| {}));
+        }
     }
 
     #[test]

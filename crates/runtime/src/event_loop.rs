@@ -1,26 +1,26 @@
-//! One shard's thread. A small request goes from the guest's ring to the socket and the flash, and
-//! back, without leaving it, unless the shard is behind: see [`crate::relief`].
+//! One shard: its host, and all that the host is connected to. A small request goes from the guest's
+//! ring to the socket and the flash, and back, without leaving it, unless the shard is behind: see
+//! [`crate::relief`].
 //!
-//! Each turn serves all small requests that are ready. If there were none, it gives large requests a
-//! slice, and then perhaps background work. A slice takes some microseconds, which is all that a
-//! small request ever waits for. In a lasting overload, every turn does all three.
+//! Nothing here waits. [`crate::data_thread`] decides which step comes next, and on which thread.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use mio::{Events, Poll, Token};
-use tandem_protocol::{Action, Event, Host, Lane, Message, Time, Urgency};
+use tandem_protocol::{
+    Action, Event, GuestOp, GuestRequest, Host, Lane, Message, SMALL_REQUEST_BYTES, Time, Urgency,
+};
 
-use crate::Polling;
 use crate::bulk::{BulkQueue, Job};
 use crate::clock::{self, Alarm};
 use crate::control_channel::{ControlChannel, DeferredCall};
+use crate::data_thread::ShardSet;
 use crate::doorbell::Doorbell;
 use crate::flash::Flash;
 use crate::guests::Guests;
 use crate::handle::{ControlMessage, RegistryCall};
-use crate::pacing::{BackgroundShare, Poller, Precedence};
 use crate::peers::{PeerEvent, Peers};
 use crate::relief::Relief;
 use crate::trace::Work;
@@ -74,12 +74,12 @@ impl Outlets {
     const NONE: Self = Self { peers: false, guests: false, flash: false };
 }
 
-/// What a turn found of small requests.
-struct Served {
-    /// It did something for one.
-    any: bool,
+/// What a step found of its kind of work.
+pub struct Served {
+    /// It did some.
+    pub any: bool,
     /// More may be ready.
-    has_more: bool,
+    pub has_more: bool,
 }
 
 /// All that the shard is connected to.
@@ -107,19 +107,16 @@ pub struct EventLoop {
     relief: Relief,
     guests: Guests,
     control: ControlChannel,
-    poller: Poller,
-    precedence: Precedence,
-    background: BackgroundShare,
+    /// Some guest, here or on another host, has done I/O since the thread last asked.
+    guest_is_active: bool,
     /// The host has had an event since it last worked, or said then that it had more to do.
     work_left: bool,
-    /// The last turn looked for background work, and found none.
-    rested: bool,
     next_background: usize,
     next_large: usize,
 }
 
 impl EventLoop {
-    pub fn new(host: Host, wiring: Wiring, polling: Polling) -> Self {
+    pub fn new(host: Host, wiring: Wiring) -> Self {
         let Wiring { poll, alarm, bell, flash, peers, bulk, relief, guests, control } = wiring;
         Self {
             host,
@@ -133,57 +130,46 @@ impl EventLoop {
             relief,
             guests,
             control,
-            poller: Poller::new(polling),
-            precedence: Precedence::default(),
-            background: BackgroundShare::default(),
+            guest_is_active: false,
             work_left: true,
-            rested: false,
             next_background: 0,
             next_large: 0,
         }
     }
 
-    /// Runs until told to stop.
-    pub fn run(mut self) -> io::Result<()> {
-        let mut busy = true;
-        while !self.control.is_stopped() {
-            self.wait(busy)?;
-            let Served { any, has_more } = self.serve_small_requests();
-            busy = has_more | self.clear_the_way();
-            let now = clock::now();
-            // Timers do not wait for a turn: one of them sends a late record to a standby.
-            if self.host.deadline().is_some_and(|deadline| deadline <= now) {
-                self.work();
-                self.guests.tracer.did(Work::Background);
-            }
-            if self.precedence.ends_turn(now, any) {
-                self.background.pass(now);
-                busy = true;
-                continue;
-            }
-            busy |= self.serve_large_requests(now);
-            busy |= self.do_background_work();
-            busy |= !self.peers.is_idle();
-        }
-        Ok(())
+    /// A data thread is about to take a step here. It has spent the time since the last on `meanwhile`.
+    pub fn resume(&mut self, thread: usize, meanwhile: Work) {
+        self.guests.tracer.resume(thread, meanwhile);
     }
 
-    /// Collects what is ready, sleeping first if that is best.
-    fn wait(&mut self, busy: bool) -> io::Result<()> {
-        let now = clock::now();
-        let mut timeout = Some(Duration::ZERO);
-        if !busy && self.poller.should_poll(now) {
-            self.poller.offer_core(now);
-        } else if !busy && self.rested && self.prepare_to_sleep(now)? {
-            timeout = None;
+    pub fn take_guest_activity(&mut self) -> bool {
+        std::mem::take(&mut self.guest_is_active)
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.control.is_stopped()
+    }
+
+    /// Serves small requests, and whatever else cannot wait. Other threads have the shards `elsewhere`.
+    pub fn serve_urgent(&mut self, elsewhere: ShardSet) -> io::Result<Served> {
+        self.collect_events()?;
+        if crate::knob!("LINKS", 0) == 1 {
+            self.relief.share_links(elsewhere);
         }
-        match self.poll.poll(&mut self.events, timeout) {
+        let mut served = self.serve_small_requests(elsewhere);
+        served.has_more |= self.clear_the_way();
+        // Timers do not wait for a turn: one of them sends a late record to a standby.
+        if self.host.deadline().is_some_and(|deadline| deadline <= clock::now()) {
+            self.work();
+            self.guests.tracer.did(Work::Background);
+        }
+        Ok(served)
+    }
+
+    fn collect_events(&mut self) -> io::Result<()> {
+        match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.bell.reset(),
-        }
-        if timeout.is_none() {
-            self.precedence.rested(clock::now());
-            self.guests.tracer.did(Work::Asleep);
         }
         for event in &self.events {
             match event.token() {
@@ -196,7 +182,7 @@ impl EventLoop {
     }
 
     /// Arranges to be woken by anything that matters. Returns false if something already does.
-    fn prepare_to_sleep(&mut self, now: Time) -> io::Result<bool> {
+    pub fn prepare_to_sleep(&mut self, now: Time) -> io::Result<bool> {
         let deadlines = [self.host.deadline(), self.flash.deadline(), self.guests.deadline()];
         match deadlines.into_iter().flatten().chain(self.bulk.help_due(self.control.shard())).min()
         {
@@ -208,7 +194,7 @@ impl EventLoop {
     }
 
     /// Does all that small requests may be waiting for.
-    fn serve_small_requests(&mut self) -> Served {
+    fn serve_small_requests(&mut self, elsewhere: ShardSet) -> Served {
         self.peers.take_reports();
         self.peers.receive_fast();
         let any = self.take_completions();
@@ -219,13 +205,18 @@ impl EventLoop {
         self.guests.tracer.tried(Work::SmallRequests, any);
         let mut arrived = None;
         let busy = self.guests.poll(|now, event| {
-            self.poller.guest_is_active(now);
+            self.guest_is_active = true;
+            if let Event::Guest(GuestRequest { op: GuestOp::Write { data, .. }, .. }) = &event
+                && data.len() as u64 <= SMALL_REQUEST_BYTES
+            {
+                self.bulk.note_small_write(now);
+            }
             self.host.handle(now, event);
             self.work_left = true;
             arrived.get_or_insert((0, now)).0 += 1;
         });
         if let Some((requests, now)) = arrived {
-            self.relief.found(requests, now);
+            self.relief.found(requests, elsewhere, now);
         }
         self.serve_reads();
         self.send_output(Outlets::ALL);
@@ -255,11 +246,11 @@ impl EventLoop {
         stepped
     }
 
-    /// Gives large requests a slice that began at `began`. Returns whether they had any work.
-    fn serve_large_requests(&mut self, began: Time) -> bool {
+    /// Gives large requests a slice that began at `began`.
+    pub fn serve_large(&mut self, began: Time) -> Served {
         let any = self.step_large_request();
         while any && clock::now() < began + LARGE_SLICE && self.step_large_request() {}
-        any
+        Served { any, has_more: any || !self.peers.is_idle() }
     }
 
     fn step_large_request(&mut self) -> bool {
@@ -278,7 +269,7 @@ impl EventLoop {
         let helped = self.bulk.step(&mut self.peers, is_due);
         self.guests.tracer.tried(Work::PeersBulk, helped);
         if helped {
-            self.poller.guest_is_active(clock::now());
+            self.guest_is_active = true;
         }
         helped
     }
@@ -298,7 +289,7 @@ impl EventLoop {
                     self.guests.tracer.received(&message);
                     message.precompute();
                     if message.is_for_a_guest(lane) {
-                        self.poller.guest_is_active(now);
+                        self.guest_is_active = true;
                     }
                     // A peer with another number of shards cannot know which of ours has a disk.
                     let is_ours = self.control.is_for_this_shard(&message);
@@ -359,7 +350,7 @@ impl EventLoop {
             Action::Send { to, lane, message } => self.peers.enqueue(to, lane, message),
             Action::Flash { op, urgency, request } => {
                 if urgency != Urgency::Background {
-                    self.poller.guest_is_active(now);
+                    self.guest_is_active = true;
                 }
                 self.flash.enqueue(op, urgency, request);
             }
@@ -400,11 +391,8 @@ impl EventLoop {
         }
     }
 
-    /// Does background work if it is its turn. Returns whether there may be more.
-    fn do_background_work(&mut self) -> bool {
-        let now = clock::now();
-        self.rested = false;
-        let Some(slice) = self.background.slice(now, self.poller.quiet(now)) else { return false };
+    /// Does background work, if there is any: one step, and more until `end`.
+    pub fn work_until(&mut self, end: Time) -> Served {
         let mut idle_kinds = 0;
         let mut any = false;
         while idle_kinds < BACKGROUND.len() {
@@ -419,13 +407,11 @@ impl EventLoop {
                 self.send_output(Outlets::NONE);
                 self.guests.tracer.did(Work::SmallRequests);
             }
-            if clock::now() >= now + slice {
+            if clock::now() >= end {
                 break;
             }
         }
-        self.background.end_slice(clock::now(), idle_kinds < BACKGROUND.len());
-        self.rested = !any && !self.work_left;
-        any
+        Served { any, has_more: idle_kinds < BACKGROUND.len() }
     }
 
     fn work(&mut self) -> bool {
@@ -437,12 +423,12 @@ impl EventLoop {
     fn take_control_message(&mut self) -> bool {
         let Some(message) = self.control.next_message() else { return false };
         if let ControlMessage::Send(records) = message {
-            self.poller.guest_is_active(clock::now());
+            self.guest_is_active = true;
             records.into_iter().for_each(|(to, record)| self.peers.enqueue(to, Lane::Fast, record));
         } else if let Some(event) = self.control.open(message, &mut self.guests) {
             if matches!(&event, Event::Message { message, .. } if message.is_for_a_guest(Lane::Bulk))
             {
-                self.poller.guest_is_active(clock::now());
+                self.guest_is_active = true;
             }
             self.tell(clock::now(), event);
         }

@@ -1,15 +1,17 @@
 //! The daemon's driver for [`tandem_protocol::Host`].
 //!
-//! The data path is one or more *shards*, each a thread with its own disks, peer links and queue at
+//! The data path is one or more *shards*, each with its own disks, peer links and queue at
 //! the flash. A shard takes a guest's write, sends it to the mirror, writes it to flash and answers.
 //! Whatever is slow and not urgent (TLS handshakes, the array, the registry, operators) runs on
 //! other threads, and reaches a shard through a channel.
 //!
-//! Start with `event_loop.rs`. [`Runtime`] sets it up, and a [`Handle`] talks to it.
+//! Start with `event_loop.rs`, which is one shard, and `data_thread/`, which runs the shards.
+//! [`Runtime`] sets them up, and a [`Handle`] talks to them.
 
 mod bulk;
 mod clock;
 mod control_channel;
+mod data_thread;
 mod doorbell;
 mod event_loop;
 mod flash;
@@ -37,3 +39,12 @@ pub use tandem_tls::Credentials;
 fn random() -> std::io::Result<u64> {
     getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))
 }
+
+macro_rules! knob {
+    ($n:literal, $d:expr) => {{
+        static V: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap()));
+        *V
+    }};
+}
+pub(crate) use knob;

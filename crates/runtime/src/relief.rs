@@ -15,6 +15,8 @@ use std::time::Duration;
 use tandem_log::HostId;
 use tandem_protocol::{Message, Time};
 
+use crate::data_thread::ShardSet;
+
 /// A shard is behind if one look at its guests finds this many new requests.
 const BACKLOG_REQUESTS: usize = 4;
 /// It counts as behind for this long afterwards.
@@ -51,9 +53,10 @@ pub struct Relief {
 }
 
 impl Relief {
-    /// Takes note of a look at the guests. Call it only while no record is held.
-    pub fn found(&mut self, requests: usize, now: Time) {
-        if requests < BACKLOG_REQUESTS {
+    /// Takes note of a look at the guests. Call it only while no record is held. Only a sibling that
+    /// is `elsewhere`, on another thread, is any relief.
+    pub fn found(&mut self, requests: usize, elsewhere: ShardSet, now: Time) {
+        if requests < crate::knob!("BACKLOG", 4) as usize {
             return;
         }
         let (count, until) = (self.shards.len(), now + LASTS);
@@ -61,13 +64,28 @@ impl Relief {
         let present = self.sibling.map(|(sibling, _)| sibling);
         let mut siblings =
             present.into_iter().chain((1..count).map(|it| (self.shard + it) % count));
-        let has_time = |sibling: &usize| self.shards[*sibling].0.load(Relaxed) <= now.0;
+        let has_time = |sibling: &usize| {
+            elsewhere.has(*sibling) && self.shards[*sibling].0.load(Relaxed) <= now.0
+        };
         self.sibling = siblings.find(has_time).map(|sibling| (sibling, until));
+    }
+
+    /// While one thread has every shard, the last of them sends for all.
+    pub fn share_links(&mut self, elsewhere: ShardSet) {
+        let shared = (self.shards.len() - 1, Time(u64::MAX));
+        if elsewhere == ShardSet::default() && self.shard != shared.0 {
+            self.sibling = Some(shared);
+        } else {
+            self.sibling.take_if(|it| *it == shared);
+        }
     }
 
     /// Whether a sibling should send this message.
     pub fn is_for_sibling(&self, message: &Message, now: Time) -> bool {
-        self.sibling.is_some_and(|(_, until)| now < until) && message.appends_to().is_some()
+        self.sibling.is_some_and(|(_, until)| now < until)
+            && (message.appends_to().is_some()
+                || (self.sibling.is_some_and(|it| it.1.0 == u64::MAX)
+                    && message.is_for_a_guest(tandem_protocol::Lane::Bulk)))
     }
 
     /// Keeps a message that is for the sibling, until [`Self::take`].
@@ -94,16 +112,25 @@ mod tests {
     }
 
     fn sibling_after_a_backlog(relief: &mut Relief, now: Time) -> Option<usize> {
-        relief.found(BACKLOG_REQUESTS, now);
+        relief.found(BACKLOG_REQUESTS, ShardSet::first(3), now);
         relief.sibling.map(|(sibling, _)| sibling)
     }
 
     #[test]
     fn a_shard_that_keeps_up_or_is_alone_sends_its_own_records() {
         let mut first = Backlogs::new(3).relief_for(0);
-        first.found(BACKLOG_REQUESTS - 1, NOW);
+        first.found(BACKLOG_REQUESTS - 1, ShardSet::first(3), NOW);
         assert_eq!(first.sibling, None);
         assert_eq!(sibling_after_a_backlog(&mut Backlogs::new(1).relief_for(0), NOW), None);
+    }
+
+    #[test]
+    fn a_sibling_on_the_same_thread_is_not_asked() {
+        let [mut first, ..] = three_shards();
+        first.found(BACKLOG_REQUESTS, ShardSet::default(), NOW);
+        assert_eq!(first.sibling, None);
+        first.found(BACKLOG_REQUESTS, ShardSet::of(2), NOW);
+        assert_eq!(first.sibling, Some((2, NOW + LASTS)));
     }
 
     #[test]
@@ -117,7 +144,7 @@ mod tests {
     #[test]
     fn a_shard_stays_with_its_sibling_when_a_nearer_one_has_caught_up() {
         let mut shards = three_shards();
-        shards[1].found(BACKLOG_REQUESTS, NOW);
+        shards[1].found(BACKLOG_REQUESTS, ShardSet::first(3), NOW);
         assert_eq!(sibling_after_a_backlog(&mut shards[0], NOW), Some(2));
         assert_eq!(sibling_after_a_backlog(&mut shards[0], NOW + LASTS), Some(2));
     }

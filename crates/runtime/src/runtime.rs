@@ -21,6 +21,7 @@ use crate::Settings;
 use crate::bulk::{BulkQueue, BulkThread, Job};
 use crate::clock::{self, Alarm};
 use crate::control_channel::{ControlChannel, Services};
+use crate::data_thread::{DataThread, Role, Roster};
 use crate::doorbell::{self, Doorbell};
 use crate::event_loop::{EventLoop, FIRST_GUEST, FIRST_PEER, WAKE, Wiring};
 use crate::flash::device::Drive;
@@ -30,7 +31,7 @@ use crate::flash::{
 };
 use crate::guests::Guests;
 use crate::handle::{ControlMessage, Handle, RegistryCall};
-use crate::pacing::scheduler;
+use crate::pacing::{Linger, Poller, scheduler};
 use crate::peers::{self, Addresses, Endpoint, Local, Peers};
 use crate::relief::Backlogs;
 
@@ -200,7 +201,7 @@ impl Runtime {
         self.handle.clone()
     }
 
-    /// Runs the first shard on this thread and the others on their own, until [`Handle::stop`].
+    /// Makes this the first data thread and starts the others, until [`Handle::stop`].
     /// `registry` must not block.
     pub fn run(
         mut self,
@@ -249,7 +250,10 @@ impl Runtime {
 
         let (bulk, backlogs) = (bulk.into(), Backlogs::new(count));
         let bad_ledger_sectors = self.bad_ledger_sectors;
+        let seat = |inbox: &Inbox| Ok((inbox.poll.registry().try_clone()?, bell(inbox)));
+        let roster = Roster::new(inboxes.iter().map(seat).collect::<io::Result<_>>()?);
         let common = &Common {
+            roster,
             settings,
             config,
             drive,
@@ -259,12 +263,15 @@ impl Runtime {
             bulk,
             backlogs,
         };
-        let mut shards = Shard::split(count).into_iter().zip(inboxes).zip(endpoints);
-        let ((first, inbox), endpoint) = shards.next().expect("there is a shard");
+        let mut shards =
+            Shard::split(count).into_iter().zip(inboxes).zip(endpoints).zip(Role::all(count));
+        let (((first, inbox), endpoint), role) = shards.next().expect("there is a shard");
         std::thread::scope(|scope| {
-            let spawn = |((shard, inbox), endpoint): ((Shard, _), _)| {
-                let thread = std::thread::Builder::new().name(format!("shard-{}", shard.index()));
-                thread.spawn_scoped(scope, move || common.run_shard(shard, inbox, endpoint))
+            let spawn = |(((shard, inbox), endpoint), role): (((Shard, _), _), _)| {
+                let thread = std::thread::Builder::new().name(format!("data-{}", shard.index()));
+                thread.spawn_scoped(scope, move || {
+                    common.run_data_thread(shard, inbox, endpoint, role)
+                })
             };
             let spawn_bulk = |(inbox, endpoint)| {
                 let thread = std::thread::Builder::new().name("bulk".into());
@@ -273,7 +280,7 @@ impl Runtime {
             let others = shards.map(spawn).chain(bulk_thread.map(spawn_bulk));
             let others = others.collect::<io::Result<Vec<_>>>();
             let others = others.inspect_err(|_| common.services.shards.stop())?;
-            let result = common.run_shard(first, inbox, endpoint);
+            let result = common.run_data_thread(first, inbox, endpoint, role);
             let joined =
                 others.into_iter().map(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)));
             Ok(joined.fold(result, Result::and)?)
@@ -299,6 +306,7 @@ impl Inbox {
 
 /// What every shard starts from.
 struct Common {
+    roster: Roster,
     settings: Settings,
     config: HostConfig,
     drive: Drive,
@@ -312,9 +320,22 @@ struct Common {
 
 impl Common {
     /// A host with one shard missing would look alive and serve only some disks, so all end together.
-    fn run_shard(&self, shard: Shard, inbox: Inbox, endpoint: Endpoint) -> io::Result<()> {
-        let result = self.start_shard(shard, inbox, endpoint).and_then(EventLoop::run);
+    fn run_data_thread(
+        &self,
+        shard: Shard,
+        inbox: Inbox,
+        endpoint: Endpoint,
+        role: Role,
+    ) -> io::Result<()> {
+        let (index, seat) = (shard.index(), self.roster.shard(shard.index()));
+        let linger =
+            self.settings.shard_cores[index].map_or(Linger::ON_ANY_CORE, |_| Linger::ON_OWN_CORE);
+        let poller = Poller::new(self.settings.polling, linger);
+        let started = seat.fill(|| self.start_shard(shard, inbox, endpoint));
+        let result = started.and_then(|()| DataThread::new(&self.roster, index, poller).run(role));
         self.services.shards.stop();
+        self.roster.stop();
+        seat.clear();
         result
     }
 
@@ -359,7 +380,7 @@ impl Common {
             poll,
             bell,
         };
-        Ok(EventLoop::new(host, wiring, self.settings.polling))
+        Ok(EventLoop::new(host, wiring))
     }
 }
 

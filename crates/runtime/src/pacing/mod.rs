@@ -1,10 +1,13 @@
-//! How a shard's thread spends its time: whether it polls or sleeps, and when it does background work.
+//! How a data thread spends its time: whether it polls or sleeps, when it does background work, and
+//! when it needs another thread.
 
 mod background;
+mod load;
 mod polling;
 mod precedence;
 pub mod scheduler;
 
 pub use self::background::BackgroundShare;
-pub use self::polling::Poller;
+pub use self::load::Load;
+pub use self::polling::{Linger, Poller};
 pub use self::precedence::Precedence;

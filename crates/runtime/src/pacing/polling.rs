@@ -12,8 +12,6 @@ use tandem_protocol::Time;
 use super::scheduler;
 use crate::{Polling, clock};
 
-/// How long polling goes on after a guest's last sign of life.
-const LINGER: Duration = Duration::from_millis(5);
 /// Offering the core takes longer than the rest of an empty turn, so it is done only this often.
 const OFFER_EVERY: Duration = Duration::from_micros(20);
 /// An empty turn is over sooner than this, unless something else has had the core.
@@ -26,8 +24,20 @@ const TOLERATED_LOSS: Duration = Duration::from_millis(20);
 const FIRST_RETREAT: Duration = Duration::from_millis(50);
 const LONGEST_RETREAT: Duration = Duration::from_secs(6);
 
+/// How long polling goes on after a guest's last sign of life.
+#[derive(Clone, Copy)]
+pub struct Linger(pub Duration);
+
+impl Linger {
+    /// The operator has set the core aside, so a guest that writes once a second never waits for it to wake.
+    pub const ON_OWN_CORE: Self = Self(Duration::from_secs(2));
+    /// The core may be a guest's, so only a steady load is worth it.
+    pub const ON_ANY_CORE: Self = Self(Duration::from_millis(5));
+}
+
 pub struct Poller {
     mode: Polling,
+    linger: Duration,
     guest_seen: Option<Time>,
     retreat_until: Time,
     next_retreat: Duration,
@@ -39,9 +49,10 @@ pub struct Poller {
 }
 
 impl Poller {
-    pub fn new(mode: Polling) -> Self {
+    pub fn new(mode: Polling, Linger(linger): Linger) -> Self {
         Self {
             mode,
+            linger,
             guest_seen: None,
             retreat_until: Time(0),
             next_retreat: FIRST_RETREAT,
@@ -64,7 +75,7 @@ impl Poller {
         let polls = match self.mode {
             Polling::Always => true,
             Polling::Never => false,
-            Polling::Adaptive => now >= self.retreat_until && quiet < LINGER,
+            Polling::Adaptive => now >= self.retreat_until && quiet < self.linger,
         };
         polls.then_some(quiet)
     }
@@ -74,7 +85,8 @@ impl Poller {
     }
 
     /// Ends an empty turn. Now and then that lets anything else that wants this core have it.
-    pub fn offer_core(&mut self, mut now: Time) {
+    /// Returns the time afterwards.
+    pub fn offer_core(&mut self, mut now: Time) -> Time {
         if now >= self.offered + OFFER_EVERY {
             std::thread::yield_now();
             now = clock::now();
@@ -88,6 +100,7 @@ impl Poller {
             self.preemptions != before
         };
         self.account(now, took, if taken { took } else { Duration::ZERO });
+        now
     }
 
     /// Takes note of a stretch of polling, of which some was `lost` to other threads.
@@ -131,16 +144,16 @@ mod tests {
 
     #[test]
     fn polling_starts_with_a_guest_and_ends_soon_after_it() {
-        let (mut poller, now) = (Poller::new(Polling::Adaptive), Time(1000));
+        let (mut poller, now) = (Poller::new(Polling::Adaptive, Linger::ON_ANY_CORE), Time(1000));
         assert!(!poller.should_poll(now));
         poller.guest_is_active(now);
-        assert!(poller.should_poll(now + LINGER / 2));
-        assert!(!poller.should_poll(now + LINGER));
+        assert!(poller.should_poll(now + Linger::ON_ANY_CORE.0 / 2));
+        assert!(!poller.should_poll(now + Linger::ON_ANY_CORE.0));
     }
 
     #[test]
     fn polling_gives_way_on_a_shared_core_and_returns_when_it_is_free() {
-        let (mut poller, mut now) = (Poller::new(Polling::Adaptive), Time(0));
+        let (mut poller, mut now) = (Poller::new(Polling::Adaptive, Linger::ON_ANY_CORE), Time(0));
         assert_eq!(run(&mut poller, &mut now, SECOND, NOTHING), 1.0);
         assert!(run(&mut poller, &mut now, 60 * SECOND, Duration::from_micros(100)) < 0.01);
         run(&mut poller, &mut now, LONGEST_RETREAT, NOTHING);
@@ -149,7 +162,7 @@ mod tests {
 
     #[test]
     fn a_brief_interruption_does_not_end_polling() {
-        let (mut poller, mut now) = (Poller::new(Polling::Adaptive), Time(0));
+        let (mut poller, mut now) = (Poller::new(Polling::Adaptive, Linger::ON_ANY_CORE), Time(0));
         for _ in 0..10 {
             assert_eq!(run(&mut poller, &mut now, TOLERATED_LOSS / 2, TOLERATED_LOSS / 2), 1.0);
             assert_eq!(run(&mut poller, &mut now, WINDOW, NOTHING), 1.0);
