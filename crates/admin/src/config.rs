@@ -138,8 +138,8 @@ pub struct HostSection {
     // journal/bugs/file-backed-guest-arrives-without-disk.md.
     #[serde(default)]
     pub guest_memory_in_files: bool,
-    /// How its data path waits for work: `"always"` spins on a whole core, `"never"` sleeps, and
-    /// `"adaptive"` spins while guests are active and nothing else wants the core.
+    /// How its data path waits for work: `"always"` spins on a core for each thread, `"never"` sleeps, and
+    /// `"adaptive"` spins on as few cores as the load needs, while nothing else wants them.
     #[serde(default)]
     pub polling: Polling,
     /// The cores that the daemon runs on, by the kernel's numbers. Each but the first gets a thread of

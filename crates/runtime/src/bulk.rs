@@ -187,10 +187,8 @@ pub struct BulkThread {
 impl BulkThread {
     /// Runs until told to stop.
     pub fn run(mut self, polling: Polling) -> io::Result<()> {
-        let (mut poller, mut events) = (
-            Poller::new(polling, Linger(Duration::from_micros(crate::knob!("BULK", 50)))),
-            Events::with_capacity(64),
-        );
+        let (mut poller, mut events) =
+            (Poller::new(polling, Linger::BETWEEN_JOBS), Events::with_capacity(64));
         loop {
             for message in self.inbox.try_iter() {
                 match message {

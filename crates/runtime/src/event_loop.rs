@@ -153,9 +153,6 @@ impl EventLoop {
     /// Serves small requests, and whatever else cannot wait. Other threads have the shards `elsewhere`.
     pub fn serve_urgent(&mut self, elsewhere: ShardSet) -> io::Result<Served> {
         self.collect_events()?;
-        if crate::knob!("LINKS", 0) == 1 {
-            self.relief.share_links(elsewhere);
-        }
         let mut served = self.serve_small_requests(elsewhere);
         served.has_more |= self.clear_the_way();
         // Timers do not wait for a turn: one of them sends a late record to a standby.

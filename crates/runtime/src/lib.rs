@@ -39,12 +39,3 @@ pub use tandem_tls::Credentials;
 fn random() -> std::io::Result<u64> {
     getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))
 }
-
-macro_rules! knob {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap()));
-        *V
-    }};
-}
-pub(crate) use knob;

@@ -1,4 +1,4 @@
-//! A shard that falls behind its guests has another shard send its records.
+//! A shard that falls behind its guests has a shard on another thread send its records.
 //!
 //! A disk belongs to one shard, so one disk's surge can ask more of a core than it has while the
 //! host's other cores poll. Encrypting and sending are the largest part of a small write that needs
@@ -56,7 +56,7 @@ impl Relief {
     /// Takes note of a look at the guests. Call it only while no record is held. Only a sibling that
     /// is `elsewhere`, on another thread, is any relief.
     pub fn found(&mut self, requests: usize, elsewhere: ShardSet, now: Time) {
-        if requests < crate::knob!("BACKLOG", 4) as usize {
+        if requests < BACKLOG_REQUESTS {
             return;
         }
         let (count, until) = (self.shards.len(), now + LASTS);
@@ -70,22 +70,9 @@ impl Relief {
         self.sibling = siblings.find(has_time).map(|sibling| (sibling, until));
     }
 
-    /// While one thread has every shard, the last of them sends for all.
-    pub fn share_links(&mut self, elsewhere: ShardSet) {
-        let shared = (self.shards.len() - 1, Time(u64::MAX));
-        if elsewhere == ShardSet::default() && self.shard != shared.0 {
-            self.sibling = Some(shared);
-        } else {
-            self.sibling.take_if(|it| *it == shared);
-        }
-    }
-
     /// Whether a sibling should send this message.
     pub fn is_for_sibling(&self, message: &Message, now: Time) -> bool {
-        self.sibling.is_some_and(|(_, until)| now < until)
-            && (message.appends_to().is_some()
-                || (self.sibling.is_some_and(|it| it.1.0 == u64::MAX)
-                    && message.is_for_a_guest(tandem_protocol::Lane::Bulk)))
+        self.sibling.is_some_and(|(_, until)| now < until) && message.appends_to().is_some()
     }
 
     /// Keeps a message that is for the sibling, until [`Self::take`].

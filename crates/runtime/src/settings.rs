@@ -71,13 +71,14 @@ impl StandIn {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Polling {
-    /// Never sleep, and so use a whole core.
+    /// Never sleep, and so use a whole core for each shard, and one for the bulk thread.
     // Not the default. On two shared cores at 2,000 writes a second, its p99 was 535-596 µs against
     // 869-1,904 for `Adaptive`. On free cores it gained nothing: 250 against 238 µs. It is off
     // because at 8,333 writes a second on shared cores it fell over a second behind, and it takes
     // time from other work. Choose it only for a light load on cores that nothing else needs. The
     // figures are of a stub of the protocol on a busy machine, and good only for comparison. See
-    // journal/event-loop.md.
+    // journal/event-loop.md. It also keeps each shard on a thread of its own, which shortens the tail
+    // under a moderate load, for three times the cores. See journal/polling-cores.md.
     Always,
     /// Sleep whenever there is nothing to do, unless a timer is only microseconds away.
     // Not the default. It saves processor time: 1.0 cores against 2.0 on `peak`, in an early build.

@@ -2,7 +2,8 @@
 //!
 //! There are as many data threads as shards. The first runs every shard, and the *spare* ones sleep.
 //! When the first is overloaded, it calls a spare to take its busiest shard, and goes on running that
-//! shard until the spare is awake. The spare gives it back once one thread would do again.
+//! shard until the spare is awake. The spare gives it back once one thread would do again. With
+//! [`Polling::Always`](crate::Polling::Always), each thread keeps a shard for good.
 //!
 //! Each turn serves the small requests of all the thread's shards. If there were none, it gives one
 //! shard's large requests a slice, and then perhaps background work. A slice takes some microseconds,
@@ -13,14 +14,13 @@ mod roster;
 
 use std::io;
 use std::sync::mpsc;
-use std::time::Duration;
 
 use tandem_protocol::Time;
 
 pub use self::roster::{Roster, ShardSet};
 use crate::clock;
 use crate::event_loop::{EventLoop, Served};
-use crate::pacing::{BackgroundShare, Load, Poller, Precedence};
+use crate::pacing::{BackgroundShare, Load, Poller, Precedence, SPARE_STAYS};
 use crate::trace::Work;
 
 /// Which data thread one is. A call names the shard to take.
@@ -90,7 +90,7 @@ impl<'a> DataThread<'a> {
             self.turn()?;
             let Some(period) = self.load.end_period(self.now) else { continue };
             self.roster.set_first_load(period.percent);
-            if period.is_overload
+            if period.is_overload()
                 && let Some(spare) = self.roster.reserve_spare(period.busiest)
             {
                 // It has ended only if the host is stopping.
@@ -106,7 +106,10 @@ impl<'a> DataThread<'a> {
         self.load = Load::new(self.roster.len(), self.now);
         self.precedence.rested(self.now);
         self.background.pass(self.now);
-        while !self.roster.is_stopped() && self.load.is_needed(self.now, self.roster.first_load()) {
+        while !self.roster.is_stopped()
+            && (self.poller.never_sleeps()
+                || self.load.is_needed(self.now, self.roster.first_load()))
+        {
             self.turn()?;
         }
         self.roster.give_back(shard, self.index);
@@ -226,8 +229,7 @@ impl<'a> DataThread<'a> {
         if self.borrowed.is_none() {
             self.roster.set_first_load(0);
         }
-        let limit: Option<Duration> = self.borrowed.map(|_| Load::spare_stays());
-        self.roster.sleep(shards, limit)?;
+        self.roster.sleep(shards, self.borrowed.map(|_| SPARE_STAYS))?;
         self.now = clock::now();
         self.precedence.rested(self.now);
         shards.starting_at(0).for_each(|shard| self.meanwhile[shard] = Work::Asleep);

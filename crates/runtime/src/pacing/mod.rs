@@ -8,6 +8,6 @@ mod precedence;
 pub mod scheduler;
 
 pub use self::background::BackgroundShare;
-pub use self::load::Load;
+pub use self::load::{Load, SPARE_STAYS};
 pub use self::polling::{Linger, Poller};
 pub use self::precedence::Precedence;

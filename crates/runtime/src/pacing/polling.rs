@@ -26,13 +26,15 @@ const LONGEST_RETREAT: Duration = Duration::from_secs(6);
 
 /// How long polling goes on after a guest's last sign of life.
 #[derive(Clone, Copy)]
-pub struct Linger(pub Duration);
+pub struct Linger(Duration);
 
 impl Linger {
     /// The operator has set the core aside, so a guest that writes once a second never waits for it to wake.
     pub const ON_OWN_CORE: Self = Self(Duration::from_secs(2));
     /// The core may be a guest's, so only a steady load is worth it.
     pub const ON_ANY_CORE: Self = Self(Duration::from_millis(5));
+    /// No small request waits for the bulk thread, so it polls only for about as long as waking takes.
+    pub const BETWEEN_JOBS: Self = Self(Duration::from_micros(50));
 }
 
 pub struct Poller {
@@ -78,6 +80,10 @@ impl Poller {
             Polling::Adaptive => now >= self.retreat_until && quiet < self.linger,
         };
         polls.then_some(quiet)
+    }
+
+    pub fn never_sleeps(&self) -> bool {
+        self.mode == Polling::Always
     }
 
     pub fn should_poll(&self, now: Time) -> bool {

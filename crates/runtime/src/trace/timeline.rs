@@ -3,7 +3,7 @@
 //! It keeps running totals and no history, so what the thread did during a write of any length is
 //! the difference between two copies of them.
 
-#![allow(clippy::disallowed_macros, reason = "the tests' clock is a number")]
+#![allow(clippy::disallowed_methods, reason = "the tests' clock is a number")]
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -7,7 +7,7 @@ use tandem_protocol::MAX_SHARDS;
 /// Which threads run where.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Placement {
-    /// For each shard of the data path, the core that it has to itself, if any.
+    /// There is a data thread for each shard. These are the cores that they have to themselves, if any.
     pub shards: Vec<Option<usize>>,
     /// The cores of all other threads. With none, they may use any.
     pub others: Vec<usize>,
@@ -40,10 +40,6 @@ impl Placement {
     /// The bulk thread, the array client and etcd would each hold up a shard that shared their core.
     /// So they keep one, and with too few cores nothing is pinned.
     pub fn new(cores: &[usize], wanted_shards: usize, machine: Machine) -> Self {
-        if std::env::var("ALL").is_ok() {
-            let shards = cores[1..].iter().chain(&cores[..1]).copied().map(Some).collect();
-            return Self { shards, others: cores[..1].to_vec(), has_bulk_thread: true };
-        }
         let count = match (wanted_shards, cores.len()) {
             (0, 0) => {
                 let by_flash = machine.flash_bytes.unwrap_or(u64::MAX) / FLASH_BYTES_PER_SHARD;

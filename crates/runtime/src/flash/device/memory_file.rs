@@ -92,7 +92,7 @@ impl MemoryFile {
 /// `at` must have room for `data`, and not overlap it.
 unsafe fn store(at: *mut u8, data: &[u8]) {
     #[cfg(target_arch = "x86_64")]
-    if data.len() as u64 > crate::knob!("NT", SMALL_REQUEST_BYTES)
+    if data.len() as u64 > SMALL_REQUEST_BYTES
         && (at.addr() | data.len()).is_multiple_of(32)
         && is_x86_feature_detected!("avx")
     {
