@@ -52,6 +52,20 @@ So wrong clocks cost latency at a saturated array, and the cost is bounded. Thro
 | Plus a quarter of one. | 1.5 to 1.8 times on ten seeds, but one seed used only 86% of the array. |
 | **Plus a third.** | All ten seeds meet both limits. The old window passed that test by the luck of its one seed. |
 
+## A baseline that is a little too low
+
+Run on twenty seeds, the first version kept one cold disk at 200 to 4,800 reads a second on four of them, where 7,800 is right. A small window sends one or two requests in a trial, so its baseline could stay a few percent too low for seconds.
+That alone would only slow its growth. But one slow request at the start of a trial also ended the window's quick opening for good.
+
+| try, each on top of the last | one cold disk, worst seed | a busy host's worst second | 256 reads after the array slows, worst seed |
+| --- | ---: | ---: | ---: |
+| The first baseline is a mean, and a closed window's trial counts fully. | 7,822 | 117 | 1.9 s |
+| A weaker form of that, since the model's queue grew; a great deviation counts for more. | 525 | 183 | 3.5 s |
+| One request's time is rounded up by a deviation. | 5,555 | 187 | 3.2 s |
+| **The window opens quickly whenever trials bring no relief,** in place of the flag and of the rule for closed windows. | 7,767 | 307 | 1.1 s |
+
+A neighbour's slowest of 100 misses at a saturated array takes 1.64 to 1.98 times its usual time on those seeds, against a limit of 2. That is a thin margin.
+
 ## Permits that leaked
 
 Work that was overdue gave up its permit after 50 ms, until some work had ended and shown what is usual. At an array that is seconds behind, the queue for superblocks' reads so let twenty through each second, and takeovers missed their deadlines behind them.

@@ -110,7 +110,7 @@ fn a_write_that_comes_while_its_range_is_fetched_ahead_is_not_hidden() -> Verdic
 #[test]
 fn cold_disks_use_all_of_the_array_and_a_neighbours_miss_takes_under_twice_as_long() -> Verdict {
     let mut seen = Vec::new();
-    for seed in 1..=10 {
+    for seed in 1..=20 {
         let mut world = attached_with_seed(11, 1250, seed)?;
         let alone = slowest_of_a_hundred_misses(&mut world, 0)?.min(BARE_ARRAY_P99);
         start_cold_disks(&mut world)?;
@@ -123,15 +123,26 @@ fn cold_disks_use_all_of_the_array_and_a_neighbours_miss_takes_under_twice_as_lo
 
 #[test]
 fn one_cold_disk_has_all_its_reads_at_an_array_that_has_room() -> Verdict {
-    let mut world = attached(2, 150_000)?;
-    start_cold_disks(&mut world)?;
-    assert!(array_reads_in_a_second(&mut world)? > 32 * 250 * 8 / 10);
+    let mut reads = Vec::new();
+    for seed in 1..=20 {
+        let mut world = attached_with_seed(2, 150_000, seed)?;
+        start_cold_disks(&mut world)?;
+        reads.push(array_reads_in_a_second(&mut world)?);
+    }
+    assert!(reads.iter().all(|it| *it > 32 * 250 * 8 / 10), "{reads:?}");
     Ok(())
 }
 
 #[test]
 fn a_host_whose_cores_are_busy_does_not_take_its_own_delays_for_a_queue_at_the_array() -> Verdict {
-    let (mut world, mut rng) = (attached(2, 150_000)?, Rng::with_seed(1));
+    let reads = (1..=20).map(fewest_reads_in_a_busy_second).collect::<Verdict<Vec<_>>>()?;
+    // One at a time, with rests between them, there are about a hundred.
+    assert!(reads.iter().all(|it| *it > 200), "{reads:?}");
+    Ok(())
+}
+
+fn fewest_reads_in_a_busy_second(seed: u64) -> Verdict<u64> {
+    let (mut world, mut rng) = (attached_with_seed(2, 150_000, seed)?, Rng::with_seed(seed));
     start_cold_disks(&mut world)?;
     let mut reads_in_a_busy_second = || {
         let before = world.totals().array_read_ops;
@@ -141,23 +152,24 @@ fn a_host_whose_cores_are_busy_does_not_take_its_own_delays_for_a_queue_at_the_a
         }
         Ok(world.totals().array_read_ops - before)
     };
-    let reads = (0..8).map(|_| reads_in_a_busy_second()).collect::<Verdict<Vec<_>>>()?;
-    // One at a time, with rests between them, there are about a hundred.
-    assert!(reads.iter().all(|it| *it > 200), "{reads:?}");
-    Ok(())
+    (0..8).try_fold(u64::MAX, |fewest, _| reads_in_a_busy_second().map(|it: u64| it.min(fewest)))
 }
 
 #[test]
 fn cold_reads_do_not_go_one_at_a_time_after_a_delay_that_is_no_queue_of_theirs() -> Verdict {
     const MIB: u64 = 2048;
-    let mut world = attached(1, 100_000)?;
-    world.speeds_mut().array = ms(8);
-    (0..16).try_for_each(|at| world.read(OWNER, DISK, at * MIB..(at + 1) * MIB))?;
-    world.speeds_mut().array = ms(16);
-    let began = world.now();
-    cost_of(&mut world, (32..64).map(|at| at * MIB), MIB)?;
+    let mut times = Vec::new();
+    for seed in 1..=20 {
+        let mut world = attached_with_seed(1, 100_000, seed)?;
+        world.speeds_mut().array = ms(8);
+        (0..16).try_for_each(|at| world.read(OWNER, DISK, at * MIB..(at + 1) * MIB))?;
+        world.speeds_mut().array = ms(16);
+        let began = world.now();
+        cost_of(&mut world, (32..64).map(|at| at * MIB), MIB)?;
+        times.push(world.now() - began);
+    }
     // One at a time, with rests between them, their 256 slices take 6 s.
-    assert!(world.now() - began < secs(2), "{:?}", world.now() - began);
+    assert!(times.iter().all(|it| *it < secs(2)), "{times:?}");
     Ok(())
 }
 

@@ -28,6 +28,8 @@ const REGROWTH_STEP: f64 = 0.5;
 /// baseline. Others only nudge it.
 const DEVIATIONS_OF_A_CHANGE: f64 = 3.0;
 const LEAST_CHANGE: f64 = 0.02;
+/// The first baseline is the mean of this many requests.
+const FIRST_REQUESTS: f64 = 32.0;
 /// The standard deviation of a normal distribution, over the mean difference between two of its samples.
 const DEVIATION_PER_DIFFERENCE: f64 = 0.89;
 
@@ -57,11 +59,16 @@ pub struct Demand {
 }
 
 /// What is known of the array's latency, in seconds.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Latency {
+    count: f64,
     last: f64,
     /// The mean of about one round trip.
     recent: f64,
+    /// The mean of many requests outside trials.
+    usual: f64,
+    /// By how much requests in trials have been quicker than that.
+    relief: f64,
     /// The mean while the array has no queue.
     unqueued: f64,
     /// Taken between one request and the next, so that it leaves out a queue that comes and goes.
@@ -71,24 +78,45 @@ struct Latency {
 impl Latency {
     fn add(&mut self, seconds: f64, window: f64) {
         let difference = (seconds - std::mem::replace(&mut self.last, seconds)).abs();
-        self.deviation +=
-            (DEVIATION_PER_DIFFERENCE * difference.min(self.unqueued) - self.deviation) / 32.0;
-        self.recent += (seconds - self.recent) / window.max(4.0);
-        // Quicker requests need no trial.
-        self.unqueued = self.unqueued.min(self.recent + 1.5 * self.deviation);
+        let deviation = DEVIATION_PER_DIFFERENCE * difference.min(self.unqueued);
+        self.deviation += (deviation - self.deviation) / self.count.clamp(1.0, 32.0);
+        self.count += 1.0;
+        self.recent += (seconds - self.recent) / window.max(4.0).min(self.count);
+        // One lucky request must not be the baseline.
+        if self.count <= FIRST_REQUESTS {
+            self.unqueued += (seconds - self.unqueued) / self.count;
+            self.usual = self.recent;
+        } else {
+            // Quicker requests need no trial.
+            self.unqueued = self.unqueued.min(self.recent + 1.5 * self.deviation);
+        }
     }
 
-    /// The last request was sent in a trial. Returns whether it shows that the array has become slower.
-    fn found_no_queue(&mut self) -> bool {
+    /// The last request was sent in a trial.
+    fn found_no_queue(&mut self) {
         let error = self.last - self.unqueued;
         let margin = (DEVIATIONS_OF_A_CHANGE * self.deviation).max(LEAST_CHANGE * self.unqueued);
-        self.unqueued += if error.abs() > margin { error } else { error / 8.0 };
-        error > margin
+        self.relief += (self.usual - self.last - self.relief) / 8.0;
+        if error > margin {
+            self.relief = 0.0;
+        }
+        // A baseline that is a little too low closes the window, so one request's time is rounded up.
+        self.unqueued += if error.abs() > margin { error + self.deviation } else { error / 8.0 };
+    }
+
+    /// Whether there is no sign of a queue. The window may then be far too small.
+    fn has_room(&self, tolerated: f64) -> bool {
+        self.relief < (self.deviation / 3.0).max(LEAST_CHANGE * self.unqueued)
+            && self.last < tolerated + self.deviation / 2.0
+            && self.recent < tolerated + self.deviation / 2.0
     }
 
     /// It allows for the deviation, so that an array which is uneven by nature does not seem to queue.
+    /// A queue changes little from one request to the next, so a great deviation, as on a host whose cores
+    /// are busy, counts for more.
     fn baseline(&self) -> f64 {
-        self.unqueued + self.deviation / 3.0
+        let unevenness = self.deviation / self.unqueued;
+        self.unqueued + self.deviation * (8.0 * unevenness.powi(2)).clamp(0.25, 2.0)
     }
 }
 
@@ -114,15 +142,13 @@ impl Trial {
 pub struct Controller {
     aim: &'static Aim,
     window: f64,
-    /// No trial has begun in a queue since the baseline was last raised, so the window may be far too small.
-    is_opening: bool,
     latency: Option<Latency>,
     trial: Option<Trial>,
 }
 
 impl Controller {
     pub fn new(aim: &'static Aim) -> Self {
-        Self { aim, window: 1.0, is_opening: true, latency: None, trial: None }
+        Self { aim, window: 1.0, latency: None, trial: None }
     }
 
     pub fn window(&self) -> f64 {
@@ -146,12 +172,11 @@ impl Controller {
     pub fn took(&mut self, now: Time, took: Duration, demand: Demand) {
         let seconds = took.as_secs_f64().max(1e-9);
         let sent = Time(now.0.saturating_sub(took.as_nanos() as u64));
-        let first = Latency { last: seconds, recent: seconds, unqueued: seconds, deviation: 0.0 };
-        let mut latency = self.latency.unwrap_or(first);
+        let mut latency = self.latency.unwrap_or_default();
         latency.add(seconds, self.window());
         let mut trial = self.current_trial(now, &latency, demand);
         if trial.drained <= sent && sent + CLOCK_SKEW < trial.end {
-            self.is_opening |= latency.found_no_queue();
+            latency.found_no_queue();
             // That is long enough for every host to send a request.
             let enough = Duration::from_secs_f64(2.0 * latency.unqueued) + CLOCK_SKEW;
             trial.end = trial.end.min(trial.drained + enough);
@@ -160,19 +185,18 @@ impl Controller {
             trial.limit = trial.limit.map(|it| it + REGROWTH_STEP).filter(|it| *it < self.window);
         }
         if trial.limit.is_none() && sent > trial.end {
+            latency.usual += (seconds - latency.usual) / self.window.max(8.0);
             self.follow(&latency, demand);
         }
         (self.latency, self.trial) = (Some(latency), Some(trial));
     }
 
     /// The last trial, or a new one if that is due.
-    fn current_trial(&mut self, now: Time, latency: &Latency, demand: Demand) -> Trial {
+    fn current_trial(&self, now: Time, latency: &Latency, demand: Demand) -> Trial {
         let round = Duration::from_secs_f64(latency.recent);
         let began = Trial::due(now, round, self.aim);
-        match self.trial {
-            Some(last) if began <= last.end && last.began <= now => return last,
-            Some(_) => self.is_opening &= Some(round) < self.tolerated(),
-            None => {}
+        if let Some(last) = self.trial.filter(|last| began <= last.end && last.began <= now) {
+            return last;
         }
         let gathering = demand.gathering.as_secs_f64();
         let unqueued_part = (gathering + latency.unqueued) / (gathering + latency.recent);
@@ -186,7 +210,7 @@ impl Controller {
         let tolerated = latency.baseline() * self.aim.tolerance + self.aim.scheduling.as_secs_f64();
         let speed = (tolerated / latency.last).min(2.0);
         let mut step = (speed - 1.0 + demand.queued / self.window) * self.aim.gain;
-        if self.is_opening && latency.recent.max(latency.last) < tolerated {
+        if latency.has_room(tolerated) {
             step = step.max(OPENING_STEP);
         }
         if step < 0.0 || demand.is_waiting || self.window < 1.0 {
