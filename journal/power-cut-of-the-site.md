@@ -25,6 +25,10 @@ O and M agree in both, so their agreement proves nothing. One old flash is a sin
 
 Listing the standby in etcd before each hedge would free a disk from S, but not from M, and would put etcd into every hedge, which now takes a millisecond. It was not built.
 
+The operator usually knows what the hosts cannot: that nobody has put a flash back. `tandem host excuse S` says so to the claims that wait for S at that moment, and to no later one. They then count a restarted member as intact,
+and everything else as before, so two silent members still stop a disk. If the operator is wrong, S may have any amount of log past the end that was found, so the new epoch skips as it does past an unheard owner.
+`host retire` used to be the only way out. It gives up all of S's flash, with the only other copies of S's own disks.
+
 ### Why an idle disk does not
 
 | option | cost |
@@ -54,3 +58,14 @@ On real processes, a disk was left until its entry called it idle. It was then w
 One member stayed off, and either another member's flash or etcd was put back to the idle moment.
 
 In 75 tries no answer was wrong. All 10 disks that had stayed idle were served without the missing host, and all 65 that had woken waited for it. No first write hung, and every disk was right once that host was back.
+
+## Measured
+
+36 hosts with 21 dirty disks each, as processes on eight busy cores, one run each. Three hosts booted 10 or 20 s early, and one stayed off.
+
+| | result |
+| --- | --- |
+| most claims on an early host | 82 of 756 disks, all its own or held by it |
+| other hosts' disks that waited, when every disk was written just before the cut | 29 of 735 |
+| the same, when they had been idle for 25 s | none |
+| from the last host's start until all disks were in write-back | 1.4 and 1.5 s |

@@ -388,3 +388,27 @@ fn a_host_that_reaches_neither_its_peers_nor_the_array_says_so_and_needs_no_forc
     })?;
     check_served(&cluster, &fail_over(&cluster)?, 2)
 }
+
+#[test]
+fn after_a_power_cut_a_busy_disk_goes_on_without_a_host_that_is_excused() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    let mut guest = dirty_disks(&cluster, 1)?.remove(0);
+    let writer = std::thread::spawn(move || {
+        while guest.write(1 << 20, &[1; 4096]).is_ok() {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    });
+    cluster.kill_together(&["h1", "h2", "h3"])?;
+    writer.join().expect("the writer only stops");
+    ["h1", "h2"].into_iter().try_for_each(|host| cluster.start(host))?;
+    wait_for("the disk to wait for h3 alone", || {
+        let disk: serde_json::Value = cluster.json(&["disk", "show", "d0"])?;
+        ensure!(disk["state"] == "waiting" && disk["waiting_for"] == serde_json::json!(["h3"]));
+        Ok(())
+    })?;
+    assert!(cluster.json::<serde_json::Value>(&["host", "excuse", "h9"]).is_err());
+    cluster.json::<serde_json::Value>(&["host", "excuse", "h3"])?;
+    let mut guest = Client::connect(&cluster.attach("d0", "h1")?.nbd, PATIENCE)?;
+    assert!(guest.read(0, 64 << 10)? == data("d0"));
+    Ok(())
+}

@@ -182,6 +182,12 @@ impl HostClient {
         self.call::<serde::de::IgnoredAny>(Method::POST, &path).await.map(drop)
     }
 
+    /// Has the host's takeovers go on without `absent`, where only old flash could make that unsafe.
+    pub async fn excuse(&self, absent: HostId) -> Result<(), CallError> {
+        let path = format!("/v1/excuses/{absent}");
+        self.call::<serde::de::IgnoredAny>(Method::POST, &path).await.map(drop)
+    }
+
     /// Has the host write a disk's present entry to its ledger.
     pub async fn record(&self, disk: DiskId) -> Result<(), CallError> {
         let path = format!("/v1/records/{}", disk.0);

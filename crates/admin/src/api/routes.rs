@@ -103,6 +103,7 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(reload))
         .routes(routes!(ledger))
         .routes(routes!(note_removal))
+        .routes(routes!(excuse))
         .routes(routes!(record))
         .routes(routes!(log_command))
         .routes(routes!(command))
@@ -277,6 +278,27 @@ async fn note_removal(
     Path(id): Path<u64>,
 ) -> Answer<Json<serde_json::Value>> {
     daemon.ask(daemon.handle.command(Command::NoteRemoval(DiskId(id)))).await?;
+    Ok(Json(serde_json::json!({})))
+}
+
+/// Let this host's takeovers go on without a host that stays off
+///
+/// `tandem host excuse` tells every host this. The caller vouches that no other host's flash is an older copy.
+#[utoipa::path(
+    post,
+    path = "/v1/excuses/{host}",
+    params(("host" = String, Path, description = "The host that stays off.")),
+    responses(
+        (status = OK, description = "The takeovers that wait for it have been told.", body = Object),
+        (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
+        (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+    ),
+)]
+async fn excuse(
+    State(daemon): State<Arc<Daemon>>,
+    Path(host): Path<HostId>,
+) -> Answer<Json<serde_json::Value>> {
+    daemon.ask(daemon.handle.command(Command::Excuse(host))).await?;
     Ok(Json(serde_json::json!({})))
 }
 

@@ -58,6 +58,13 @@ pub enum HostCommand {
         /// The host
         name: HostId,
     },
+    /// After a power cut, let disks go on without a host that stays off
+    ///
+    /// You vouch that no other host's flash has been put back to an older copy. The host can return later.
+    Excuse {
+        /// The host
+        name: HostId,
+    },
     /// Declare that a host and its flash are gone for good, and revoke its key
     Retire {
         /// The host
@@ -114,6 +121,10 @@ impl HostCommand {
             Self::Resume { name } => {
                 operator.resume(name).await?;
                 Outcome::done(name, "is in service")
+            }
+            Self::Excuse { name } => {
+                operator.excuse(name).await?;
+                Outcome::done(name, "holds up no takeover")
             }
             Self::Retire { name, keep_key } => {
                 // Disks may be waiting for the flash to be retired, so nothing about the key holds that up.

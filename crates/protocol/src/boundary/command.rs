@@ -75,6 +75,8 @@ pub enum Command {
     Shutdown,
     /// Before a shutdown: wait while this host is in the write set of an owner that does not answer.
     AwaitTakeovers,
+    /// The takeovers that now wait for this host may believe the flash of members that have restarted.
+    Excuse(HostId),
     /// For the host that has the attachment or the intent. It waits until the second format is committed.
     Resumption(DiskId, Resumption),
     /// The [move of a group](crate::Entry::move_with_group) has given this host the attachment
@@ -130,6 +132,7 @@ impl Command {
             | Self::Report
             | Self::ReadLedger { .. }
             | Self::AwaitTakeovers
+            | Self::Excuse(_)
             | Self::Shutdown => None,
         }
     }

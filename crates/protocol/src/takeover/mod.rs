@@ -153,9 +153,10 @@ async fn attempt(
         journal_committed,
         last_commit,
         no_space: *no_space,
+        is_flash_vouched_for: owner.disk.consent.vouches_for_flash(owner.epoch),
         witnesses: owner.witnesses().to_hear(&owner.entry()).to_vec(),
     };
-    let adoption = seal(owner, &mut evidence, &|| owner.disk.loss_accepted.get() > 0).await?;
+    let adoption = seal(owner, &mut evidence, &|| owner.disk.consent.accepts_loss()).await?;
     // An earlier attempt may have found data lost. That is no longer so, and leaving it on record
     // would make `disk attach` refuse.
     owner.blocked.borrow_mut().take_if(|reason| reason.waiting_for.is_empty());
@@ -173,7 +174,7 @@ async fn attempt(
     }
     // A holder may find damage only when it reads a summary, and the operator's acceptance of a loss
     // ends when the epoch opens. So that acceptance waits for the load.
-    if protected && owner.disk.loss_accepted.get() == 0 {
+    if protected && !owner.disk.consent.accepts_loss() {
         // From here on the attempt opens the epoch with this log, or the claim ends.
         owner.start_loading_index(&adoption.log, journaled);
     } else {

@@ -24,6 +24,8 @@ pub struct Evidence {
     pub last_commit: Option<Seq>,
     /// There was no room to protect the whole tail, so as little as is safe should be adopted.
     pub no_space: bool,
+    /// The operator says that no member has restarted with an older copy of its flash.
+    pub is_flash_vouched_for: bool,
     /// The hosts that the superblock names, of which one must answer.
     pub witnesses: Vec<Identity>,
 }
@@ -111,10 +113,11 @@ impl Evidence {
 
     /// Whether some host may have any amount of log past the end that was found, if the registry has gone
     /// back in time. Neither its ledger nor the entry need show that it was a mirror: once it has heard of
-    /// an epoch, it takes that owner's records without hearing that it was listed.
+    /// an epoch, it takes that owner's records without hearing that it was listed. The same goes if the operator is
+    /// wrong about the owner's flash.
     pub fn may_have_gone_on(&self, entry: &Entry) -> bool {
         self.last_commit.is_none()
-            && self.is_owner_unheard(entry)
+            && (self.is_owner_unheard(entry) || self.is_flash_vouched_for)
             && holds(Rule::SkipPastSilentMirror)
     }
 
@@ -220,7 +223,7 @@ impl Evidence {
                 Some((it, _)) if it.is(listed) && it.flash != listed.flash => continue,
                 Some((it, has)) if it.flash != listed.flash || has.damaged_until > end => &mut lost,
                 Some((it, has)) if !it.is(listed) && has.incomplete => &mut partly_read,
-                Some((it, _)) if !it.is(listed) => &mut restarted,
+                Some((it, _)) if !it.is(listed) && !self.is_flash_vouched_for => &mut restarted,
                 Some(_) => continue,
             }
             .push(listed.host);

@@ -1,6 +1,7 @@
 //! The whole site loses power, and one member of a disk's write set stays off.
 
 use tandem_log::DiskId;
+use tandem_protocol::{Command, DiskState};
 use tandem_sim::{Ask, Fault, Layout, Node, Verdict, World, ms, secs};
 
 use crate::lost_registry::try_at;
@@ -75,5 +76,34 @@ fn a_disk_wakes_without_a_member_if_either_the_registry_or_the_array_answers() -
         world.inject(Fault::Paused(members[paused]));
         world.write(OWNER, DISK, 0..8)?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_busy_disk_waits_for_its_mirror_until_that_is_excused() -> Verdict {
+    let (mut world, [mirror, standby]) = idle_disk(1)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.write(OWNER, DISK, 8..16)?;
+    cut_power_and_boot_all_but(&mut world, mirror)?;
+    world.require(OWNER, Command::Excuse(standby.id()))?;
+    world.run_for(secs(5))?;
+    assert_eq!(world.state(DISK)?, Some(DiskState::Waiting));
+    world.require(OWNER, Command::Excuse(mirror.id()))?;
+    world.read(OWNER, DISK, 0..16)
+}
+
+#[test]
+fn no_excuse_opens_a_disk_without_both_hosts_that_have_its_last_write() -> Verdict {
+    let (mut world, [mirror, standby]) = idle_disk(1)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.write(OWNER, DISK, 8..16)?;
+    cut_power_and_boot_all_but(&mut world, OWNER)?;
+    world.inject(Fault::Down(mirror));
+    for host in [OWNER, mirror] {
+        world.run_for(secs(15))?;
+        world.require(standby, Command::Excuse(host.id()))?;
+    }
+    world.run_for(secs(5))?;
+    assert_eq!(world.state(DISK)?, Some(DiskState::Waiting));
     Ok(())
 }
