@@ -21,7 +21,10 @@ pub const MAX_QUEUES: u16 = 64;
 pub const MAX_QUEUE_SIZE: u16 = 1024;
 /// With its header and status, a request then fits QEMU's default ring of 128.
 const MAX_SEGMENTS: u32 = 126;
-const MAX_SEGMENT_BYTES: u32 = (MAX_REQUEST_BYTES / 128) as u32;
+/// FreeBSD refuses a disk that takes less than its `maxphys` in one buffer.
+const MAX_SEGMENT_BYTES: u32 = 1 << 20;
+// Some releases of SeaBIOS keep the largest request's sectors in 16 bits, and cannot boot if that is zero.
+const _: () = assert!((MAX_SEGMENTS * MAX_SEGMENT_BYTES / 512) as u16 != 0);
 const MAX_ZERO_SECTORS: u32 = 1 << 22;
 /// Guests that can are asked to align to 4 KiB, the cache's block.
 const SECTORS_PER_BLOCK: u32 = 8;
@@ -135,6 +138,10 @@ pub struct Request {
     pub command: Command,
     /// The part of the data that has not been copied yet.
     pub data: Buffers,
+    /// If it is larger than the host takes, it goes there in parts. These are the buffers of the later ones.
+    later: Option<Box<Buffers>>,
+    /// How much the earlier parts had.
+    done_bytes: u64,
     pub status_address: GuestAddress,
     /// How much has been written into `data`.
     pub written_bytes: usize,
@@ -158,7 +165,8 @@ impl Request {
             _ => (readable, writable),
         };
         let (len, mut written_bytes) = (data.len() as u64, 0);
-        let offset = locate(sector, len, export).filter(|_| len <= MAX_REQUEST_BYTES);
+        let most_bytes = MAX_REQUEST_BYTES.max(descriptors as u64 * u64::from(MAX_SEGMENT_BYTES));
+        let offset = locate(sector, len, export).filter(|_| len <= most_bytes);
         let offset = offset.filter(|_| unused.len() == 0);
         spares.put(unused);
         let command = match kind {
@@ -180,7 +188,10 @@ impl Request {
         };
         let command = command.filter(|it| !export.is_read_only() || it.written().is_none());
         let command = command.unwrap_or(Command::Finish(Status::IoError));
+        let later = split_off_later(&mut data);
         Ok(Self {
+            later,
+            done_bytes: 0,
             ring,
             head,
             descriptors,
@@ -192,11 +203,36 @@ impl Request {
         })
     }
 
+    /// What the host is to be asked now. That is the whole command, unless it is very large.
+    pub fn part(&self) -> Command {
+        let cut =
+            |offset, len| (offset + self.done_bytes, MAX_REQUEST_BYTES.min(len - self.done_bytes));
+        let mut part = self.command;
+        if let Command::Read { offset, len } | Command::Write { offset, len } = &mut part {
+            (*offset, *len) = cut(*offset, *len);
+        }
+        part
+    }
+
+    /// Moves on to the next part, if there is one, and returns its range.
+    pub fn next_part(&mut self) -> Option<Range<u64>> {
+        self.data = *self.later.take()?;
+        self.later = split_off_later(&mut self.data);
+        self.done_bytes += MAX_REQUEST_BYTES;
+        self.part().read().or(self.part().written())
+    }
+
     /// Copies the next part of a read's data to the guest.
     pub fn fill(&mut self, memory: &Memory, data: &[u8]) -> Result<(), Fault> {
         self.written_bytes += data.len();
         self.data.scatter(memory, data)
     }
+}
+
+fn split_off_later(data: &mut Buffers) -> Option<Box<Buffers>> {
+    let first = (data.len() as u64 > MAX_REQUEST_BYTES)
+        .then(|| data.split_to(MAX_REQUEST_BYTES as usize))?;
+    Some(Box::new(std::mem::replace(data, first)))
 }
 
 /// The offset of a range that is on the disk.

@@ -194,7 +194,7 @@ impl Traffic {
     /// The oldest waiting request of a class, if there is room for it.
     fn admit(&mut self, class: Class, session: &Session) -> Option<(Request, Permit)> {
         let queue = &mut self.waiting[class as usize];
-        let (_, data_bytes) = classify(queue.front()?.0.command);
+        let (_, data_bytes) = classify(queue.front()?.0.part());
         if !session.budget.is_window_open(class) {
             return None;
         }
@@ -215,7 +215,7 @@ impl Traffic {
         session: &Session,
         intake: &mut Intake,
     ) -> Result<usize, Fault> {
-        let (op, copied_bytes) = match request.command {
+        let (op, copied_bytes) = match request.part() {
             Command::Read { offset, len } => (GuestOp::Read { offset, len }, 0),
             Command::Zero { offset, len, unmap } => (GuestOp::Zero { offset, len, unmap }, 0),
             Command::Flush => (GuestOp::Flush, 0),
@@ -257,7 +257,13 @@ impl Traffic {
         result: Result<ReadData, GuestError>,
         permit: Permit,
     ) -> Result<(), Fault> {
-        let Some(request) = self.submitted.try_remove(tag as usize) else { return Ok(()) };
+        let Some(mut request) = self.submitted.try_remove(tag as usize) else { return Ok(()) };
+        if let (Command::Write { .. }, Ok(_)) = (request.command, &result)
+            && let Some(part) = request.next_part()
+        {
+            self.transfers.begin_write(request, permit, part.start, &device.memory);
+            return Ok(());
+        }
         let (command, number) = (request.command, request.number);
         match (result, command.read().map_or(0, |it| self.writes.count_over(&it))) {
             (Ok(data), writes @ 1..) => {
@@ -312,7 +318,13 @@ impl Traffic {
                     let op = GuestOp::Write { offset, data };
                     self.submit(request, permit, op, device, session, intake);
                 }
-                Copied::Read { request } => device.complete(request, Status::Ok)?,
+                Copied::Read { mut request, permit } => match request.next_part() {
+                    Some(Range { start, end }) => {
+                        let op = GuestOp::Read { offset: start, len: end - start };
+                        self.submit(request, permit, op, device, session, intake);
+                    }
+                    None => device.complete(request, Status::Ok)?,
+                },
             }
         }
         Ok(self.transfers.hand_out(intake.jobs) || progressed)

@@ -64,7 +64,7 @@ impl PieceCopy {
 /// A request whose data has all been copied.
 pub enum Copied {
     Write { request: Request, permit: Permit, offset: u64, data: Bytes },
-    Read { request: Request },
+    Read { request: Request, permit: Permit },
 }
 
 struct Transfer {
@@ -204,9 +204,9 @@ impl Transfer {
                 Ok(Copied::Write { request, permit, offset, data: data.freeze() })
             }
             Data::Read(_) => {
-                request.written_bytes = request.data.len();
+                request.written_bytes += request.data.len();
                 request.data.mark_dirty(memory)?;
-                fault.map_or(Ok(Copied::Read { request }), Err)
+                fault.map_or(Ok(Copied::Read { request, permit }), Err)
             }
         }
     }

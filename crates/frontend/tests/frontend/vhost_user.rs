@@ -41,6 +41,29 @@ fn what_one_queue_writes_the_other_reads_however_the_buffers_are_cut() {
 }
 
 #[test]
+fn a_buffer_may_be_as_large_as_freebsd_needs_and_a_request_may_have_many_of_those() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, mut vmm) = Guest::boot(&host, "a");
+    let flags = vhost::vhost_user::message::VhostUserConfigFlags::empty();
+    assert_eq!(vmm.get_config(8, 4, flags, &[0; 4]).unwrap().1, (1u32 << 20).to_le_bytes());
+
+    // Each buffer begins a byte later than the last, so no two have the same data.
+    let mut data = vec![0; 2 << 20];
+    fastrand::fill(&mut data);
+    guest.poke(DATA, &data);
+    let expected = Vec::from_iter((0..35).map(|at| &data[at..][..1 << 20])).concat();
+    assert_eq!(
+        guest.ask(0, OUT, 1, &Vec::from_iter((0..35).map(|at| (DATA + at, 1 << 20, 0)))),
+        OK
+    );
+    assert!(RawNbd::open(&host, "a").read(512 + (31 << 20), 4 << 20) == expected[31 << 20..]);
+    let buffers = Vec::from_iter((0..35).map(|at| (DATA + (at << 20), 1 << 20, WRITABLE)));
+    assert_eq!(guest.ask(0, IN, 1, &buffers), OK);
+    assert!(guest.peek(DATA, 35 << 20) == expected);
+}
+
+#[test]
 fn discard_and_write_zeroes_clear_exactly_their_range() {
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());
