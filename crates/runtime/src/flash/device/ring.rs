@@ -27,6 +27,8 @@ const POOLED_BYTES: usize = 144 << 10;
 /// The most buffers that the kernel takes in one write.
 const MAX_BUFFERS: usize = libc::UIO_MAXIOV as usize;
 const SYNC_KEY: u64 = u64::MAX;
+/// How often an operation is submitted again if the kernel puts it off, is interrupted, or does only a part.
+const MAX_REPEATS: u8 = 16;
 /// How long a ring that is dropped waits for its operations. A hung device never finishes them.
 const DROP_WAIT: Duration = Duration::from_secs(1);
 /// How long a [`Poller`] goes on polling with nothing to do, before it sleeps.
@@ -62,6 +64,8 @@ struct InFlight {
     ticket: Ticket,
     kind: Kind,
     memory: Memory,
+    entry: squeue::Entry,
+    repeats: u8,
 }
 
 /// What the kernel reads or fills. Moving it moves none of that.
@@ -226,7 +230,18 @@ impl Ring {
 
     /// Takes the kernel's answer to a read or a write.
     fn finish(&mut self, key: usize, moved: Result<usize, i32>) {
-        let InFlight { ticket, kind, memory } = self.in_flight.remove(key);
+        let operation = &mut self.in_flight[key];
+        let is_unfinished = match moved {
+            Ok(bytes) => (1..operation.ticket.len as usize).contains(&bytes),
+            Err(code) => matches!(code, libc::EAGAIN | libc::EINTR),
+        };
+        if is_unfinished && operation.repeats < MAX_REPEATS {
+            operation.repeats += 1;
+            let entry = operation.entry.clone();
+            // SAFETY: the operation stays in `in_flight`, with its memory.
+            return unsafe { self.push(&entry) };
+        }
+        let InFlight { ticket, kind, memory, .. } = self.in_flight.remove(key);
         let len = ticket.len as usize;
         let result = moved.map_err(io::Error::from_raw_os_error).and_then(|it| whole(it, len));
         match (kind, result) {
@@ -274,9 +289,10 @@ impl Device for Ring {
                 (entry, kind, memory)
             }
         };
-        let key = self.in_flight.insert(InFlight { ticket, kind, memory });
+        let entry = entry.user_data(self.in_flight.vacant_key() as u64).flags(self.entry_flags);
+        self.in_flight.insert(InFlight { ticket, kind, memory, entry: entry.clone(), repeats: 0 });
         // SAFETY: `in_flight` keeps the memory, and `drop` waits for its completion or leaks it.
-        unsafe { self.push(&entry.user_data(key as u64).flags(self.entry_flags)) };
+        unsafe { self.push(&entry) };
     }
 
     fn submit(&mut self) -> bool {
@@ -329,6 +345,26 @@ impl Drop for Ring {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_read_that_is_put_off_or_cut_short_fails_only_if_that_keeps_happening() {
+        let (file, poll) = (Arc::new(tempfile::tempfile().unwrap()), mio::Poll::new().unwrap());
+        let failed = FailedSyncs::default();
+        let Ok(mut ring) = Ring::new(file, 512, Syncs::Own, failed, poll.registry(), Token(0))
+        else {
+            return crate::flash::tests::skip("io_uring");
+        };
+        // Nothing is submitted, so this test gives the kernel's answers.
+        for answer in [Err(libc::EAGAIN), Err(libc::EINTR), Ok(512)] {
+            let (op, class) = (tandem_protocol::OpId(1), crate::flash::Class::GuestRead);
+            let ticket = Ticket { op, class, len: 4096, due: Default::default() };
+            ring.start(ticket, FlashOp::Read { offset: 0, len: 4096 });
+            (0..MAX_REPEATS).for_each(|_| ring.finish(0, answer));
+            assert!(ring.done.is_empty() && ring.ring.submission().len() > 1);
+            ring.finish(0, answer);
+            assert!(ring.done.pop_front().is_some_and(|(_, result)| result.is_err()));
+        }
+    }
 
     /// Recent kernels take such a list, so no test on a device can be sure to notice.
     #[test]
