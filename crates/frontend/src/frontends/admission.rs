@@ -16,6 +16,7 @@ use super::recogniser::Recognised;
 use super::{Client, Frontends, Role};
 use crate::connection::{Connection, Hangup, Session};
 use crate::listener::{Protocol, Scope};
+use crate::qemu::Qemu;
 use crate::{nbd, process, vhost_user};
 
 /// Connections that a disk may have even when the process is short of descriptors.
@@ -140,7 +141,7 @@ impl Frontends {
                         "the memory of its earlier ones is still being freed",
                     ));
                 }
-                let (mut socket, relayed) = match self.interpose_relay(&export, &socket)? {
+                let (mut socket, relayed) = match self.interpose_relay(&export, &socket, qemu)? {
                     Some(to_relay) => (to_relay, Some(socket)),
                     None => (socket.into_inner(), None),
                 };
@@ -166,14 +167,25 @@ impl Frontends {
     }
 
     /// The socket to serve in place of a VMM's, if there is a relay.
-    fn interpose_relay(&self, export: &Export, vmm: &UnixStream) -> io::Result<Option<UnixStream>> {
+    fn interpose_relay(
+        &self,
+        export: &Export,
+        vmm: &UnixStream,
+        qemu: Option<Qemu>,
+    ) -> io::Result<Option<UnixStream>> {
         let dir = &mut *self.directory.lock();
         let Some(relay) = &mut dir.relay else { return Ok(None) };
         let scope = Scope::Attachment(export.generation);
         let address = (export.generation != Generation::NONE)
             .then(|| Protocol::VhostUser.path(&dir.path, export, scope));
         let allows_files = relay.allows_files;
-        let attachment = vhost_user::Attachment { export: export.clone(), address, allows_files };
+        let has_booted_here = qemu.is_some_and(|it| it.process.is_seen() && !it.is_incoming);
+        let attachment = vhost_user::Attachment {
+            export: export.clone(),
+            address,
+            allows_files,
+            has_booted_here,
+        };
         Ok(Some(UnixStream::from_std(relay.interpose(&attachment, vmm)?)))
     }
 

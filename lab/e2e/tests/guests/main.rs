@@ -2,6 +2,7 @@
 
 mod anywhere;
 mod daemon_lost_in_migration;
+mod early_request;
 mod image;
 mod libvirt;
 mod long_migrations;

@@ -62,6 +62,8 @@ pub(crate) struct Attachment {
     pub address: Option<PathBuf>,
     /// As [`Relay::allows_files`].
     pub allows_files: bool,
+    /// The VMM is a QEMU that has booted its guest itself, so no migration can have lost any page.
+    pub has_booted_here: bool,
 }
 
 /// The daemon's end of its relay.

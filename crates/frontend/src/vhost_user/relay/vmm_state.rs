@@ -79,6 +79,7 @@ pub struct VmmState<'a> {
     event_index: bool,
     /// A driver from before virtio 1.0 may start its device by making a request.
     is_legacy: bool,
+    has_booted_here: bool,
     status: u64,
     memory: Memory,
     pub share: Share<'a>,
@@ -104,6 +105,7 @@ impl<'a> VmmState<'a> {
             protocol_features: 0,
             event_index: false,
             is_legacy: false,
+            has_booted_here: attachment.has_booted_here,
             status: 0,
             memory: Memory::default(),
             share,
@@ -296,9 +298,10 @@ impl<'a> VmmState<'a> {
 
     fn shows_loss(&self, marker: Marker, base: u32) -> Result<bool, Fault> {
         // QEMU reads the size as it creates a device, and not when it reconnects. A guest that starts
-        // such a device itself has made no request yet, so one that has comes from another VMM.
+        // such a device itself has made no request yet, so one that has comes from another VMM. But
+        // virtio lets a driver offer a request before it starts the device, so that is only a sign.
         let is_new_device = self.told_bytes > 0 && !self.has_enabled_a_ring && !self.is_legacy;
-        Ok(is_new_device && marker.was_used_unseen(&self.memory)?
+        Ok(is_new_device && !self.has_booted_here && marker.was_used_unseen(&self.memory)?
             || marker.shows_loss(&self.memory, base)?)
     }
 
