@@ -38,6 +38,16 @@ impl Libvirtd {
         Ok(libvirtd)
     }
 
+    /// The process whose namespaces are this machine's.
+    pub fn pid(&self) -> u32 {
+        self.process.id()
+    }
+
+    /// Kills every process of this machine.
+    pub fn kill(&mut self) -> Result<()> {
+        Ok(self.process.kill()?)
+    }
+
     fn uri(&self) -> String {
         format!("qemu+unix:///system?socket={}/run/libvirt/libvirt-sock", self.root.display())
     }

@@ -6,6 +6,7 @@ mod early_request;
 mod image;
 mod libvirt;
 mod long_migrations;
+mod pacemaker;
 mod qmp;
 mod random_migrations;
 mod sharing;
