@@ -19,6 +19,8 @@ use super::{Daemon, Problem};
 use crate::Operator;
 use crate::settings::RunningConfig;
 
+/// The name of that thread. A panic there fails one operation, and must not stop the host's guests.
+pub const OPERATIONS_THREAD: &str = "operations";
 /// What the command line has, on its main thread.
 const STACK_BYTES: usize = 8 << 20;
 
@@ -44,7 +46,8 @@ impl Errands {
                 }
             });
         };
-        let thread = std::thread::Builder::new().name("operations".into()).stack_size(STACK_BYTES);
+        let thread =
+            std::thread::Builder::new().name(OPERATIONS_THREAD.into()).stack_size(STACK_BYTES);
         thread.spawn(serve).expect("a daemon that is starting can start a thread");
         Self { queue, host: daemon.host, config: daemon.config.clone() }
     }
@@ -70,6 +73,8 @@ impl Errands {
             until_abandoned.instrument(span).boxed_local()
         };
         self.queue.send(Box::new(errand)).ok();
-        answer.await.map_err(|_| Problem::unavailable("the daemon is stopping"))?
+        answer.await.map_err(|_| {
+            Problem::unavailable("the daemon is stopping, or has met a bug that its log names")
+        })?
     }
 }

@@ -26,6 +26,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub use client::{CallError, HostClient};
+pub use errands::OPERATIONS_THREAD;
 pub use latency::{Buckets, LatencyReport};
 pub use listener::serve;
 pub use routes::{Daemon, openapi};

@@ -29,7 +29,9 @@ pub fn prepare_process(global: &Global) -> anyhow::Result<WorkerGuard> {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        std::process::abort();
+        if std::thread::current().name() != Some(tandem_admin::api::OPERATIONS_THREAD) {
+            std::process::abort();
+        }
     }));
 
     raise_file_limit();
