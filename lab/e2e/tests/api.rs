@@ -5,7 +5,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tandem_admin::Config;
-use tandem_cluster::harness::{Cluster, TIMEOUT, run_tool, wait_for};
+use tandem_cluster::harness::{Ceph, Cluster, San, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
 
 fn cluster() -> Result<Cluster> {
@@ -108,6 +108,36 @@ fn a_control_plane_takes_a_disk_through_its_life_by_asking_a_host_that_never_has
     assert!(has_data(
         &api.run(json!({ "command": "disk attach", "name": "again", "host": "h1" }))?
     )?);
+    Ok(())
+}
+
+#[test]
+fn a_host_adds_and_removes_real_volumes_while_it_serves_them_too() -> Result<()> {
+    let (ceph, san, cluster) = (Ceph::start()?, San::tgt(128 << 20)?, cluster()?);
+    let api = Api::new(&cluster, "h1", "control")?;
+    let volumes = [
+        ("image", ceph.create_image("a", 16 << 20)?),
+        ("lun", san.uri()),
+        ("last", ceph.create_image("b", 16 << 20)?),
+    ];
+    let mut clients = Vec::new();
+    for (name, volume) in &volumes {
+        let mut add =
+            json!({ "command": "disk add", "name": name, "volume": volume, "size": "16M" });
+        add["allow_preempt_without_abort"] = (*name == "lun").into();
+        api.run(add)?;
+        clients.push(connect(
+            &api.run(json!({ "command": "disk attach", "name": name, "host": "h1" }))?,
+        )?);
+    }
+    for ((name, _), mut client) in volumes.iter().zip(clients) {
+        client.write(0, &[7; 4096])?;
+        api.run(json!({ "command": "disk detach", "name": name, "force": true }))?;
+        api.run(json!({ "command": "disk remove", "name": name }))?;
+    }
+    for image in [&*ceph.export("a")?, &san.lun_path(), &ceph.export("b")?] {
+        assert!(std::fs::read(image)?.starts_with(&[7; 4096]));
+    }
     Ok(())
 }
 
