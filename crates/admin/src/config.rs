@@ -132,7 +132,7 @@ pub struct HostSection {
     /// tmpfs or hugetlbfs. A file that hangs stops other guests' disks, so set this only if you trust every QEMU.
     // Off by default. It admits a guest whose shared memory is an ordinary file, as libvirt's is
     // unless it is told to use a memfd. No gain in speed was measured. It is off because a page
-    // fault in a file that hangs stops every disk of that shard. Turn it on only while such guests
+    // fault in a file that hangs can stop all of the host's disks. Turn it on only while such guests
     // cannot be given a memfd, and then on every host that they may migrate to. See
     // journal/bugs/hung-guest-memory-stops-shard.md and
     // journal/bugs/file-backed-guest-arrives-without-disk.md.

@@ -104,6 +104,8 @@ impl<'a> DataThread<'a> {
         self.roster.borrow(shard);
         (self.borrowed, self.now) = (Some(shard), clock::now());
         self.load = Load::new(self.roster.len(), self.now);
+        // Otherwise the time that it has slept could pass for time lost on a shared core.
+        self.poller.guest_is_active(self.now);
         self.precedence.rested(self.now);
         self.background.pass(self.now);
         while !self.roster.is_stopped()
