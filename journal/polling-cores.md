@@ -49,14 +49,15 @@ A spare that stayed for 3 ms, and down to half the load, did better under `datab
 
 ## A quiet host
 
-A thread on a core of its own now polls for 2 s after the last request. One without `cores` keeps the 5 ms, since it may be one of hundreds on its machine.
+A thread on a core of its own now polls for 1 s after the last request. One without `cores` keeps the 5 ms, since it may be one of hundreds on its machine.
 
 | a fiftieth of the peak | p50 | p99 | a typical turn's p99 | cores |
 | --- | --- | --- | --- | --- |
 | before | 168, 181, 207 | 406, 950, 326 | 286, 288, 295 | 1.5 |
 | after | 108, 115, 120 | 339, 354, 279 | 158, 165, 169 | 1.1 |
 
-Its cost is that one write a second now keeps one core busy.
+Its cost is that one write a second now keeps one core busy. The table is of a first version, which polled for 2 s. That one also left an idle host burning 1.0 cores, because
+the regular probe of the flash counted as a guest. An urgent operation of the flash now starts only 5 ms of polling.
 
 ## The bulk thread
 

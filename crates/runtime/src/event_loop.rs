@@ -21,6 +21,7 @@ use crate::doorbell::Doorbell;
 use crate::flash::Flash;
 use crate::guests::Guests;
 use crate::handle::{ControlMessage, RegistryCall};
+use crate::pacing::Activity;
 use crate::peers::{PeerEvent, Peers};
 use crate::relief::Relief;
 use crate::trace::Work;
@@ -107,8 +108,8 @@ pub struct EventLoop {
     relief: Relief,
     guests: Guests,
     control: ControlChannel,
-    /// Some guest, here or on another host, has done I/O since the thread last asked.
-    guest_is_active: bool,
+    /// What has happened since the thread last asked.
+    activity: Option<Activity>,
     /// The host has had an event since it last worked, or said then that it had more to do.
     work_left: bool,
     next_background: usize,
@@ -130,7 +131,7 @@ impl EventLoop {
             relief,
             guests,
             control,
-            guest_is_active: false,
+            activity: None,
             work_left: true,
             next_background: 0,
             next_large: 0,
@@ -142,8 +143,8 @@ impl EventLoop {
         self.guests.tracer.resume(thread, meanwhile);
     }
 
-    pub fn take_guest_activity(&mut self) -> bool {
-        std::mem::take(&mut self.guest_is_active)
+    pub fn take_activity(&mut self) -> Option<Activity> {
+        self.activity.take()
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -202,7 +203,7 @@ impl EventLoop {
         self.guests.tracer.tried(Work::SmallRequests, any);
         let mut arrived = None;
         let busy = self.guests.poll(|now, event| {
-            self.guest_is_active = true;
+            self.activity = Some(Activity::Guest);
             if let Event::Guest(GuestRequest { op: GuestOp::Write { data, .. }, .. }) = &event
                 && data.len() as u64 <= SMALL_REQUEST_BYTES
             {
@@ -266,7 +267,7 @@ impl EventLoop {
         let helped = self.bulk.step(&mut self.peers, is_due);
         self.guests.tracer.tried(Work::PeersBulk, helped);
         if helped {
-            self.guest_is_active = true;
+            self.activity = Some(Activity::Guest);
         }
         helped
     }
@@ -286,7 +287,7 @@ impl EventLoop {
                     self.guests.tracer.received(&message);
                     message.precompute();
                     if message.is_for_a_guest(lane) {
-                        self.guest_is_active = true;
+                        self.activity = Some(Activity::Guest);
                     }
                     // A peer with another number of shards cannot know which of ours has a disk.
                     let is_ours = self.control.is_for_this_shard(&message);
@@ -347,7 +348,7 @@ impl EventLoop {
             Action::Send { to, lane, message } => self.peers.enqueue(to, lane, message),
             Action::Flash { op, urgency, request } => {
                 if urgency != Urgency::Background {
-                    self.guest_is_active = true;
+                    self.activity.get_or_insert(Activity::Flash);
                 }
                 self.flash.enqueue(op, urgency, request);
             }
@@ -420,12 +421,12 @@ impl EventLoop {
     fn take_control_message(&mut self) -> bool {
         let Some(message) = self.control.next_message() else { return false };
         if let ControlMessage::Send(records) = message {
-            self.guest_is_active = true;
+            self.activity = Some(Activity::Guest);
             records.into_iter().for_each(|(to, record)| self.peers.enqueue(to, Lane::Fast, record));
         } else if let Some(event) = self.control.open(message, &mut self.guests) {
             if matches!(&event, Event::Message { message, .. } if message.is_for_a_guest(Lane::Bulk))
             {
-                self.guest_is_active = true;
+                self.activity = Some(Activity::Guest);
             }
             self.tell(clock::now(), event);
         }

@@ -152,11 +152,11 @@ impl<'a> DataThread<'a> {
             // A spare may already be asleep on this shard, and would miss what the step leaves to do.
             (is_borrowed || roster.not_lent().has(shard)).then(|| {
                 it.resume(thread, meanwhile);
-                (step(it), it.take_guest_activity(), it.is_stopped())
+                (step(it), it.take_activity(), it.is_stopped())
             })
         });
         let began = std::mem::replace(&mut self.now, clock::now());
-        let Some((served, guest_seen, is_stopped)) = visited.flatten() else {
+        let Some((served, activity, is_stopped)) = visited.flatten() else {
             // Its last thread may be waiting for this very core.
             std::thread::yield_now();
             return Ok(Served { any: false, has_more: true });
@@ -164,8 +164,8 @@ impl<'a> DataThread<'a> {
         if is_stopped {
             roster.stop();
         }
-        if guest_seen {
-            self.poller.guest_is_active(self.now);
+        if let Some(activity) = activity {
+            self.poller.note(activity, self.now);
         }
         let served = served?;
         if served.any {

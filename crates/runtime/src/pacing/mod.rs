@@ -9,5 +9,5 @@ pub mod scheduler;
 
 pub use self::background::BackgroundShare;
 pub use self::load::{Load, SPARE_STAYS};
-pub use self::polling::{Linger, Poller};
+pub use self::polling::{Activity, Linger, Poller};
 pub use self::precedence::Precedence;

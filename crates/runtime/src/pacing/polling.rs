@@ -29,18 +29,28 @@ const LONGEST_RETREAT: Duration = Duration::from_secs(6);
 pub struct Linger(Duration);
 
 impl Linger {
-    /// The operator has set the core aside, so a guest that writes once a second never waits for it to wake.
-    pub const ON_OWN_CORE: Self = Self(Duration::from_secs(2));
+    /// The operator has set the core aside, so even a quiet guest should not wait for it to wake.
+    pub const ON_OWN_CORE: Self = Self(Duration::from_secs(1));
     /// The core may be a guest's, so only a steady load is worth it.
     pub const ON_ANY_CORE: Self = Self(Duration::from_millis(5));
     /// No small request waits for the bulk thread, so it polls only for about as long as waking takes.
     pub const BETWEEN_JOBS: Self = Self(Duration::from_micros(50));
 }
 
+/// A reason to poll.
+#[derive(Clone, Copy)]
+pub enum Activity {
+    /// Some guest, here or on another host, is doing I/O.
+    Guest,
+    /// Flash has an urgent operation. That may be a peer's read, or only an idle host's own probe.
+    Flash,
+}
+
 pub struct Poller {
     mode: Polling,
     linger: Duration,
     guest_seen: Option<Time>,
+    poll_until: Time,
     retreat_until: Time,
     next_retreat: Duration,
     offered: Time,
@@ -56,6 +66,7 @@ impl Poller {
             mode,
             linger,
             guest_seen: None,
+            poll_until: Time(0),
             retreat_until: Time(0),
             next_retreat: FIRST_RETREAT,
             offered: Time(0),
@@ -68,7 +79,15 @@ impl Poller {
 
     /// Some guest, here or on another host, is doing I/O.
     pub fn guest_is_active(&mut self, now: Time) {
-        self.guest_seen = Some(now);
+        self.note(Activity::Guest, now);
+    }
+
+    pub fn note(&mut self, activity: Activity, now: Time) {
+        let linger = match activity {
+            Activity::Guest => self.linger,
+            Activity::Flash => Linger::ON_ANY_CORE.0,
+        };
+        (self.guest_seen, self.poll_until) = (Some(now), self.poll_until.max(now + linger));
     }
 
     /// If the thread should poll, the time since a guest's last sign of life.
@@ -77,7 +96,7 @@ impl Poller {
         let polls = match self.mode {
             Polling::Always => true,
             Polling::Never => false,
-            Polling::Adaptive => now >= self.retreat_until && quiet < self.linger,
+            Polling::Adaptive => now >= self.retreat_until && now < self.poll_until,
         };
         polls.then_some(quiet)
     }
@@ -146,6 +165,17 @@ mod tests {
             }
         }
         polling.div_duration_f64(*now - started)
+    }
+
+    #[test]
+    fn a_core_of_its_own_polls_through_a_guests_pause_but_not_between_probes_of_the_flash() {
+        let (mut poller, later) =
+            (Poller::new(Polling::Adaptive, Linger::ON_OWN_CORE), Time(500_000_000));
+        poller.note(Activity::Flash, Time(1));
+        assert!(poller.should_poll(Time(2)) && !poller.should_poll(later));
+        poller.note(Activity::Guest, Time(2));
+        poller.note(Activity::Flash, Time(3));
+        assert!(poller.should_poll(later));
     }
 
     #[test]
