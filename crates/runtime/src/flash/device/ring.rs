@@ -228,6 +228,12 @@ impl Ring {
             .expect("the ring has room for all that may be in flight");
     }
 
+    /// Whether the kernel has nothing of this ring's. Each look at its queues writes to memory that
+    /// another core may be polling, and a thread would look some twenty times in an empty turn.
+    fn is_idle(&self) -> bool {
+        self.in_flight.is_empty() && self.shared.is_idle()
+    }
+
     /// Takes the kernel's answer to a read or a write.
     fn finish(&mut self, key: usize, moved: Result<usize, i32>) {
         let operation = &mut self.in_flight[key];
@@ -297,11 +303,15 @@ impl Device for Ring {
 
     fn submit(&mut self) -> bool {
         // The kernel may be short of memory for a moment. What it did not take stays queued.
-        self.ring.submission().is_empty()
+        self.is_idle()
+            || self.ring.submission().is_empty()
             || self.ring.submit().is_ok() && self.ring.submission().is_empty()
     }
 
     fn reap(&mut self) -> Option<Completion> {
+        if self.is_idle() {
+            return self.done.pop_front();
+        }
         // Any system call posts the completions that wait. If this one fails, the flag stays set.
         if self.ring.submission().taskrun() {
             self.ring.submit().ok();
