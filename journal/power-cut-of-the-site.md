@@ -25,9 +25,12 @@ O and M agree in both, so their agreement proves nothing. One old flash is a sin
 
 Listing the standby in etcd before each hedge would free a disk from S, but not from M, and would put etcd into every hedge, which now takes a millisecond. It was not built.
 
-The operator usually knows what the hosts cannot: that nobody has put a flash back. `tandem host excuse S` says so to the claims that wait for S at that moment, and to no later one. They then count a restarted member as intact,
+The operator usually knows what the hosts cannot: that nobody has put a flash back. `tandem host excuse S` says so for the runs of daemons that answer at that moment. A takeover that waits for S then counts those as intact,
 and everything else as before, so two silent members still stop a disk. If the operator is wrong, S may have any amount of log past the end that was found, so the new epoch skips as it does past an unheard owner.
 `host retire` used to be the only way out. It gives up all of S's flash, with the only other copies of S's own disks.
+
+The first version vouched for a claim, and not for runs. An attack on real processes lost a write to that: an excuse failed because two hosts were off, and one of them came back later on old flash and was believed.
+The attack also showed what no version can close: if the one reachable copy of the last record has rotted, it looks torn, as it does after `host retire`.
 
 ### Why an idle disk does not
 

@@ -75,7 +75,7 @@ pub enum Command {
     Shutdown,
     /// Before a shutdown: wait while this host is in the write set of an owner that does not answer.
     AwaitTakeovers,
-    /// The takeovers that now wait for this host may believe the flash of members that have restarted.
+    /// The takeovers that now wait for this host may believe the flash of the members that now answer.
     Excuse(HostId),
     /// For the host that has the attachment or the intent. It waits until the second format is committed.
     Resumption(DiskId, Resumption),

@@ -1,9 +1,8 @@
 //! What the operator has allowed a takeover to do without proof.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
-use tandem_log::Epoch;
-
+use crate::Identity;
 use crate::task::OnDrop;
 
 #[derive(Default)]
@@ -12,8 +11,8 @@ pub struct Consent {
     loss: Cell<u32>,
     /// How many accept only that the superblock cannot be read.
     superblock: Cell<u32>,
-    /// The claim that may take the flash of restarted members for current.
-    vouched_claim: Cell<Option<Epoch>>,
+    /// The runs that are said to have started with their latest flash.
+    vouched_runs: RefCell<Vec<Identity>>,
 }
 
 impl Consent {
@@ -32,12 +31,12 @@ impl Consent {
         self.accepts_loss() || self.superblock.get() > 0
     }
 
-    pub(super) fn vouch_for_flash(&self, claim: Epoch) {
-        self.vouched_claim.set(Some(claim));
+    pub(super) fn vouch_for(&self, runs: Vec<Identity>) {
+        self.vouched_runs.replace(runs);
     }
 
-    pub fn vouches_for_flash(&self, claim: Epoch) -> bool {
-        self.vouched_claim.get() == Some(claim)
+    pub fn vouched_runs(&self) -> Vec<Identity> {
+        self.vouched_runs.borrow().clone()
     }
 }
 

@@ -153,7 +153,7 @@ async fn attempt(
         journal_committed,
         last_commit,
         no_space: *no_space,
-        is_flash_vouched_for: owner.disk.consent.vouches_for_flash(owner.epoch),
+        vouched_runs: owner.disk.consent.vouched_runs(),
         witnesses: owner.witnesses().to_hear(&owner.entry()).to_vec(),
     };
     let adoption = seal(owner, &mut evidence, &|| owner.disk.consent.accepts_loss()).await?;

@@ -24,8 +24,8 @@ pub struct Evidence {
     pub last_commit: Option<Seq>,
     /// There was no room to protect the whole tail, so as little as is safe should be adopted.
     pub no_space: bool,
-    /// The operator says that no member has restarted with an older copy of its flash.
-    pub is_flash_vouched_for: bool,
+    /// The operator says that these did not start with an older copy of their flash.
+    pub vouched_runs: Vec<Identity>,
     /// The hosts that the superblock names, of which one must answer.
     pub witnesses: Vec<Identity>,
 }
@@ -116,8 +116,10 @@ impl Evidence {
     /// an epoch, it takes that owner's records without hearing that it was listed. The same goes if the operator is
     /// wrong about the owner's flash.
     pub fn may_have_gone_on(&self, entry: &Entry) -> bool {
+        let relies_on_operator = (self.answers.values())
+            .any(|it| self.vouched_runs.contains(&it.from) && !entry.write_set.contains(&it.from));
         self.last_commit.is_none()
-            && (self.is_owner_unheard(entry) || self.is_flash_vouched_for)
+            && (self.is_owner_unheard(entry) || relies_on_operator)
             && holds(Rule::SkipPastSilentMirror)
     }
 
@@ -223,7 +225,9 @@ impl Evidence {
                 Some((it, _)) if it.is(listed) && it.flash != listed.flash => continue,
                 Some((it, has)) if it.flash != listed.flash || has.damaged_until > end => &mut lost,
                 Some((it, has)) if !it.is(listed) && has.incomplete => &mut partly_read,
-                Some((it, _)) if !it.is(listed) && !self.is_flash_vouched_for => &mut restarted,
+                Some((it, _)) if !it.is(listed) && !self.vouched_runs.contains(&it) => {
+                    &mut restarted
+                }
                 Some(_) => continue,
             }
             .push(listed.host);

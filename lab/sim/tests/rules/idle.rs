@@ -93,8 +93,9 @@ fn a_busy_disk_waits_for_its_mirror_until_that_is_excused() -> Verdict {
 }
 
 #[test]
-fn no_excuse_opens_a_disk_without_both_hosts_that_have_its_last_write() -> Verdict {
+fn an_excuse_covers_neither_a_second_host_nor_one_that_returns_later() -> Verdict {
     let (mut world, [mirror, standby]) = idle_disk(1)?;
+    world.snapshot(mirror);
     world.write(OWNER, DISK, 0..8)?;
     world.write(OWNER, DISK, 8..16)?;
     cut_power_and_boot_all_but(&mut world, OWNER)?;
@@ -105,5 +106,10 @@ fn no_excuse_opens_a_disk_without_both_hosts_that_have_its_last_write() -> Verdi
     }
     world.run_for(secs(5))?;
     assert_eq!(world.state(DISK)?, Some(DiskState::Waiting));
-    Ok(())
+    world.inject_for(Fault::RolledBack(mirror), ms(10));
+    world.lift(Fault::Down(mirror));
+    world.run_for(secs(5))?;
+    assert_eq!(world.state(DISK)?, Some(DiskState::Waiting));
+    world.lift(Fault::Down(OWNER));
+    world.read(OWNER, DISK, 0..16)
 }
