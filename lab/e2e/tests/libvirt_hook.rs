@@ -293,6 +293,18 @@ fn a_guest_that_has_stopped_starts_anywhere_once_nothing_uses_any_of_its_disks()
     assert_disks(&cluster, "h2", None)
 }
 
+/// A shared disk has no ticket, so only its count of forces can show that the memory is stale.
+#[test]
+fn saved_memory_is_refused_once_its_guest_has_booted_elsewhere_with_a_shared_disk() -> Result<()> {
+    let cluster = running_guest()?;
+    cluster.run(&["disk", "set", "root", "data", "--shared"])?;
+    let restore = || call(&cluster, "h1", ["guest", "restore"], &definition(&cluster, "h1"));
+    assert!(hook(&cluster, "h1", &END)? && restore()?.is_ok());
+    assert!(hook(&cluster, "h2", &BOOT)? && hook(&cluster, "h2", &END)?);
+    assert!(restore()?.is_err_and(|it| it.contains("taken by force")));
+    Ok(())
+}
+
 #[test]
 fn of_several_starts_at_once_exactly_one_succeeds() -> Result<()> {
     let cluster = &running_guest()?;

@@ -149,7 +149,9 @@ impl Operator {
             }
         }
         let take = |entry: &Entry| Taking {
-            is_force: possible_hosts(entry).any(|host| silent.contains(&host)),
+            // A shared disk has no ticket. Only a counted force keeps memory that was saved before from it.
+            is_force: entry.spec.is_shared
+                || possible_hosts(entry).any(|host| silent.contains(&host)),
             ..Taking::by_force(entry, attached_host(entry))
         };
         Ok(Some(away.iter().map(take).collect()))
