@@ -3,7 +3,7 @@
 mod handshake;
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::ops::Range;
 use std::os::fd::AsFd;
@@ -133,7 +133,28 @@ impl<S: Read + Write> Nbd<S> {
         }
     }
 
+    /// Sends a piece of a long write from where its data is, as QEMU does. Returns whether one was next.
+    fn send_in_place(&mut self) -> io::Result<bool> {
+        let is_next = self.unsent.len() < PIECE_BYTES;
+        let long = self.queued.front_mut().filter(|(_, data)| is_next && data.len() >= PIECE_BYTES);
+        let Some((header, data)) = long else { return Ok(false) };
+        header.take().into_iter().for_each(|header| header.put(&mut self.unsent));
+        let piece = memory::buffer(&mut self.memory, data.start..data.start + PIECE_BYTES);
+        let sent = match self.stream.write_vectored(&[&self.unsent[..], piece].map(IoSlice::new)) {
+            Err(error) if is_transient(&error) => 0,
+            sent => sent?,
+        };
+        let before_piece = sent.min(self.unsent.len());
+        self.unsent.advance(before_piece);
+        data.start += sent - before_piece;
+        self.queued.pop_front_if(|(_, data)| data.start == data.end);
+        Ok(true)
+    }
+
     fn send(&mut self) -> io::Result<()> {
+        if self.send_in_place()? {
+            return Ok(());
+        }
         self.dequeue(PIECE_BYTES);
         while !self.unsent.is_empty() {
             match self.stream.write(&self.unsent) {
@@ -147,9 +168,17 @@ impl<S: Read + Write> Nbd<S> {
 
     /// Reads once. Returns whether anything came.
     fn receive(&mut self, complete: &mut dyn FnMut(Completion<'_>)) -> io::Result<bool> {
-        match self.stream.read(&mut self.inbox[self.received_bytes..]) {
+        // The middle of a long reply goes straight to its buffer.
+        let unfilled = self.filling.map(|cookie| &mut self.pending[cookie].unfilled);
+        let (room, filled) = match unfilled.filter(|it| it.len() > PIECE_BYTES) {
+            Some(Range { start, .. }) => {
+                (memory::buffer(&mut self.memory, *start..*start + PIECE_BYTES), start)
+            }
+            None => (&mut self.inbox[self.received_bytes..], &mut self.received_bytes),
+        };
+        match self.stream.read(room) {
             Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the server hung up")),
-            Ok(count) => self.received_bytes += count,
+            Ok(count) => *filled += count,
             Err(error) if is_transient(&error) => return Ok(false),
             Err(error) => return Err(error),
         }
