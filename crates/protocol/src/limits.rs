@@ -21,9 +21,9 @@ const fn ms(duration: Duration) -> u32 {
 
 // Read leases.
 
-/// How long a takeover waits, after sealing and fencing, if it has not sealed the old owner itself. That
-/// owner takes a request to follow a read if its clock shows the same time for both. So this is far longer
-/// than the coarsest clock's tick.
+/// How long a takeover waits, after sealing and fencing, for an owner that it has not sealed and whose
+/// reads may rely on a clock. Version 0.3.0 takes a request to follow a read if its clock shows the same
+/// time for both, so this is far longer than the coarsest clock's tick.
 pub const LEASE_WAIT: Duration = Duration::from_millis(500);
 
 // A clean shutdown.

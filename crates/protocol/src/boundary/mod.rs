@@ -29,7 +29,7 @@ use crate::routing::{shard_of, shard_of_tag};
 use crate::{Generation, Identity, Lane, Message, Tuning, Volume};
 
 /// Nanoseconds on a clock that never goes back, and runs through a pause. Its rate may differ from
-/// other hosts', but it must tick within each `LEASE_WAIT`.
+/// other hosts'.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Time(pub u64);
 

@@ -8,6 +8,7 @@ use tandem_log::{Epoch, SECTOR_BYTES, Sector};
 use super::Disk;
 use crate::holder::Batch;
 use crate::owner::{Owner, read_urgency};
+use crate::read::proof::Mark;
 use crate::rules::{Rule, holds};
 use crate::task::unless;
 use crate::write::admission::InDoubt;
@@ -126,7 +127,7 @@ impl Disk {
         self: &Rc<Self>,
         request: GuestRequest,
         epoch: Epoch,
-        arrived: Time,
+        arrived: Mark,
         batch: &Batch,
     ) {
         let Some(owner) = self.claim().filter(|owner| owner.epoch == epoch) else {
@@ -134,13 +135,7 @@ impl Disk {
         };
         let range = sectors(&request.op, u64::MAX).expect("the request was valid when it began");
         match owner.finish_direct_read(&range, batch) {
-            Some(data) if owner.has_lease_for_read(arrived) => {
-                self.node.act(Action::Answer { id: request.id, result: Ok(data.into()) });
-            }
-            Some(data) => self.read(request, Urgency::Guest, async move {
-                unless(owner.stopped_serving_guest(), owner.await_lease(arrived)).await?;
-                Some(Ok(data.into()))
-            }),
+            Some(data) => owner.answer_under_lease(request, arrived, data),
             None => self.read_from(owner, request, range),
         }
     }

@@ -10,77 +10,149 @@
 //! history which the registry has lost. New members would believe that registry too, so the owner
 //! needs a lease from the old ones, or from the array, on each new connection to it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use super::Owner;
-use crate::message::Body;
+use super::write::WriteState;
+use crate::message::{AppendContext, Body};
+use crate::node::Node;
+use crate::read::proof::{Mark, Proof, Step};
 use crate::rules::{Rule, holds};
-use crate::task::{Signal, unless};
-use crate::{ArrayOp, Lane, RegistryConnection, Time};
+use crate::task::{Alarm, Signal, unless};
+use crate::write::replica_set::ReplicaSet;
+use crate::{Action, ArrayOp, GuestRequest, Lane, RegistryConnection, Time};
 
 const RETRY: Duration = Duration::from_millis(20);
 
-#[derive(Default)]
 pub struct Lease {
-    /// When the last probe that the array accepted was sent. The mirrors' leases are in the replica
-    /// set.
-    array_from: Cell<Option<Time>>,
+    proof: RefCell<Proof>,
+    /// Direct reads whose data has come before their lease.
+    waiting: RefCell<Vec<(Mark, GuestRequest, Bytes)>>,
+    /// Rings when an answer that reads wait for is late.
+    alarm: Alarm,
     probing: Cell<bool>,
-    /// The time up to which the lease should be extended, for the reads that have arrived.
-    wanted_until: Cell<Time>,
     /// The newest connection to the registry that is older than some proof of ownership.
     vouched: Cell<RegistryConnection>,
-    pub(super) wanted: Signal,
-    pub(super) renewed: Signal,
+    renewed: Signal,
 }
 
 impl Lease {
-    /// The login with which a claim begins vouches for the `connection` that the host has by then.
-    pub fn new(connection: RegistryConnection) -> Self {
-        Self { vouched: connection.into(), ..Self::default() }
+    /// The login with which a claim begins vouches for the connection to the registry that the host
+    /// has by then.
+    pub fn new(node: &Node) -> Self {
+        let (proof, waiting, probing, renewed) = Default::default();
+        let (alarm, vouched) = (Alarm::new(&node.clock), node.registry_connection.clone());
+        Self { proof, waiting, alarm, probing, vouched, renewed }
     }
 
-    fn want_until(&self, moment: Time) {
-        self.wanted_until.update(|wanted| wanted.max(moment));
-        self.wanted.notify();
+    pub fn has_given(&self, number: Time) -> bool {
+        self.proof.borrow().has_given(number)
+    }
+
+    fn covers(&self, mark: Mark) -> bool {
+        self.proof.borrow().covers(mark)
     }
 }
 
+/// How long members have to answer, before others are asked.
+fn late_after(replicas: &ReplicaSet) -> Duration {
+    replicas.hedge_delay().min(RETRY / 2)
+}
+
 impl Owner {
-    fn lease_covers(&self, moment: Time) -> bool {
-        let covers = |from: Time| moment <= from;
-        self.lease.array_from.get().is_some_and(covers)
-            || self.writes.borrow().replicas.has_lease(&*self.node, covers)
+    /// What a mirror echoes in its acknowledgement of a record.
+    pub(super) fn asking(&self) -> AppendContext {
+        self.context(self.lease.proof.borrow_mut().next_number(self.node.now()))
     }
 
-    /// Asks every member for a lease. Returns how long to wait before asking the array as well.
-    fn ask_members_for_lease(&self) -> Duration {
-        let replicas = &self.writes.borrow().replicas;
-        for member in replicas.hosts() {
-            self.node.send(member, Lane::Fast, Body::Renew { asked: self.asking() });
+    fn context(&self, number: Time) -> AppendContext {
+        AppendContext { disk: self.disk.id, epoch: self.epoch, at: number }
+    }
+
+    /// Asks for a lease that covers the present moment, and returns its mark. That is enough for a read
+    /// however late it comes, because a read need only see the writes acknowledged before it arrived.
+    pub(super) fn ask_for_lease(&self) -> Mark {
+        let mark = self.lease.proof.borrow().mark();
+        self.want_lease(mark);
+        mark
+    }
+
+    fn want_lease(&self, mark: Mark) {
+        self.lease.proof.borrow_mut().want(mark);
+        self.pursue_lease(&self.writes.borrow());
+    }
+
+    /// Asks as few members as will do, if that is due. What goes wrong is left to [`Self::keep_lease`].
+    fn pursue_lease(&self, WriteState { replicas, commits, .. }: &WriteState) -> Step {
+        let (node, alarm, now) = (&*self.node, &self.lease.alarm, self.node.now());
+        let (needed, late_after) = (replicas.mirrors_needed(node), late_after(replicas));
+        let awaits_mirror = commits.newest().is_some_and(|it| it.acknowledged.len() < needed);
+        let step = match self.lease.proof.borrow_mut().next_step(now, awaits_mirror, late_after) {
+            step if step == Step::Rest || replicas.is_mirrored(node) => step,
+            _ => Step::AskOthers,
+        };
+        match step {
+            Step::Rest => alarm.clear(),
+            Step::Ask => {
+                self.ask_members_for_lease(replicas, needed);
+                alarm.clear();
+                alarm.set(now + late_after);
+            }
+            Step::WaitUntil(at) => alarm.set(at),
+            Step::AskOthers => alarm.set(now),
         }
-        let is_mirrored = replicas.is_mirrored(&*self.node);
-        if is_mirrored { RETRY.min(replicas.hedge_delay() * 2) } else { Duration::ZERO }
+        step
     }
 
-    /// Asks for a lease that covers the present moment, and returns that.
-    pub(super) fn ask_for_lease(&self) -> Time {
-        let now = self.node.now();
-        self.lease.want_until(now);
-        now
+    fn ask_members_for_lease(&self, replicas: &ReplicaSet, most: usize) {
+        let asked = self.context(self.lease.proof.borrow_mut().next_renewal(self.node.now()));
+        for member in replicas.quickest_to_grant(most) {
+            self.node.send(member, Lane::Fast, Body::Renew { asked });
+        }
     }
 
-    /// Whether a lease covers the moment at which a read arrived. That is enough, because a read need
-    /// only see the writes that were acknowledged before it arrived. So the answer to any request sent
-    /// after that moment will do, however late it comes.
-    pub fn has_lease_for_read(&self, arrived: Time) -> bool {
-        self.lease_covers(arrived) || !holds(Rule::ReadLease)
+    /// A member has acknowledged a request, with or without a record.
+    pub(super) fn member_answered(&self, writes: &WriteState) {
+        writes.replicas.granted(&*self.node).into_iter().for_each(|it| self.extend_lease(it));
+        self.pursue_lease(writes);
     }
 
-    pub async fn await_lease(&self, arrived: Time) {
-        self.lease.renewed.until(|| self.has_lease_for_read(arrived)).await;
+    fn extend_lease(&self, number: Time) {
+        if self.lease.proof.borrow_mut().prove(number) {
+            let mut waiting = self.lease.waiting.borrow_mut();
+            for (_, request, data) in waiting.extract_if(.., |it| self.lease.covers(it.0)) {
+                self.node.act(Action::Answer { id: request.id, result: Ok(data.into()) });
+            }
+            self.lease.renewed.notify();
+        }
+    }
+
+    fn has_lease_for_read(&self, mark: Mark) -> bool {
+        self.lease.covers(mark) || !holds(Rule::ReadLease)
+    }
+
+    pub(super) async fn await_lease(&self, mark: Mark) {
+        self.lease.renewed.until(|| self.has_lease_for_read(mark)).await;
+    }
+
+    /// Answers a direct read as soon as a lease covers it.
+    pub fn answer_under_lease(&self, request: GuestRequest, mark: Mark, data: Bytes) {
+        if self.has_lease_for_read(mark) {
+            self.node.act(Action::Answer { id: request.id, result: Ok(data.into()) });
+        } else if self.entry.borrow().attachment.is_none() {
+            self.disk.submit(request);
+        } else {
+            self.lease.waiting.borrow_mut().push((mark, request, data));
+        }
+    }
+
+    /// This claim no longer serves their guest, so the waiting reads start over.
+    pub(super) fn return_waiting_reads(&self) {
+        self.lease.waiting.take().into_iter().for_each(|(_, request, _)| self.disk.submit(request));
     }
 
     /// Whether this claim has been shown to be the newest since the host last connected to the registry.
@@ -100,40 +172,47 @@ impl Owner {
             self.changed.until(|| !self.trusts_registry()).await;
             let connection = self.node.registry_connection.get();
             let connected = self.ask_for_lease();
-            self.lease.renewed.until(|| self.lease_covers(connected)).await;
+            self.lease.renewed.until(|| self.lease.covers(connected)).await;
             self.lease.vouched.set(connection);
             self.changed.notify();
         }
     }
 
-    /// Renews the lease when reads need it, from the mirrors or else the array. An idle disk sends
-    /// nothing.
+    /// Gets a lease that is late from any members, or else from the array.
     pub(super) async fn keep_lease(self: Rc<Self>) {
         let lease = &self.lease;
         loop {
-            let wanted = lease.wanted_until.get();
-            if wanted == Time(0) || self.lease_covers(wanted) {
-                lease.wanted.next().await;
+            if self.pursue_lease(&self.writes.borrow()) != Step::AskOthers {
+                lease.alarm.rung().await;
                 continue;
             }
-            let time_limit = self.ask_members_for_lease();
-            let renewed = lease.renewed.until(|| self.lease_covers(wanted));
+            let wanted = lease.proof.borrow().mark();
+            let time_limit = {
+                let replicas = &self.writes.borrow().replicas;
+                self.ask_members_for_lease(replicas, usize::MAX);
+                if replicas.is_mirrored(&*self.node) {
+                    late_after(replicas)
+                } else {
+                    Duration::ZERO
+                }
+            };
+            let renewed = lease.renewed.until(|| lease.covers(wanted));
             if self.node.clock.within(time_limit, renewed).await.is_none() {
                 if !lease.probing.replace(true) {
                     self.spawn(crate::Urgency::Guest, Self::probe);
                 }
                 // A probe that was already on its way is too old for the latest reads.
-                let answered = || self.lease_covers(wanted) || !lease.probing.get();
+                let answered = || lease.covers(wanted) || !lease.probing.get();
                 unless(self.node.clock.sleep(RETRY), lease.renewed.until(answered)).await;
             }
         }
     }
 
     async fn probe(self: Rc<Self>) {
-        let asked = self.node.now();
+        let number = self.asking().at;
         self.retry(ArrayOp::Probe).await;
-        self.lease.array_from.set(Some(asked));
         self.lease.probing.set(false);
+        self.extend_lease(number);
         self.lease.renewed.notify();
     }
 }

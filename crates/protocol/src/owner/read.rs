@@ -1,7 +1,7 @@
 //! A guest's read.
 //!
 //! A small read of data that is all on this flash is a *direct read*: plain calls, with no lock. Every
-//! other read is a task, and so is a direct read that meets trouble, or whose data comes before its lease.
+//! other read is a task, and so is a direct read that meets trouble.
 
 use std::ops::Range;
 use std::rc::Rc;

@@ -350,7 +350,7 @@ impl WritePath<'_> {
         took: Duration,
     ) {
         let now = self.node.now();
-        if asked.epoch != self.owner.epoch || asked.at > now {
+        if asked.epoch != self.owner.epoch || !self.owner.lease.has_given(asked.at) {
             return;
         }
         if !seqs.is_empty() {
@@ -363,9 +363,9 @@ impl WritePath<'_> {
             if !seqs.is_empty() && self.state.replicas.is_active(member) {
                 self.state.send_window.answered_after((now - asked.at).saturating_sub(took));
             }
-            self.owner.lease.renewed.notify();
             self.state.commits.mark_acknowledged(&seqs, member);
             self.commit();
+            self.owner.member_answered(&self.state);
         }
     }
 
@@ -652,8 +652,6 @@ impl WritePath<'_> {
         if let Some(member) = self.state.replicas.remove(host) {
             self.state.commits.forget(member);
             self.state.staging.forget(member);
-            // A read may be about to rely on its lease.
-            self.owner.lease.wanted.notify();
         }
     }
 

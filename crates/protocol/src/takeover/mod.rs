@@ -160,8 +160,7 @@ async fn attempt(
     // An earlier attempt may have found data lost. That is no longer so, and leaving it on record
     // would make `disk attach` refuse.
     owner.blocked.borrow_mut().take_if(|reason| reason.waiting_for.is_empty());
-    let must_wait = !evidence.owner_has_stopped(&owner.entry());
-    let leases_end = node.now() + if must_wait { LEASE_WAIT } else { Duration::ZERO };
+    let leases_end = node.now() + lease_wait(owner, &evidence);
 
     // Step 5. The tail may never have been acknowledged, and so may have only one copy. Guests can
     // read it from now on, so it must have all its copies first.
@@ -240,6 +239,13 @@ async fn attempt(
         Ok(())
     });
     opened.await.map_err(|_| AttemptError::Superseded)
+}
+
+/// How long the old owner may go on answering reads, now that it can get no new lease.
+fn lease_wait(owner: &Owner, evidence: &Evidence) -> Duration {
+    let entry = owner.entry();
+    let may_trust_clock = !owner.node.has_second_format();
+    if may_trust_clock && !evidence.owner_has_stopped(&entry) { LEASE_WAIT } else { Duration::ZERO }
 }
 
 /// The attached host starts to restore the cache that its clean shutdown saved. A caretaker lets no

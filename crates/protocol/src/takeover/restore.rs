@@ -8,8 +8,8 @@
 use std::rc::Rc;
 
 use super::verdict::Evidence;
-use super::{RETRY, seal};
-use crate::limits::{LEASE_WAIT, SKIP_AFTER_LOSS_SECTORS};
+use super::{RETRY, lease_wait, seal};
+use crate::limits::SKIP_AFTER_LOSS_SECTORS;
 use crate::owner::Owner;
 use crate::{Breakage, Refusal, Stamp};
 
@@ -24,9 +24,7 @@ pub async fn give_up_log(owner: &Rc<Owner>) {
         }
         owner.node.clock.sleep(RETRY).await;
     };
-    if !evidence.owner_has_stopped(&owner.entry()) {
-        owner.node.clock.sleep(LEASE_WAIT).await;
-    }
+    owner.node.clock.sleep(lease_wait(owner, &evidence)).await;
     let given_up = owner.disk.update(|entry| {
         if entry.epoch != owner.epoch || owner.stopped_by_rollback().is_none() {
             return Err(Refusal::NotOwner);

@@ -123,6 +123,10 @@ impl<W> CommitQueue<W> {
         self.pending.front()
     }
 
+    pub fn newest(&self) -> Option<&Pending<W>> {
+        self.pending.back()
+    }
+
     pub fn records(&self) -> impl Iterator<Item = &Record> {
         self.pending.iter().map(|pending| &pending.record)
     }

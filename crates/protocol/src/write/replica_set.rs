@@ -5,6 +5,7 @@
 //! If the owner's own flash is the late one, one more member stays active for as long as that lasts.
 //! None of that needs a change in the registry.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use tandem_log::{HostId, Seq, Span};
@@ -84,8 +85,8 @@ pub struct ReplicaSet {
 struct Member {
     identity: Identity,
     bit: MemberSet,
-    /// When the owner sent the newest request that this member has acknowledged.
-    lease_from: Option<Time>,
+    /// The highest number of a request that it has acknowledged, and when that answer came.
+    granted: Option<(Time, Reverse<Time>)>,
     /// It has had its share of the log, and should make way for another partner.
     spent: bool,
     seek_from: Time,
@@ -123,8 +124,8 @@ impl ReplicaSet {
     pub fn add(&mut self, identity: Identity) {
         let used: MemberSet = self.members.iter().map(|member| member.bit).collect();
         let bit = MemberSet::of(used.0.trailing_ones());
-        let (lease_from, spent, seek_from) = (None, false, Time(0));
-        self.members.push(Member { identity, bit, lease_from, spent, seek_from });
+        let (granted, spent, seek_from) = (None, false, Time(0));
+        self.members.push(Member { identity, bit, granted, spent, seek_from });
     }
 
     /// Stops counting a member and its lease. Returns its bit, which may be given out again.
@@ -187,10 +188,20 @@ impl ReplicaSet {
         self.active.len() >= self.mirrors_needed(hosts)
     }
 
-    /// Whether enough members have acknowledged a request that was sent at a time that `counts`.
-    pub fn has_lease(&self, hosts: &impl Hosts, counts: impl Fn(Time) -> bool) -> bool {
-        let granted = self.members.iter().filter(|member| member.lease_from.is_some_and(&counts));
-        granted.count() >= self.mirrors_needed(hosts)
+    /// The highest number of a request that enough members have acknowledged, or passed.
+    pub fn granted(&self, hosts: &impl Hosts) -> Option<Time> {
+        let numbers = self.members.iter().filter_map(|member| Some(member.granted?.0));
+        let needed = self.mirrors_needed(hosts);
+        numbers.clone().filter(|one| numbers.clone().filter(|it| it >= one).count() >= needed).max()
+    }
+
+    /// The members to ask for a lease: those that answered the newest request first. So once a standby
+    /// has had to answer for a silent mirror, reads go on asking the standby.
+    pub fn quickest_to_grant(&self, most: usize) -> impl Iterator<Item = HostId> {
+        let merit = |it: &Member| (it.granted, self.active.has(it.bit), it.bit);
+        let rank =
+            move |one: &Member| self.members.iter().filter(|it| merit(it) > merit(one)).count();
+        self.members.iter().filter(move |it| rank(it) < most).map(|it| it.identity.host)
     }
 
     /// How full the fullest active member is.
@@ -243,7 +254,7 @@ impl ReplicaSet {
     ) -> Option<MemberSet> {
         let sample = (now - asked_at).min(self.hedge_delay());
         let member = self.members.iter_mut().find(|member| from.is(&member.identity))?;
-        member.lease_from = member.lease_from.max(Some(asked_at));
+        member.granted = member.granted.max(Some((asked_at, Reverse(now))));
         if for_records && self.active.has(member.bit) {
             self.round_trip = ((self.round_trip * 7 + sample) / 8).min(MAX_ROUND_TRIP);
         }
@@ -443,11 +454,11 @@ mod tests {
         let mut replicas = mirror_and_standby();
         let restarted = Identity { incarnation: Incarnation(2), ..member(0) };
         assert_eq!(replicas.acknowledged(restarted, Time(5), Time(9), false), None);
-        assert!(!replicas.has_lease(&BOTH_EMPTY, |_| true));
+        assert!(replicas.granted(&BOTH_EMPTY).is_none());
         replicas.acknowledged(member(0), Time(5), Time(9), false);
-        assert!(replicas.has_lease(&BOTH_EMPTY, |from| from == Time(5)));
+        assert_eq!(replicas.granted(&BOTH_EMPTY), Some(Time(5)));
         replicas.remove(member(0).host);
-        assert!(!replicas.has_lease(&BOTH_EMPTY, |_| true));
+        assert!(replicas.granted(&BOTH_EMPTY).is_none());
     }
 
     #[test]
@@ -455,7 +466,7 @@ mod tests {
         let mut replicas = mirror_and_standby();
         replicas.acknowledged(member(0), Time(5), Time(9), false);
         replicas.set_own_flash_listed(false);
-        assert!(!replicas.is_mirrored(&BOTH_EMPTY) && !replicas.has_lease(&BOTH_EMPTY, |_| true));
+        assert!(!replicas.is_mirrored(&BOTH_EMPTY) && replicas.granted(&BOTH_EMPTY).is_none());
         replicas.choose_active(&BOTH_EMPTY);
         assert_eq!(active(&replicas), ["h0", "h1"]);
     }
