@@ -25,6 +25,13 @@ const fn ms(duration: Duration) -> u32 {
 /// reads may rely on a clock. Version 0.3.0 takes a request to follow a read if its clock shows the same
 /// time for both, so this is far longer than the coarsest clock's tick.
 pub const LEASE_WAIT: Duration = Duration::from_millis(500);
+/// How long a timed lease lasts, from when it was asked for.
+pub const TIMED_LEASE: Duration = Duration::from_millis(50);
+
+const _: () = assert!(
+    10 * ms(TIMED_LEASE) <= ms(LEASE_WAIT),
+    "a taker must outwait an owner whose clock runs at a tenth of its own"
+);
 
 // A clean shutdown.
 

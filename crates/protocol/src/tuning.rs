@@ -1,4 +1,4 @@
-//! The settings that trade one good thing for another. None of them affects safety.
+//! The settings that trade one good thing for another. Only `timed_read_lease` affects safety.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::units::{deserialize_size, time};
 
-/// Settings that trade one good thing for another. None affects safety, and hosts may differ in them.
+/// Settings that trade one good thing for another. Only `timed_read_lease` affects safety, and hosts may differ in them.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, Documented, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -51,6 +51,13 @@ pub struct Tuning {
     /// Whether a read that misses also caches what follows it, up to a multiple of 64 KiB. Turn it off if
     /// the array is short of bandwidth rather than of operations.
     pub fetch_ahead: bool,
+    /// Whether a hit may be answered without a round trip, for 50 ms after the last one. **This trusts clocks.** If a
+    /// disk is taken by force from a live host whose clock runs at under a tenth of the taker's, the old guest may
+    /// still read the disk as it was. It takes effect when a disk is next attached or moved, or its host restarts.
+    // Off by default, so that no answer depends on a clock. It saves a hit's two messages, and without
+    // mirrors a command to the array: 4 ms in the simulator. Turn it on for write-through disks, or where
+    // a round trip between hosts takes longer than a flash read. See journal/read-proof.md.
+    pub timed_read_lease: bool,
     /// How many shards a host has. With 0, it has one for each of its `cores` but the first or, if it
     /// has been given none, up to three.
     pub shards: usize,
@@ -89,6 +96,7 @@ impl Default for Tuning {
             index_load_pause: Duration::ZERO,
             bridge_from_array: true,
             fetch_ahead: true,
+            timed_read_lease: false,
             shards: 0,
             array_deadline: Duration::from_secs(15),
             stamp_interval: Duration::from_secs(10),

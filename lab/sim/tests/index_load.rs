@@ -27,6 +27,7 @@ fn scene_with(strike: fn(&mut World, Node)) -> Verdict<Scene> {
     for tuning in layout.hosts.iter_mut().map(|host| &mut host.tuning) {
         (tuning.hold, tuning.standbys, tuning.index_load_pause) = (secs(3600), 0, LOAD);
     }
+    layout.hosts[OWNER.0].tuning.timed_read_lease = true;
     let mut world = World::new(layout, 1);
     world.attach(OWNER, DISK)?;
     world.run_for(secs(1))?;

@@ -59,7 +59,7 @@ impl Entry {
             return;
         }
         self.set_write_set(Vec::new());
-        self.owner_is_flashless = false;
+        (self.owner_is_flashless, self.has_timed_lease) = (false, false);
         self.committed = end;
         if holds(Rule::VoidPastEnd) {
             self.skip(UNCOMMITTED_LIMIT_SECTORS);

@@ -63,6 +63,11 @@ impl Proof {
         Mark(self.last_number)
     }
 
+    /// A mark that any request of the last `span` covers too. This trusts the clock.
+    pub fn mark_before(&self, now: Time, span: Duration) -> Mark {
+        self.mark().min(Mark(Time(now.0.saturating_sub(span.as_nanos() as u64))))
+    }
+
     pub fn want(&mut self, mark: Mark) {
         self.wanted = self.wanted.max(Some(mark));
     }

@@ -235,6 +235,7 @@ async fn attempt(
             entry.open_epoch(write_set.clone());
             entry.saved_cache.clone_from(&saved_cache);
             entry.owner_is_flashless = !node.flash_state().is_working();
+            entry.has_timed_lease = node.wants_timed_lease();
         }
         Ok(())
     });
@@ -244,8 +245,11 @@ async fn attempt(
 /// How long the old owner may go on answering reads, now that it can get no new lease.
 fn lease_wait(owner: &Owner, evidence: &Evidence) -> Duration {
     let entry = owner.entry();
-    let may_trust_clock = !owner.node.has_second_format();
-    if may_trust_clock && !evidence.owner_has_stopped(&entry) { LEASE_WAIT } else { Duration::ZERO }
+    let is_timed = entry.has_timed_lease && holds(Rule::WaitOutTimedLease);
+    let trusts_clock = is_timed || !owner.node.has_second_format();
+    // A recovery may have missed the last epoch, and with it that owner's timed lease.
+    let must_wait = trusts_clock && !evidence.owner_has_stopped(&entry) || entry.rebuilt;
+    if must_wait { LEASE_WAIT } else { Duration::ZERO }
 }
 
 /// The attached host starts to restore the cache that its clean shutdown saved. A caretaker lets no

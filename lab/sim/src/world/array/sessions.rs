@@ -59,6 +59,11 @@ impl World {
         self.array.volume(disk).is_unreserved = true;
     }
 
+    /// Makes a disk's fence a Write Exclusive reservation, which refuses no host's reads.
+    pub fn let_fenced_hosts_read(&mut self, disk: DiskId) {
+        self.array.volume(disk).lets_fenced_hosts_read = true;
+    }
+
     /// How often a host has logged in only to end sessions.
     pub fn session_endings(&self) -> u64 {
         self.array.session_endings
