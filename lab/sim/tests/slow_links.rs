@@ -27,7 +27,10 @@ fn layout(hosts: u16, disks: u64, link_bytes_per_second: u64) -> Layout {
 
 /// Each heir has taken a disk of a dead host, all of whose data is behind the mirror's slow link.
 fn failed_over(heirs: usize, link_bytes_per_second: u64) -> Verdict<(World, Vec<(Node, DiskId)>)> {
-    let mut world = World::new(layout(2 + heirs as u16, heirs as u64, 1 << 30), 1);
+    let mut layout = layout(2 + heirs as u16, heirs as u64, 1 << 30);
+    // So the heirs start half a second apart.
+    layout.hosts[OWNER.0].tuning.timed_read_lease = true;
+    let mut world = World::new(layout, 1);
     let seats: Vec<_> = (0..heirs).map(|at| (Node(2 + at), DiskId(1 + at as u64))).collect();
     seats.iter().for_each(|(heir, _)| world.inject(Fault::Down(*heir)));
     world.run_for(secs(1))?;

@@ -113,7 +113,8 @@ pub fn a_listing_never_lands(seed: u64) -> Verdict {
     world.inject(Fault::ArrayCut(OWNER));
     before_next_swap(&mut world, Fault::RegistryCut);
     world.inject(Fault::Cut(OWNER, mirror));
-    world.run_for(secs(5))?;
+    // This ends just before the mirror becomes a caretaker.
+    world.run_for(ms(4500))?;
     try_at_owner(&mut world, Ask::Write(0..8))?;
     world.inject(Fault::Destroyed(OWNER));
     world.attach(mirror, DISK)?;
