@@ -100,3 +100,18 @@ One run each, of a debug build on four cores of a busy machine.
 - Trials cost about 2% of a saturated array's throughput at 4 ms, and more where round trips are longer.
 - A shard has one baseline for all of its volumes. Volumes of very different speeds are kept apart only by the charge for overdue work.
 - Nothing warns of clocks that disagree.
+
+## A host's own stalls
+
+The story of a host whose cores are busy passed only for its own seed: of twelve seeds, eight had a second with under 200 misses. A miss now
+sets a timer for when it should be over, and the window ignores it if that timer fires late. These are the misses in each of eight seconds.
+
+| | first seed | second seed |
+| --- | --- | --- |
+| before | 352 to 1,426 | 102 to 1,390 |
+| the timer's lateness is subtracted from the latency | 167 to 4,852 | not run |
+| **such a miss is ignored** | 1,457 to 4,889 | 120 to 4,862 |
+| the same, with further timers for as long as the miss lasts | 121 to 4,883 | not run |
+
+So the host does several times as many misses, but the window can still close for a second or two. The cause of that is not known. One guess is
+that the story's pauses come every 20 ms, and so can spoil every trial.
