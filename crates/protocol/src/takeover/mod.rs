@@ -247,8 +247,9 @@ fn lease_wait(owner: &Owner, evidence: &Evidence) -> Duration {
     let entry = owner.entry();
     let is_timed = entry.has_timed_lease && holds(Rule::WaitOutTimedLease);
     let trusts_clock = is_timed || !owner.node.has_second_format();
-    // A recovery may have missed the last epoch, and with it that owner's timed lease.
-    let must_wait = trusts_clock && !evidence.owner_has_stopped(&entry) || entry.rebuilt;
+    // A recovery that gave up a host may have missed its epoch. That host most likely had this one's settings.
+    let may_have_missed_lease = entry.rebuilt && owner.node.wants_timed_lease();
+    let must_wait = trusts_clock && !evidence.owner_has_stopped(&entry) || may_have_missed_lease;
     if must_wait { LEASE_WAIT } else { Duration::ZERO }
 }
 
