@@ -115,3 +115,5 @@ sets a timer for when it should be over, and the window ignores it if that timer
 
 So the host does several times as many misses, but the window can still close for a second or two. The cause of that is not known. One guess is
 that the story's pauses come every 20 ms, and so can spoil every trial.
+
+It was reverted once the window's bad starts were mended, since the story then passes without it.

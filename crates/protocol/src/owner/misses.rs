@@ -31,9 +31,6 @@ use crate::{ArrayOp, Time, Urgency};
 /// How long misses wait for flash to take the data that was fetched ahead for them.
 const FILL_WAIT: Duration = Duration::from_millis(10);
 
-/// A timer that fires later than this shows that the thread had no core.
-const LONGEST_WAKING: Duration = Duration::from_micros(300);
-
 /// Bounds a disk's data that waits to be cached, and the search for a fetch that covers a miss.
 const MOST_FETCHES_AHEAD: usize = 256;
 
@@ -247,9 +244,8 @@ impl Owner {
     ) -> Result<Bytes, E> {
         let (node, share) = (&self.node, self.node.share.misses());
         let is_beside_stamp = self.stamping.is_being_checked();
-        let (sent, read) = (node.now(), node.clock.noting_stall(share.expected_after(), read));
-        let mut read = std::pin::pin!(read);
-        let (result, stall) = match node.clock.within(share.overdue_after(), &mut read).await {
+        let (sent, mut read) = (node.now(), std::pin::pin!(read));
+        let result = match node.clock.within(share.overdue_after(), &mut read).await {
             Some(result) => result,
             None => {
                 demand.charge_overdue(self.weight());
@@ -257,9 +253,8 @@ impl Owner {
                 read.await
             }
         };
-        // A failure can be quick, and says nothing of the array's queue. Nor does a wait behind the stamp's read,
-        // or for this host's own cores.
-        if result.is_ok() && !is_beside_stamp && stall < LONGEST_WAKING {
+        // A failure can be quick, and says nothing of the array's queue. Nor does a wait behind the stamp's read.
+        if result.is_ok() && !is_beside_stamp {
             let rest = share.took(node.now() - sent, node.shard.is_link_flooded());
             if let Some(permit) = permit.filter(|_| !rest.is_zero()) {
                 let clock = node.clock.clone();

@@ -103,11 +103,6 @@ impl MissShare {
         Some(self.queue.permit(&disk.turn, weight).await)
     }
 
-    /// How long a read takes if the array has no queue.
-    pub fn expected_after(&self) -> Duration {
-        self.queue.0.controller.borrow().tolerated().unwrap_or(SHORTEST_OVERDUE)
-    }
-
     /// How long a read may keep its permit.
     pub fn overdue_after(&self) -> Duration {
         let baseline = self.queue.0.controller.borrow().baseline();

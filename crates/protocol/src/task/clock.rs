@@ -70,20 +70,6 @@ impl Clock {
         let mut work = std::pin::pin!(work);
         unless(self.sleep(span), &mut work).await.or_else(|| work.now_or_never())
     }
-
-    /// Waits for `work`. Also returns for how long this thread did not run, from when that was `expected`.
-    pub async fn noting_stall<T>(
-        &self,
-        expected: Duration,
-        work: impl Future<Output = T>,
-    ) -> (T, Duration) {
-        let (due, mut work) = (self.now() + expected, std::pin::pin!(work));
-        let (result, stall) = (self.within(expected, &mut work).await, self.now() - due);
-        match result {
-            Some(result) => (result, stall),
-            None => (work.await, stall),
-        }
-    }
 }
 
 /// A timer that others can move without waking the task that waits for it. Every write sets one,
