@@ -35,6 +35,7 @@ impl Owner {
     /// The holders that may have what it lacks of its log, and that the registry hears while it does not.
     pub fn cut_off_holders(&self) -> Vec<HostId> {
         let ((missing, mut silent), fleet) = (self.out_of_reach(), self.node.fleet.borrow());
+        silent.retain(|it| *it != self.node.me.host);
         silent.retain(|it| !missing.is_empty() && fleet.is_live(*it) && fleet.up(*it).is_none());
         silent
     }
