@@ -14,6 +14,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [measuring.md](measuring.md): a stand-in for a drive under the real io_uring code, and clusters that take turns on the same cores.
 - [reads.md](reads.md): a checksum for each block, finding a block without its header, and reads without a task.
 - [array-windows.md](array-windows.md): telling a queue at the array from an array that is slower, and sizing zeros by their time.
+- [read-proof.md](read-proof.md): asking one member for a read's lease, letting writes carry it, and the timed lease that is off.
 - [cold-start.md](cold-start.md): what a miss fetches, and keeping cold disks' queue off the array.
 - [warm-restart.md](warm-restart.md): keeping the read cache across a clean restart, and what ends its token.
 - [power-cut-of-the-site.md](power-cut-of-the-site.md): early hosts that claimed the fleet's disks, and which disks can do without a host that stays off.

@@ -8,7 +8,7 @@ use tandem_log::{Epoch, SECTOR_BYTES, Sector};
 use super::Disk;
 use crate::holder::Batch;
 use crate::owner::{Guest, Owner, read_urgency};
-use crate::read::proof::Mark;
+use crate::read::proof::Moment;
 use crate::rules::{Rule, holds};
 use crate::task::unless;
 use crate::write::admission::InDoubt;
@@ -127,7 +127,7 @@ impl Disk {
         self: &Rc<Self>,
         request: GuestRequest,
         epoch: Epoch,
-        arrived: Mark,
+        arrived: Moment,
         batch: &Batch,
     ) {
         let Some(owner) = self.claim().filter(|owner| owner.epoch == epoch) else {

@@ -24,7 +24,7 @@ use super::{Owner, Phase};
 use crate::limits::TIMED_LEASE;
 use crate::message::{AppendContext, Body};
 use crate::node::Node;
-use crate::read::proof::{Mark, Proof, Step};
+use crate::read::proof::{Moment, Proof, Step};
 use crate::rules::{Rule, holds};
 use crate::task::{Alarm, Signal, unless};
 use crate::write::replica_set::ReplicaSet;
@@ -35,7 +35,7 @@ const RETRY: Duration = Duration::from_millis(20);
 pub struct Lease {
     proof: RefCell<Proof>,
     /// Direct reads whose data has come before their lease.
-    waiting: RefCell<Vec<(Mark, GuestRequest, Bytes)>>,
+    waiting: RefCell<Vec<(Moment, GuestRequest, Bytes)>>,
     /// Rings when an answer that reads wait for is late.
     alarm: Alarm,
     probing: Cell<bool>,
@@ -57,8 +57,8 @@ impl Lease {
         self.proof.borrow().has_given(number)
     }
 
-    fn covers(&self, mark: Mark) -> bool {
-        self.proof.borrow().covers(mark)
+    fn covers(&self, moment: Moment) -> bool {
+        self.proof.borrow().covers(moment)
     }
 }
 
@@ -84,22 +84,22 @@ impl Owner {
         AppendContext { disk: self.disk.id, epoch: self.epoch, at: number }
     }
 
-    /// Asks for a lease that covers the present moment, and returns its mark. That is enough for a read
+    /// Asks for a lease that covers the present moment, and returns that. That is enough for a read
     /// however late it comes, because a read need only see the writes acknowledged before it arrived.
-    pub(super) fn ask_for_lease(&self) -> Mark {
-        let mark = self.lease.proof.borrow().mark();
-        self.want_lease(mark);
-        mark
+    pub(super) fn ask_for_lease(&self) -> Moment {
+        let moment = self.lease.proof.borrow().moment();
+        self.want_lease(moment);
+        moment
     }
 
     /// The same for a read by this host's own guest. A timed lease is renewed when it is half over.
-    pub(super) fn ask_for_guests_lease(&self) -> Mark {
+    pub(super) fn ask_for_guests_lease(&self) -> Moment {
         if !self.has_timed_lease() || !self.node.tuning.get().timed_read_lease {
             return self.ask_for_lease();
         }
-        let mark = |span| self.lease.proof.borrow().mark_before(self.node.now(), span);
-        self.want_lease(mark(TIMED_LEASE / 2));
-        mark(TIMED_LEASE)
+        let moment = |span| self.lease.proof.borrow().moment_before(self.node.now(), span);
+        self.want_lease(moment(TIMED_LEASE / 2));
+        moment(TIMED_LEASE)
     }
 
     fn has_timed_lease(&self) -> bool {
@@ -115,8 +115,8 @@ impl Owner {
         }
     }
 
-    fn want_lease(&self, mark: Mark) {
-        self.lease.proof.borrow_mut().want(mark);
+    fn want_lease(&self, moment: Moment) {
+        self.lease.proof.borrow_mut().want(moment);
         self.pursue_lease(&self.writes.borrow());
     }
 
@@ -165,22 +165,22 @@ impl Owner {
         }
     }
 
-    fn has_lease_for_read(&self, mark: Mark) -> bool {
-        self.lease.covers(mark) || !holds(Rule::ReadLease)
+    fn has_lease_for_read(&self, moment: Moment) -> bool {
+        self.lease.covers(moment) || !holds(Rule::ReadLease)
     }
 
-    pub(super) async fn await_lease(&self, mark: Mark) {
-        self.lease.renewed.until(|| self.has_lease_for_read(mark)).await;
+    pub(super) async fn await_lease(&self, moment: Moment) {
+        self.lease.renewed.until(|| self.has_lease_for_read(moment)).await;
     }
 
     /// Answers a direct read as soon as a lease covers it.
-    pub fn answer_under_lease(&self, request: GuestRequest, mark: Mark, data: Bytes) {
-        if self.has_lease_for_read(mark) {
+    pub fn answer_under_lease(&self, request: GuestRequest, moment: Moment, data: Bytes) {
+        if self.has_lease_for_read(moment) {
             self.node.act(Action::Answer { id: request.id, result: Ok(data.into()) });
         } else if self.entry.borrow().attachment.is_none() {
             self.disk.submit(request);
         } else {
-            self.lease.waiting.borrow_mut().push((mark, request, data));
+            self.lease.waiting.borrow_mut().push((moment, request, data));
         }
     }
 
@@ -220,7 +220,7 @@ impl Owner {
                 lease.alarm.rung().await;
                 continue;
             }
-            let wanted = lease.proof.borrow().mark();
+            let wanted = lease.proof.borrow().moment();
             let time_limit = {
                 let replicas = &self.writes.borrow().replicas;
                 self.ask_members_for_lease(replicas, usize::MAX);

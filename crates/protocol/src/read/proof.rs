@@ -1,7 +1,7 @@
 //! How recently an owner is known to have been the owner, and when it must ask again.
 //!
 //! Every request that can earn a lease gets a number, higher than all before it. A read takes a
-//! [`Mark`] from the same counter, and only the answer to a higher number covers it. The counter keeps
+//! [`Moment`] from the same counter, and only the answer to a higher number covers it. The counter keeps
 //! up with the clock, so that an echoed number also gives a round trip. But it rises even if the clock
 //! stands still.
 
@@ -15,18 +15,18 @@ const PATIENCE: Duration = Duration::from_micros(80);
 
 /// A point among an owner's requests. The answer to any later request covers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Mark(Time);
+pub struct Moment(Time);
 
 #[derive(Default)]
 pub struct Proof {
     last_number: Time,
     /// No successor had served when the request with this number was sent. That stays true for good.
     proven: Time,
-    wanted: Option<Mark>,
+    wanted: Option<Moment>,
     /// The number of the last request that was sent only for a lease.
     last_renewal: Time,
-    /// A mark that has been left to the writes in flight, and until when.
-    left_to_writes: Option<(Mark, Time)>,
+    /// A moment that has been left to the writes in flight, and until when.
+    left_to_writes: Option<(Moment, Time)>,
 }
 
 /// What an owner should do for the reads that wait.
@@ -58,22 +58,22 @@ impl Proof {
         number <= self.last_number
     }
 
-    /// A mark that no request sent so far covers.
-    pub fn mark(&self) -> Mark {
-        Mark(self.last_number)
+    /// A moment that no request sent so far covers.
+    pub fn moment(&self) -> Moment {
+        Moment(self.last_number)
     }
 
-    /// A mark that any request of the last `span` covers too. This trusts the clock.
-    pub fn mark_before(&self, now: Time, span: Duration) -> Mark {
-        self.mark().min(Mark(Time(now.0.saturating_sub(span.as_nanos() as u64))))
+    /// A moment that any request of the last `span` covers too. This trusts the clock.
+    pub fn moment_before(&self, now: Time, span: Duration) -> Moment {
+        self.moment().min(Moment(Time(now.0.saturating_sub(span.as_nanos() as u64))))
     }
 
-    pub fn want(&mut self, mark: Mark) {
-        self.wanted = self.wanted.max(Some(mark));
+    pub fn want(&mut self, moment: Moment) {
+        self.wanted = self.wanted.max(Some(moment));
     }
 
-    pub fn covers(&self, mark: Mark) -> bool {
-        mark.0 < self.proven
+    pub fn covers(&self, moment: Moment) -> bool {
+        moment.0 < self.proven
     }
 
     /// Enough members have answered the request with this number, or the array has. Returns whether
@@ -92,7 +92,7 @@ impl Proof {
             let late_at = self.last_renewal + late_after;
             return if now < late_at { Step::WaitUntil(late_at) } else { Step::AskOthers };
         }
-        let left = self.left_to_writes.filter(|(mark, _)| !self.covers(*mark));
+        let left = self.left_to_writes.filter(|(moment, _)| !self.covers(*moment));
         let (_, until) = *self.left_to_writes.insert(left.unwrap_or((wanted, now + PATIENCE)));
         if awaits_mirror && now < until { Step::WaitUntil(until) } else { Step::Ask }
     }
@@ -105,19 +105,19 @@ mod tests {
     const NOW: Time = Time(1_000_000_000);
     const LATE: Duration = Duration::from_micros(500);
 
-    fn read(proof: &mut Proof) -> Mark {
-        proof.want(proof.mark());
-        proof.mark()
+    fn read(proof: &mut Proof) -> Moment {
+        proof.want(proof.moment());
+        proof.moment()
     }
 
     #[test]
     fn only_a_later_request_covers_a_read_although_the_clock_stands_still() {
         let mut proof = Proof::default();
-        let (before, mark, after) =
+        let (before, moment, after) =
             (proof.next_number(NOW), read(&mut proof), proof.next_number(NOW));
-        assert!(proof.prove(before) && !proof.covers(mark));
-        assert!(proof.prove(after) && proof.covers(mark));
-        assert!(!proof.prove(before) && proof.covers(mark) && !proof.covers(proof.mark()));
+        assert!(proof.prove(before) && !proof.covers(moment));
+        assert!(proof.prove(after) && proof.covers(moment));
+        assert!(!proof.prove(before) && proof.covers(moment) && !proof.covers(proof.moment()));
         assert!(!proof.has_given(Time(after.0 + 1)));
     }
 
