@@ -118,3 +118,8 @@ between sweeps, which had left the array idle after a drain.
 
 Permits handed out by each mirror would be exact, but put a second protocol on the write path. Every acknowledgement
 already carries the mirror's fullness, and that has been enough.
+
+## A gentler start
+
+With a horizon of 500 ms, a heavy disk's rate fell by just over half between its first two slowed seconds in two of six seeds, as from 335 to 158 writes a second.
+With 750 ms it does in none, but the margin is thin: the steepest is from 316 to 159. The cost is about 6% to 11% fewer writes in that first second.

@@ -18,7 +18,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 /// However full the flash is, a disk has this part of its allowance as room.
 const OWN_ROOM: f64 = 0.25;
 /// Slowing starts at the rate that would use up the room in this time.
-const HORIZON: Duration = Duration::from_millis(500);
+const HORIZON: Duration = Duration::from_millis(750);
 /// On large flash it starts here, or it would all happen in the last sliver of the room.
 const FASTEST_BYTES_PER_SECOND: f64 = 1e9;
 
