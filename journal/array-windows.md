@@ -117,3 +117,9 @@ So the host does several times as many misses, but the window can still close fo
 that the story's pauses come every 20 ms, and so can spoil every trial.
 
 It was reverted once the window's bad starts were mended, since the story then passes without it.
+
+## One quick request after a change
+
+When the array went from 8 to 16 ms, a closed window's only request in a trial could take 13 ms. That became the baseline, and later trials only nudged it, so
+the window stayed closed for two seconds in one of 20 seeds. After a great change, the baseline is now at least the recent mean, if that is near the request.
+Treating smaller errors as changes while the window is closed did not help, and took a neighbour's miss to 2.17 times its usual time.

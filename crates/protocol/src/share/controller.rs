@@ -102,6 +102,10 @@ impl Latency {
         }
         // A baseline that is a little too low closes the window, so one request's time is rounded up.
         self.unqueued += if error.abs() > margin { error + self.deviation } else { error / 8.0 };
+        // After a great change, that request may merely be a quick one among its like.
+        if error > 1.5 * margin && self.recent < self.last + 2.0 * margin {
+            self.unqueued = self.unqueued.max(self.recent);
+        }
     }
 
     /// Whether there is no sign of a queue. The window may then be far too small.
