@@ -294,6 +294,33 @@ def array_slower(r, disk):
 
 # ---- One of a host's paths
 
+@episode("B2 B4 B9 M4")
+def owner_stranded(r, disk):
+    """It loses its peers just after a migration, while its log is still with them. One of them drains the disk, perhaps amid other faults."""
+    r.strike()
+    disk.migrate(r.rng.choice(disk.elsewhere(*disk.mirrors()) or disk.elsewhere()), "write", hurry=True)
+    host, end = disk.host, time.time() + 20
+    before = r.rig.log(host).count("letting a holder drain")
+    with r.rig.cut(host, disk.elsewhere(), r.rng.choice(["cut", "made deaf", "made mute"])):
+        while time.time() < end and not (has_yielded := r.rig.log(host).count("letting a holder drain") > before):
+            r.rig.sleep(0.1)
+        if has_yielded:
+            r.rig.count("disks left to a holder")
+        r.rig.join(*r.outages(r.rng.randint(0, 3), delay=6))
+        r.rig.sleep(0, 6)
+        r.census("B4")
+
+
+@episode("B3 B6 D4")
+def owner_isolated(r, disk):
+    """Only etcd and the operator hear it. Its guests are failed over without --force."""
+    r.protected()
+    r.strike()
+    with r.rig.cut(disk.host, [*disk.elsewhere(), "array"], r.rng.choice(["cut", "made deaf", "made mute"])):
+        r.fail_over(disk.host, despite_faults=True)
+        r.served("B6", despite_faults=True)
+
+
 @episode("B6 F1 F3")
 def mirror_without_etcd(r, disk):
     """It answers its peers, but cannot be sealed. Once no copy is said to be missing, the owner can restart or be replaced."""

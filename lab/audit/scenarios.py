@@ -100,6 +100,8 @@ SCENARIOS = {
     "failed-syncs": Scenario([flash_unsyncable], "times that unsyncable flash was met", cluster=DRIVES, tuning={"hold": "5s"}, disks=TWO_DISKS,
                              load=("mixed", "surges", "surges and large")),
     "half-connected": Scenario([mirror_without_etcd, mirror_without_array, owner_without_array], cluster={"hosts": 5}, disks=TWO_DISKS),
+    "cut-off-owners": Scenario([owner_stranded, owner_stranded, owner_isolated], "disks left to a holder", cluster={"hosts": 5, "array_iops": 1500},
+                               tuning={"hold": "5s", "repair_bytes_per_second": 4_000_000}, disks=TWO_DISKS, load=("mixed", "trims", "surges and large")),
     "slow-drives": Scenario([drive_slow, drive_slow, migrations], "times that slow flash was met", cluster=DRIVES | {"hosts": 4, "drives": ("h1", "h2", "h3", "h4")},
                             disks=TWO_DISKS),
     "slow-links": Scenario([holder_on_a_slow_link, packets_lost, large_packets_lost, array_slower], "slow parts, cuts that dropped packets"),
