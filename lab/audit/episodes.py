@@ -375,6 +375,21 @@ def flash_full(r, disk):
     r.census("B4")
 
 
+@episode("D2 F28")
+def tides(r, disk):
+    """Guests go from all that they can send to nothing, so that shards change threads. No request may be left behind when the load ends."""
+    for _ in range(5):
+        for each in r.disks:
+            each.vary()
+            for guest in each.guests():
+                guest.set(rate=30_000)
+        r.rig.sleep(0.05, 0.8)
+        r.rig.join(*[r.rig.spawn(each.rest) for each in r.disks])
+        r.rig.sleep(0, 1)
+    for each in r.disks:
+        each.vary("trickle")
+
+
 @episode("B1 B7 C1")
 def in_debt(r, disk):
     """Flash stays full of scattered writes for long enough that destage does all it can to free some. Then a host loses its flash."""

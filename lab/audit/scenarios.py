@@ -77,6 +77,8 @@ SCENARIOS = {
                              disks=({"copies": 3}, {"copies": 3, "base_mib": 4084})),
     "racks": Scenario([rack_destroyed, rack_destroyed, *AMID[:3]], "fault: flash wiped", cluster={"hosts": 6, "racks": 3, "flash_mib": 64}),
     "loop-devices": Scenario([*OUTAGES, *MOVES[:3], *LOSSES[:2], copies_counted], "", (drain,), {"flash": "loop"}),
+    "busy-threads": Scenario([tides, tides, rolling_restart, owner_destroyed], cluster={"hosts": 3, "flash": "any", "shards": [3], "array_iops": 150000} | ROOMY,
+                             disks=({"span_mib": 12},) * 4, load=("trickle",)),
     "files": Scenario([*AMID, owner_destroyed], cluster={"flash": "file", "flash_mib": 64, "hosts": 3}, disks=TWO_DISKS),
     "power-cuts": Scenario([power_cut, power_cut, everything_killed, outages, migrations_amid_outages], "fault: power cut that lost unsynced writes",
                            cluster=DRIVES, disks=TWO_DISKS, load=("mixed", "surges", "surges and large", "large")),
