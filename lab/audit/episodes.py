@@ -246,6 +246,24 @@ def one_host_boots_much_later(r, disk):
         r.rig.sleep(8, 14)
 
 
+@episode("B1 B6 F14")
+def one_host_is_excused(r, disk):
+    """All flash is as it was, and the operator says so. Every disk is then served without that host, and is right after its return."""
+    if r.rig.previous:
+        r.rig.commit_upgrade()
+        r.protected()
+    late = r.rng.choice([disk.host, *disk.mirrors()])
+    r.strike()
+    with _boot_in_any_order(r, {}, but=[late])[late]:
+        def is_open(each):
+            r.rig.command("host", "excuse", late, timeout=3)
+            return each.show().get("owner") not in (None, late) and each.show().get("state") not in ("waiting", "recovering")
+        for each in r.disks:
+            each.wait(lambda: is_open(each), "B6", f"{each.name} to go on without {late}", despite_faults=True, every=0.5)
+        r.fail_over(late, despite_faults=True)
+        r.read_back("B6", despite_faults=True)
+
+
 @episode("B1 B4 A6")
 def array_power_cuts(r, disk):
     """It forgets what it has not synced, perhaps under an owner that writes through. The owner may then lose its cache, or its flash."""

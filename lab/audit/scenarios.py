@@ -82,7 +82,7 @@ SCENARIOS = {
     "files": Scenario([*AMID, owner_destroyed], cluster={"flash": "file", "flash_mib": 64, "hosts": 3}, disks=TWO_DISKS),
     "power-cuts": Scenario([power_cut, power_cut, everything_killed, outages, migrations_amid_outages], "fault: power cut that lost unsynced writes",
                            cluster=DRIVES, disks=TWO_DISKS, load=("mixed", "surges", "surges and large", "large")),
-    "staggered-boots": Scenario([staggered_boot, one_host_boots_much_later], "staggered boots", cluster={"hosts": 5, "flash_mib": 64}),
+    "staggered-boots": Scenario([staggered_boot, one_host_boots_much_later, one_host_is_excused], "staggered boots", cluster={"hosts": 5, "flash_mib": 64}),
     "san-power-cuts": Scenario([*[array_power_cuts] * 3, everything_killed, forced_attach_amid_outages, migrations_amid_outages],
                                "fault: array power cut that lost unsynced writes", (drain, resize, change, checkpoint),
                                {"hosts": 3, "flash_mib": 64, "san": True}, disks=TWO_DISKS, array_has_cache=True),
