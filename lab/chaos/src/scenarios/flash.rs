@@ -43,7 +43,10 @@ pub fn only_mirror_hangs_without_array(trial: &mut Trial) -> Result<()> {
     trial.kill(&["array"])?;
     let mirror = drop_failed_mirror(trial, disk, FileMode::Hung)?;
     ensure!(trial.protected(disk)?.dirty_bytes > Some(0), "there was nothing to repair");
+    let relay = trial.cluster.relay_of("h1")?;
     trial.destroy(&[&mirror, "h1"])?;
+    // The whole machine is gone. A relay would keep its guest waiting for a daemon that never returns.
+    relay.kill()?;
     trial.restart("array")?;
     trial.retire(&mirror)?;
     trial.retire("h1")?;
