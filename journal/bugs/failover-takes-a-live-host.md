@@ -27,6 +27,7 @@ is asked always sends a ping.
 
 A fail-over that is begun at the moment of death waits 3 to 4 s, and so misses the benchmark's goal of 1.5 s. A caller that knows the host to
 be off passes `--force`.
+That wait was later [cut to a second](../groups.md#is-the-host-silent).
 
 ## Attack
 
