@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -13,7 +12,8 @@ use tandem_log::record::{Header, Record};
 use tandem_log::segment::{self, Run, Summary, UNUSED_MARK};
 use tandem_log::{DiskId, Epoch, Geometry, SECTOR_BYTES, Seq, Span};
 
-use crate::flash::{FlashError, SEGMENTS_OFFSET, Superblock, is_blank, length};
+use crate::flash::device::Access;
+use crate::flash::{FlashError, SEGMENTS_OFFSET, Superblock, is_blank};
 
 /// What is on a host's flash.
 ///
@@ -74,12 +74,13 @@ impl Inspection {
         mut progress: impl FnMut(u64, u64) -> io::Result<()>,
     ) -> Result<Self, FlashError> {
         let file = File::open(path)?;
+        let drive = Access::blocking(&file);
         // The lock is not kept, so that a daemon can start meanwhile.
         let in_use = File::open(path)?.try_lock_shared().is_err();
-        let copies = Superblock::read_copies(&file)?;
+        let copies = Superblock::read_copies(&drive)?;
         let superblock = match copies {
             [Some(superblock), _] | [_, Some(superblock)] => superblock,
-            [None, None] if is_blank(&file)? => return Err(FlashError::Blank),
+            [None, None] if is_blank(&drive)? => return Err(FlashError::Blank),
             [None, None] => return Err(FlashError::Foreign),
         };
         let mut inspection = Self {
@@ -96,7 +97,7 @@ impl Inspection {
             damaged_segments: Vec::new(),
         };
         let (geometry, mut disks) = (superblock.geometry, BTreeMap::new());
-        let length = length(&file)?;
+        let length = drive.length()?;
         for segment in 0..geometry.segments {
             let start = u64::from(segment) * geometry.segment_bytes;
             let offset = SEGMENTS_OFFSET + start;
@@ -105,9 +106,8 @@ impl Inspection {
                 inspection.damaged_segments.push(Damage { segment, offset, problem });
                 break;
             }
-            let mut bytes = vec![0; geometry.segment_bytes as usize];
-            let problem = match file.read_exact_at(&mut bytes, offset) {
-                Ok(()) => inspection.verify(&bytes.into(), &mut disks),
+            let problem = match drive.read(offset, geometry.segment_bytes) {
+                Ok(bytes) => inspection.verify(&bytes, &mut disks),
                 Err(error) => Some(format!("it cannot be read: {error}")),
             };
             let damage = problem.map(|problem| Damage { segment, offset, problem });

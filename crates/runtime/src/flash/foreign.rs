@@ -9,17 +9,17 @@
 //!
 //! No guest's data can be in any place that is read here.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
+use bytes::Bytes;
 use tandem_log::SECTOR_BYTES;
 use tandem_log::segment::{is_an_end, is_blank};
 
 use super::FlashError;
 use super::deadline::Progress;
+use super::device::Access;
 use super::marks::Stretches;
-use super::superblock::{COPY_BYTES, MAGIC, SEGMENTS_OFFSET, Superblock, copy_offsets, length};
+use super::superblock::{COPY_BYTES, MAGIC, SEGMENTS_OFFSET, Superblock, copy_offsets};
 
 const MD_MAGIC: &[u8] = b"\xfc\x4e\x2b\xa9";
 
@@ -61,12 +61,12 @@ fn signatures_at_end(length: u64) -> [Signature; 3] {
 /// Fails if flash that `superblock` describes may be somebody else's now. `erased` are its
 /// stretches that have lost their marks.
 pub fn refuse_if_taken_over(
-    file: &File,
+    drive: &Access,
     superblock: &Superblock,
     erased: &[u32],
     progress: &Progress,
 ) -> Result<(), FlashError> {
-    let mut reader = Reader { file, progress, bad_pages: Vec::new() };
+    let mut reader = Reader { drive, progress, bad_pages: Vec::new() };
     if let Some((what, offset, _)) = reader.find_signature(superblock)? {
         return Err(FlashError::TakenOver { what, offset });
     }
@@ -83,29 +83,29 @@ pub fn refuse_if_taken_over(
     Ok(())
 }
 
-struct Reader<'a> {
-    file: &'a File,
+struct Reader<'a, 'f> {
+    drive: &'a Access<'f>,
     progress: &'a Progress,
     /// Each may be slow to fail, so none is asked for twice.
     bad_pages: Vec<u64>,
 }
 
-impl Reader<'_> {
+impl Reader<'_, '_> {
     /// The sector that `offset` lies in, if it can be read.
-    fn sector(&mut self, offset: u64) -> io::Result<Option<[u8; SECTOR_BYTES as usize]>> {
+    fn sector(&mut self, offset: u64) -> io::Result<Option<Bytes>> {
         self.progress.step()?;
-        let (mut sector, page) = ([0; _], offset / COPY_BYTES);
+        let page = offset / COPY_BYTES;
         if self.bad_pages.contains(&page) {
             return Ok(None);
         }
-        let read = self.file.read_exact_at(&mut sector, offset - offset % SECTOR_BYTES);
-        Ok(read.inspect_err(|_| self.bad_pages.push(page)).ok().map(|()| sector))
+        let read = self.drive.read(offset - offset % SECTOR_BYTES, SECTOR_BYTES);
+        Ok(read.inspect_err(|_| self.bad_pages.push(page)).ok())
     }
 
     fn find_signature(&mut self, superblock: &Superblock) -> io::Result<Option<Signature>> {
         // A file that was cut short ends among its records.
         let past_records = SEGMENTS_OFFSET + superblock.geometry.bytes();
-        let at_end = signatures_at_end(length(self.file)?).into_iter();
+        let at_end = signatures_at_end(self.drive.length()?).into_iter();
         let at_end = at_end.filter(|(_, offset, _)| *offset >= past_records);
         for signature @ (_, offset, magic) in SIGNATURES_AT_START.into_iter().chain(at_end) {
             let Some(sector) = self.sector(offset)? else { continue };
@@ -140,7 +140,7 @@ impl Reader<'_> {
     /// The sectors to look at, at each end where not even the magic of a copy or its guard is left.
     fn overwritten_ends(&mut self, superblock: &Superblock) -> io::Result<Vec<u64>> {
         let ([first, last], [first_guard, last_guard]) =
-            (copy_offsets(self.file)?, superblock.guard_offsets());
+            (copy_offsets(self.drive)?, superblock.guard_offsets());
         let sectors = |start, bytes| (start..start + bytes).step_by(SECTOR_BYTES as usize);
         let mut is_gone =
             |offset| io::Result::Ok(!self.sector(offset)?.is_some_and(|it| it.starts_with(&MAGIC)));

@@ -4,10 +4,10 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::ptr::null_mut;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fgetxattr, fsetxattr, fstatfs};
 use rustix::io::Errno;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
@@ -17,7 +17,8 @@ use tandem_log::{SECTOR_BYTES, Span, checksum};
 
 use super::FlashError;
 use super::deadline::Progress;
-use super::superblock::{SEGMENTS_OFFSET, Superblock, length};
+use super::device::Access;
+use super::superblock::{SEGMENTS_OFFSET, Superblock};
 
 /// Partition tables, file systems and volume managers all leave a mark this near an end.
 const SIGNATURE_BYTES: u64 = 1 << 20;
@@ -28,17 +29,15 @@ const PREWRITE_STEP_BYTES: u64 = 8 << 20;
 /// How much is allocated or discarded by one system call, each of which has a deadline.
 const FALLOCATE_STEP_BYTES: u64 = 256 << 20;
 /// How many segments' marks are synced together, under one deadline.
-const MARK_STEP_SEGMENTS: u32 = 512;
+const MARK_STEP_SEGMENTS: usize = 512;
 const TOUCH_THREADS: usize = 8;
 
-/// Whether nothing else seems to be using `file`. A formatting that was cut short has left only marks.
-pub fn is_blank(file: &File) -> io::Result<bool> {
-    let length = length(file)?;
+/// Whether nothing else seems to be using `drive`. A formatting that was cut short has left only marks.
+pub fn is_blank(drive: &Access) -> io::Result<bool> {
+    let length = drive.length()?;
     let last_part = length.saturating_sub(SIGNATURE_BYTES) / SECTOR_BYTES * SECTOR_BYTES;
     for part in [0..length.min(SIGNATURE_BYTES), last_part..length] {
-        let mut bytes = vec![0; (part.end - part.start) as usize];
-        file.read_exact_at(&mut bytes, part.start)?;
-        if !segment::is_blank(&bytes) {
+        if !segment::is_blank(&drive.read(part.start, part.end - part.start)?) {
             return Ok(false);
         }
     }
@@ -57,13 +56,17 @@ pub fn was_flash(file: &File) -> bool {
 }
 
 /// Whether any segment starts with an intact record. It is an error if only unreadable ones might.
-pub fn has_a_record(file: &File, superblock: &Superblock, progress: &Progress) -> io::Result<bool> {
+pub fn has_a_record(
+    drive: &Access,
+    superblock: &Superblock,
+    progress: &Progress,
+) -> io::Result<bool> {
     let (geometry, mut verdict) = (superblock.geometry, Ok(false));
     for segment in 0..u64::from(geometry.segments) {
         progress.step()?;
-        let mut start = vec![0; (MAX_RECORD_SECTORS * SECTOR_BYTES) as usize];
-        match file.read_exact_at(&mut start, SEGMENTS_OFFSET + segment * geometry.segment_bytes) {
-            Ok(()) if Record::parse(&start.into()).is_ok() => return Ok(true),
+        let start = SEGMENTS_OFFSET + segment * geometry.segment_bytes;
+        match drive.read(start, MAX_RECORD_SECTORS * SECTOR_BYTES) {
+            Ok(bytes) if Record::parse(&bytes).is_ok() => return Ok(true),
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => verdict = Err(error),
             _ => {}
         }
@@ -74,16 +77,14 @@ pub fn has_a_record(file: &File, superblock: &Superblock, progress: &Progress) -
 /// Whether some segment's first record with data is one of release 0.2, which had one checksum for
 /// a whole record. A record of one sector is the same in both formats, and so proves nothing.
 pub fn has_a_record_of_0_2(
-    file: &File,
+    drive: &Access,
     superblock: &Superblock,
     progress: &Progress,
 ) -> io::Result<bool> {
     let geometry = superblock.geometry;
     let read = |offset| {
-        let mut bytes = vec![0; (MAX_RECORD_SECTORS * SECTOR_BYTES) as usize];
-        file.read_exact_at(&mut bytes[..SECTOR_BYTES as usize], offset).ok()?;
-        bytes.truncate(Header::peek(&bytes).ok()?.meta.seqs.bytes() as usize);
-        file.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
+        let header = Header::peek(&drive.read(offset, SECTOR_BYTES).ok()?).ok()?;
+        drive.read(offset, header.meta.seqs.bytes().min(MAX_RECORD_SECTORS * SECTOR_BYTES)).ok()
     };
     for segment in 0..u64::from(geometry.segments) {
         progress.step()?;
@@ -108,7 +109,7 @@ pub fn clear_file(file: &File, size_bytes: u64, progress: &Progress) -> Result<(
     if is_in_memory(file) && touch(file, size_bytes, progress).is_ok() {
         return Ok(());
     }
-    Ok(prewrite(file, size_bytes, progress)?)
+    Ok(prewrite(&Access::blocking(file), size_bytes, progress)?)
 }
 
 /// Reserves the space of a regular file, so that a write never finds the file system full.
@@ -119,7 +120,7 @@ pub fn allocate(file: &File, size_bytes: u64, progress: &Progress) -> io::Result
     });
     match allocated {
         Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => {
-            file.set_len(size_bytes.max(length(file)?))
+            file.set_len(size_bytes.max(Access::blocking(file).length()?))
         }
         result => result,
     }
@@ -165,9 +166,9 @@ fn touch(file: &File, size_bytes: u64, progress: &Progress) -> io::Result<()> {
 /// The first write to allocated space is slow: the file system must commit a change to its extents,
 /// and for part of a block it holds up all other I/O to the file. So this makes as many of them as
 /// it has time for.
-fn prewrite(file: &File, size_bytes: u64, progress: &Progress) -> io::Result<()> {
+fn prewrite(drive: &Access, size_bytes: u64, progress: &Progress) -> io::Result<()> {
     let started = Instant::now();
-    let zeros = vec![0; PREWRITE_STEP_BYTES as usize];
+    let zeros = Bytes::from(vec![0; PREWRITE_STEP_BYTES as usize]);
     for offset in (0..size_bytes).step_by(zeros.len()) {
         progress.step()?;
         if started.elapsed() > PREWRITE_TIME {
@@ -178,9 +179,7 @@ fn prewrite(file: &File, size_bytes: u64, progress: &Progress) -> io::Result<()>
             break;
         }
         let len = PREWRITE_STEP_BYTES.min(size_bytes - offset);
-        file.write_all_at(&zeros[..len as usize], offset)?;
-        // Otherwise the time would be spent later, all at once.
-        file.sync_data()?;
+        drive.write(offset, zeros.slice(..len as usize))?;
     }
     Ok(())
 }
@@ -206,24 +205,28 @@ fn zero_for(
 }
 
 /// Marks both ends of every segment as unused. One segment's end and the next one's start share a write.
-pub fn mark_segments(file: &File, superblock: &Superblock, progress: &Progress) -> io::Result<()> {
+pub fn mark_segments(
+    drive: &Access,
+    superblock: &Superblock,
+    progress: &Progress,
+) -> io::Result<()> {
     // The page cache would have to read a page that is written only in part.
     const PAGE: usize = 4096;
     let geometry = superblock.geometry;
-    for next in 0..=geometry.segments {
-        let mut pages = [0; 2 * PAGE];
+    let marks_before = |next: u32| {
+        let mut pages = vec![0; 2 * PAGE];
         if next > 0 {
             pages[PAGE - UNUSED_MARK.len()..PAGE].copy_from_slice(&UNUSED_MARK);
         }
         if next < geometry.segments {
             pages[PAGE..PAGE + UNUSED_MARK.len()].copy_from_slice(&UNUSED_MARK);
         }
-        progress.step()?;
         let boundary = SEGMENTS_OFFSET + u64::from(next) * geometry.segment_bytes;
-        file.write_all_at(&pages, boundary - PAGE as u64)?;
-        if (geometry.segments - next).is_multiple_of(MARK_STEP_SEGMENTS) {
-            file.sync_data()?;
-        }
+        (boundary - PAGE as u64, pages.into())
+    };
+    for first in (0..=geometry.segments).step_by(MARK_STEP_SEGMENTS) {
+        let step = (first..=geometry.segments).take(MARK_STEP_SEGMENTS);
+        drive.write_together(step.map(marks_before), progress)?;
     }
     Ok(())
 }

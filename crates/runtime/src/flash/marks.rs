@@ -7,14 +7,14 @@
 //!
 //! Release 0.3.0 marked only the stretches.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
+use bytes::Bytes;
 use tandem_log::segment::{UNUSED_MARK, is_an_end};
 use tandem_log::{Geometry, SECTOR_BYTES};
 
 use super::deadline::Progress;
+use super::device::{Access, MAX_IN_FLIGHT};
 use super::{SEGMENTS_OFFSET, Superblock};
 
 /// Rot that has harmed a sixth of all sectors takes all eight ends of one stretch in a million.
@@ -71,18 +71,17 @@ impl Stretches {
         Some(true)
     }
 
-    fn read(self, file: &impl FileExt, offset: u64) -> Option<Vec<u8>> {
-        let mut sector = vec![0; self.geometry.sector_bytes as usize];
-        file.read_exact_at(&mut sector, offset).ok().map(|()| sector)
+    fn read(self, drive: &Access, offset: u64) -> Option<Bytes> {
+        drive.read(offset, self.geometry.sector_bytes).ok()
     }
 
-    pub fn erased(self, file: &File, progress: &Progress) -> io::Result<Vec<u32>> {
+    pub fn erased(self, drive: &Access, progress: &Progress) -> io::Result<Vec<u32>> {
         let (mut erased, mut failures) = (Vec::new(), 0);
         for stretch in 0..self.count {
             if failures < SLOW_FAILURES {
                 progress.step()?;
             }
-            match self.is_erased(stretch, |offset| self.read(file, offset)) {
+            match self.is_erased(stretch, |offset| self.read(drive, offset)) {
                 Some(is_erased) => erased.extend(is_erased.then_some(stretch)),
                 None => failures += 1,
             }
@@ -92,30 +91,25 @@ impl Stretches {
 
     /// Call it once the flash has its new id, since it removes the signs of an erasure. No start
     /// finds a record in a segment that has neither end, so this hides none.
-    pub fn mark_erased(self, file: &File, progress: &Progress) -> io::Result<()> {
-        self.write_marks(file, progress)?;
-        progress.step()?;
-        if let Err(error) = file.sync_data() {
-            tracing::warn!(%error, "not all segments of the flash could be marked");
-        }
-        Ok(())
-    }
-
+    ///
     /// Each segment is judged by itself. If a read that failed left all of a stretch without marks,
     /// that would pass for erased as soon as the read worked.
-    fn write_marks(self, file: &impl FileExt, progress: &Progress) -> io::Result<()> {
-        let mut failures = 0;
+    pub fn mark_erased(self, drive: &Access, progress: &Progress) -> io::Result<()> {
+        let (mut unmarked, mut failures) = (Vec::new(), 0);
         for ends in (0..self.count).flat_map(|stretch| self.ends(stretch)) {
             if failures < SLOW_FAILURES {
                 progress.step()?;
             }
-            let is_unmarked = self.have_no_magic(ends, |offset| self.read(file, offset));
+            let is_unmarked = self.have_no_magic(ends, |offset| self.read(drive, offset));
             failures += usize::from(is_unmarked.is_none());
-            for offset in ends.into_iter().filter(|_| is_unmarked == Some(true)) {
-                if let Err(error) = file.write_all_at(&UNUSED_MARK, offset) {
-                    tracing::warn!(%error, offset, "a segment of the flash cannot be marked");
-                }
+            unmarked.extend(ends.into_iter().filter(|_| is_unmarked == Some(true)));
+        }
+        for offsets in unmarked.chunks(MAX_IN_FLIGHT) {
+            let marks = offsets.iter().map(|offset| (*offset, Bytes::from_static(&UNUSED_MARK)));
+            if let Err(error) = drive.write_together(marks, progress) {
+                tracing::warn!(%error, "not all segments of the flash could be marked");
             }
+            progress.step()?;
         }
         Ok(())
     }
@@ -123,22 +117,35 @@ impl Stretches {
 
 #[cfg(test)]
 mod tests {
+    use tandem_protocol::FlashOp;
+
     use super::*;
+    use crate::flash::device::{Completion, Device, Missing, Ticket};
     use crate::flash::tests::Scratch;
 
     /// Flash that fails the reads at one offset.
-    struct Failing<'a>(&'a File, u64);
+    struct Failing<'a> {
+        good: Box<dyn Device + 'a>,
+        bad: Missing,
+        at: u64,
+    }
 
-    impl FileExt for Failing<'_> {
-        fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<usize> {
-            match offset == self.1 {
-                true => Err(io::Error::from_raw_os_error(libc::EIO)),
-                false => self.0.read_at(bytes, offset),
+    impl Device for Failing<'_> {
+        fn start(&mut self, ticket: Ticket, request: FlashOp) {
+            match request {
+                FlashOp::Read { offset, .. } if offset == self.at => {
+                    self.bad.start(ticket, request)
+                }
+                _ => self.good.start(ticket, request),
             }
         }
 
-        fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
-            self.0.write_at(bytes, offset)
+        fn submit(&mut self) -> bool {
+            self.good.submit()
+        }
+
+        fn reap(&mut self) -> Option<Completion> {
+            self.bad.reap().or_else(|| self.good.reap())
         }
     }
 
@@ -149,8 +156,11 @@ mod tests {
             let medium = scratch.open().unwrap();
             let (superblock, stretches) = (medium.superblock, Stretches::of(&medium.superblock));
             scratch.overwrite(SEGMENTS_OFFSET, &vec![0; superblock.geometry.bytes() as usize]);
-            let failing = Failing(&medium.file, stretches.ends(1).flatten().nth(end).unwrap());
-            stretches.write_marks(&failing, &Progress::UNWATCHED).unwrap();
+            let at = stretches.ends(1).flatten().nth(end).unwrap();
+            let failing = |good| Failing { good, bad: Missing::default(), at };
+            let drive = Access::blocking(&medium.file).wrapped(failing);
+            stretches.mark_erased(&drive, &Progress::UNWATCHED).unwrap();
+            drop(drive);
             drop(medium);
             assert_eq!(scratch.open().unwrap().superblock, superblock);
         }

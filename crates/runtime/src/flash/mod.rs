@@ -22,7 +22,7 @@ pub use format::is_blank;
 pub use keeper::{FlashKeeper, Requests};
 pub use ledger::LedgerImage;
 pub use open::{FlashContents, FlashError, Medium, examine_flash, ready_flash};
-pub use superblock::{SEGMENTS_OFFSET, Superblock, length};
+pub use superblock::{SEGMENTS_OFFSET, Superblock};
 use tandem_protocol::{FlashFailed, FlashOp, OpId, Time, Urgency};
 pub use watch::Watch;
 

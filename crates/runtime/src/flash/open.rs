@@ -3,7 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::num::NonZero;
-use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -12,11 +12,11 @@ use rustix::fs::{Advice, fadvise, ioctl_blksszget, major, minor};
 use tandem_log::{FlashId, HostId};
 
 use super::deadline::Progress;
-use super::device::direct_io_alignment;
+use super::device::{Access, direct_io_alignment};
 use super::foreign::refuse_if_taken_over;
 use super::format;
 use super::marks::Stretches;
-use super::superblock::{MIN_FLASH_BYTES, Superblock, length};
+use super::superblock::{MIN_FLASH_BYTES, Superblock};
 use crate::FlashSettings;
 
 /// A daemon that was just killed keeps its claim until its last write has landed.
@@ -147,21 +147,23 @@ impl Medium {
             Err(_) => false,
         };
         let file = claim(path, is_device, progress)?;
-        let opening = Opening { file: &file, is_device, host, settings, progress };
+        let drive = Access::blocking(&file);
+        let opening = Opening { file: &file, drive: &drive, is_device, host, settings, progress };
         let (superblock, is_new) = opening.prepare()?;
         format::label(&file);
         // A host reports what it reads as durable, and the last run may have died in mid-write.
         file.sync_all()?;
         progress.step()?;
-        superblock.write_copies(&file)?;
+        superblock.write_copies(&drive)?;
         progress.step()?;
-        superblock.write_guards(&file);
+        superblock.write_guards(&drive);
         if is_new {
-            Stretches::of(&superblock).mark_erased(&file, progress)?;
+            Stretches::of(&superblock).mark_erased(&drive, progress)?;
         }
         if !is_device {
             File::open(directory(&fs::canonicalize(path)?))?.sync_all()?;
         }
+        drop(drive);
         Ok(Self { file, is_device, superblock })
     }
 }
@@ -194,20 +196,21 @@ pub fn examine_flash(host: HostId, settings: &FlashSettings) -> Result<FlashCont
     };
     let (is_device, progress) =
         (file.metadata()?.file_type().is_block_device(), &Progress::UNWATCHED);
-    let opening = Opening { file: &file, is_device, host, settings, progress };
+    let drive = Access::blocking(&file);
+    let opening = Opening { file: &file, drive: &drive, is_device, host, settings, progress };
     opening.check_device()?;
     let fit = |size_bytes| match is_device {
-        true => fit_device(length(&file)?, size_bytes).map(|()| size_bytes),
+        true => fit_device(drive.length()?, size_bytes).map(|()| size_bytes),
         false => Ok(size_bytes),
     };
-    match recognise(&file, progress)? {
+    match recognise(&drive, progress)? {
         Some((found, _)) if found.host != host => Err(FlashError::OtherHost(found.host)),
         Some((found, _)) if found.geometry.sector_bytes != settings.sector_bytes => {
             Err(FlashError::OtherSectorSize(found.geometry.sector_bytes))
         }
         Some((found, true)) => fit(found.size_bytes).map(FlashContents::Formatted),
         Some((found, false)) => fit(found.size_bytes).map(|_| FlashContents::Damaged),
-        None if format::is_blank(&file)? => fit(blank(length(&file)?)?).map(FlashContents::Blank),
+        None if format::is_blank(&drive)? => fit(blank(drive.length()?)?).map(FlashContents::Blank),
         None if format::was_flash(&file) => opening.salvageable().map(|_| FlashContents::Damaged),
         None => Err(FlashError::Foreign),
     }
@@ -234,10 +237,13 @@ fn check_file_system(settings: &FlashSettings) -> Result<(), FlashError> {
 }
 
 /// What the flash was formatted with, and whether it may keep that id.
-fn recognise(file: &File, progress: &Progress) -> Result<Option<(Superblock, bool)>, FlashError> {
-    let Some((found, has_both_ends)) = Superblock::find(file)? else { return Ok(None) };
-    let erased = Stretches::of(&found).erased(file, progress)?;
-    refuse_if_taken_over(file, &found, &erased, progress)?;
+fn recognise(
+    drive: &Access,
+    progress: &Progress,
+) -> Result<Option<(Superblock, bool)>, FlashError> {
+    let Some((found, has_both_ends)) = Superblock::find(drive)? else { return Ok(None) };
+    let erased = Stretches::of(&found).erased(drive, progress)?;
+    refuse_if_taken_over(drive, &found, &erased, progress)?;
     Ok(Some((found, has_both_ends && erased.is_empty())))
 }
 
@@ -272,9 +278,10 @@ fn claim(path: &Path, is_device: bool, progress: &Progress) -> Result<File, Flas
     // A read from the device itself tells that apart from a device that is really in use.
     let file = File::open(path)?;
     fadvise(&file, 0, NonZero::new(PAGE_BYTES), Advice::DontNeed).map_err(io::Error::from)?;
-    file.read_at(&mut [0; 512], 0)?;
+    let drive = Access::blocking(&file);
+    drive.read(0, drive.length()?.min(512))?;
     // One write can also hang by itself. What is mounted, or part of another volume, has no superblock.
-    let is_flash = Superblock::read_copies(&file).is_ok_and(|it| it.iter().any(Option::is_some));
+    let is_flash = Superblock::read_copies(&drive).is_ok_and(|it| it.iter().any(Option::is_some));
     match is_flash && !is_locked_by_the_living(&file)? {
         true => Err(FlashError::StillClaimed),
         false => Err(FlashError::InUse),
@@ -312,34 +319,36 @@ fn is_locked_by_the_living(file: &File) -> io::Result<bool> {
 /// The id of `host`'s own flash, if that is there, and free. It writes nothing, and claims nobody else's device.
 pub fn ready_flash(host: HostId, settings: &FlashSettings) -> Option<FlashId> {
     let is_device = fs::metadata(&settings.path).is_ok_and(|it| it.file_type().is_block_device());
-    let (found, _) = Superblock::find(&File::open(&settings.path).ok()?).ok()??;
+    let file = File::open(&settings.path).ok()?;
+    let (found, _) = Superblock::find(&Access::blocking(&file)).ok()??;
     examine_flash(host, settings).ok()?;
     try_claim(&settings.path, if is_device { libc::O_EXCL } else { 0 }).ok()??;
     Some(found.flash)
 }
 
 /// Flash that is claimed, and not yet known to be usable.
-struct Opening<'a> {
-    file: &'a File,
+struct Opening<'a, 'f> {
+    file: &'f File,
+    drive: &'a Access<'f>,
     is_device: bool,
     host: HostId,
     settings: &'a FlashSettings,
     progress: &'a Progress,
 }
 
-impl Opening<'_> {
+impl Opening<'_, '_> {
     /// Recognises the flash or formats it. Returns the superblock that it should have, and whether
     /// that has a new id.
     fn prepare(&self) -> Result<(Superblock, bool), FlashError> {
         let smallest_write_bytes = self.check_device()?;
-        let new = match recognise(self.file, self.progress)? {
+        let new = match recognise(self.drive, self.progress)? {
             Some((found, _)) if found.host != self.host => Err(FlashError::OtherHost(found.host)),
             Some((found, _)) if found.geometry.sector_bytes < smallest_write_bytes => {
                 self.reformat(&found)
             }
             Some((found, true)) => return Ok((self.reuse(found)?, false)),
             Some((found, false)) => self.rename(found),
-            None if format::is_blank(self.file)? => self.clear(),
+            None if format::is_blank(self.drive)? => self.clear(),
             None if format::was_flash(self.file) => self.salvage(),
             None => Err(FlashError::Foreign),
         };
@@ -350,7 +359,7 @@ impl Opening<'_> {
     /// its logical sectors, or for a file those of the device under it, if the kernel says.
     fn check_device(&self) -> Result<u64, FlashError> {
         // A drive whose controller has failed keeps its node, with no capacity.
-        if self.is_device && length(self.file)? == 0 {
+        if self.is_device && self.drive.length()? == 0 {
             return Err(FlashError::Absent);
         }
         let device_bytes = match self.is_device {
@@ -386,7 +395,7 @@ impl Opening<'_> {
     /// Version 0.2.0 formatted a device with sectors smaller than its own, and only then refused
     /// it. No daemon can have run on it, but it may be a copy of a device that one has run on.
     fn reformat(&self, found: &Superblock) -> Result<Superblock, FlashError> {
-        if format::has_a_record(self.file, found, self.progress)? {
+        if format::has_a_record(self.drive, found, self.progress)? {
             return Err(FlashError::CopiedToLargerSectors);
         }
         tracing::warn!("the flash was formatted with too small sectors, and holds no record");
@@ -395,7 +404,7 @@ impl Opening<'_> {
 
     /// A file that was copied back may be sparse, or cut short.
     fn restore_size(&self, size_bytes: u64) -> Result<(), FlashError> {
-        let length = length(self.file)?;
+        let length = self.drive.length()?;
         if self.is_device {
             return fit_device(length, size_bytes);
         }
@@ -410,7 +419,7 @@ impl Opening<'_> {
     }
 
     fn new_superblock(&self) -> Result<Superblock, FlashError> {
-        let size_bytes = self.settings.size_bytes.unwrap_or(length(self.file)?);
+        let size_bytes = self.settings.size_bytes.unwrap_or(self.drive.length()?);
         if size_bytes < MIN_FLASH_BYTES {
             return Err(FlashError::TooSmall(size_bytes));
         }
@@ -430,15 +439,15 @@ impl Opening<'_> {
     /// The superblock to give a file that has lost both, if it still holds records and nothing else.
     fn salvageable(&self) -> Result<Superblock, FlashError> {
         let superblock = self.new_superblock()?;
-        if format::has_a_record_of_0_2(self.file, &superblock, self.progress)? {
+        if format::has_a_record_of_0_2(self.drive, &superblock, self.progress)? {
             return Err(FlashError::WithoutLedger);
         }
         // The label outlives a file's being overwritten with something else.
-        if !format::has_a_record(self.file, &superblock, self.progress)? {
+        if !format::has_a_record(self.drive, &superblock, self.progress)? {
             return Err(FlashError::Foreign);
         }
-        let erased = Stretches::of(&superblock).erased(self.file, self.progress)?;
-        refuse_if_taken_over(self.file, &superblock, &erased, self.progress)?;
+        let erased = Stretches::of(&superblock).erased(self.drive, self.progress)?;
+        refuse_if_taken_over(self.drive, &superblock, &erased, self.progress)?;
         Ok(superblock)
     }
 
@@ -448,13 +457,13 @@ impl Opening<'_> {
         self.progress.step()?;
         tracing::info!(path = %self.settings.path.display(), size_bytes, %flash, "formatting flash");
         let is_zeroed = if self.is_device {
-            fit_device(length(self.file)?, size_bytes)?;
+            fit_device(self.drive.length()?, size_bytes)?;
             format::zero_device(self.file, &superblock, self.progress)
         } else {
             format::clear_file(self.file, size_bytes, self.progress)?;
             true
         };
-        match format::mark_segments(self.file, &superblock, self.progress) {
+        match format::mark_segments(self.drive, &superblock, self.progress) {
             Ok(()) => Ok(Superblock { is_fully_marked: true, ..superblock }),
             // One bad sector must not cost the device. The host marks the rest as it runs.
             Err(error) if is_zeroed => {

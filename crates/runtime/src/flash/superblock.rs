@@ -12,9 +12,7 @@
 //! its guard before it reaches a record. So flash that has lost both does not keep its id, under
 //! which it would pass for intact. `super::marks` does the same for an erasure between the guards.
 
-use std::fs::File;
-use std::io::{self, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
+use std::io;
 
 use serde::Serialize;
 use tandem_log::{FlashId, Geometry, HostId};
@@ -23,6 +21,7 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use super::FlashError;
+use super::device::Access;
 
 /// Where segment 0 starts. It keeps segments aligned to a drive's internal pages.
 pub const SEGMENTS_OFFSET: u64 = 64 << 10;
@@ -117,47 +116,45 @@ impl Superblock {
 
     /// The first and the last copy, where they are intact. If neither is and one cannot be read,
     /// that is an error: nothing shows then that the flash is blank or damaged.
-    pub(crate) fn read_copies(file: &File) -> Result<[Option<Self>; 2], FlashError> {
-        match copy_offsets(file)?.map(|offset| Self::read_at(file, offset)) {
+    pub(crate) fn read_copies(drive: &Access) -> Result<[Option<Self>; 2], FlashError> {
+        match copy_offsets(drive)?.map(|offset| Self::read_at(drive, offset)) {
             [Ok(Some(first)), Err(FlashError::Io(_))] => Ok([Some(first), None]),
             [Err(FlashError::Io(_)), Ok(Some(last))] => Ok([None, Some(last)]),
             [first, last] => Ok([first?, last?]),
         }
     }
 
-    fn read_at(file: &File, offset: u64) -> Result<Option<Self>, FlashError> {
-        let mut raw = Raw::new_zeroed();
-        match file.read_exact_at(raw.as_mut_bytes(), offset) {
-            Ok(()) => Self::decode(&raw),
+    fn read_at(drive: &Access, offset: u64) -> Result<Option<Self>, FlashError> {
+        match drive.read(offset, size_of::<Raw>() as u64) {
+            Ok(sector) => Self::decode(Raw::ref_from_bytes(&sector).expect("a read is whole")),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
             Err(error) => Err(error.into()),
         }
     }
 
     /// What the flash was formatted with, and whether it may keep that id.
-    pub(super) fn find(file: &File) -> Result<Option<(Self, bool)>, FlashError> {
-        let copies = Self::read_copies(file)?;
+    pub(super) fn find(drive: &Access) -> Result<Option<(Self, bool)>, FlashError> {
+        let copies = Self::read_copies(drive)?;
         let Some(found) = copies[0].or(copies[1]) else {
-            return Ok(Self::of_erased_flash(file).map(|found| (found.merged(None), false)));
+            return Ok(Self::of_erased_flash(drive).map(|found| (found.merged(None), false)));
         };
         let found = found.merged(copies[1]);
         let is_lost = |block: Option<Self>| !block.is_some_and(|it| it.is_same_flash(&found));
         let is_overwritten =
-            |(copy, guard)| is_lost(copy) && Self::read_at(file, guard).is_ok_and(is_lost);
+            |(copy, guard)| is_lost(copy) && Self::read_at(drive, guard).is_ok_and(is_lost);
         // Where a file was cut short, its first guard may be in the place of its last copy.
         let guards = found.guard_offsets();
-        let is_whole = length(file)? > guards[1];
+        let is_whole = drive.length()? > guards[1];
         Ok(Some((found, is_whole && !copies.into_iter().zip(guards).any(is_overwritten))))
     }
 
     /// The first guard, if both ends are zeros. Anything else there may be somebody else's.
-    fn of_erased_flash(file: &File) -> Option<Self> {
+    fn of_erased_flash(drive: &Access) -> Option<Self> {
         let is_zeros = |(offset, len)| {
-            let mut bytes = vec![0; len as usize];
-            file.read_exact_at(&mut bytes, offset).is_ok() && bytes.iter().all(|byte| *byte == 0)
+            drive.read(offset, len).is_ok_and(|it| it.iter().all(|byte| *byte == 0))
         };
-        let is_erased = ends(copy_offsets(file).ok()?).into_iter().all(is_zeros);
-        Self::read_at(file, FIRST_GUARD_OFFSET).ok()?.filter(|_| is_erased)
+        let is_erased = ends(copy_offsets(drive).ok()?).into_iter().all(is_zeros);
+        Self::read_at(drive, FIRST_GUARD_OFFSET).ok()?.filter(|_| is_erased)
     }
 
     pub(super) fn guard_offsets(&self) -> [u64; 2] {
@@ -165,11 +162,10 @@ impl Superblock {
     }
 
     /// Call it after [`Self::write_copies`], since it removes the signs of an erasure.
-    pub(super) fn write_guards(&self, file: &File) {
+    pub(super) fn write_guards(&self, drive: &Access) {
         for offset in self.guard_offsets() {
-            if !Self::read_at(file, offset).is_ok_and(|it| it == Some(*self))
-                && let Err(error) =
-                    file.write_all_at(&self.block(), offset).and_then(|()| file.sync_data())
+            if !Self::read_at(drive, offset).is_ok_and(|it| it == Some(*self))
+                && let Err(error) = drive.write(offset, self.block())
             {
                 tracing::warn!(%error, offset, "a guard of the flash cannot be written");
             }
@@ -178,11 +174,11 @@ impl Superblock {
 
     /// Writes each copy that is not already this, one at a time. One is enough, so a sector that
     /// takes no writes does not cost the device. A drive that takes none must still give up its records.
-    pub(crate) fn write_copies(&self, file: &File) -> Result<(), FlashError> {
-        let (block, offsets, found) = (self.block(), copy_offsets(file)?, Self::read_copies(file)?);
+    pub(crate) fn write_copies(&self, drive: &Access) -> Result<(), FlashError> {
+        let (offsets, found) = (copy_offsets(drive)?, Self::read_copies(drive)?);
         let mend = |copy: usize| match found[copy] == Some(*self) {
             true => Ok(()),
-            false => (file.write_all_at(&block, offsets[copy]).and_then(|()| file.sync_data()))
+            false => (drive.write(offsets[copy], self.block()))
                 .inspect_err(|error| {
                     tracing::warn!(%error, "one of the flash's two superblocks cannot be written");
                 })
@@ -257,13 +253,8 @@ impl Superblock {
     }
 }
 
-/// The size of a file or of a block device, whose metadata does not give it.
-pub fn length(mut file: &File) -> io::Result<u64> {
-    file.seek(SeekFrom::End(0))
-}
-
-pub(super) fn copy_offsets(file: &File) -> io::Result<[u64; 2]> {
-    Ok([0, last_copy_offset(length(file)?)])
+pub(super) fn copy_offsets(drive: &Access) -> io::Result<[u64; 2]> {
+    Ok([0, last_copy_offset(drive.length()?)])
 }
 
 /// The offset and length of each place that must be zeros for flash to count as merely erased.
@@ -277,6 +268,8 @@ fn last_copy_offset(length: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
+
     use super::*;
 
     fn sample() -> Superblock {

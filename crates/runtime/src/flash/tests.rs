@@ -11,7 +11,9 @@ use tandem_log::{DiskId, Epoch, Sector, Seq};
 use tempfile::TempDir;
 
 use super::deadline::Progress;
-use super::device::{Drive, FailedSyncs, Inline, MemoryFile, Ring, Syncs, Threads, bypass_cache};
+use super::device::{
+    Access, Drive, FailedSyncs, Inline, MemoryFile, Ring, Syncs, Threads, bypass_cache,
+};
 use super::*;
 use crate::FlashSettings;
 use crate::doorbell::Doorbell;
@@ -116,7 +118,7 @@ fn a_superblock_that_cannot_be_mended_is_an_error_only_if_the_other_is_gone_too(
         let read_only = File::open(&scratch.settings.path).unwrap();
         let is_usable = offsets.map(|offset| {
             scratch.overwrite(offset + 20, b"rot");
-            superblock.write_copies(&read_only).is_ok()
+            superblock.write_copies(&Access::blocking(&read_only)).is_ok()
         });
         assert_eq!(is_usable, [true, false]);
     }
@@ -182,7 +184,10 @@ fn a_file_that_was_cut_short_gets_its_size_back_under_a_new_identity() {
     assert_ne!(medium.superblock.flash, superblock.flash);
     let superblock =
         Superblock { flash: medium.superblock.flash, is_fully_marked: false, ..superblock };
-    assert_eq!(Superblock::read_copies(&medium.file).unwrap(), [Some(superblock); 2]);
+    assert_eq!(
+        Superblock::read_copies(&Access::blocking(&medium.file)).unwrap(),
+        [Some(superblock); 2]
+    );
     assert_eq!(medium.file.metadata().unwrap().len(), SIZE);
     drop(medium);
     scratch.file().set_len(SEGMENTS_OFFSET).unwrap();
@@ -274,7 +279,7 @@ fn a_4kn_device_is_left_blank_until_the_sector_size_fits_it() {
     fs::write(&scratch.settings.path, vec![0; SIZE as usize]).unwrap();
     let Some(device) = LoopDevice::over(&mut scratch) else { return };
     assert!(matches!(scratch.open(), Err(FlashError::SectorsTooLarge(4096))));
-    assert!(is_blank(&File::open(&device.0).unwrap()).unwrap());
+    assert!(is_blank(&Access::blocking(&File::open(&device.0).unwrap())).unwrap());
     scratch.settings.sector_bytes = 4096;
     scratch.open().unwrap();
 }
@@ -302,7 +307,8 @@ fn a_4kn_device_with_a_format_of_small_sectors_is_formatted_again_unless_it_hold
         let Some(device) = LoopDevice::over(&mut scratch) else { return };
         scratch.settings.sector_bytes = 4096;
         let opened = scratch.open().map(|medium| medium.superblock);
-        let copies = Superblock::read_copies(&File::open(&device.0).unwrap()).unwrap();
+        let copies =
+            Superblock::read_copies(&Access::blocking(&File::open(&device.0).unwrap())).unwrap();
         if holds_a_record {
             assert!(matches!(opened, Err(FlashError::CopiedToLargerSectors)));
             assert_eq!(copies, [Some(old); 2]);
@@ -370,7 +376,10 @@ fn a_superblock_that_cannot_be_read_is_an_error_and_not_a_missing_one() {
     let scratch = Scratch::new();
     scratch.open().unwrap();
     let write_only = scratch.file();
-    assert!(matches!(Superblock::read_copies(&write_only), Err(FlashError::Io(_))));
+    assert!(matches!(
+        Superblock::read_copies(&Access::blocking(&write_only)),
+        Err(FlashError::Io(_))
+    ));
 }
 
 /// Flash with just enough of a loop to drive it.
@@ -468,7 +477,9 @@ fn every_device_reads_back_what_was_written() {
             assert!(rig.run(urgency, reads) == expected);
         }
         let file = File::open(&rig.scratch.settings.path).unwrap();
-        assert!(Superblock::read_copies(&file).unwrap().iter().all(Option::is_some));
+        assert!(
+            Superblock::read_copies(&Access::blocking(&file)).unwrap().iter().all(Option::is_some)
+        );
     }
 }
 

@@ -46,6 +46,10 @@ impl MemoryFile {
         Ok(Self { file: Arc::new(file), mapping })
     }
 
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
     pub fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         // SAFETY: `at` has room for `data`, which is not in the mapping. No reference into the
         // mapping exists.

@@ -1,5 +1,9 @@
-//! Three ways to move bytes to and from flash, and the choice between them.
+//! Every read and write of flash goes through a [`Device`]. These are its kinds, and the choice between them.
+//!
+//! A shard drives its device through [`super::Flash`]. All other code uses an [`Access`].
 
+mod access;
+mod blocking;
 mod buffer;
 mod inline;
 mod memory_file;
@@ -15,6 +19,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use access::Access;
 use bytes::Bytes;
 pub use inline::Inline;
 pub use memory_file::MemoryFile;
@@ -28,7 +33,7 @@ pub use shared_sync::FailedSyncs;
 use tandem_protocol::{FlashOp, OpId, Time};
 pub use threads::Threads;
 
-use self::buffer::{Buffer, DIRECT_ALIGN};
+use self::buffer::DIRECT_ALIGN;
 use super::{Class, FlashError, Medium, SEGMENTS_OFFSET};
 use crate::StandIn;
 use crate::bulk::HandOut;
@@ -169,23 +174,24 @@ impl Drive {
 
     /// Reads whole sectors on the calling thread. The page cache would fail a page for one of them.
     pub fn read_now(&self, offset: u64, len: u64) -> io::Result<Bytes> {
-        let mut buffer = Buffer::new(len as usize, DIRECT_ALIGN);
+        Access::blocking(self.file()?).read(offset, len)
+    }
+
+    fn file(&self) -> io::Result<&File> {
         match self {
             Self::Missing => Err(io::Error::other("this run has no flash")),
-            Self::Memory(file) => file.read(offset, len as usize, &mut buffer),
-            Self::File { file, .. } | Self::StandIn { file, .. } => {
-                buffer.read(file, offset, len as usize)
-            }
-        }?;
-        Ok(buffer.into_bytes())
+            Self::Memory(memory) => Ok(memory.file()),
+            Self::File { file, .. } | Self::StandIn { file, .. } => Ok(file),
+        }
     }
 }
 
 /// Whether the device under `path` can be read now. It asks for a place that holds nothing.
 pub fn answers(path: &Path) -> bool {
     let file = File::options().read(true).custom_flags(libc::O_DIRECT).open(path);
-    let mut buffer = Buffer::new(DIRECT_ALIGN, DIRECT_ALIGN);
-    file.is_ok_and(|file| buffer.read(&file, SEGMENTS_OFFSET / 2, DIRECT_ALIGN).is_ok())
+    file.is_ok_and(|it| {
+        Access::blocking(&it).read(SEGMENTS_OFFSET / 2, DIRECT_ALIGN as u64).is_ok()
+    })
 }
 
 /// The alignment that a regular file needs for direct I/O, or 0 if the kernel does not say.
@@ -209,8 +215,7 @@ pub fn bypass_cache(file: &File, sector_bytes: u64) -> io::Result<()> {
     // A direct write that finds its range in the page cache takes a slow path.
     fadvise(file, 0, None, Advice::DontNeed)?;
     fcntl_setfl(file, fcntl_getfl(file)? | OFlags::DIRECT)?;
-    let len = sector_bytes as usize;
-    match Buffer::new(len, DIRECT_ALIGN).read(file, sector_bytes, len) {
+    match Access::blocking(file).read(sector_bytes, sector_bytes) {
         Err(error) if error.kind() == io::ErrorKind::InvalidInput => Err(error),
         _ => Ok(()),
     }

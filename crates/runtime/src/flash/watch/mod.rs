@@ -7,22 +7,19 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use mio::{Events, Poll, Token};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
-use tandem_protocol::{FIRST_FORMAT, FlashOp, OpId, Time};
+use tandem_protocol::{FIRST_FORMAT, FlashOp};
 
-use super::device::{Device, Drive, Ticket};
+use super::device::{Access, Drive};
 use super::keeper::{Request, Requests};
 use super::marks::{MOST_STRETCHES, Stretches};
 use super::superblock::{COPY_BYTES, FIRST_GUARD_OFFSET, copy_offsets, ends};
-use super::{Class, Medium, SEGMENTS_OFFSET, Superblock};
-use crate::doorbell::Doorbell;
+use super::{Medium, SEGMENTS_OFFSET, Superblock};
 
 /// For this long, writes can count on flash that no start would find.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -79,7 +76,7 @@ impl Watch {
         Ok(Self {
             superblock: *superblock,
             lacks_format: false,
-            offsets: copy_offsets(file)?,
+            offsets: copy_offsets(&Access::blocking(file))?,
             intact: 0,
             rests: [0; 2],
             stretch: 0,
@@ -98,14 +95,14 @@ impl Watch {
     ) -> io::Result<()> {
         let (tell, started) = mpsc::channel();
         let run = move || {
-            let access = Access::new(&drive);
-            let Ok(mut access) = access.map_err(|error| tell.send(error)) else { return };
+            let access = Access::queued(&drive);
+            let Ok(access) = access.map_err(|error| tell.send(error)) else { return };
             drop(tell);
             let (mut counts, mut pause) = (true, LOOK_EVERY);
             loop {
                 let mut met_errors = false;
                 let mut run = |request| {
-                    let result = access.run(request);
+                    let result = access.run(request).ok();
                     met_errors |= result.is_none();
                     result
                 };
@@ -256,40 +253,6 @@ impl Watch {
             tracing::error!(
                 "the flash reads as zeros: if that lasts, it will join as new flash at the next start"
             );
-        }
-    }
-}
-
-/// One operation at a time, by the means that the shards use. A thread that was blocked in a read of
-/// a hung device would keep the daemon from exiting.
-struct Access {
-    device: Box<dyn Device>,
-    poll: Poll,
-    bell: Arc<Doorbell>,
-}
-
-impl Access {
-    fn new(drive: &Drive) -> io::Result<Self> {
-        let poll = Poll::new()?;
-        let bell = Doorbell::new(poll.registry(), Token(0))?;
-        let device = drive.device(poll.registry(), Token(0), &bell, Box::new(|work| work()))?;
-        Ok(Self { device, poll, bell })
-    }
-
-    fn run(&mut self, request: FlashOp) -> Option<Bytes> {
-        let len = request.extent().end - request.extent().start;
-        self.device
-            .start(Ticket { op: OpId(0), class: Class::GuestRead, len, due: Time(0) }, request);
-        let mut events = Events::with_capacity(1);
-        loop {
-            self.bell.reset();
-            self.device.submit();
-            if let Some((_, result)) = self.device.reap() {
-                return result.ok();
-            }
-            if self.bell.prepare_to_sleep() {
-                self.poll.poll(&mut events, Some(LOOK_EVERY)).ok();
-            }
         }
     }
 }

@@ -15,7 +15,7 @@ fn record() -> Bytes {
 struct Rig {
     scratch: Scratch,
     watch: Watch,
-    access: Access,
+    access: Access<'static>,
 }
 
 impl Rig {
@@ -26,14 +26,14 @@ impl Rig {
     fn on(scratch: Scratch) -> Self {
         let medium = scratch.open().unwrap();
         let watch = Watch::new(&medium, &scratch.settings.path).unwrap();
-        Self { access: Access::new(&Drive::new(medium).unwrap()).unwrap(), watch, scratch }
+        Self { access: Access::queued(&Drive::new(medium).unwrap()).unwrap(), watch, scratch }
     }
 
     /// Takes one turn, in which the reads that start at `bad` fail.
     fn look(&mut self, bad: &[u64]) -> Option<bool> {
         let mut run = |request: FlashOp| match request {
             FlashOp::Read { offset, .. } if bad.contains(&offset) => None,
-            request => self.access.run(request),
+            request => self.access.run(request).ok(),
         };
         let verdict = self.watch.look(&mut run);
         if verdict == Some(false) {
@@ -140,7 +140,7 @@ fn a_device_that_reads_as_zeros_for_a_moment_keeps_its_id() {
     let mut rig = Rig::new();
     let mut run = |request| match request {
         FlashOp::Read { len, .. } => Some(vec![0; len as usize].into()),
-        request => rig.access.run(request),
+        request => rig.access.run(request).ok(),
     };
     assert_eq!(rig.watch.look(&mut run), Some(false));
     rig.watch.mark_if_erased(&mut run);
@@ -196,7 +196,7 @@ impl Rig {
             if !matches!(request, FlashOp::Read { .. }) {
                 writes = writes.checked_sub(1)?;
             }
-            self.access.run(request)
+            self.access.run(request).ok()
         });
     }
 }
@@ -219,7 +219,7 @@ fn flash_does_not_count_until_a_superblock_has_taken_the_new_format() {
     let mut rig = Rig::new();
     rig.ask(Request::RaiseFormat(2), 0);
     let mut reads_only =
-        |request| matches!(request, FlashOp::Read { .. }).then(|| rig.access.run(request))?;
+        |request| matches!(request, FlashOp::Read { .. }).then(|| rig.access.run(request).ok())?;
     assert_eq!(rig.watch.look(&mut reads_only), Some(false));
     assert_eq!(rig.look(&[]), Some(true));
     assert_eq!(rig.versions(), [Some(4); 2]);
