@@ -28,8 +28,3 @@ pub enum Violation {
     #[error("an NBD request began with {0:#x}, which is not the request magic")]
     RequestMagic(u32),
 }
-
-fn x(n: usize) -> bool {
-    static X: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |it| it.parse().unwrap_or(0)));
-    *X & n != 0
-}

@@ -156,7 +156,7 @@ impl Outbox {
         self.small_ahead = None;
         let next = self.begun.take().or_else(|| self.large.pop_front());
         let (mut unsent, permit) = next.expect("a large reply can be sent");
-        if unsent.data.len() <= STEP_BYTES || super::x(2) {
+        if unsent.data.len() <= STEP_BYTES {
             let moved = send_step(socket, &mut unsent)?;
             return self.put_back((unsent, permit), moved, socket);
         }

@@ -97,7 +97,6 @@ impl Server {
         token: Token,
     ) -> std::io::Result<Self> {
         rustix::net::sockopt::set_socket_oobinline(&*socket, true)?;
-        if super::x(4) { rustix::net::sockopt::set_socket_send_buffer_size(&*socket, 2<<20)?; }
         registry.register(&mut *socket, token, mio::Interest::READABLE)?;
         let mut outbox = Outbox::new(Rc::clone(&registry), token);
         outbox.push_raw(Bytes::from_static(Handshake::GREETING));
@@ -139,7 +138,7 @@ impl Server {
     fn receive(&mut self, jobs: &mut Vec<CopyJob>) -> Result<(), Hangup> {
         match mem::replace(&mut self.expect, Expect::Nothing) {
             Expect::Payload { cookie, offset, payload, permit }
-                if payload.missing_bytes() > STEP_BYTES && !super::x(1) =>
+                if payload.missing_bytes() > STEP_BYTES =>
             {
                 let (errand, job) = self.inbox.lend(self.socket.clone(), payload);
                 self.expect = Expect::LentPayload { cookie, offset, errand, permit };

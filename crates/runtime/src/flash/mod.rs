@@ -92,7 +92,7 @@ impl Flash {
     /// No operation will complete in less than `latency`.
     pub fn new(device: Box<dyn Device>, latency: Duration) -> Self {
         let queues =
-            [GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, std::env::var("W").map_or(GUEST_WINDOW_BYTES, |it| it.parse().unwrap_or(1)), BACKGROUND_WINDOW_BYTES]
+            [GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, BACKGROUND_WINDOW_BYTES]
                 .map(Queue::new);
         let (started, finished) = Default::default();
         let known_bad = BTreeSet::new();
