@@ -70,6 +70,7 @@ const COMPARED: &[(&str, Worst)] = &[
     ("reading_seconds", Highest),
     ("longest_request_us", Highest),
     ("settled_p99_us", Highest),
+    ("settled_read_p99_us", Highest),
     ("longest_write_us", Highest),
     ("longest_small_write_us", Highest),
     ("bulk_writes_in_flight_at_fault", Lowest),

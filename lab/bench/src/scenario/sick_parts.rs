@@ -3,9 +3,10 @@
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use tandem_cluster::harness::wait_for;
 
 use crate::args::Args;
-use crate::load::{Control, Kind, Record};
+use crate::load::{Control, Kind, Record, Sample};
 use crate::parallel;
 use crate::plan::{DEFAULTS, Defaults, Plan, host_name};
 use crate::report::{Report, Summary};
@@ -88,7 +89,7 @@ pub fn power_cut(args: &Args, subject: &Subject) -> Result<Report> {
     all.iter().try_for_each(|name| cluster.start(name))?;
     let started = Instant::now();
     parallel::map(trial.guests.iter_mut().zip(addresses), |(guest, address)| {
-        guest.client = Some(cluster::connect(&address, front_end)?);
+        guest.client = Some(wait_for("its socket", || cluster::connect(&address, front_end))?);
         guest.write_in_bulk()
     })?;
     trial.report.figures.set("served_after_seconds", started.elapsed().as_secs_f64());
@@ -110,14 +111,14 @@ fn measure(mut trial: Trial<'_>, strike: impl FnOnce() -> Result<()>) -> Result<
 }
 
 /// The longest waits, and the p99 of the first host's disks once they have had time to go round the fault.
-/// That is of the small requests that need no array.
 pub(super) fn add_waits(report: &mut Report, record: &Record, struck: f64) {
     let writes = record.all().filter(|it| it.is_small_write());
-    let settled = record.of(|seat| seat.host == 0).filter(|it| {
-        (it.is_small_write() || it.kind == Kind::SmallRead)
-            && f64::from(it.due_seconds) > struck + SETTLING_SECONDS
-    });
+    let settled_p99 = |counts: fn(&&Sample) -> bool| {
+        let is_settled = |it: &&Sample| f64::from(it.due_seconds) > struck + SETTLING_SECONDS;
+        Summary::of_samples(record.of(|seat| seat.host == 0).filter(is_settled).filter(counts)).p99
+    };
     report.figures.set("longest_request_us", Summary::of_samples(record.all()).max);
     report.figures.set("longest_small_write_us", Summary::of_samples(writes).max);
-    report.figures.set("settled_p99_us", Summary::of_samples(settled).p99);
+    report.figures.set("settled_p99_us", settled_p99(|it| it.is_small_write()));
+    report.figures.set("settled_read_p99_us", settled_p99(|it| it.kind == Kind::SmallRead));
 }
