@@ -66,6 +66,8 @@ That alone would only slow its growth. But one slow request at the start of a tr
 
 A neighbour's slowest of 100 misses at a saturated array takes 1.64 to 1.98 times its usual time on those seeds, against a limit of 2. That is a thin margin.
 
+The allowance for writes that are still gathering was too generous at first. Their reads of gaps queue at the array too, so a trial left a queue, and the baseline of a 14 ms array drifted to 71 ms. Gathering now counts for two unqueued reads at most.
+
 ## Permits that leaked
 
 Work that was overdue gave up its permit after 50 ms, until some work had ended and shown what is usual. At an array that is seconds behind, the queue for superblocks' reads so let twenty through each second, and takeovers missed their deadlines behind them.

@@ -28,6 +28,7 @@ const WRITES: Aim = Aim {
     tolerance: 1.15,
     scheduling: Duration::from_micros(500),
     gain: 0.5,
+    first_requests: 1.0,
     trial_part: 0.75,
     rounds_between_trials: 40.0,
 };
@@ -313,7 +314,7 @@ impl ArrayShare {
     }
 
     fn is_congested(&self) -> bool {
-        self.0.unqueued_latency().is_some_and(|it| self.0.write_latency.0.get() > it)
+        self.0.controller.borrow().shows_queue(self.0.write_latency.0.get())
     }
 
     /// Whether writes queue, at the array or for permits.

@@ -28,8 +28,6 @@ const REGROWTH_STEP: f64 = 0.5;
 /// baseline. Others only nudge it.
 const DEVIATIONS_OF_A_CHANGE: f64 = 3.0;
 const LEAST_CHANGE: f64 = 0.02;
-/// The first baseline is the mean of this many requests.
-const FIRST_REQUESTS: f64 = 32.0;
 /// The standard deviation of a normal distribution, over the mean difference between two of its samples.
 const DEVIATION_PER_DIFFERENCE: f64 = 0.89;
 
@@ -40,6 +38,9 @@ pub struct Aim {
     pub scheduling: Duration,
     /// The part of its error that the window makes up in one round trip.
     pub gain: f64,
+    /// The first baseline is the mean of this many requests. A small tolerance needs many, but those may
+    /// include the window's own queue.
+    pub first_requests: f64,
     /// A trial keeps this part of the window that would just leave the array without a queue.
     pub trial_part: f64,
     /// The fewest round trips from one trial to the next. Each trial costs the work of about one.
@@ -76,14 +77,13 @@ struct Latency {
 }
 
 impl Latency {
-    fn add(&mut self, seconds: f64, window: f64) {
+    fn add(&mut self, seconds: f64, window: f64, aim: &Aim) {
         let difference = (seconds - std::mem::replace(&mut self.last, seconds)).abs();
         let deviation = DEVIATION_PER_DIFFERENCE * difference.min(self.unqueued);
         self.deviation += (deviation - self.deviation) / self.count.clamp(1.0, 32.0);
         self.count += 1.0;
         self.recent += (seconds - self.recent) / window.max(4.0).min(self.count);
-        // One lucky request must not be the baseline.
-        if self.count <= FIRST_REQUESTS {
+        if self.count <= aim.first_requests {
             self.unqueued += (seconds - self.unqueued) / self.count;
             self.usual = self.recent;
         } else {
@@ -172,12 +172,19 @@ impl Controller {
         self.baseline().map(|it| it.mul_f64(self.aim.tolerance) + self.aim.scheduling)
     }
 
+    /// Whether a `mean` of many requests shows a queue. At a full array the window settles close to what is
+    /// tolerated, so half of that must be enough.
+    pub fn shows_queue(&self, mean: Duration) -> bool {
+        let mean = mean.saturating_sub(self.aim.scheduling).as_secs_f64();
+        self.latency.is_some_and(|it| mean > it.unqueued * self.aim.tolerance.midpoint(1.0))
+    }
+
     /// Adjusts the window to a request that has just succeeded. `now` is the time of day, which may jump.
     pub fn took(&mut self, now: Time, took: Duration, demand: Demand) {
         let seconds = took.as_secs_f64().max(1e-9);
         let sent = Time(now.0.saturating_sub(took.as_nanos() as u64));
         let mut latency = self.latency.unwrap_or_default();
-        latency.add(seconds, self.window());
+        latency.add(seconds, self.window(), self.aim);
         let mut trial = self.current_trial(now, &latency, demand);
         if trial.drained <= sent && sent + CLOCK_SKEW < trial.end {
             latency.found_no_queue();
@@ -203,7 +210,9 @@ impl Controller {
             return last;
         }
         let gathering = demand.gathering.as_secs_f64();
-        let unqueued_part = (gathering + latency.unqueued) / (gathering + latency.recent);
+        // Gathering that takes longer than two reads of the array may itself be in a queue there.
+        let unqueued_part = (gathering.min(2.0 * latency.unqueued) + latency.unqueued)
+            / (gathering + latency.recent);
         let part = self.aim.trial_part * unqueued_part.min(1.0);
         let limit = (self.window * part).max(demand.least_window);
         let drained = began + CLOCK_SKEW + round;
