@@ -31,11 +31,14 @@ impl Owner {
         urgency: Urgency,
         here: impl Future<Output = Found>,
     ) -> Found {
-        if urgency == Urgency::Background {
-            return here.await;
-        }
         let round = async {
-            self.node.holder.responsiveness.slowed().await;
+            // Destage must not add to the links' load just because flash is busy.
+            match urgency {
+                Urgency::Background => self.node.holder.responsiveness.stalled().await,
+                Urgency::Guest | Urgency::GuestBulk => {
+                    self.node.holder.responsiveness.slowed().await
+                }
+            }
             Box::pin(self.read_round_own_flash(pieces, urgency)).await
         };
         match select(pin!(here), pin!(round)).await {
