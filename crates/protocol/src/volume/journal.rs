@@ -212,15 +212,15 @@ impl Journal {
 
     /// The same for a write that can wait. Room comes back only once all of the log before the frames
     /// has been destaged, which can take hours. So when the journal starts to fill, half of what is left
-    /// is kept back, and [`Self::pace`] gives that out. `coming_bytes` are the least and the most that
-    /// other writes have been promised.
+    /// is kept back, and [`Self::pace`] gives that out. `coming_bytes` are what other writes count for,
+    /// against the pace and against the room.
     ///
     /// There is none behind an inherited frame. If the array has lost that, only destage can pass it.
-    pub fn has_paced_room(&self, coming_bytes: Range<u64>) -> bool {
+    pub fn has_paced_room(&self, coming_bytes: (u64, u64)) -> bool {
         if self.is_filling() && self.paced_tail.get().is_none() {
             self.paced_tail.set(Some(self.tail.midpoint(self.last_tail_with_room())));
         }
-        let (likely_tail, tail) = (self.tail + coming_bytes.start, self.tail + coming_bytes.end);
+        let (likely_tail, tail) = (self.tail + coming_bytes.0, self.tail + coming_bytes.1);
         self.has_room()
             && self.inherited_frame().is_none()
             && tail <= self.last_tail_with_room()
