@@ -10,9 +10,9 @@ use tandem_protocol::Time;
 /// Load is measured over this long.
 const PERIOD: Duration = Duration::from_millis(5);
 /// From this load on, bursts queue behind one another, and the first thread gives a shard away.
-const OVERLOAD_PERCENT: u32 = 60;
+const OVERLOAD_PERCENT: u32 = 40;
 /// A spare thread is needed while its load and the first thread's add up to this much.
-const NEEDED_PERCENT: u32 = 55;
+const NEEDED_PERCENT: u32 = 35;
 /// It keeps its shard for this long after it was last needed.
 pub const SPARE_STAYS: Duration = Duration::from_millis(50);
 
