@@ -78,7 +78,7 @@ pub enum Polling {
     // time from other work. Choose it only for a light load on cores that nothing else needs. The
     // figures are of a stub of the protocol on a busy machine, and good only for comparison. See
     // journal/event-loop.md. It also keeps each shard on a thread of its own, which shortens the tail
-    // under a moderate load, for three times the cores. See journal/polling-cores.md.
+    // a little: 275 against 297 µs under `peak`, on 4.0 cores against 3.0. See journal/polling-cores.md.
     Always,
     /// Sleep whenever there is nothing to do, unless a timer is only microseconds away.
     // Not the default. It saves processor time: 1.0 cores against 2.0 on `peak`, in an early build.
