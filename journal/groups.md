@@ -55,6 +55,8 @@ Both builds still waited 0.5 s in each takeover for the old owner's read lease.
 The first row is the gain of not waiting for the lapse, and the second that of not pinging a host before a force. One request for each survivor accounts for the connections.
 In one more run, 500 disks took 4.0 s, and 2.1 s with `--force`. etcd used 2.6 s of processor time and the data threads 2.1 s, against 0.1 s each for the admin threads and the command. So what is left is the takeovers themselves, with six writes to etcd each.
 
+Once that wait of 0.5 s was gone, a debug build at a load of 107 to 170 took 0.38, 0.77 and 0.57 s for 21 disks with `--force`, and 1.57 s in one run without. No release build was timed then.
+
 In groups of two, one run each took 1.71 s for 21 disks and 3.61 s for 500, and parted none. A grouped disk costs one more login, which checks the path to its volume.
 
 The hook took 97 ms to bring two disks from an idle host, and 293 ms for sixteen, as medians of five. From a dead host it took 1.68 s, in one run.
