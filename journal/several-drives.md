@@ -215,3 +215,20 @@ The thread that watches the flash had its own such type, and now shares this one
 
 Opening could have used the shards' kind of device. But direct I/O needs the sector size, which is in the superblock, and a drive with the wrong size must be read in order to be refused.
 So there is one more kind, `Blocking`, which makes the same system calls as before. Allocating, discarding and labelling a file move no data, and still use the file itself.
+
+### Bounded holders
+
+An owner adds up its disks' ledger records, once for each holder (`Table::is_spread_far_enough`). From half of the room on, it prefers a disk's present holders when it replaces a member, unless they are 80% full.
+The budget is the host's and not each disk's, so one busy disk among idle ones still spreads. Nothing that is stored or sent changes.
+
+Measured once each, on debug builds: 27 real hosts with 25 disks and an eighth of the usual ledger, where every disk changes a mirror in each round and nothing is destaged.
+
+| | rounds | holders a disk | fullest ledger, of 512 KiB | disks writing through, of 675 |
+| --- | --- | --- | --- | --- |
+| unbounded | 24 | 13.1, and rising | 500 KiB; three hosts refused records | 124 |
+| bounded | 34 | 8.3, from round 13 on | 265 KiB | 0 |
+
+The cost is that fewer hosts can help to repair one disk of a dense host. That has not been timed. Its many disks still spread over all of its partners.
+The owner goes by its own ledger, so a partner with far smaller flash can still fill, and an owner without flash has no bound.
+
+The first test asserted only that write sets stayed whole, and passed without the bound. It now also counts a ledger's records: 130 with the bound, and 260 without.

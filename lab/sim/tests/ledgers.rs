@@ -295,3 +295,60 @@ fn a_mirror_records_a_refused_opening_although_it_has_no_more_room_for_peers_dis
     assert!(!world.entry(DISK).possible_forks.is_empty(), "the opening was refused");
     world.write(OWNER, DISK, 0..8)
 }
+
+const DENSE_HOSTS: u16 = 12;
+
+fn dense_owner(disk: DiskId) -> Node {
+    Node((disk.0 as usize - 1) % usize::from(DENSE_HOSTS))
+}
+
+/// Every host has `disks` disks, and a ledger with room for about 200 entries. The first `busy` of
+/// each host write enough to change mirrors 20 times, and nothing is destaged.
+fn dense_hosts_in_debt(disks: u16, busy: u16) -> Verdict<World> {
+    let mut layout = Layout::plain(DENSE_HOSTS);
+    for host in &mut layout.hosts {
+        (host.tuning.hold, host.tuning.rotate_bytes) = (secs(3600), SECTOR_BYTES);
+        host.geometry.segments = 400;
+    }
+    let numbers = 1..=u64::from(disks * DENSE_HOSTS);
+    layout.disks = numbers.map(|number| DiskLayout::new(number, 64 << 10)).collect();
+    let mut world = World::new(layout, 1);
+    world.run_for(secs(1))?;
+    for disk in world.disks() {
+        world.require(dense_owner(disk), attach(disk))?;
+    }
+    for sector in 0..20 {
+        for disk in world.disks().into_iter().take((busy * DENSE_HOSTS).into()) {
+            world.write(dense_owner(disk), disk, sector..sector + 1)?;
+        }
+        world.run_for(ms(500))?;
+    }
+    Ok(world)
+}
+
+#[test]
+fn dense_hosts_in_debt_leave_room_in_their_ledgers_to_repair_a_death() -> Verdict {
+    const DEAD: Node = Node(1);
+    let mut world = dense_hosts_in_debt(22, 22)?;
+    for disk in world.disks() {
+        assert_eq!(world.entry(disk).write_set.len(), 3);
+    }
+    let read = Command::ReadLedger { freeze: Era(0), doubts: Vec::new() };
+    let Ok(Outcome::Ledger(ledger)) = world.order(OWNER, read)? else { panic!("no ledger") };
+    assert!(ledger.records.len() < 160, "{} records", ledger.records.len());
+    world.inject(Fault::Destroyed(DEAD));
+    world.run_for(secs(15))?;
+    for disk in world.disks().into_iter().filter(|it| dense_owner(*it) != DEAD) {
+        let census = world.census(disk);
+        assert!(census.values().all(|at| at.iter().filter(|it| **it != DEAD).count() >= 2));
+        world.read_back(dense_owner(disk), disk)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_busy_disk_among_idle_ones_still_spreads_its_log() -> Verdict {
+    let holders = dense_hosts_in_debt(10, 1)?.entry(DISK).holders.len();
+    assert!(holders >= 9, "{holders} holders");
+    Ok(())
+}

@@ -196,6 +196,11 @@ impl Ledger {
         self.is_full() || now < self.was_full_until.get()
     }
 
+    /// Whether `owner`'s disks should gain no more holders, since each keeps the entry in its ledger.
+    pub fn is_spread_far_enough(&self, owner: HostId) -> bool {
+        self.look(|table| Some(table.is_spread_far_enough(owner))) == Some(true)
+    }
+
     /// Freezes the ledger for a recovery of `era`, and notes its doubts about the disks that are here.
     /// Waits until both are durable, or will not be soon.
     pub async fn record_recovery(&self, era: Era, doubts: &[(DiskId, Doubt)]) -> LedgerHealth {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry};
+use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry, HostId};
 
 use super::LedgerRecord;
 use super::frame::Frame;
@@ -229,6 +229,14 @@ impl Table {
         let bytes =
             disks.filter_map(|disk| self.rows.get(&disk)).map(|row| row.encoded.len() as u64);
         bytes.sum::<u64>() >= self.half_bytes() / 16 * 3
+    }
+
+    /// Whether the records of `owner`'s disks, counted once for each holder, take half of the room for
+    /// new ones. Among hosts that are alike, that is about what each must keep for the others.
+    pub fn is_spread_far_enough(&self, owner: HostId) -> bool {
+        let own = self.rows.values().filter(|row| row.latest.entry.taker == Some(owner));
+        let bytes = own.map(|row| (row.encoded.len() * row.latest.entry.holders.len()) as u64);
+        bytes.sum::<u64>() >= self.half_bytes() / 16 * 2
     }
 
     /// Replaces a disk's record, evicting those of disks that are not `in_use` if need be.
