@@ -96,8 +96,10 @@ impl Owner {
     /// Rewrites all that the claim has inherited, in turn with destage.
     pub(super) async fn rewrite_unfinished_writes(self: Rc<Self>) {
         while let Some(range) = self.first_in_doubt(&(Sector(0)..SECTOR_LIMIT)) {
+            // Destage waits for work that is overdue on a permit, and an owner that closes must drain.
+            self.changed.until(|| self.takes_writes()).await;
             let permit = self.array_turn().await;
-            self.on_permit(permit, self.rewrite(range)).await;
+            self.on_permit(permit, self.rewrite_while_taking_writes(&range)).await;
         }
     }
 
@@ -112,13 +114,19 @@ impl Owner {
     }
 
     async fn rewrite(self: &Rc<Self>, whole: Range<Sector>) {
-        let mut backoff = Backoff::default();
-        self.index_knows(&whole).await;
         while self.unfinished.overlaps(&whole) {
             self.changed.until(|| self.takes_writes()).await;
+            self.rewrite_while_taking_writes(&whole).await;
+        }
+    }
+
+    async fn rewrite_while_taking_writes(self: &Rc<Self>, whole: &Range<Sector>) {
+        let mut backoff = Backoff::default();
+        self.index_knows(whole).await;
+        while self.unfinished.overlaps(whole) && self.takes_writes() {
             self.fenced().await;
             let lock = self.lock(whole.clone(), Mode::Exclusive).await;
-            let Some(range) = self.first_in_doubt(&whole).filter(|_| self.takes_writes()) else {
+            let Some(range) = self.first_in_doubt(whole).filter(|_| self.takes_writes()) else {
                 continue;
             };
             let part = self.parts(&range).swap_remove(0);

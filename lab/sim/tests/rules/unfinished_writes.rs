@@ -2,7 +2,7 @@
 //! cache goes on showing that write.
 
 use tandem_log::DiskId;
-use tandem_protocol::Policy;
+use tandem_protocol::{Command, Policy};
 use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
@@ -78,6 +78,23 @@ fn a_range_that_can_be_neither_rewritten_nor_logged_holds_up_only_its_own_reads(
     assert!(!world.succeeds(read, secs(5))?);
     world.heal();
     assert!(world.succeeds(read, TIMEOUT)?);
+    Ok(())
+}
+
+/// The rewriting logs a piece after the detach's first drain has begun, and stops once the epoch is closing.
+#[test]
+fn a_detach_drains_although_some_unfinished_writes_are_never_rewritten() -> Verdict {
+    for piece in 0..16 {
+        let mut world = failed_unheard(1, Ask::Write(0..2048), piece * 64)?;
+        world.require(HEIR, Command::Attach { disk: DISK, force: true, accept_loss: false })?;
+        let detach = Command::Detach { disk: DISK, force: true };
+        world.command(HEIR, detach.clone());
+        world.run_for(secs(5))?;
+        world.heal();
+        world.require(HEIR, detach)?;
+        world.attach(Node(2), DISK)?;
+        stays_the_same(&mut world, Node(2), piece * 64)?;
+    }
     Ok(())
 }
 
