@@ -290,7 +290,10 @@ impl Traffic {
         permit: Permit,
     ) -> Result<(), Fault> {
         match result {
-            Ok(data) if permit.class() == Class::LargeRead => {
+            Ok(data)
+                if permit.class() == Class::LargeRead
+                    && data.len() as u64 > tandem_log::knob!("TC", 1) << 14 =>
+            {
                 self.transfers.begin_read(request, permit, data, &device.memory);
                 Ok(())
             }
