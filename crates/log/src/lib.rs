@@ -24,14 +24,3 @@ pub use segment::Geometry;
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
-
-/// A setting of this trial, from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |it| it.parse().expect("a number"))
-        });
-        *VALUE
-    }};
-}

@@ -47,11 +47,7 @@ type Step = fn(&mut EventLoop) -> bool;
 /// The stages of large requests, which take it in turns.
 const LARGE: [Step; 5] = [
     |this| this.control.make_deferred_calls(),
-    |this| {
-        this.work_left
-            && this.flash.has_room_for_large()
-            && this.host.work_for_large_requests(clock::now())
-    },
+    |this| this.work_left && this.host.work_for_large_requests(clock::now()),
     |this| this.flash.start_large_reads(),
     |this| {
         let received = this.peers.receive_once(Lane::Bulk);

@@ -75,7 +75,6 @@ impl<'a> Trial<'a> {
         if let Subject::Tandem { .. } = subject {
             plan.fit_in_dirs()?;
         }
-        plan.shape.cap = [subject.name().contains("nw"), subject.name().contains("nr")];
         let seats = plan.seats();
         Self::start_with(plan, subject, seats)
     }

@@ -155,7 +155,7 @@ impl WritePath<'_> {
     /// Admits waiting writes for a few microseconds. Returns whether more may be able to go.
     pub fn admit_step(&mut self) -> bool {
         let (mut spent_bytes, mut has_more) = (0, true);
-        while has_more && spent_bytes < tandem_log::knob!("TS", STEP_BYTES >> 10) << 10 {
+        while has_more && spent_bytes < STEP_BYTES {
             self.stage();
             match self.admit_next() {
                 Some(log_bytes) => spent_bytes += log_bytes.max(SMALL_REQUEST_BYTES),

@@ -8,7 +8,6 @@ mod keeper;
 mod ledger;
 mod marks;
 mod open;
-mod pace;
 mod superblock;
 #[cfg(test)]
 pub mod tests;
@@ -79,7 +78,6 @@ pub struct Flash {
     read_latency: Duration,
     /// By [`Class`].
     queues: [Queue; 4],
-    pace: pace::Pace,
     submitted: bool,
     /// Given to the device since the host was last told.
     started: Vec<OpId>,
@@ -104,7 +102,6 @@ impl Flash {
             latency,
             read_latency,
             queues,
-            pace: pace::Pace::default(),
             submitted: true,
             started,
             finished,
@@ -139,18 +136,9 @@ impl Flash {
         self.reap();
     }
 
-    /// Whether more large operations may start.
-    pub fn has_room_for_large(&self) -> bool {
-        self.pace.has_room(clock::now())
-    }
-
     /// Starts a few microseconds' worth of guests' large reads. Returns whether any could start.
     pub fn start_large_reads(&mut self) -> bool {
-        let started = self.has_room_for_large()
-            && self.start(
-                Class::LargeRead,
-                if tandem_log::knob!("TP", 0) > 0 { 64 << 10 } else { LARGE_READ_BATCH_BYTES },
-            );
+        let started = self.start(Class::LargeRead, LARGE_READ_BATCH_BYTES);
         if started {
             self.device.submit();
             self.reap();
@@ -220,7 +208,6 @@ impl Flash {
                 self.finished.push_back((ticket, Err(io::Error::other("the sector is bad"))));
                 continue;
             }
-            self.pace.started(clock::now(), len);
             self.device.start(ticket, request);
         }
         started_bytes > 0
@@ -231,7 +218,6 @@ impl Flash {
         let before = self.finished.len();
         while let Some((ticket, result)) = self.device.reap() {
             self.queues[ticket.class as usize].in_flight_bytes -= ticket.len.max(OPERATION_BYTES);
-            self.pace.finished(ticket.len);
             let place = self.finished.partition_point(|(other, _)| other.due <= ticket.due);
             self.finished.insert(place, (ticket, result));
         }

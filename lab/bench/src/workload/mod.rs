@@ -79,7 +79,6 @@ pub struct Shape {
     pub cold_reads: f64,
     /// Flushes for each write.
     pub flushes: f64,
-    pub cap: [bool; 2],
 }
 
 impl Shape {
@@ -142,7 +141,6 @@ pub const PLAIN: Shape = Shape {
     warm_reads: 0.0,
     cold_reads: 0.0,
     flushes: 0.0,
-    cap: [false; 2],
 };
 
 pub const PEAK: Shape = Shape {

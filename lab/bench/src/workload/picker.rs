@@ -223,11 +223,7 @@ impl Picker {
     }
 
     fn scattered_read(&mut self, shape: &Shape) -> Range<u64> {
-        let sectors = self.following_or_anywhere(
-            &Shape { cap: [shape.cap[1]; 2], ..*shape },
-            self.written.clone(),
-            self.last_read_end,
-        );
+        let sectors = self.following_or_anywhere(shape, self.written.clone(), self.last_read_end);
         self.last_read_end = sectors.end;
         sectors
     }
@@ -244,7 +240,6 @@ impl Picker {
         last_end: u64,
     ) -> Range<u64> {
         let len = self.sectors(shape.sizes);
-        let len = if shape.cap[0] && len > 32 { 8 } else { len };
         if self.rng.f64() < shape.sequential && last_end + len <= area.end {
             last_end..last_end + len
         } else {
