@@ -21,6 +21,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.
 - [large-writes.md](large-writes.md): how large writes were first kept from delaying small ones.
 - [drafts.md](drafts.md): sending a large write before it has a position, and moving its bytes on any core.
+- [large-requests.md](large-requests.md): what large requests cost small writes, keyed digests, and where a MiB's time goes.
 - [polling-cores.md](polling-cores.md): one thread that runs every shard, spare ones that wake under load, and a quiet host.
 - [surges.md](surges.md): one disk's surge of small requests, whose turn comes first, and a sibling shard that sends its records.
 - [tasks-without-io.md](tasks-without-io.md): async procedures inside a protocol that does no I/O.
