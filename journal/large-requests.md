@@ -1,7 +1,7 @@
 # What large requests cost small writes, and what a MiB costs
 
 Three goals were set, and all three are missed. They are a small-write p99 of 200 µs under `mixed`, 1 ms at twice its rate, and 1,220 µs of processor time for a MiB written.
-Two changes were kept. Shards no longer read a large write's bytes, and a read of up to 64 KiB stays on its shard.
+Two changes were kept. Shards no longer read a large write's bytes in format 2, and no longer join destage's pieces. A third, which keeps short reads on their shard, is worth finishing.
 
 Unless stated, figures are from a quiet virtual machine with 32 cores of an AMD EPYC, on the polled drive. Variants took turns within each of three runs (`tandem-lab bench --turns`), and all three
 runs are given. `mixed` had three hosts. Times are in µs. "Typical p99" is the median of the p99s of each tenth of a second. Two copies of one build differ by 15 to 25% in that on a busy machine.
@@ -56,10 +56,15 @@ The digest exists so that a guest's old data cannot complete a torn record. For 
 
 The tests are in `crates/log/src/digest.rs`, `draft.rs` and `lab/sim/tests/drafts.rs`.
 
-## Kept: short reads stay on their shard
+## Kept: joining destage's pieces on the bulk thread
+
+For each write to the array, the shard copied up to 64 KiB that another core had just verified. The bulk thread now does that, for a checkpoint's reads too. Copying fell from 1.3% of the shard's time to 0.8%,
+as medians of three profiles on a busy machine. That was measured while the bulk thread still polled. It now sleeps between jobs, so a wake may cost as much as this saves.
+
+## Built, and taken out: short reads stay on their shard
 
 Once the bulk thread slept between jobs, a read of 32 KiB woke it twice, to verify and then to copy. Each job takes a few microseconds, and so does a wake. Three quarters of `mixed`'s large reads, and all of
-destage's, are at most 64 KiB. The shard now does those itself. These runs had one data thread and the cheaper proof for reads.
+destage's, are at most 64 KiB. The change has the shard do those itself. These runs had one data thread and the cheaper proof for reads.
 
 | `mixed` | before | after | after, with pacing | no large requests |
 | --- | --- | --- | --- | --- |
@@ -70,11 +75,15 @@ destage's, are at most 64 KiB. The shard now does those itself. These runs had o
 | two cores: large reads' median | 1,556, 2,981, 3,440 | 1,529, 2,346, 1,824 | 2,609, 5,553, 7,153 | |
 | small writes' typical p99 | 1,397, 1,437, 2,812 | 1,286, 1,346, 1,798 | 1,381, 1,310, 2,223 | 922, 752, 801 |
 
-It uses no more memory. Repair's longer chunks still go to the bulk thread. At twice the rate, whole runs of the first column had a p99 of 13, 15 and 59 ms beside a floor of 98 to 119 µs, and none fell behind.
+It halves large reads' median, and uses no more memory. But it put the limit in `Node::compute`, which changes the simulator's timing, and two stories then failed:
+`large_writes_that_a_full_cache_slows_cross_the_link_once`, and `rolling_maintenance_with_stale_owners_leaves_nothing_underprotected`, in which a migration's last command got no result.
+Both had passed with the change a few commits earlier. Their cause was not found, so the change was taken out. The limit may belong in the driver, which would leave the simulator its slow computations.
+
+At twice the rate, whole runs of the first column had a p99 of 13, 15 and 59 ms beside a floor of 98 to 119 µs, and none fell behind.
 
 ## Tried, and not kept
 
-The code of each is in the history, in the commits whose subjects begin with "Try pacing", "Wake a shard once" and "Join the pieces".
+The code of each is in the history, in the commits whose subjects begin with "Try pacing" and "Wake a shard once". The short reads are in "Let a shard verify and copy".
 
 | change | result | why not |
 | --- | --- | --- |
@@ -82,7 +91,6 @@ The code of each is in the history, in the commits whose subjects begin with "Tr
 | Wake the shard once for a request's copy, and not for each 64 KiB. | A MiB took 3,209, 3,107 and 3,571 against 3,199, 3,113 and 3,546. | A shard with large writes in flight is seldom asleep. |
 | Drafts of 512 KiB, and sends of 260 KiB. | 1,679 against 1,749 for a MiB, and 2,229 MB/s against 3,082, in one run on a busy machine. | It loses more throughput than it saves time. |
 | Also number 512 KiB at a time, with a window of 1 MiB. | 2,307 against 2,445, in one such run. With no help from shards it was 2,063, at 27% less throughput. | A small write could find four times as much ahead of it. |
-| Join destage's pieces on the bulk thread. | Copying fell from 1.3% of the shard's time to 0.8%, as medians of three profiles. | That is about what the wake costs, now that the bulk thread sleeps. |
 
 Having shards help with bulk only after 2 ms took the typical p99 from 482, 658 and 470 to 471, 442 and 401, and halved one disk's writes. So shards now wait longer only while guests make small writes.
 

@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use slab::Slab;
 use tandem_log::buffer;
-use tandem_protocol::{GuestError, GuestOp, ReadData, SHORT_READ_BYTES, Time};
+use tandem_protocol::{GuestError, GuestOp, ReadData, Time};
 
 use super::Fault;
 use super::block::{Command, Request, Status};
@@ -290,7 +290,7 @@ impl Traffic {
         permit: Permit,
     ) -> Result<(), Fault> {
         match result {
-            Ok(data) if data.len() as u64 > SHORT_READ_BYTES => {
+            Ok(data) if permit.class() == Class::LargeRead => {
                 self.transfers.begin_read(request, permit, data, &device.memory);
                 Ok(())
             }

@@ -204,12 +204,20 @@ fn memory_that_is_unplugged_stays_mapped_for_the_copies_that_were_handed_out() {
 fn a_copy_that_outlives_its_connection_leaves_the_guests_memory_alone() {
     let (_dir, host) = start();
     let (guest, vmm) = boot(&host, "a");
-    let (guest, jobs) = hold_copies(&host, guest, IN);
+    let (guest, jobs) = host.with(move |state| {
+        offer(&guest, 0, 0, IN, 64 << 10);
+        take_all(state);
+        let read = state.waiting.pop().unwrap();
+        state.frontends.answer(read.id, Ok(vec![1; 64 << 10].into()));
+        state.frontends.poll(&mut state.waiting);
+        (guest, state.frontends.take_jobs().collect::<Vec<_>>())
+    });
     while host.with(|state| state.frontends.next_client_count()).is_some() {}
     drop(vmm);
     wait_until("it hangs up", || host.with(|state| state.frontends.next_client_count()).is_some());
+    assert_eq!(jobs.len(), 1);
     jobs.into_iter().for_each(CopyJob::run);
-    assert_eq!([DATA, DATA + (64 << 10)].map(|at| guest.peek_u16(at)), [0, 0]);
+    assert_eq!(guest.peek_u16(DATA), 0);
 }
 
 #[test]
@@ -218,13 +226,9 @@ fn a_small_read_overtakes_a_large_one_and_a_connection_has_only_so_many_copies_o
     host.export("b", 1);
     let [(one, _vmm), (other, _other_vmm)] = ["a", "b"].map(|name| boot(&host, name));
     host.with(move |state| {
-        for (guest, slot, len) in [
-            (&one, 0, MIB),
-            (&one, 2, MIB),
-            (&one, 1, 4096),
-            (&other, 0, 128 << 10),
-            (&other, 1, 64 << 10),
-        ] {
+        for (guest, slot, len) in
+            [(&one, 0, MIB), (&one, 2, MIB), (&one, 1, 4096), (&other, 0, 64 << 10)]
+        {
             offer(guest, 0, slot, IN, len);
             take_all(state);
         }
@@ -233,11 +237,10 @@ fn a_small_read_overtakes_a_large_one_and_a_connection_has_only_so_many_copies_o
         }
         state.frontends.flush();
         assert_eq!((one.completed(0), one.peek_u16(used(0) + 4)), (1, 3));
-        assert_eq!(other.completed(0), 1, "a read of 64 KiB needs no job");
         state.frontends.poll(&mut state.waiting);
-        assert_eq!(state.frontends.take_jobs().map(CopyJob::run).count(), 16 + 2);
+        assert_eq!(state.frontends.take_jobs().map(CopyJob::run).count(), 16 + 1);
         state.frontends.poll(&mut state.waiting);
-        assert_eq!((one.completed(0), other.completed(0)), (2, 2));
+        assert_eq!((one.completed(0), other.completed(0)), (2, 1));
     });
 }
 

@@ -10,10 +10,6 @@ use crate::{Generation, QemuId, Time};
 /// goes from the guest to the flash and the mirror, and back, on one thread and ahead of large ones.
 pub const SMALL_REQUEST_BYTES: u64 = 16 << 10;
 
-/// A shard verifies and copies a read of up to this size itself. That takes a few microseconds, which
-/// is no more than waking another thread does. See `journal/large-requests.md`.
-pub const SHORT_READ_BYTES: u64 = 64 << 10;
-
 /// Chosen by the front end, and unique among its unanswered requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GuestId(pub u64);

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tandem_log::{Sector, Seq};
 
-use super::fetch::{Part, join, parts_in};
+use super::fetch::{Part, parts_in};
 use super::{Owner, OwnerIndex, Phase};
 use crate::node::Node;
 use crate::rules::{Rule, holds};
@@ -359,7 +359,7 @@ impl Owner {
                     .all(|part| part.data.is_some())
                     .then_some(())
                     .ok_or(GuestError::Damaged)?;
-                return Ok(join(&parts));
+                return Ok(self.join_elsewhere(&parts).await);
             }
             // Its holders may come back, or it may have been destaged meanwhile.
             drop(room);
