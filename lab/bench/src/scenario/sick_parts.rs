@@ -90,7 +90,7 @@ pub fn power_cut(args: &Args, subject: &Subject) -> Result<Report> {
     let started = Instant::now();
     parallel::map(trial.guests.iter_mut().zip(addresses), |(guest, address)| {
         guest.client = Some(wait_for("its socket", || cluster::connect(&address, front_end))?);
-        guest.write_in_bulk()
+        guest.write(0..8)
     })?;
     trial.report.figures.set("served_after_seconds", started.elapsed().as_secs_f64());
     trial.steady()?;

@@ -1,0 +1,58 @@
+# Going round a part that is slow
+
+## The problem
+
+Only a slow mirror was hedged against. A drive of 20 ms in the owner made every request take 20 ms, and one that hung held guests for 1.4 s. Reads waited 15 s or more for a holder on a bad link, although a healthy one had the data.
+A link that dropped large packets was not named. An owner that had lost its peers could not read its migrated disks, and one that had lost the array too needed `--force`.
+
+## The owner's own drive
+
+| option | verdict |
+| --- | --- |
+| Call a slow drive failed. | Not built. Every disk would repair all of its log, and overload would be taken for failure. |
+| A flag for slow flash that the write path obeys. | Not needed. A record could already commit on any `copies` members, and a takeover already allows for that. |
+| **Hedge whichever copy is late, and keep as many members active as the last record needed.** | Built. It has no state of its own, and ends with the first record that the drive takes in time. |
+
+Reads need a verdict, since a timer on every direct read would cost every hit. The probe that each heartbeat makes is timed instead. A slow read is then raced against a holder, and not given up.
+Cached data that has left the log has no second copy, and still waits for a slow drive. The array would answer in 4 ms, but a host's share of it is 625 reads a second. It is used only once a probe has been out for 200 ms.
+
+Destage at first never went round. With a drive of 20 or 300 ms at the guest's own host, the audit's longest wait was then 42 s, and it was 4.6 s in the one round since. A wait of 41 s while *another* host's drive was slow remained. Its cause is not known.
+
+## A holder
+
+The time limit of calls already remembered each peer's slowest recent reply. Holders are now ranked by that, and the second is asked once the first has taken as long as the second may. A fixed delay was not tried: on a flooded link it would send every read twice.
+With the source's link at 10 Mbit/s, the longest of 32 reads of 1 MiB took 0.3 s, as in the control. `status` does not name a holder that is being avoided.
+
+## Links
+
+If the array journal committed the last record before the mirrors did, the next goes there with its hedge, and not after 100 ms. With large packets dropped, writes then took 11 ms at the median and 127 ms at p99, and `status` named the link.
+The 11 ms are two round trips to the array, since no mirror can be reached. Pings of full size would have needed a new message.
+
+TCP now repeats a lost packet at even intervals, where it doubled them. That was not measured by itself. In one round of the audit, the longest wait of a host that lost packets was 3.7 s.
+
+## An owner that is cut off from its log
+
+It closes its epoch and withdraws its claim. A closed entry with no taker is enough to call for a caretaker, so nothing new is stored.
+
+The first try drained the disk, and then left it worse off than before. The caretaker had taken a mirror, so the owner could take the disk back only after hearing from one of the two, which it could not. A caretaker whose disk's host is alive now takes no mirrors.
+
+All of the guest's requests wait for that drain, even those that would have written through. So it begins only once a read has waited for 4 s. On real processes, a read was answered after about 50 s, with a log that takes 40 s to drain. Before, it waited until the network was back.
+Having the caretaker destage the wanted blocks first would be far better for a long log, and was not built.
+
+An owner that has lost the array too keeps its claim, and only says that it is isolated. If it made way, a guest whose array came back would wait for a drain of hours.
+
+## Figures
+
+`tandem-lab bench-goals --faults` gives the table of goals. It has not been run at peak, or on a quiet machine. These are from debug builds at 500 writes a second, on four shared cores of a machine with a load average over 100, where a p99 under 4 ms
+cannot be seen. The two builds took turns, three times each. Times are in ms.
+
+| | before | now |
+| --- | --- | --- |
+| the owner's drive takes 20 ms: small writes' p99 | 24, 25, 28 | 4.2, 6.2, 3.9 |
+| the same: hits' p99 | 24, 24, 26 | 3.7, 24, 24 |
+| it hangs: the longest request | 1,351, 1,366, 1,351 | 306, 372, 343 |
+| the same: small writes' p99, from 2 s on | 4.4, 12, 7.6 | 26, 5.2, 5.1 |
+| a holder's link is slow: the longest request | 160, 161, 159 | 19, 32, 34 |
+| the same: hits' p99 | 133, 99, 44 | 5.8, 30, 32 |
+
+Hits miss the goal of 1 ms in both cases. Cached data that only the slow part has is the likely reason: it waits for the drive, or for 20 ms and then for the array.
