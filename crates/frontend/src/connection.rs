@@ -89,7 +89,8 @@ pub trait Connection {
     fn ring_state(&self) -> RingState {
         RingState::Stopped
     }
-    /// The tags of its writes over `range` that the host has, and that a restart would repeat.
+    /// The writes over `range` that it has begun, and that a restart would repeat. Each keeps its
+    /// number through all its parts, and no number is used twice.
     fn repeatable_writes(&self, _range: &Range<u64>) -> Vec<u64> {
         Vec::new()
     }

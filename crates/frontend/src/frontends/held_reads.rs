@@ -8,14 +8,15 @@ use std::ops::Range;
 
 use tandem_protocol::ReadData;
 
-use super::Frontends;
-use crate::connection::Unanswered;
+use super::{Frontends, Role};
+use crate::connection::{Connection, Unanswered};
 
-/// A write, by the key of its connection and its tag there.
+/// A write, by the key of its connection and its number there.
 type WriteId = (usize, u64);
 
 struct HeldRead {
     request: Unanswered,
+    range: Range<u64>,
     data: ReadData,
     writes: Vec<WriteId>,
 }
@@ -24,13 +25,13 @@ struct HeldRead {
 pub(super) struct HeldReads(Vec<HeldRead>);
 
 impl HeldReads {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Takes note that a request has completed, which may be a write that some read waits for.
-    pub fn completed(&mut self, request: WriteId) {
-        self.0.iter_mut().for_each(|read| read.writes.retain(|it| *it != request));
+    /// Stops waiting for those writes of a connection that have ended.
+    fn review(&mut self, key: usize, connection: &dyn Connection) {
+        for read in self.0.iter_mut().filter(|read| read.writes.iter().any(|it| it.0 == key)) {
+            let mut left = connection.repeatable_writes(&read.range);
+            left.sort_unstable();
+            read.writes.retain(|(writer, it)| *writer != key || left.binary_search(it).is_ok());
+        }
     }
 
     /// A connection has gone. If its client is to repeat those writes, others' reads are paused.
@@ -45,7 +46,7 @@ impl Frontends {
     pub(super) fn answer_in_company(
         &mut self,
         request: Unanswered,
-        range: &Range<u64>,
+        range: Range<u64>,
         data: ReadData,
     ) {
         let export = &self.client(request.key).expect("it is no orphan").session.export;
@@ -53,13 +54,23 @@ impl Frontends {
         let mut writes = Vec::new();
         if !generation.is_checkpoint() {
             for other in self.present_clients(disk).filter(|it| it.session.key != request.key) {
-                let tags = other.connection.repeatable_writes(range);
-                writes.extend(tags.into_iter().map(|tag| (other.session.key, tag)));
+                let numbers = other.connection.repeatable_writes(&range);
+                writes.extend(numbers.into_iter().map(|number| (other.session.key, number)));
             }
         }
         match writes.is_empty() && !request.permit.are_reads_paused() {
             true => self.deliver(request, Ok(data)),
-            false => self.held_reads.0.push(HeldRead { request, data, writes }),
+            false => self.held_reads.0.push(HeldRead { request, range, data, writes }),
+        }
+    }
+
+    /// Follows anything that may have ended a write of the connection `key`.
+    pub(super) fn review_held_reads(&mut self, key: usize) {
+        if !self.held_reads.0.is_empty()
+            && let Some(Role::Client(writer)) = self.endpoints.get(key)
+        {
+            self.held_reads.review(key, &*writer.connection);
+            self.release_reads();
         }
     }
 

@@ -217,6 +217,8 @@ impl Frontends {
                     self.device_changed(key);
                 }
                 self.conclude(key, outcome);
+                // A write whose next part cannot be copied ends without an answer.
+                self.review_held_reads(key);
             }
         }
     }
@@ -260,15 +262,12 @@ impl Frontends {
         }
         match (request.read.take(), result) {
             (Some(range), Ok(data)) if request.permit.has_company() => {
-                self.answer_in_company(request, &range, data);
+                self.answer_in_company(request, range, data);
             }
             (_, result) => {
-                let completed = (request.key, request.tag);
+                let key = request.key;
                 self.deliver(request, result);
-                if !self.held_reads.is_empty() {
-                    self.held_reads.completed(completed);
-                    self.release_reads();
-                }
+                self.review_held_reads(key);
             }
         }
     }

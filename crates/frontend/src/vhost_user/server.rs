@@ -142,7 +142,7 @@ impl Connection for Server {
     }
 
     fn repeatable_writes(&self, range: &Range<u64>) -> Vec<u64> {
-        self.traffic.submitted_writes(range)
+        self.traffic.begun_writes(range)
     }
 
     fn take_handed_over(&mut self) -> Option<UnixStream> {

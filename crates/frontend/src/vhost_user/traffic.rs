@@ -115,13 +115,18 @@ impl Traffic {
         self.waiting_descriptors >= MAX_WAITING_DESCRIPTORS
     }
 
-    /// The tags of the writes over `range` that the host has.
-    pub fn submitted_writes(&self, range: &Range<u64>) -> Vec<u64> {
+    /// The requests that the host has, or that are being copied, perhaps between two of their parts.
+    fn begun(&self) -> impl Iterator<Item = &Request> {
+        self.submitted.iter().map(|(_, it)| it).chain(self.transfers.requests())
+    }
+
+    /// The numbers of the writes over `range` that have been begun, and are unfinished.
+    pub fn begun_writes(&self, range: &Range<u64>) -> Vec<u64> {
         if self.writes.count_over(range) == 0 {
             return Vec::new();
         }
         let overlaps = |it: &Request| it.command.written().is_some_and(|it| overlap(&it, range));
-        self.submitted.iter().filter(|(_, it)| overlaps(it)).map(|(tag, _)| tag as u64).collect()
+        self.begun().filter(|it| overlaps(it)).map(|it| it.number).collect()
     }
 
     /// Whether every write that was in the rings as they started has finished. Ask after each turn
@@ -134,9 +139,8 @@ impl Traffic {
         }
         let below = *self.inherited_below.get_or_insert(self.taken);
         let waiting = self.waiting.iter().flatten().map(|(it, _)| it);
-        let begun = self.submitted.iter().map(|(_, it)| it).chain(self.transfers.requests());
         let is_inherited_write = |it: &Request| it.number < below && it.command.written().is_some();
-        let is_done = !waiting.chain(begun).any(is_inherited_write);
+        let is_done = !waiting.chain(self.begun()).any(is_inherited_write);
         self.inherited_below.take_if(|_| is_done);
         is_done
     }

@@ -66,6 +66,39 @@ fn another_devices_read_waits_too_and_goes_on_if_the_writer_leaves() {
     wait_until("the read completes", || reader.completed(0) == 1);
 }
 
+#[test]
+fn a_read_waits_for_the_last_part_of_a_write_that_the_host_takes_in_parts() {
+    const ELSEWHERE: u64 = 64 << 20;
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let ((guest, _vmm), mut tool) = (Guest::boot(&host, "a"), RawNbd::open(&host, "a"));
+    host.stall(Some("a"));
+    guest.submit(0, 10, OUT, 0, &[(DATA, 1 << 20, 0); 33]);
+    wait_until("the first part is in", || host.waiting() == 1);
+    for offset in [0, 512, ELSEWHERE] {
+        tool.send(&header(READ, offset, 512));
+    }
+    wait_until("the reads are in", || host.waiting() == 4);
+    // One read is answered during the first part, and the others while the host has neither part.
+    host.with(|state| {
+        let waiting = std::mem::take(&mut state.waiting);
+        for (at, len) in [(1, 512), (0, 0), (2, 512), (3, 512)] {
+            state.frontends.answer(waiting[at].id, Ok(Bytes::from(vec![7; len]).into()));
+        }
+    });
+    let mut next_offset = || !u64::from_be_bytes(tool.receive(16 + 512)[8..16].try_into().unwrap());
+    assert_eq!(next_offset(), ELSEWHERE);
+    wait_until("the second part is in", || host.waiting() == 1);
+
+    tool.send(&header(READ, ELSEWHERE, 512));
+    wait_until("the read is in", || host.waiting() == 2);
+    answer_last(&host, 512);
+    let mut next_offset = || !u64::from_be_bytes(tool.receive(16 + 512)[8..16].try_into().unwrap());
+    assert_eq!((next_offset(), guest.completed(0)), (ELSEWHERE, 0));
+    answer_last(&host, 0);
+    assert_eq!((next_offset(), next_offset(), guest.completed(0)), (0, 512, 1));
+}
+
 /// Another process, which sends a read of the guest's data, and then a write elsewhere.
 fn read_and_write(host: &MemoryHost) -> Child {
     let mut tool = Command::new("qemu-io");
