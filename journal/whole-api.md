@@ -33,6 +33,28 @@ needed a route to etcd, and now needs only one to an admin port.
 
 A control plane's key must be kept out of etcd, which only the revocation list does. A new serial number would have been missing from the lists that existing etcd machines hold. So its certificate has the monitor's, which is on every list.
 
+## Restoring promises S3 and S9
+
+Believing the header weakened two promises: that a host's key cannot use the admin API's other commands (S3), and that only the admin's key can fetch a ledger (S9).
+The last lines of `each_key_is_held_to_its_own_commands` show both. None of the options below has been built.
+
+| option | verdict |
+| --- | --- |
+| Ask the first host whether the operation exists | A thief who has that host answers yes. |
+| Believe only a few named hosts | Their keys still break both promises. |
+| Redirect the caller to each host in turn | It is sound, but an operation could no longer outlive its caller. |
+| The caller signs each request, and the daemon passes that on | Plain `curl` would no longer do. Each host would have to work out which steps a command permits, and remember which it has seen. |
+| Carry out operations where the caller's key is | Best. |
+
+In that design a service, started from the same program, serves `/v1/operations` on the machine that already holds the admin's or the control plane's key. It admits only callers with that same role.
+It runs the same commands, and asks hosts with that key, so TLS proves every step. The header and `is_deputy` are deleted, and no host has more authority than its own. Three things go with it.
+
+1. A control plane's key has no access to etcd, so its service also needs a key of a new role, which no host holds and which can be revoked alone. Hosts let that role ask for the steps of a control plane's commands.
+2. That role may not fetch a ledger. A command that reads ledgers today gets a route that answers only its question. That restores S9.
+3. The libvirt hook has only its host's key, so a start must not need the admin's. The host that is asked to give up a disk checks for itself that no guest uses it, and accepts no force. S3 then lists that among a host's own commands.
+
+The cost is one more service to run, and that a caller can no longer ask any host for an operation. A host's key could still write etcd, which is exception X13.
+
 ## Times
 
 These are medians of 15 alternating calls, with the worst in brackets, on nine hosts that shared three busy cores. Each call made a new TLS connection.

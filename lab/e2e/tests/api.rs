@@ -219,6 +219,11 @@ fn each_key_is_held_to_its_own_commands() -> Result<()> {
     for path in ["/v1/takeovers", "/v1/starts", "/v1/guests/vm"] {
         assert_eq!(host.call("POST", path, &["-d", "[]"])?.0, 403, "{path}");
     }
+    // Still open, in docs/known-issues.md: a host's key that only claims to have a caller is believed.
+    for path in ["/v1/ledger?freeze=0", "/v1/disks/vm/attach?force=true"] {
+        assert_eq!(host.call("POST", path, &[])?.0, 403, "{path}");
+        assert_eq!(host.call("POST", path, &deputy[..2])?.0, 200, "{path}");
+    }
     Ok(())
 }
 
