@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
+use backon::{BackoffBuilder, ExponentialBuilder};
 use etcd_client::{Channel, Client, ConnectOptions};
 use hyper_util::rt::TokioIo;
 use parking_lot::{Mutex, MutexGuard};
@@ -27,6 +28,9 @@ use crate::{Error, Result};
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause between attempts, so that an outage costs little CPU.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// While no member answers, the pause doubles up to this, and up to as much again is added at random. So a
+/// fleet does not return to etcd all at once, and each host still does before its lease lapses.
+const LONGEST_PAUSE: Duration = Duration::from_millis(600);
 /// The pause after a refusal that lasts until an operator acts. Every owner has a compare-and-swap
 /// that it keeps trying.
 pub(crate) const REFUSED_PAUSE: Duration = Duration::from_secs(1);
@@ -253,6 +257,9 @@ impl Registry {
     pub(crate) async fn link(&self) -> EtcdConnection {
         let mut slot = self.0.link.lock().await;
         let mut was_wrong_etcd = false;
+        let pauses =
+            ExponentialBuilder::new().with_min_delay(RETRY_PAUSE).with_max_delay(LONGEST_PAUSE);
+        let mut pauses = pauses.with_jitter().without_max_times().build();
         loop {
             if let Some(link) = slot.as_ref().filter(|link| !link.broken.is_cancelled()) {
                 return link.clone();
@@ -274,7 +281,7 @@ impl Registry {
                         let failure = failure.message;
                         tracing::warn!(failure, "waiting for etcd");
                     }
-                    sleep(RETRY_PAUSE).await;
+                    sleep(pauses.next().expect("they have no end")).await;
                 }
             }
         }

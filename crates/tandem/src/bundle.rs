@@ -168,7 +168,9 @@ ETCD_INITIAL_ADVERTISE_PEER_URLS={}
 ETCD_INITIAL_CLUSTER={}
 ETCD_DATA_DIR=/var/lib/etcd/tandem
 # Entries change with every sweep. Without this, their history fills etcd and it refuses writes.
-ETCD_AUTO_COMPACTION_RETENTION=5m
+ETCD_AUTO_COMPACTION_RETENTION=1m
+# 8 GiB. A large fleet would fill the default of 2 GiB.
+ETCD_QUOTA_BACKEND_BYTES=8589934592
 ETCD_ENABLE_GRPC_GATEWAY=false
 ",
         name(&machine, port),

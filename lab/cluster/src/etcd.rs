@@ -43,7 +43,7 @@ impl Ensemble {
              --listen-client-urls={client_url} --advertise-client-urls={client_url}
              --listen-peer-urls={peer_url} --initial-advertise-peer-urls={peer_url}
              --initial-cluster={everyone}
-             --auto-compaction-retention=5m --snapshot-count=10000"
+             --auto-compaction-retention=1m --snapshot-count=10000"
         );
         let mut words: Vec<OsString> = flags.split_whitespace().map(Into::into).collect();
         if self.members.len() == 1 {
