@@ -65,6 +65,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         sector_bytes: GEOMETRY.sector_bytes,
         may_be_in_memory: true,
         latency: Duration::ZERO,
+        stand_in: None,
     };
     let found = examine_flash("h1".parse().unwrap(), &settings).ok();
     let is_formatted = matches!(found, Some(FlashContents::Formatted(_)));
