@@ -405,8 +405,8 @@ That is 162,000, where 500,000 on the final code were the aim. Seeds from 441,16
 | 7e7709e2 | 610,000,000 to 610,002,999 | | | none |
 | e4e44822 | 620,000,000 to 620,011,999 | | | none |
 | d38d1624 | 630,000,000 to 630,005,999 | | | six, all of them in format 1 |
-| 0979a5b8 | 640,000,000 to 640,099,999 | 72,114,307 | 2,886,025 | [640040664](bugs/recovery-undoes-a-detach.md#what-is-left) and [640086822](bugs/volume-goes-back-unnoticed.md#a-roll-back-in-mid-resize) |
-| ab6db645 | 642,000,000 to 642,099,999 | 73,901,963 | 2,887,106 | [642000697, 642014331, 642049371 and 642066764](bugs/recovery-undoes-a-detach.md#what-is-left) |
+| 0979a5b8 | 640,000,000 to 640,099,999 | 72,114,307 | 2,886,025 | [640040664](bugs/recovery-undoes-a-detach.md#that-was-not-enough) and [640086822](bugs/volume-goes-back-unnoticed.md#a-roll-back-in-mid-resize) |
+| ab6db645 | 642,000,000 to 642,099,999 | 73,901,963 | 2,887,106 | [642000697, 642014331, 642049371 and 642066764](bugs/recovery-undoes-a-detach.md#that-was-not-enough) |
 
 Two seeds that testers had found were traced to a volume that slipped back over a write-through in format 1, which has no counter. The six at d38d1624 were not traced, and pass now that the simulator leaves that fault out.
 It first left out every slip in format 1. A second reader found that too wide, so it now does so only after a durable write.

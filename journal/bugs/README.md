@@ -36,7 +36,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [forced-attach-spares-destination.md](forced-attach-spares-destination.md): A guest that was forced out took its disk back.
 - [forced-detach-keeps-acknowledging.md](forced-detach-keeps-acknowledging.md): A forced detach served its client until the drain had ended, and one that timed out was dropped.
 - [forced-out-guest-migrates-back.md](forced-out-guest-migrates-back.md): A guest that was forced out took its disk back by `virsh migrate`. **It is still open without libvirt, if the operator vouches wrongly.**
-- [forecasts-are-far-off.md](forecasts-are-far-off.md): The forecasts of time to drain and time to full were far off. **The time to full can still be.**
+- [forecasts-are-far-off.md](forecasts-are-far-off.md): The forecasts of time to drain and time to full were far off.
 - [forged-fence-lets-stale-owner-in.md](forged-fence-lets-stale-owner-in.md): A forged copy of the fence let a stale owner in.
 - [given-up-resize-misleads-add.md](given-up-resize-misleads-add.md): `disk add --recover` believed a resize that had been given up.
 - [guest-forges-record-and-kills-hosts.md](guest-forges-record-and-kills-hosts.md): A guest's data was taken for a record.
@@ -70,7 +70,8 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [missing-fence-confirms-restored-entry.md](missing-fence-confirms-restored-entry.md): A LUN that showed no fence passed for one that bore a restored entry out.
 - [recovery-misses-resized-journal.md](recovery-misses-resized-journal.md): A recovery could not open a disk whose resize only its volume knew of.
 - [cut-off-add-writes-in-a-larger-disk.md](cut-off-add-writes-in-a-larger-disk.md): A `disk add` that was cut off left a sector in a larger disk's data.
-- [recovery-undoes-a-detach.md](recovery-undoes-a-detach.md): A recovery brought back an attachment that had been detached. **It is still open for a disk at rest.**
+- [shared-disk-meets-stale-memory.md](shared-disk-meets-stale-memory.md): A guest that had booted elsewhere was restored from its old memory, on a shared disk.
+- [recovery-undoes-a-detach.md](recovery-undoes-a-detach.md): A recovery brought back an attachment that had been detached.
 - [refused-add-writes-in-another-disk.md](refused-add-writes-in-another-disk.md): A refused `disk add` left a sector in another disk's data.
 - [release-believes-restored-etcd.md](release-believes-restored-etcd.md): `disk checkpoint --release` believed a restored etcd.
 - [release-forgets-removed-disk.md](release-forgets-removed-disk.md): `--release` vouched for a checkpoint of a disk that had been removed and added again.
@@ -120,7 +121,11 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [change-waits-for-host-without-path.md](change-waits-for-host-without-path.md): A detached disk could not be changed while one host had no path to its volume.
 - [checkpoint-export-never-finishes.md](checkpoint-export-never-finishes.md): A backup from a slow array never ended.
 - [clean-index-ends-write-back.md](clean-index-ends-write-back.md): Clean index entries kept a host writing through.
-- [cold-reads-wait-in-a-flood.md](cold-reads-wait-in-a-flood.md): Cold reads waited for half a minute while writes flooded the link. **It is open.**
+- [early-request-passes-for-a-broken-migration.md](early-request-passes-for-a-broken-migration.md): A request before DRIVER_OK froze QEMU.
+- [freebsd-refuses-the-disk.md](freebsd-refuses-the-disk.md): FreeBSD's driver would refuse a vhost-user disk.
+- [unfinished-flash-operation-counts-as-a-fault.md](unfinished-flash-operation-counts-as-a-fault.md): An operation that the kernel put off counted as a fault of the drive.
+- [unfinished-writes-stall-detach.md](unfinished-writes-stall-detach.md): A detach never drained while unfinished write-throughs were left.
+- [cold-reads-wait-in-a-flood.md](cold-reads-wait-in-a-flood.md): Cold reads waited for half a minute while writes flooded the link.
 - [command-crashes-leaving-ceph.md](command-crashes-leaving-ceph.md): A command that gave up while it used Ceph crashed on its way out.
 - [command-overtakes-timed-out-resize.md](command-overtakes-timed-out-resize.md): A command with nothing to do overtook a resize that had timed out.
 - [concurrent-adds-misjudge-target.md](concurrent-adds-misjudge-target.md): Two `disk add` commands at once misjudged a target.
@@ -259,7 +264,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [lio-drops-a-fua-writes-error.md](lio-drops-a-fua-writes-error.md): LIO dropped the error of a write with the FUA bit.
 - [old-data-completes-torn-record.md](old-data-completes-torn-record.md): Old data with the right checksum completed a torn record.
 - [rbd-late-write-after-fence.md](rbd-late-write-after-fence.md): A dead owner's write changed a checkpoint that was on Ceph.
-- [refused-write-through-outwaits-its-cause.md](refused-write-through-outwaits-its-cause.md): A write that a full volume refused went on waiting when the log would have taken it. **It is still open for an array that is away.**
+- [refused-write-through-outwaits-its-cause.md](refused-write-through-outwaits-its-cause.md): A write that a full volume refused went on waiting when the log would have taken it.
 - [refused-writes-tear-both-slots.md](refused-writes-tear-both-slots.md): Refused writes tore both slots of the superblock.
 - [repeated-restore-is-followed-by-a-boot.md](repeated-restore-is-followed-by-a-boot.md): A `virsh restore` that was repeated was followed by a boot.
 - [second-history-goes-unreported.md](second-history-goes-unreported.md): A second history went unreported after one more epoch.
@@ -384,7 +389,7 @@ Each script had been run before, at 05f398ff, and at 82d1a02c and 03e211f3 or el
 | [`many_changes_stall_guest`](many-changes-stall-guest.md) | fixed | Each of 18 resizes holds the guest for 0.1 s. |
 | [`halted_etcd_raises_no_alert`](halted-etcd-raises-no-alert.md) | fixed | Every host reports `tandem_host_etcd_halted`. |
 | [`etcd_certificate_ends_unannounced`](etcd-certificate-ends-unannounced.md) | fixed | `status --check`, `certs check` and the metric all warn. |
-| [`fast_volume_slows_destage_for_good`](../../lab/known-issues/fast_volume_slows_destage_for_good.py) | **open** | The drain is 12 times as slow. No data is at risk. |
+| [`fast_volume_slows_destage_for_good`](../array-windows.md) | fixed later | The drain was 12 times as slow. No data is at risk. |
 
 ### Scripts of security holes
 
