@@ -413,6 +413,8 @@ def in_debt(r, disk):
     """Flash stays full of scattered writes for long enough that destage does all it can to free some. Then a host loses its flash."""
     flash_full(r, disk)
     r.rig.sleep(3, 8)
+    if r.rig.metric(disk.host, "relogged_bytes"):
+        r.rig.count("owners that logged data again")
     r.rng.choice([drain, checkpoint, lambda *_: None, lambda *_: None])(r, disk)
     r.census("B7")
     r.protected()

@@ -68,6 +68,8 @@ SCENARIOS = {
                      load=("large", "surges and large", "mixed")),
     "debt": Scenario([in_debt, in_debt, owner_destroyed, *AMID[:4]], "times that flash was full", cluster={"hosts": 3, "flash_mib": 32, "array_iops": 500},
                      disks=({"span_mib": 96},) * 2, load=("surges", "surges", "mixed")),
+    "compacting": Scenario([in_debt, in_debt, migrations, forced_attach, owner_alone], "times that flash was full", (resize, retune),
+                           {"hosts": 3, "flash_mib": 32, "array_iops": 100}, disks=({"span_mib": 24},), load=("surges", "surges", "trims")),
     "cramped": Scenario([*AMID, owner_alone, flash_full], "", OPERATIONS, {"hosts": 3, "flash_mib": 32, "array_iops": 1500}, {"index_budget_bytes": 150_000}),
     "slow-array": Scenario([outages, migrations, forced_attach], "checkpoints read", (checkpoint, drain), {"array_iops": 150, "array_latency": "10ms"} | ROOMY,
                            disks=({"span_mib": 12}, {"base_mib": 4090, "span_mib": 12}), load=("trickle", "reads")),
