@@ -50,6 +50,19 @@ A round that fails once has found a bug, even if it then passes.
 | 6d2ced94 | 657004000 | 5 | 5 | 2 | 10,381,871 | 87 | 97 | 32 | C6, D2, M4 |
 | 96f5ba31 beside 0.3.0 | 657005000 | 4 | 4 | 0 | 2,118,772 | 107 | 93 | 35 | none, but `full` was vacuous |
 | 96f5ba31 | 657005100 | 4 | 4 | 0 | 1,233,484 | 55 | 25 | 32 | none |
+| e3325bef | 657006000 | 3 | 4 | 0 | 1,271,332 | 89 | 17 | 22 | none |
+| 62aa93fb | 657007000 | 4 | 4 | 0 | 961,572 | 96 | 42 | 21 | none |
+| 62aa93fb beside 0.3.0 | 657007100 | 1 | 1 | 0 | 88,512 | 26 | 2 | 17 | none |
+| 67c30d73 | 657009000 | 10 | 10 | 0 | 3,105,159 | 138 | 96 | 39 | none |
+| 67c30d73 | 657010000 | 1 | 4 | 0 | 1,186,371 | 35 | 12 | 15 | none |
+| 67c30d73 | 657011000 | 3 | 3 | 0 | 4,108,446 | 61 | 45 | 30 | none |
+| 51774539 | 657012000 | 4 | 5 | 0 | 1,176,911 | 51 | 11 | 26 | none |
+| 86375f2a | 657013000 | 1 | 3 | 0 | 527,646 | 78 | 1 | 13 | none |
+| 75c905b7 with drafts of the read proof and of logging again | 657014000 | 1 | 3 | 0 | 1,009,912 | 53 | 12 | 21 | none |
+| the same | 657014100 | 3 | 4 | 0 | 1,336,138 | 53 | 25 | 20 | none |
+| a draft of logging again | 657015000, 657015100 | 4 | 6 | 6 | 0 | 0 | 0 | 0 | none: the audit gave a setting that this build lacked, so no host started |
+| 121829b8 with a draft of logging again | 657015010 | 1 | 2 | 0 | 521,458 | 23 | 18 | 22 | none |
+| the same | 657015020 | 2 | 3 | 0 | 874,291 | 45 | 23 | 27 | none |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -412,3 +425,29 @@ Two seeds that testers had found were traced to a volume that slipped back over 
 It first left out every slip in format 1. A second reader found that too wide, so it now does so only after a durable write.
 
 A run from 631,000,000 was stopped unfinished, and gave no result. Testers used seeds from 604,000,000 to 617,999,999. Those from 644,000,000 on are unused.
+
+## What broke at 6d2ced94
+
+Two rounds failed on a development build, at load averages of about 90 on 32 cores. Both were stalls. No read was wrong, and no write was lost.
+
+**`san-power-cuts-657004003` broke C6.** After a resize, the takeover zeroed 54 MB of the old journal with one request. The audit's thick LUN did not finish that in 15 s, nor in 30 s, and each try began again. The guest waited for over 100 s.
+
+**`shared-clients-657004001` broke D2.** Ceph had slowed from 10 to 90 ms. One cold read then waited for 36 s, and reading a disk of 6 MB took over 90 s. That fits the window for misses that never forgot its best latency, but the window was not traced.
+
+[Zeros are now sized by their time, and the windows by trials](array-windows.md). Later rounds of both scenarios passed, with other seeds.
+
+## The scenarios that were added for 0.4
+
+| scenario | what it is for | how it shows that it got there |
+| --- | --- | --- |
+| `slow-drives`, `slow-links` | going round a slow part | The drive's flaw was met, and packets were dropped. |
+| `staggered-boots` | a power cut of the site, and `host excuse` | It counts the boots. It does not check that a disk was idle at the cut. |
+| `cut-off-owners` | a holder that drains for a stranded owner, and the fail-over of an isolated host | The owner's log says that it made way. |
+| `shared-sessions`, `shared-clients` | twelve disks on one target, or in one pool | It does not count sessions. |
+| `debt`, `compacting` | logging data again | An owner's `relogged_bytes` is above zero. |
+| `busy-threads` | shards that change threads | It cannot see whether they did. |
+
+Only `shared-clients` has been seen to fail. None was run against a build with a rule turned off.
+
+The first `slow-links` was vacuous: it had dropped the large packets that a mirror sent, and a mirror sends hardly any. Lost packets and lost large packets are now two episodes, and both are played in each round.
+The first plan was to delay packets with netem, which this kernel lacks. So links are narrowed, and the array is made slower by a restart with another latency.

@@ -60,3 +60,15 @@ Once that wait of 0.5 s was gone, a debug build at a load of 107 to 170 took 0.3
 In groups of two, one run each took 1.71 s for 21 disks and 3.61 s for 500, and parted none. A grouped disk costs one more login, which checks the path to its volume.
 
 The hook took 97 ms to bring two disks from an idle host, and 293 ms for sixteen, as medians of five. From a dead host it took 1.68 s, in one run.
+
+## Attack
+
+All of this ran on real processes.
+
+| tried | result |
+| --- | --- |
+| Two commands at once on a group of three: forced attaches, fail-overs and `migrate --to`, most of them with short timeouts, and a daemon killed in a quarter of the tries | In 36 tries the group stayed together, and its data was right. |
+| `attach --guest` for a QEMU that had been forced out, with its daemon alive, dead or restarted | It was refused each time. |
+| A guest saved on one host, booted on another, and then restored on the first | It was refused, also if it was saved before the upgrade was committed. With a shared disk [it was restored](bugs/shared-disk-meets-stale-memory.md), which is fixed. |
+
+Starts that race with each other, and a group's move on a restored etcd, were not tried.

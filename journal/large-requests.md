@@ -110,3 +110,8 @@ This is one profile on a busy machine, at 2 GB/s with polling off, in which a Mi
 
 So all passes over the data together take 485 µs, and the rest is messages and waiting. Decrypting straight into the aligned buffer, or summing during the copy from the guest, would each save about 30 µs.
 Neither was built. Fills are still made on the shard, 32 KiB in a step, and were under 0.6% of its time under `mixed`. A drive with sectors of 4 KiB still needs one more copy, on the shard.
+
+## Attack
+
+With keyed digests, one round each of the audit's `power-cuts`, `storm-on-drives`, `failed-syncs` and `bad-flash` broke no promise. Nor did a round of `power-cuts` beside 0.3.0, in which the upgrade was committed under load.
+The audit's data never needs escaping, and no guest tried to forge a digest.

@@ -145,3 +145,8 @@ One change helps a large index. A search of a chunk now starts where the block w
 | about 40% | 1,217, 1,141, 1,311 | 621, 526, 578 |
 
 It takes no memory. A chunk whose blocks are bunched can need twice the probes. No whole host was timed with so much dirty.
+
+## Attack
+
+The audit's new `busy-threads` takes four disks on three shards from all that their guests can send to nothing, five times in each episode, and waits for every answer. Two rounds broke no promise,
+and nor did one each of `hostile`, `loop-devices` and `files`. The audit cannot see whether a shard changed threads, and a lost wake-up that the next timer mends would pass it.

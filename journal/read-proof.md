@@ -73,3 +73,11 @@ It is off because it changes a promise: with a clock slower than a tenth, the ol
 
 - Every rebuilt entry was first made to wait 500 ms, in case the recovery had missed an epoch with a timed lease. That slowed clusters that never use the setting.
 - Three stories had used the taker's half second to set their scene. Two now give the old owner a timed lease, and one writes half a second sooner.
+
+## Attack
+
+On real processes, an owner was cut off from etcd, from its successor, and from up to two more of its peers and the array. Its guest read one cached block without pause, and in a quarter of the tries the owner was also paused through the takeover.
+The disk was taken by force and overwritten. The disks had two copies, three copies, or the write-through policy.
+
+No read that began after the successor's first write succeeded, in 65 takeovers without the timed lease and 56 with it. The last old read began at least 155 and 583 ms before that write ended, on a busy machine, so a race of microseconds would not have shown.
+A third of the audit's rounds now use the timed lease. A clock that runs slow was not tried.

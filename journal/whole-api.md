@@ -63,3 +63,8 @@ These are medians of 15 alternating calls, with the worst in brackets, on nine h
 | --- | --- | --- |
 | `disk show` | 15 (24) | 17 (25) |
 | `disk attach`, repeated | 30 (39) | 41 (54) |
+
+## Attack
+
+With the control plane's key, 1,170 requests gave the commands' fields values such as 2^64 - 1, 500 billion years, an empty string, a NUL, `--help` and a list of 300 names. No daemon died or logged a panic.
+`disk add`, `host retire`, `host evacuate` and portals were left out.
