@@ -325,6 +325,11 @@ impl Config {
         if self.array.as_ref().is_some_and(|array| !is_operation(array.operation_bytes)) {
             return Err("array.operation_bytes must be a multiple of 4K, from 64K to 1M".into());
         }
+        if !is_operation(self.tuning.array_operation_bytes) {
+            return Err(
+                "tuning.array_operation_bytes must be a multiple of 4K, from 64K to 1M".into()
+            );
+        }
         if self.tuning.repair_bytes_per_second == 0 {
             return Err("tuning.repair_bytes_per_second is 0: repair cannot be turned off".into());
         }

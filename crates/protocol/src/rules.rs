@@ -153,6 +153,18 @@ pub enum Rule {
     RepeatBeforeReads,
     /// A drain's sweep skips nothing.
     DrainSkipsNothing,
+    /// A write that is aimed backwards starts at or after the end of its pass's last write.
+    AimPastLastWrite,
+    /// Data is logged again only while no uncommitted record is on its range.
+    RelogOnlyLatest,
+    /// A sweep is complete only when what it has logged again has committed.
+    CommitRelogsFirst,
+    /// The compare-and-swap that raises the watermark raises `committed` past what was logged again.
+    RecordRelogs,
+    /// Data is logged again at most three times, and not beyond an age.
+    BoundRelogs,
+    /// A drain, a checkpoint's pass and a takeover write all their data, and log none of it again.
+    RelogOnlyInShortSweeps,
     /// No host acts on an entry whose numbers are impossible, or stores one.
     SoundEntries,
     /// A host acts on no entry that is behind one that it has acted on, and halts the registry.

@@ -43,6 +43,7 @@ pub(crate) struct Common {
     pub flash: Locked<FlashStatus>,
     pub ledger: Locked<LedgerState>,
     pub copy_pace: Locked<CopyPace>,
+    pub relog_pace: Locked<crate::pace::Pacer>,
     pub totals: Locked<Vec<Totals>>,
 }
 
@@ -74,6 +75,7 @@ impl Shard {
             flash: Locked::new(FlashStatus::new(count)),
             ledger: Locked::default(),
             copy_pace: Locked::default(),
+            relog_pace: Locked::default(),
             totals: Locked::new(vec![Totals::default(); count]),
         });
         let shard = |index| Self {

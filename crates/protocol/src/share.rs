@@ -10,6 +10,7 @@
 
 mod controller;
 mod misses;
+mod spare_reads;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use futures_channel::oneshot;
 
 use self::controller::{Aim, Controller, Demand};
 pub use self::misses::{MissDemand, MissShare};
+use self::spare_reads::SpareReads;
 use crate::Time;
 use crate::fullness::Fullness;
 use crate::task::Signal;
@@ -64,6 +66,7 @@ struct State {
     extended_time: Cell<Duration>,
     reads_were_cheaper_at: Cell<Option<Time>>,
     reads_reserved_until: Cell<Time>,
+    spare_reads: SpareReads,
     /// Requests for permits, in the order of their virtual finishing times and then of their
     /// arrival.
     waiting: RefCell<BTreeMap<(u64, u64), oneshot::Sender<Slot>>>,
@@ -225,6 +228,7 @@ impl ArrayShare {
             extended_time: Cell::default(),
             reads_were_cheaper_at: Cell::default(),
             reads_reserved_until: Cell::default(),
+            spare_reads: SpareReads::default(),
             waiting: RefCell::default(),
             virtual_now: Cell::default(),
             arrivals: Cell::default(),
@@ -293,6 +297,7 @@ impl ArrayShare {
     /// Records the latency of a guest's read. If those queue, destage leaves the array's reads to
     /// guests.
     pub fn read_in(&self, now: Time, latency: Duration) {
+        self.0.spare_reads.note_miss(now);
         let usual = self.0.read_latency.add(latency);
         if self.0.unqueued_latency().is_some_and(|it| usual > it.mul_f64(READS_MAY_TAKE)) {
             self.0.reads_reserved_until.set(now + READS_RESERVED_FOR);
@@ -302,7 +307,7 @@ impl ArrayShare {
     /// Whether writes queue at the array and reads do not. Destage then reads the gap between two
     /// dirty ranges, so that it can write both in one request.
     pub fn reads_are_cheaper(&self, now: Time) -> bool {
-        let are_cheaper = self.is_congested() && now >= self.0.reads_reserved_until.get();
+        let are_cheaper = self.is_congested() && !self.are_reads_reserved(now);
         self.0.reads_were_cheaper_at.update(|at| are_cheaper.then_some(now).or(at));
         are_cheaper
     }
@@ -311,6 +316,15 @@ impl ArrayShare {
     pub fn reads_were_lately_cheaper(&self, now: Time) -> bool {
         self.reads_are_cheaper(now)
             || self.0.reads_were_cheaper_at.get().is_some_and(|at| now - at < READS_RESERVED_FOR)
+    }
+
+    /// Whether guests' reads have lately had to queue.
+    pub fn are_reads_reserved(&self, now: Time) -> bool {
+        now < self.0.reads_reserved_until.get()
+    }
+
+    pub fn spare_reads(&self) -> &SpareReads {
+        &self.0.spare_reads
     }
 
     fn is_congested(&self) -> bool {

@@ -46,6 +46,18 @@ pub struct Tuning {
     // production. See journal/lazy-index.md.
     #[serde(with = "time")]
     pub index_load_pause: Duration,
+    /// The most that destage writes in one operation, from 64K to 1M. Raise it as far as the array takes such
+    /// writes at its full rate of operations: `tandem sizing --array-bandwidth` advises a size. Thin volumes
+    /// then allocate more.
+    #[serde(deserialize_with = "deserialize_size")]
+    pub array_operation_bytes: u64,
+    /// The most dirty data that this host appends to its logs again each second, where that saves array
+    /// operations. It costs flash wear. 0 turns it off, and anything else counts as at least 1M.
+    #[serde(deserialize_with = "deserialize_size")]
+    pub relog_bytes_per_second: u64,
+    /// Data is not logged again if it would then be on flash alone for longer than this.
+    #[serde(with = "time")]
+    pub relog_age_limit: Duration,
     /// Whether destage may read a gap from the array, when that saves a write and writes are scarce.
     pub bridge_from_array: bool,
     /// Whether a read that misses also caches what follows it, up to a multiple of 64 KiB. Turn it off if
@@ -95,6 +107,9 @@ impl Default for Tuning {
             large_write_window_bytes: 256 << 10,
             index_budget_bytes: 12 << 30,
             index_load_pause: Duration::ZERO,
+            array_operation_bytes: 64 << 10,
+            relog_bytes_per_second: 200_000_000,
+            relog_age_limit: Duration::from_secs(7 * 86_400),
             bridge_from_array: true,
             fetch_ahead: true,
             timed_read_lease: false,

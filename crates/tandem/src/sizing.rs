@@ -187,7 +187,7 @@ impl Args {
     }
 
     fn sizing(&self, tuning: Tuning) -> anyhow::Result<Sizing> {
-        let operation_bytes = self.operation_size.unwrap_or(65_536.0);
+        let operation_bytes = self.operation_size.unwrap_or(tuning.array_operation_bytes as f64);
         ensure!(
             operation_bytes <= MAX_ARRAY_BYTES as f64,
             "--operation-size is over the limit: give at most 1M"
@@ -265,7 +265,10 @@ fn text(Answer { given, fullest_percent, advised_operation_bytes, peaks, .. }: &
     let heading = ["THE PEAK CAN LAST, WITH", "FROM EMPTY", "EVERY DAY"].map(String::from);
     let table = align([heading].into_iter().chain(peaks.iter().map(row)));
     let advice = match advised_operation_bytes {
-        Some(bytes) => format!("This array suits operations of {}.", format_size(*bytes)),
+        Some(bytes) => format!(
+            "This array suits array_operation_bytes = \"{}\" in [tuning].",
+            format_size(*bytes)
+        ),
         None => {
             "Larger operations need bandwidth: give --array-bandwidth to be advised a size.".into()
         }

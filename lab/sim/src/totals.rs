@@ -37,6 +37,8 @@ pub struct Totals {
     pub guest_flash_reads: u64,
     /// The bytes of those reads.
     pub guest_flash_read_bytes: u64,
+    /// Storms that began after some host had logged data again.
+    pub storms_among_relogs: u64,
     /// Changes to entries.
     pub registry_swaps: u64,
     /// Faults injected, by kind.
@@ -67,6 +69,7 @@ impl Totals {
         self.array_read_ops += other.array_read_ops;
         self.guest_flash_reads += other.guest_flash_reads;
         self.guest_flash_read_bytes += other.guest_flash_read_bytes;
+        self.storms_among_relogs += other.storms_among_relogs;
         self.registry_swaps += other.registry_swaps;
         self.fingerprint ^= other.fingerprint;
         for (kind, count) in other.faults {
@@ -88,6 +91,7 @@ impl fmt::Display for Totals {
             ("disks changed", self.changes),
             ("sizes lost", self.sizes_lost),
             ("losses accepted", self.accepted_losses),
+            ("storms among relogs", self.storms_among_relogs),
             ("entry changes", self.registry_swaps),
             ("faults injected", self.faults.values().sum()),
         ];

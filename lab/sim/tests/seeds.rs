@@ -11,6 +11,7 @@ fn a_sample_of_seeds_keeps_every_promise() {
     let batch = Batch::play(0..400, jobs, |_, _| true);
     assert!(batch.failures.is_empty(), "{batch}");
     assert!(batch.totals.requests > 100_000 && batch.totals.faults.len() > 20, "{batch}");
+    assert!(batch.totals.storms_among_relogs > 10, "{batch}");
 }
 
 #[test]

@@ -42,6 +42,7 @@ const HOST_COUNTERS: &[Metric<Counters, u64>] = &[
     ("write_throughs", "Writes that went straight to the array", |it| it.write_throughs),
     ("journal_bytes", "Bytes appended to array journals", |it| it.journal_bytes),
     ("flash_written_bytes", "Bytes of records written to flash", |it| it.flash_written_bytes),
+    ("relogged_bytes", "Bytes logged again to spare the array", |it| it.relogged_bytes),
     ("repaired_bytes", "Bytes copied to restore protection", |it| it.repaired_bytes),
     ("damaged_segments", "Times that a segment was found damaged", |it| it.damaged_segments),
     ("array_medium_errors", "Array commands that met a bad sector", |it| it.array_medium_errors),
@@ -67,7 +68,7 @@ const DISK_GAUGES: &[Metric<DiskFigures, Option<f64>>] = &[
 const DISK_COUNTERS: &[Metric<DiskFigures, u64>] = &[
     ("guest_writes", "Writes, trims and write-zeroes acknowledged", |it| it.guest_writes),
     ("array_writes", "Write requests sent to the array", |it| it.array_writes),
-    ("array_write_ops", "Array writes, one for each started 64 KiB", |it| it.array_write_ops),
+    ("array_write_ops", "Array writes, one for each started array_operation_bytes", |it| it.array_write_ops),
     ("read_hits", "Reads answered without the array", |it| it.read_hits),
     ("read_misses", "Reads that needed the array", |it| it.read_misses),
 ];

@@ -432,6 +432,9 @@ pub struct Counters {
     /// Bytes of records written to flash: its own, other hosts', and cached reads.
     #[serde(default)]
     pub flash_written_bytes: u64,
+    /// Bytes that its disks have appended to their logs again, to spare the array.
+    #[serde(default)]
+    pub relogged_bytes: u64,
 }
 
 impl Counters {
@@ -451,6 +454,7 @@ impl Counters {
             array_logins,
             rejected_records,
             flash_written_bytes,
+            relogged_bytes,
         } = other;
         self.takeovers += takeovers;
         self.handovers += handovers;
@@ -465,6 +469,7 @@ impl Counters {
         self.array_logins += array_logins;
         self.rejected_records += rejected_records;
         self.flash_written_bytes += flash_written_bytes;
+        self.relogged_bytes += relogged_bytes;
     }
 }
 
@@ -553,7 +558,7 @@ pub struct DiskFigures {
     pub guest_writes: u64,
     /// Write requests sent to the array.
     pub array_writes: u64,
-    /// The same, counted as the array charges: one for each started 64 KiB.
+    /// The same, counted as the array charges: one for each started `array_operation_bytes`.
     pub array_write_ops: u64,
     /// Reads answered without the array.
     pub read_hits: u64,

@@ -21,6 +21,8 @@ pub struct Load {
     pub runs_per_second: f64,
     /// The length of a run: one write, or several that follow one another.
     pub run_bytes: f64,
+    /// The size of a record's header on flash.
+    pub header_bytes: f64,
     /// How much of the disk the runs land on.
     pub spread_bytes: f64,
     /// How much of the disk one array write can cover.
@@ -101,6 +103,7 @@ impl LoadMeter {
         dirty_bytes: u64,
         size_bytes: u64,
         weight: u64,
+        header_bytes: u64,
     ) -> Option<Load> {
         let Tally { logged_bytes, written_bytes, dirtied_bytes, .. } = self.recent;
         if logged_bytes < 1.0 {
@@ -121,6 +124,7 @@ impl LoadMeter {
                 / self.seconds,
             run_bytes,
             spread_bytes,
+            header_bytes: header_bytes as f64,
             reach_bytes: count.reach_bytes(),
             weight: weight as f64,
         })

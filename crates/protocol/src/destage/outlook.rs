@@ -12,7 +12,7 @@ use crate::fullness::Fullness;
 /// hosts' disks, and keeps to its trend.
 const LEAST_OWN_PART: f64 = 0.2;
 /// The model looks ahead until it has logged so many times the flash. Beyond that, its own trend is followed.
-const HORIZON: f64 = 8.0;
+const HORIZON: f64 = 6.0;
 /// If dirty data grows by less than this part of the flash in the second half of that, it has levelled off.
 const LEAST_GROWTH: f64 = 0.03;
 
@@ -29,6 +29,10 @@ pub struct Outlook {
     pub seconds_between_stamps: f64,
     /// How long its dirty data waits for a sweep.
     pub hold_seconds: f64,
+    /// How fast its host may log data again.
+    pub relog_bytes_per_second: f64,
+    /// How old that data may get.
+    pub relog_age_limit_seconds: f64,
     /// How full the fullest thing is that its writes use up, from 0 to 1.
     pub pressure: f64,
 }
@@ -36,10 +40,18 @@ pub struct Outlook {
 /// Replaces the trends in the report of a host that is filling with what the model says.
 pub fn forecast_filling(report: &mut HostReport) {
     let fullness = report.held_bytes as f64 / report.flash_bytes as f64;
-    let Some(growth) = report.seconds_to_full.and_then(|_| Growth::of(report)) else { return };
-    report.seconds_to_full = growth.seconds_to_slow_from(fullness);
+    let run = |seed| report.seconds_to_full.and_then(|_| Growth::of(report, seed));
+    let [Some(first), Some(second), Some(third)] = [0, 1, 2].map(run) else { return };
+    // Much can turn on whether a long sweep ends just before sweeps become short, so the median counts.
+    let seconds_to_slow_from = |fullness| {
+        let mut all = [&first, &second, &third]
+            .map(|it| it.seconds_to_slow_from(fullness).unwrap_or(f64::INFINITY));
+        all.sort_by(f64::total_cmp);
+        Some(all[1]).filter(|it| it.is_finite())
+    };
+    report.seconds_to_full = seconds_to_slow_from(fullness);
     for disk in report.disks.iter_mut().filter_map(|it| it.figures.as_mut()) {
-        disk.seconds_to_full = growth.seconds_to_slow_from(disk.outlook.pressure.max(fullness));
+        disk.seconds_to_full = seconds_to_slow_from(disk.outlook.pressure.max(fullness));
     }
 }
 
@@ -52,7 +64,7 @@ struct Growth {
 }
 
 impl Growth {
-    fn of(report: &HostReport) -> Option<Self> {
+    fn of(report: &HostReport, seed: u64) -> Option<Self> {
         let disks = || report.disks.iter().filter_map(|it| it.figures.as_ref());
         let log_bytes = disks().map(|it| it.log_bytes).sum::<u64>() as f64;
         let largest = disks().max_by_key(|it| it.log_bytes)?.outlook;
@@ -68,6 +80,8 @@ impl Growth {
             log_capacity_bytes: capacity,
             array_writes_per_second: disks().map(|it| it.outlook.array_writes_per_second).sum(),
             seconds_between_stamps: largest.seconds_between_stamps,
+            relog_bytes_per_second: largest.relog_bytes_per_second,
+            relog_age_limit_seconds: largest.relog_age_limit_seconds,
             hold_seconds: largest.hold_seconds,
         };
         let unstamped = disks().map(|it| it.outlook.unstamped_bytes).sum::<u64>() as f64 / capacity;
@@ -76,10 +90,14 @@ impl Growth {
         });
         let live = live_bytes.sum::<f64>() / capacity;
 
-        let mut model = Model::new(means, &loads);
+        let mut model = Model::new(means, &loads, seed);
         let goal = progress(held - unstamped, live);
         while progress(model.unswept(), model.live()) < goal && model.logged() < HORIZON {
             model.step(1.0);
+        }
+        // A host that is far fuller than the model ever gets is not as the model takes it to be.
+        if held >= Fullness::NEARLY_SLOW.fraction() && model.logged() >= HORIZON {
+            return None;
         }
         Some(Self::ahead_of(model, held))
     }

@@ -96,6 +96,7 @@ impl Sizing {
             run_bytes: self.write_bytes,
             spread_bytes: self.area_bytes / self.hosts / 20.0,
             reach_bytes: self.operation_bytes,
+            header_bytes: self.flash_sector_bytes,
             weight: 1.0,
         };
         let mut loads = vec![disk(self.busiest_tenth / 2.0); 2];
@@ -104,9 +105,11 @@ impl Sizing {
             log_capacity_bytes: self.flash_bytes / self.copies,
             array_writes_per_second: self.array_writes_per_second / self.hosts,
             seconds_between_stamps: self.tuning.stamp_interval.as_secs_f64(),
+            relog_bytes_per_second: self.tuning.relog_bytes_per_second as f64,
+            relog_age_limit_seconds: self.tuning.relog_age_limit.as_secs_f64(),
             hold_seconds: self.tuning.hold.as_secs_f64(),
         };
-        Model::new(means, &loads)
+        Model::new(means, &loads, 0)
     }
 }
 

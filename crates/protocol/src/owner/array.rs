@@ -34,7 +34,7 @@ use crate::task::{Signal, unless};
 use crate::timings::ArrayTimings;
 use crate::{Action, ArrayError, ArrayOp, Entry, Slowdown, Time, Token, Tuning, Volume};
 
-/// The array charges one operation for each of these that is started.
+/// Every array takes this much in one operation. Only destage makes use of one that takes more.
 pub const OPERATION_SECTORS: u64 = 128;
 /// A connection that has carried nothing for this long is tried.
 const IDLE_TIME: Duration = Duration::from_secs(30);
@@ -460,12 +460,14 @@ impl Owner {
         let (charged, expected_bytes) = match request {
             ArrayOp::Write { offset, .. } if self.is_in_superblock(*offset) => (0, 0),
             ArrayOp::Write { data, .. } => {
-                ((data.len() as u64).div_ceil(OPERATION_SECTORS * SECTOR_BYTES), 0)
+                ((data.len() as u64).div_ceil(self.node.tuning.get().array_operation_bytes), 0)
             }
             ArrayOp::Zero { .. } | ArrayOp::Grow { .. } => (1, 0),
             ArrayOp::Read { len, .. } => (0, *len),
             _ => (0, 0),
         };
+        let reads = expected_bytes.div_ceil(self.node.tuning.get().array_operation_bytes);
+        self.node.share.spare_reads().count(reads, matches!(request, ArrayOp::Write { .. }).into());
         self.figures.borrow_mut().array_writes += charged.min(1);
         self.figures.borrow_mut().array_write_ops += charged;
 

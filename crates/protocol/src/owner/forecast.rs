@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use tandem_log::SECTOR_BYTES;
 
-use super::array::OPERATION_SECTORS;
 use super::{Owner, Phase};
 use crate::Urgency;
 use crate::destage::census::{Census, Count};
@@ -43,7 +42,8 @@ impl Owner {
         let watermark_bytes = self.watermark().0 * SECTOR_BYTES;
         forecast.earned.sample(settled_bytes, watermark_bytes, log_bytes, dirty_bytes);
         if self.phase() >= Phase::Serving && self.is_index_loaded() {
-            let logged_bytes = (self.committed().0 * SECTOR_BYTES) as f64;
+            let logged_bytes = (self.writes.borrow().commits.next().0 * SECTOR_BYTES
+                - sweeps.relogs.added_bytes()) as f64;
             let headers = self.writes.borrow().admission.completed();
             let tally = Tally {
                 logged_bytes,
@@ -78,26 +78,33 @@ impl Owner {
     pub(super) fn outlook(&self, pressure: Fullness) -> Outlook {
         let Forecast { meter, count, .. } = &*self.forecast.borrow();
         let (dirty_bytes, size_bytes) = (self.dirty_data_bytes(), self.entry().spec.size_bytes);
+        let (tuning, header_bytes) = (self.node.tuning.get(), self.node.geometry.sector_bytes);
         Outlook {
-            load: count.and_then(|it| meter.load(&it, dirty_bytes, size_bytes, self.weight())),
+            load: count.and_then(|it| {
+                meter.load(&it, dirty_bytes, size_bytes, self.weight(), header_bytes)
+            }),
             array_writes_per_second: meter.array_writes_per_second(),
             unstamped_bytes: self.unstamped_bytes(),
-            seconds_between_stamps: self.node.tuning.get().stamp_interval.as_secs_f64(),
-            hold_seconds: self.node.tuning.get().hold.as_secs_f64(),
+            seconds_between_stamps: tuning.stamp_interval.as_secs_f64(),
+            relog_bytes_per_second: tuning.relog_bytes_per_second as f64,
+            relog_age_limit_seconds: tuning.relog_age_limit.as_secs_f64(),
+            hold_seconds: tuning.hold.as_secs_f64(),
             pressure: pressure.fraction(),
         }
     }
 
-    fn dirty_data_bytes(&self) -> u64 {
+    pub(super) fn dirty_data_bytes(&self) -> u64 {
         let index = self.index.borrow();
         index.whole().map_or(0, |it| it.dirty_sectors() - it.dirty_zero_sectors()) * SECTOR_BYTES
     }
 
     async fn take_census(self: Rc<Self>) {
         let (dirty_bytes, node) = (self.dirty_data_bytes().max(1), &self.node);
-        let bridges =
-            node.tuning.get().bridge_from_array && node.share.reads_were_lately_cheaper(node.now());
-        let (mut census, mut steps) = (Census::new(dirty_bytes, OPERATION_SECTORS, bridges), 0u32);
+        let reach = self.write_reach();
+        let bridges = reach.bridges
+            || (node.tuning.get().bridge_from_array
+                && node.share.reads_were_lately_cheaper(node.now()));
+        let (mut census, mut steps) = (Census::new(dirty_bytes, reach.sectors, bridges), 0u32);
         let count = loop {
             if let Some(count) = census.step(&self.loaded_index()) {
                 break count;

@@ -93,6 +93,8 @@ impl WriteState {
 pub enum Waiter {
     Guest(WritePart),
     Task(oneshot::Sender<()>),
+    /// Destage, for a record that repeats older data, and so changes nothing that a guest or a backup sees.
+    Copy(oneshot::Sender<()>),
 }
 
 /// Where the next write goes.
@@ -389,7 +391,7 @@ impl WritePath<'_> {
             self.state.timings.committed(self.node.now(), &done, quorum);
             match done.waiter {
                 Waiter::Guest(part) => self.finish(&part),
-                Waiter::Task(sender) => drop(sender.send(())),
+                Waiter::Task(sender) | Waiter::Copy(sender) => drop(sender.send(())),
             }
         }
         if self.state.commits.committed() > before {

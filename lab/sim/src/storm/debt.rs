@@ -58,6 +58,10 @@ impl Fleet {
         let array_ms = self.world.layout.speeds.array.as_secs_f64() * 1e3;
         let p99 = watch.latency_ms(0.99, |it| !it.is_write && when_full(it));
         report.note("read p99 when full, in array latencies", p99 / array_ms);
+        let is_settled =
+            |it: &Served| (self.world.now() - it.at).as_secs_f64() < full_seconds / 2.0;
+        let p99 = watch.latency_ms(0.99, |it| !it.is_write && is_settled(it));
+        report.note("read p99 once settled", p99 / array_ms);
         let full = || report.samples.iter().rev().take(full_seconds as usize / 2);
         let rates = || full().map(|it| it.writes_per_host_second);
         let (usual, worst) = (mean(rates()), rates().fold(f64::NAN, f64::min));

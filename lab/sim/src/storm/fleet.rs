@@ -80,6 +80,8 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
     tuning.rotate_bytes = (tuning.rotate_bytes / shrink).max(2 * SEGMENT_BYTES);
     tuning.repair_bytes_per_second /= slow;
     tuning.scrub_bytes_per_second /= slow;
+    tuning.relog_bytes_per_second /= slow;
+    tuning.relog_age_limit = tuning.relog_age_limit.div_f64(report.scale.haste());
     tuning.stamp_interval *= slow as u32;
     let (flash_bytes, segment_bytes, shards) = match report.storm {
         Storm::Benchmark => (benchmark::FLASH_BYTES, 1 << 20, THREADS as usize - 1),
@@ -121,6 +123,7 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
         link_bytes_per_second: real.link_bytes_per_second / slow,
         array: real.array * slow.min(MAX_ARRAY_DILATION) as u32,
         array_ops_per_second: (ARRAY_OPS_PER_SECOND as u64 * report.hosts as u64).div_ceil(slow),
+        array_operation_bytes: tuning.array_operation_bytes,
         processors: Some(Processors { threads: THREADS, slowdown: slow as u32 }),
         ..real
     };

@@ -6,20 +6,19 @@ use super::report::Goal::{AtLeast, AtMost};
 use super::report::mean;
 use crate::{Verdict, ms};
 
-/// How long the peak lasts at full size. Its second half is measured.
-const HOURS: f64 = 200.0;
 const SLOWED_PERCENT: f64 = 80.0;
 const DAYS: usize = 7;
 const DAILY_PEAK_HOURS: f64 = 4.0;
 const OFF_PEAK: f64 = 0.1;
 
 impl Fleet {
-    pub fn full(&mut self, shape: Shape) -> Verdict {
+    /// The peak lasts so long at full size. Its second half is measured.
+    pub fn full(&mut self, shape: Shape, hours: f64) -> Verdict {
         self.set_load(self.habits(shape, PEAK_WRITES_PER_SECOND));
         self.begin_watch();
-        self.watch_hours(HOURS / 2.0)?;
+        self.watch_hours(hours / 2.0)?;
         let (before, halfway) = (self.work_done()?, self.report.samples.len());
-        let oldest_hours = self.watch_hours(HOURS / 2.0)?;
+        let oldest_hours = self.watch_hours(hours / 2.0)?;
         let after = self.work_done()?;
         let [writes, operations, for_data, drive_writes] =
             [0, 1, 2, 3].map(|at| after[at] - before[at]);
@@ -27,10 +26,11 @@ impl Fleet {
         let report = &mut self.report;
         let settled = report.samples[halfway..].to_vec();
         let slowed = report.samples.iter().find(|it| it.most_full_percent >= SLOWED_PERCENT);
-        let hours = slowed.map_or(HOURS, |it| it.full_size_seconds / 3600.0);
-        report.note("hours of peak until writers are slowed", hours);
+        let lasted = slowed.map_or(hours, |it| it.full_size_seconds / 3600.0);
+        report.note("hours of peak until writers are slowed", lasted);
         report.note("guest writes for each array operation", writes / operations);
-        report.note("operations spent on superblocks, %", 100.0 - 100.0 * for_data / operations);
+        // Segments do not shrink with the rest, so sweeps and their stamps are far more frequent than at full size.
+        report.note("guest writes for each operation that carries data", writes / for_data);
         report.note(
             "writes a second for a host",
             mean(settled.iter().map(|it| it.writes_per_host_second)),
@@ -44,7 +44,7 @@ impl Fleet {
         let stall = self.watch.longest_stall(|_| true).as_secs_f64();
         report.judge("longest that any disk made no progress, s", stall, AtMost(1.0));
         report.note("oldest dirty data, hours", oldest_hours);
-        report.note("drive writes a day", drive_writes * 48.0 / HOURS);
+        report.note("drive writes a day", drive_writes * 48.0 / hours);
         self.measure_drain()
     }
 

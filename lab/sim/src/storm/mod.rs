@@ -40,7 +40,7 @@ pub enum Storm {
     Maintenance,
     /// The peak lasts until it has left a burst's dirty data, which then drains.
     Burst,
-    /// On hosts that are equally busy, the peak goes on for 200 hours, most of them with flash full.
+    /// On hosts that are equally busy, the peak goes on long after flash is full.
     Full,
     /// Hosts that are equally busy have four hours of peak on each of seven days.
     Week,
@@ -79,6 +79,9 @@ pub struct Plan {
     /// scale, so a slowed array holds it up for far longer than a real one.
     #[arg(long, requires = "storm")]
     quick_journals: bool,
+    /// How long the peak of `full` lasts, at full size.
+    #[arg(long, default_value_t = 200, requires = "storm", value_parser = clap::value_parser!(u16).range(1..))]
+    hours: u16,
     /// What guests do.
     #[arg(long, default_value = "peak", requires = "storm")]
     workload: Shape,
@@ -125,7 +128,7 @@ impl Storm {
             Self::Benchmark => fleet.benchmark(),
             Self::Maintenance => fleet.maintenance(plan.workload),
             Self::Burst => fleet.burst(plan.workload),
-            Self::Full => fleet.full(plan.workload),
+            Self::Full => fleet.full(plan.workload, plan.hours.into()),
             Self::Week => fleet.week(plan.workload),
             Self::Calm => fleet.calm(),
             Self::Island => fleet.island(plan.workload),

@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tandem_log::record::Header;
-use tandem_log::{DiskId, Seq, Span};
+use tandem_log::{DiskId, SECTOR_BYTES, Seq, Span};
 
+use crate::promises::ensure;
 use crate::stamp::Content;
-use crate::{Node, World};
-
-const OPERATION_SECTORS: u64 = 128;
+use crate::{Node, Promise, Verdict, World};
 
 #[derive(Default)]
 struct Copies {
@@ -64,10 +63,23 @@ impl World {
                 let content = Content::of(disk, sector, &volume.visible.sector(sector));
                 let is_stale = history.allows(sector, content, now).is_err();
                 operations += u64::from(is_stale);
-                sector += if is_stale { OPERATION_SECTORS } else { 1 };
+                sector += if is_stale {
+                    self.layout.speeds.array_operation_bytes / SECTOR_BYTES
+                } else {
+                    1
+                };
             }
         }
         operations
+    }
+
+    /// Fails unless the array has a sector's latest data.
+    pub fn check_on_array(&mut self, disk: DiskId, sector: u64) -> Verdict {
+        let (now, volume) = (self.promises.tick(), &self.array.volumes[&disk]);
+        let content = Content::of(disk, sector, &volume.visible.sector(sector));
+        let is_there = self.promises.history(disk).allows(sector, content, now).is_ok();
+        ensure!(is_there, Promise::Drain, "sector {sector} has not reached the array");
+        Ok(())
     }
 
     /// The pairs of hosts that are both listed as holders of a disk, one of them as its owner.

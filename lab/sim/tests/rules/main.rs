@@ -11,6 +11,7 @@ mod forgotten_disks;
 mod idle;
 mod lost_registry;
 mod random_tickets;
+mod relog;
 mod saved_cache;
 mod short_rollbacks;
 mod stories;
@@ -26,6 +27,7 @@ use forgotten_detach::*;
 use forgotten_disks::*;
 use idle::*;
 use lost_registry::*;
+use relog::*;
 use saved_cache::*;
 use short_rollbacks::*;
 use stories::*;
@@ -178,6 +180,16 @@ needed! {
     a_late_write_changes_a_checkpoint_on_ceph:
         SpreadBan, a_write_reaches_ceph_after_a_checkpoint => Checkpoint;
     a_blocklisted_client_believes_its_success: ConfirmFence, a_stale_owner_writes_through_to_ceph => OneOwner;
+    overlapping_writes_put_old_over_new: AimPastLastWrite, aimed_writes_are_late => OneOwner;
+    a_copy_hides_a_newer_write:
+        RelogOnlyLatest, a_block_is_overwritten_as_it_is_logged_again => LatestRead;
+    a_record_is_freed_before_its_copy_is_safe:
+        CommitRelogsFirst, an_owner_dies_with_copies_on_their_way => LatestRead;
+    a_lost_copy_is_not_missed: RecordRelogs, the_last_copy_rots => LatestRead;
+    a_lone_block_is_logged_again_for_ever:
+        BoundRelogs, a_lone_block_waits_under_endless_load => Drain;
+    a_drain_leaves_data_in_the_log:
+        RelogOnlyInShortSweeps, a_checkpoint_and_a_drain_begin_among_copies => Drain;
     an_unflushed_sweep_is_noticed: FlushBeforeWatermark, random_run => Drain;
     a_flush_is_believed_although_a_write_took_its_error:
         FailureDoubtsOthers, a_sweep_loses_a_write_in_the_arrays_cache => Drain;
