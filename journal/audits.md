@@ -451,3 +451,5 @@ Only `shared-clients` has been seen to fail. None was run against a build with a
 
 The first `slow-links` was vacuous: it had dropped the large packets that a mirror sent, and a mirror sends hardly any. Lost packets and lost large packets are now two episodes, and both are played in each round.
 The first plan was to delay packets with netem, which this kernel lacks. So links are narrowed, and the array is made slower by a restart with another latency.
+
+Logging again was attacked only by `debt` and `compacting`, on drafts. In eight rounds, an owner had logged data again at seven of the censuses, each of which was followed by the loss of a host's flash. Nothing was lost. It was not tried on iSCSI or Ceph.

@@ -56,3 +56,8 @@ cannot be seen. The two builds took turns, three times each. Times are in ms.
 | the same: hits' p99 | 133, 99, 44 | 5.8, 30, 32 |
 
 Hits miss the goal of 1 ms in both cases. Cached data that only the slow part has is the likely reason: it waits for the drive, or for 20 ms and then for the array.
+
+## Attack
+
+Ten of the audit's scenarios ran once each on these changes, `slow-drives`, `slow-links`, `alone` and `bad-lun` among them. So did four rounds of the new `cut-off-owners`, in which five owners left their disks to a holder
+amid other outages, and isolated hosts were failed over without `--force`. None broke a promise. With only its own host cut off, a guest's longest wait was 15 s. No test held a write-through up on its way so that it landed late.
