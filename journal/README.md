@@ -41,6 +41,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 
 ## Destage, repair and recovery
 
+- [aim-and-relog.md](aim-and-relog.md): aiming writes, compacting and logging data again, and what each gains.
 - [hold.md](hold.md): how long dirty data waits for overwrites, against how much is at risk.
 - [bridging.md](bridging.md): reading a gap from the array to save a write.
 - [credit.md](credit.md): pacing writers as the cache fills, the heaviest first.

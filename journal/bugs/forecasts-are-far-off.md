@@ -93,6 +93,9 @@ against 500 read 0.90 to 1.00. A load of 3,000 against 1,000 levelled off at hal
 
 A forecast replays at most 200,000 writes, off the data path, and only while flash is filling.
 
+Logging data again later flattened the way to full, and the forecast became the median of three runs of the model. On flash of a few hundred MiB, a log that is about half live
+is compacted now and then by chance. The forecast for such a load read 0.3 to 2.0 in one run, and 2 to 6 in another.
+
 ## Test
 
 `lab/sim/tests/credit/forecasts.rs`, and the tests in `destage/fill_rate.rs`.
