@@ -2,7 +2,7 @@
 
 ## NBD misses its goal
 
-The goal for small writes' p99 under `mixed` over NBD is 300 µs. It is 2 to 5 ms, where vhost-user takes under 0.4 ms. Three changes were built, none showed
+The goal for small writes' p99 under `mixed` over NBD is 300 µs. With a thread for each shard it was 2 to 5 ms, where vhost-user took under 0.4 ms. Three changes were built, none showed
 a gain beyond the noise, and all were reverted. They are in the commit "Try NBD's long payloads on the shard, and smaller windows for reads".
 
 Each figure is the median (and the worst) of three runs in which the variants took turns, in µs. The quiet machine had three hosts of four cores at peak, with a thread
