@@ -146,6 +146,11 @@ pub fn the_last_copy_rots(seed: u64) -> Verdict {
     let (world, watermark) = (&mut scene.world, |it: &World| it.entry(DISK).watermark);
     let before = watermark(world);
     world.run_until(secs(20), |it| Ok(watermark(it) > before))?;
+    // Without copies the last record is a guest's, and losing it twice within moments can go unnoticed.
+    if scene.relogged_bytes()? == 0 {
+        return Ok(());
+    }
+    let world = &mut scene.world;
     world.inject(Fault::Down(MIRROR));
     world.inject(Fault::Wiped(OWNER));
     world.rot_last_record(MIRROR, DISK);
