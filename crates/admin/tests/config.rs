@@ -43,8 +43,8 @@ fn a_short_config_has_tls_and_absolute_paths_and_survives_being_printed() {
 fn every_setting_that_counts_bytes_takes_a_unit() {
     let defaults = toml::Table::try_from(load(GOOD).unwrap().tuning).unwrap();
     for key in defaults.keys().filter(|key| key.contains("bytes")) {
-        let tuning = load(&format!("{GOOD}[tuning]\n{key} = \"1.5G\"")).unwrap().tuning;
-        assert_eq!(toml::Table::try_from(tuning).unwrap()[key], (3i64 << 29).into(), "{key}");
+        let tuning = load(&format!("{GOOD}[tuning]\n{key} = \"0.75M\"")).unwrap().tuning;
+        assert_eq!(toml::Table::try_from(tuning).unwrap()[key], (3i64 << 18).into(), "{key}");
     }
 }
 
