@@ -150,3 +150,19 @@ It takes no memory. A chunk whose blocks are bunched can need twice the probes. 
 
 The audit's new `busy-threads` takes four disks on three shards from all that their guests can send to nothing, five times in each episode, and waits for every answer. Two rounds broke no promise,
 and nor did one each of `hostile`, `loop-devices` and `files`. The audit cannot see whether a shard changed threads, and a lost wake-up that the next timer mends would pass it.
+
+## On the merged code, threads on demand cost the tail
+
+This is small writes' p99 in µs at 69df55dd, on a quiet machine with three hosts. Each column is one run of `bench --turns --no-drain --duration 3s`.
+
+| workload and flash | build | 1 | 2 | 3 |
+| --- | --- | ---: | ---: | ---: |
+| `mixed`, polled | default | 2,276 | 2,127 | 886 |
+| | `polling = "always"` | 893 | 573 | 372 |
+| `mixed`, mapped | default | 1,192 | 2,383 | 471 |
+| | de5f6da8 | 2,459 | 3,576 | 810 |
+| `peak`, mapped | default | 231 | 249 | 219 |
+| | de5f6da8 | 218 | 265 | 237 |
+
+So the default is 1.5 to 2.1 times better than 0.3.0 under `mixed`, and level under `peak`. But it is 2.4 to 3.7 times worse than a thread for each shard that never sleeps. That setting changes two things, the shards' threads and the bulk
+thread's sleep, and they have not been told apart. Turns may also be unfair to a rule that follows the load, since each build rests during the other's turn.
