@@ -63,6 +63,9 @@ A round that fails once has found a bug, even if it then passes.
 | a draft of logging again | 657015000, 657015100 | 4 | 6 | 6 | 0 | 0 | 0 | 0 | none: the audit gave a setting that this build lacked, so no host started |
 | 121829b8 with a draft of logging again | 657015010 | 1 | 2 | 0 | 521,458 | 23 | 18 | 22 | none |
 | the same | 657015020 | 2 | 3 | 0 | 874,291 | 45 | 23 | 27 | none |
+| the same | 657020000 | 54 | 54 | 0 | 23,616,492 | 1,274 | 633 | 63 | none, but no episode named A14, so it exited with 2 |
+| 69d8e7a1 | 657015030 | 3 | 3 | 1 | 1,013,959 | 53 | 15 | 29 | B6, F14 |
+| 69d8e7a1, with that episode corrected | 657015032 | 1 | 2 | 0 | 358,918 | 46 | 1 | 14 | none |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -453,3 +456,10 @@ The first `slow-links` was vacuous: it had dropped the large packets that a mirr
 The first plan was to delay packets with netem, which this kernel lacks. So links are narrowed, and the array is made slower by a restart with another latency.
 
 Logging again was attacked only by `debt` and `compacting`, on drafts. In eight rounds, an owner had logged data again at seven of the censuses, each of which was followed by the loss of a host's flash. Nothing was lost. It was not tried on iSCSI or Ceph.
+
+## What broke at 69d8e7a1
+
+**`staggered-boots-657015032` waited for a host that it had excused.** The episode ran `host excuse` within 0.2 s of the last boot, before any takeover had begun to wait, so the command had nothing to do and returned at once.
+The episode is meant to repeat it until the disk is open, but it took every state except `waiting` and `recovering` for open, `unknown` included. It now demands a state in which the disk is served. Nothing was lost.
+
+An operator can meet the same: an excuse that is given before a disk says `waiting` has no effect on it, and must be repeated.

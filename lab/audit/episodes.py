@@ -257,7 +257,7 @@ def one_host_is_excused(r, disk):
     with _boot_in_any_order(r, {}, but=[late])[late]:
         def is_open(each):
             r.rig.command("host", "excuse", late, timeout=3)
-            return each.show().get("owner") not in (None, late) and each.show().get("state") not in ("waiting", "recovering")
+            return each.show().get("state") in ("write-back", "write-through", "throttled", "caretaker", "closed")
         for each in r.disks:
             each.wait(lambda: is_open(each), "B6", f"{each.name} to go on without {late}", despite_faults=True, every=0.5)
         r.fail_over(late, despite_faults=True)

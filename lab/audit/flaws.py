@@ -85,7 +85,7 @@ def volume_full(r, disk):
     filler.stop()
 
 
-@episode("A6")
+@episode("A6 A14")
 def volume_slow(r, disk):
     """It takes seconds for each command, which is within the deadline. Another disk of its host is served, and drains at about its usual pace.
     Only for large disks, whose dirty blocks can be too far apart to be destaged together."""
