@@ -125,6 +125,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [freebsd-refuses-the-disk.md](freebsd-refuses-the-disk.md): FreeBSD's driver would refuse a vhost-user disk.
 - [unfinished-flash-operation-counts-as-a-fault.md](unfinished-flash-operation-counts-as-a-fault.md): An operation that the kernel put off counted as a fault of the drive.
 - [unfinished-writes-stall-detach.md](unfinished-writes-stall-detach.md): A detach never drained while unfinished write-throughs were left.
+- [search-takes-the-older-slot.md](search-takes-the-older-slot.md): A search for a moved superblock took its older slot.
 - [cold-reads-wait-in-a-flood.md](cold-reads-wait-in-a-flood.md): Cold reads waited for half a minute while writes flooded the link.
 - [command-crashes-leaving-ceph.md](command-crashes-leaving-ceph.md): A command that gave up while it used Ceph crashed on its way out.
 - [command-overtakes-timed-out-resize.md](command-overtakes-timed-out-resize.md): A command with nothing to do overtook a resize that had timed out.

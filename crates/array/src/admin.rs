@@ -300,10 +300,8 @@ impl ArrayAdmin {
         }
         let volume_bytes = in_time(&*backend, backend.inspect()).await?.size_bytes;
         let volume_end = volume_bytes / SECTOR_BYTES * SECTOR_BYTES;
-        let mut end = volume_end.min(within.end);
-        while end > within.start {
-            let start = end.saturating_sub(SEARCH_BYTES).max(within.start);
-            let extent = start..volume_end.min(end + JournalSuperblock::BYTES);
+        let entries_in = async |extent: Range<u64>| {
+            let start = extent.start;
             let bytes = Bytes::from(backend.read_spare(extent).await?.0);
             let entry_in_slot = |at: usize| {
                 let slot =
@@ -314,8 +312,19 @@ impl ArrayAdmin {
                 slots.iter().any(|it| it.start == start + at as u64).then(|| found.clone())
             };
             let sectors = (0..bytes.len()).step_by(SECTOR_BYTES as usize);
-            if let Some(entry) = sectors.rev().find_map(entry_in_slot) {
-                return Ok(Some(entry));
+            Ok::<_, AdminError>(Vec::from_iter(sectors.filter_map(entry_in_slot)))
+        };
+        let mut end = volume_end.min(within.end);
+        while end > within.start {
+            let start = end.saturating_sub(SEARCH_BYTES).max(within.start);
+            let extent = start..volume_end.min(end + JournalSuperblock::BYTES);
+            if let Some(last) = entries_in(extent).await?.pop() {
+                // The two slots take turns, so the one before it may be the newer.
+                let Range { start, end } = JournalSuperblock::extent(&last.spec);
+                let is_newer = |it: &Entry| it.spec.id == last.spec.id && it.log > last.log;
+                let newer =
+                    entries_in(start..end.min(volume_end)).await?.into_iter().find(is_newer);
+                return Ok(Some(newer.unwrap_or(last)));
             }
             end = start;
         }
