@@ -8,6 +8,7 @@ And a host that did not boot stopped every disk that it mirrored or stood by for
 Each absent host is monitored by the two live hosts after it in a ring, so the first hosts to boot monitor everybody. Nearly all of their claims were futile, because the disks' members were off too.
 
 A monitor now follows a disk only if enough of its members are live for a takeover to finish, and has at most 32 such disks at a time on each shard. The others wait in a list, which costs no watch, ledger record or login.
+At first it claimed no other disk at all, and so no alert fired for one whose holders had all died. It now claims up to 8 of those too. The figures below are from before that.
 Holders claim as before. They have the disk in their ledgers anyway, there are about two for each disk of their own, and their claim is what tells `status` whom the disk waits for. A host's own disks start at least a second sooner.
 
 A brake on the share of the fleet that is absent was rejected: the one survivor of three hosts must still drain what it can.

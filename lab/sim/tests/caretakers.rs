@@ -174,8 +174,8 @@ fn claims_of_the_first_host(policy: Policy) -> Verdict<usize> {
 }
 
 #[test]
-fn the_first_host_to_boot_claims_only_disks_that_it_could_open_and_only_so_many() -> Verdict {
-    assert_eq!(claims_of_the_first_host(Policy::WriteBack)?, 0);
+fn the_first_host_to_boot_claims_few_disks_and_fewer_that_it_could_not_open() -> Verdict {
+    assert_eq!(claims_of_the_first_host(Policy::WriteBack)?, 8);
     assert_eq!(claims_of_the_first_host(Policy::WriteThrough)?, 32);
     Ok(())
 }

@@ -29,6 +29,8 @@ const MONITORS: usize = 2;
 /// How many of those disks a shard looks after at a time. After a power cut, the first hosts to boot
 /// monitor the whole fleet.
 const MOST_ADOPTED: usize = 32;
+/// How many more it claims although they must wait. Only a claim raises the alert, and says for whom.
+const MOST_REPORTED: usize = 8;
 const SCAN_INTERVALS: std::ops::Range<Duration> = Duration::from_secs(2)..Duration::from_secs(60);
 
 /// Whether the disk needs an owner: it has a log to drain, or a migration's destination or a
@@ -203,20 +205,25 @@ fn is_within_reach(entry: &Entry, fleet: &Fleet) -> bool {
 /// that have no live holder, such as a disk without a mirror.
 pub async fn find_orphans(node: Rc<Node>) {
     let (mut last, mut interval, mut due) = (Vec::new(), SCAN_INTERVALS.start, node.now());
-    let (mut waiting, mut adopted) = (Vec::<Stored>::new(), BTreeSet::new());
+    let mut waiting = Vec::<Stored>::new();
+    let (mut adopted, mut reported) = (BTreeSet::new(), BTreeSet::new());
     loop {
         adopted.retain(|id| node.known_disk(*id).is_some_and(|disk| disk.is_in_care()));
-        let is_ready = |it: &mut Stored| {
-            it.entry.as_ref().is_some_and(|entry| is_within_reach(entry, &node.fleet.borrow()))
-        };
-        let mut ready = waiting.extract_if(.., is_ready);
-        while adopted.len() < MOST_ADOPTED
-            && let Some(stored) = ready.next()
+        reported.retain(|id| node.known_disk(*id).is_some_and(|disk| disk.is_orphan()));
+        for (taken, most, can_open) in
+            [(&mut adopted, MOST_ADOPTED, true), (&mut reported, MOST_REPORTED, false)]
         {
-            adopted.insert(stored.disk);
-            Disk::follow(&node, stored.disk);
+            let mut next = waiting.extract_if(.., |it| {
+                let fleet = node.fleet.borrow();
+                it.entry.as_ref().is_some_and(|entry| is_within_reach(entry, &fleet) == can_open)
+            });
+            while taken.len() < most
+                && let Some(stored) = next.next()
+            {
+                taken.insert(stored.disk);
+                Disk::follow(&node, stored.disk);
+            }
         }
-        drop(ready);
 
         node.clock.tick(Duration::from_secs(1)).await;
         let absent = monitored_hosts(&node);
