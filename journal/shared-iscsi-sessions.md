@@ -57,6 +57,9 @@ Hosts of 0.3.0 see the same keys and the same commands as before, so none of thi
 
 With the shares and the reset taken out, the two tests of them on LIO were still hanging after 74 s. With them, a neighbour keeps its first token through three deadlines and a takeover, on tgt and LIO, whether all commands stall or only writes.
 
+`a_stalled_lun_holds_up_no_other_on_lio` then hung in 2 of 12 runs, while LIO still answered pings on every session. The likely cause was the emulator that runs LIO, whose drives shared one pool of workers.
+With a pool of their own for the neighbours, 30 of 30 runs passed. The cause was not shown directly.
+
 ## Which LUNs share
 
 | option | why not, or why |
