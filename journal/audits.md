@@ -423,11 +423,14 @@ That is 162,000, where 500,000 on the final code were the aim. Seeds from 441,16
 | d38d1624 | 630,000,000 to 630,005,999 | | | six, all of them in format 1 |
 | 0979a5b8 | 640,000,000 to 640,099,999 | 72,114,307 | 2,886,025 | [640040664](bugs/recovery-undoes-a-detach.md#that-was-not-enough) and [640086822](bugs/volume-goes-back-unnoticed.md#a-roll-back-in-mid-resize) |
 | ab6db645 | 642,000,000 to 642,099,999 | 73,901,963 | 2,887,106 | [642000697, 642014331, 642049371 and 642066764](bugs/recovery-undoes-a-detach.md#that-was-not-enough) |
+| c8f55164 | 644,000,000 to 644,019,999 | | | 644002653, [a detach](bugs/recovery-undoes-a-detach.md#the-second-fix), and 644013239, which was not traced and has passed since a resize stamps its zeros |
+| a4b38357 | 645,000,000 to 645,029,999 | | | none |
+| 69df55dd | 647,000,000 to 647,099,999 | 106,364,010 | 2,919,444 | none |
 
 Two seeds that testers had found were traced to a volume that slipped back over a write-through in format 1, which has no counter. The six at d38d1624 were not traced, and pass now that the simulator leaves that fault out.
 It first left out every slip in format 1. A second reader found that too wide, so it now does so only after a durable write.
 
-A run from 631,000,000 was stopped unfinished, and gave no result. Testers used seeds from 604,000,000 to 617,999,999. Those from 644,000,000 on are unused.
+A run from 631,000,000 was stopped unfinished, and gave no result. Testers used seeds from 604,000,000 to 617,999,999. Those from 660,000,000 on are unused.
 
 ## What broke at 6d2ced94
 
@@ -463,3 +466,10 @@ Logging again was attacked only by `debt` and `compacting`, on drafts. In eight 
 The episode is meant to repeat it until the disk is open, but it took every state except `waiting` and `recovering` for open, `unknown` included. It now demands a state in which the disk is served. Nothing was lost.
 
 An operator can meet the same: an excuse that is given before a disk says `waiting` has no effect on it, and must be repeated.
+
+## The whole suite at 69df55dd
+
+Five of 2,267 tests failed. Two were mistakes in tests. One showed [a missing alert](power-cut-of-the-site.md#the-stampede), and one [a bug in a recovery](bugs/search-takes-the-older-slot.md).
+In `a_flooded_host_serves_every_guest…`, two hosts' loop devices stopped answering within a second of each other, before the flood began, while seeds loaded the machine. Their files share one disk, which probably stalled. That was not proved, and the test passed at 7d3bc6ff.
+
+On Ceph, the fault scenario `owner-alone-then-destroyed` failed once at 6d2ced94, with seed 655000020 on overloaded cores. A caretaker took the disk before the scenario had seen its guest make progress. Its history was not checked.
