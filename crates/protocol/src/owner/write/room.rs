@@ -1,0 +1,162 @@
+//! Whether the next write may go to the log, and at what pace. That depends on mirrors, space and limits.
+
+use tandem_log::record::MAX_DATA_SECTORS;
+use tandem_log::{SECTOR_BYTES, Span};
+
+use super::WritePath;
+use crate::fullness::Fullness;
+use crate::limits::{COMMIT_WINDOW_BYTES, MIRROR_GRACE};
+use crate::owner::through::Priority;
+use crate::write::fallback::NoWriteBack;
+use crate::write::throttle::Usage;
+use crate::{Entry, Hold, Policy, Time};
+
+/// The least pace of a disk's large writes once they are overdue. Guests give up on a request after a few minutes.
+const OVERDUE_BYTES_PER_SECOND: f64 = (512 << 10) as f64;
+/// That pace may be more than its volume takes, and must not end write-back for its neighbours. But a host
+/// with many heavy disks settles a little beyond the end of their room.
+const OVERDUE_PACE_ENDS: Fullness = Fullness(880);
+
+/// Where the next write goes.
+pub(super) enum Route {
+    Log,
+    Through(Priority),
+    /// It waits until this time, or else until the next commit.
+    Wait(Hold, Option<Time>),
+}
+
+impl WritePath<'_> {
+    pub(super) fn route(&mut self) -> Route {
+        let now = self.node.now();
+        if let Some(until) = self.state.throttle.limited_until(now) {
+            self.state.timings.limited.hold(now, until);
+            return Route::Wait(Hold::WriteLimit, Some(until));
+        }
+        if self.entry.spec.policy == Policy::WriteThrough {
+            return Route::Through(Priority::AheadOfDestage);
+        }
+        if !self.has_room_to_append() {
+            return Route::Wait(Hold::Window, None);
+        }
+        if let Err(why) = self.check_write_back() {
+            return self.fall_back(why);
+        }
+        if self.state.unmirrored_since.take().is_some_and(|since| now - since > MIRROR_GRACE) {
+            tracing::info!(disk = self.entry.spec.name, "back to write-back");
+        }
+        if let Some(until) = self.state.throttle.paced_until(now).filter(|_| self.is_slowed()) {
+            if self.state.replicas.seek_room(self.node, now) {
+                self.send_pending();
+            }
+            if self.is_slowed() {
+                self.state.timings.throttled.hold(now, until);
+                return Route::Wait(Hold::FullCache, Some(until));
+            }
+        }
+        Route::Log
+    }
+
+    /// Without mirrors or space, writes go through to the array. None is acknowledged unprotected.
+    fn fall_back(&mut self, why: NoWriteBack) -> Route {
+        let now = self.node.now();
+        let since = *self.state.unmirrored_since.get_or_insert_with(|| {
+            tracing::warn!(disk = self.entry.spec.name, %why, "falling back to the array");
+            now
+        });
+        if now < since + MIRROR_GRACE {
+            return Route::Wait(why.into(), Some(since + MIRROR_GRACE));
+        }
+        // The array would take this write only after the superblock, and by then the newcomer counts.
+        if !why.is_for_space() && self.state.newcomers.awaited().is_some() {
+            return Route::Wait(why.into(), None);
+        }
+        self.state.timings.fell_back(now, why);
+        // From here it can go either way, but not once it waits for the lock on its range.
+        if !self.owner.array.is_fenced() {
+            return Route::Wait(why.into(), None);
+        }
+        match why {
+            NoWriteBack::FlashAndMirrors | NoWriteBack::Mirrors => {
+                Route::Through(Priority::AheadOfDestage)
+            }
+            // Going first would starve the destage that frees the space.
+            NoWriteBack::IndexMemory | NoWriteBack::Space => {
+                Route::Through(Priority::BesideDestage)
+            }
+        }
+    }
+
+    pub(super) fn charge(&mut self, writes: u64, log_bytes: u64) {
+        let now = self.node.now();
+        if let Some(limit) = self.entry.spec.write_limit {
+            self.state.throttle.charge_writes(now, writes, limit);
+        }
+        let rate = match log_bytes >= MAX_DATA_SECTORS * SECTOR_BYTES {
+            true => self.allowed_large_bytes_per_second(),
+            false => self.allowed_bytes_per_second(),
+        };
+        if let Some(rate) = rate {
+            self.state.throttle.charge_space(now, log_bytes, rate);
+        }
+    }
+
+    /// The uncommitted records must fit, for a takeover, into the journal's reserve, and with
+    /// those of the shard's other disks into the queue of a link.
+    pub fn has_room_to_append(&self) -> bool {
+        let reserve = self.entry.spec.volume.journal_bytes / 4;
+        let bytes = self.state.commits.uncommitted_bytes();
+        bytes < reserve.min(COMMIT_WINDOW_BYTES)
+            && self.state.send_window.has_room(bytes, self.is_overdue())
+    }
+
+    pub fn check_write_back(&self) -> Result<(), NoWriteBack> {
+        if !self.state.replicas.is_mirrored(self.node) {
+            let flash_works = self.node.flash_state().is_working();
+            Err(if flash_works { NoWriteBack::Mirrors } else { NoWriteBack::FlashAndMirrors })
+        } else if !self.node.index_fullness().has_room() {
+            Err(NoWriteBack::IndexMemory)
+        } else if !self.pressure().has_room() {
+            Err(NoWriteBack::Space)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The fullest of the three things that a write uses up.
+    pub fn pressure(&self) -> Fullness {
+        let mirrors = self.state.replicas.fullness(self.node);
+        self.node.own_fullness().max(mirrors).max(self.node.index_fullness())
+    }
+
+    pub fn usage(&self) -> Usage {
+        let Entry { spec, watermark, voids, .. } = &**self.entry;
+        let void_bytes: u64 = voids.iter().map(Span::bytes).sum();
+        // The rest of the flash is for other hosts' copies.
+        let usable =
+            self.node.geometry.bytes() as f64 * Fullness::SLOW.fraction() / spec.copies as f64;
+        let weight = u64::from(spec.weight.max(1));
+        Usage {
+            pressure: self.pressure(),
+            log_bytes: (*watermark..self.state.commits.committed())
+                .bytes()
+                .saturating_sub(void_bytes),
+            fair_share_bytes: usable * weight as f64
+                / self.node.totals.get().weight.max(weight) as f64,
+            freeing_bytes_per_second: self.owner.sweeps.borrow().freeing_bytes_per_second(),
+        }
+    }
+
+    fn allowed_bytes_per_second(&self) -> Option<f64> {
+        (self.pressure() > Fullness::SLOW).then(|| self.usage().allowed_bytes_per_second())?
+    }
+
+    pub(super) fn allowed_large_bytes_per_second(&self) -> Option<f64> {
+        let rate = self.allowed_bytes_per_second()?;
+        let may_hurry = self.is_overdue() && self.pressure() < OVERDUE_PACE_ENDS;
+        Some(if may_hurry { rate.max(OVERDUE_BYTES_PER_SECOND) } else { rate })
+    }
+
+    pub fn is_slowed(&self) -> bool {
+        self.allowed_bytes_per_second().is_some()
+    }
+}
