@@ -55,8 +55,13 @@ number! {
     DiskId, "{:016x}"
 }
 number! {
-    /// Random, and new each time a flash device is formatted.
+    /// Names all of a host's drives together. It is random, and new each time a host starts with
+    /// nothing but blank drives.
     FlashId, "{:016x}"
+}
+number! {
+    /// Names one of a host's drives. The first has the number of the flash id, and the others are random.
+    DriveId, "{:016x}"
 }
 number! {
     /// Random, and chosen by the first host that joins an empty registry.

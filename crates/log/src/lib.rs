@@ -15,7 +15,8 @@ pub mod record;
 pub mod segment;
 
 pub use ids::{
-    BadHostName, ClusterId, DiskId, Epoch, FlashId, HostId, SECTOR_BYTES, Sector, Seq, Span,
+    BadHostName, ClusterId, DiskId, DriveId, Epoch, FlashId, HostId, SECTOR_BYTES, Sector, Seq,
+    Span,
 };
 pub use record::cut;
 pub use segment::Geometry;

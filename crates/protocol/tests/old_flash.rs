@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tandem_log::record::{Header, Kind, Record, RecordMeta};
 use tandem_log::segment::Summary;
-use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry, Sector, Seq, checksum};
+use tandem_log::{ClusterId, DiskId, DriveId, Epoch, FlashId, Geometry, Sector, Seq, checksum};
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::*;
 
@@ -38,8 +38,7 @@ fn run_and_watch_reads(
     let config = HostConfig {
         identity,
         geometry,
-        flash_failure: None,
-        is_flash_marked: false,
+        drives: vec![DriveConfig { id: DriveId(1), geometry, is_marked: false }],
         initiator: String::new(),
         tuning,
     };

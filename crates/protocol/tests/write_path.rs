@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tandem_log::record::Header;
-use tandem_log::{ClusterId, DiskId, FlashId, Geometry, HostId};
+use tandem_log::{ClusterId, DiskId, DriveId, FlashId, Geometry, HostId};
 use tandem_protocol::*;
 
 const OWNER: usize = 0;
@@ -47,8 +47,7 @@ impl Pair {
         let config = |index| HostConfig {
             identity: identity(index),
             geometry,
-            flash_failure: None,
-            is_flash_marked: false,
+            drives: vec![DriveConfig { id: DriveId(1), geometry, is_marked: false }],
             initiator: String::new(),
             tuning,
         };
@@ -152,7 +151,7 @@ impl Pair {
             Action::Flash { op, request: FlashOp::Read { len, .. }, .. } => {
                 Event::FlashDone { op, result: Ok(vec![0; len as usize].into()) }
             }
-            Action::Flash { op, urgency, request } => {
+            Action::Flash { op, urgency, request, .. } => {
                 let has_records = Header::peek(&request.buffers()[0]).is_ok();
                 tally.flash_writes += u64::from(urgency == Urgency::Guest && has_records);
                 tally.labels += u64::from(urgency == Urgency::Guest && !has_records);

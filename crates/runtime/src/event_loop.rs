@@ -346,7 +346,7 @@ impl EventLoop {
                 self.relief.hold(to, message);
             }
             Action::Send { to, lane, message } => self.peers.enqueue(to, lane, message),
-            Action::Flash { op, urgency, request } => {
+            Action::Flash { op, urgency, request, .. } => {
                 if urgency != Urgency::Background {
                     self.activity.get_or_insert(Activity::Flash);
                 }
@@ -383,7 +383,7 @@ impl EventLoop {
             Action::CommandDone { id, result } => {
                 self.control.defer(DeferredCall::Reply { id, result })
             }
-            Action::FlashMarked => self.control.defer(DeferredCall::FlashMarked),
+            Action::FlashMarked(_) => self.control.defer(DeferredCall::FlashMarked),
             Action::WakeShards => self.control.defer(DeferredCall::WakeShards),
             Action::Probe(event) => self.guests.tracer.probe(event),
         }

@@ -13,7 +13,7 @@ use tandem_frontend::{Frontends, Relay, SocketDirectory, SocketStore};
 use tandem_log::FlashId;
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{
-    Event, FlashFailure, Host, HostConfig, Identity, Incarnation, Shard, shard_of,
+    DriveConfig, DriveIndex, Event, Host, HostConfig, Identity, Incarnation, Shard, shard_of,
 };
 use tokio::sync::watch;
 
@@ -87,20 +87,20 @@ impl Runtime {
         let path = settings.flash.path.clone();
         let opened = open_flash(&settings);
         let flash_is_late = opened.as_ref().is_err_and(FlashError::may_pass);
-        let ((superblock, ledger, drive, flash_watch), flash_failure) = match opened {
-            Ok(opened) => (opened, None),
+        let ((superblock, ledger, drive, flash_watch), is_opened) = match opened {
+            Ok(opened) => (opened, true),
             Err(error) if error.is_device_failure() => {
                 tracing::error!(
                     path = %path.display(),
                     %error,
                     "starting without flash: guests are served from peers and the array",
                 );
-                (stand_in_for_flash(&settings)?, Some(FlashFailure::NotOpened))
+                (stand_in_for_flash(&settings)?, false)
             }
             Err(error) => return Err(Error::Flash { path, error }),
         };
-        let Superblock { flash, geometry, format, is_fully_marked: is_flash_marked, .. } =
-            superblock;
+        let Superblock { flash, geometry, format, is_fully_marked: is_marked, .. } = superblock;
+        let first = DriveConfig { id: tandem_log::DriveId(flash.0), geometry, is_marked };
         let incarnation = Incarnation(crate::random()?);
         let identity = Identity { host: settings.name, incarnation, flash };
 
@@ -124,8 +124,7 @@ impl Runtime {
                 identity,
                 initiator: tandem_array::initiator_name().into(),
                 geometry,
-                flash_failure,
-                is_flash_marked,
+                drives: is_opened.then_some(first).into_iter().collect(),
                 tuning: settings.tuning,
             },
             inboxes,
@@ -155,7 +154,7 @@ impl Runtime {
 
     /// Whether the flash could be opened. If not, the identity's flash id names no device.
     pub fn has_flash(&self) -> bool {
-        self.config.flash_failure.is_none()
+        !self.config.drives.is_empty()
     }
 
     /// Gives the id of flash that was absent or still claimed at the start, once it can be had. A run
@@ -185,7 +184,7 @@ impl Runtime {
     pub fn flash_keeper(&mut self) -> io::Result<FlashKeeper> {
         if let Some((watch, requests)) = self.flash_watch.take() {
             let shards = self.handle();
-            let report = move |is| shards.deliver(Event::FlashRecognisable(is));
+            let report = move |is| shards.deliver(Event::FlashRecognisable(DriveIndex(0), is));
             watch.start(self.drive.clone(), requests, report)?;
         }
         Ok(self.flash_keeper.clone())

@@ -5,9 +5,43 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tandem_log::{DriveId, Geometry};
 use utoipa::ToSchema;
 
-/// A flash operation. Offsets count from the first segment; offsets and lengths are multiples of
+/// How many drives one run of a host can open.
+pub const MAX_DRIVES: usize = 32;
+
+/// The driver numbers the drives that it opens, in order from zero. A number lasts for one run, is
+/// never stored, and is below [`MAX_DRIVES`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DriveIndex(pub u8);
+
+/// A drive that the driver has opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DriveConfig {
+    /// The id in its superblock.
+    pub id: DriveId,
+    /// Its layout. All of a host's drives have the same sizes of sector and segment.
+    pub geometry: Geometry,
+    /// Whether every segment has been marked, by formatting or before an
+    /// [`Action::FlashMarked`](crate::Action::FlashMarked). If not, unused segments may read as
+    /// zeros, and the host marks them.
+    pub is_marked: bool,
+}
+
+/// What a drive is to its host. A stage only rises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum DriveStage {
+    /// It may have records.
+    Member,
+    /// It will not return. A takeover may still have to know that it had records.
+    GivenUp,
+    /// Nothing depends on it.
+    Removed,
+}
+
+/// A flash operation. Offsets count from the drive's first segment; offsets and lengths are multiples of
 /// the geometry's sector size. Operations in flight together may finish in any order. On a device
 /// that has hung they never finish, and the host gives up on them by itself.
 #[derive(Clone, Debug)]

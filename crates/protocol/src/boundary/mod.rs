@@ -98,9 +98,12 @@ pub enum Event {
     Unreachable(HostId),
     /// Completes [`Action::Flash`].
     FlashDone { op: OpId, result: Result<Bytes, FlashFailed> },
-    /// Whether a start would still find this flash, under the id that it has in this run. A driver
+    /// Whether a start would still find this drive, under the id that it has in this run. A driver
     /// says so whenever that changes.
-    FlashRecognisable(bool),
+    FlashRecognisable(DriveIndex, bool),
+    /// The driver has opened another drive, under the next index. It is a new one, or a member that
+    /// was missing at the start.
+    DriveOpened(DriveIndex, DriveConfig),
     /// Completes [`Action::Array`]. Only a read returns bytes.
     ArrayDone { op: OpId, result: Result<Bytes, ArrayError> },
     /// Completes [`Action::Compute`].
@@ -161,7 +164,8 @@ impl Event {
             | Self::RegistryDone { op, .. } => Recipient::Shard(shard_of_tag(op.0, count)),
             Self::Command { command, .. } => command.disk().map_or(Recipient::All, with),
             Self::Unreachable(_)
-            | Self::FlashRecognisable(_)
+            | Self::FlashRecognisable(..)
+            | Self::DriveOpened(..)
             | Self::Fleet(_)
             | Self::RegistryConnected(_)
             | Self::Joined(_)
@@ -181,11 +185,11 @@ pub enum Action {
     Answer { id: GuestId, result: Result<ReadData, GuestError> },
     /// Send a message, connecting first if need be. It may be lost, delayed, reordered or repeated.
     Send { to: HostId, lane: Lane, message: Message },
-    /// Read or write this host's flash. Call [`crate::Host::flash_started`] when the device has it.
-    Flash { op: OpId, urgency: Urgency, request: FlashOp },
-    /// Every segment has its marks now. Remember that with the flash, for
-    /// [`HostConfig::is_flash_marked`](crate::HostConfig::is_flash_marked). If that fails, the next run says it again.
-    FlashMarked,
+    /// Read or write one of this host's drives. Call [`crate::Host::flash_started`] when the device has it.
+    Flash { op: OpId, drive: DriveIndex, urgency: Urgency, request: FlashOp },
+    /// Every segment of a drive has its marks now. Remember that with the drive, for
+    /// [`DriveConfig::is_marked`]. If that fails, the next run says it again.
+    FlashMarked(DriveIndex),
     /// Use a volume on the array. `disk` is the same for all of a token's requests.
     Array { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume, token: Token, request: ArrayOp },
     /// This host will probably fence the volume within [`PREPARED_VOLUME_LIFETIME`](crate::PREPARED_VOLUME_LIFETIME).

@@ -129,7 +129,7 @@ pub(super) async fn mark_flash(node: Rc<Node>, mut unmarked: Vec<SegmentId>) {
             }
         }
         if unmarked.is_empty() {
-            return node.act(Action::FlashMarked);
+            return node.act(Action::FlashMarked(crate::DriveIndex(0)));
         }
         node.clock.sleep(LOOK_AGAIN_AFTER).await;
     }

@@ -55,7 +55,7 @@ impl FlashKeeper {
         if format > self.format()
             && timeout(RAISE_LIMIT, self.ask(Request::RaiseFormat(format))).await.is_err()
         {
-            self.shards.deliver(Event::FlashRecognisable(false));
+            self.shards.deliver(Event::FlashRecognisable(tandem_protocol::DriveIndex(0), false));
             drop(self.ask(Request::Report));
         }
         self.format.fetch_max(format, Relaxed);

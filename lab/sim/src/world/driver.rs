@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tandem_log::{ClusterId, DiskId, FlashId};
 use tandem_protocol::{
-    Action, DiskOnVolume, Event, Export, FlashFailure, FlashOp, Generation, HostConfig, Identity,
+    Action, DiskOnVolume, DriveConfig, Event, Export, FlashOp, Generation, HostConfig, Identity,
     Incarnation, OpId, ReadData, RegistryOp, Time, Urgency,
 };
 use tracing::info;
@@ -115,8 +115,12 @@ impl World {
         let process = Process { node, run: machine.runs };
         let absent = self.agenda.suffers(Fault::FlashAbsent(node));
         let flash = if absent { FlashId(self.agenda.rng.u64(..)) } else { machine.flash.id };
-        let (incarnation, flash_failure) =
-            (Incarnation(self.agenda.rng.u64(..)), absent.then_some(FlashFailure::NotOpened));
+        let incarnation = Incarnation(self.agenda.rng.u64(..));
+        let drive = DriveConfig {
+            id: tandem_log::DriveId(flash.0),
+            geometry: layout.geometry,
+            is_marked: machine.flash.is_marked,
+        };
         info!("{process:?} starts as {incarnation:x?} on flash {flash}");
         let identity = Identity { host: node.id(), incarnation, flash };
         let clock = Clock { offset: self.agenda.rng.scaled(1..1 << 56), rate: layout.clock_rate };
@@ -124,8 +128,7 @@ impl World {
             initiator: format!("iqn.{node:?}"),
             identity,
             geometry: layout.geometry,
-            flash_failure,
-            is_flash_marked: machine.flash.is_marked,
+            drives: if absent { Vec::new() } else { vec![drive] },
             tuning: layout.tuning,
         };
         let former: BTreeMap<_, _> = machine.offered.keys().copied().collect();
@@ -285,7 +288,7 @@ impl World {
                 let envelope = Envelope { sender: by, from: daemon.identity, to, lane, message };
                 self.network.send(envelope, self.machines[to.0].daemon.is_some(), agenda)?;
             }
-            Action::Flash { op, urgency, request } => {
+            Action::Flash { op, urgency, request, .. } => {
                 if let FlashOp::Read { len, .. } = request
                     && urgency != Urgency::Background
                 {
@@ -365,7 +368,7 @@ impl World {
                 let delay = another_threads_delay(agenda);
                 agenda.after(delay, Step::Deliver(by, Event::Computed { op }));
             }
-            Action::FlashMarked => self.machines[by.node.0].flash.is_marked = true,
+            Action::FlashMarked(_) => self.machines[by.node.0].flash.is_marked = true,
             Action::WakeShards => {
                 let delay = another_threads_delay(agenda);
                 agenda.after(delay, Step::Deliver(by, Event::ShardsChanged));

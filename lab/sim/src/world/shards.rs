@@ -83,8 +83,9 @@ impl Shards {
             let mut hosts = (0..).zip(&mut self.hosts);
             match hosts.find_map(|(shard, host)| Some((shard, host.next_action()?)))? {
                 // In the daemon each shard has its own queue at the device, so its ids are its own.
-                (shard, Action::Flash { op, urgency, request }) => {
+                (shard, Action::Flash { op, drive, urgency, request }) => {
                     return Some(Action::Flash {
+                        drive,
                         op: OpId(op.0 * count + shard),
                         urgency,
                         request,

@@ -9,10 +9,10 @@ use std::sync::{Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tandem_log::{DiskId, HostId, SECTOR_BYTES};
+use tandem_log::{DiskId, DriveId, HostId, SECTOR_BYTES};
 use tandem_protocol::{
-    Action, ArrayOp, Entry, Event, FlashOp, Host, HostConfig, Identity, Lane, Message, Recipient,
-    RegistryOp, RegistryReply, Revision, Shard, Stored, Time, Tuning,
+    Action, ArrayOp, DriveConfig, Entry, Event, FlashOp, Host, HostConfig, Identity, Lane, Message,
+    Recipient, RegistryOp, RegistryReply, Revision, Shard, Stored, Time, Tuning,
 };
 
 use super::wreck::{Flash, geometry};
@@ -87,8 +87,11 @@ impl World {
             initiator: String::new(),
             identity: machine.identity,
             geometry: geometry(),
-            flash_failure: None,
-            is_flash_marked: true,
+            drives: vec![DriveConfig {
+                id: DriveId(machine.identity.flash.0),
+                geometry: geometry(),
+                is_marked: true,
+            }],
             tuning,
         };
         let mut host = Host::new(config, shard, self.now());
