@@ -125,3 +125,16 @@ It was reverted once the window's bad starts were mended, since the story then p
 When the array went from 8 to 16 ms, a closed window's only request in a trial could take 13 ms. That became the baseline, and later trials only nudged it, so
 the window stayed closed for two seconds in one of 20 seeds. After a great change, the baseline is now at least the recent mean, if that is near the request.
 Treating smaller errors as changes while the window is closed did not help, and took a neighbour's miss to 2.17 times its usual time.
+
+That left about one seed in a hundred. Traces of six showed the same start: the trial's request took 12.4 to 13.9 ms, and the recent mean either still held requests of 8 ms or had just been pulled down by that
+request. The error was in taking any one moment's figure. These are the times of the burst in ms, on 480 seeds, and how many times its usual time a neighbour's slowest miss took, on 96.
+
+| | median | worst | the neighbour, worst |
+| --- | ---: | ---: | ---: |
+| before | 600 | 3,066 | 1.93 |
+| A later trial's request counts as a change if it is near the recent mean. This was our guess. | 600 | 3,066 | 2.26 |
+| After a rise, the baseline is the mean of the next 12 requests, unless they show a queue. | 640 | 943 | 1.95 |
+| **The same, in place of the rule about the recent mean.** | 644 | 1,075 | 1.95 |
+| The same, and the trial's request is not rounded up either. | 665 | 4,748 | 2.07 |
+
+On 1,200 fresh seeds the worst was 2,995 before, 4,277 for the third row, and 1,102 for the one that was chosen. It costs the usual burst 40 ms. One cold disk's rate and a busy host's worst second did not change.

@@ -159,7 +159,8 @@ fn fewest_reads_in_a_busy_second(seed: u64) -> Verdict<u64> {
 fn cold_reads_do_not_go_one_at_a_time_after_a_delay_that_is_no_queue_of_theirs() -> Verdict {
     const MIB: u64 = 2048;
     let mut times = Vec::new();
-    for seed in 1..=20 {
+    // A window's only request in a trial is a very quick one in about one seed of a hundred.
+    for seed in 1..=100 {
         let mut world = attached_with_seed(1, 100_000, seed)?;
         world.speeds_mut().array = ms(8);
         (0..16).try_for_each(|at| world.read(OWNER, DISK, at * MIB..(at + 1) * MIB))?;

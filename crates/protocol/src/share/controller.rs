@@ -28,6 +28,9 @@ const REGROWTH_STEP: f64 = 0.5;
 /// baseline. Others only nudge it.
 const DEVIATIONS_OF_A_CHANGE: f64 = 3.0;
 const LEAST_CHANGE: f64 = 0.02;
+/// A closed window sends one request in a trial, which may be a quick one among its like. So once a trial has
+/// shown that the array is slower, the baseline is the mean of this many requests, unless they show a queue.
+const REQUESTS_AFTER_A_RISE: f64 = 12.0;
 /// The standard deviation of a normal distribution, over the mean difference between two of its samples.
 const DEVIATION_PER_DIFFERENCE: f64 = 0.89;
 
@@ -74,6 +77,8 @@ struct Latency {
     unqueued: f64,
     /// Taken between one request and the next, so that it leaves out a queue that comes and goes.
     deviation: f64,
+    /// While the baseline is being learnt again after a rise: how many requests it is the mean of.
+    since_rise: Option<f64>,
 }
 
 impl Latency {
@@ -86,6 +91,11 @@ impl Latency {
         if self.count <= aim.first_requests {
             self.unqueued += (seconds - self.unqueued) / self.count;
             self.usual = self.recent;
+        } else if let Some(count) = self.since_rise.take().map(|it| it + 1.0) {
+            if self.recent < self.unqueued + DEVIATIONS_OF_A_CHANGE * self.deviation {
+                self.unqueued += (seconds - self.unqueued) / count;
+                self.since_rise = Some(count).filter(|it| *it < REQUESTS_AFTER_A_RISE);
+            }
         } else {
             // Quicker requests need no trial.
             self.unqueued = self.unqueued.min(self.recent + 1.5 * self.deviation);
@@ -98,14 +108,10 @@ impl Latency {
         let margin = (DEVIATIONS_OF_A_CHANGE * self.deviation).max(LEAST_CHANGE * self.unqueued);
         self.relief += (self.usual - self.last - self.relief) / 8.0;
         if error > margin {
-            self.relief = 0.0;
+            (self.relief, self.since_rise) = (0.0, Some(1.0));
         }
         // A baseline that is a little too low closes the window, so one request's time is rounded up.
         self.unqueued += if error.abs() > margin { error + self.deviation } else { error / 8.0 };
-        // After a great change, that request may merely be a quick one among its like.
-        if error > 1.5 * margin && self.recent < self.last + 2.0 * margin {
-            self.unqueued = self.unqueued.max(self.recent);
-        }
     }
 
     /// Whether there is no sign of a queue. The window may then be far too small.

@@ -120,3 +120,18 @@ fn hosts_whose_clocks_disagree_keep_a_longer_queue_that_does_not_grow_for_ever()
         assert!(settled.ops_per_second > 14_500.0 && settled.mean_ms < 250.0, "{settled:?}");
     }
 }
+
+#[test]
+fn one_quick_request_in_a_trial_does_not_become_the_baseline_of_an_array_that_has_slowed() {
+    let mut latency = Latency::default();
+    let add_many = |latency: &mut Latency, mean: f64, count| {
+        let luck = [1.0, 0.9, 1.1, 1.05, 0.95].into_iter().cycle().take(count);
+        luck.for_each(|it| latency.add(mean * it, 1.0, READER.0));
+    };
+    add_many(&mut latency, 0.008, 100);
+    add_many(&mut latency, 0.016, 20);
+    latency.add(0.0125, 1.0, READER.0);
+    latency.found_no_queue();
+    add_many(&mut latency, 0.016, 20);
+    assert!((0.0155..0.0165).contains(&latency.unqueued), "{}", latency.unqueued);
+}
