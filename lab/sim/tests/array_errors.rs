@@ -15,6 +15,8 @@ const HEIR: Node = Node(1);
 const UNREADABLE: Fault = Fault::UnreadableSectors(DISK);
 const UNWRITABLE: Fault = Fault::UnwritableSectors(DISK);
 const BAD_JOURNAL: Fault = Fault::UnreadableJournal(DISK);
+/// Each format, and the sectors that it takes for a frame of one invalidation record. Format 2 packs it.
+const FRAMES: [(u16, u64); 2] = [(1, 2), (2, 1)];
 
 fn attached(adjust: impl FnOnce(&mut Layout)) -> Verdict<World> {
     attached_with_seed(1, adjust)
@@ -427,10 +429,10 @@ fn they_do_so_while_their_disk_is_being_slowed_too() -> Verdict {
 }
 
 /// The owner is alone for one write, whose invalidation record is the journal's only frame, and
-/// then dies. The frame is not packed, so it has a header and a record that can each be spoilt.
-fn owner_dies_after_one_frame() -> Verdict<World> {
+/// then dies.
+fn owner_dies_after_one_frame((format, frame_sectors): (u16, u64)) -> Verdict<World> {
     let mut world = attached(|layout| {
-        layout.format = tandem_protocol::FIRST_FORMAT;
+        layout.format = format;
         never_sweep_unasked(layout);
     })?;
     world.write(OWNER, DISK, 0..8)?;
@@ -438,7 +440,7 @@ fn owner_dies_after_one_frame() -> Verdict<World> {
     world.inject(Fault::RegistryCut(OWNER));
     world.run_for(ms(1500))?;
     world.write(OWNER, DISK, 0..8)?;
-    assert_eq!(counters(&mut world)?.journal_bytes, 2 * SECTOR_BYTES);
+    assert_eq!(counters(&mut world)?.journal_bytes, frame_sectors * SECTOR_BYTES);
     world.inject(Fault::Destroyed(OWNER));
     Ok(world)
 }
@@ -648,17 +650,21 @@ fn repair_does_not_count_a_frame_that_only_the_arrays_cache_has() -> Verdict {
 
 #[test]
 fn a_bad_sector_past_the_end_of_the_journal_delays_no_takeover() -> Verdict {
-    let mut world = owner_dies_after_one_frame()?;
-    world.spoil_sector(DISK, DISK_SECTORS + 3, BAD_JOURNAL);
-    world.attach(HEIR, DISK)?;
-    world.read_back(HEIR, DISK)
+    for frame @ (_, sectors) in FRAMES {
+        let mut world = owner_dies_after_one_frame(frame)?;
+        world.spoil_sector(DISK, DISK_SECTORS + sectors + 1, BAD_JOURNAL);
+        world.attach(HEIR, DISK)?;
+        world.read_back(HEIR, DISK)?;
+    }
+    Ok(())
 }
 
 #[test]
 fn a_takeover_waits_for_a_journal_that_it_cannot_read_and_says_so() -> Verdict {
     // The frame's header, its record, and the place where the next frame would start.
-    for sector in DISK_SECTORS..DISK_SECTORS + 3 {
-        let mut world = owner_dies_after_one_frame()?;
+    let places = |frame @ (_, sectors)| (0..=sectors).map(move |at| (frame, DISK_SECTORS + at));
+    for (frame, sector) in FRAMES.into_iter().flat_map(places) {
+        let mut world = owner_dies_after_one_frame(frame)?;
         world.spoil_sector(DISK, sector, BAD_JOURNAL);
         world.command(HEIR, Command::Attach { disk: DISK, force: true, accept_loss: false });
         world.run_for(secs(60))?;
@@ -735,12 +741,45 @@ fn a_bad_sector_in_the_journal_of_a_disk_that_owes_only_a_stamp_delays_no_attach
 
 #[test]
 fn the_operator_can_give_up_a_journal_that_cannot_be_read() -> Verdict {
-    let mut world = owner_dies_after_one_frame()?;
-    world.spoil_sector(DISK, DISK_SECTORS + 2, BAD_JOURNAL);
-    world.require(HEIR, Command::Attach { disk: DISK, force: true, accept_loss: true })?;
-    // Frames that could not be seen may have records at any position that a flash could hold.
-    assert!(world.entry(DISK).committed.0 > 1 << 32);
-    world.read_back(HEIR, DISK)
+    for frame @ (_, sectors) in FRAMES {
+        let mut world = owner_dies_after_one_frame(frame)?;
+        world.spoil_sector(DISK, DISK_SECTORS + sectors, BAD_JOURNAL);
+        world.require(HEIR, Command::Attach { disk: DISK, force: true, accept_loss: true })?;
+        // Frames that could not be seen may have records at any position that a flash could hold.
+        assert!(world.entry(DISK).committed.0 > 1 << 32);
+        world.read_back(HEIR, DISK)?;
+    }
+    Ok(())
+}
+
+/// Only that frame would tell an heir that the mirror's record of the block is old.
+#[test]
+fn an_overwrite_whose_packed_frame_meets_an_unwritable_sector_is_not_undone() -> Verdict {
+    for is_reported_late in [false, true] {
+        let mut world = attached(never_sweep_unasked)?;
+        world.write(OWNER, DISK, 0..16)?;
+        world.inject(Fault::Isolated(OWNER));
+        // So no watermark rises, and no caretaker steps in.
+        (0..3).for_each(|node| world.inject(Fault::RegistryCut(Node(node))));
+        world.run_for(ms(1500))?;
+        world.write(OWNER, DISK, 0..8)?;
+        assert_eq!(counters(&mut world)?.journal_bytes, SECTOR_BYTES);
+        if is_reported_late {
+            world.inject(Fault::ReportsToAnyCommand(DISK));
+        }
+        world.spoil_sector(DISK, DISK_SECTORS + 1, UNWRITABLE);
+        let guest = world.connect(OWNER, DISK).expect("it is attached");
+        let write = world.ask(guest, Ask::Write(8..16));
+        world.run_for(secs(10))?;
+        world.lift(UNWRITABLE);
+        assert!(world.succeeds(write, TIMEOUT)?);
+        world.inject(Fault::Destroyed(OWNER));
+        world.inject_for(Fault::ArrayPowerLoss, ms(10));
+        (1..3).for_each(|node| world.lift(Fault::RegistryCut(Node(node))));
+        world.attach(HEIR, DISK)?;
+        world.read_back(HEIR, DISK)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tandem_log::Geometry;
+use tandem_log::{Geometry, SECTOR_BYTES};
 use tandem_protocol::{Command, DiskState, FIRST_FORMAT, Tuning};
 use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
@@ -191,6 +191,64 @@ fn a_deep_queue_of_such_overwrites_waits_little_longer_than_the_array_needs() ->
     (BLOCKS - 600..BLOCKS).try_for_each(|block| world.read(Node(1), disk, sectors(block)))
 }
 
+/// Destage takes half a minute for so many, and the journal's room comes back only after that.
+const LONG_LOG_BLOCKS: u64 = 3000;
+
+/// The owner is cut off from its mirror, and has overwritten the log's last blocks but one, each with a
+/// packed frame of its own, until one of them had to wait for room in the journal.
+fn full_packed_journal() -> Verdict<World> {
+    let mut layout = Layout::plain(2);
+    layout.disks = vec![DiskLayout::new(1, LONG_LOG_BLOCKS << 17)];
+    layout.speeds.array_ops_per_second = 100;
+    for host in &mut layout.hosts {
+        (host.geometry.segments, host.tuning.hold) = (512, secs(3600));
+    }
+    let mut world = World::new(layout, 1);
+    let (disk, sectors) = (world.disks()[0], |block| block * 256..block * 256 + 8);
+    world.attach(OWNER, disk)?;
+    (0..LONG_LOG_BLOCKS).try_for_each(|block| world.write(OWNER, disk, sectors(block)))?;
+    world.inject(Fault::Isolated(OWNER));
+    // This keeps destage from beginning until the journal is full.
+    world.inject(Fault::FlashFails(OWNER));
+    world.run_for(secs(2))?;
+
+    let guest = world.connect(OWNER, disk).expect("it is attached");
+    let mut frames = 0;
+    while let write = world.ask(guest, Ask::Write(sectors(LONG_LOG_BLOCKS - 2 - frames)))
+        && world.succeeds(write, secs(2))?
+    {
+        frames += 1;
+    }
+    let journal_bytes = world.report(OWNER)?.expect("it runs").counters.journal_bytes;
+    assert_eq!((journal_bytes, world.entry(disk).journal_head), (frames * SECTOR_BYTES, 0));
+    assert!(journal_bytes > DiskLayout::JOURNAL_BYTES / 8);
+    world.lift(Fault::FlashFails(OWNER));
+    Ok(world)
+}
+
+#[test]
+fn overwrites_go_on_when_a_packed_journal_is_full() -> Verdict {
+    let mut world = full_packed_journal()?;
+    let disk = world.disks()[0];
+    let guest = world.connect(OWNER, disk).expect("it is attached");
+    for block in (LONG_LOG_BLOCKS - 1000..LONG_LOG_BLOCKS).rev() {
+        let write = world.ask(guest, Ask::Write(block * 256..block * 256 + 8));
+        assert!(world.succeeds(write, secs(10))?, "block {block}");
+    }
+    world.read_back(OWNER, disk)
+}
+
+/// The mirror has the old data, and only the journal says that it is old.
+#[test]
+fn a_lone_mirror_takes_over_a_full_packed_journal() -> Verdict {
+    let (mut world, mirror) = (full_packed_journal()?, Node(1));
+    let disk = world.disks()[0];
+    world.inject(Fault::Destroyed(OWNER));
+    world.attach(mirror, disk)?;
+    world.write(mirror, disk, (LONG_LOG_BLOCKS - 1) * 256..LONG_LOG_BLOCKS * 256)?;
+    world.read_back(mirror, disk)
+}
+
 /// The write can be logged only once destage has got past the dirty block just before it.
 #[test]
 fn a_write_to_a_bad_sector_does_not_keep_destage_from_emptying_a_full_journal() -> Verdict {
@@ -230,6 +288,16 @@ fn write_to_a_bad_sector_with_a_full_journal(followers: fn(u64) -> Vec<Ask>) -> 
     world.run_for(secs(8))?;
     let counters = world.report(OWNER)?.expect("it runs").counters;
     assert!(counters.journal_bytes > DiskLayout::JOURNAL_BYTES / 5);
+    write_to_the_bad_sector(world, bad, followers)?;
+
+    let (mut world, bad) = (full_packed_journal()?, sectors(LONG_LOG_BLOCKS - 1).end);
+    world.spoil_sector(disk, bad, Fault::UnwritableSectors(disk));
+    write_to_the_bad_sector(world, bad, followers)
+}
+
+fn write_to_the_bad_sector(mut world: World, bad: u64, followers: fn(u64) -> Vec<Ask>) -> Verdict {
+    let disk = world.disks()[0];
+    let guest = world.connect(OWNER, disk).expect("it is attached");
     let mut requests = vec![world.ask(guest, Ask::Write(bad..bad + 8))];
     for ask in followers(bad) {
         world.run_for(ms(100))?;
@@ -244,8 +312,12 @@ fn write_to_a_bad_sector_with_a_full_journal(followers: fn(u64) -> Vec<Ask>) -> 
 /// Without that room they would hold the watermark back, and nothing would empty the journal.
 #[test]
 fn a_deep_queue_leaves_the_journal_room_for_unwritable_blocks() -> Verdict {
+    [1, 2].into_iter().try_for_each(deep_queue_beside_unwritable_blocks)
+}
+
+fn deep_queue_beside_unwritable_blocks(format: u16) -> Verdict {
     const BLOCKS: u64 = 1500;
-    let mut layout = Layout::plain(2);
+    let mut layout = Layout { format, ..Layout::plain(2) };
     layout.disks = vec![DiskLayout::new(1, BLOCKS << 17)];
     layout.speeds.array_ops_per_second = 100;
     for host in &mut layout.hosts {

@@ -58,11 +58,15 @@ fn missed_detach(seed: u64, detach: Command) -> Verdict {
     let (mut world, others @ [_, detacher]) = disk_at_rest(seed)?;
     world.snapshot_registry();
     world.require(detacher, detach)?;
+    restore_under_the_first_host(&mut world, others)
+}
+
+fn restore_under_the_first_host(world: &mut World, others: [Node; 2]) -> Verdict {
     others.into_iter().for_each(|it| world.inject(Fault::Down(it)));
     world.inject(Fault::RegistryRestored);
     world.lift(Fault::ShutDown(OWNER));
     world.run_for(secs(10))?;
-    try_at(&mut world, OWNER, Ask::Write(0..8))
+    try_at(world, OWNER, Ask::Write(0..8))
 }
 
 pub fn a_detach_is_missed_and_the_registry_restored(seed: u64) -> Verdict {
@@ -72,4 +76,20 @@ pub fn a_detach_is_missed_and_the_registry_restored(seed: u64) -> Verdict {
 #[test]
 fn a_restore_does_not_undo_a_detach_that_did_not_wait() -> Verdict {
     missed_detach(1, Command::EndAttachment { disk: DISK, force: true })
+}
+
+/// The detach is then the attached host's own, and the first host has heard of neither command.
+#[test]
+fn a_restore_does_not_undo_a_detach_after_an_attach_that_never_reached_the_volume() -> Verdict {
+    let (mut world, others @ [_, taker]) = disk_at_rest(1)?;
+    world.snapshot_registry();
+    world.inject(Fault::ArrayCut(taker));
+    world.command(taker, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(3))?;
+    assert_eq!(world.entry(DISK).attachment.map(|it| Node::of(it.host)), Some(taker));
+    world.command(taker, DETACH);
+    world.run_for(secs(3))?;
+    world.lift(Fault::ArrayCut(taker));
+    world.require(taker, DETACH)?;
+    restore_under_the_first_host(&mut world, others)
 }
