@@ -3,6 +3,9 @@ from dataclasses import dataclass, field
 
 from episodes import *  # noqa: F403
 from flaws import *  # noqa: F403
+from relogging import amid_copies
+from sessions import sessions_counted
+from silences import boot_behind_cuts, live_host_failed_over
 from tenants import hostile_vmms
 
 
@@ -26,10 +29,11 @@ AMID = [outages, forced_attach_amid_outages, migrations_amid_outages, host_destr
 OPERATIONS = (drain, resize, change, checkpoint, checkpoint, retune)
 ONE_DISK, TWO_DISKS = ({},), ({}, {"base_mib": 4084})
 MANY_DISKS = ({"span_mib": 6, "pace": 0.2},) * 12
-SHARING = [storm, forced_attach, forced_attach_amid_outages, outages, maintenance]  # for disks that share a host's sessions with the array
+SHARING = [storm, forced_attach, forced_attach_amid_outages, outages, maintenance, sessions_counted]  # for disks that share a host's sessions with the array
 ROOMY, ANY_FLASH, SCRUB = {"flash_mib": 256}, {"flash": "any", "flash_mib": 64}, {"scrub_bytes_per_second": 64 * MIB}
 DRIVES = {"hosts": 3, "flash_mib": 64, "flash_sector": "4K", "drives": ("h1", "h2", "h3")}
 SMALL_SAN = {"hosts": 3, "flash_mib": 64, "san": True}
+STARVED, QUICK_STAMPS = {"hosts": 3, "flash_mib": 32, "array_iops": 60}, {"stamp_interval": "1s", "array_operation_bytes": 64 << 10}
 
 SCENARIOS = {
     # Many things at once
@@ -70,6 +74,12 @@ SCENARIOS = {
                      disks=({"span_mib": 96},) * 2, load=("surges", "surges", "mixed")),
     "compacting": Scenario([in_debt, in_debt, migrations, forced_attach, owner_alone], "owners that logged data again", (resize, retune),
                            {"hosts": 3, "flash_mib": 32, "array_iops": 100}, disks=({"span_mib": 24},), load=("surges", "surges", "trims")),
+    "copies-and-faults": Scenario([*map(amid_copies, [outages, everything_killed, owner_alone, migrations_amid_outages, migrations, forced_attach_amid_outages, etcd_lost])],
+                                  "episodes that began amid copies", cluster=STARVED, tuning=QUICK_STAMPS, disks=ONE_DISK, load=("trickle",)),
+    "copies-and-commands": Scenario([*map(amid_copies, [checkpoint, checkpoint, change, change, drain, resize, detached])],
+                                    "episodes that began amid copies", cluster=STARVED, tuning=QUICK_STAMPS, disks=ONE_DISK, load=("trickle",)),
+    "copies-and-power-cuts": Scenario([*map(amid_copies, [power_cut, array_power_cuts])], "episodes that began amid copies", cluster=DRIVES | STARVED,
+                                      tuning=QUICK_STAMPS, disks=ONE_DISK, load=("trickle",), array_has_cache=True),
     "cramped": Scenario([*AMID, owner_alone, flash_full], "", OPERATIONS, {"hosts": 3, "flash_mib": 32, "array_iops": 1500}, {"index_budget_bytes": 150_000}),
     "slow-array": Scenario([outages, migrations, forced_attach], "checkpoints read", (checkpoint, drain), {"array_iops": 150, "array_latency": "10ms"} | ROOMY,
                            disks=({"span_mib": 12}, {"base_mib": 4090, "span_mib": 12}), load=("trickle", "reads")),
@@ -85,6 +95,8 @@ SCENARIOS = {
     "power-cuts": Scenario([power_cut, power_cut, everything_killed, outages, migrations_amid_outages], "fault: power cut that lost unsynced writes",
                            cluster=DRIVES, disks=TWO_DISKS, load=("mixed", "surges", "surges and large", "large")),
     "staggered-boots": Scenario([staggered_boot, one_host_boots_much_later, one_host_is_excused], "staggered boots", cluster={"hosts": 5, "flash_mib": 64}),
+    "unheard-hosts": Scenario([boot_behind_cuts, live_host_failed_over], "staggered boots, live hosts failed over without --force",
+                              cluster={"hosts": 5, "flash_mib": 64}, disks=TWO_DISKS),
     "san-power-cuts": Scenario([*[array_power_cuts] * 3, everything_killed, forced_attach_amid_outages, migrations_amid_outages],
                                "fault: array power cut that lost unsynced writes", (drain, resize, change, checkpoint),
                                {"hosts": 3, "flash_mib": 64, "san": True}, disks=TWO_DISKS, array_has_cache=True),

@@ -43,11 +43,18 @@ class Wait(NamedTuple):
         )
 
 
+def _running(begin: float, end: float, pauses: list[Fault]) -> float:
+    """The seconds between two moments for which no census had the cluster paused."""
+    paused = sum(max(0, min(end, pause.mended) - max(begin, pause.begin)) for pause in pauses)
+    return max(0, end - begin - paused) / 1e9
+
+
 def longest(requests: Iterable[Request], faults: list[Fault], hosts: list[str]) -> dict[str, Wait]:
     """Groups the requests by the fault that they met."""
     waits: dict[str, Wait] = {}
     for host, begin, end in requests:
         met = [fault for fault in faults if fault.begin < end and begin < fault.settled]
+        pauses = [fault for fault in met if fault.kind == CENSUS]
         met = [fault for fault in met if fault.kind != CENSUS] or met
         label = SEVERAL if met else NO_FAULT
         if len(met) == 1:
@@ -55,7 +62,7 @@ def longest(requests: Iterable[Request], faults: list[Fault], hosts: list[str]) 
             if met[0].target in hosts:
                 label += " (the guest's)" if met[0].target == host else " (another)"
         calm_from = max([begin, *(fault.mended for fault in met)])
-        wait = Wait((end - begin) / 1e9, max(0, end - calm_from) / 1e9, 1)
+        wait = Wait(_running(begin, end, pauses), _running(calm_from, end, pauses), 1)
         waits[label] = waits.get(label, Wait()).merged(wait)
     return waits
 
