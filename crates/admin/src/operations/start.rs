@@ -63,14 +63,19 @@ impl Operator {
         if start.disks.len() > MOST_DISKS_IN_GROUP || !self.has_second_format().await? {
             return Ok(());
         }
-        self.ask_until_able(here, async |client| client.start(start).await).await?;
-        // Two starts at once must not each attach some of the disks, so both begin with the same one.
-        if let Some(first) = start.disks.first().filter(|_| start.purpose == Purpose::Boot)
-            && self.entry(first).await?.attachment.is_none()
-        {
-            self.attach(first, here, Overrides::default()).await?;
+        loop {
+            self.ask_until_able(here, async |client| client.start(start).await).await?;
+            // Two starts at once must not each attach some of the disks, so both begin with the same one.
+            let Some(first) = start.disks.first().filter(|_| start.purpose == Purpose::Boot) else {
+                return Ok(());
+            };
+            match self.entry(first).await?.attachment {
+                None => return self.attach(first, here, Overrides::default()).await.map(drop),
+                Some(right) if right.host == here => return Ok(()),
+                // Another start has just attached it, so that host must be asked.
+                Some(_) => sleep(POLL).await,
+            }
         }
-        Ok(())
     }
 
     /// Returns once a host's daemon answers.
