@@ -28,32 +28,34 @@ An id that the caller chooses covers the remaining danger, which is a repeat of 
 ## With whose key
 
 A host has only its own key, which other hosts did not let force or detach. Putting the admin's key on every host was out of the question, and TLS gives a host no proof of its caller that it could pass on.
-A grant in etcd would prove nothing either, since any host can write one. So a host names its caller in a header, and is believed. A host's key could already change any entry. What is lost is that a thief with such a key
-needed a route to etcd, and now needs only one to an admin port.
+At first a host named its caller in a header, and was believed. The next section says what replaced that.
 
 A control plane's key must be kept out of etcd, which only the revocation list does. A new serial number would have been missing from the lists that existing etcd machines hold. So its certificate has the monitor's, which is on every list.
 
 ## Restoring promises S3 and S9
 
 Believing the header weakened two promises: that a host's key cannot use the admin API's other commands (S3), and that only the admin's key can fetch a ledger (S9).
-The last lines of `each_key_is_held_to_its_own_commands` show both. None of the options below has been built.
+A thief with a host's key had needed a route to etcd, and now needed only one to an admin port. `each_key_is_held_to_its_own_commands` got 200 for a force and for a ledger, and now gets 403.
 
 | option | verdict |
 | --- | --- |
-| Ask the first host whether the operation exists | A thief who has that host answers yes. |
 | Believe only a few named hosts | Their keys still break both promises. |
 | Redirect the caller to each host in turn | It is sound, but an operation could no longer outlive its caller. |
 | The caller signs each request, and the daemon passes that on | Plain `curl` would no longer do. Each host would have to work out which steps a command permits, and remember which it has seen. |
-| Carry out operations where the caller's key is | Best. |
+| Pass on the caller's signature from its TLS handshake | It proves a connection, and neither a request nor a time. rustls does not give out the transcript. |
+| A service that carries out operations where the caller's key is | This was the first choice, on paper. A caller could no longer ask any host. The service would need a new role with access to etcd, on the cloud's controller, which is the machine that a control plane's key was made to keep out of etcd. |
+| A grant in etcd for each step | It adds a write to etcd to each step, and a key with a route to etcd could write one. |
+| Call the daemon back | Chosen, and the only one built. |
 
-In that design a service, started from the same program, serves `/v1/operations` on the machine that already holds the admin's or the control plane's key. It admits only callers with that same role.
-It runs the same commands, and asks hosts with that key, so TLS proves every step. The header and `is_deputy` are deleted, and no host has more authority than its own. Three things go with it.
+The call back was first rejected because a thief who has the whole host answers yes. But that thief has the host's route to etcd too, and so every disk, in every release: that is exception X13. No option above changes it.
+What had been lost was the protection against a key alone, and the call back restores that. A step carries a random token. The host that gets it asks the sender's daemon, at the address in the config or in etcd,
+which request it has sent with that token. The token is good once, for that one host, while the step lasts.
 
-1. A control plane's key has no access to etcd, so its service also needs a key of a new role, which no host holds and which can be revoked alone. Hosts let that role ask for the steps of a control plane's commands.
-2. That role may not fetch a ledger. A command that reads ledgers today gets a route that answers only its question. That restores S9.
-3. The libvirt hook has only its host's key, so a start must not need the admin's. The host that is asked to give up a disk checks for itself that no guest uses it, and accepts no force. S3 then lists that among a host's own commands.
+S9 has no exception, so `/v1/ledger` is refused even for a confirmed step. Some commands must still learn whether etcd is behind the hosts. Having each host compare its own ledger with etcd would not do,
+because the host that matters is the one that has not reached etcd. So they get `/v1/known-entries`: the ledger's entries, with a digest in place of each volume's URI, which is where passwords are.
+The operation puts etcd's URI back wherever the digests match, so the comparison is the same as the command line's.
 
-The cost is one more service to run, and that a caller can no longer ask any host for an operation. A host's key could still write etcd, which is exception X13.
+The costs are a second TLS connection for each step that changes something, and that hosts must reach each other's admin ports in both directions. The times below are from before this change.
 
 ## Times
 

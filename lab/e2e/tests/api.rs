@@ -219,12 +219,30 @@ fn each_key_is_held_to_its_own_commands() -> Result<()> {
     for path in ["/v1/takeovers", "/v1/starts", "/v1/guests/vm"] {
         assert_eq!(host.call("POST", path, &["-d", "[]"])?.0, 403, "{path}");
     }
-    // Still open, in docs/known-issues.md: a host's key that only claims to have a caller is believed.
-    for path in ["/v1/ledger?freeze=0", "/v1/disks/vm/attach?force=true"] {
-        assert_eq!(host.call("POST", path, &[])?.0, 403, "{path}");
-        assert_eq!(host.call("POST", path, &deputy[..2])?.0, 200, "{path}");
+    // A host's key gets nowhere by claiming to have a caller. Its daemon does not confirm the step.
+    let forged = ["-H", "tandem-step: 0123456789abcdef0123456789abcdef"];
+    for thief in [host, Api::new(&cluster, "h1", "host-h1")?] {
+        for path in ["/v1/ledger?freeze=0", "/v1/known-entries", "/v1/disks/vm/attach?force=true"] {
+            for claim in [&[], &deputy[..2], &forged] {
+                assert_eq!(thief.call("POST", path, claim)?.0, 403, "{path} {claim:?}");
+            }
+        }
     }
     Ok(())
+}
+
+#[test]
+fn the_key_of_a_dead_host_cannot_pass_a_request_off_as_a_step() -> Result<()> {
+    let cluster = cluster()?;
+    let mut guest = Api::new(&cluster, "h2", "control")?.dirty_disk()?;
+    cluster.kill("h2")?;
+    let (thief, forged) = (Api::new(&cluster, "h1", "host-h2")?, ["-H", "tandem-step: 1f"]);
+    let (status, problem) = thief.call("POST", "/v1/disks/vm/detach?force=true", &forged)?;
+    assert!(
+        status == 503 && problem["message"].to_string().contains("cannot confirm"),
+        "{problem}"
+    );
+    Ok(guest.write(0, &[1; 512])?)
 }
 
 #[test]

@@ -3,31 +3,32 @@
 //! Any key of the cluster may `GET`. Everything else takes the admin's, except that a host's key may
 //! do what the libvirt hook needs, and a control plane's may start operations.
 //!
-//! A daemon that carries out an operation has judged its caller, and the other hosts take its word. That
-//! gives a host's key nothing new, since it can write every entry in etcd.
+//! A daemon that carries out an operation has judged its caller. Another host accepts the operation's
+//! [steps](super::steps) once that daemon has confirmed them, and never on a host's key alone.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use axum::Extension;
-use axum::extract::Request;
+use axum::extract::{Request, State};
 use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tandem_log::HostId;
 use tandem_protocol::{Entry, Resumption};
 use tandem_tls::Role;
-use tracing::Instrument;
+use tracing::field::Empty;
+use tracing::{Instrument, Span};
 
-use super::{Overrides, Problem, ProblemCode, Verb};
+use super::steps::STEP_HEADER;
+use super::{Daemon, Overrides, Problem, ProblemCode, Verb};
 
 /// The account that the caller says it runs under. Unlike its role, that is not proved.
 pub(super) const USER_HEADER: &str = "tandem-user";
 
-/// Names the key whose request a daemon is carrying out. It counts only from a host.
-pub(super) const BEHALF_HEADER: &str = "tandem-on-behalf-of";
-
 /// Stands in front of every route.
 pub(super) async fn guard(
+    State(daemon): State<Arc<Daemon>>,
     Extension(role): Extension<Role>,
     Extension(address): Extension<SocketAddr>,
     mut request: Request,
@@ -36,27 +37,30 @@ pub(super) async fn guard(
     if request.method() == Method::GET {
         return next.run(request).await;
     }
-    let user = request.headers().get(USER_HEADER).and_then(|it| it.to_str().ok()).unwrap_or("");
+    let headers = request.headers();
+    let header = |name| Some(headers.get(name)?.to_str().ok()?.to_owned());
+    let (user, token) = (header(USER_HEADER).unwrap_or_default(), header(STEP_HEADER));
     let (key, uri) = (role.dns_name(), request.uri().to_string());
-    let on_behalf_of = request.headers().get(BEHALF_HEADER).and_then(|it| it.to_str().ok());
-    let change = tracing::info_span!("change", key, from = %address.ip(), user, uri, on_behalf_of);
-    let is_deputy = matches!(role, Role::Host(_)) && on_behalf_of.is_some() && is_step(&uri);
-    let role = if is_deputy { Role::Admin } else { role };
-    request.extensions_mut().insert(role);
-    let may_ask = match role {
-        Role::Admin => true,
-        // The route judges it, once it has the disk's entry.
-        Role::Host(_) => {
-            let path = request.uri().path();
-            is_disk_command(path) || path.starts_with("/v1/resumptions/") || path == "/v1/starts"
-        }
-        // The route judges the command.
-        Role::Control => uri.starts_with("/v1/operations"),
-        _ => false,
+    let change =
+        tracing::info_span!("change", key, from = %address.ip(), user, uri, on_behalf_of = Empty);
+    let judge = async {
+        let role = match (role, token) {
+            (Role::Host(host), Some(token)) if is_step(&uri) => {
+                Span::current()
+                    .record("on_behalf_of", daemon.confirm_step(host, &token, &uri).await?);
+                Role::Admin
+            }
+            _ => role,
+        };
+        request.extensions_mut().insert(role);
+        may_ask(role, request.uri().path()).then_some(request).ok_or_else(forbidden)
     };
     let carry_out = async {
         tracing::info!("asked");
-        let response = if may_ask { next.run(request).await } else { forbidden().into_response() };
+        let response = match judge.await {
+            Ok(request) => next.run(request).await,
+            Err(problem) => problem.into_response(),
+        };
         match response.status() {
             status if status.is_success() => tracing::info!("done"),
             status => tracing::warn!(status = status.as_u16(), "refused"),
@@ -66,10 +70,22 @@ pub(super) async fn guard(
     carry_out.instrument(change).await
 }
 
-/// Whether a `disk` or `host` command can ask a host for this. None starts an operation or a recovery.
+fn may_ask(role: Role, path: &str) -> bool {
+    match role {
+        Role::Admin => true,
+        // The route judges it, once it has the disk's entry.
+        Role::Host(_) => {
+            is_disk_command(path) || path.starts_with("/v1/resumptions/") || path == "/v1/starts"
+        }
+        // The route judges the command.
+        Role::Control => path.starts_with("/v1/operations"),
+        _ => false,
+    }
+}
+
+/// Whether an operation can ask a host for this. None starts another operation, or fetches a ledger.
 fn is_step(uri: &str) -> bool {
-    let is_recovery = uri.starts_with("/v1/ledger") && uri != "/v1/ledger?freeze=0";
-    uri.starts_with("/v1/") && !uri.starts_with("/v1/operations") && !is_recovery
+    uri.starts_with("/v1/") && !uri.starts_with("/v1/operations") && !uri.starts_with("/v1/ledger")
 }
 
 fn is_disk_command(path: &str) -> bool {

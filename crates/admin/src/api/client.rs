@@ -18,7 +18,8 @@ use tandem_protocol::{
 use tandem_tls::{Credentials, Role, dial, root_cause};
 use tokio::time::timeout;
 
-use super::access::{BEHALF_HEADER, USER_HEADER};
+use super::access::USER_HEADER;
+use super::steps::{STEP_HEADER, Step, StepToken};
 use super::{
     AS_OF_HEADER, FORMAT_HEADER, HostStatus, LatencyReport, LedgerAnswer, NO_WAIT_HEADER,
     Overrides, Problem, Sockets, TraceReport, Verb,
@@ -35,11 +36,6 @@ static USER: LazyLock<String> = LazyLock::new(|| {
     let number = || Some(format!("uid {}", std::fs::metadata("/proc/self").ok()?.uid()));
     name.or_else(number).unwrap_or_default().escape_default().to_string()
 });
-
-tokio::task_local! {
-    /// In a daemon, whose request this task is carrying out.
-    pub(super) static ON_BEHALF_OF: Role;
-}
 
 type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -96,6 +92,16 @@ impl HostClient {
         let path = format!("/v1/ledger?freeze={}", freeze.0);
         let format = (HeaderName::from_static(FORMAT_HEADER), FORMATS.newest.into());
         self.send_with(Method::POST, &path, body.into(), HeaderMap::from_iter([format])).await
+    }
+
+    /// The entries in the host's ledger, with digests in place of their volumes' URIs.
+    pub(crate) async fn known_entries(&self) -> Result<LedgerAnswer, CallError> {
+        self.call(Method::POST, "/v1/known-entries").await
+    }
+
+    /// The request that it has sent to the caller with this token.
+    pub(super) async fn redeem_step(&self, token: &str) -> Result<Step, CallError> {
+        self.call(Method::GET, &format!("/v1/steps/{token}")).await
     }
 
     /// Whether it hears `other`, and what it could do for that host's disks.
@@ -288,8 +294,9 @@ impl HostClient {
         let request = Request::builder().method(method).uri(path).header(USER_HEADER, &*USER);
         let mut request = request.header(header::HOST, &self.address).body(Full::new(body))?;
         request.headers_mut().extend(headers);
-        if let Ok(caller) = ON_BEHALF_OF.try_with(|role| role.dns_name()) {
-            request.headers_mut().insert(BEHALF_HEADER, caller.try_into()?);
+        let token = StepToken::issue(self.host, path).filter(|_| request.method() != Method::GET);
+        if let Some(token) = &token {
+            request.headers_mut().insert(STEP_HEADER, token.text.parse()?);
         }
         let conversation = async move {
             let (head, body) = sender.send_request(request).await?.into_parts();

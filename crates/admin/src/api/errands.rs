@@ -13,8 +13,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{LocalSet, spawn_local};
 use tracing::Instrument;
 
-use super::client::ON_BEHALF_OF;
 use super::routes::Answer;
+use super::steps::OpenSteps;
 use super::{Daemon, Problem};
 use crate::Operator;
 use crate::settings::RunningConfig;
@@ -32,10 +32,11 @@ pub(super) struct Errands {
     queue: mpsc::UnboundedSender<Errand>,
     host: HostId,
     config: Arc<RunningConfig>,
+    steps: OpenSteps,
 }
 
 impl Errands {
-    pub fn start(daemon: &Daemon) -> Self {
+    pub fn start(daemon: &Daemon, steps: OpenSteps) -> Self {
         let (queue, mut errands) = mpsc::unbounded_channel::<Errand>();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.expect("a daemon that is starting has descriptors to spare");
@@ -49,7 +50,7 @@ impl Errands {
         let thread =
             std::thread::Builder::new().name(OPERATIONS_THREAD.into()).stack_size(STACK_BYTES);
         thread.spawn(serve).expect("a daemon that is starting can start a thread");
-        Self { queue, host: daemon.host, config: daemon.config.clone() }
+        Self { queue, host: daemon.host, config: daemon.config.clone(), steps }
     }
 
     /// Does `work` with the authority of `caller`. Dropping the result abandons it.
@@ -60,13 +61,14 @@ impl Errands {
     ) -> Answer<T> {
         let (mut reply, answer) = oneshot::channel();
         let (host, config, span) = (self.host, self.config.clone(), tracing::Span::current());
+        let steps = self.steps.clone();
         let errand = move || {
             let work = async move {
                 Ok(work(&Operator::with_role(Role::Host(host), config.current())?).await)
             };
             let until_abandoned = async move {
                 tokio::select! {
-                    outcome = ON_BEHALF_OF.scope(caller, work) => drop(reply.send(outcome)),
+                    outcome = steps.on_behalf_of(caller, work) => drop(reply.send(outcome)),
                     () = reply.closed() => {}
                 }
             };

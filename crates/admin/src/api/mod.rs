@@ -17,6 +17,7 @@ mod problem;
 mod restart;
 mod resumption;
 mod routes;
+mod steps;
 mod takeovers;
 mod trace;
 mod volume_path;
@@ -25,6 +26,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use aws_lc_rs::digest::{SHA256, digest};
 pub use client::{CallError, HostClient};
 pub use errands::OPERATIONS_THREAD;
 pub use latency::{Buckets, LatencyReport};
@@ -79,6 +81,11 @@ pub struct LedgerAnswer {
     /// The newest format that it knows its cluster to have had. Release 0.3.0 does not say.
     #[serde(default)]
     pub format: Option<u16>,
+}
+
+/// What stands for a volume's URI, which may have a password, in the answer to `POST /v1/known-entries`.
+pub(crate) fn digest_of_uri(uri: &str) -> String {
+    digest(&SHA256, uri.as_bytes()).as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 /// Where a guest finds a disk on one host.

@@ -9,7 +9,7 @@ use super::Verb;
 #[openapi(
     info(
         title = "Tandem host admin API",
-        description = "Every host serves this at its `admin` address, over HTTP/1.1 and mutual TLS. `/v1/operations` carries out every `disk` and `host` command, for the admin's certificate or a control plane's. The other routes that change something are the steps of those commands, and take the admin's, except that a host may attach and migrate disks to itself. Any certificate of the cluster may read. Every request but a GET is logged, with the `Tandem-User` header if it has one.",
+        description = "Every host serves this at its `admin` address, over HTTP/1.1 and mutual TLS. `/v1/operations` carries out every `disk` and `host` command, for the admin's certificate or a control plane's. The other routes that change something are the steps of those commands, and take the admin's, or the confirmation of the daemon that carries an operation out, except that a host may attach and migrate disks to itself. Any certificate of the cluster may read. Every request but a GET is logged, with the `Tandem-User` header if it has one.",
     ),
     servers((
         url = "https://{host}:{port}",

@@ -32,9 +32,10 @@ use super::openapi::Preamble;
 use super::operation_table::OperationTable;
 use super::{
     AS_OF_HEADER, FORMAT_HEADER, HostStatus, LONGEST_TRACE, LatencyReport, LedgerAnswer,
-    NO_WAIT_HEADER, Overrides, Problem, ProblemCode, Sockets, TraceReport, Verb, metrics,
+    NO_WAIT_HEADER, Overrides, Problem, ProblemCode, Sockets, TraceReport, Verb, digest_of_uri,
+    metrics,
 };
-use super::{guests, input, operations, resumption, takeovers};
+use super::{guests, input, operations, resumption, steps, takeovers};
 use crate::settings::{Reload, RunningConfig};
 
 pub(super) const ASK_AGAIN: &str = "The host is stopping, or cannot reach etcd. Ask again.";
@@ -102,6 +103,8 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(trace))
         .routes(routes!(reload))
         .routes(routes!(ledger))
+        .routes(routes!(known_entries))
+        .routes(routes!(steps::redeem))
         .routes(routes!(note_removal))
         .routes(routes!(excuse))
         .routes(routes!(record))
@@ -119,13 +122,15 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
 }
 
 pub(super) fn router(daemon: Arc<Daemon>) -> Router {
-    let errands = Errands::start(&daemon);
-    Router::from(documented_routes().with_state(daemon))
+    let steps = steps::OpenSteps::default();
+    let errands = Errands::start(&daemon, steps.clone());
+    Router::from(documented_routes().with_state(daemon.clone()))
+        .layer(Extension(steps))
         .layer(Extension(errands))
         .layer(Extension(Arc::new(OperationTable::default())))
         .layer(axum::extract::DefaultBodyLimit::disable())
         .layer(axum::middleware::from_fn(input::check))
-        .layer(axum::middleware::from_fn(guard))
+        .layer(axum::middleware::from_fn_with_state(daemon, guard))
 }
 
 /// The OpenAPI document, as JSON. It is made from the same definitions as the routes.
@@ -258,6 +263,25 @@ async fn ledger(
     };
     let fleet = daemon.fleet.borrow().iter().map(|(host, it)| (*host, it.record.clone())).collect();
     Ok(Json(LedgerAnswer { ledger, record: daemon.record.clone(), fleet, format: Some(format) }))
+}
+
+/// The entries that this host knows, without their volumes
+///
+/// A daemon that carries out an operation may not fetch a ledger. It compares these with etcd instead, to learn
+/// whether etcd has lost data. Each volume's URI is replaced by a digest. The body is for the same version of
+/// `tandem` only.
+#[utoipa::path(post, path = "/v1/known-entries", responses(
+    (status = OK, description = "The entries, and the hosts' records.", body = Object),
+    (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
+    (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+))]
+async fn known_entries(daemon: State<Arc<Daemon>>) -> Answer<Json<LedgerAnswer>> {
+    let mut answer = ledger(daemon, Query::default(), HeaderMap::new(), Bytes::new()).await?;
+    for record in &mut answer.ledger.records {
+        record.entry.spec.volume.uri = digest_of_uri(&record.entry.spec.volume.uri);
+        record.doubt = None;
+    }
+    Ok(answer)
 }
 
 /// Tell this host that a disk has been removed

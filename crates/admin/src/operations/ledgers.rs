@@ -8,12 +8,14 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tandem_log::HostId;
 use tandem_protocol::Era;
-use tandem_protocol::recovery::{Facts, HostFacts, HostLedger, LedgerHealth};
+use tandem_protocol::recovery::{Facts, HostFacts, HostLedger, LedgerHealth, RegistryFacts};
 use tandem_registry::Fleet;
+use tandem_tls::{Credentials, Role};
 use tokio::time::{sleep, timeout};
 
 use super::Operator;
 use crate::Error;
+use crate::api::digest_of_uri;
 use crate::error::Result;
 
 /// How long a host has to give its ledger, before it counts as silent for one round.
@@ -53,8 +55,9 @@ impl Operator {
         &self,
         answers: impl IntoIterator<Item = HostFacts>,
     ) -> Result<BTreeSet<HostId>> {
-        let hosts = answers.into_iter().map(|it| (it.ledger.identity.host, Ok(it))).collect();
         let registry = self.believe(|| self.registry.facts()).await?;
+        let answers = answers.into_iter().map(|it| with_uris(it, &registry));
+        let hosts = answers.map(|it| (it.ledger.identity.host, Ok(it))).collect();
         let era = self.era().await?;
         let facts = Facts { hosts, registry, ..Facts::default() };
         let is_ahead =
@@ -67,7 +70,13 @@ impl Operator {
     }
 
     pub(super) async fn ledger_of(&self, host: HostId) -> Option<HostFacts> {
-        let asking = async { self.client(host).await.ok()?.ledger(Era(0), &[]).await.ok() };
+        let asking = async {
+            let client = self.client(host).await.ok()?;
+            match self.credentials.as_ref().map(Credentials::role) {
+                Some(Role::Host(_)) => client.known_entries().await.ok(),
+                _ => client.ledger(Era(0), &[]).await.ok(),
+            }
+        };
         let answer = timeout(LEDGER_TIMEOUT, asking).await.ok()??;
         let fleet = answer.fleet.iter().map(|(host, record)| (*host, record.history())).collect();
         Some(HostFacts { ledger: answer.ledger, fleet })
@@ -87,4 +96,17 @@ impl Operator {
         }
         domains
     }
+}
+
+/// Puts a URI back wherever a host has given the digest of the one in etcd. Any other digest stays, and
+/// differs from etcd's URI just as the host's own does.
+fn with_uris(mut host: HostFacts, registry: &RegistryFacts) -> HostFacts {
+    for spec in host.ledger.records.iter_mut().map(|it| &mut it.entry.spec) {
+        if let Some((_, stored)) = registry.entries.get(&spec.id)
+            && spec.volume.uri == digest_of_uri(&stored.spec.volume.uri)
+        {
+            spec.volume.uri.clone_from(&stored.spec.volume.uri);
+        }
+    }
+    host
 }
