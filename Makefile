@@ -33,6 +33,7 @@ check: lint ## Lint, and run the unit tests and the simulator's; takes about a m
 test: deps ## Run every test, and then those of the known issues, which are expected to fail
 	@lab/audit/selftest.py
 	@scripts/run-tests
+	@TANDEM=target/debug/e2e-tandem scripts/test-openstack
 	@TANDEM=target/debug/e2e-tandem lab/known-issues/run
 
 known-issues: deps build ## Show each bug that is still open, on real processes; needs root

@@ -1,0 +1,143 @@
+"""A client of `/v1/operations`, which any Tandem host serves. See docs/api.md."""
+
+import contextlib
+import http.client
+import json
+import logging
+import math
+import ssl
+import time
+import uuid
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+LOG = logging.getLogger(__name__)
+
+Json = dict[str, Any]
+
+# How long a host has to answer, beyond what it was asked to wait, before the next is tried.
+ANSWER_SECONDS = 4
+# How long each request waits for the operation's end.
+WAIT_SECONDS = 4
+# A command with no deadline gives up once no host has answered for this long.
+SILENCE_SECONDS = 600
+PAUSE_SECONDS = 0.5
+
+
+class TandemError(Exception):
+    """A command has failed. `code` is one of those in docs/scripting.md."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+class Deadline:
+    """The time by which a call must have ended. With no argument there is none."""
+
+    def __init__(self, seconds: float = math.inf) -> None:
+        self._end = time.monotonic() + seconds
+
+    @property
+    def seconds_left(self) -> float:
+        return self._end - time.monotonic()
+
+    def pause_or_raise(self, error: TandemError) -> None:
+        """Pauses before another try, or raises `error` if there is no time for one."""
+        if self.seconds_left < PAUSE_SECONDS:
+            raise error
+        time.sleep(PAUSE_SECONDS)
+
+
+class _Unavailable(Exception):
+    """The host answers, but is busy or stopping, or has restarted and forgotten the operation."""
+
+
+_NO_ANSWER = (OSError, http.client.HTTPException, _Unavailable)
+
+
+@dataclass
+class _Operation:
+    """One attempt at a command, on one host."""
+
+    address: str
+    tls: ssl.SSLContext
+    id: uuid.UUID
+    was_sent: bool = False
+
+    def ask(self, method: str, body: Json | None = None) -> Json:
+        connection = http.client.HTTPSConnection(
+            self.address, context=self.tls, timeout=ANSWER_SECONDS
+        )
+        query = "" if method == "DELETE" else f"?wait={WAIT_SECONDS}s"
+        with contextlib.closing(connection):
+            connection.connect()
+            connection.sock.settimeout(WAIT_SECONDS + ANSWER_SECONDS)
+            self.was_sent = True
+            content = json.dumps(body) if body else None
+            connection.request(method, f"/v1/operations/{self.id}{query}", content)
+            answer: Json = json.load(connection.getresponse())
+        problem = answer["error"] if "state" in answer else answer
+        if not problem:
+            return answer
+        if problem["code"] in ("unavailable", "no-such-operation"):
+            raise _Unavailable(problem["message"])
+        raise TandemError(problem["code"], problem["message"])
+
+    def cancel(self) -> None:
+        """An operation that was given up on must not act after the disk's next command."""
+        if self.was_sent:
+            with contextlib.suppress(TandemError, *_NO_ANSWER):
+                self.ask("DELETE")
+
+
+class Api:
+    """Carries out commands on whichever of some hosts answers, with a control plane's key."""
+
+    def __init__(self, addresses: Sequence[str], certs: Path) -> None:
+        self._addresses = list(addresses)
+        self._certs = certs
+
+    def run(self, command: str, deadline: Deadline, **fields: object) -> Json:
+        """Returns the command's result. If its host falls silent, it is sent to the next."""
+        tls, silence, rejected = self._load_keys(), Deadline(SILENCE_SECONDS), set()
+        while True:
+            operation = _Operation(self._addresses[0], tls, uuid.uuid4())
+            body = {"command": command, **fields}
+            if math.isfinite(deadline.seconds_left):
+                body.setdefault("timeout", max(1, int(deadline.seconds_left)))
+            try:
+                answer = operation.ask("PUT", body)
+                while answer["state"] == "running":
+                    silence = Deadline(SILENCE_SECONDS)
+                    LOG.debug("%s %s: %s", command, fields.get("name"), answer["progress"])
+                    answer = operation.ask("GET")
+                return dict(answer["result"])
+            except _NO_ANSWER as cause:
+                why = f"Tandem's host at {operation.address} did not carry out `{command}`: {cause}"
+                LOG.warning(why)
+                operation.cancel()
+                self.pass_over(operation.address)
+                if isinstance(cause, ssl.SSLError) and cause.errno == ssl.SSL_ERROR_SSL:
+                    rejected.add(operation.address)
+                if rejected == set(self._addresses):
+                    raise TandemError("tls", f"{why}. Check the keys in {self._certs}") from cause
+                sooner = min(deadline, silence, key=lambda it: it.seconds_left)
+                sooner.pause_or_raise(TandemError("silent", why))
+
+    def pass_over(self, address: str | None = None) -> None:
+        """Asks this host last from now on. The default is the one that is asked first."""
+        last = address or self._addresses[0]
+        self._addresses = sorted(self._addresses, key=lambda it: it == last)
+
+    def _load_keys(self) -> ssl.SSLContext:
+        """The files are read for each command, so a renewed key needs no restart."""
+        try:
+            tls = ssl.create_default_context(cafile=self._certs / "ca.crt")
+            tls.load_cert_chain(self._certs / "control.crt", self._certs / "control.key")
+        except OSError as error:
+            files = f"ca.crt, control.crt and control.key in {self._certs}"
+            raise TandemError("tls", f"cannot load {files}: {error}") from error
+        return tls

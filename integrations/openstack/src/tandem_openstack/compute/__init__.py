@@ -1,0 +1,1 @@
+"""The Nova driver. It makes no call to Tandem, and needs no key."""

@@ -1,0 +1,251 @@
+"""What a cloud's requests mean for one disk. journal/openstack.md has the reasoning."""
+
+import contextlib
+import logging
+import uuid
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+from .api import Api, Deadline, Json, TandemError
+
+LOG = logging.getLogger(__name__)
+T = TypeVar("T")
+
+JOB_PREFIX = "cinder-"
+# A host that cannot read etcd in this time is passed over.
+SHOW_SECONDS = 10
+# Undoing a failed migration gets this long, even once the call's own time is up.
+UNDO_SECONDS = 5
+# A checkpoint expires after six hours, so a longer drain must renew it.
+RENEW_SECONDS = 3600
+# How often a disk that is too full for a checkpoint is drained to make room.
+MOST_DRAINS = 3
+
+# Takes the named lock, or raises a TandemError at the deadline.
+Lock = Callable[[str, Deadline], contextlib.AbstractContextManager[None]]
+
+
+@dataclass(frozen=True)
+class Attachment:
+    """A server's use of the disk, as the cloud has it on record."""
+
+    id: str
+    host: str
+    address: str
+
+
+@contextlib.contextmanager
+def tolerating(*codes: str) -> Iterator[None]:
+    try:
+        yield
+    except TandemError as error:
+        if error.code not in codes:
+            raise
+
+
+@dataclass(frozen=True)
+class Disk:
+    """A disk, which need not exist, for the length of one call from the cloud.
+
+    It has two locks. `attaching` is held for seconds, by whatever changes who may use the disk.
+    `copying` can be held for hours, by whatever needs the volume to be complete. So a guest can
+    start, stop and migrate while a snapshot waits for its drain. `copying` is always taken first.
+    """
+
+    api: Api
+    lock: Lock
+    name: str
+    deadline: Deadline
+
+    def run(self, verb: str, **fields: object) -> Json:
+        if verb != "show":
+            # A volume's URI may have a password.
+            shown = {key: value for key, value in fields.items() if key != "volume"}
+            LOG.info("tandem disk %s %s %s", verb, self.name, shown)
+        return self.api.run(f"disk {verb}", self.deadline, name=self.name, **fields)
+
+    def attaching(self) -> contextlib.AbstractContextManager[None]:
+        return self.lock(f"tandem-attaching-{self.name}", self.deadline)
+
+    def copying(self) -> contextlib.AbstractContextManager[None]:
+        return self.lock(f"tandem-copying-{self.name}", self.deadline)
+
+    def show(self) -> Json | None:
+        """The disk as etcd has it, or None if there is no such disk."""
+        while True:
+            try:
+                view = self.run("show", timeout=SHOW_SECONDS)
+                # Without etcd a host shows only what the owner reports, which lacks the volume.
+                if view["volume"]:
+                    return view
+            except TandemError as error:
+                if error.code == "no-such-disk":
+                    return None
+                if error.code != "timed-out":
+                    raise
+            self.api.pass_over()
+            why = "Tandem's hosts cannot read etcd: run `tandem status`"
+            self.deadline.pause_or_raise(TandemError("etcd-unavailable", why))
+
+    def attach(self, host: str, serial: str, read_only: bool) -> Json:
+        """Gives the disk to a new guest, and returns its addresses. Any earlier guest loses it."""
+        view = self.show()
+        if view and view["attached_to"]:
+            self._end_attachment(view)
+        if view and (view["serial"], view["read_only"]) != (serial, read_only):
+            self.run("set", serial=serial, read_only=read_only)
+        return self.run("attach", host=host)
+
+    def begin_migration(self, host: str, users: Sequence[Attachment]) -> Json:
+        """Returns the addresses at the destination, unless the guest has lost the disk."""
+        view = self.show()
+        source = next((it for it in users if view and it.host == view["attached_to"]), None)
+        if not source:
+            raise TandemError(
+                "stale-address",
+                f"attachment {users[0].id} has lost disk {self.name} on {users[0].host}: "
+                "evacuate or cold-migrate its server, or delete the attachment if it is left over",
+            )
+        try:
+            return self.run("migrate", **{"to": host, "from": source.address})
+        except TandemError:
+            with contextlib.suppress(TandemError):
+                deadline = Deadline(max(self.deadline.seconds_left, UNDO_SECONDS))
+                self.api.run("disk migrate", deadline, name=self.name, abort=True)
+            raise
+
+    def disconnect(self, host: str | None, others: Sequence[Attachment]) -> None:
+        """Ends a guest's access on `host`, and waits for no drain. The `others` stay on record."""
+        view = self.show()
+        if not (view and view["attached_to"]):
+            return
+        if not others:
+            self._end_attachment(view)
+        elif view["migrating_to"] == host:
+            self.run("migrate", abort=True)
+        elif view["attached_to"] != host or any(it.host == host for it in others):
+            return
+        elif any(it.host == view["migrating_to"] for it in others):
+            self.run("migrate", finish=True)
+        else:
+            self._end_attachment(view)
+
+    def _end_attachment(self, view: Json) -> None:
+        if view["migrating_to"]:
+            with tolerating("already-moved"):
+                self.run("migrate", abort=True)
+        # A request that a stalled host carries out late must not be a force, if that can be helped.
+        with tolerating("clients-connected", "clients-unknown", "checkpoint-held"):
+            self.run("detach", no_wait=True)
+            return
+        self.run("detach", no_wait=True, force=True)
+
+    def copy(
+        self,
+        make: Callable[[], T],
+        undo: Callable[[], object],
+        on_capture: Callable[[], None] = lambda: None,
+    ) -> T:
+        """Calls `make` while the volume is an image of the disk at one instant.
+
+        If the volume may have changed meanwhile, this calls `undo` and fails. For a disk in use,
+        `on_capture` is called as soon as that instant has passed, which is before the drain.
+        """
+        with self.copying():
+            view, job = self._capture()
+            try:
+                if job:
+                    on_capture()
+                    self._put_on_array(job)
+                result = make()
+            except Exception:
+                if job:
+                    with contextlib.suppress(TandemError):
+                        self.run("checkpoint", job=job, release=True)
+                raise
+            try:
+                if job:
+                    self.run("checkpoint", job=job, release=True)
+                else:
+                    self._check_unused_since(view)
+            except TandemError:
+                undo()
+                raise
+            return result
+
+    def _capture(self) -> tuple[Json | None, str | None]:
+        """Returns the disk once it is at rest, or else with the job of a new checkpoint."""
+        drains = 0
+        while (view := self._await_drain()) and view["attached_to"]:
+            old_job = (view["checkpoint"] or {}).get("job") or ""
+            if old_job.startswith(JOB_PREFIX):  # a crash has left it
+                with tolerating("released-broken"):
+                    self.run("checkpoint", job=old_job, release=True)
+            job = JOB_PREFIX + uuid.uuid4().hex[:16]
+            try:
+                self.run("checkpoint", job=job)
+                return view, job
+            except TandemError as error:
+                if error.code == "no-checkpoint" and drains < MOST_DRAINS:
+                    drains += 1
+                    self.run("drain")
+                elif error.code != "nothing-to-checkpoint":
+                    raise
+        return view, None
+
+    def _put_on_array(self, job: str) -> None:
+        while True:
+            with tolerating("timed-out"):
+                self.run("checkpoint", job=job, to_array=True, timeout=RENEW_SECONDS)
+                return
+
+    def _check_unused_since(self, before: Json | None) -> None:
+        now = self.show()
+        if now and (now["attached_to"] or not before or now["epoch"] != before["epoch"]):
+            why = f"disk {self.name} was attached while its volume was being copied: try again"
+            raise TandemError("attached-again", why)
+
+    def _await_drain(self) -> Json | None:
+        """Returns the disk once it is attached, or its volume has everything."""
+        while True:
+            with self.attaching():
+                view = self.show()
+                if not view or view["attached_to"]:
+                    return view
+                if view["state"] == "detached":
+                    # This checks etcd's entry against the volume, which a look does not.
+                    self.run("detach")
+                    return self.show()
+            if view["state"] in ("lost", "stopped"):
+                raise TandemError("stopped", f"disk {self.name} cannot drain: {view['detail']}")
+            why = f"disk {self.name} is still draining: try again once it is detached"
+            self.deadline.pause_or_raise(TandemError("timed-out", why))
+
+    def remove(self, is_in_use: Callable[[], bool]) -> None:
+        """Drains and forgets the disk, if there is one. That leaves a plain volume."""
+        with self.copying():
+            while True:
+                with self.attaching():
+                    if is_in_use():
+                        why = f"a server is using disk {self.name}: detach the volume first"
+                        raise TandemError("in-use", why)
+                    view = self.show()
+                    if not view:
+                        return
+                    if view["attached_to"]:
+                        self._end_attachment(view)
+                    elif view["state"] == "detached":
+                        self.run("remove")
+                        return
+                if (view := self._await_drain()) and view["attached_to"]:
+                    why = f"disk {self.name} was attached while it drained: detach the volume first"
+                    raise TandemError("attached-again", why)
+
+    def discard(self) -> bool:
+        """Forgets the disk with its dirty data. Returns whether it existed."""
+        with self.copying(), self.attaching():
+            if not self.show():
+                return False
+            self.run("remove", discard=True)
+            return True

@@ -1,0 +1,1 @@
+"""Cinder drivers: `rbd.Driver`, `lvm.Driver`, and the mixin that they share."""

@@ -1,0 +1,37 @@
+"""Tandem in front of Ceph: `volume_driver = tandem_openstack.volume.rbd.Driver`."""
+
+from typing import Any
+
+from cinder.objects.volume import Volume
+from cinder.volume import configuration, volume_utils
+from cinder.volume.drivers import rbd
+from oslo_config import cfg
+
+from ..api import Json
+from .cached import Cached
+
+OPTIONS = [
+    cfg.StrOpt(
+        "tandem_ceph_conf",
+        default="/etc/ceph/ceph.conf",
+        help="The path of Ceph's configuration file on Tandem's hosts.",
+    ),
+    cfg.StrOpt("tandem_ceph_user", default="tandem", help="The Ceph user of Tandem's hosts."),
+]
+cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
+
+
+class Driver(Cached, rbd.RBDDriver):
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self.configuration.append_config_values(OPTIONS)
+
+    def _prepare_for_tandem(self, volume: Volume) -> Json:
+        settings = self.configuration
+        query = f"conf={settings.tandem_ceph_conf}&id={settings.tandem_ceph_user}"
+        return {"volume": f"rbd://{settings.rbd_pool}/{volume.name}?{query}"}
+
+    def _get_rbd_handle(self, volume: Volume) -> Any:
+        """An upload only reads, so its connection must not take the volume out of Tandem."""
+        connection = rbd.RBDDriver.initialize_connection(self, volume, {})
+        return volume_utils.brick_get_connector("rbd")._get_rbd_handle(connection["data"])

@@ -1,0 +1,160 @@
+"""A Cinder driver for the test array's files, and the calls that Nova and Cinder make of a driver."""
+
+import os
+import uuid
+
+from cinder import context, objects
+from cinder.volume import driver
+from nbd import Connection
+
+from tandem_openstack.volume.cached import GIB, Cached
+
+BLOCK = 4096
+JOURNAL_BYTES = 65 << 20
+
+
+class Files(driver.VolumeDriver):
+    """Its copies have only a volume's first block. `meanwhile` runs while it makes one."""
+
+    def __init__(self, **kwargs):
+        super().__init__(**kwargs)
+        self.copies = {}
+        self.meanwhile = lambda: None
+
+    def path(self, volume):
+        return self.folder / f"{volume.name}.raw"
+
+    def first_block(self, volume):
+        with self.path(volume).open("rb") as file:
+            return file.read(BLOCK)
+
+    def copy(self, volume, name):
+        self.meanwhile()
+        self.copies[name] = self.first_block(volume)
+
+    def check_for_setup_error(self):
+        pass
+
+    def _update_volume_stats(self):
+        self._stats = {"pools": [{"multiattach": True}]}
+
+    def create_volume(self, volume):
+        self.path(volume).touch()
+        Files.extend_volume(self, volume, volume.size)
+
+    def extend_volume(self, volume, new_size):
+        os.truncate(self.path(volume), new_size * GIB + JOURNAL_BYTES)
+
+    def delete_volume(self, volume):
+        self.copies.pop(volume.id, None)
+        self.path(volume).unlink()
+
+    def create_snapshot(self, snapshot):
+        self.copy(snapshot.volume, snapshot.id)
+
+    def delete_snapshot(self, snapshot):
+        del self.copies[snapshot.id]
+
+    def create_cloned_volume(self, volume, src_vref):
+        self.copy(src_vref, volume.id)
+
+    def copy_volume_to_image(self, context, volume, image_service, image_meta):
+        self.copy(volume, image_meta["id"])
+
+    def revert_to_snapshot(self, context, volume, snapshot):
+        with self.path(volume).open("r+b") as file:
+            file.write(self.copies[snapshot.id])
+
+    def initialize_connection(self, volume, connector):
+        return {"driver_volume_type": "local", "data": {}}
+
+    def remove_export(self, context, volume):
+        pass
+
+
+class Driver(Cached, Files):
+    def _prepare_for_tandem(self, volume):
+        return {"volume": self.path(volume).name, "size": volume.size * GIB}
+
+    def _make_room_for_tandem(self, volume, new_size):
+        Files.extend_volume(self, volume, new_size)
+
+
+class Guest:
+    """A server's attachment, and a client at its address."""
+
+    def __init__(self, attachment):
+        self.attachment = attachment
+        self.connection = Connection(attachment.connection_info["nbd"])
+
+    def write(self, letter, offset=0):
+        return self.connection.request("write", offset, BLOCK, letter * BLOCK)[0] == 0
+
+    def has(self, letter):
+        return self.connection.request("read", 0, BLOCK) == (0, letter * BLOCK)
+
+
+class Cloud:
+    def __init__(self, driver, cluster):
+        self.driver, self.cluster = driver, cluster
+        self.context = context.get_admin_context()
+        self.server = str(uuid.uuid4())
+
+    def create(self, kind, **fields):
+        record = kind(self.context, **fields)
+        record.create()
+        return kind.get_by_id(self.context, record.id)
+
+    def volume(self):
+        volume = self.create(objects.Volume, size=1, volume_type_id=str(uuid.uuid4()))
+        self.driver.create_volume(volume)
+        return volume
+
+    def dirty_volume(self):
+        """A volume whose guest on h1 has written `a`, which the array does not have."""
+        volume = self.volume()
+        guest = Guest(self.attach(volume, "h1"))
+        assert guest.write(b"a") and self.driver.first_block(volume) == bytes(BLOCK)
+        return volume, guest
+
+    def snapshot_record(self, volume):
+        fields = {"volume_id": volume.id, "volume_type_id": volume.volume_type_id}
+        return self.create(objects.Snapshot, **fields)
+
+    def snapshot(self, volume):
+        snapshot = self.snapshot_record(volume)
+        self.driver.create_snapshot(snapshot)
+        return snapshot
+
+    def attach(self, volume, host, **connector):
+        """Without a `host`, this is a service that knows nothing of Tandem."""
+        connector |= {"tandem_host": host} if host else {"host": "other"}
+        fields = {"volume_id": volume.id, "instance_uuid": self.server, "attach_status": "reserved"}
+        attachment = self.create(objects.VolumeAttachment, **fields)
+        answer = self.driver.initialize_connection(volume, connector)
+        attachment.connection_info = answer.pop("data") | answer
+        attachment.connector, attachment.attach_status = connector, "attached"
+        attachment.save()
+        return attachment
+
+    def detach(self, volume, attachment):
+        self.driver.terminate_connection(volume, attachment.connector)
+        self.forget(volume, attachment)
+
+    def forget(self, volume, attachment):
+        volume.finish_detach(attachment.id)
+
+    def attachments(self, volume):
+        found = objects.VolumeAttachmentList.get_all_by_volume_id(self.context, volume.id)
+        return [it.id for it in found]
+
+    def tandem(self, *words):
+        return self.cluster.run(*words, timeout=600)
+
+    def disk(self, volume):
+        disks = self.tandem("disk", "list")["disks"]
+        return next((it for it in disks if it["name"] == volume.name_id), None)
+
+    def place(self, volume):
+        disk = self.disk(volume)
+        return disk["attached_to"], disk["migrating_to"]

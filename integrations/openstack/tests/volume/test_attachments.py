@@ -1,0 +1,134 @@
+import uuid
+
+import pytest
+from cinder import exception
+from file_cloud import BLOCK, Guest
+
+from tandem_openstack.api import Api, TandemError
+
+
+def test_a_detach_ends_access_without_waiting_for_the_drain(cloud, cluster):
+    volume, guest = cloud.dirty_volume()
+    cluster.pause("array")
+    cloud.detach(volume, guest.attachment)
+    assert not guest.write(b"b")
+    assert cloud.disk(volume)["state"] != "detached"
+    cluster.resume("array")
+    assert Guest(cloud.attach(volume, "h2")).has(b"a")
+
+
+@pytest.mark.parametrize("guest_writes", [True, False])
+def test_a_live_migration_moves_the_disk(cloud, guest_writes):
+    volume, source = cloud.dirty_volume()
+    destination = Guest(cloud.attach(volume, "h2"))
+    assert source.write(b"b") and destination.has(b"b")
+    if guest_writes:
+        assert destination.write(b"b")
+    cloud.detach(volume, source.attachment)
+    assert cloud.place(volume) == ("h2", None)
+    assert not source.write(b"c") and destination.has(b"b")
+
+
+def test_a_cancelled_migration_leaves_the_disk_at_its_source(cloud):
+    volume, source = cloud.dirty_volume()
+    destination = Guest(cloud.attach(volume, "h2"))
+    cloud.detach(volume, destination.attachment)
+    assert not destination.write(b"b") and source.write(b"c")
+
+
+def test_a_migration_that_fails_to_begin_is_undone_in_tandem_and_in_cinder(cloud, monkeypatch):
+    def lose_the_answer(api, command, deadline, run=Api.run, **fields):
+        answer = run(api, command, deadline, **fields)
+        if "to" in fields:
+            raise TandemError("silent", "the answer was lost")
+        return answer
+
+    volume, source = cloud.dirty_volume()
+    monkeypatch.setattr(Api, "run", lose_the_answer)
+    with pytest.raises(TandemError, match="the answer was lost"):
+        cloud.attach(volume, "h2")
+    assert cloud.place(volume) == ("h1", None)
+    assert cloud.attachments(volume) == [source.attachment.id]
+
+
+@pytest.mark.parametrize("journey", [["h2"], ["h3"], ["h3", "h1"]])
+def test_a_guest_that_has_lost_its_disk_cannot_migrate(cloud, journey):
+    volume, _ = cloud.dirty_volume()
+    for host in journey:
+        cloud.tandem("disk", "attach", volume.id, "--host", host, "--force")
+    with pytest.raises(TandemError) as refusal:
+        cloud.attach(volume, "h2")
+    assert refusal.value.code == "stale-address"
+    assert cloud.place(volume) == (journey[-1], None)
+
+
+def test_an_evacuation_keeps_the_data_although_the_first_host_to_ask_is_the_dead_one(
+    cloud, cluster
+):
+    volume, guest = cloud.dirty_volume()
+    cluster.kill("h1")
+    cloud.detach(volume, guest.attachment)
+    assert Guest(cloud.attach(volume, "h2")).has(b"a")
+
+
+@pytest.mark.parametrize("host", ["h1", "h2"])
+def test_a_guest_that_cinder_has_forgotten_loses_the_disk_to_the_next(cloud, host):
+    volume, old = cloud.dirty_volume()
+    cloud.forget(volume, old.attachment)
+    new = Guest(cloud.attach(volume, host))
+    assert not old.write(b"b") and new.has(b"a")
+
+
+def test_a_forced_detach_ends_both_ends_of_a_migration(cloud):
+    volume, source = cloud.dirty_volume()
+    destination = Guest(cloud.attach(volume, "h2"))
+    cloud.driver.terminate_connection(volume, None, force=True)
+    assert not source.write(b"b") and not destination.write(b"b")
+
+
+def test_a_detach_does_not_pass_for_done_while_etcd_is_away(cloud, cluster, setting):
+    volume, guest = cloud.dirty_volume()
+    cluster.pause("etcd")
+    setting("tandem_attach_timeout", 1)
+    with pytest.raises(TandemError):
+        cloud.detach(volume, guest.attachment)
+
+
+def test_a_read_only_attachment_refuses_writes_and_the_next_does_not(cloud):
+    volume = cloud.volume()
+    for mode in "ro", "rw":
+        guest = Guest(cloud.attach(volume, "h1", mode=mode))
+        assert guest.has(b"\0") and guest.write(b"a") == (mode == "rw")
+        cloud.detach(volume, guest.attachment)
+
+
+def test_the_serial_number_is_the_volumes_id_even_after_a_retype(cloud):
+    volume = cloud.volume()
+    volume.name_id = str(uuid.uuid4())
+    cloud.driver.create_volume(volume)
+    cloud.attach(volume, "h1")
+    assert cloud.disk(volume)["serial"] == volume.id[:20]
+
+
+def test_another_service_gets_the_plain_volume_only_once_no_guest_has_it(cloud):
+    volume, guest = cloud.dirty_volume()
+    with pytest.raises(TandemError, match="a server is using"):
+        cloud.attach(volume, None)
+    assert guest.write(b"b")
+    cloud.detach(volume, guest.attachment)
+    assert cloud.attach(volume, None).connection_info["driver_volume_type"] == "local"
+    assert cloud.driver.first_block(volume) == b"b" * BLOCK and not cloud.disk(volume)
+
+
+def test_a_guest_that_uses_the_array_directly_migrates_without_tandem(cloud):
+    volume = cloud.volume()
+    cloud.attach(volume, None)
+    assert cloud.attach(volume, "h2").connection_info["driver_volume_type"] == "local"
+    assert not cloud.disk(volume)
+
+
+def test_an_encrypted_volume_is_refused_over_vhost_user(cloud):
+    volume = cloud.volume()
+    volume.encryption_key_id = str(uuid.uuid4())
+    with pytest.raises(exception.InvalidVolume, match="use NBD"):
+        cloud.attach(volume, "h1")
