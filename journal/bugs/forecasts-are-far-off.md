@@ -37,7 +37,7 @@ On real processes, with a debug build on a busy machine, one run each:
 | to drain: two disks on one host, drained after 70 s | 11 s for 13 and 5 s for 5 |
 | to drain: two disks on two hosts | 28 s for 21 as the writes stopped, and 19 s for 9 just before the other host finished |
 
-## What is left
+## What that left
 
 Time to full errs on the short side, because destage merges more as dirty data grows, and a trend cannot know that. One load that the array caught up with at 75% full was forecast to fill in 7 s for as long as 20 s.
 A host does not know when other hosts will finish their drains.
@@ -95,6 +95,42 @@ A forecast replays at most 200,000 writes, off the data path, and only while fla
 
 Logging data again later flattened the way to full, and the forecast became the median of three runs of the model. On flash of a few hundred MiB, a log that is about half live
 is compacted now and then by chance. The forecast for such a load read 0.3 to 2.0 in one run, and 2 to 6 in another.
+
+## A range in place of one figure
+
+Near balance no single figure can be right. One load stood at 78.5%, fell back to 64%, and filled the flash 93 s later. So the model now runs twice with bad luck and twice with good (`destage/luck.rs`).
+`seconds_to_full` is the earliest result. `FULL IN` shows the geometric mean if the latest is within a factor of 2.75, and otherwise both ends.
+
+The margins were fitted to about 75 recorded runs of the simulator. Eight were the tests' old loads. The others were drawn at random: one to four disks, writes of 4 or 8 KiB, even or skewed, and an array that took 5 to 67% of them.
+A reading is *late* if flash filled before the earliest time, and *early* if it filled after the latest. The set grew as more runs ended.
+
+| step | readings | late | early |
+| --- | --- | --- | --- |
+| the array and the spread within 10%, and the limit within 2% | 249 | 24 | 3 |
+| the model's two errors mended (below), and a margin of up to 4% of the flash that grows with what has been freed | 290 | 21 | 4 |
+| with bad luck, disks get equal turns; margins of 5% and 8% | 454 | 1 | 5 |
+| turns that depend on the array's rate; margins of 6% and 11% | 537 | 0 | 2 |
+| the same, on 26 loads that had not been looked at | 309 | 5 | 8 |
+
+The model had two errors. It counted more runs than were written, because it took the disk to have been as dirty in the past as it is now. And it reckoned a log's live part in whole runs, where an owner
+reckons in blocks, so it began to compact too soon.
+
+The misses of the last row came almost all from two skewed loads. In one, the model compacted and the host did not. In the other, destage suddenly went from 1.4 writes an operation to 2.2, most likely because lone blocks began to be logged again.
+So the margins now grow with the part of the log that is soon overwritten, and good luck starts logging again sooner. Where the runs disagree, the latest time is doubled. Both loads then held.
+
+The test's 16 drawn loads were not among those that were recorded. One had failed once before the last widening, and all hold now. But a load that levels off at 66% once read `23s-6m47s`.
+So there is now no latest time if a lucky run frees nine tenths of what is logged.
+
+The factor of 2.75 is measured. Of 373 readings whose ends were within a factor of 3, the mean was 0.71 to 1.44 times the truth. Between 3 and 3.5 it fell to 0.55.
+
+What did not help:
+
+- Taking the trend as one more run removed 2 of 24 late readings.
+- A fifth run, with only the early start of logging again, left the second skewed load at 0.47.
+
+The cost is precision. Three loads of the tests used to get one figure that was within 1.5, and now get a range for half to three quarters of the way. A load that levels off at 66% now reads `>100s` or so, where it mostly read `-`.
+
+`tandem sizing` gives the run with bad luck. [aim-and-relog.md](../aim-and-relog.md#the-sizing-model) compares it with the storms.
 
 ## Test
 

@@ -110,6 +110,7 @@ pub struct DiskView {
     pub read_hits: Option<u64>,
     pub read_misses: Option<u64>,
     pub seconds_to_full: Option<f64>,
+    pub seconds_to_full_at_most: Option<f64>,
     pub seconds_to_drain: Option<f64>,
     pub attached_to: Option<HostId>,
     pub migrating_to: Option<HostId>,
@@ -281,6 +282,7 @@ impl DiskView {
             read_hits: count(|it| it.read_hits),
             read_misses: count(|it| it.read_misses),
             seconds_to_full: figures.and_then(|it| it.seconds_to_full),
+            seconds_to_full_at_most: figures.and_then(|it| it.seconds_to_full_at_most),
             seconds_to_drain: figures.and_then(|it| it.seconds_to_drain),
             waiting_for: report.waiting_for.clone(),
             detail: report.detail.clone(),
@@ -381,6 +383,7 @@ pub struct HostView {
     pub repaired_bytes: Option<u64>,
     pub drive_writes_per_day: Option<f64>,
     pub seconds_to_full: Option<f64>,
+    pub seconds_to_full_at_most: Option<f64>,
     pub seconds_to_drain: Option<f64>,
 }
 
@@ -452,6 +455,7 @@ impl HostView {
             drive_writes_per_day: report.and_then(|it| it.drive_writes_per_day),
             repaired_bytes: report.map(|it| it.counters.repaired_bytes),
             seconds_to_full: report.and_then(|it| it.seconds_to_full),
+            seconds_to_full_at_most: report.and_then(|it| it.seconds_to_full_at_most),
             seconds_to_drain: report.and_then(|it| it.seconds_to_drain),
         }
     }

@@ -90,6 +90,22 @@ pub fn format_seconds(seconds: f64) -> String {
     }
 }
 
+/// The soonest and the latest time of a forecast agree if they are within this factor. The truth is then
+/// within a factor of 1.5 of their geometric mean.
+pub const FORECASTS_AGREE: f64 = 2.75;
+
+/// A time that lies between two others: one figure if they agree, and otherwise `10s-45s` or `>10s`.
+pub fn format_forecast(soonest: f64, latest: Option<f64>) -> String {
+    match latest {
+        _ if soonest == 0.0 => format_seconds(0.0),
+        Some(latest) if latest <= soonest * FORECASTS_AGREE => {
+            format_seconds((soonest * latest).sqrt())
+        }
+        Some(latest) => format!("{}-{}", format_seconds(soonest), format_seconds(latest)),
+        None => format!(">{}", format_seconds(soonest)),
+    }
+}
+
 /// A value in a config file.
 #[derive(Deserialize)]
 #[serde(untagged, expecting = "write a whole number, or a number and its unit in quotes")]

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use tandem_admin::units::{format_seconds, format_size};
+use tandem_admin::units::{format_forecast, format_seconds, format_size};
 pub use tandem_admin::view::word;
 use tandem_admin::view::{DiskView, HostView};
 use tandem_log::HostId;
@@ -74,7 +74,7 @@ pub fn host_row(host: &HostView) -> [String; 11] {
         size(host.held_bytes),
         size(host.cached_bytes),
         size(host.dirty_bytes),
-        time(host.seconds_to_full),
+        forecast(host.seconds_to_full, host.seconds_to_full_at_most),
         time(host.seconds_to_drain),
         known(host.version.as_ref()),
     ]
@@ -93,7 +93,7 @@ pub fn disk_row(disk: &DiskView) -> [String; 10] {
         list(&disk.holders),
         size(disk.dirty_bytes),
         size(disk.underprotected_bytes),
-        time(disk.seconds_to_full),
+        forecast(disk.seconds_to_full, disk.seconds_to_full_at_most),
         time(disk.seconds_to_drain),
     ]
 }
@@ -126,7 +126,7 @@ pub fn disk(disk: &DiskView) -> String {
         ("underprotected", size(disk.underprotected_bytes)),
         ("guest writes", known(disk.guest_writes)),
         ("array writes", known(disk.array_writes)),
-        ("full in", time(disk.seconds_to_full)),
+        ("full in", forecast(disk.seconds_to_full, disk.seconds_to_full_at_most)),
         ("drains in", time(disk.seconds_to_drain)),
     ];
     let sometimes = [
@@ -191,6 +191,10 @@ pub fn size(bytes: Option<u64>) -> String {
 
 pub fn time(seconds: Option<f64>) -> String {
     known(seconds.map(format_seconds))
+}
+
+fn forecast(soonest: Option<f64>, latest: Option<f64>) -> String {
+    known(soonest.map(|it| format_forecast(it, latest)))
 }
 
 fn list(hosts: &[HostId]) -> String {

@@ -215,15 +215,26 @@ pub(super) fn newest_claims(answers: &Answers) -> BTreeMap<DiskId, Claim<'_>> {
     claims
 }
 
-/// A mirror has only its trend to go by, which errs on the short side. But it cannot be full before some disk
-/// that it holds is slowed, and the disks' owners know when that will be.
+/// A mirror has only its trend to go by, which gives a soonest time and no latest. But it cannot be full before
+/// some disk that it holds is slowed, and the disks' owners know when that will be. If it is the fullest host
+/// of each of those disks, it is full by the time that all are slowed.
 fn temper_mirrors_forecasts(hosts: &mut [HostView], disks: &[DiskView]) {
+    /// Hosts are asked at different moments, and their segments are not equally full.
+    const AS_FULL: f64 = 0.97;
+    let finite = |seconds: f64| Some(seconds).filter(|it| it.is_finite());
     for host in hosts {
         let Some(trend) = host.seconds_to_full else { continue };
         let held =
-            disks.iter().filter(|it| it.log_bytes.is_some() && it.holders.contains(&host.name));
-        let slowed = held.map(|it| it.seconds_to_full.unwrap_or(f64::INFINITY)).reduce(f64::min);
-        host.seconds_to_full = Some(trend.max(slowed.unwrap_or(0.0))).filter(|it| it.is_finite());
+            || disks.iter().filter(|it| it.log_bytes.is_some() && it.holders.contains(&host.name));
+        let latest = |disk: &DiskView| {
+            let fullness = host.held_bytes? as f64 / host.flash_bytes? as f64;
+            (fullness >= disk.outlook?.pressure * AS_FULL).then_some(disk.seconds_to_full_at_most?)
+        };
+        let first = held().map(|it| it.seconds_to_full.unwrap_or(f64::INFINITY)).reduce(f64::min);
+        let last = held().map(|it| latest(it).unwrap_or(f64::INFINITY)).reduce(f64::max);
+        host.seconds_to_full = finite(trend.max(first.unwrap_or(0.0)));
+        host.seconds_to_full_at_most =
+            host.seconds_to_full_at_most.or(last.and_then(|it| finite(it.max(trend))));
     }
 }
 
@@ -250,5 +261,29 @@ mod tests {
             [forecast(&[None]), forecast(&[Some(5.0)]), forecast(&[])],
             [None, Some(10.0), Some(10.0)]
         );
+    }
+
+    #[test]
+    fn a_mirror_has_a_latest_time_only_if_it_is_the_fullest_host_of_its_disks() {
+        let name = "h2".parse().unwrap();
+        let latest = |pressure| {
+            let mut hosts = [HostView {
+                seconds_to_full: Some(10.0),
+                held_bytes: Some(50),
+                flash_bytes: Some(100),
+                ..HostView::unheard(name)
+            }];
+            let disk = DiskView {
+                holders: vec![name],
+                log_bytes: Some(1),
+                seconds_to_full: Some(20.0),
+                seconds_to_full_at_most: Some(30.0),
+                outlook: Some(tandem_protocol::Outlook { pressure, ..Default::default() }),
+                ..DiskView::default()
+            };
+            temper_mirrors_forecasts(&mut hosts, &[disk]);
+            hosts[0].seconds_to_full_at_most
+        };
+        assert_eq!([latest(0.5), latest(0.7)], [Some(30.0), None]);
     }
 }

@@ -362,8 +362,11 @@ pub struct HostReport {
     pub cached_bytes: u64,
     /// RAM in the indexes of its disks.
     pub index_bytes: u64,
-    /// When writers will be slowed, at the recent rate. `None` if the flash is not filling.
+    /// The soonest that writers will be slowed, at the recent rate. `None` if the flash is not filling.
     pub seconds_to_full: Option<f64>,
+    /// The latest that they will be. `None` if the flash may level off.
+    #[serde(default)]
+    pub seconds_to_full_at_most: Option<f64>,
     /// When all its disks would be clean if writes stopped. `None` if that can't be known yet.
     pub seconds_to_drain: Option<f64>,
     /// How often in a day it would write all of its flash, at the rate of the last ten minutes.
@@ -564,8 +567,11 @@ pub struct DiskFigures {
     pub read_hits: u64,
     /// Reads that needed the array.
     pub read_misses: u64,
-    /// When its writes will be slowed, at the recent rate. `None` if space is not running out.
+    /// The soonest that its writes will be slowed, at the recent rate. `None` if space is not running out.
     pub seconds_to_full: Option<f64>,
+    /// The latest that they will be. `None` if they may never be.
+    #[serde(default)]
+    pub seconds_to_full_at_most: Option<f64>,
     /// When it would be clean if writes stopped. `None` if that can't be known yet.
     pub seconds_to_drain: Option<f64>,
     /// About how many array writes a drain would take.

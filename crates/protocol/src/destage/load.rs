@@ -32,6 +32,11 @@ pub struct Load {
 }
 
 impl Load {
+    /// The log that a run takes with its header alone.
+    pub fn copy_bytes(&self) -> f64 {
+        (self.run_bytes + self.header_bytes).min(self.log_bytes_per_run())
+    }
+
     /// How much log comes with each run.
     pub fn log_bytes_per_run(&self) -> f64 {
         self.log_bytes_per_second / self.runs_per_second
@@ -118,10 +123,11 @@ impl LoadMeter {
             .min(size_bytes as f64);
         let clean = (1.0 - dirty_bytes / spread_bytes).max(0.05);
         let run_bytes = count.run_bytes() * clean;
+        // The disk was cleaner during most of the time that was measured.
+        let runs = (dirtied_bytes / clean).min(written_bytes) / run_bytes;
         Some(Load {
             log_bytes_per_second: logged_bytes / self.seconds,
-            runs_per_second: (dirtied_bytes / clean / run_bytes).max(logged_bytes / 1e7)
-                / self.seconds,
+            runs_per_second: runs.max(logged_bytes / 1e7) / self.seconds,
             run_bytes,
             spread_bytes,
             header_bytes: header_bytes as f64,

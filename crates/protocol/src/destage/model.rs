@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tandem_log::SECTOR_BYTES;
+use tandem_log::record::BLOCK_BYTES;
 
 use super::load::Load;
+use super::luck::Luck;
 use super::relog::{Lap, MOST_RELOGS, Relogs};
 use super::sweeps::{LEAST_SHARE, is_stamp_missed};
 use crate::fullness::Fullness;
@@ -37,6 +39,7 @@ pub struct Means {
 
 pub struct Model {
     means: Means,
+    luck: Luck,
     disks: Vec<Disk>,
     /// How many real writes each of the model's stands for.
     scale: f64,
@@ -87,7 +90,7 @@ struct Record {
 
 impl Model {
     /// A host whose flash is empty. At least one of the loads must write.
-    pub fn new(means: Means, loads: &[Load], seed: u64) -> Self {
+    pub fn new(means: Means, loads: &[Load], luck: Luck, seed: u64) -> Self {
         let runs_per_second: f64 = loads.iter().map(|it| it.runs_per_second).sum();
         let bytes_per_second: f64 = loads.iter().map(|it| it.log_bytes_per_second).sum();
         let scale = means.log_capacity_bytes / bytes_per_second * runs_per_second / RECORDS;
@@ -99,6 +102,7 @@ impl Model {
         };
         Self {
             means,
+            luck,
             disks: loads.iter().map(disk).collect(),
             scale,
             step_seconds: RECORDS_PER_STEP * scale / runs_per_second,
@@ -133,6 +137,11 @@ impl Model {
         self.part_of_flash(|it| it.written as f64 * it.load.log_bytes_per_run())
     }
 
+    /// All that has been freed, less the copies that were made, as a multiple of the flash.
+    pub fn freed(&self) -> f64 {
+        self.logged() - self.held()
+    }
+
     fn part_of_flash(&self, bytes: impl Fn(&Disk) -> f64) -> f64 {
         self.disks.iter().map(bytes).sum::<f64>() * self.scale / self.means.log_capacity_bytes
     }
@@ -149,7 +158,9 @@ impl Model {
                 disk.append(Record { place, relogs: 0, born, appended: born });
             }
         }
-        self.credit += self.means.array_writes_per_second * share;
+        let writes_per_second =
+            self.luck.array_writes_per_second(self.means.array_writes_per_second);
+        self.credit += writes_per_second * share;
         let is_short = self.unswept() >= Fullness::SHORT.fraction();
         // Pressure is looked at once in a step, so one step must not add many copies.
         let most = self.means.log_capacity_bytes / self.scale / 200.0;
@@ -174,9 +185,13 @@ impl Model {
                 (disk.due, disk.reached) = (disk.next(), 0);
             }
             let writes = match is_short {
-                true => {
-                    disk.sweep_oldest(self.seconds, pressure, &self.means, &mut self.relog_credit)
-                }
+                true => disk.sweep_oldest(
+                    self.seconds,
+                    pressure,
+                    self.luck,
+                    &self.means,
+                    &mut self.relog_credit,
+                ),
                 false => disk.sweep_on(),
             };
             let size =
@@ -184,7 +199,7 @@ impl Model {
             self.credit -= writes;
             disk.unstamped_writes += writes * self.scale;
             now = disk.turn;
-            disk.turn += writes / size / disk.load.weight;
+            disk.turn += writes / self.luck.share(size, writes_per_second) / disk.load.weight;
         }
         self.disks.iter_mut().for_each(|it| it.turn = it.turn.max(now));
         self.stamp(is_short, pressure);
@@ -239,6 +254,7 @@ impl Disk {
         &mut self,
         now: f64,
         pressure: Fullness,
+        luck: Luck,
         means: &Means,
         relog_credit: &mut f64,
     ) -> f64 {
@@ -251,15 +267,15 @@ impl Disk {
         let Load { run_bytes, reach_bytes, .. } = self.load;
         let [gain, reach] =
             [runs as f64 * run_bytes, reach_bytes].map(|it| it as u64 / SECTOR_BYTES);
-        let live = self.dirty.len() as f64 * self.copy_bytes() / self.unswept_bytes;
+        let live = luck.live_part(self.live_part());
         let is_young = record.relogs < MOST_RELOGS
             && 2.0 * now - record.born - record.appended < means.relog_age_limit_seconds;
         let took = Duration::try_from_secs_f64(now - record.appended).unwrap_or(Duration::MAX);
         if is_young
             && *relog_credit > 0.0
-            && self.relogs.pays(gain, reach, Lap { took, live, pressure })
+            && self.relogs.pays(luck.gain(gain), reach, Lap { took, live, pressure })
         {
-            *relog_credit -= self.copy_bytes();
+            *relog_credit -= self.load.copy_bytes();
             self.append(Record { relogs: record.relogs + 1, appended: now, ..record });
             return 0.0;
         }
@@ -278,17 +294,18 @@ impl Disk {
         windows.max().expect("the place is dirty")
     }
 
+    /// As an owner reckons it, in records of one block.
+    fn live_part(&self) -> f64 {
+        let dirty_bytes = self.dirty.len() as f64 * self.load.run_bytes;
+        dirty_bytes * (1.0 + self.load.header_bytes / BLOCK_BYTES as f64) / self.unswept_bytes
+    }
+
     fn places_in_reach(&self) -> u64 {
         ((self.load.reach_bytes / self.load.run_bytes).round() as u64).max(1)
     }
 
-    /// The log that a run takes with its header alone.
-    fn copy_bytes(&self) -> f64 {
-        (self.load.run_bytes + self.load.header_bytes).min(self.load.log_bytes_per_run())
-    }
-
     fn bytes_of(&self, record: Record) -> f64 {
-        if record.relogs == 0 { self.load.log_bytes_per_run() } else { self.copy_bytes() }
+        if record.relogs == 0 { self.load.log_bytes_per_run() } else { self.load.copy_bytes() }
     }
 
     /// Passes the oldest record, and returns it with its number.

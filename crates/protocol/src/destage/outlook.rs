@@ -4,13 +4,21 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::load::Load;
+use super::luck::Luck;
 use super::model::{Means, Model};
 use crate::HostReport;
 use crate::fullness::Fullness;
+use crate::units::FORECASTS_AGREE;
 
 /// With less of the held flash than this in its own logs, a host is mostly a mirror. It cannot model other
 /// hosts' disks, and keeps to its trend.
 const LEAST_OWN_PART: f64 = 0.2;
+/// A trend can be too long by this factor, and too short by any.
+const TREND_ERRS_BY: f64 = 2.0;
+/// Where the runs disagree, flash may linger just below the limit for so many times the longest of them.
+const LINGERING: f64 = 2.0;
+/// If the model frees this part of what guests log, the real flash may level off.
+const NEARLY_ALL: f64 = 0.9;
 /// The model looks ahead until it has logged so many times the flash. Beyond that, its own trend is followed.
 const HORIZON: f64 = 6.0;
 /// If dirty data grows by less than this part of the flash in the second half of that, it has levelled off.
@@ -37,21 +45,30 @@ pub struct Outlook {
     pub pressure: f64,
 }
 
-/// Replaces the trends in the report of a host that is filling with what the model says.
+/// Replaces the trends in the report of a host that is filling with the earliest and latest times that the
+/// model gives.
 pub fn forecast_filling(report: &mut HostReport) {
     let fullness = report.held_bytes as f64 / report.flash_bytes as f64;
-    let run = |seed| report.seconds_to_full.and_then(|_| Growth::of(report, seed));
-    let [Some(first), Some(second), Some(third)] = [0, 1, 2].map(run) else { return };
-    // Much can turn on whether a long sweep ends just before sweeps become short, so the median counts.
-    let seconds_to_slow_from = |fullness| {
-        let mut all = [&first, &second, &third]
-            .map(|it| it.seconds_to_slow_from(fullness).unwrap_or(f64::INFINITY));
-        all.sort_by(f64::total_cmp);
-        Some(all[1]).filter(|it| it.is_finite())
+    // Much can turn on whether a long sweep ends just before sweeps become short, so runs are repeated.
+    let lucks = [Luck::Bad, Luck::Bad, Luck::Good, Luck::Good].into_iter().zip(0..);
+    let run = |(luck, seed)| report.seconds_to_full.and_then(|_| Growth::of(report, luck, seed));
+    let runs: Vec<_> = lucks.map(run).collect();
+    let bounds = |trend: Option<f64>, fullness: f64| {
+        let times = runs.iter().map(|run| match run {
+            Some(run) => [run.seconds_to_slow_from(fullness); 2],
+            None => [trend.map(|it| it / TREND_ERRS_BY), None],
+        });
+        let times = times.flatten().map(|it| it.unwrap_or(f64::INFINITY));
+        let (soonest, latest) =
+            (times.clone().fold(f64::INFINITY, f64::min), times.fold(0.0, f64::max));
+        let doubt = if latest <= soonest * FORECASTS_AGREE { 1.0 } else { LINGERING };
+        [soonest, latest * doubt].map(|time| time.is_finite().then_some(time))
     };
-    report.seconds_to_full = seconds_to_slow_from(fullness);
+    [report.seconds_to_full, report.seconds_to_full_at_most] =
+        bounds(report.seconds_to_full, fullness);
     for disk in report.disks.iter_mut().filter_map(|it| it.figures.as_mut()) {
-        disk.seconds_to_full = seconds_to_slow_from(disk.outlook.pressure.max(fullness));
+        [disk.seconds_to_full, disk.seconds_to_full_at_most] =
+            bounds(disk.seconds_to_full, disk.outlook.pressure.max(fullness));
     }
 }
 
@@ -64,7 +81,7 @@ struct Growth {
 }
 
 impl Growth {
-    fn of(report: &HostReport, seed: u64) -> Option<Self> {
+    fn of(report: &HostReport, luck: Luck, seed: u64) -> Option<Self> {
         let disks = || report.disks.iter().filter_map(|it| it.figures.as_ref());
         let log_bytes = disks().map(|it| it.log_bytes).sum::<u64>() as f64;
         let largest = disks().max_by_key(|it| it.log_bytes)?.outlook;
@@ -76,9 +93,13 @@ impl Growth {
             return None;
         }
         let capacity = log_bytes / held;
+        let sum = |of: fn(&Load) -> f64| loads.iter().map(of).sum::<f64>();
+        let even =
+            sum(|it| it.runs_per_second * it.copy_bytes()) / sum(|it| it.log_bytes_per_second);
+        let array_writes: f64 = disks().map(|it| it.outlook.array_writes_per_second).sum();
         let means = Means {
             log_capacity_bytes: capacity,
-            array_writes_per_second: disks().map(|it| it.outlook.array_writes_per_second).sum(),
+            array_writes_per_second: array_writes * luck.worth_of_a_write(1.0 - even),
             seconds_between_stamps: largest.seconds_between_stamps,
             relog_bytes_per_second: largest.relog_bytes_per_second,
             relog_age_limit_seconds: largest.relog_age_limit_seconds,
@@ -90,7 +111,7 @@ impl Growth {
         });
         let live = live_bytes.sum::<f64>() / capacity;
 
-        let mut model = Model::new(means, &loads, seed);
+        let mut model = Model::new(means, &loads, luck, seed);
         let goal = progress(held - unstamped, live);
         while progress(model.unswept(), model.live()) < goal && model.logged() < HORIZON {
             model.step(1.0);
@@ -99,17 +120,25 @@ impl Growth {
         if held >= Fullness::NEARLY_SLOW.fraction() && model.logged() >= HORIZON {
             return None;
         }
-        Some(Self::ahead_of(model, held))
+        Some(Self::ahead_of(model, luck, held))
     }
 
-    fn ahead_of(mut model: Model, held: f64) -> Self {
-        let (start, logged) = (model.seconds(), model.logged());
+    fn ahead_of(mut model: Model, luck: Luck, held: f64) -> Self {
+        let (start, logged, freed) = (model.seconds(), model.logged(), model.freed());
+        // The model is as dirty as the host, but may not be as full. Luck decides which of them counts.
+        let gap = held - model.held();
+        let gap = if luck == Luck::Bad { gap.max(0.0) } else { gap.min(0.0) };
         let (mut peaks, mut highest, mut halfway) = (vec![(1.0, 0.0)], held, (model.live(), start));
-        while highest < 1.0 && model.logged() < logged + HORIZON {
+        while highest < Fullness::STOP.fraction() && model.logged() < logged + HORIZON {
             model.step(1.0);
-            if model.held() > highest {
-                highest = model.held();
-                peaks.push((highest / held, model.seconds() - start));
+            let (more_logged, more_freed) = (model.logged() - logged, model.freed() - freed);
+            if luck == Luck::Good && more_freed > more_logged.max(1.0) * NEARLY_ALL {
+                return Self { peaks, then_per_second: None };
+            }
+            let level = luck.held(model.held() + gap, more_freed);
+            if level > highest {
+                highest = level;
+                peaks.push((highest / held, luck.seconds(model.seconds() - start)));
             }
             if model.logged() < logged + HORIZON / 2.0 {
                 halfway = (model.live(), model.seconds());

@@ -1,8 +1,11 @@
 //! Whether a cluster can take a day's load, by running an average host of it through the scale model.
+//!
+//! The model has bad luck, so the answers are what an operator can count on.
 
 use serde::Serialize;
 
 use super::load::Load;
+use super::luck::Luck;
 use super::model::{Means, Model};
 use crate::Tuning;
 use crate::fullness::Fullness;
@@ -50,13 +53,17 @@ pub struct Sizing {
 impl Sizing {
     /// How long the peak can last, from empty flash, until writers are slowed. `None` means for ever.
     pub fn seconds_from_empty(&self) -> Option<f64> {
-        let mut model = self.model();
-        (run(&mut model, 1.0, f64::INFINITY) >= Fullness::SLOW.fraction()).then(|| model.seconds())
+        let seconds = |seed| {
+            let mut model = self.model(seed);
+            let fills = run(&mut model, 1.0, f64::INFINITY) >= Fullness::SLOW.fraction();
+            fills.then(|| model.seconds())
+        };
+        (0..3).filter_map(seconds).reduce(f64::min)
     }
 
     /// How full the flash gets, from 0 to 1, if every day is like this. `None` if writers would be slowed.
     pub fn fullest(&self) -> Option<f64> {
-        let (mut model, mut fullest) = (self.model(), [0.0; 3]);
+        let (mut model, mut fullest) = (self.model(0), [0.0; 3]);
         for _ in 0..MOST_DAYS {
             let at_peak = run(&mut model, 1.0, self.peak_seconds);
             let today =
@@ -85,7 +92,7 @@ impl Sizing {
         short_enough
     }
 
-    fn model(&self) -> Model {
+    fn model(&self, seed: u64) -> Model {
         let writes = self.peak_writes_per_second / self.hosts;
         let records = (self.write_bytes / (32 << 10) as f64).ceil();
         let log_bytes = (self.write_bytes / records + 512.0) / self.flash_sector_bytes;
@@ -109,19 +116,19 @@ impl Sizing {
             relog_age_limit_seconds: self.tuning.relog_age_limit.as_secs_f64(),
             hold_seconds: self.tuning.hold.as_secs_f64(),
         };
-        Model::new(means, &loads, 0)
+        Model::new(means, &loads, Luck::Bad, seed)
     }
 }
 
 /// Runs a part of the peak's load for a time, or until writers would be slowed. Returns how full flash got.
 fn run(model: &mut Model, pace: f64, seconds: f64) -> f64 {
-    let (end, mut fullest) = (model.seconds() + seconds, model.held());
+    let (end, mut fullest) = (model.seconds() + seconds, 0.0_f64);
     for _ in 0..MOST_STEPS {
         if model.seconds() >= end || fullest >= Fullness::SLOW.fraction() {
             break;
         }
         model.step(pace);
-        fullest = fullest.max(model.held());
+        fullest = fullest.max(Luck::Bad.held(model.held(), model.freed()));
     }
     fullest
 }

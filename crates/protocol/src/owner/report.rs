@@ -191,6 +191,7 @@ impl Owner {
             write_set_sound: entry.write_set.iter().skip(1).all(sound)
                 && !entry.holders.iter().any(|holder| overdue(holder.host)),
             seconds_to_full: self.node.fill_rate.borrow().seconds_for(headroom_bytes),
+            seconds_to_full_at_most: None,
             seconds_to_drain: if dirty_bytes == Some(0) { Some(0.0) } else { seconds_to_drain },
             writes_to_drain,
             outlook: self.outlook(pressure),

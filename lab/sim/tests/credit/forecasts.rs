@@ -1,6 +1,10 @@
 //! The forecasts of time to full and to drain, against what then happens.
 
-use tandem_protocol::{Command, Tuning};
+use std::ops::Range;
+use std::thread::Builder;
+
+use tandem_protocol::units::format_forecast;
+use tandem_protocol::{Command, HostReport, Tuning};
 use tandem_sim::{Verdict, ms};
 
 use crate::host::{Habit, Host, OWNER, layout};
@@ -34,41 +38,94 @@ fn the_time_to_drain_holds_although_short_sweeps_merge_far_less_than_a_drain() -
     Ok(())
 }
 
-/// Each second's forecast over the truth, but for the last ten, where one lump of freed space decides.
-fn ratios(mut host: Host) -> Verdict<Vec<f64>> {
-    let mut forecasts = Vec::new();
-    host.watch(5)?;
-    loop {
-        forecasts.push((host.world.now(), host.report()?.seconds_to_full.unwrap_or(f64::INFINITY)));
-        if host.watch(1)?.most_full_percent >= 80.0 {
-            break;
-        }
-    }
-    forecasts.truncate(forecasts.len() - 10);
-    assert!(forecasts.len() > 20);
-    Ok(forecasts.iter().map(|(at, it)| it / (host.world.now() - *at).as_secs_f64()).collect())
-}
-
-fn are_within(factor: f64, ratios: &[f64]) -> bool {
-    ratios.iter().all(|it| (1.0 / factor..factor).contains(it))
-}
-
-fn check_time_to_full(host: Host) -> Verdict {
-    let ratios = ratios(host)?;
-    assert!(are_within(1.5, &ratios), "{ratios:.2?}");
-    Ok(())
-}
-
 fn one_disk(disk_mib: u64, array_ops_per_second: u64) -> Verdict<Host> {
     let habit = Habit { disk_mib, write_kib: 4, writes_per_second: 600.0 };
     Host::new(layout(2, 128, array_ops_per_second), &[habit], 1)
 }
 
-/// Logging again flattens the last part of the way to full, so one lump must be a smaller part of the flash.
 fn larger_host(disk_mib: u64, rates: &[f64], array_ops_per_second: u64) -> Verdict<Host> {
     let habit = |&writes_per_second| Habit { disk_mib, write_kib: 4, writes_per_second };
     let habits: Vec<_> = rates.iter().map(habit).collect();
     Host::new(layout(2, 384, array_ops_per_second), &habits, 1)
+}
+
+/// A load that nobody chose. The array takes from a twentieth to two thirds of the writes.
+fn drawn_host(seed: u64) -> Verdict<Host> {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let mut between = |low: f64, high: f64| low * (high / low).powf(random.f64());
+    let flash_mib = between(128.0, 256.0);
+    let habits: Vec<_> = (0..between(1.0, 5.0) as i32)
+        .map(|rank| {
+            let write_kib = 4 * between(1.0, 2.5) as u64;
+            Habit {
+                disk_mib: (flash_mib * between(0.5, 32.0)) as u64,
+                write_kib,
+                writes_per_second: between(1600.0, 3200.0) / write_kib as f64 / 3f64.powi(rank),
+            }
+        })
+        .collect();
+    let writes: f64 = habits.iter().map(|it| it.writes_per_second).sum();
+    let layout = layout(2, flash_mib as u32, (writes * between(0.05, 0.67)) as u64);
+    let mut host = Host::new(layout, &habits, seed)?;
+    host.skew = between(0.5, 4.0).max(1.0);
+    Ok(host)
+}
+
+/// A forecast of time to full, and the times between which the flash then did fill. Never is infinite.
+#[derive(Debug)]
+struct Reading {
+    soonest: f64,
+    latest: f64,
+    truth: Range<f64>,
+}
+
+impl Reading {
+    /// The time that `FULL IN` gives, if it gives only one.
+    fn figure(&self) -> Option<f64> {
+        let shown =
+            self.latest.is_finite().then(|| format_forecast(self.soonest, Some(self.latest)));
+        (!shown?.contains('-')).then(|| (self.soonest * self.latest).sqrt())
+    }
+
+    fn is_right(&self) -> bool {
+        let [from, to] =
+            self.figure().map_or([self.soonest, self.latest], |it| [it / 1.5, it * 1.5]);
+        from.max(self.soonest) <= self.truth.end && to >= self.truth.start
+    }
+}
+
+/// Reads the forecast every few seconds, until flash is full or `seconds` have passed. Each must be right, but
+/// for those of the last ten seconds, where one lump of freed space decides.
+fn check_readings(host: &mut Host, seconds: usize) -> Verdict<Vec<Reading>> {
+    let (mut forecasts, mut full) = (Vec::new(), seconds as f64..f64::INFINITY);
+    for second in 0..seconds {
+        if second >= 5 && second % 3 == 2 {
+            forecasts.push((second as f64, host.report()?));
+        }
+        if host.watch(1)?.most_full_percent >= 80.0 {
+            full = second as f64..second as f64 + 1.0;
+            break;
+        }
+    }
+    let reading = |(at, report): &(f64, HostReport)| Reading {
+        soonest: report.seconds_to_full.unwrap_or(f64::INFINITY),
+        latest: report.seconds_to_full_at_most.unwrap_or(f64::INFINITY),
+        truth: full.start - at..full.end - at,
+    };
+    let readings: Vec<_> = forecasts.iter().map(reading).filter(|it| it.truth.end > 10.0).collect();
+    let wrong: Vec<_> = readings.iter().filter(|it| !it.is_right()).collect();
+    let figures = readings.iter().filter_map(Reading::figure).count();
+    println!("full after {full:?} s; {figures} of {} readings were one figure", readings.len());
+    assert!(!readings.is_empty() && wrong.is_empty(), "{wrong:.1?}");
+    Ok(readings)
+}
+
+/// Destage frees much of this load, but that the flash will fill is never in doubt.
+fn check_time_to_full(mut host: Host) -> Verdict {
+    let readings = check_readings(&mut host, 200)?;
+    assert!(readings.iter().any(|it| it.figure().is_some()), "{readings:.1?}");
+    assert!(readings.iter().all(|it| it.latest.is_finite() && it.truth.end.is_finite()));
+    Ok(())
 }
 
 #[test]
@@ -83,31 +140,74 @@ fn the_time_to_full_holds_although_destage_merges_ever_more() -> Verdict {
     check_time_to_full(host)
 }
 
-/// Half of this log is live, so compacting starts and stops by chance.
 #[test]
-fn still_open_the_time_to_full_scatters_for_a_lone_disk_on_the_edge_of_compacting() -> Verdict {
-    let ratios = ratios(larger_host(768, &[1800.0], 165)?)?;
-    assert!(!are_within(1.5, &ratios) && are_within(5.0, &ratios), "{ratios:.2?}");
+fn the_time_to_full_holds_although_the_array_takes_most_of_the_load() -> Verdict {
+    let readings = check_readings(&mut one_disk(8192, 380)?, 200)?;
+    assert!(readings.iter().any(|it| it.figure().is_some()), "{readings:.1?}");
     Ok(())
 }
 
 #[test]
-fn the_time_to_full_holds_although_the_array_takes_most_of_the_load() -> Verdict {
-    check_time_to_full(one_disk(8192, 380)?)
+fn a_load_far_beyond_the_array_always_gets_one_figure() -> Verdict {
+    let readings = check_readings(&mut loaded_host(2048, 54, 1)?, 200)?;
+    assert!(readings.iter().all(|it| it.figure().is_some()), "{readings:.1?}");
+    Ok(())
 }
 
 #[test]
-fn a_load_that_will_level_off_is_seldom_forecast_to_fill_the_flash() -> Verdict {
+fn the_range_holds_for_a_lone_disk_on_the_edge_of_compacting() -> Verdict {
+    check_readings(&mut larger_host(768, &[1800.0], 165)?, 200)?;
+    check_readings(&mut one_disk(256, 70)?, 300).map(drop)
+}
+
+#[test]
+fn the_range_holds_for_loads_near_balance() -> Verdict {
+    let hosts = [one_disk(256, 100), one_disk(256, 85)];
+    hosts.into_iter().try_for_each(|host| check_readings(&mut host?, 120).map(drop))
+}
+
+/// A load that fills the flash within a minute is far from balance, and must mostly get one figure.
+fn check_drawn_loads(seeds: Range<u64>) -> Verdict {
+    let check = |seed| check_readings(&mut drawn_host(seed)?, 120);
+    let spawn = |seed| Builder::new().name(format!("seed {seed}")).spawn(move || check(seed));
+    let runs: Vec<_> = seeds.map(|seed| spawn(seed).expect("a thread starts")).collect();
+    let results: Vec<_> = runs.into_iter().map(|run| run.join()).collect();
+    for result in results {
+        let readings = result.expect("every seed passes")?;
+        let figures = readings.iter().filter_map(Reading::figure).count();
+        assert!(readings[0].truth.end > 60.0 || figures * 2 > readings.len(), "{readings:.1?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_range_holds_for_loads_that_are_drawn_at_random() -> Verdict {
+    check_drawn_loads(0..8)
+}
+
+#[test]
+fn the_range_holds_for_more_loads_that_are_drawn_at_random() -> Verdict {
+    check_drawn_loads(8..16)
+}
+
+#[test]
+fn a_load_that_will_level_off_is_never_said_to_fill_the_flash_for_certain() -> Verdict {
     let runs = [1, 2, 3].map(|seed| std::thread::spawn(move || check_levelling_off(seed)));
     runs.into_iter().try_for_each(|run| run.join().expect("every seed passes"))
 }
 
 fn check_levelling_off(seed: u64) -> Verdict {
-    let (mut host, mut alarms) = (loaded_host(512, 200, seed)?, 0);
-    for _ in 0..120 {
-        assert!(host.watch(1)?.most_full_percent < 80.0);
-        alarms += u32::from(host.report()?.seconds_to_full.is_some());
-    }
-    assert!(host.full_percent()? > 60.0 && alarms < 30, "{alarms} of 120");
+    let mut host = loaded_host(512, 200, seed)?;
+    let readings = check_readings(&mut host, 120)?;
+    assert!(host.full_percent()? > 60.0 && readings[0].truth.end.is_infinite());
+    assert!(readings.iter().all(|it| it.latest.is_infinite()), "{readings:.1?}");
+    Ok(())
+}
+
+#[test]
+fn a_load_that_levels_off_well_below_the_limit_is_seldom_forecast_to_fill_the_flash() -> Verdict {
+    let readings = check_readings(&mut loaded_host(512, 300, 1)?, 120)?;
+    let alarms = readings.iter().filter(|it| it.soonest.is_finite()).count();
+    assert!(readings[0].truth.end.is_infinite() && alarms * 4 < readings.len(), "{readings:.1?}");
     Ok(())
 }

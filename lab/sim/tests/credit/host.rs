@@ -27,6 +27,8 @@ struct Guest {
 
 pub struct Host {
     pub world: World,
+    /// With 1, guests write evenly. With 3, half of their writes go to an eighth of the blocks.
+    pub skew: f64,
     guests: Vec<Guest>,
     rng: Rng,
 }
@@ -75,7 +77,7 @@ impl Host {
             guests.push(Guest { habit, connection, due: 0.0, in_flight: Vec::new() });
         }
         world.run_for(secs(1))?;
-        Ok(Self { world, guests, rng: Rng::with_seed(seed) })
+        Ok(Self { world, skew: 1.0, guests, rng: Rng::with_seed(seed) })
     }
 
     /// The host's report, with the forecasts that an operator sees.
@@ -125,11 +127,18 @@ impl Host {
             guest.due = (guest.due + writes_per_second / 1000.0).min(DEPTH as f64);
             while guest.due >= 1.0 && guest.in_flight.len() < DEPTH {
                 guest.due -= 1.0;
-                let first = self.rng.u64(..(disk_mib << 10) / write_kib) * sectors;
+                let places = (disk_mib << 10) / write_kib;
+                let first = skewed(self.rng.u64(..places), places, self.skew) * sectors;
                 let write = Ask::Write(first..first + sectors);
                 guest.in_flight.push(self.world.ask(guest.connection, write));
             }
         }
         self.world.run_for(ms(1))
     }
+}
+
+/// Makes some of the places likelier than others. The likely ones lie all over the disk.
+fn skewed(place: u64, places: u64, skew: f64) -> u64 {
+    let rank = (place as f64 / places as f64).powf(skew) * places as f64;
+    if skew == 1.0 { place } else { Rng::with_seed(rank as u64).u64(..places) }
 }
