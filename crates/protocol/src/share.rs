@@ -270,6 +270,15 @@ impl ArrayShare {
         Permit { slot: Some(slot), state: state.clone(), turn: turn.clone(), weight }
     }
 
+    /// A permit that does not wait, for a request that must go together with one that has waited. It
+    /// may overfill the window, and later permits then wait for that much longer.
+    pub fn permit_at_once(&self, turn: &Turn, weight: u64) -> Permit {
+        let state = self.0.clone();
+        turn.charge(1.0, weight);
+        state.in_flight.update(|count| count + 1);
+        Permit { slot: Some(Slot(Some(state.clone()))), state, turn: turn.clone(), weight }
+    }
+
     /// Adjusts the window from the latency of a write. Call it while the write's permit is still held.
     /// It had been for `gathering` when the write was sent.
     pub fn wrote_in(&self, latency: Duration, gathering: Duration) {

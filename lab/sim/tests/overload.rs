@@ -294,6 +294,22 @@ fn deep_misses_at_a_slow_array_do_not_time_out_in_their_own_queue() -> Verdict {
     Ok(())
 }
 
+/// The host has no memory for an index, so every write goes through, in turn with destage.
+#[test]
+fn deep_write_throughs_at_a_slow_array_do_not_time_out_in_their_own_queue() -> Verdict {
+    let mut world = attached(|layout| {
+        layout.speeds.array_ops_per_second = 2;
+        layout.hosts[OWNER.0].tuning.index_budget_bytes = 1;
+    })?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.run_for(ms(300))?;
+    let writes = ask(&mut world, DISK, (1..400).map(|it| Ask::Write(it * 16..it * 16 + 8)));
+    most(&mut world, &writes, |_| ())?;
+    let counters = world.report(OWNER)?.expect("the owner runs").counters;
+    assert_eq!((counters.write_throughs, counters.array_timeouts), (399, 0));
+    Ok(())
+}
+
 #[test]
 fn a_trim_of_many_extents_goes_in_steps_and_reaches_the_array_in_one_operation() -> Verdict {
     let mut world = attached(|_| ())?;

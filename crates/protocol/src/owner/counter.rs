@@ -29,7 +29,7 @@ const REFUSAL_PAUSE: Duration = Duration::from_secs(10);
 /// How long a new claim waits for the last owner's counter, if that host has answered its last pings.
 const LAST_OWNER_TIMEOUT: Duration = Duration::from_millis(50);
 
-/// How many of a disk's waiting write-throughs go to a busy array on one permit.
+/// How many of a disk's waiting write-throughs go to a busy array together.
 const BATCH_WRITES: u32 = 4;
 /// How long the next write-throughs in a disk's queue may take to join a batch.
 const BATCH_TIME: Duration = Duration::from_millis(1);

@@ -172,16 +172,17 @@ impl Owner {
             return work.await;
         }
         let gate = self.write_through_gate.take(1).await;
-        if self.counter.join_batch(self.node.now()) {
-            self.write_through_turn.charge(1.0, self.weight());
-            drop(gate);
-            return work.await;
-        }
-        self.fenced().await;
-        let permit = self.node.share.permit(&self.write_through_turn, self.weight()).await;
-        let counter_writes = if self.lists_write_throughs() { 2.0 } else { 1.0 };
-        self.write_through_turn.charge(counter_writes, self.weight());
-        self.counter.begin_batch(self.node.now());
+        let (share, turn) = (&self.node.share, &self.write_through_turn);
+        let permit = if self.counter.join_batch(self.node.now()) {
+            share.permit_at_once(turn, self.weight())
+        } else {
+            self.fenced().await;
+            let permit = share.permit(turn, self.weight()).await;
+            let counter_writes = if self.lists_write_throughs() { 2.0 } else { 1.0 };
+            turn.charge(counter_writes, self.weight());
+            self.counter.begin_batch(self.node.now());
+            permit
+        };
         drop(gate);
         self.on_permit(permit, work).await
     }

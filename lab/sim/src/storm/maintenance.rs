@@ -17,7 +17,7 @@ impl Fleet {
     pub fn maintenance(&mut self, shape: Shape) -> Verdict {
         self.fill(self.habits(shape, 2.0 * ARRAY_OPS_PER_SECOND))?;
         self.begin_watch();
-        let (mut moves, mut exposed_bytes, mut waits) = (0, 0, Vec::new());
+        let (mut moves, mut exposed_bytes, mut timeouts, mut waits) = (0, 0, 0, Vec::new());
         for rack in 0..RACKS.min(self.report.hosts) {
             let hosts = self.rack(rack);
             hosts.iter().for_each(|node| self.world.set_evacuating(*node, true));
@@ -31,16 +31,19 @@ impl Fleet {
             waits.push((self.world.now() - began).as_secs_f64());
 
             exposed_bytes += self.world.exposed_bytes(&hosts);
+            timeouts += self.array_timeouts(hosts.iter().copied())?;
             hosts.iter().for_each(|node| self.world.inject_for(Fault::Down(*node), ms(500)));
             self.watch_for(secs(1))?;
             hosts.iter().for_each(|node| self.world.set_evacuating(*node, false));
             self.watch_for(ms(500))?;
         }
+        timeouts += self.array_timeouts((0..self.report.hosts).map(Node))?;
         let report = &mut self.report;
         report.note("disks moved", moves as f64);
         let refused = self.watch.served.iter().filter(|it| it.failed).count();
         report.judge("requests of stale guests that were refused", refused as f64, AtLeast(1.0));
         report.judge("bytes underprotected at a switch-off", exposed_bytes as f64, AtMost(0.0));
+        report.judge("array commands that timed out", timeouts as f64, AtMost(0.0));
         report.note("mean time to empty a rack, s", mean(waits.into_iter()));
         report.note("fullest host, %", report.highest(|it| it.most_full_percent));
         report.note(
@@ -48,6 +51,12 @@ impl Fleet {
             report.highest(|it| it.registry_writes_per_second),
         );
         Ok(())
+    }
+
+    /// Since each of these hosts last started.
+    fn array_timeouts(&mut self, hosts: impl Iterator<Item = Node>) -> Verdict<u64> {
+        let count = |node| Ok(self.world.report(node)?.map_or(0, |it| it.counters.array_timeouts));
+        hosts.map(count).sum()
     }
 
     fn entries(&self) -> impl Iterator<Item = &Entry> {
