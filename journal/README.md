@@ -18,6 +18,8 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [cold-start.md](cold-start.md): what a miss fetches, and keeping cold disks' queue off the array.
 - [warm-restart.md](warm-restart.md): keeping the read cache across a clean restart, and what ends its token.
 - [power-cut-of-the-site.md](power-cut-of-the-site.md): early hosts that claimed the fleet's disks, and which disks can do without a host that stays off.
+- [restart-without-etcd.md](restart-without-etcd.md): what a daemon would need in order to serve again while etcd has no quorum.
+- [idle-disks.md](idle-disks.md): keeping hundreds of idle disks out of a busy one's way.
 - [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.
 - [large-writes.md](large-writes.md): how large writes were first kept from delaying small ones.
 - [drafts.md](drafts.md): sending a large write before it has a position, and moving its bytes on any core.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tandem_log::DiskId;
 use tandem_protocol::{Command, Policy, TAKEOVER_GRACE};
-use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const SOURCE: Node = Node(0);
@@ -152,14 +152,9 @@ fn an_owner_that_restarts_prefers_mirrors_that_have_the_registry() -> Verdict {
 /// How many disks of other hosts the first host to boot after a power cut claims within 30 s.
 fn claims_of_the_first_host(policy: Policy) -> Verdict<usize> {
     let (mut layout, first) = (Layout::plain(4), Node(3));
-    let model = layout.disks.remove(0);
     let disks = Vec::from_iter((1..=48).map(DiskId));
-    for id in &disks {
-        let mut disk = model.clone();
-        (disk.spec.id, disk.spec.name, disk.spec.policy) = (*id, format!("d{}", id.0), policy);
-        disk.spec.volume.uri.clone_from(&disk.spec.name);
-        layout.disks.push(disk);
-    }
+    layout.disks = disks.iter().map(|id| DiskLayout::new(id.0, 1 << 20)).collect();
+    layout.disks.iter_mut().for_each(|disk| disk.spec.policy = policy);
     let mut world = World::new(layout, 1);
     world.inject(Fault::Down(first));
     disks.iter().try_for_each(|id| world.attach(Node(id.0 as usize % 3), *id))?;

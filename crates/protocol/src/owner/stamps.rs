@@ -318,6 +318,11 @@ impl Owner {
         entry.owes_stamp = self.stamping.stamps.borrow().is_owed();
     }
 
+    /// Whether a stamp covers every write to the volume, and the registry has it.
+    pub(super) fn are_stamps_settled(&self) -> bool {
+        !self.stamping.stamps.borrow().is_owed() && self.entry().stamp >= self.stamping.held()
+    }
+
     /// Gives the next entry the volume's newest stamp.
     pub fn record_stamp(&self, entry: &mut Entry) {
         entry.stamp = entry.stamp.max(self.stamping.held());

@@ -1,0 +1,30 @@
+//! Whether a claim's tasks need waking as time passes. Most disks of a dense host are idle.
+
+use super::{Owner, Phase};
+use crate::fullness::Fullness;
+
+impl Owner {
+    /// Whether some task may be waiting for a time, or for a change of which nobody tells it.
+    pub fn has_work(&self) -> bool {
+        let (entry, writes) = (self.entry.borrow(), self.writes.borrow());
+        self.phase() != Phase::Serving
+            || entry.attachment.is_none_or(|it| it.host != self.node.me.host)
+            || entry.watermark < writes.commits.next()
+            || writes.admission.has_queued()
+            || !self.locks.borrow().is_quiet()
+            || !self.are_stamps_settled()
+            || entry.held_checkpoint().is_some()
+            || self.warm_source.get().is_some()
+            || (!entry.is_idle() && self.may_go_idle())
+            || entry.write_set.len() != 1 + self.node.wanted_members(&entry)
+            || entry.owner_is_flashless
+            || !self.node.flash_state().is_working()
+            || self.node.index_fullness() >= Fullness::SHORT
+    }
+
+    pub fn wake_tasks(&self) {
+        if self.phase() > Phase::Opening {
+            self.changed.notify();
+        }
+    }
+}
