@@ -11,7 +11,7 @@ use tandem_log::ClusterId;
 use tandem_protocol::{Era, FORMATS, Revision, Stored};
 use tokio::time::sleep;
 
-use crate::disks::{absent, present, unchanged};
+use crate::disks::{absent, present};
 use crate::keys::{cluster_of, decode, encode, reads_of, revision_of};
 use crate::link::RETRY_PAUSE;
 use crate::members::Standing;
@@ -122,6 +122,7 @@ impl Registry {
             TxnOp::put(admission, encode(&Admission::Open(Era(0))), None),
             TxnOp::put(self.keys().cluster_id(id), [], None),
             TxnOp::put(self.keys().format(), encode(&FORMATS.newest), None),
+            TxnOp::put(self.keys().index("complete"), [], None),
         ]);
         if self.transact(found).await?.succeeded() {
             tracing::info!(cluster = %id, "etcd was empty: founded a cluster");
@@ -239,11 +240,9 @@ impl Registry {
         if era > evidence_of {
             return Ok(());
         }
-        let key = self.keys().disk(seen.disk);
-        let same = if seen.entry.is_some() { unchanged(&key, seen.revision) } else { absent(&key) };
         // The same revision may since have been given to a rebuilt entry.
         if self.get(seen.disk).await?.entry == seen.entry {
-            self.transact(self.halt_txn(era, vec![same], reason)).await?;
+            self.transact(self.halt_txn(era, self.is_still(seen), reason)).await?;
         }
         Ok(())
     }

@@ -1,17 +1,17 @@
-//! Reading, making, replacing and removing one disk's entry.
+//! Reading, making and removing one disk's entry.
 
 use std::collections::BTreeSet;
 
 use etcd_client::{Compare, CompareOp, GetOptions, GetResponse, KeyValue, Txn, TxnOp, TxnResponse};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::{
-    DiskSpec, Entry, RegistryConnection, RegistryOp, RegistryReply, Revision, Stored,
+    DiskSpec, Entry, RegistryConnection, RegistryOp, RegistryReply, Revision, Stored, VolumeId,
 };
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::open_era;
 use crate::keys::{decode, encode, reads_of, revision_of};
 use crate::link::{REFUSED_PAUSE, RETRY_PAUSE, TIMEOUT};
+use crate::scan::NOW;
 use crate::{Error, Registry, Result};
 
 /// A disk that exists.
@@ -73,6 +73,10 @@ pub(crate) fn present(key: &str) -> Compare {
     Compare::create_revision(key, CompareOp::Greater, 0)
 }
 
+pub(crate) fn put_if_absent(key: String) -> TxnOp {
+    TxnOp::txn(Txn::new().when([absent(&key)]).and_then([TxnOp::put(key, [], None)]))
+}
+
 pub(crate) fn unchanged(key: &str, revision: Revision) -> Compare {
     Compare::mod_revision(key, CompareOp::Equal, revision.0.cast_signed())
 }
@@ -118,8 +122,8 @@ impl Registry {
                 RegistryReply::Current(Box::new(self.get(disk).await?))
             }
             RegistryOp::Get(disk) => RegistryReply::Current(Box::new(self.get(disk).await?)),
-            RegistryOp::CompareAndSwap { expected, entry, over } => {
-                match self.swap_over(Some(over), expected, &entry).await? {
+            RegistryOp::CompareAndSwap { expected, entry, over, is_routine } => {
+                match self.swap_over(over, expected, &entry, is_routine).await? {
                     Ok(revision) => {
                         self.note_version(entry.era, revision);
                         RegistryReply::Swapped(revision)
@@ -141,8 +145,7 @@ impl Registry {
     /// Reads an entry.
     pub async fn get(&self, disk: DiskId) -> Result<Stored> {
         let read = Txn::new().when(Vec::from_iter(self.is_own_cluster()));
-        let response =
-            self.transact(read.and_then([TxnOp::get(self.keys().disk(disk), None)])).await?;
+        let response = self.transact(read.and_then(self.read_either_place(disk, NOW))).await?;
         if !response.succeeded() {
             return Err(self.reject_cluster().await);
         }
@@ -157,10 +160,7 @@ impl Registry {
     /// Most compare-and-swaps only raise the watermark. Those write one key, not one for each
     /// holder.
     pub(crate) fn add_roles(&self, entry: &Entry) -> Vec<TxnOp> {
-        let add = |host| {
-            let role = self.keys().role(host, entry.spec.id);
-            TxnOp::txn(Txn::new().when([absent(&role)]).and_then([TxnOp::put(role, [], None)]))
-        };
+        let add = |host| put_if_absent(self.keys().role(host, entry.spec.id));
         hosts_with_a_role(entry).into_iter().map(add).collect()
     }
 
@@ -171,54 +171,9 @@ impl Registry {
         Ok(Disk::from_stored(self.get(decode(pair)?).await?))
     }
 
-    /// Replaces an entry if it is still at `expected`, or else returns it as it is. A client
-    /// that has joined is refused unless etcd has its run under its host's name.
-    pub async fn compare_and_swap(
-        &self,
-        expected: Revision,
-        entry: &Entry,
-    ) -> Result<std::result::Result<Revision, Stored>> {
-        self.swap_over(None, expected, entry).await
-    }
-
-    async fn swap_over(
-        &self,
-        connection: Option<RegistryConnection>,
-        expected: Revision,
-        entry: &Entry,
-    ) -> Result<std::result::Result<Revision, Stored>> {
-        let (disk, key) = (entry.spec.id, self.keys().disk(entry.spec.id));
-        let mut writes = vec![TxnOp::put(&*key, encode(entry), None)];
-        writes.extend(self.add_roles(entry));
-        // Only commands change a disk's group, and they name no connection.
-        writes.extend(self.add_membership(&entry.spec).filter(|_| connection.is_none()));
-        // To etcd a missing key is at revision 0, and a compare-and-swap must not bring a removed
-        // disk back.
-        let exists = present(&key);
-        let mut conditions = vec![exists, unchanged(&key, expected), self.is_open_in(entry.era)];
-        conditions.extend(self.is_own_cluster());
-        let mut reads = vec![TxnOp::get(key, None), TxnOp::get(self.keys().admission(), None)];
-        let registration = self.registration().clone();
-        if let Some(registration) = &registration {
-            conditions.push(registration.is_latest(self));
-            reads.push(TxnOp::get(self.keys().run(registration.host), None));
-            reads.push(TxnOp::get(self.keys().replaced_run(registration.host), None));
-        }
-        let swap = Txn::new().when(conditions).and_then(writes).or_else(reads);
-        let send = |mut client: etcd_client::Client| async move { client.txn(swap).await };
-        let response = self.call_over(connection, send).await?;
-        let now = revision_of(response.header());
-        if response.succeeded() {
-            return Ok(Ok(Revision(now.cast_unsigned())));
-        }
-        let mut found = reads_of(&response);
-        let [current, admission, latest_run, replaced_run] =
-            [(); 4].map(|()| found.next().flatten());
-        open_era(admission.as_ref().map(decode).transpose()?)?;
-        if let Some(registration) = registration {
-            registration.check(self, latest_run.as_ref(), replaced_run.as_ref())?;
-        }
-        Ok(Err(stored(disk, current.as_ref(), now)?))
+    /// The name of the disk that has this volume.
+    pub async fn user_of(&self, volume: &VolumeId) -> Result<Option<String>> {
+        self.read(self.keys().volume_id(volume), None).await?.kvs().first().map(decode).transpose()
     }
 
     /// Makes a disk, unless its name or its volume is taken.
@@ -226,7 +181,7 @@ impl Registry {
         let era = self.cluster().await?.era()?;
         let (entry, spec) = (&Entry { era, ..entry.clone() }, &entry.spec);
         let (key, unique) = (self.keys().disk(spec.id), self.unique_keys(spec));
-        let puts = self.take_unique_keys(spec).into_iter();
+        let puts = self.take_unique_keys(spec).into_iter().chain(self.index(spec));
         let insert = Txn::new()
             .when(
                 unique
@@ -250,12 +205,14 @@ impl Registry {
 
     /// Leaves only a tombstone of a disk, if its entry is still as given. Returns whether it was.
     pub async fn remove(&self, disk: &Disk) -> Result<bool> {
+        self.move_tombstones().await?;
         let key = self.keys().disk(disk.entry.spec.id);
         let era = self.cluster().await?.era()?;
         let mut writes = self.release_unique_keys(&disk.entry.spec);
         writes.extend(self.end_membership(&disk.entry.spec));
+        writes.extend(self.keys_in_index(&disk.entry.spec).map(put_if_absent));
         let tombstone = Entry { era: disk.entry.era.min(era), ..disk.entry.tombstone() };
-        writes.push(TxnOp::put(&*key, encode(&tombstone), None));
+        writes.extend(self.put_tombstone(&tombstone));
         let remove = Txn::new()
             .when([unchanged(&key, disk.revision), self.is_open_in(era)])
             .and_then(writes);
@@ -280,7 +237,15 @@ impl Registry {
     }
 
     pub(crate) async fn transact(&self, transaction: Txn) -> Result<TxnResponse> {
-        self.call(|mut client| async move { client.txn(transaction).await }).await
+        self.transact_over(None, transaction).await
+    }
+
+    pub(crate) async fn transact_over(
+        &self,
+        only: Option<RegistryConnection>,
+        transaction: Txn,
+    ) -> Result<TxnResponse> {
+        self.call_over(only, |mut client| async move { client.txn(transaction).await }).await
     }
 
     pub(crate) async fn read(

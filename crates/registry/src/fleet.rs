@@ -2,15 +2,39 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use etcd_client::{EventType, KeyValue, WatchOptions};
+use etcd_client::{Compare, CompareOp, EventType, GetOptions, KeyValue, Txn, TxnOp, WatchOptions};
 use tandem_log::HostId;
-use tokio::sync::watch;
 
 use crate::follow::next_response;
-use crate::keys::{Keys, decode, host_of};
+use crate::keys::{Keys, decode, host_of, reads_of};
 use crate::link::{EtcdConnection, TIMEOUT};
 use crate::scan::NOW;
 use crate::{Fleet, HostRecord, Member, Registry, Result};
+
+/// What a host that follows the fleet has learned.
+#[derive(Debug, Default)]
+pub struct FleetNews {
+    /// The hosts that have changed, as they are now.
+    pub members: Fleet,
+    /// There are no others. An etcd that was restored may have forgotten some.
+    pub is_whole: bool,
+}
+
+impl FleetNews {
+    /// Brings `fleet` up to date.
+    pub fn apply_to(self, fleet: &mut Fleet) {
+        if self.is_whole {
+            fleet.clear();
+        }
+        fleet.extend(self.members);
+    }
+
+    /// Adds what was learned later.
+    pub fn merge(&mut self, later: Self) {
+        self.is_whole |= later.is_whole;
+        later.apply_to(&mut self.members);
+    }
+}
 
 /// The keys under `fleet/`, decoded.
 #[derive(Default)]
@@ -36,11 +60,16 @@ impl Folder {
         }
     }
 
-    fn fleet(&self) -> Fleet {
-        let member = |(host, record): (&HostId, &HostRecord)| {
-            (*host, Member { record: record.clone(), live: self.live.contains(host) })
+    fn members(&self, hosts: impl Iterator<Item = HostId>) -> Fleet {
+        let member = |host| {
+            let record = self.records.get(&host)?.clone();
+            Some((host, Member { record, live: self.live.contains(&host) }))
         };
-        self.records.iter().map(member).collect()
+        hosts.filter_map(member).collect()
+    }
+
+    fn fleet(&self) -> Fleet {
+        self.members(self.records.keys().copied())
     }
 }
 
@@ -55,9 +84,23 @@ impl Registry {
         Ok((folder.fleet(), read_at))
     }
 
-    /// Keeps `latest` current for as long as this is polled. A slow reader sees only the newest.
-    pub async fn follow_fleet(&self, latest: &watch::Sender<Fleet>) {
-        self.persist("fleet", |link| self.watch_fleet(link, latest)).await;
+    pub(crate) fn has_no_record_newer_than(&self, revision: i64) -> Compare {
+        Compare::mod_revision(self.keys().records(), CompareOp::Less, revision + 1).with_prefix()
+    }
+
+    /// Reports the whole fleet on each new connection, and then its changes, for as long as this is polled.
+    pub async fn follow_fleet(&self, report: impl Fn(FleetNews)) {
+        self.persist("fleet", |link| self.watch_fleet(link, &report)).await;
+    }
+
+    /// The records of a few hosts that are live, at most `count`.
+    pub(crate) async fn sample_of_live(&self, count: usize) -> Result<Vec<HostRecord>> {
+        let options = GetOptions::new().with_prefix().with_keys_only().with_limit(count as i64);
+        let live = self.read(self.keys().leases(), Some(options)).await?;
+        let hosts = live.kvs().iter().filter_map(host_of);
+        let reads = Vec::from_iter(hosts.map(|host| TxnOp::get(self.keys().record(host), None)));
+        let response = self.transact(Txn::new().and_then(reads)).await?;
+        Ok(reads_of(&response).flatten().filter_map(|pair| decode(&pair).ok()).collect())
     }
 
     async fn read_fleet(&self) -> Result<(Folder, i64)> {
@@ -67,15 +110,14 @@ impl Registry {
         Ok((folder, read_at))
     }
 
-    async fn watch_fleet(&self, link: EtcdConnection, latest: &watch::Sender<Fleet>) -> Result<()> {
+    async fn watch_fleet(&self, link: EtcdConnection, report: impl Fn(FleetNews)) -> Result<()> {
         let (mut folder, read_at) = self.read_fleet().await?;
         let options = WatchOptions::new().with_prefix().with_start_revision(read_at + 1);
         let mut client = link.client.clone();
         let opening = client.watch(self.keys().fleet(), Some(options));
         let (_requests, mut responses) = link.expect(TIMEOUT, opening).await?.split();
+        report(FleetNews { members: folder.fleet(), is_whole: true });
         loop {
-            let fleet = folder.fleet();
-            latest.send_if_modified(|known| std::mem::replace(known, fleet) != *known);
             let response = next_response(&mut responses).await?;
             if response.canceled() {
                 // Its start was compacted away. Begin again from a new reading.
@@ -84,6 +126,8 @@ impl Registry {
             for event in response.events() {
                 event.kv().inspect(|pair| folder.apply(self.keys(), event.event_type(), pair));
             }
+            let changed = response.events().iter().filter_map(|event| host_of(event.kv()?));
+            report(FleetNews { members: folder.members(changed), is_whole: false });
         }
     }
 }

@@ -3,7 +3,7 @@
 //! Raising it is conditional on every host's record, and a host's joining is conditional on the
 //! format. So whichever of an operator and an older daemon comes second is refused.
 
-use etcd_client::{Compare, CompareOp, KeyValue, Txn, TxnOp};
+use etcd_client::{KeyValue, Txn, TxnOp};
 use tandem_protocol::{FIRST_FORMAT, Revision};
 
 use crate::disks::unchanged;
@@ -54,9 +54,7 @@ impl Registry {
     /// Sets the format, unless it or any host's record has changed since `seen`. Returns whether it did.
     pub async fn raise_format(&self, to: u16, seen: &FormatSurvey) -> Result<bool> {
         let (key, era) = (self.keys().format(), self.cluster().await?.era()?);
-        let records = self.keys().records();
-        let no_record_is_newer =
-            Compare::mod_revision(records, CompareOp::Less, seen.fleet_read_at + 1).with_prefix();
+        let no_record_is_newer = self.has_no_record_newer_than(seen.fleet_read_at);
         let raise = Txn::new()
             .when([unchanged(&key, seen.format_revision), no_record_is_newer, self.is_open_in(era)])
             .and_then([TxnOp::put(key, encode(&to), None)]);

@@ -3,7 +3,7 @@
 use etcd_client::{Txn, TxnOp};
 use tandem_protocol::DiskSpec;
 
-use crate::disks::{absent, unchanged};
+use crate::disks::unchanged;
 use crate::keys::{disk_of, encode};
 use crate::scan::NOW;
 use crate::{Disk, Registry, Result};
@@ -46,11 +46,6 @@ impl Registry {
             writes.extend(role.map(|key| TxnOp::put(key, [], None)));
         }
         Ok(self.transact(Txn::new().when(conditions).and_then(writes)).await?.succeeded())
-    }
-
-    pub(crate) fn add_membership(&self, spec: &DiskSpec) -> Option<TxnOp> {
-        let key = self.keys().membership(spec.group.as_ref()?, spec.id);
-        Some(TxnOp::txn(Txn::new().when([absent(&key)]).and_then([TxnOp::put(key, [], None)])))
     }
 
     pub(crate) fn end_membership(&self, spec: &DiskSpec) -> Option<TxnOp> {

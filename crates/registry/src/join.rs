@@ -195,8 +195,7 @@ impl Registry {
         if let Some(ours) = formats.filter(|ours| !ours.contains(cluster)) {
             return Err(Error::OtherFormat { cluster, ours });
         }
-        let (fleet, fleet_read_at) = self.fleet_and_revision().await?;
-        let sets_sector_size = sector_size::check(host, fresh, &fleet)?;
+        let sets_sector_size = self.check_sector_size(host, fresh).await?;
         // Version 0.2.0 leaves this key empty, so its lease is always waited out.
         if let Some(live) = live
             && !decode(live).is_ok_and(|holder| run.may_replace_at_once(&holder))
@@ -209,12 +208,7 @@ impl Registry {
             let revision = pair.as_ref().map_or(0, KeyValue::mod_revision);
             unchanged(key, Revision(revision.cast_unsigned()))
         });
-        // Two hosts that found a cluster together must not each set their own size.
-        let no_record_is_newer = sets_sector_size.then(|| {
-            Compare::mod_revision(self.keys().records(), CompareOp::Less, fleet_read_at + 1)
-                .with_prefix()
-        });
-        let take_name = Txn::new().when(as_read.chain(no_record_is_newer).collect::<Vec<_>>());
+        let take_name = Txn::new().when(as_read.chain(sets_sector_size).collect::<Vec<_>>());
         let lease = self.grant_lease().await?;
         let [record_key, live_key, run_key, replaced_key, _] = keys;
         let record = old.map_or_else(|| fresh.clone(), |old| old.restarted_as(fresh));

@@ -7,11 +7,15 @@
 //! format                the format that hosts may write; the first if there is no key
 //! revoked-keys          the revocation list, in PEM
 //! disks/ID              the entry, or a removed disk's tombstone
+//! removed/ID            a tombstone that has been moved from there
+//! removals/ID           empty; there while a tombstone waits for that
 //! names/NAME            ID; made and removed with the entry
 //! volumes/PLACE         NAME; likewise, so that no volume serves two disks
 //! volume-ids/IDENTITY   NAME; likewise, however the volume's address is spelled
 //! roles/HOST/ID         empty; there whenever the entry concerns HOST, and for a while after
 //! groups/GROUP/ID       empty; there whenever the disk is in GROUP, and for a while after
+//! index/KIND/LABEL/ID   empty; there for each name, volume and serial number that the disk has had
+//! index/complete        empty; there once the index has every entry
 //! fleet/records/HOST    the host's record
 //! fleet/live/HOST       the host's present run; under its lease
 //! runs/HOST             the run that joined last, which alone may change entries for HOST
@@ -63,6 +67,22 @@ impl Keys {
         format!("{}{disk}", self.disks())
     }
 
+    pub fn moved_tombstones(&self) -> String {
+        format!("{}/removed/", self.prefix)
+    }
+
+    pub fn moved_tombstone(&self, disk: DiskId) -> String {
+        format!("{}{disk}", self.moved_tombstones())
+    }
+
+    pub fn unmoved_tombstones(&self) -> String {
+        format!("{}/removals/", self.prefix)
+    }
+
+    pub fn unmoved_tombstone(&self, disk: DiskId) -> String {
+        format!("{}{disk}", self.unmoved_tombstones())
+    }
+
     pub fn name(&self, name: &str) -> String {
         format!("{}/names/{name}", self.prefix)
     }
@@ -91,6 +111,10 @@ impl Keys {
         format!("{}{disk}", self.group(group))
     }
 
+    pub fn index(&self, path: &str) -> String {
+        format!("{}/index/{path}", self.prefix)
+    }
+
     pub fn fleet(&self) -> String {
         format!("{}/fleet/", self.prefix)
     }
@@ -111,8 +135,12 @@ impl Keys {
         format!("{}/replaced/{host}", self.prefix)
     }
 
+    pub fn leases(&self) -> String {
+        format!("{}live/", self.fleet())
+    }
+
     pub fn live(&self, host: HostId) -> String {
-        format!("{}live/{host}", self.fleet())
+        format!("{}{host}", self.leases())
     }
 }
 
@@ -120,7 +148,7 @@ fn last_part(pair: &KeyValue) -> Option<&str> {
     pair.key_str().ok()?.rsplit('/').next()
 }
 
-/// The disk that a key under `disks/`, `roles/` or `groups/` is about.
+/// The disk that a key ends in.
 pub(crate) fn disk_of(pair: &KeyValue) -> Option<DiskId> {
     u64::from_str_radix(last_part(pair)?, 16).ok().map(DiskId)
 }
@@ -157,4 +185,12 @@ pub(crate) fn reads_of(response: &TxnResponse) -> impl Iterator<Item = Option<Ke
         TxnOpResponse::Get(mut found) => Some(found.take_kvs().pop()),
         _ => None,
     })
+}
+
+/// The same for reads that were made in twos, of which at most one finds something.
+pub(crate) fn paired_reads_of(
+    response: &TxnResponse,
+) -> impl Iterator<Item = Option<KeyValue>> + use<> {
+    let mut reads = reads_of(response);
+    std::iter::from_fn(move || Some(reads.next()?.or(reads.next()?)))
 }

@@ -11,6 +11,7 @@ mod follow;
 mod format;
 mod groups;
 mod hosts;
+mod index;
 mod join;
 mod keys;
 mod link;
@@ -20,16 +21,20 @@ mod rebuild;
 mod revocations;
 mod scan;
 mod sector_size;
+mod swaps;
+mod tombstones;
 
 use tandem_log::{ClusterId, FlashId, HostId};
 use tandem_protocol::Versions;
 
 pub use cluster::{Admission, Cluster};
 pub use disks::{Disk, Insertion};
+pub use fleet::FleetNews;
 pub use follow::Watches;
 pub use format::FormatSurvey;
 pub use groups::MOST_DISKS_IN_GROUP;
 pub use hosts::{Fleet, HostRecord, Member};
+pub use index::Label;
 pub use join::{BoundPort, Run};
 pub use link::{Registry, Settings};
 pub use revocations::PublishedList;

@@ -22,6 +22,7 @@ use tonic::transport::Endpoint;
 use crate::cluster::Binding;
 use crate::join::Registration;
 use crate::keys::Keys;
+use crate::swaps::Batches;
 use crate::{Error, Result};
 
 /// How long a call waits for a connection and an answer.
@@ -76,6 +77,7 @@ struct Shared {
     /// The only cluster that this client may use, once it has entered one.
     binding: Mutex<Option<Binding>>,
     free_to_rejoin: CancellationToken,
+    batches: Mutex<Batches>,
 }
 
 #[derive(Clone)]
@@ -121,6 +123,7 @@ impl Registry {
             registration_in_doubt: Notify::new(),
             binding,
             free_to_rejoin,
+            batches: Mutex::default(),
         }))
     }
 
@@ -192,6 +195,10 @@ impl Registry {
 
     pub(crate) fn binding(&self) -> MutexGuard<'_, Option<Binding>> {
         self.0.binding.lock()
+    }
+
+    pub(crate) fn batches(&self) -> MutexGuard<'_, Batches> {
+        self.0.batches.lock()
     }
 
     pub(crate) fn free_to_rejoin(&self) -> &CancellationToken {

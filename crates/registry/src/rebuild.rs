@@ -10,16 +10,10 @@ use tandem_protocol::{Era, Revision};
 use crate::cluster::Admission;
 use crate::disks::unchanged;
 use crate::keys::{decode, encode, reads_of, revision_of};
-use crate::scan::{BATCH_KEYS, NOW};
-use crate::{Disk, Registry, Result};
+use crate::scan::BATCH_KEYS;
+use crate::{Registry, Result};
 
 impl Registry {
-    /// Every entry, tombstones included.
-    pub async fn entries(&self) -> Result<Vec<Disk>> {
-        let (pairs, _) = self.read_folder(&self.keys().disks(), NOW).await?;
-        pairs.iter().map(Disk::decode).collect()
-    }
-
     /// All that a recovery needs. The admission is read first, so that a halt which is conditional on
     /// its revision fails if another recovery has overlapped the reading.
     pub async fn facts(&self) -> Result<RegistryFacts> {
@@ -82,12 +76,13 @@ impl Registry {
             Precondition::Halt(halt) => self.is_halted_for(halt, entry.era),
             Precondition::Entry => vec![unchanged(&key, *replaces), self.is_open_in(entry.era)],
         };
-        let mut writes = vec![TxnOp::put(key, encode(entry), None)];
+        let mut writes = match entry.removed {
+            true => self.put_tombstone(entry).into(),
+            false => vec![TxnOp::put(key, encode(entry), None)],
+        };
+        writes.extend(self.index(&entry.spec));
         match gives_up {
-            None => {
-                writes.extend(self.take_unique_keys(&entry.spec));
-                writes.extend(self.add_membership(&entry.spec));
-            }
+            None => writes.extend(self.take_unique_keys(&entry.spec)),
             Some(spec) => {
                 let name = self.keys().name(&spec.name);
                 let is_ours = Compare::value(name, CompareOp::Equal, encode(&spec.id));

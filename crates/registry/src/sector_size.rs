@@ -2,9 +2,31 @@
 //!
 //! Records are padded to that size, so two hosts that differ in it refuse each other's connections.
 
+use etcd_client::Compare;
 use tandem_log::HostId;
 
-use crate::{Error, Fleet, HostRecord, Member, Result};
+use crate::{Error, Fleet, HostRecord, Member, Registry, Result};
+
+/// So many running hosts of one size are taken to speak for the cluster.
+const ENOUGH_WITNESSES: usize = 16;
+
+impl Registry {
+    /// Fails if `fresh` has the wrong size. If others will be judged by it, returns a condition for joining:
+    /// two hosts that found a cluster together must not each set their own size.
+    pub(crate) async fn check_sector_size(
+        &self,
+        host: HostId,
+        fresh: &HostRecord,
+    ) -> Result<Option<Compare>> {
+        let sample = self.sample_of_live(ENOUGH_WITNESSES).await?;
+        let alike = sample.iter().filter(|it| it.flash_sector_size == fresh.flash_sector_size);
+        if alike.count() == ENOUGH_WITNESSES {
+            return Ok(None);
+        }
+        let (fleet, read_at) = self.fleet_and_revision().await?;
+        Ok(check(host, fresh, &fleet)?.then(|| self.has_no_record_newer_than(read_at)))
+    }
+}
 
 /// Fails if most hosts have another size than `fresh`, and one of those is running.
 ///
@@ -12,7 +34,7 @@ use crate::{Error, Fleet, HostRecord, Member, Result};
 /// keep the others out by starting first. A cluster changes its size while all its hosts are down.
 ///
 /// Returns whether `host` would be the only one running with its size, so that others will be judged by it.
-pub(crate) fn check(host: HostId, fresh: &HostRecord, fleet: &Fleet) -> Result<bool> {
+fn check(host: HostId, fresh: &HostRecord, fleet: &Fleet) -> Result<bool> {
     let Some(ours) = fresh.flash_sector_size else { return Ok(false) };
     let others = fleet.iter().filter(|(name, it)| **name != host && !it.record.is_retired());
     // Release 0.3.0 does not say, and is given the benefit of the doubt.

@@ -3,18 +3,20 @@
 
 mod etcd;
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 
 use etcd::{Etcd, answered, in_time, registry_at};
+use futures_util::FutureExt;
 use serde_json::{Value, json};
 use tandem_log::{ClusterId, DiskId, FlashId, HostId, Seq};
 use tandem_protocol::recovery::{Precondition, Rewrite};
 use tandem_protocol::{
     DiskSpec, Entry, Era, FORMATS, Holder, Incarnation, Policy, RegistryOp, RegistryReply, Release,
-    Revision, Stored, Versions, Volume,
+    Revision, Stored, Versions, Volume, VolumeId,
 };
 use tandem_registry::{
-    BoundPort, Disk, Error, Fleet, HostRecord, Insertion, Registry, Run, Watches,
+    BoundPort, Disk, Error, Fleet, HostRecord, Insertion, Label, Registry, Run, Watches,
 };
 use tokio::sync::watch;
 
@@ -104,7 +106,7 @@ fn follow(
         tokio::join!(
             registry.stay_live(),
             registry.audit_member(),
-            registry.follow_fleet(&fleet.0),
+            registry.follow_fleet(|news| fleet.0.send_modify(|fleet| news.apply_to(fleet))),
             registry.follow_disks(&watches, report),
         );
     });
@@ -435,7 +437,12 @@ async fn a_swap_is_not_sent_to_an_etcd_that_has_restarted_since_its_connection_w
     let old = in_time("a connection", newest.wait_for(Option::is_some)).await.unwrap().unwrap();
     let swap = |over| {
         let entry = Box::new(disk.entry.clone());
-        registry.serve(RegistryOp::CompareAndSwap { expected: disk.revision, entry, over })
+        registry.serve(RegistryOp::CompareAndSwap {
+            expected: disk.revision,
+            entry,
+            over,
+            is_routine: false,
+        })
     };
     let revision = async || answered(async || registry.get(DiskId(1)).await).await.revision;
 
@@ -806,4 +813,128 @@ async fn only_one_of_two_hosts_that_start_together_sets_the_sector_size() {
         join_with_sectors(&etcd, "h2", 2, Some(4096))
     );
     assert_ne!(one, other);
+}
+
+#[tokio::test]
+async fn routine_swaps_share_writes_and_one_that_is_stale_fails_alone() {
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    let mut disks = Vec::new();
+    for id in 0..40 {
+        disks.push(create(&registry, id).await);
+    }
+    amend(&registry, 7, |entry| entry.epoch.0 = 5).await;
+    let newest = std::cell::Cell::new(Default::default());
+    registry.follow_connections(|it| newest.set(it)).now_or_never();
+
+    let swap = |disk: &Disk| {
+        let holder = |n| Holder { host: host(&format!("h{n}")), flash: FlashId(1) };
+        let holders = (0..25).map(holder).collect();
+        let entry = Box::new(Entry { watermark: Seq(8), holders, ..disk.entry.clone() });
+        let (expected, over) = (disk.revision, newest.get());
+        registry.serve(RegistryOp::CompareAndSwap { expected, entry, over, is_routine: true })
+    };
+    let mut revisions = BTreeSet::new();
+    for (id, reply) in (0..).zip(futures_util::future::join_all(disks.iter().map(swap)).await) {
+        let now = answered(async || registry.get(DiskId(id)).await).await;
+        match reply {
+            RegistryReply::Swapped(revision) if id != 7 => assert_eq!(revision, now.revision),
+            RegistryReply::Current(stored) if id == 7 => assert_eq!(stored.entry, now.entry),
+            other => panic!("disk {id}: {other:?}"),
+        }
+        assert_eq!(now.entry.unwrap().watermark, Seq(if id == 7 { 0 } else { 8 }));
+        revisions.extend((id != 7).then_some(now.revision));
+    }
+    assert_eq!(revisions.len(), 3);
+}
+
+#[tokio::test]
+async fn a_search_by_label_finds_the_disks_and_tombstones_that_the_previous_release_left_unlisted()
+{
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    let mut raw = etcd_client::Client::connect([etcd.address(0)], None).await.unwrap();
+    let lun = VolumeId("naa.1".into());
+    let add_and_remove = async |id, name| {
+        let mut entry = entry(id, name, "lun");
+        entry.spec.volume.identity = Some(lun.clone());
+        answered(async || registry.insert(&entry).await).await;
+        let disk = answered(async || registry.find(name).await).await.unwrap();
+        answered(async || registry.remove(&disk).await).await;
+    };
+    let search = async |label| {
+        let found = answered(async || registry.entries_with(label).await).await;
+        Vec::from_iter(found.iter().map(|disk| disk.entry.spec.id.0))
+    };
+    create(&registry, 1).await;
+    add_and_remove(2, "old").await;
+    let all = etcd_client::DeleteOptions::new().with_prefix();
+    assert_eq!(raw.delete("/test/index/", Some(all)).await.unwrap().deleted(), 7);
+    raw.put("/test/format", "1", None).await.unwrap();
+    assert_eq!(search(Label::Volume(Some(&lun))).await, [2]);
+    assert_eq!(raw.get("/test/index/complete", None).await.unwrap().count(), 0);
+
+    raw.put("/test/format", "2", None).await.unwrap();
+    assert_eq!(search(Label::Name("d1")).await, [1]);
+    // Only a search that still read every entry would stumble over this one.
+    raw.put("/test/disks/00000000000000ff", "?", None).await.unwrap();
+    add_and_remove(3, "new").await;
+    amend(&registry, 1, |entry| entry.spec.serial = Some("S1".into())).await;
+    assert_eq!(search(Label::Volume(Some(&lun))).await, [2, 3]);
+    assert_eq!(search(Label::Name("old")).await, [2]);
+    assert_eq!(search(Label::Serial("S1")).await, [1]);
+    assert!(search(Label::Serial("d1")).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_large_fleet_refuses_another_sector_size_and_hears_only_of_the_host_that_joins() {
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    for number in 0..20 {
+        registry.join(host(&format!("h{number}")), &record(number), &run_on("a")).await.unwrap();
+    }
+    let (tell, mut news) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        tokio::join!(registry.stay_live(), registry.follow_fleet(|it| drop(tell.send(it))))
+    });
+    let first = in_time("the fleet", news.recv()).await.unwrap();
+    assert!(first.is_whole && first.members.len() == 20);
+
+    let odd = HostRecord { flash_sector_size: Some(4096), ..record(20) };
+    let refused = etcd.registry().join(host("odd"), &odd, &run_on("b")).await;
+    assert!(matches!(refused, Err(Error::OtherSectorSize { .. })), "{refused:?}");
+    etcd.registry().join(host("new"), &record(21), &run_on("c")).await.unwrap();
+    loop {
+        let next = in_time("the new host", news.recv()).await.unwrap();
+        if next.members.contains_key(&host("new")) {
+            break assert!(!next.is_whole && !next.members.contains_key(&host("h19")));
+        }
+    }
+}
+
+#[tokio::test]
+async fn tombstones_leave_the_listing_once_the_upgrade_is_committed_and_are_still_found() {
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    let raw = etcd_client::Client::connect([etcd.address(0)], None).await.unwrap();
+    let listed_after_removing = async |id| {
+        let disk = create(&registry, id).await;
+        answered(async || registry.remove(&disk).await).await;
+        let all = etcd_client::GetOptions::new().with_prefix();
+        raw.clone().get("/test/disks/", Some(all)).await.unwrap().count()
+    };
+    assert_eq!(listed_after_removing(1).await, 1);
+    raw.clone().put("/test/format", "1", None).await.unwrap();
+    assert_eq!(listed_after_removing(2).await, 2);
+    raw.clone().put("/test/format", "2", None).await.unwrap();
+    assert_eq!(listed_after_removing(3).await, 1);
+
+    let is_tombstone = |it: &Stored| it.entry.as_ref().is_some_and(|it| it.removed);
+    assert!(is_tombstone(&answered(async || registry.get(DiskId(1)).await).await));
+    assert_eq!(answered(async || registry.facts().await).await.entries.len(), 3);
+    let watches = Watches::default();
+    let (mut entries, _) = follow(etcd.registry(), watches.clone());
+    watches.watch(DiskId(2));
+    let first = in_time("the entry", entries.wait_for(Option::is_some)).await.unwrap();
+    assert!(first.as_ref().is_some_and(is_tombstone));
 }

@@ -145,9 +145,9 @@ impl Handle {
         self.shards.iter().map(move |shard| ask(shard, &question))
     }
 
-    /// Says where every host's peer port is, replacing what was said before.
+    /// Says where these hosts' peer ports are, replacing what was said of them before.
     pub fn set_peers(&self, addresses: Addresses) {
-        self.addresses.send_replace(addresses);
+        self.addresses.send_modify(|known| known.extend(addresses));
     }
 
     /// A copy of the latency histograms.

@@ -10,7 +10,7 @@ use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{
     DiskSpec, Entry, JOURNAL_BYTES, LAST_EPOCH, MAX_DISK_BYTES, Policy, Token, Unproved, Volume,
 };
-use tandem_registry::{Disk, Insertion};
+use tandem_registry::{Disk, Insertion, Label};
 use tokio::time::{sleep, timeout};
 
 use super::attachment::has_lost_its_fence;
@@ -321,10 +321,15 @@ impl Operator {
         larger.map_or(Ok(()), |it| Err(Error::LargerDisk(it.size_bytes)))
     }
 
+    /// The entry of every disk that is or has been on this volume.
+    async fn entries_on(&self, volume: &Volume) -> Result<Vec<Disk>> {
+        self.entries_with(Label::Volume(volume.identity.as_ref())).await
+    }
+
     async fn refuse_if_in_use(&self, volume: &Volume) -> Result<()> {
-        let disks = self.believe(|| self.registry.disks()).await?;
-        let user = disks.into_iter().find(|it| it.entry.spec.volume.identity == volume.identity);
-        user.map_or(Ok(()), |it| Err(Error::VolumeInUse(it.entry.spec.name)))
+        let Some(identity) = &volume.identity else { return Ok(()) };
+        let user = self.believe(|| self.registry.user_of(identity)).await?;
+        user.map_or(Ok(()), |name| Err(Error::VolumeInUse(name)))
     }
 
     /// Ends a forgotten disk's reservation, but only once its journal has been found. At any other
@@ -345,10 +350,8 @@ impl Operator {
     /// The highest epoch of any disk that has been on this volume. One of another size has left its
     /// fence and its superblock elsewhere, and its stale owner must not outrank the new disk's.
     async fn last_epoch_on(&self, new: &DiskSpec) -> Result<Epoch> {
-        let known = self.believe(|| self.registry.entries()).await?;
-        let earlier =
-            known.iter().filter(|it| it.entry.spec.volume.identity == new.volume.identity);
-        let epochs = earlier.map(|it| it.entry.epoch).filter(|epoch| *epoch < LAST_EPOCH);
+        let earlier = self.entries_on(&new.volume).await?;
+        let epochs = earlier.iter().map(|it| it.entry.epoch).filter(|epoch| *epoch < LAST_EPOCH);
         Ok(epochs.max().unwrap_or_default())
     }
 
@@ -362,11 +365,8 @@ impl Operator {
     ) -> Result<Option<Entry>> {
         let choice = accepted.forgotten_disk;
         if facts.hides_its_last_entry() && choice != Some(ForgottenDisk::AcceptLoss) {
-            let known = self.with_retries(|| self.registry.entries()).await?;
-            let is_explained = known.iter().any(|Disk { entry, .. }| {
-                entry.spec.volume.identity == new.volume.identity
-                    && entry.epoch >= facts.fence.epoch
-            });
+            let known = self.entries_on(&new.volume).await?;
+            let is_explained = known.iter().any(|it| it.entry.epoch >= facts.fence.epoch);
             return if is_explained { Ok(None) } else { Err(Error::ForgottenSize) };
         }
         let Some(last) = facts.unfinished_entry() else { return Ok(None) };
@@ -375,11 +375,10 @@ impl Operator {
         }
         // If the last disk to fence the volume was larger, what looks like a superblock is its guest's.
         let had_the_place = |Disk { entry, .. }: &Disk| {
-            entry.spec.volume.identity == new.volume.identity
-                && (Epoch(1)..=entry.epoch).contains(&facts.fence.epoch)
+            (Epoch(1)..=entry.epoch).contains(&facts.fence.epoch)
                 && entry.spec.size_bytes > new.size_bytes
         };
-        if self.with_retries(|| self.registry.entries()).await?.iter().any(had_the_place) {
+        if self.entries_on(&new.volume).await?.iter().any(had_the_place) {
             return Ok(None);
         }
         match choice {
@@ -510,10 +509,13 @@ impl Operator {
     /// emptied, and in which new flash has founded a cluster. And an old tombstone is all that a restored
     /// etcd has of a name that has been used again since.
     async fn confirm_removed(&self, name: &str, is_removed_now: bool) -> Result<()> {
-        let entries = self.believe(|| self.registry.entries()).await?;
-        let is_removed = entries.iter().any(|it| it.entry.removed && it.entry.spec.name == name);
+        if is_removed_now {
+            return Ok(());
+        }
+        let namesakes = self.entries_with(Label::Name(name)).await?;
+        let is_removed = namesakes.iter().any(|it| it.entry.removed);
         is_removed.then_some(()).ok_or_else(|| Error::NoSuchDisk(name.to_owned()))?;
-        if is_removed_now { Ok(()) } else { self.confirm_by_ledgers().await }
+        self.confirm_by_ledgers().await
     }
 
     /// Puts the tombstone in the ledgers, so that no recovery brings the disk back. A host that does not

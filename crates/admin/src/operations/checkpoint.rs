@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::de::IgnoredAny;
 use tandem_protocol::{Breakage, JobName, Refusal};
-use tandem_registry::Disk;
+use tandem_registry::{Disk, Label};
 use tokio::time::sleep;
 
 use super::Operator;
@@ -78,8 +78,8 @@ impl Operator {
 
     /// The disk may have been removed and added again while the job was copying its volume.
     async fn check_removed_namesake(&self, name: &str, job: Option<JobName>) -> Result<()> {
-        let entries = self.believe(|| self.registry.entries()).await?;
-        let removed = entries.iter().filter(|it| it.entry.removed && it.entry.spec.name == name);
+        let entries = self.entries_with(Label::Name(name)).await?;
+        let removed = entries.iter().filter(|it| it.entry.removed);
         let checkpoints = removed.filter_map(|it| Some((it.revision, it.entry.checkpoint?)));
         let last =
             checkpoints.filter(|(_, it)| it.job == job).max_by_key(|(revision, _)| *revision);

@@ -308,9 +308,9 @@ impl Operator {
     /// Puts back what [`Self::remember`] had noted, once a recovery has rebuilt the entries. Those do not
     /// say whether the host has started since, so it may get names that its start had cleared.
     pub(super) async fn remember_after_recovery(&self) -> Result<()> {
-        let disks = self.with_retries(|| self.registry.entries()).await?;
+        let disks = self.with_retries(|| self.registry.disks()).await?;
         let mut moved = BTreeMap::<HostId, Vec<&Entry>>::new();
-        for entry in disks.iter().map(|it| &it.entry).filter(|it| !it.removed) {
+        for entry in disks.iter().map(|it| &it.entry) {
             entry
                 .failed_over_from
                 .iter()

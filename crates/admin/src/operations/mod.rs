@@ -38,7 +38,7 @@ pub use start::{Purpose, Start};
 pub(crate) use taking::{Attempt, Taking, attempt_all};
 use tandem_log::HostId;
 use tandem_protocol::{Era, SECOND_FORMAT};
-use tandem_registry::{Disk, Registry};
+use tandem_registry::{Disk, Label, Registry};
 use tandem_tls::{Credentials, Role};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -203,6 +203,10 @@ impl Operator {
 
     async fn find(&self, name: &str) -> Result<Option<Disk>> {
         self.believe(|| self.registry.find(name)).await
+    }
+
+    async fn entries_with(&self, label: Label<'_>) -> Result<Vec<Disk>> {
+        self.believe(|| self.registry.entries_with(label)).await
     }
 
     /// Comes first in a command that may find nothing to do. An interrupted command can still wait at a

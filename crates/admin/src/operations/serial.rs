@@ -1,6 +1,7 @@
 //! The serial numbers that guests see over vhost-user, and make `/dev/disk/by-id` from.
 
 use tandem_protocol::{DiskSpec, Generation, SERIAL_BYTES};
+use tandem_registry::Label;
 
 use super::Operator;
 use crate::Error;
@@ -28,9 +29,8 @@ impl Operator {
         {
             return Ok(spec);
         }
-        let disks = self.with_retries(|| self.registry.disks()).await?;
-        let mut others = disks.iter().map(|it| &it.entry.spec).filter(|it| it.id != spec.id);
-        if !others.any(|it| it.serial_number() == spec.serial_number()) {
+        let disks = self.entries_with(Label::Serial(&spec.serial_number())).await?;
+        if disks.iter().all(|it| it.entry.removed || it.entry.spec.id == spec.id) {
             return Ok(spec);
         }
         self.change_settings(&spec.name, |entry| {

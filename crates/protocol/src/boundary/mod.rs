@@ -113,8 +113,10 @@ pub enum Event {
     /// A watched entry, at the start of the watch and after changes. It may be late or repeated,
     /// and may skip revisions, but the latest arrives in the end.
     Entry(Box<Stored>),
-    /// Every host that the registry knows, this one included: at the start and after changes.
+    /// Every host that the registry knows, this one included: at the start, and at any later time.
     Fleet(Vec<HostInfo>),
+    /// The hosts that have changed since.
+    HostsChanged(Vec<HostInfo>),
     /// The driver has made a new connection to the registry. It may skip some, but not the latest.
     RegistryConnected(RegistryConnection),
     /// The cluster that this host has joined, before anything else from the registry.
@@ -167,6 +169,7 @@ impl Event {
             | Self::FlashRecognisable(..)
             | Self::DriveOpened(..)
             | Self::Fleet(_)
+            | Self::HostsChanged(_)
             | Self::RegistryConnected(_)
             | Self::Joined(_)
             | Self::Format(_)

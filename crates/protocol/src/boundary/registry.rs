@@ -36,7 +36,13 @@ pub enum RegistryOp {
     /// Replace an entry if it is still at `expected`. Answered with `Swapped`, or else `Current`.
     /// While the registry is halted, or in another era than the entry, it is `Unknown`.
     /// It is sent `over` that connection or not at all, and is then `Unknown` too.
-    CompareAndSwap { expected: Revision, entry: Box<Entry>, over: RegistryConnection },
+    /// One that `is_routine` may wait a few milliseconds, to share a write with other disks' swaps.
+    CompareAndSwap {
+        expected: Revision,
+        entry: Box<Entry>,
+        over: RegistryConnection,
+        is_routine: bool,
+    },
     /// Read every entry that [concerns](Entry::concerns) any of these hosts. Answered with `Found`,
     /// or else `Halted`.
     Scan(Vec<HostId>),

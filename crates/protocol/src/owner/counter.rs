@@ -104,7 +104,7 @@ impl Owner {
     /// Counts a write that has become durable in `round`, so that it can be answered. If this fails, the
     /// session has broken and the volume may have lost that write, so it must be made again.
     pub(super) async fn count_write(&self, round: Round) -> Result<(), Failure> {
-        self.note_durable_write();
+        self.note_unlogged_write();
         if !self.node.has_second_format() || !holds(Rule::CountBeforeAnswering) {
             return Ok(());
         }

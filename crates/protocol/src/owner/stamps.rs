@@ -2,7 +2,7 @@
 //!
 //! `crate::volume::stamp` decides when a stamp is due, and `superblock` reads and writes it.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use tandem_log::index::{Index, Piece};
 use tandem_log::{Epoch, Sector};
 
 use super::array::Backoff;
+use super::progress::Reporting;
 use super::superblock::Finding;
 use super::{Owner, OwnerIndex, Phase};
 use crate::destage::sweeps::Progress;
@@ -30,6 +31,9 @@ const READ_STAMP_AHEAD: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct Stamping {
     stamps: RefCell<Stamps>,
+    reporting: RefCell<Reporting>,
+    /// The last write to the volume that no log could repeat, as [`Stamps::covers`] counts them.
+    last_unlogged_write: Cell<u64>,
     /// What the last login found, if that was a volume that has gone back in time.
     rollback: RefCell<Option<Refusal>>,
     /// A takeover waits for a stamp before it opens its epoch.
@@ -50,6 +54,10 @@ impl Stamping {
             stamps.hurry();
         }
         Self { stamps: stamps.into(), ..Self::default() }
+    }
+
+    pub(super) fn reporting(&self) -> RefMut<'_, Reporting> {
+        self.reporting.borrow_mut()
     }
 
     pub fn is_being_checked(&self) -> bool {
@@ -269,13 +277,24 @@ impl Owner {
 
     /// Both slots have `stamp`, or else the array has refused it.
     pub(super) fn finish_stamp(&self, coverage: Coverage, stamp: Option<Stamp>) {
-        self.stamping.stamps.borrow_mut().finish(self.node.now(), coverage, stamp);
+        let stamps = &mut *self.stamping.stamps.borrow_mut();
+        let guards_only_copy = !stamps.covers(self.stamping.last_unlogged_write.get());
+        stamps.finish(self.node.now(), coverage, stamp);
+        if guards_only_copy {
+            self.stamping.reporting().want_stamp(stamps.held());
+        }
         self.changed.notify();
     }
 
     /// Data has become durable on the volume, and the next stamp must vouch for it.
     pub(super) fn note_durable_write(&self) {
         self.stamping.stamps.borrow_mut().note_write(self.node.now());
+    }
+
+    /// The same for data that is in no log. The registry gets its stamp without delay.
+    pub(super) fn note_unlogged_write(&self) {
+        self.note_durable_write();
+        self.stamping.last_unlogged_write.set(self.stamping.stamps.borrow().writes());
     }
 
     /// Has the next drain stamp the volume even if nothing was written. The old stamp is read first,
@@ -332,7 +351,11 @@ impl Owner {
     /// Waits until the registry has the newest stamp that has been written by now.
     pub async fn stamp_recorded(&self) {
         let held = self.stamping.stamps.borrow().held();
-        self.changed.until(|| self.entry().stamp >= held).await;
+        if self.entry().stamp < held {
+            self.stamping.reporting().want_stamp(held);
+            self.changed.notify();
+            self.changed.until(|| self.entry().stamp >= held).await;
+        }
     }
 
     /// Gives the next entry the volume's newest stamp, and the watermark that the stamp covers.

@@ -12,18 +12,18 @@ use tandem_admin::settings::RunningConfig;
 use tandem_log::{FlashId, HostId};
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{Command, Event, SHUTDOWN_TIMEOUT, TAKEOVER_GRACE};
-use tandem_registry::{Fleet, HostRecord, Registry, Run, Watches};
+use tandem_registry::{Fleet, FleetNews, HostRecord, Registry, Run, Watches};
 use tandem_runtime::{FlashKeeper, Handle, RegistryCall};
 use tandem_tls::Credentials;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use super::peers::AddressBook;
 use super::watchdog::{self, DataPath};
 
-/// How long a clean shutdown may take. Leaving without one costs the next start a takeover.
 /// When a rack fails, its hosts' leases lapse together. The data path hears of them together.
 const FLEET_PAUSE: Duration = Duration::from_millis(50);
 const READINESS_POLL: Duration = Duration::from_millis(20);
@@ -153,7 +153,7 @@ impl Control {
     /// Returns only if this host's flash is retired while it runs, say from behind a partition, or
     /// if another daemon has taken its name.
     async fn take_part(&self, told: &watch::Sender<Fleet>) -> Result<(), tandem_registry::Error> {
-        let latest = watch::Sender::default();
+        let (tell, news) = unbounded_channel();
         let addresses = AddressBook::new(&self.handle);
         let data_path = watch::Sender::new(DataPath::Turning);
         let liveness =
@@ -161,14 +161,14 @@ impl Control {
         let following = async {
             let deliver = |stored| self.handle.deliver(Event::Entry(Box::new(stored)));
             tokio::join!(
-                addresses.resolve_names(latest.subscribe()),
+                addresses.resolve_names(told.subscribe()),
                 watchdog::supervise(async || self.handle.probe().await, &data_path, notify),
                 self.registry
                     .follow_connections(|it| self.handle.deliver(Event::RegistryConnected(it))),
                 self.registry.follow_format(|format| self.take_format(format)),
                 self.registry.audit_member(),
                 join_all(self.credentials.iter().map(|it| self.registry.follow_revocations(it))),
-                self.registry.follow_fleet(&latest),
+                self.registry.follow_fleet(|news| drop(tell.send(news))),
                 self.registry.follow_disks(&self.watches, deliver),
             )
         };
@@ -176,7 +176,7 @@ impl Control {
             _ = following => {}
             reason = self.registry.until_free_to_rejoin() => return Err(reason),
             displaced = liveness => return Err(displaced),
-            () = self.tell_of_fleet(latest.subscribe(), &addresses, told) => {}
+            () = self.tell_of_fleet(news, &addresses, told) => {}
         }
         Err(tandem_registry::Error::Retired { host: self.host, flash: self.record.flash })
     }
@@ -204,22 +204,26 @@ impl Control {
 
     async fn tell_of_fleet(
         &self,
-        mut latest: watch::Receiver<Fleet>,
+        mut all_news: UnboundedReceiver<FleetNews>,
         addresses: &AddressBook<'_>,
         told: &watch::Sender<Fleet>,
     ) {
-        while latest.changed().await.is_ok() {
-            let fleet = latest.borrow_and_update().clone();
-            if fleet
-                .get(&self.host)
-                .is_some_and(|it| it.record.retired.contains(&self.record.flash))
-            {
+        while let Some(mut news) = all_news.recv().await {
+            while let Ok(later) = all_news.try_recv() {
+                news.merge(later);
+            }
+            let own = news.members.get(&self.host);
+            if own.is_some_and(|it| it.record.retired.contains(&self.record.flash)) {
                 return;
             }
-            addresses.publish(&fleet);
-            self.handle
-                .deliver(Event::Fleet(fleet.iter().map(|(host, it)| it.info(*host)).collect()));
-            told.send_replace(fleet);
+            addresses.publish(&news.members);
+            let hosts = news.members.iter().map(|(host, it)| it.info(*host)).collect();
+            self.handle.deliver(if news.is_whole {
+                Event::Fleet(hosts)
+            } else {
+                Event::HostsChanged(hosts)
+            });
+            told.send_modify(|fleet| news.apply_to(fleet));
             sleep(FLEET_PAUSE).await;
         }
     }

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use tandem_registry::Fleet;
 use tandem_runtime::Handle;
 use tokio::net::lookup_host;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
 const REFRESH_PERIOD: Duration = Duration::from_secs(30);
@@ -19,25 +19,33 @@ pub struct AddressBook<'a> {
     handle: &'a Handle,
     /// A name that stops resolving keeps its last address.
     resolved: RefCell<BTreeMap<String, SocketAddr>>,
+    has_new_name: Notify,
 }
 
 impl<'a> AddressBook<'a> {
     pub fn new(handle: &'a Handle) -> Self {
-        Self { handle, resolved: RefCell::default() }
+        Self { handle, resolved: RefCell::default(), has_new_name: Notify::new() }
     }
 
-    /// Gives the data path every address that is known now.
-    pub fn publish(&self, fleet: &Fleet) {
+    /// Gives the data path these hosts' addresses, at once if they are known.
+    pub fn publish(&self, hosts: &Fleet) {
+        self.publish_known(hosts);
+        if hosts.values().any(|it| self.find(&it.record.peer).is_none()) {
+            self.has_new_name.notify_one();
+        }
+    }
+
+    fn publish_known(&self, fleet: &Fleet) {
         let known =
             fleet.iter().filter_map(|(host, it)| Some((*host, self.find(&it.record.peer)?)));
         self.handle.set_peers(known.collect());
     }
 
     /// Looks up new names as they come, and all of them now and then.
-    pub async fn resolve_names(&self, mut fleet: watch::Receiver<Fleet>) {
+    pub async fn resolve_names(&self, fleet: watch::Receiver<Fleet>) {
         let mut refresh_at = Instant::now() + REFRESH_PERIOD;
         loop {
-            let refresh = timeout_at(refresh_at, fleet.changed()).await.is_err();
+            let refresh = timeout_at(refresh_at, self.has_new_name.notified()).await.is_err();
             if refresh {
                 refresh_at = Instant::now() + REFRESH_PERIOD;
             }
@@ -54,7 +62,7 @@ impl<'a> AddressBook<'a> {
             let lookups = due.iter().map(async |name| {
                 let Some(address) = look_up(name).await else { return };
                 if self.resolved.borrow_mut().insert(name.clone(), address) != Some(address) {
-                    self.publish(&fleet.borrow());
+                    self.publish_known(&fleet.borrow());
                 }
             });
             join_all(lookups).await;
