@@ -19,6 +19,8 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [warm-restart.md](warm-restart.md): keeping the read cache across a clean restart, and what ends its token.
 - [power-cut-of-the-site.md](power-cut-of-the-site.md): early hosts that claimed the fleet's disks, and which disks can do without a host that stays off.
 - [restart-without-etcd.md](restart-without-etcd.md): what a daemon would need in order to serve again while etcd has no quorum.
+- [five-hundred-hosts.md](five-hundred-hosts.md): what etcd is sent and what is read from it, tombstones, and a run of 500 hosts.
+- [copysets.md](copysets.md): placing three copies on fixed sets of hosts.
 - [idle-disks.md](idle-disks.md): keeping hundreds of idle disks out of a busy one's way.
 - [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.
 - [large-writes.md](large-writes.md): how large writes were first kept from delaying small ones.

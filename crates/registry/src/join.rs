@@ -22,7 +22,7 @@ use crate::disks::unchanged;
 use crate::format::format_in;
 use crate::keys::{decode, encode, reads_of};
 use crate::link::{REFUSED_PAUSE, RETRY_PAUSE};
-use crate::{Error, HostRecord, Registry, Result, sector_size};
+use crate::{Error, HostRecord, Registry, Result};
 
 /// etcd rounds a lease's remaining time down to whole seconds. The rest allows for clocks' rates.
 const TTL_UNCERTAINTY: Duration = Duration::from_millis(1500);

@@ -39,19 +39,21 @@ fn an_idle_disk_changes_no_entry_and_its_tasks_sleep_through_the_heartbeats() ->
 #[test]
 fn the_progress_of_many_disks_reaches_the_registry_together_once_a_second() -> Verdict {
     let mut world = dense_host(50, Policy::WriteBack)?;
-    world.run_for(secs(60))?;
+    // Writes each disk every 5 s for 90 s. Returns the swaps of each tenth of a second that has any.
+    let trickle = |world: &mut World| -> Verdict<Vec<u64>> {
+        let mut batches = Vec::new();
+        for tenth in 0..900 {
+            let before = world.totals().registry_swaps;
+            world.write(Node(0), DiskId(1 + tenth % 50), 0..8)?;
+            world.run_for(ms(100))?;
+            batches.extend(Some(world.totals().registry_swaps - before).filter(|it| *it > 0));
+        }
+        Ok(batches)
+    };
+    trickle(&mut world)?;
     let before = Vec::from_iter(world.disks().iter().map(|it| world.entry(*it).clone()));
-    let (start, first, mut busy_tenths) = (world.now(), world.totals().registry_swaps, 0);
-    for tenth in 0..900 {
-        let swaps = world.totals().registry_swaps;
-        world.write(Node(0), DiskId(1 + tenth % 50), 0..8)?;
-        world.run_for(ms(100))?;
-        busy_tenths += u64::from(world.totals().registry_swaps > swaps);
-    }
-    let swaps = world.totals().registry_swaps - first;
-    let seconds = (world.now() - start).as_secs();
-    assert!(busy_tenths <= seconds, "swaps in {busy_tenths} tenths of {seconds} s");
-    assert!(swaps <= 4 * seconds, "{swaps} swaps in {seconds} s");
+    let batches = trickle(&mut world)?;
+    assert!(batches.len() <= 90 && batches.iter().sum::<u64>() <= 4 * 90, "{batches:?}");
     assert!(before.iter().all(|old| world.entry(old.spec.id).watermark > old.watermark));
     Ok(())
 }

@@ -1,0 +1,38 @@
+# etcd under 500 hosts and 50,000 disks
+
+## Steady writes
+
+A host whose guests each wrote 4 KiB every five seconds made 6.7 swaps a second, of about 970 bytes, whether it had 21 disks or 100. Half recorded a commit point, and half a stamp with its watermark.
+
+| option | verdict |
+| --- | --- |
+| Swap less often. | No. A commit point in etcd is the only witness of a disk's last records, and it lets a takeover do without an absent host. |
+| Keep one small key for each host, with all its disks' progress. | Not built. A disk's state would be in two keys with two revisions, and every rule that notices a restored etcd compares one. Each write would also repeat all 100 disks, to 24 watchers. |
+| Hold swaps back in the client, and send them together. | No. The task that waits for one also replaces a dead mirror. |
+| Have the disks ask at the same moments, and let a watermark wait for the next commit point. | **Chosen** (`owner/progress.rs`). The client gathers for 10 ms, and each swap keeps its own conditions inside one transaction. |
+
+A stamp that covers a write-through, and anything that a drain, a migration or a repair waits for, goes at once. So does a watermark that frees a thousandth of the flash while space is short. A commit point is now recorded after two to three seconds of stillness, where it was two.
+
+The first version only reached 3.8 writes a second, of 6.7 keys. A watermark also raises the entry's commit point, and that counted as a change which cannot wait.
+
+## Commands that read every entry
+
+`disk add`, `disk remove` and a checkpoint's release looked through all entries for a name, a volume or a serial number. They now use an index. Release 0.3.0 does not keep it, so a key says when it is complete, and the first search after `upgrade commit` completes it. A restored etcd has the key and the index of the same moment.
+
+Tombstones were to expire. Three ways were weighed:
+
+- **Delete one after a time, or once every ledger has it.** Flash that was away for longer still has the disk as live. Its host would take the missing entry for a loss of data, and halt etcd.
+- **Keep one mark below which entries may be missing.** An idle disk's entry is also below it, so its real loss would free its records.
+- **Keep each id, and each volume's last epoch.** That is safe, and a quarter of the size, but hosts and the recovery must learn a third state of an entry.
+
+Every safe way keeps something for ever. So a tombstone is only moved to another folder, which no listing reads, and the protocol does not know the difference. By arithmetic, 1,000 removals a day then add about 0.5 GB a year to etcd.
+
+## Word of the fleet
+
+Each change made every host copy the whole fleet three times. Now only the change is passed on. A joining host also read every record to check its sector size, and now reads 16.
+
+Watching only partners and holders was not built. A host needs every name and fault domain to choose its partners, and every host's liveness to find orphans. During an outage of etcd it must also answer a host that it had no reason to watch. So a cold start still reads the square of the fleet.
+
+## On separate machines
+
+The question that one machine cannot answer: do 500 hosts with 50,000 disks, and three members of etcd, come through a cold start, a rack's loss and a power cut with no acknowledged write lost? They need 150,000 watches and 50,000 connections to the array, and 240 idle hosts already took a third of the machine.
