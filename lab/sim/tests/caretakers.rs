@@ -174,3 +174,24 @@ fn the_first_host_to_boot_claims_few_disks_and_fewer_that_it_could_not_open() ->
     assert_eq!(claims_of_the_first_host(Policy::WriteThrough)?, 32);
     Ok(())
 }
+
+/// Each has a write that only its journal holds. A caretaker keeps a disk after it has drained it.
+#[test]
+fn a_host_drains_more_orphans_than_it_takes_over_at_once() -> Verdict {
+    let (mut layout, monitor) = (Layout::plain(2), Node(1));
+    layout.disks = (1..=48).map(|number| DiskLayout::new(number, 1 << 20)).collect();
+    let mut world = World::new(layout, 1);
+    let disks = world.disks().to_vec();
+    world.inject(Fault::Down(monitor));
+    for &disk in &disks {
+        world.attach(SOURCE, disk)?;
+        world.spoil_sector(disk, 0, Fault::UnwritableSectors(disk));
+        world.write(SOURCE, disk, 0..8)?;
+    }
+    world.inject(Fault::Destroyed(SOURCE));
+    world.retire(SOURCE);
+    disks.iter().for_each(|disk| world.lift(Fault::UnwritableSectors(*disk)));
+    world.lift(Fault::Down(monitor));
+    world.run_for(secs(120))?;
+    disks.into_iter().try_for_each(|disk| world.check_on_array(disk, 0))
+}

@@ -26,8 +26,8 @@ const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 const MOST_DOUBLINGS: u32 = 8;
 /// How many hosts look for each absent host's disks.
 const MONITORS: usize = 2;
-/// How many of those disks a shard looks after at a time. After a power cut, the first hosts to boot
-/// monitor the whole fleet.
+/// How many of those disks a shard takes over at a time. After a power cut, the first hosts to boot
+/// monitor the whole fleet. An open disk does not count, because its caretaker may keep it for ever.
 const MOST_ADOPTED: usize = 32;
 /// How many more it claims although they must wait. Only a claim raises the alert, and says for whom.
 const MOST_REPORTED: usize = 8;
@@ -59,10 +59,14 @@ impl Disk {
         self.entry().is_some_and(|entry| is_unattended(&entry, &self.node))
     }
 
-    /// Whether this host waits for its turn to take care of the disk, or has a claim that is getting on.
-    fn is_in_care(&self) -> bool {
+    /// Whether this host waits for its turn to take care of the disk, or has a takeover that is getting on.
+    fn is_being_taken(&self) -> bool {
         match self.claim() {
-            Some(owner) => self.attached().is_none() && owner.blocked.borrow().is_none(),
+            Some(owner) => {
+                self.attached().is_none()
+                    && owner.phase() < Phase::Serving
+                    && owner.blocked.borrow().is_none()
+            }
             None => self.is_orphan() && !self.is_stopped(),
         }
     }
@@ -208,7 +212,7 @@ pub async fn find_orphans(node: Rc<Node>) {
     let mut waiting = Vec::<Stored>::new();
     let (mut adopted, mut reported) = (BTreeSet::new(), BTreeSet::new());
     loop {
-        adopted.retain(|id| node.known_disk(*id).is_some_and(|disk| disk.is_in_care()));
+        adopted.retain(|id| node.known_disk(*id).is_some_and(|disk| disk.is_being_taken()));
         reported.retain(|id| node.known_disk(*id).is_some_and(|disk| disk.is_orphan()));
         for (taken, most, can_open) in
             [(&mut adopted, MOST_ADOPTED, true), (&mut reported, MOST_REPORTED, false)]
