@@ -33,6 +33,10 @@ and everything else as before, so two silent members still stop a disk. If the o
 The first version vouched for a claim, and not for runs. An attack on real processes lost a write to that: an excuse failed because two hosts were off, and one of them came back later on old flash and was believed.
 The attack also showed what no version can close: if the one reachable copy of the last record has rotted, it looks torn, as it does after `host retire`.
 
+The audit's round with seed 668008011 later found that an excuse did not free a disk that has no standby. In a cluster with two fault domains, no disk has one. The only witnesses are the mirror and the owner, and an owner that has restarted
+does not count, because it may have acted on an entry that its ledger failed to take. That matters only if etcd has been restored as well. The only way out was `host retire`, which drops the same check and gives up the mirror's flash too.
+So the operator now vouches for etcd as well, and a vouched owner counts as a witness. `a_disk_without_a_standby_goes_on_once_its_mirror_is_excused` fails without that.
+
 ### Why an idle disk does not
 
 | option | cost |

@@ -60,7 +60,7 @@ pub enum HostCommand {
     },
     /// After a power cut, let disks go on without a host that stays off
     ///
-    /// You vouch that no other host's flash has been put back to an older copy. The host can return later.
+    /// You vouch that neither etcd nor any other host's flash has been put back to an older copy. The host can return later.
     Excuse {
         /// The host
         name: HostId,

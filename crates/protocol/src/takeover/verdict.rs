@@ -269,13 +269,14 @@ impl Evidence {
 
     /// An owner that could not write the superblock has told every witness, so one is enough to show that
     /// the entry is the newest. The run that was named remembers that, and a later one has it in its ledger,
-    /// except for the open epoch's owner.
+    /// except for the open epoch's owner. That one counts only if the operator vouches for it.
     fn unheard_witnesses(&self, entry: &Entry, fleet: &Fleet) -> Option<BlockedReason> {
         let is_heard = |listed: &Identity| {
             let answer = self.answers.get(&listed.host);
             let has_ledger = |it: &SealReply| {
                 let is_owner = entry.write_set.first() == Some(listed);
-                it.from.flash == listed.flash && it.health.flash.is_readable() && !is_owner
+                let is_believed = !is_owner || self.vouched_runs.contains(&it.from);
+                it.from.flash == listed.flash && it.health.flash.is_readable() && is_believed
             };
             answer.is_some_and(|it| it.from == *listed || has_ledger(it))
         };

@@ -92,6 +92,26 @@ fn a_busy_disk_waits_for_its_mirror_until_that_is_excused() -> Verdict {
     world.read(OWNER, DISK, 0..16)
 }
 
+/// The mirror is then the only witness but the owner.
+#[test]
+fn a_disk_without_a_standby_goes_on_once_its_mirror_is_excused() -> Verdict {
+    let (mut world, mirror) = (World::new(Layout::plain(2), 1), Node(1));
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.inject(Fault::Down(mirror));
+    world.inject_for(Fault::Down(OWNER), ms(10));
+    world.run_for(secs(5))?;
+    assert_eq!(world.state(DISK)?, Some(DiskState::Waiting));
+    world.require(OWNER, Command::Excuse(mirror.id()))?;
+    world.write(OWNER, DISK, 4..12)?;
+    world.lift(Fault::Down(mirror));
+    world.run_for(secs(10))?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.attach(mirror, DISK)?;
+    world.read(mirror, DISK, 0..12)
+}
+
 #[test]
 fn an_excuse_covers_neither_a_second_host_nor_one_that_returns_later() -> Verdict {
     let (mut world, [mirror, standby]) = idle_disk(1)?;
