@@ -1,0 +1,76 @@
+# What one small write costs
+
+## The problem
+
+Under `peak`, a small write's median was about twice the floor's, and one thread could not hold 200 µs at p99 ([polling-cores.md](polling-cores.md)). We knew the total, but not its parts.
+
+## The account
+
+A trial build read the processor's time stamp counter after each of some forty steps, on every data thread, and a script joined the owner's and the mirror's stamps by the record's position.
+The figures are from a quiet virtual machine with 32 Zen 3 cores, at 79b7c094: three hosts with one shard each, the polled drive, and 50,000 writes. Stamping adds 10 to 20 µs to the median. The virtual machine has no counters for cache misses.
+
+| µs from the stage before | quickest tenth | median | from p98 to p99.5 | median on a quiet host with three shards |
+| --- | ---: | ---: | ---: | ---: |
+| the owner begins to send | 6.8 | 10.8 | 28 | 23.1 |
+| the mirror begins to receive | 8.6 | 14.9 | 74 | 17.8 |
+| its flash has the record | 6.6 | 14.8 | 45 | 18.4 |
+| it sees that the record is durable | 19.7 | 22.4 | 55 | 23.0 |
+| it begins to send | 0.9 | 1.8 | 9 | 3.7 |
+| the owner begins to receive | 6.9 | 12.3 | 65 | 15.3 |
+| the guest has its answer | 5.1 | 8.6 | 22 | 13.6 |
+
+This is the processor time for one write, on both hosts together:
+
+| | times for each write | µs under `peak` | µs at the highest rate |
+| --- | ---: | ---: | ---: |
+| `send` | 1.9 | 18.3 | 3.0 |
+| `recv` | 1.8 | 6.2 | 1.1 |
+| `epoll_wait`, in turns that found work | 4.5 | 3.8 | 0.3 |
+| looking at empty rings, in those turns | 3.6 | 3.4 | 0.1 |
+| taking the request from the guest, and answering it | 1 | 4.6 | 1.9 |
+| encrypting and decrypting | 3.9 | 4.4 | 3.0 |
+| framing and unframing, with a copy each | 3.9 | 3.7 | 1.8 |
+| building and verifying the record | 2 | 3.0 | 2.8 |
+| starting and finishing flash writes | 2 | 1.7 | 1.0 |
+| the index | 1 | 1.1 | 0.4 |
+| the rest of the protocol, and routing its actions | | 8.4 | 2.4 |
+| waking the array client's thread | 0.13 | 1.9 | 0.1 |
+| destage, the scrub and fills | | 4.3 | 0.2 |
+
+An empty turn took 1.5 µs with one shard and 3.8 with three, stamps included. A small write starts no task, and data threads took one page fault in 400 writes.
+
+Three things follow.
+
+- **The slowest writes met other small writes.** Nearly all of their time went to the steps above, for the other writes of a burst. Waking the array client took 4 µs of their 300, and no timer or step of destage took more.
+- **The work is cache misses.** The protocol takes 1.7 µs for a write in a test that does nothing else, and 12 here. On a quiet host every step takes twice as long again, the kernel's too.
+- **TCP is nearly half,** and does not depend on the message's size.
+
+## How a thread learns of a message
+
+We had expected much from replacing epoll. A C program sent 4,700 bytes over loopback every 100 µs. These are medians in µs, from the start of the send, on a busy machine with Zen 5 cores.
+
+| the receiver polls | the send returns | the receiver has the bytes | one empty look |
+| --- | ---: | ---: | ---: |
+| `recv` | 6.8 | 8.0 | 0.34 |
+| **`epoll_wait`** | 7.1 | 8.6 | 0.16 |
+| `poll` | 7.5 | 8.6 | 0.33 |
+| io_uring's completions, for a multishot receive | 7.1 | 9.8 | 0.01 |
+
+So epoll stays. With 90 bytes the figures were 0.7 to 1.3 µs lower, and with 3 ms between messages epoll's 8.6 became 13.2.
+
+## The order of the work
+
+A queueing model of three hosts, with the costs above and `peak`'s arrivals, ranked the designs before any was built. These are its p50 and p99 on the busiest host, for one simulated second.
+
+| | one shard | three shards on one thread |
+| --- | --- | --- |
+| as it was | 87, 294 | 90, 327 |
+| flash writes start before sends | 85, 297 | 89, 326 |
+| and a turn's acknowledgements and records share their sends | 85, 290 | 89, 321 |
+| one send in a turn | 84, 286 | 93, 340 |
+| a busy thread holds its sends back for up to 15 µs | 89, 283 | 104, 336 |
+| or for up to 40 µs | 90, 299 | 108, 349 |
+| as it was, with an empty turn of 1 µs | | 83, 306 |
+| with short turns, and a third less work outside the kernel | 68, 175 | 68, 190 |
+
+A burst's writes are 30 µs apart, which is too far for them to share a send and too close for the thread to finish each. So no order helps much, and every microsecond of work that is saved counts several times at p99.
