@@ -154,10 +154,13 @@ impl EventLoop {
     /// Serves small requests, and whatever else cannot wait. Other threads have the shards `elsewhere`.
     pub fn serve_urgent(&mut self, elsewhere: ShardSet) -> io::Result<Served> {
         self.collect_events()?;
-        let mut served = self.serve_small_requests(elsewhere);
+        self.peers.take_reports();
+        self.peers.receive_fast();
+        let now = clock::now();
+        let mut served = self.serve_small_requests(elsewhere, now);
         served.has_more |= self.clear_the_way();
         // Timers do not wait for a turn: one of them sends a late record to a standby.
-        if self.host.deadline().is_some_and(|deadline| deadline <= clock::now()) {
+        if self.host.deadline().is_some_and(|deadline| deadline <= now) {
             self.work();
             self.guests.tracer.did(Work::Background);
         }
@@ -192,17 +195,16 @@ impl EventLoop {
     }
 
     /// Does all that small requests may be waiting for.
-    fn serve_small_requests(&mut self, elsewhere: ShardSet) -> Served {
-        self.peers.take_reports();
-        self.peers.receive_fast();
-        let any = self.take_completions();
+    fn serve_small_requests(&mut self, elsewhere: ShardSet, now: Time) -> Served {
+        let any = self.take_completions(now);
         let has_more = (0..MESSAGES_PER_TURN).all(|_| self.take_control_message());
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.serve_reads();
         self.send_output(Outlets::NONE);
         self.guests.tracer.tried(Work::SmallRequests, any);
         let mut arrived = None;
-        let busy = self.guests.poll(|now, event| {
+        let looked = if any { clock::now() } else { now };
+        let busy = self.guests.poll(looked, |now, event| {
             self.activity = Some(Activity::Guest);
             if let Event::Guest(GuestRequest { op: GuestOp::Write { data, .. }, .. }) = &event
                 && data.len() as u64 <= SMALL_REQUEST_BYTES
@@ -215,8 +217,8 @@ impl EventLoop {
         });
         if let Some((requests, now)) = arrived {
             self.relief.found(requests, elsewhere, now);
+            self.serve_reads();
         }
-        self.serve_reads();
         self.send_output(Outlets::ALL);
         self.guests.tracer.tried(Work::SmallRequests, busy);
         Served { any: any || arrived.is_some(), has_more: busy || has_more }
@@ -273,9 +275,9 @@ impl EventLoop {
     }
 
     /// Tells the host what flash and peers have finished. Returns whether there was anything.
-    fn take_completions(&mut self) -> bool {
-        // Every message that waits here has been received by now, so one reading serves for all.
-        let (now, mut any) = (clock::now(), false);
+    /// `now` must have been read since the last message was received.
+    fn take_completions(&mut self, now: Time) -> bool {
+        let mut any = false;
         self.flash.take_started().for_each(|op| self.host.flash_started(op));
         while let Some((op, result)) = self.flash.next_done(now) {
             self.tell(now, Event::FlashDone { op, result });
@@ -401,7 +403,7 @@ impl EventLoop {
             }
             self.guests.tracer.did(Work::Background);
             (any, idle_kinds) = (true, 0);
-            if self.take_completions() {
+            if self.take_completions(clock::now()) {
                 self.send_output(Outlets::NONE);
                 self.guests.tracer.did(Work::SmallRequests);
             }

@@ -64,8 +64,7 @@ impl Guests {
 
     /// Tells `take` of guests' comings, goings and requests, each with a time after it arrived. Returns
     /// whether the front ends are busy.
-    pub fn poll(&mut self, mut take: impl FnMut(Time, Event)) -> bool {
-        let now = clock::now();
+    pub fn poll(&mut self, now: Time, mut take: impl FnMut(Time, Event)) -> bool {
         if let Some((export, ..)) = self.unexported.values().find(|(_, retry, _)| *retry <= now) {
             self.export(export.clone());
         }

@@ -47,7 +47,7 @@ pub struct DataThread<'a> {
     precedence: Precedence,
     background: BackgroundShare,
     load: Load,
-    /// When its last step ended.
+    /// When its last step ended, apart from those that found nothing to do.
     now: Time,
     /// What it has done since it last left each shard, for that shard's trace.
     meanwhile: Vec<Work>,
@@ -129,6 +129,7 @@ impl<'a> DataThread<'a> {
             let served = self.visit(shard, Work::SmallRequests, |it| it.serve_urgent(elsewhere))?;
             (any, busy) = (any | served.any, busy | served.has_more);
         }
+        self.now = clock::now();
         if self.precedence.ends_turn(self.now, any) {
             self.background.pass(self.now);
             return Ok(());
@@ -155,7 +156,6 @@ impl<'a> DataThread<'a> {
                 (step(it), it.take_activity(), it.is_stopped())
             })
         });
-        let began = std::mem::replace(&mut self.now, clock::now());
         let Some((served, activity, is_stopped)) = visited.flatten() else {
             // Its last thread may be waiting for this very core.
             std::thread::yield_now();
@@ -164,10 +164,14 @@ impl<'a> DataThread<'a> {
         if is_stopped {
             roster.stop();
         }
+        let (served, began) = (served?, self.now);
+        // Reading the clock takes about as long as a visit that finds nothing to do.
+        if served.any || served.has_more || activity.is_some() {
+            self.now = clock::now();
+        }
         if let Some(activity) = activity {
             self.poller.note(activity, self.now);
         }
-        let served = served?;
         if served.any {
             self.load.add(shard, self.now - began);
             self.meanwhile.fill(work);

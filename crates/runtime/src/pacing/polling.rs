@@ -14,6 +14,8 @@ use crate::{Polling, clock};
 
 /// Offering the core takes longer than the rest of an empty turn, so it is done only this often.
 const OFFER_EVERY: Duration = Duration::from_micros(20);
+/// The same on a core that the operator has set aside, where only the kernel's own threads wait.
+const OFFER_OWN_CORE_EVERY: Duration = Duration::from_micros(200);
 /// An empty turn is over sooner than this, unless something else has had the core.
 const INTERRUPTION: Duration = Duration::from_micros(20);
 /// The core is shared if `TOLERATED_LOSS` is lost in one `WINDOW` of polling. That is long enough
@@ -112,7 +114,8 @@ impl Poller {
     /// Ends an empty turn. Now and then that lets anything else that wants this core have it.
     /// Returns the time afterwards.
     pub fn offer_core(&mut self, mut now: Time) -> Time {
-        if now >= self.offered + OFFER_EVERY {
+        let is_own = self.linger == Linger::ON_OWN_CORE.0;
+        if now >= self.offered + if is_own { OFFER_OWN_CORE_EVERY } else { OFFER_EVERY } {
             std::thread::yield_now();
             now = clock::now();
             self.offered = now;
