@@ -9,6 +9,7 @@ use tandem_protocol::{Export, GuestError, GuestId, GuestOp, GuestRequest, ReadDa
 
 use crate::CopyJob;
 use crate::budget::{Budget, Permit};
+use crate::vhost_user::WatchedField;
 
 /// About the most data of small requests that one connection moves at a time.
 pub const TURN_BYTES: usize = 64 << 10;
@@ -80,6 +81,10 @@ pub trait Connection {
     }
     /// Which calls it needs, until its next event or answer, or a call that gets somewhere.
     fn needs(&self) -> Needs;
+    /// Rings have no events of their own. It needs a poll whenever one of these fields has changed.
+    fn watch_rings(&self) -> Vec<WatchedField> {
+        Vec::new()
+    }
     /// Whether it has got through its handshake.
     fn is_established(&self) -> bool;
     /// The disk has grown. `is_relayed` says whether a relay stands between it and its client.
@@ -132,6 +137,8 @@ pub struct Intake<'a> {
     pub jobs: &'a mut Vec<CopyJob>,
     /// The connection's [`RingState`] has changed in this turn, or its client was handed over.
     pub has_device_changed: bool,
+    /// What [`Connection::watch_rings`] gives may have changed in this turn.
+    pub may_have_other_rings: bool,
 }
 
 impl Intake<'_> {

@@ -8,6 +8,7 @@ mod exports;
 mod gate;
 mod held_reads;
 mod lobby;
+mod lookout;
 mod recogniser;
 mod run_queue;
 
@@ -22,6 +23,7 @@ use exports::{Listener, Offer};
 pub use gate::NotAdmitted;
 use held_reads::HeldReads;
 use lobby::Lobby;
+use lookout::Lookout;
 use mio::net::UnixStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -69,6 +71,7 @@ pub struct Frontends {
     to_poll: RunQueue,
     to_flush: RunQueue,
     to_step: RunQueue,
+    lookout: Lookout,
     unanswered: Slab<Unanswered>,
     held_reads: HeldReads,
     jobs: Vec<CopyJob>,
@@ -138,6 +141,7 @@ impl Frontends {
             to_poll: RunQueue::default(),
             to_flush: RunQueue::default(),
             to_step: RunQueue::default(),
+            lookout: Lookout::default(),
             unanswered: Slab::new(),
             held_reads: HeldReads::default(),
             jobs: Vec::new(),
@@ -183,6 +187,7 @@ impl Frontends {
             Vec::from_iter(exits).into_iter().for_each(|disk| self.clients_changed(disk));
             self.admit_from_lobby();
         }
+        self.lookout.stirred().for_each(|key| self.to_poll.push(key));
         let enough = requests.len() + POLL_REQUESTS;
         let mut first_served = None;
         for _ in 0..self.to_poll.len() {
@@ -208,19 +213,19 @@ impl Frontends {
             return;
         };
         let (unanswered, jobs) = (&mut self.unanswered, &mut self.jobs);
-        let mut intake = Intake { unanswered, requests, jobs, has_device_changed: false };
-        match client.connection.poll(&client.session, &mut intake) {
-            // This is nearly every turn of a busy loop, so it takes the short way.
-            Ok(false) if client.protocol == Protocol::VhostUser => self.to_poll.push(key),
-            outcome => {
-                if intake.has_device_changed {
-                    self.device_changed(key);
-                }
-                self.conclude(key, outcome);
-                // A write whose next part cannot be copied ends without an answer.
-                self.review_held_reads(key);
-            }
+        let (has_device_changed, may_have_other_rings) = (false, false);
+        let mut intake =
+            Intake { unanswered, requests, jobs, has_device_changed, may_have_other_rings };
+        let outcome = client.connection.poll(&client.session, &mut intake);
+        if intake.may_have_other_rings {
+            self.lookout.watch(key, client.connection.watch_rings());
         }
+        if intake.has_device_changed {
+            self.device_changed(key);
+        }
+        self.conclude(key, outcome);
+        // A write whose next part cannot be copied ends without an answer.
+        self.review_held_reads(key);
     }
 
     /// The copies that [`Self::poll`] and [`Self::step`] have left for any thread to do. Every one must be run.
@@ -296,7 +301,7 @@ impl Frontends {
         !self.stirred
             && !self.has_bulk()
             && self.to_flush.is_empty()
-            && self.to_poll.iter().all(|key| match &mut self.endpoints[key] {
+            && self.endpoints.iter_mut().all(|(_, role)| match role {
                 Role::Listener(_) => true,
                 Role::Client(client) => client.connection.prepare_to_sleep(),
             })
@@ -351,6 +356,7 @@ impl Frontends {
         for queue in [&mut self.to_poll, &mut self.to_flush, &mut self.to_step] {
             queue.remove(key);
         }
+        self.lookout.forget(key);
         self.stirred = true;
         self.endpoints.remove(key)
     }

@@ -18,10 +18,6 @@ impl RunQueue {
         self.keys.is_empty()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = usize> {
-        self.keys.iter().copied()
-    }
-
     /// Adds a key at the back. One that is queued already keeps its place.
     pub fn push(&mut self, key: usize) {
         if key >= self.is_queued.len() {
@@ -61,6 +57,6 @@ mod tests {
         assert_eq!(queue.pop(), Some(5));
         [1, 9].into_iter().for_each(|key| queue.remove(key));
         [5, 1].into_iter().for_each(|key| queue.push(key));
-        assert_eq!(Vec::from_iter(queue.iter()), [3, 5, 1]);
+        assert_eq!(queue.keys, [3, 5, 1]);
     }
 }

@@ -106,6 +106,11 @@ impl Control {
         self.front == Front::Stop
     }
 
+    /// Whether [`Self::poll`] has nothing to do until the socket's next event.
+    pub fn is_idle(&self) -> bool {
+        self.front == Front::Incomplete && !self.closed
+    }
+
     /// Whether the front message brings files, and waits until earlier ones have been freed.
     pub fn awaits_reaper(&self) -> bool {
         !self.files.is_empty()

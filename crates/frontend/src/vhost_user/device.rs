@@ -11,7 +11,7 @@ use super::Fault;
 use super::block::{MAX_QUEUE_SIZE, Request, Status};
 use super::chain::Spares;
 use super::interrupt::Interrupt;
-use super::memory::Memory;
+use super::memory::{Memory, WatchedField};
 use super::outstanding::Rings;
 use super::reaper::Reaper;
 use super::ring::{Kick, Kicks, Ring};
@@ -164,6 +164,10 @@ impl Device {
     pub fn is_empty(&self) -> bool {
         let mut rings = self.slots.iter().filter(|slot| slot.enabled).flat_map(|slot| &slot.ring);
         self.is_halted() || rings.all(|ring| ring.is_empty(&self.memory))
+    }
+
+    pub fn watch_rings(&self) -> Vec<WatchedField> {
+        self.slots.iter().filter_map(|slot| slot.ring.as_ref()?.watch(&self.memory)).collect()
     }
 
     /// Whether some request that another back end may have begun has yet to be taken. A VMM enables

@@ -71,6 +71,23 @@ impl SharedMemory {
     }
 }
 
+/// A field of a ring, which can be read without a search through the regions. It keeps its region mapped.
+pub struct WatchedField {
+    field: *const AtomicU16,
+    last_seen: Option<u16>,
+    mapping: Mapping,
+}
+
+impl WatchedField {
+    /// Whether it differs from what the last call saw, or its memory has been lost.
+    #[inline]
+    pub fn has_changed(&mut self) -> bool {
+        // SAFETY: it came from a reference into the region that `mapping` keeps mapped.
+        let value = unsafe { &*self.field }.load(Ordering::Acquire);
+        self.last_seen.replace(value) != Some(value) || self.mapping.fuse().is_blown()
+    }
+}
+
 impl Memory {
     pub fn reaped_by(reaper: Reaper) -> Self {
         Self { reaper: Some(reaper), ..Self::default() }
@@ -228,6 +245,14 @@ impl Memory {
             Some(field) if field.is_aligned() => Ok(unsafe { AtomicU16::from_ptr(field) }),
             _ => Err(Fault::OutsideMemory { address: address.0, len: 2 }),
         }
+    }
+
+    /// Returns `None` if there is no such field.
+    pub fn watch(&self, address: GuestAddress) -> Option<WatchedField> {
+        let field = ptr::from_ref(self.field(address).ok()?);
+        let has_it = |it: &&Region| field.addr().wrapping_sub(it.start.addr()) < it.len as usize;
+        let mapping = self.regions.iter().find(has_it)?.mapping.clone();
+        Some(WatchedField { field, last_seen: None, mapping })
     }
 
     /// Comes after the write: the VMM clears a page's bit before it sends the page.

@@ -20,6 +20,7 @@ mod server;
 mod traffic;
 mod transfer;
 
+pub use memory::WatchedField;
 pub use reaper::Reaper;
 pub(crate) use relay::Attachment;
 pub use relay::Relay;

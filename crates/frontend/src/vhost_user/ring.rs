@@ -14,7 +14,7 @@ use vm_memory::{Address, GuestAddress};
 
 use super::Fault;
 use super::chain::{Chain, Spares, Table};
-use super::memory::Memory;
+use super::memory::{Memory, WatchedField};
 use super::outstanding::{HOLD_TAG, NO_KICK, Outstanding, Rings};
 
 /// Where kicks are reported. They only end the loop's sleep: every ring is polled anyway.
@@ -111,6 +111,11 @@ impl Ring {
     /// Whether there is certainly nothing to take.
     pub fn is_empty(&self, memory: &Memory) -> bool {
         self.rings.available_index(memory).is_ok_and(|index| index == self.next_available)
+    }
+
+    /// Watches the available index, which moves when the guest offers a request.
+    pub fn watch(&self, memory: &Memory) -> Option<WatchedField> {
+        memory.watch(self.rings.available.unchecked_add(2))
     }
 
     /// The next request, if there is one.

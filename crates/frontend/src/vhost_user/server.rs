@@ -9,7 +9,7 @@ use tandem_protocol::{Export, GuestError, GuestOp, ReadData};
 use super::control::Control;
 use super::device::Device;
 use super::traffic::Traffic;
-use super::{Kicks, Reaper, Violation};
+use super::{Kicks, Reaper, Violation, WatchedField};
 use crate::budget::{Class, Permit};
 use crate::connection::{Connection, Hangup, Intake, Needs, RingState, Session};
 
@@ -73,6 +73,7 @@ impl Connection for Server {
         let Self { control, device, traffic, .. } = self;
         let is_empty = traffic.is_drained() && !traffic.has_waiting();
         let had_message = control.poll(device, is_empty)?;
+        intake.may_have_other_rings = had_message;
         let mut progressed = had_message;
         if device.arrived
             && let Some(permit) = session.budget.admit(Class::SmallRead, 0)
@@ -116,9 +117,19 @@ impl Connection for Server {
         Ok(std::mem::take(&mut self.unannounced))
     }
 
-    /// Rings have no events of their own, so they are always polled.
     fn needs(&self) -> Needs {
-        Needs { poll: true, flush: self.unannounced, step: false }
+        let Self { control, device, traffic, .. } = self;
+        let poll = !control.is_idle()
+            || device.arrived
+            || self.ring_state == RingState::Resuming
+            || traffic.has_waiting()
+            || traffic.has_transfers()
+            || !device.is_empty();
+        Needs { poll, flush: self.unannounced, step: false }
+    }
+
+    fn watch_rings(&self) -> Vec<WatchedField> {
+        self.device.watch_rings()
     }
 
     fn is_established(&self) -> bool {
