@@ -191,7 +191,9 @@ impl EventLoop {
             Some(deadline) => self.alarm.ring_by(deadline)?,
             None => {}
         }
-        Ok(self.guests.frontends.prepare_to_sleep() && self.bell.prepare_to_sleep())
+        Ok(self.flash.prepare_to_sleep()
+            && self.guests.frontends.prepare_to_sleep()
+            && self.bell.prepare_to_sleep())
     }
 
     /// Does all that small requests may be waiting for.

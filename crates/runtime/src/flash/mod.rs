@@ -173,6 +173,11 @@ impl Flash {
         Some((ticket.op, result))
     }
 
+    /// Has the device end the coming sleep when it finishes something. Returns false if it cannot.
+    pub fn prepare_to_sleep(&mut self) -> bool {
+        self.device.prepare_to_sleep()
+    }
+
     /// When the loop must next come here, even if the device does not wake it.
     pub fn deadline(&self) -> Option<Time> {
         if !self.submitted || self.queues.iter().any(Queue::can_start) {

@@ -451,7 +451,7 @@ impl Rig {
             }
             self.flash.start_urgent();
             let busy = self.flash.step() || self.flash.deadline().is_some();
-            if !busy && self.bell.prepare_to_sleep() {
+            if !busy && self.flash.prepare_to_sleep() && self.bell.prepare_to_sleep() {
                 let woken = self.poll.poll(&mut events, Some(Duration::from_secs(60)));
                 assert!(woken.is_err() || !events.is_empty(), "slept through a completion");
             }

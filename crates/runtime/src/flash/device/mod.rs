@@ -11,6 +11,7 @@ mod missing;
 mod ring;
 mod shared_sync;
 mod threads;
+mod wake;
 
 use std::fs::File;
 use std::io;
@@ -65,9 +66,14 @@ pub trait Device {
         true
     }
 
-    /// The next finished operation. One that finishes while the loop sleeps wakes it. This may
-    /// start more, which waits for [`Self::submit`].
+    /// The next finished operation. This may start more, which waits for [`Self::submit`].
     fn reap(&mut self) -> Option<Completion>;
+
+    /// Has any operation that has not been reaped end the coming sleep, once it is finished. Returns
+    /// false if that cannot be arranged.
+    fn prepare_to_sleep(&mut self) -> bool {
+        true
+    }
 
     /// How long a read must be held back, if this only plays a drive.
     fn injected_read_latency(&self) -> Duration {

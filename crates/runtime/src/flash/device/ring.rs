@@ -12,13 +12,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use io_uring::types::{Fd, FsyncFlags};
 use io_uring::{IoUring, opcode, squeue};
-use mio::unix::SourceFd;
-use mio::{Interest, Registry, Token};
+use mio::{Registry, Token};
 use slab::Slab;
 use tandem_protocol::FlashOp;
 
 use super::buffer::{Buffer, DIRECT_ALIGN, whole};
 use super::shared_sync::{FailedSyncs, Failures, SharedSync};
+use super::wake::WakeSource;
 use super::{Completion, Device, MAX_IN_FLIGHT, Ticket};
 use crate::StandIn;
 
@@ -46,6 +46,9 @@ pub enum Syncs {
 
 pub struct Ring {
     ring: IoUring,
+    wake: WakeSource,
+    /// Some entries have been queued that the kernel has not been told of.
+    has_unsubmitted: bool,
     file: Arc<File>,
     /// Direct I/O takes memory that is aligned like the sectors.
     sector_bytes: usize,
@@ -147,7 +150,7 @@ impl Poller {
 }
 
 impl Ring {
-    /// Completions show up in `registry` as `token`. The event needs no handling.
+    /// While the loop sleeps, completions show up in `registry` as `token`. The event needs no handling.
     pub fn new(
         file: Arc<File>,
         sector_bytes: u64,
@@ -171,8 +174,9 @@ impl Ring {
         if !ring.params().is_feature_rw_cur_pos() {
             return Err(io::Error::other("this kernel's io_uring has no plain read and write"));
         }
-        registry.register(&mut SourceFd(&ring.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self {
+            wake: WakeSource::new(ring.as_raw_fd(), registry, token)?,
+            has_unsubmitted: false,
             ring,
             entry_flags: entry_flags(&file),
             file,
@@ -226,6 +230,7 @@ impl Ring {
         // SAFETY: the caller keeps the memory, and the file stays open.
         unsafe { self.ring.submission().push(entry) }
             .expect("the ring has room for all that may be in flight");
+        self.has_unsubmitted = true;
     }
 
     /// Whether the kernel has nothing of this ring's. Each look at its queues writes to memory that
@@ -302,10 +307,16 @@ impl Device for Ring {
     }
 
     fn submit(&mut self) -> bool {
-        // The kernel may be short of memory for a moment. What it did not take stays queued.
-        self.is_idle()
-            || self.ring.submission().is_empty()
-            || self.ring.submit().is_ok() && self.ring.submission().is_empty()
+        if self.has_unsubmitted && self.ring.submit().is_ok() {
+            // The kernel may be short of memory for a moment. What it did not take stays queued.
+            self.has_unsubmitted =
+                !self.ring.params().is_setup_sqpoll() && !self.ring.submission().is_empty();
+        }
+        !self.has_unsubmitted
+    }
+
+    fn prepare_to_sleep(&mut self) -> bool {
+        self.is_idle() || self.wake.arm().is_ok()
     }
 
     fn reap(&mut self) -> Option<Completion> {
@@ -317,6 +328,7 @@ impl Device for Ring {
             self.ring.submit().ok();
         }
         while let Some(entry) = { self.ring.completion().next() } {
+            self.wake.count_completion();
             let result = usize::try_from(entry.result()).map_err(|_| -entry.result());
             match entry.user_data() {
                 SYNC_KEY => self.shared.end(result.map(drop), &mut self.done),
