@@ -36,6 +36,9 @@ const CLASS_BYTES: usize = 8 << 20;
 /// How many buffers in use are checked for each that is taken. It must be more than one, or the
 /// pool would not catch up after a burst.
 const ROUTINE_CHECKS: usize = 2;
+/// How many of the buffers that were lent last are checked first. Most are held only for the length of
+/// one write, and are still in the processor's cache afterwards.
+const RECENT_CHECKS: usize = 4;
 /// How many are checked before memory is allocated.
 const MAX_CHECKS: usize = 16;
 
@@ -101,8 +104,11 @@ impl Class {
     }
 
     fn take(&mut self, len: usize) -> BytesMut {
-        self.collect();
-        let mut handle = self.free.pop().unwrap_or_else(|| {
+        let reused = self.reclaim_recent().or_else(|| {
+            self.collect();
+            self.free.pop()
+        });
+        let mut handle = reused.unwrap_or_else(|| {
             if self.lent.len() >= CLASS_BYTES / self.capacity {
                 self.lent.pop_front();
             }
@@ -114,6 +120,13 @@ impl Class {
             drop(buffer.split_off(len));
         }
         buffer
+    }
+
+    /// The last buffer that was lent and is free again, if it is recent.
+    fn reclaim_recent(&mut self) -> Option<BytesMut> {
+        let mut recent = self.lent.iter_mut().enumerate().rev().take(RECENT_CHECKS);
+        let place = recent.find_map(|(place, it)| it.try_reclaim(self.capacity).then_some(place));
+        self.lent.remove(place?)
     }
 
     /// Looks for buffers that nobody refers to any more.
@@ -176,6 +189,15 @@ mod tests {
         (0..2000).for_each(|_| _ = next());
         let used: HashSet<_> = (0..10_000).map(|_| next()).collect();
         assert!(used.len() < 64, "{} buffers", used.len());
+    }
+
+    #[test]
+    fn a_buffer_that_was_held_briefly_is_used_again_before_older_ones() {
+        let mut older: Vec<_> = (0..50).map(|_| take(4096)).collect();
+        let address = take(4096).as_ptr().addr();
+        while older.pop().is_some() {
+            assert_eq!(take(4096).as_ptr().addr(), address);
+        }
     }
 
     #[test]
