@@ -202,7 +202,7 @@ impl EventLoop {
         let has_more = (0..MESSAGES_PER_TURN).all(|_| self.take_control_message());
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.serve_reads();
-        self.send_output(Outlets::NONE);
+        self.send_local_output();
         self.guests.tracer.tried(Work::SmallRequests, any);
         let mut arrived = None;
         let looked = if any { clock::now() } else { now };
@@ -317,7 +317,20 @@ impl EventLoop {
     /// Carries out the host's urgent actions, and queues the others.
     ///
     /// Each outlet in `outlets`, or that the host has just used, moves a bounded amount.
-    fn send_output(&mut self, mut outlets: Outlets) {
+    fn send_output(&mut self, outlets: Outlets) {
+        let outlets = self.route_actions(outlets);
+        self.flush(outlets);
+    }
+
+    /// The same for answers and flash alone. A send takes as long as ten of those, and the turn's
+    /// acknowledgements can share it with its new records.
+    fn send_local_output(&mut self) {
+        let outlets = self.route_actions(Outlets::NONE);
+        self.flush(Outlets { peers: false, ..outlets });
+    }
+
+    /// Queues the host's actions, and adds the outlets that have been given urgent ones to `outlets`.
+    fn route_actions(&mut self, mut outlets: Outlets) -> Outlets {
         let mut now = None;
         while let Some(action) = self.host.next_action() {
             outlets.peers |= matches!(action, Action::Send { lane: Lane::Fast, .. });
@@ -328,6 +341,10 @@ impl EventLoop {
         if let Some((sibling, records)) = self.relief.take() {
             self.control.ask_to_send(sibling, records);
         }
+        outlets
+    }
+
+    fn flush(&mut self, outlets: Outlets) {
         // An answer costs next to nothing. The mirror's copy has further to go than our own.
         if outlets.guests {
             self.guests.flush();
