@@ -23,6 +23,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [copysets.md](copysets.md): placing three copies on fixed sets of hosts.
 - [idle-disks.md](idle-disks.md): keeping hundreds of idle disks out of a busy one's way.
 - [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.
+- [small-write.md](small-write.md): where one small write's time goes, and what each attempt to shorten it gained.
 - [large-writes.md](large-writes.md): how large writes were first kept from delaying small ones.
 - [drafts.md](drafts.md): sending a large write before it has a position, and moving its bytes on any core.
 - [large-requests.md](large-requests.md): what large requests cost small writes, keyed digests, and where a MiB's time goes.
