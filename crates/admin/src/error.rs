@@ -224,7 +224,8 @@ pub enum Error {
     )]
     GuestElsewhere { name: String, attached: HostId, host: HostId, user: String },
     #[error(
-        "disk {name} is attached to {attached}, and its guest may still run on {host}: {why}. If {host} is dead, run `tandem host failover {host} --to HOST`"
+        "disk {name} is attached to {attached}, and its guest may still run on {host}: {why}. If {host} is dead, run `tandem {}`",
+        if .host == .attached { format!("host failover {host} --to HOST") } else { format!("disk migrate {name} --abort") }
     )]
     MayBeAlive { name: String, attached: HostId, host: HostId, why: String },
     #[error(

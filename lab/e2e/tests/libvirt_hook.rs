@@ -293,6 +293,46 @@ fn a_guest_that_has_stopped_starts_anywhere_once_nothing_uses_any_of_its_disks()
     assert_disks(&cluster, "h2", None)
 }
 
+/// The guest's migration to h2 has begun, and h1 has no guest any more, but has not settled the migration.
+fn left_migrating() -> Result<Cluster> {
+    let cluster = running_guest()?;
+    receive_on_h2(&cluster)?;
+    forget_guest(&cluster, "h1").map(|()| cluster)
+}
+
+/// As a reboot does.
+fn forget_guest(cluster: &Cluster, host: &str) -> Result<()> {
+    Ok(fs::remove_file(cluster.dir().join(format!("sockets/{host}/guest.run")))?)
+}
+
+#[test]
+fn a_start_ends_a_migration_once_its_destination_says_that_the_guest_is_gone() -> Result<()> {
+    let cluster = left_migrating()?;
+    let refusal = boot(&cluster, "h1")?.unwrap_or_default();
+    assert!(refusal.contains("on h2 guest guest is running or starting"), "{refusal}");
+    assert_disks(&cluster, "h1", Some("h2"))?;
+    forget_guest(&cluster, "h2")?;
+    assert_eq!(boot(&cluster, "h1")?, None);
+    assert_disks(&cluster, "h1", None)
+}
+
+#[test]
+fn a_start_ends_a_migration_to_a_host_that_two_fault_domains_find_silent() -> Result<()> {
+    let cluster = left_migrating()?;
+    let mut moved = Client::connect(&cluster.migrate("root", "h2")?.nbd, TIMEOUT)?;
+    cluster.pause("h2")?;
+    cluster.pause("h3")?;
+    let refusal = boot(&cluster, "h1")?.unwrap_or_default();
+    assert!(refusal.contains("`tandem disk migrate data --abort`"), "{refusal}");
+    assert_disks(&cluster, "h1", Some("h2"))?;
+    cluster.resume("h3")?;
+    cluster.wait_until_up("h3")?;
+    assert_eq!(boot(&cluster, "h1")?, None);
+    cluster.resume("h2")?;
+    assert!(moved.write(0, &[8; 512]).is_err());
+    assert_disks(&cluster, "h1", None)
+}
+
 /// A shared disk has no ticket, so only its count of forces can show that the memory is stale.
 #[test]
 fn saved_memory_is_refused_once_its_guest_has_booted_elsewhere_with_a_shared_disk() -> Result<()> {

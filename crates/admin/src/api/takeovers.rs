@@ -111,7 +111,7 @@ impl Daemon {
         }
     }
 
-    /// Returns false if the disk is attached here already.
+    /// Returns false if the entry needs no change.
     fn move_entry(&self, entry: &mut Entry, taking: &Taking) -> Result<bool, Unmoved> {
         let stopped = entry.why_stopped().map(Refusal::Stopped);
         let no_journal =
@@ -119,8 +119,9 @@ impl Daemon {
         if let Some(refusal) = stopped.or(no_journal) {
             return Err(self.decline(entry, refusal.into()));
         }
+        let is_taken_back = taking.from == self.host && entry.migration.is_some();
         match entry.attachment.ok_or(Refusal::NotAttached)?.host {
-            host if host == self.host => Ok(false),
+            host if host == self.host && !is_taken_back => Ok(false),
             host if host != taking.from || entry.decisions != taking.as_of => {
                 Err(Refusal::ChangedMeanwhile.into())
             }

@@ -125,7 +125,8 @@ impl Operator {
         if new.is_empty() { Ok(()) } else { self.set_group(&new, Some(&group)).await }
     }
 
-    /// The disks that `here` must take for a guest to start there. It fails if any may be in use.
+    /// The disks that `here` must take for a guest to start there, or take back from a migration that was never
+    /// settled. It fails if any may be in use.
     pub(crate) async fn plan_start(&self, here: HostId, start: &Start) -> Result<Vec<Taking>> {
         let mut asked = 0;
         loop {
@@ -143,7 +144,7 @@ impl Operator {
     /// Returns `None` if some host cannot tell yet.
     async fn try_to_plan(&self, here: HostId, start: &Start) -> Result<Option<Vec<Taking>>> {
         let mut away = try_join_all(start.disks.iter().map(|name| self.entry(name))).await?;
-        away.retain(|entry| entry.attachment.is_some_and(|right| right.host != here));
+        away.retain(|it| it.attachment.is_some() && possible_hosts(it).any(|host| host != here));
         let mut silent = BTreeSet::new();
         for host in BTreeSet::from_iter(away.iter().flat_map(possible_hosts)) {
             let disks = away.iter().filter(|entry| possible_hosts(entry).any(|it| it == host));
@@ -155,7 +156,7 @@ impl Operator {
         }
         let take = |entry: &Entry| Taking {
             // A shared disk has no ticket. Only a counted force keeps memory that was saved before from it.
-            is_force: entry.spec.is_shared
+            is_force: (entry.spec.is_shared && attached_host(entry) != here)
                 || possible_hosts(entry).any(|host| silent.contains(&host)),
             ..Taking::by_force(entry, attached_host(entry))
         };
