@@ -22,6 +22,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [five-hundred-hosts.md](five-hundred-hosts.md): what etcd is sent and what is read from it, tombstones, and a run of 500 hosts.
 - [copysets.md](copysets.md): placing three copies on fixed sets of hosts.
 - [idle-disks.md](idle-disks.md): keeping hundreds of idle disks out of a busy one's way.
+- [limits.md](limits.md): where a request waits for its disk's limits on reads, writes and bytes.
 - [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.
 - [small-write.md](small-write.md): where one small write's time goes, and what each attempt to shorten it gained.
 - [large-writes.md](large-writes.md): how large writes were first kept from delaying small ones.

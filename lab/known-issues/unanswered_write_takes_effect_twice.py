@@ -9,14 +9,14 @@ from common import *
 def send_large(client, answers):
     with contextlib.suppress(Exception): answers.append(write(client, 0, b"A", 4 * M))
 
-with Cluster(hosts=3, flash_size="128M") as c:
-    c.run("disk", "create", "d", "--size", "16M"); c.run("disk", "set", "d", "--write-limit", "8")
+with Cluster(hosts=3, flash_size="128M", flash_latency="50ms", set="large_write_window_bytes=32K") as c:
+    c.run("disk", "create", "d", "--size", "16M")
     address, answers = c.run("disk", "attach", "d", "--host", "h1")["nbd"], []
     first, beside = threading.Thread(target=send_large, args=(connect(address), answers)), connect(address); first.start()
     assert wait(30, lambda: read(beside, 0)[1][:1] == b"A")
     assert write(beside, 0, b"B") == 0 and read(beside, 0)[1][:1] == b"B"
     c.kill("h1"); first.join(); assert answers != [0], "the large write was answered too soon"
-    c.start("h1"); c.run("disk", "set", "d", "--write-limit", "0")
+    c.start("h1")
     assert wait(60, lambda: write(connect(address), 0, b"A", 4 * M) == 0)
     last = read(connect(address), 0)[1][:1]
 finish(last == b"A", "reads of one block saw A, B and then A again, from a write of A that was answered once")

@@ -209,7 +209,10 @@ fn of_kind(view: &ClusterView, kind: Kind) -> Option<Problem> {
         Kind::VersionsDiffer => versions(view),
         Kind::SettingsDiffer => settings(view),
         Kind::SameSerial => same_serials(view),
-        Kind::WriteLimit => slowed("held back by a write limit", &[Cause::WriteLimit]),
+        Kind::WriteLimit => slowed(
+            "held back by a limit",
+            &[Cause::WriteLimit, Cause::ReadLimit, Cause::BandwidthLimit],
+        ),
         Kind::Maintenance => of_hosts(view, kind, "out of service until `host resume`", |host| {
             matches!(host.state, HostState::Evacuating | HostState::Maintenance)
         }),
@@ -301,7 +304,7 @@ fn slowed_by(disk: &DiskView, causes: &[Cause]) -> Option<Evidence> {
     // During a takeover, the host that reports is not yet the owner.
     let reporter = disk.holders.first().copied();
     let at_fault = found().flat_map(|it| match it.cause {
-        Cause::WriteLimit => [None, None],
+        Cause::WriteLimit | Cause::ReadLimit | Cause::BandwidthLimit => [None, None],
         Cause::Link => [it.peer, reporter],
         _ => [it.peer.or(reporter), None],
     });

@@ -126,6 +126,11 @@ pub struct DiskView {
     /// Former owners whose iSCSI sessions may still deliver a write, if the LUN loses its reservation.
     pub stale_sessions: Option<Vec<HostId>>,
     pub write_limit: Option<u32>,
+    pub read_limit: Option<u32>,
+    /// In bytes a second.
+    pub bandwidth_limit: Option<u64>,
+    /// For how long it may save up what its limits allow.
+    pub burst_seconds: Option<f64>,
     pub weight: Option<u32>,
     /// Whether several QEMUs may use it at once.
     pub shared: Option<bool>,
@@ -222,6 +227,9 @@ impl DiskView {
             portals: uri.map(|uri| uri.portals().iter().skip(1).cloned().collect()),
             stale_sessions: Some(Vec::from_iter(former)),
             write_limit: spec.write_limit,
+            read_limit: spec.read_limit,
+            bandwidth_limit: spec.bandwidth_limit,
+            burst_seconds: Some(spec.burst().as_secs_f64()),
             weight: Some(spec.weight),
             shared: Some(spec.is_shared),
             serial: Some(spec.serial_number()),

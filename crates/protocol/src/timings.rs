@@ -107,7 +107,7 @@ impl Occurrences {
     }
 }
 
-/// The time for which one thing has held a disk's writes back.
+/// The time for which one thing has held a disk's requests back.
 #[derive(Default)]
 pub struct HeldTime {
     until: Time,
@@ -116,16 +116,22 @@ pub struct HeldTime {
 }
 
 impl HeldTime {
-    /// Writes wait from now until then. Time that is already counted is not counted again.
+    /// Requests wait from now until then. Time that is already counted is not counted again.
     pub fn hold(&mut self, now: Time, until: Time) {
         let more = until - now.max(self.until);
         (self.until, self.total) = (self.until.max(until), self.total + more);
         self.recent.record(now, more);
     }
 
-    fn notable_percent(&self, now: Time) -> Option<f64> {
-        let part = self.recent.total_seconds(now) / WINDOW.as_secs_f64();
-        (part >= NOTABLE_PART).then_some(part.min(1.0) * 100.0)
+    pub fn seconds(&self) -> f64 {
+        self.total.as_secs_f64()
+    }
+
+    /// Names `cause` if it has lately taken a notable part of the time. `what` says what holds whom.
+    pub fn slowdown(&self, now: Time, cause: Cause, what: &str) -> Option<Slowdown> {
+        let part = (self.recent.total_seconds(now) / WINDOW.as_secs_f64()).min(1.0);
+        let detail = || format!("{what} back {:.0}% of the time", part * 100.0);
+        (part >= NOTABLE_PART).then(|| slowdown(cause, None, detail()))
     }
 }
 
@@ -140,7 +146,6 @@ struct PeerMeters {
 pub struct WriteTimings {
     own_flash: Meter,
     peers: Vec<PeerMeters>,
-    pub limited: HeldTime,
     pub throttled: HeldTime,
     /// When a write last had to go to the array, and why.
     fell_back: Option<(Time, NoWriteBack)>,
@@ -211,8 +216,8 @@ impl WriteTimings {
             own_flash: self.own_flash.timing(now),
             peers: self.peers.iter().filter_map(peer).collect(),
             array: array.answers.timing(now),
-            limited_seconds: self.limited.total.as_secs_f64(),
-            throttled_seconds: self.throttled.total.as_secs_f64(),
+            throttled_seconds: self.throttled.seconds(),
+            ..Timings::default()
         }
     }
 
@@ -229,18 +234,13 @@ impl WriteTimings {
     /// What slows writes, the weightiest first. A slow peer is a cause only while it is one of the
     /// `mirrors`: a disk that has moved to its standby no longer waits for it.
     pub fn slowdowns(&self, now: Time, tuning: &Tuning, mirrors: &[HostId]) -> Vec<Slowdown> {
-        let held = |time: &HeldTime, cause, what| {
-            let percent = time.notable_percent(now)?;
-            Some(slowdown(
-                cause,
-                None,
-                format!("{what} holds writes back {percent:.0}% of the time"),
-            ))
-        };
         let fell_back = self.fell_back.filter(|(at, ..)| now - *at < WINDOW);
         let mut all: Vec<_> = [
-            held(&self.limited, Cause::WriteLimit, "its write limit"),
-            held(&self.throttled, Cause::FullCache, "want of space in the cache"),
+            self.throttled.slowdown(
+                now,
+                Cause::FullCache,
+                "want of space in the cache holds writes",
+            ),
             fell_back.map(|(_, why)| {
                 slowdown(why.into(), None, format!("writes wait for the array, because {why}"))
             }),
@@ -411,11 +411,11 @@ mod tests {
     #[test]
     fn writes_that_wait_together_count_their_time_once() {
         let mut timings = WriteTimings::default();
-        (0..100).for_each(|millis| timings.limited.hold(at(millis), at(100)));
-        assert_eq!(timings.limited.total, Duration::from_millis(100));
+        (0..100).for_each(|millis| timings.throttled.hold(at(millis), at(100)));
+        assert_eq!(timings.throttled.total, Duration::from_millis(100));
         assert!(named(&timings, 100).is_empty());
-        timings.limited.hold(at(500), at(1000));
-        assert_eq!(named(&timings, 1000), ["write limit"]);
+        timings.throttled.hold(at(500), at(1000));
+        assert_eq!(named(&timings, 1000), ["full cache"]);
     }
 
     #[test]

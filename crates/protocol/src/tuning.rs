@@ -92,6 +92,9 @@ pub struct Tuning {
     /// The array is named when its answers take this long on average.
     #[serde(with = "time")]
     pub slow_array: Duration,
+    /// Whether the metrics give each disk's requests, bytes and latency. That is 51 series a disk, so turn it
+    /// off if a dense host's scrapes are too large.
+    pub disk_traffic_metrics: bool,
 }
 
 impl Default for Tuning {
@@ -119,6 +122,7 @@ impl Default for Tuning {
             slow_flash: Duration::from_millis(1),
             slow_link: Duration::from_millis(2),
             slow_array: Duration::from_millis(20),
+            disk_traffic_metrics: true,
         }
     }
 }

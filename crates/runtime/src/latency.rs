@@ -22,8 +22,27 @@ pub struct Latencies {
     pub write: Histogram<u64>,
     /// Flushes.
     pub flush: Histogram<u64>,
-    /// The writes of each exported disk, at a coarser resolution.
-    pub disk_writes: BTreeMap<DiskId, Histogram<u64>>,
+    /// Each exported disk's requests.
+    pub disks: BTreeMap<DiskId, DiskTraffic>,
+}
+
+/// One disk's answered requests since it was exported. Its latencies have a coarser resolution.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub struct DiskTraffic {
+    pub read: Histogram<u64>,
+    pub write: Histogram<u64>,
+    pub flushes: u64,
+    pub read_bytes: u64,
+    /// Trims and write-zeroes add nothing.
+    pub written_bytes: u64,
+}
+
+impl Default for Latencies {
+    fn default() -> Self {
+        let [read, write, flush] = [HOST_DIGITS; 3].map(histogram);
+        Self { read, write, flush, disks: BTreeMap::new() }
+    }
 }
 
 impl Latencies {
@@ -32,7 +51,7 @@ impl Latencies {
         self.read += other.read;
         self.write += other.write;
         self.flush += other.flush;
-        self.disk_writes.extend(other.disk_writes);
+        self.disks.extend(other.disks);
         self
     }
 }
@@ -41,30 +60,29 @@ fn histogram(digits: u8) -> Histogram<u64> {
     Histogram::new_with_max(LONGEST_NANOS, digits).expect("the bounds are valid")
 }
 
+/// With the bytes of data.
 enum Kind {
-    Read,
-    Write(DiskId),
+    Read(u64),
+    Write(u64),
     Flush,
 }
 
 /// Times every request.
 pub(crate) struct Stopwatch {
     /// By id. The front ends reuse ids, so they stay small.
-    running: Vec<Option<(Kind, Time)>>,
+    running: Vec<Option<(DiskId, Kind, Time)>>,
     pub latencies: Latencies,
 }
 
 impl Stopwatch {
     pub fn new() -> Self {
-        let [read, write, flush] = [HOST_DIGITS; 3].map(histogram);
-        let latencies = Latencies { read, write, flush, disk_writes: BTreeMap::new() };
-        Self { running: Vec::new(), latencies }
+        Self { running: Vec::new(), latencies: Latencies::default() }
     }
 
     pub fn unanswered_writes(&self, now: Time) -> BTreeMap<DiskId, Unanswered> {
         let mut disks = BTreeMap::<_, Unanswered>::new();
-        for (kind, started) in self.running.iter().flatten() {
-            if let Kind::Write(disk) = kind {
+        for (disk, kind, started) in self.running.iter().flatten() {
+            if let Kind::Write(_) = kind {
                 let of_disk = disks.entry(*disk).or_default();
                 of_disk.writes += 1;
                 of_disk.longest_nanos = of_disk.longest_nanos.max(now.0 - started.0);
@@ -74,19 +92,23 @@ impl Stopwatch {
     }
 
     pub fn add_disk(&mut self, disk: DiskId) {
-        self.latencies.disk_writes.entry(disk).or_insert_with(|| histogram(DISK_DIGITS));
+        self.latencies.disks.entry(disk).or_insert_with(|| {
+            let [read, write] = [DISK_DIGITS; 2].map(histogram);
+            DiskTraffic { read, write, flushes: 0, read_bytes: 0, written_bytes: 0 }
+        });
     }
 
     pub fn remove_disk(&mut self, disk: DiskId) {
-        self.latencies.disk_writes.remove(&disk);
+        self.latencies.disks.remove(&disk);
     }
 
     pub fn start(&mut self, request: &GuestRequest, now: Time) {
-        let kind = match request.op {
+        let kind = match &request.op {
             // A backup's reads are no guest's.
             GuestOp::Read { .. } if request.generation.is_checkpoint() => return,
-            GuestOp::Read { .. } => Kind::Read,
-            GuestOp::Write { .. } | GuestOp::Zero { .. } => Kind::Write(request.disk),
+            GuestOp::Read { len, .. } => Kind::Read(*len),
+            GuestOp::Write { data, .. } => Kind::Write(data.len() as u64),
+            GuestOp::Zero { .. } => Kind::Write(0),
             GuestOp::Flush => Kind::Flush,
             GuestOp::Arrive => return,
         };
@@ -94,24 +116,32 @@ impl Stopwatch {
         if index >= self.running.len() {
             self.running.resize_with(index + 1, || None);
         }
-        self.running[index] = Some((kind, now));
+        self.running[index] = Some((request.disk, kind, now));
     }
 
     pub fn stop(&mut self, id: GuestId, now: Time) {
-        let Some((kind, started)) = self.running.get_mut(id.0 as usize).and_then(Option::take)
+        let Some((disk, kind, started)) =
+            self.running.get_mut(id.0 as usize).and_then(Option::take)
         else {
             return;
         };
         let nanos = (now - started).as_nanos() as u64;
-        match kind {
-            Kind::Read => self.latencies.read.saturating_record(nanos),
-            Kind::Flush => self.latencies.flush.saturating_record(nanos),
-            Kind::Write(disk) => {
-                self.latencies.write.saturating_record(nanos);
-                if let Some(histogram) = self.latencies.disk_writes.get_mut(&disk) {
-                    histogram.saturating_record(nanos);
-                }
+        let Latencies { read, write, flush, disks } = &mut self.latencies;
+        let traffic = disks.get_mut(&disk);
+        let (of_host, of_disk) = match kind {
+            Kind::Read(len) => (read, traffic.map(|it| (&mut it.read, &mut it.read_bytes, len))),
+            Kind::Write(len) => {
+                (write, traffic.map(|it| (&mut it.write, &mut it.written_bytes, len)))
             }
+            Kind::Flush => {
+                traffic.into_iter().for_each(|it| it.flushes += 1);
+                (flush, None)
+            }
+        };
+        of_host.saturating_record(nanos);
+        if let Some((histogram, bytes, len)) = of_disk {
+            histogram.saturating_record(nanos);
+            *bytes += len;
         }
     }
 }
@@ -123,7 +153,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_write_counts_for_its_host_and_its_disk_and_a_read_for_its_host() {
+    fn a_request_counts_for_its_host_and_its_disk_and_a_trim_has_no_bytes() {
         let (mut stopwatch, disk) = (Stopwatch::new(), DiskId(4));
         stopwatch.add_disk(disk);
         let ops = [
@@ -138,8 +168,10 @@ mod tests {
         }
         stopwatch.stop(GuestId(2), Time(130));
         stopwatch.stop(GuestId(1), Time(120));
-        let Latencies { read, write, flush, disk_writes } = stopwatch.latencies;
+        let Latencies { read, write, flush, disks } = stopwatch.latencies;
         assert_eq!((read.max(), write.max(), flush.len()), (30, 20, 0));
-        assert_eq!((disk_writes[&disk].len(), disk_writes[&disk].max()), (1, 20));
+        let DiskTraffic { read, write, read_bytes, written_bytes, .. } = &disks[&disk];
+        assert_eq!((write.len(), write.max(), read.len()), (1, 20, 1));
+        assert_eq!((*read_bytes, *written_bytes), (512, 0));
     }
 }

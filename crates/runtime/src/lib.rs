@@ -29,7 +29,7 @@ pub mod trace;
 pub use flash::device::check_io_uring;
 pub use flash::{FlashContents, FlashError, FlashKeeper, Superblock, examine_flash};
 pub use handle::{Handle, RegistryCall, Stopped, Trace};
-pub use latency::Latencies;
+pub use latency::{DiskTraffic, Latencies};
 pub use pacing::scheduler::ask_for_short_slices;
 pub use runtime::{Error, Runtime};
 pub use settings::{FlashSettings, Polling, Settings, StandIn};

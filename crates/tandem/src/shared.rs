@@ -82,8 +82,13 @@ fn describe_sockets(sockets: &Sockets) -> String {
 fn describe_settings(settings: &DiskSettings) -> String {
     let DiskSettings { name, copies, weight, .. } = settings;
     let (size, policy) = (format_size(settings.size), tables::word(&settings.policy));
-    let limit =
-        settings.write_limit.map_or("no write limit".into(), |it| format!("{it} writes a second"));
+    let limits = [
+        settings.read_limit.map(|it| format!("{it} reads")),
+        settings.write_limit.map(|it| format!("{it} writes")),
+        settings.bandwidth_limit.map(format_size),
+    ];
+    let limit = limits.into_iter().flatten().reduce(|all, next| format!("{all} and {next}"));
+    let limit = limit.map_or("no limits".into(), |it| it + " a second");
     let access = if settings.read_only { ", read-only" } else { "" };
     let group = settings.group.as_ref().map_or(String::new(), |it| format!(", in group {it}"));
     format!("{name}: {size}, {policy}, {copies} copies, weight {weight}, {limit}{access}{group}.\n")

@@ -129,10 +129,15 @@ pub fn disk(disk: &DiskView) -> String {
         ("full in", forecast(disk.seconds_to_full, disk.seconds_to_full_at_most)),
         ("drains in", time(disk.seconds_to_drain)),
     ];
+    let has_limit =
+        disk.write_limit.or(disk.read_limit).is_some() || disk.bandwidth_limit.is_some();
     let sometimes = [
         ("to be zeroed", disk.dirty_zero_bytes.filter(|it| *it > 0).map(format_size)),
         ("portals", disk.portals.as_ref().filter(|it| !it.is_empty()).map(|it| it.join(", "))),
         ("write limit", disk.write_limit.map(|iops| format!("{iops} a second"))),
+        ("read limit", disk.read_limit.map(|iops| format!("{iops} a second"))),
+        ("bandwidth limit", disk.bandwidth_limit.map(|it| format_size(it) + " a second")),
+        ("burst", disk.burst_seconds.filter(|_| has_limit).map(format_seconds)),
         ("group", disk.group.clone()),
         ("read-only", disk.read_only.filter(|it| *it).map(|_| "yes".into())),
         ("serial", disk.serial.clone().filter(|it| *it != disk.name)),
@@ -159,8 +164,12 @@ fn timings(timings: &Timings) -> Vec<[String; 2]> {
         rows.push(row(format!("link to {}", peer.host), peer.link));
     }
     rows.extend(timings.array.map(|it| row("array".into(), it)));
-    let held =
-        [("limited for", timings.limited_seconds), ("throttled for", timings.throttled_seconds)];
+    let held = [
+        ("writes limited for", timings.limited_seconds),
+        ("reads limited for", timings.read_limited_seconds),
+        ("bytes limited for", timings.bandwidth_limited_seconds),
+        ("throttled for", timings.throttled_seconds),
+    ];
     let held = held.into_iter().filter(|(_, seconds)| *seconds > 0.0);
     rows.extend(held.map(|(label, seconds)| [label.into(), format_seconds(seconds) + " in all"]));
     rows

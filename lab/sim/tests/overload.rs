@@ -191,17 +191,18 @@ fn link_backlog_of_deep_writers(link_bytes_per_second: u64) -> Verdict<Duration>
 }
 
 /// Forty disks of 4 MiB on one host, each with a standby.
-fn forty_disks(link_bytes_per_second: u64, write_limit: Option<u32>) -> Verdict<World> {
+fn forty_disks(link_bytes_per_second: u64, change: fn(&mut Layout)) -> Verdict<World> {
     let mut layout = Layout::plain(3);
     layout.speeds.link_bytes_per_second = link_bytes_per_second;
     layout.disks = (1..=40).map(|number| DiskLayout::new(number, 4 << 20)).collect();
     for DiskLayout { spec, .. } in &mut layout.disks {
-        (spec.volume.journal_bytes, spec.write_limit) = (8 << 20, write_limit);
+        spec.volume.journal_bytes = 8 << 20;
     }
     for host in &mut layout.hosts {
         host.geometry.segments = 4096;
         (host.tuning.hold, host.tuning.scrub_bytes_per_second) = (secs(3600), 0);
     }
+    change(&mut layout);
     let mut world = World::new(layout, 1);
     (1..=40).try_for_each(|disk| world.attach(OWNER, DiskId(disk)))?;
     world.run_for(secs(1))?;
@@ -217,7 +218,7 @@ fn ask_writes(world: &mut World, disk: DiskId, sectors: u64, write_sectors: u64)
 /// How many times as long as its link needs for the data a flood of 40 disks takes, and how much of
 /// it goes to the array journal. Each disk writes 2 MiB at once.
 fn flood(link_bytes_per_second: u64, write_sectors: u64) -> Verdict<(f64, u64)> {
-    let mut world = forty_disks(link_bytes_per_second, None)?;
+    let mut world = forty_disks(link_bytes_per_second, |_| {})?;
     let writes =
         (1..=40).flat_map(|disk| ask_writes(&mut world, DiskId(disk), 2 * MIB, write_sectors));
     let (writes, start): (Vec<_>, _) = (writes.collect(), world.now());
@@ -241,7 +242,7 @@ fn a_flooded_link_carries_little_twice_at_any_speed_down_to_100_megabits() -> Ve
 #[test]
 fn a_disk_gets_its_share_of_a_flooded_link_although_its_writes_are_shorter() -> Verdict {
     for write_sectors in [64, 128] {
-        let mut world = forty_disks(125_000_000, None)?;
+        let mut world = forty_disks(125_000_000, |_| {})?;
         (2..=40).for_each(|disk| drop(ask_writes(&mut world, DiskId(disk), 4 * MIB, MIB / 2)));
         world.run_for(ms(100))?;
         let (writes, start) = (ask_writes(&mut world, DISK, MIB, write_sectors), world.now());
@@ -253,15 +254,28 @@ fn a_disk_gets_its_share_of_a_flooded_link_although_its_writes_are_shorter() -> 
     Ok(())
 }
 
-#[test]
-fn disks_that_are_held_back_do_not_all_send_their_drafts_to_a_new_mirror_at_once() -> Verdict {
-    let mut world = forty_disks(125_000_000, Some(20))?;
+/// The longest queue on the owner's link, when the mirror of forty disks with large writes goes silent.
+fn backlog_for_a_new_mirror(hold_back: fn(&mut Layout)) -> Verdict<Duration> {
+    let mut world = forty_disks(125_000_000, hold_back)?;
     let writes = (1..=40).flat_map(|disk| ask_writes(&mut world, DiskId(disk), 2 * MIB, MIB));
     let writes: Vec<_> = writes.collect();
     world.run_for(ms(700))?;
     world.inject(Fault::Paused(MIRROR));
-    let backlog = most(&mut world, &writes, |world| world.link_backlog(OWNER))?;
+    most(&mut world, &writes, |world| world.link_backlog(OWNER))
+}
+
+#[test]
+fn disks_that_are_held_back_do_not_all_send_their_drafts_to_a_new_mirror_at_once() -> Verdict {
+    let backlog = backlog_for_a_new_mirror(|layout| {
+        layout.disks.iter_mut().for_each(|disk| disk.spec.write_limit = Some(20));
+    })?;
     assert!(backlog < ms(60), "{backlog:?}");
+    // Here every disk has staged its whole window, which together would take the link over 300 ms.
+    let backlog = backlog_for_a_new_mirror(|layout| {
+        layout.speeds.flash = ms(50);
+        layout.hosts[OWNER.0].tuning.large_write_window_bytes = 32 << 10;
+    })?;
+    assert!(backlog < ms(100), "{backlog:?}");
     Ok(())
 }
 

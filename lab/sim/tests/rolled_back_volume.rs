@@ -496,8 +496,8 @@ fn an_idle_owner_looks_at_its_volume_when_a_restore_is_accepted() -> Verdict {
 #[test]
 fn a_read_that_waited_for_a_claim_to_end_sees_no_write_that_is_yet_to_be_repeated() -> Verdict {
     let mut layout = Layout::plain(3);
-    // The limit leaves time for reads between the repeats.
-    layout.disks[0].spec.write_limit = Some(20);
+    // Other writes on a slow link leave time for reads between the repeats.
+    layout.speeds.link_bytes_per_second = 12_000_000;
     let mut world = World::new(layout, 1);
     world.snapshot_volume(DISK);
     world.attach(OWNER, DISK)?;
@@ -506,7 +506,8 @@ fn a_read_that_waited_for_a_claim_to_end_sees_no_write_that_is_yet_to_be_repeate
     let guest = world.connect(OWNER, DISK).expect("it is attached");
     let deaf = [Fault::Cut(HEIR, OWNER), Fault::Cut(Node(2), OWNER), Fault::RegistryCut(OWNER)];
     deaf.into_iter().chain([Fault::ArrayCut(OWNER)]).for_each(|fault| world.inject(fault));
-    let writes = [8..16, 0..8, 0..8].map(|sectors| world.ask(guest, Ask::Write(sectors)));
+    let ranges = (0..21).map(|at| if at % 10 == 0 { 0..8 } else { at * 32..(at + 1) * 32 });
+    let writes = Vec::from_iter(ranges.map(|sectors| world.ask(guest, Ask::Write(sectors))));
     world.run_for(ms(120))?;
     world.inject(ROLLED_BACK);
     world.lift(Fault::ArrayCut(OWNER));
@@ -516,6 +517,6 @@ fn a_read_that_waited_for_a_claim_to_end_sees_no_write_that_is_yet_to_be_repeate
     world.run_for(secs(5))?;
     world.heal();
     assert!(world.succeeds(read, TIMEOUT)?);
-    assert!(writes[1..].iter().all(|id| world.answer(*id).is_some()), "the read went first");
+    assert!(writes.iter().step_by(10).all(|id| world.answer(*id).is_some()), "the read went first");
     Ok(())
 }

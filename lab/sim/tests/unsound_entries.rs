@@ -59,6 +59,8 @@ fn an_unsound_entry_stops_its_disk_alone_and_a_recovery_mends_it_without_loss() 
         |it| it.spec.volume.journal_bytes = MAX,
         |it| it.spec.weight = 0,
         |it| it.spec.write_limit = Some(0),
+        |it| it.spec.read_limit = Some(0),
+        |it| it.spec.bandwidth_limit = Some(0),
         |it| it.epoch.0 = 0,
         |it| it.epoch.0 = MAX,
         |it| it.generation.0 = MAX,

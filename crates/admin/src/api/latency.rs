@@ -42,7 +42,7 @@ pub struct Buckets {
 impl LatencyReport {
     pub(super) fn new(latencies: &Latencies, report: &HostReport) -> Self {
         let named = report.disks.iter().filter_map(|disk| {
-            Some((disk.name.clone(), Buckets::new(latencies.disk_writes.get(&disk.disk)?)))
+            Some((disk.name.clone(), Buckets::new(&latencies.disks.get(&disk.disk)?.write)))
         });
         Self {
             read: Buckets::new(&latencies.read),
@@ -54,7 +54,7 @@ impl LatencyReport {
 }
 
 impl Buckets {
-    fn new(nanos: &Histogram<u64>) -> Self {
+    pub(super) fn new(nanos: &Histogram<u64>) -> Self {
         let mut buckets = Self::default();
         for step in nanos.iter_recorded() {
             let value = nanos.median_equivalent(step.value_iterated_to());

@@ -4,15 +4,17 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use hdrhistogram::Histogram;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeCounterValue, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use tandem_protocol::{Counters, DiskFigures, DiskReport, HostReport, PeerTiming, Policy, Timing};
 use tandem_registry::Fleet;
+use tandem_runtime::Latencies;
 
 use super::latency::BOUNDS_MICROS;
-use super::{Buckets, HostStatus, LatencyReport};
+use super::{Buckets, HostStatus};
 use crate::view::{State, underprotected_bytes, word};
 
 pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -76,11 +78,11 @@ const DISK_COUNTERS: &[Metric<DiskFigures, u64>] = &[
 #[derive(Debug)]
 struct Scrape {
     status: HostStatus,
-    latencies: LatencyReport,
+    latencies: Latencies,
     fleet: Fleet,
 }
 
-pub(super) fn render(status: HostStatus, latencies: LatencyReport, fleet: Fleet) -> String {
+pub(super) fn render(status: HostStatus, latencies: Latencies, fleet: Fleet) -> String {
     let host = ("host".into(), status.host.to_string().into());
     let mut registry = Registry::with_prefix_and_labels("tandem", [host].into_iter());
     registry.register_collector(Box::new(Scrape { status, latencies, fleet }));
@@ -96,8 +98,10 @@ impl Collector for Scrape {
         self.disks(&mut page)?;
         self.timings(&mut page)?;
         self.slowdowns(&mut page)?;
-        let LatencyReport { read, write, flush, .. } = &self.latencies;
-        page.histogram([("read", read), ("write", write), ("flush", flush)])
+        self.disk_traffic(&mut page)?;
+        let Latencies { read, write, flush, .. } = &self.latencies;
+        let series = [("read", read), ("write", write), ("flush", flush)];
+        page.durations("request_duration_seconds", series.map(|(op, it)| ([("op", op)], it)))
     }
 }
 
@@ -163,6 +167,28 @@ impl Scrape {
         page.gauge("disk_epoch", "The epoch of this host's claim", epochs)
     }
 
+    fn disk_traffic(&self, page: &mut Page<'_>) -> fmt::Result {
+        let disks = self.status.report.disks.iter();
+        let disks = disks.filter_map(|it| Some((&*it.name, self.latencies.disks.get(&it.disk)?)));
+        fn by_op<'a, V, const N: usize>(
+            disk: &'a str,
+            values: [(&'a str, V); N],
+        ) -> [(Labels<'a, 2>, V); N] {
+            values.map(|(op, value)| ([("disk", disk), ("op", op)], value))
+        }
+        let requests = disks.clone().flat_map(|(disk, it)| {
+            by_op(disk, [("read", it.read.len()), ("write", it.write.len()), ("flush", it.flushes)])
+        });
+        page.counter("disk_requests", "Requests answered on this host", requests)?;
+        let bytes = disks.clone().flat_map(|(disk, it)| {
+            by_op(disk, [("read", it.read_bytes), ("write", it.written_bytes)])
+        });
+        page.counter("disk_bytes", "The data of those requests", bytes)?;
+        let durations =
+            disks.flat_map(|(disk, it)| by_op(disk, [("read", &it.read), ("write", &it.write)]));
+        page.durations("disk_request_duration_seconds", durations)
+    }
+
     fn timings(&self, page: &mut Page<'_>) -> fmt::Result {
         let disks = self.status.report.disks.iter();
         let owned =
@@ -187,10 +213,15 @@ impl Scrape {
         page.gauge("peer_link_seconds", help, by_peer(|it| it.link))?;
 
         let held = owned().flat_map(|(disk, it)| {
-            [("write-limit", it.limited_seconds), ("full-cache", it.throttled_seconds)]
-                .map(|(cause, seconds)| ([("disk", disk), ("cause", cause)], seconds))
+            [
+                ("write-limit", it.limited_seconds),
+                ("read-limit", it.read_limited_seconds),
+                ("bandwidth-limit", it.bandwidth_limited_seconds),
+                ("full-cache", it.throttled_seconds),
+            ]
+            .map(|(cause, seconds)| ([("disk", disk), ("cause", cause)], seconds))
         });
-        page.counter("disk_held_seconds", "Time for which its writes were held back", held)
+        page.counter("disk_held_seconds", "Time for which its requests were held back", held)
     }
 
     fn slowdowns(&self, page: &mut Page<'_>) -> fmt::Result {
@@ -247,15 +278,19 @@ impl Page<'_> {
         })
     }
 
-    fn histogram(&mut self, series: [(&str, &Buckets); 3]) -> fmt::Result {
-        let (name, help) = ("request_duration_seconds", "From a request's arrival to its answer");
+    fn durations<'a, const N: usize>(
+        &mut self,
+        name: &str,
+        series: impl IntoIterator<Item = (Labels<'a, N>, &'a Histogram<u64>)>,
+    ) -> fmt::Result {
+        let help = "From a request's arrival to its answer";
         let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
-        for (op, buckets) in series {
+        for (labels, nanos) in series {
+            let buckets = Buckets::new(nanos);
             let bounds =
                 BOUNDS_MICROS.iter().map(|micros| *micros as f64 / 1e6).chain([f64::INFINITY]);
             let counts: Vec<_> = bounds.zip(buckets.counts).collect();
             let (sum, total) = (buckets.sum_seconds, buckets.total());
-            let labels = [("op", op)];
             metric
                 .encode_family(&labels)?
                 .encode_histogram::<NoLabelSet>(sum, total, &counts, None)?;

@@ -214,7 +214,10 @@ async fn reload(State(daemon): State<Arc<Daemon>>) -> Answer<Json<Reload>> {
 ))]
 async fn scrape(State(daemon): State<Arc<Daemon>>) -> Answer<Response> {
     let status = daemon.status().await?;
-    let latencies = daemon.latencies(&status.report).await?;
+    let mut latencies = daemon.ask(daemon.handle.latencies()).await?.unwrap_or_default();
+    if !daemon.config.current().tuning.disk_traffic_metrics {
+        latencies.disks.clear();
+    }
     let fleet = daemon.fleet.borrow().clone();
     let text = metrics::render(status, latencies, fleet);
     Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response())

@@ -1,5 +1,7 @@
 //! `tandem disk set`.
 
+use std::time::Duration;
+
 use futures_util::future::try_join_all;
 use tandem_protocol::Policy;
 
@@ -7,6 +9,7 @@ use super::Outcome;
 use super::disk::policy_parser;
 use crate::error::Result;
 use crate::operations::Limits;
+use crate::units::{parse_duration, parse_size};
 use crate::{Error, Operator};
 
 #[derive(clap::Args)]
@@ -19,11 +22,19 @@ pub struct Changes {
     // Off by default. It lets the operator choose which disk is slowed, and so spare its
     // neighbours. Their gain was not measured. It is off because it holds a guest back even
     // when there is room, and a host that fills up slows its heaviest writers anyway
-    // (journal/credit.md). Set it for a noisy disk, as on `TandemFlashFillingUp`. No journal
-    // entry covers the limit's default; journal/slow-disks.md tells how a forgotten one is
-    // shown.
+    // (journal/credit.md). Set it for a noisy disk, as on `TandemFlashFillingUp`, or to
+    // sell tiers. The same goes for the next two. See journal/limits.md.
     #[arg(long, group = "changes", value_name = "IOPS")]
     write_limit: Option<u32>,
+    /// The most reads a second, counted in the same way; 0 for no limit
+    #[arg(long, group = "changes", value_name = "IOPS")]
+    read_limit: Option<u32>,
+    /// The most bytes a second, read and written together, as in 200M; 0 for no limit
+    #[arg(long, group = "changes", value_name = "SIZE", value_parser = parse_bandwidth)]
+    bandwidth_limit: Option<u64>,
+    /// For how long it may save up what its limits allow, and then use that at once [at first: 1s]
+    #[arg(long, group = "changes", value_name = "TIME", value_parser = parse_burst)]
+    burst: Option<Duration>,
     /// Its share of flash and of the array, against other disks on its host
     #[arg(long, group = "changes", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     weight: Option<u32>,
@@ -55,6 +66,20 @@ pub struct Changes {
     portal: Vec<String>,
 }
 
+fn parse_bandwidth(text: &str) -> std::result::Result<u64, String> {
+    match parse_size(text.trim_end_matches("/s")).map_err(|error| error.to_string())? {
+        1..=0xffff => {
+            Err("a guest's requests would time out below 64K: give a unit, as in 200M".into())
+        }
+        bytes => Ok(bytes),
+    }
+}
+
+fn parse_burst(text: &str) -> std::result::Result<Duration, String> {
+    let burst = parse_duration(text).map_err(|error| error.to_string())?;
+    Some(burst).filter(|it| *it <= Duration::from_hours(24)).ok_or("give at most 24h".into())
+}
+
 impl Changes {
     pub(super) async fn run(self, operator: &Operator) -> Result<Outcome> {
         let (is_one, mut names) = (self.name.len() == 1, self.name);
@@ -69,14 +94,24 @@ impl Changes {
         }
         // A name that is mistyped changes no disk.
         try_join_all(names.iter().map(|name| operator.entry(name))).await?;
-        if self.read_only == Some(true) {
-            operator.require_commit("--read-only").await?;
+        for (option, is_given) in [
+            ("--read-only", self.read_only == Some(true)),
+            ("--read-limit", self.read_limit > Some(0)),
+            ("--bandwidth-limit", self.bandwidth_limit > Some(0)),
+            ("--burst", self.burst.is_some()),
+        ] {
+            if is_given {
+                operator.require_commit(option).await?;
+            }
         }
         if let Some(group) = &self.group {
             operator.set_group(&names, Some(group.as_str()).filter(|it| !it.is_empty())).await?;
         }
         let limits = Limits {
             write_limit: self.write_limit.map(|iops| Some(iops).filter(|iops| *iops > 0)),
+            read_limit: self.read_limit.map(|iops| Some(iops).filter(|iops| *iops > 0)),
+            bandwidth_limit: self.bandwidth_limit.map(|it| Some(it).filter(|it| *it > 0)),
+            burst_millis: self.burst.map(|it| it.as_millis() as u32),
             weight: self.weight,
             is_shared: self.shared,
             is_read_only: self.read_only,

@@ -61,6 +61,12 @@ pub enum ForgottenDisk {
 pub struct Limits {
     /// The most writes a second, or `Some(None)` for no limit.
     pub write_limit: Option<Option<u32>>,
+    /// The same for reads.
+    pub read_limit: Option<Option<u32>>,
+    /// The same for bytes.
+    pub bandwidth_limit: Option<Option<u64>>,
+    /// For how long it may save up what those allow.
+    pub burst_millis: Option<u32>,
     /// Its share of flash and of the array.
     pub weight: Option<u32>,
     /// Whether several QEMUs may use it at once.
@@ -124,6 +130,9 @@ impl NewDisk {
             policy: self.policy,
             volume: Volume { uri: uri.to_stored(), identity: Some(volume.identity), journal_bytes },
             write_limit: None,
+            read_limit: None,
+            bandwidth_limit: None,
+            burst_millis: None,
             weight: 1,
             is_shared: false,
             is_read_only: false,
@@ -536,6 +545,9 @@ impl Operator {
     pub async fn set_limits(&self, name: &str, limits: Limits) -> Result<DiskSpec> {
         let change = |Entry { spec, .. }: &mut Entry| {
             spec.write_limit = limits.write_limit.unwrap_or(spec.write_limit);
+            spec.read_limit = limits.read_limit.unwrap_or(spec.read_limit);
+            spec.bandwidth_limit = limits.bandwidth_limit.unwrap_or(spec.bandwidth_limit);
+            spec.burst_millis = limits.burst_millis.or(spec.burst_millis);
             spec.weight = limits.weight.unwrap_or(spec.weight).max(1);
             spec.is_shared = limits.is_shared.unwrap_or(spec.is_shared);
             spec.is_read_only = limits.is_read_only.unwrap_or(spec.is_read_only);

@@ -40,7 +40,11 @@ pub struct Timings {
     pub array: Option<Timing>,
     /// How long its write limit has held writes back, since the owner took over.
     pub limited_seconds: f64,
-    /// How long they have been held back for want of space.
+    /// How long its read limit has held reads back.
+    pub read_limited_seconds: f64,
+    /// How long its bandwidth limit has held requests back.
+    pub bandwidth_limited_seconds: f64,
+    /// How long writes have been held back for want of space.
     pub throttled_seconds: f64,
 }
 
@@ -50,6 +54,10 @@ pub struct Timings {
 pub enum Cause {
     /// Its operator's limit holds writes back.
     WriteLimit,
+    /// Its operator's limit holds reads back.
+    ReadLimit,
+    /// Its operator's limit on bytes holds reads and writes back.
+    BandwidthLimit,
     /// Writes are held back, or go to the array, because flash or index memory is nearly full.
     FullCache,
     /// Writes go to the array, because too few mirrors answer.
@@ -85,6 +93,8 @@ impl fmt::Display for Slowdown {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self.cause {
             Cause::WriteLimit => "write limit",
+            Cause::ReadLimit => "read limit",
+            Cause::BandwidthLimit => "bandwidth limit",
             Cause::FullCache => "full cache",
             Cause::NoMirror => "no mirror",
             Cause::OwnFlash => "own flash",

@@ -1,5 +1,6 @@
 //! What a host knows of the clients of a disk's export, in this run and from earlier ones.
 
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,25 +9,34 @@ use tandem_log::DiskId;
 use super::Disk;
 use crate::limits::CLIENTS_RETURN_WITHIN;
 use crate::node::{Node, Stage};
-use crate::{Action, Clients, DiskReport, Entry, Generation};
+use crate::{Action, Clients, DiskReport, Entry, Generation, Time};
 
 /// How long a disk's report mentions a process that was turned away.
 const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(600);
 
+#[derive(Default)]
+pub(super) struct KnownClients {
+    reported: Cell<Option<Clients>>,
+    /// When a process was last turned away at the disk's addresses, and why.
+    refused: RefCell<Option<(Time, String)>>,
+    /// Until then, the last run's clients may be yet to reconnect.
+    back_by: Cell<Time>,
+}
+
 impl Disk {
     pub fn note_refused_client(&self, reason: String) {
-        self.refused_client.replace(Some((self.node.now(), reason)));
+        self.clients.refused.replace(Some((self.node.now(), reason)));
     }
 
     /// Adds what the operator should know of the disk's clients.
     pub(super) fn add_notes_on_clients(&self, report: &mut DiskReport) {
-        let awaited = self.clients.get().and_then(|it| it.awaited_pid).map(|pid| {
+        let awaited = self.clients.reported.get().and_then(|it| it.awaited_pid).map(|pid| {
             format!(
                 "other clients' reads wait until process {pid} has repeated the vhost-user writes \
                  that it had in flight; let its guest run, or stop it"
             )
         });
-        let refusal = self.refused_client.borrow().clone();
+        let refusal = self.clients.refused.borrow().clone();
         let recent = refusal.filter(|(at, _)| self.node.now() < *at + REFUSAL_SHOWN_FOR);
         let notes = [report.detail.take(), awaited, recent.map(|(_, reason)| reason)];
         report.detail =
@@ -35,7 +45,7 @@ impl Disk {
 
     pub fn count_clients(self: &Rc<Self>, clients: Clients) {
         let was_closed = self.ticket_gate.is_closed();
-        let before = self.clients.replace(Some(clients));
+        let before = self.clients.reported.replace(Some(clients));
         if before.is_none_or(|it| (it.generation, it.qemu) != (clients.generation, clients.qemu)) {
             self.update_ticket_gate();
             self.changed.notify();
@@ -49,13 +59,13 @@ impl Disk {
     /// are only now able to connect again.
     pub(super) fn expect_clients_back(&self, generation: Generation) {
         if generation == self.former_export.get() {
-            self.clients_back_by.set(self.node.now() + CLIENTS_RETURN_WITHIN);
+            self.clients.back_by.set(self.node.now() + CLIENTS_RETURN_WITHIN);
         }
     }
 
     /// Waits until a count of zero means that there are no clients.
     pub(super) async fn let_clients_return(&self) {
-        self.node.clock.sleep_until(self.clients_back_by.get()).await;
+        self.node.clock.sleep_until(self.clients.back_by.get()).await;
     }
 
     /// The connections that use the attachment, if it is to this host.
@@ -70,7 +80,7 @@ impl Disk {
 
     /// The front end's last report, if it was of this attachment or intent.
     pub(super) fn clients_at(&self, generation: Generation) -> Option<Clients> {
-        self.clients.get().filter(|it| it.generation == generation)
+        self.clients.reported.get().filter(|it| it.generation == generation)
     }
 }
 

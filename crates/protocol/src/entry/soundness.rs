@@ -45,6 +45,8 @@ impl DiskSpec {
         require(self.size_bytes > 0 && is_in_sectors(self.size_bytes, MAX_DISK_BYTES), "size")?;
         require(is_in_sectors(self.volume.journal_bytes, MAX_JOURNAL_BYTES), "journal size")?;
         require(self.weight > 0, "weight")?;
+        require(self.read_limit != Some(0), "read limit")?;
+        require(self.bandwidth_limit != Some(0), "bandwidth limit")?;
         require(self.write_limit != Some(0), "write limit")
     }
 }

@@ -49,7 +49,8 @@ impl Owner {
     fn slowdowns(&self) -> Vec<Slowdown> {
         let (writes, now, tuning) =
             (self.writes.borrow(), self.node.now(), &self.node.tuning.get());
-        let mut all = writes.timings.slowdowns(now, tuning, &writes.replicas.mirrors());
+        let mut all = self.disk.limit_gate.limiter().slowdowns(now);
+        all.extend(writes.timings.slowdowns(now, tuning, &writes.replicas.mirrors()));
         if let Some(delay) = self.node.holder.responsiveness.lasting_delay()
             && !all.iter().any(|it| it.cause == Cause::OwnFlash)
         {
@@ -195,8 +196,9 @@ impl Owner {
             seconds_to_drain: if dirty_bytes == Some(0) { Some(0.0) } else { seconds_to_drain },
             writes_to_drain,
             outlook: self.outlook(pressure),
-            timings: (self.writes.borrow().timings)
-                .timings(self.node.now(), &self.array.timings.borrow()),
+            timings: self.disk.limit_gate.limiter().add_held_times(
+                self.writes.borrow().timings.timings(self.node.now(), &self.array.timings.borrow()),
+            ),
             ..self.figures.borrow().clone()
         }
     }

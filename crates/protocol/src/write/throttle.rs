@@ -25,9 +25,6 @@ const FASTEST_BYTES_PER_SECOND: f64 = 1e9;
 /// Paces one disk's writes.
 #[derive(Default)]
 pub struct Throttle {
-    /// For the operator's limit.
-    limit: Pacer,
-    /// For space.
     space: Pacer,
 }
 
@@ -94,19 +91,9 @@ impl Usage {
 }
 
 impl Throttle {
-    /// Until when the operator's limit holds writes back, if it does.
-    pub fn limited_until(&self, now: Time) -> Option<Time> {
-        Some(self.limit.next()).filter(|next| now < *next)
-    }
-
     /// Until when writes must wait for space, if the disk is still being slowed.
     pub fn paced_until(&self, now: Time) -> Option<Time> {
         Some(self.space.next()).filter(|next| now < *next)
-    }
-
-    /// Accounts for admitted writes against the operator's limit.
-    pub fn charge_writes(&mut self, now: Time, writes: u64, writes_per_second: u32) {
-        self.limit.charge(now, writes, writes_per_second.into());
     }
 
     /// Accounts for the log that admitted writes take, at [`Usage::allowed_bytes_per_second`].
@@ -149,7 +136,6 @@ mod tests {
         let mut throttle = Throttle::default();
         throttle.charge_space(Time(0), 1 << 20, 0.0);
         assert_eq!(throttle.paced_until(Time(0)), Some(Time(0) + LONGEST_PAUSE));
-        assert_eq!(throttle.limited_until(Time(0)), None);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod forecasts;
 mod host;
+mod limits;
 mod shares;
 
 use host::{Habit, Host, OWNER, layout};

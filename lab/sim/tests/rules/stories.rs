@@ -383,8 +383,8 @@ pub fn a_large_write_outlives_its_claim(seed: u64) -> Verdict {
 /// A caretaker adopts three writes to one block, and the owner comes back and repeats them.
 pub fn unanswered_writes_are_adopted(seed: u64) -> Verdict {
     let mut layout = Layout::plain(3);
-    // The limit leaves time for reads between the repeats.
-    layout.disks[0].spec.write_limit = Some(20);
+    // Other writes on a slow link leave time for reads between the repeats.
+    layout.speeds.link_bytes_per_second = 12_000_000;
     let mut world = World::new(layout, seed);
     world.attach(OWNER, DISK)?;
     world.write(OWNER, DISK, 0..8)?;
@@ -393,7 +393,7 @@ pub fn unanswered_writes_are_adopted(seed: u64) -> Verdict {
     let absent = [Fault::RegistryCut(OWNER), Fault::Paused(OWNER)];
     deaf.into_iter().for_each(|fault| world.inject(fault));
     let connection = world.connect(OWNER, DISK).expect("the owner exports the disk");
-    for sectors in [8..16, 0..8, 0..8] {
+    for sectors in (0..21).map(|at| if at % 10 == 0 { 0..8 } else { at * 32..(at + 1) * 32 }) {
         world.ask(connection, Ask::Write(sectors));
     }
     world.run_for(ms(120))?;

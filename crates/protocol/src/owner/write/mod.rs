@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use tandem_log::draft::MAX_DRAFT_SECTORS;
-use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Record, RecordMeta};
+use tandem_log::record::{Header, Kind, Record, RecordMeta};
 use tandem_log::{SECTOR_BYTES, Sector, Seq, Span};
 
 use self::room::Route;
@@ -180,7 +180,7 @@ impl WritePath<'_> {
         };
         self.state.staging.admitted(key, part.range.end);
         self.push(record, staged, Waiter::Guest(part));
-        self.charge(1, log_bytes);
+        self.charge(log_bytes);
         log_bytes
     }
 
@@ -188,10 +188,6 @@ impl WritePath<'_> {
         self.probe(|| Probe::WritingThrough(self.state.admission.id(key)));
         let (part, data) = self.state.admission.take_rest(key);
         self.state.staging.admitted(key, part.range.end);
-        self.charge(
-            data.as_ref().map_or(1, |_| part.range.sectors().div_ceil(MAX_DATA_SECTORS)),
-            0,
-        );
         let owner = self.owner.disk.claim().expect("a claim that serves is its disk's claim");
         let kind = self.state.admission.kind(key);
         let payload = Payload { range: part.range.clone(), kind, data: data.unwrap_or_default() };

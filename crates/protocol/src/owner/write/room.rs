@@ -1,4 +1,4 @@
-//! Whether the next write may go to the log, and at what pace. That depends on mirrors, space and limits.
+//! Whether the next write may go to the log, and at what pace. That depends on mirrors and space.
 
 use tandem_log::record::MAX_DATA_SECTORS;
 use tandem_log::{SECTOR_BYTES, Span};
@@ -28,10 +28,6 @@ pub(super) enum Route {
 impl WritePath<'_> {
     pub(super) fn route(&mut self) -> Route {
         let now = self.node.now();
-        if let Some(until) = self.state.throttle.limited_until(now) {
-            self.state.timings.limited.hold(now, until);
-            return Route::Wait(Hold::WriteLimit, Some(until));
-        }
         if self.entry.spec.policy == Policy::WriteThrough {
             return Route::Through(Priority::AheadOfDestage);
         }
@@ -86,11 +82,8 @@ impl WritePath<'_> {
         }
     }
 
-    pub(super) fn charge(&mut self, writes: u64, log_bytes: u64) {
+    pub(super) fn charge(&mut self, log_bytes: u64) {
         let now = self.node.now();
-        if let Some(limit) = self.entry.spec.write_limit {
-            self.state.throttle.charge_writes(now, writes, limit);
-        }
         let rate = match log_bytes >= MAX_DATA_SECTORS * SECTOR_BYTES {
             true => self.allowed_large_bytes_per_second(),
             false => self.allowed_bytes_per_second(),

@@ -1,0 +1,91 @@
+//! Where every new request of a guest meets its disk's limits, whichever front end it came by.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use super::Disk;
+use crate::rate_limits::{Limiter, Next, Rates};
+use crate::task::{either, yield_now};
+use crate::*;
+
+/// A disk's limiter, and the task that lets its waiting requests go.
+#[derive(Default)]
+pub struct LimitGate {
+    limiter: RefCell<Limiter>,
+    has_task: Cell<bool>,
+    /// A request has come that may be due before the one that the task waits for.
+    arrived: task::Signal,
+}
+
+impl LimitGate {
+    pub fn limiter(&self) -> std::cell::Ref<'_, Limiter> {
+        self.limiter.borrow()
+    }
+}
+
+impl Disk {
+    /// Takes a request from a front end. One that starts over has paid already, and goes to [`Self::submit`].
+    pub fn admit(self: &Rc<Self>, request: GuestRequest) {
+        match self.rates() {
+            Some(rates) if self.is_limited(&request) => self.admit_within(rates, request),
+            _ => self.submit(request),
+        }
+    }
+
+    fn rates(&self) -> Option<Rates> {
+        Rates::of(&self.entry.borrow().as_ref()?.spec)
+    }
+
+    /// A backup and a stale guest do not use up the guest's limits. Nor does the write that voids a ticket
+    /// wait, or that ticket's guest could resume meanwhile.
+    fn is_limited(&self, request: &GuestRequest) -> bool {
+        let counts = match request.op {
+            GuestOp::Read { .. } => true,
+            GuestOp::Write { .. } | GuestOp::Zero { .. } => !self.ticket_gate.is_closed(),
+            _ => false,
+        };
+        let right = self.attached().or(self.incoming());
+        counts && right.is_some_and(|it| it.generation == request.generation)
+    }
+
+    #[inline(never)]
+    fn admit_within(self: &Rc<Self>, rates: Rates, request: GuestRequest) {
+        let (gate, id) = (&self.limit_gate, request.id);
+        gate.limiter.borrow_mut().push(request);
+        let next = gate.limiter.borrow_mut().next(self.node.now(), rates);
+        match next {
+            Next::Request(request) if request.id == id => return self.submit(request),
+            Next::Request(older) => self.submit_late(older),
+            Next::WaitUntil(_) | Next::Nothing => {}
+        }
+        gate.arrived.notify();
+        if !gate.has_task.replace(true) {
+            self.node.spawn(Urgency::Guest, self.clone().release_in_time());
+        }
+    }
+
+    async fn release_in_time(self: Rc<Self>) {
+        let gate = &self.limit_gate;
+        loop {
+            let changed = either(self.changed.next(), gate.arrived.next());
+            // Once the disk has moved away, its requests only have errors to wait for.
+            let rates = self.attached().or(self.incoming()).and(self.rates()).unwrap_or_default();
+            let next = gate.limiter.borrow_mut().next(self.node.now(), rates);
+            match next {
+                Next::Request(request) => {
+                    self.submit_late(request);
+                    yield_now().await;
+                }
+                Next::WaitUntil(due) => either(changed, self.node.clock.sleep_until(due)).await,
+                Next::Nothing => return gate.has_task.set(false),
+            }
+        }
+    }
+
+    fn submit_late(self: &Rc<Self>, request: GuestRequest) {
+        if !matches!(request.op, GuestOp::Read { .. }) {
+            self.node.probe(self.id, || Probe::Held(Hold::WriteLimit));
+        }
+        self.submit(request);
+    }
+}

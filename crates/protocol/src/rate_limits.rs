@@ -1,0 +1,198 @@
+//! Holding a disk's requests to the operator's limits on reads, writes and bytes.
+//!
+//! Each limit is a token bucket that may go into debt. A request goes when none of its buckets is in debt, and
+//! then pays in full. So a request that is larger than the burst goes too, and the mean rate is exact. See
+//! journal/limits.md.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::timings::HeldTime;
+use crate::{Cause, DiskSpec, GuestOp, GuestRequest, Slowdown, Time, Timings};
+
+/// A read or a write counts once for each started piece of this size.
+const OPERATION_BYTES: u64 = 32 << 10;
+/// With less, every timer that is late would cost the disk a part of its rate.
+const LEAST_BURST: Duration = Duration::from_millis(10);
+
+const READS: usize = 0;
+const WRITES: usize = 1;
+const BYTES: usize = 2;
+
+/// What a disk may do each second, by bucket, and for how long it may save that up.
+#[derive(Clone, Copy, Default)]
+pub struct Rates {
+    per_second: [Option<u64>; 3],
+    burst: Duration,
+}
+
+impl Rates {
+    /// `None` if the disk has no limit.
+    pub fn of(spec: &DiskSpec) -> Option<Self> {
+        let per_second =
+            [spec.read_limit.map(u64::from), spec.write_limit.map(u64::from), spec.bandwidth_limit];
+        (per_second != [None; 3]).then(|| Self { per_second, burst: spec.burst().max(LEAST_BURST) })
+    }
+}
+
+#[derive(Default)]
+struct Bucket {
+    /// `None` while it has no limit, so that a new limit begins with a full bucket.
+    tokens: Option<f64>,
+    held: HeldTime,
+}
+
+/// One disk's buckets, and the requests that wait for them.
+#[derive(Default)]
+pub struct Limiter {
+    buckets: [Bucket; 3],
+    filled_at: Time,
+    /// The reads and the writes, each with its place in the order of arrival.
+    waiting: [VecDeque<(u64, GuestRequest)>; 2],
+    arrivals: u64,
+}
+
+/// What [`Limiter::next`] has found.
+pub enum Next {
+    Request(GuestRequest),
+    WaitUntil(Time),
+    Nothing,
+}
+
+/// A request's own bucket, and the data that it moves. Trims and write-zeroes move none.
+fn classify(op: &GuestOp) -> (usize, u64) {
+    match op {
+        GuestOp::Read { len, .. } => (READS, *len),
+        GuestOp::Write { data, .. } => (WRITES, data.len() as u64),
+        _ => (WRITES, 0),
+    }
+}
+
+impl Limiter {
+    pub fn push(&mut self, request: GuestRequest) {
+        self.arrivals += 1;
+        self.waiting[classify(&request.op).0].push_back((self.arrivals, request));
+    }
+
+    /// Takes the oldest request that may go now, and charges for it.
+    pub fn next(&mut self, now: Time, rates: Rates) -> Next {
+        let paid_at = self.fill(now, rates);
+        let heads = [READS, WRITES].into_iter().filter_map(|kind| {
+            let (arrival, _) = self.waiting[kind].front()?;
+            Some((paid_at[kind].max(paid_at[BYTES]), *arrival, kind))
+        });
+        let Some((due, _, kind)) = heads.min() else { return Next::Nothing };
+        if due > now {
+            for (at, bucket) in self.buckets.iter_mut().enumerate() {
+                if at == BYTES || !self.waiting[at].is_empty() {
+                    bucket.held.hold(now, paid_at[at]);
+                }
+            }
+            return Next::WaitUntil(due);
+        }
+        let (_, request) = self.waiting[kind].pop_front().expect("it has a head");
+        let (_, bytes) = classify(&request.op);
+        for (at, cost) in [(kind, bytes.div_ceil(OPERATION_BYTES).max(1)), (BYTES, bytes)] {
+            self.buckets[at].tokens.iter_mut().for_each(|tokens| *tokens -= cost as f64);
+        }
+        Next::Request(request)
+    }
+
+    /// Adds what each bucket has earned. Returns when each will be out of debt.
+    fn fill(&mut self, now: Time, rates: Rates) -> [Time; 3] {
+        let seconds = (now - std::mem::replace(&mut self.filled_at, now)).as_secs_f64();
+        std::array::from_fn(|at| {
+            let (rate, tokens) = (rates.per_second[at], &mut self.buckets[at].tokens);
+            let before = tokens.take().unwrap_or(f64::INFINITY);
+            let Some(rate) = rate.map(|it| it as f64) else { return now };
+            let left =
+                *tokens.insert((before + rate * seconds).min(rate * rates.burst.as_secs_f64()));
+            now + Duration::from_secs_f64(left.min(0.0).abs() / rate)
+        })
+    }
+
+    /// The limits that have lately held requests back for a notable part of the time.
+    pub fn slowdowns(&self, now: Time) -> Vec<Slowdown> {
+        let causes = [
+            (Cause::ReadLimit, "its read limit holds reads"),
+            (Cause::WriteLimit, "its write limit holds writes"),
+            (Cause::BandwidthLimit, "its bandwidth limit holds requests"),
+        ];
+        let all = self.buckets.iter().zip(causes);
+        all.filter_map(|(it, (cause, what))| it.held.slowdown(now, cause, what)).collect()
+    }
+
+    pub fn add_held_times(&self, mut timings: Timings) -> Timings {
+        [
+            timings.read_limited_seconds,
+            timings.limited_seconds,
+            timings.bandwidth_limited_seconds,
+        ] = self.buckets.each_ref().map(|it| it.held.seconds());
+        timings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tandem_log::DiskId;
+
+    use super::*;
+    use crate::{Generation, GuestId};
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn rates(per_second: [Option<u64>; 3]) -> Rates {
+        Rates { per_second, burst: SECOND }
+    }
+
+    fn push(limiter: &mut Limiter, kind: usize, len: u64) {
+        let op = match kind {
+            READS => GuestOp::Read { offset: 0, len },
+            _ => GuestOp::Write { offset: 0, data: vec![0; len as usize].into() },
+        };
+        let (id, disk, generation) = (GuestId(0), DiskId(1), Generation(1));
+        limiter.push(GuestRequest { id, disk, generation, seen: Time(0), op });
+    }
+
+    /// How many reads and writes go from `now` until `span` has passed.
+    fn passed(limiter: &mut Limiter, rates: Rates, mut now: Time, span: Duration) -> [u32; 2] {
+        let (end, mut counts) = (now + span + Duration::from_micros(1), [0; 2]);
+        while now < end {
+            match limiter.next(now, rates) {
+                Next::Request(request) => counts[classify(&request.op).0] += 1,
+                Next::WaitUntil(due) => now = due,
+                Next::Nothing => break,
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn an_idle_disk_saves_one_burst_and_a_large_request_counts_many_times() {
+        let (mut limiter, rates) = (Limiter::default(), rates([Some(100), None, None]));
+        (0..1000).for_each(|_| push(&mut limiter, READS, OPERATION_BYTES + 512));
+        assert_eq!(passed(&mut limiter, rates, Time(0), 2 * SECOND), [151, 0]);
+        assert_eq!(passed(&mut limiter, rates, Time(0) + 60 * SECOND, Duration::ZERO), [51, 0]);
+    }
+
+    #[test]
+    fn reads_and_writes_share_the_bytes_in_order_and_neither_waits_for_the_others_own_limit() {
+        for (read_limit, expected) in [(None, 101), (Some(10), 21)] {
+            let (mut limiter, rates) =
+                (Limiter::default(), rates([read_limit, None, Some(51_200)]));
+            (0..1000).for_each(|at| push(&mut limiter, at % 2, 512));
+            let [reads, writes] = passed(&mut limiter, rates, Time(0), SECOND);
+            assert!(reads.abs_diff(expected) <= 1 && reads + writes == 201, "{reads}, {writes}");
+        }
+    }
+
+    #[test]
+    fn a_limit_that_is_lowered_charges_nothing_for_what_the_higher_one_allowed() {
+        let mut limiter = Limiter::default();
+        (0..20_000).for_each(|_| push(&mut limiter, READS, 512));
+        passed(&mut limiter, rates([Some(10_000), None, None]), Time(0), Duration::ZERO);
+        assert_eq!(passed(&mut limiter, rates([Some(5), None, None]), Time(0), SECOND), [5, 0]);
+        let causes = limiter.slowdowns(Time(0) + SECOND).into_iter().map(|it| it.cause);
+        assert!(causes.eq([Cause::ReadLimit]));
+    }
+}

@@ -1,0 +1,31 @@
+# Limits on reads, writes and bytes
+
+## The problem
+
+In 0.3.0 a disk with a write limit of 500 still read 70,000 times a second, and libvirt can neither limit nor count a vhost-user disk. The one limit was inside the write path, where it paced records.
+
+## Where a request waits
+
+| option | verdict |
+| --- | --- |
+| In each front end, by leaving requests in their ring or socket. | Not built. It needs no memory, but over NBD a read that waits would hold up the writes behind it. The simulator would not cover it either. |
+| Reads in the read path, beside the old limit for writes. | Not built. A limit on bytes must choose between a read and a write, so one place has to see both. |
+| **In `Disk::admit`, before a request is routed.** | Built. It replaces the old limit. A request that waits has not been numbered or staged, so no rule about epochs concerns it, and its drafts cannot expire. |
+
+The attachment is checked when a request is let go, so a wait cannot carry a stale guest's write past a move. A request that starts over, as after a takeover, is not charged again. The write that voids a ticket is not held,
+or a saved guest could be restored while a tool's write was still waiting. A disk without limits pays for one test of three fields.
+
+## The buckets
+
+The first sketch kept the time up to which a disk had paid, as the old pacer did. With a burst that goes wrong when a limit changes: what was spent at a million a second would be repaid at the new rate. So a bucket counts tokens,
+and its debt is at most one request. A request pays after it goes. Waiting for its tokens first would never let through a request that is larger than the burst.
+
+That has a cost. A small write could pass between the records of a limited large one, and now it waits until the large one is paid for: 64 ms behind a MiB, at 500 writes a second.
+
+Two simulator stories used the old limit to space out repeated writes. They now use a slow link.
+
+Limits are off by default, because they hold a guest back even when the host has room.
+
+## Metrics
+
+Each disk's writes were already timed, for `tandem top`. Reads now are too. `disk_traffic_metrics` only leaves the series out of a scrape, since their number is what costs: 25,500 for 500 disks.

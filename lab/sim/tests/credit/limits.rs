@@ -1,0 +1,83 @@
+//! A disk keeps to the operator's limits, and its neighbour does not feel them.
+
+use std::time::Duration;
+
+use tandem_log::DiskId;
+use tandem_protocol::{Command, DiskSpec, GuestId};
+use tandem_sim::{Ask, DiskLayout, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+
+const LIMITED: DiskId = DiskId(1);
+const FREE: DiskId = DiskId(2);
+const OWNER: Node = Node(0);
+
+fn attached(limit: fn(&mut DiskSpec)) -> Verdict<World> {
+    let disks = vec![DiskLayout::new(1, 1 << 20), DiskLayout::new(2, 1 << 20)];
+    let mut layout = Layout { disks, ..Layout::plain(3) };
+    layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 2048);
+    limit(&mut layout.disks[0].spec);
+    let mut world = World::new(layout, 1);
+    [LIMITED, FREE].into_iter().try_for_each(|disk| world.attach(OWNER, disk))?;
+    world.run_for(secs(1)).map(|()| world)
+}
+
+fn ask(world: &mut World, disk: DiskId, count: u64, ask: fn(u64) -> Ask) -> Vec<GuestId> {
+    let connection = world.connect(OWNER, disk).expect("it is exported");
+    (0..count).map(|at| world.ask(connection, ask(at))).collect()
+}
+
+fn time_for(
+    world: &mut World,
+    disk: DiskId,
+    count: u64,
+    each: fn(u64) -> Ask,
+) -> Verdict<Duration> {
+    let began = world.now();
+    for id in ask(world, disk, count, each) {
+        assert!(world.succeeds(id, TIMEOUT)?);
+    }
+    Ok(world.now() - began)
+}
+
+fn small_read(at: u64) -> Ask {
+    Ask::Read(at..at + 1)
+}
+
+fn small_write(at: u64) -> Ask {
+    Ask::Write(at..at + 1)
+}
+
+fn large_read_or_write(at: u64) -> Ask {
+    [Ask::Read, Ask::Write][at as usize % 2](at % 16 * 128..(at % 16 + 1) * 128)
+}
+
+#[test]
+fn each_limit_lets_a_burst_pass_and_then_holds_within_two_percent() -> Verdict {
+    // Each allows a hundred of its requests a second.
+    let check = |limit: fn(&mut DiskSpec), each, expected: f64| {
+        let took = time_for(&mut attached(limit)?, LIMITED, 500, each)?;
+        assert!((took.as_secs_f64() / expected - 1.0).abs() < 0.02, "{took:?}");
+        Verdict::Ok(())
+    };
+    check(|it| it.read_limit = Some(100), small_read, 4.0)?;
+    check(|it| (it.write_limit, it.burst_millis) = (Some(100), Some(3000)), small_write, 2.0)?;
+    check(|it| (it.read_limit, it.write_limit) = (Some(100), Some(100)), large_read_or_write, 4.0)?;
+    check(
+        |it| (it.bandwidth_limit, it.burst_millis) = (Some(100 << 16), Some(0)),
+        large_read_or_write,
+        5.0,
+    )
+}
+
+#[test]
+fn reads_that_wait_for_their_limit_hold_up_no_write_and_no_neighbour_and_fail_once_the_disk_moves()
+-> Verdict {
+    let mut world = attached(|it| it.read_limit = Some(1))?;
+    let reads = ask(&mut world, LIMITED, 100, small_read);
+    assert!(time_for(&mut world, LIMITED, 100, small_write)? < ms(10));
+    assert!(time_for(&mut world, FREE, 100, small_read)? < ms(100));
+    assert!(world.answer(reads[99]).is_none());
+    world.require(Node(1), Command::Attach { disk: LIMITED, force: true, accept_loss: false })?;
+    world.run_for(secs(1))?;
+    assert!(world.answer(reads[99]).is_some() && !world.succeeds(reads[99], TIMEOUT)?);
+    Ok(())
+}
