@@ -148,14 +148,13 @@ impl<T: Into<OwnedFd>> Guarded<T> {
 impl Guarded<UnixStream> {
     /// Reads from a client that has no business sending descriptors. The socket needs
     /// `SO_OOBINLINE`, or the kernel would discard an urgent byte, and its descriptors, right here.
-    pub fn receive(&self, buffer: &mut [u8]) -> io::Result<usize> {
+    pub fn receive_vectored(&self, data: &mut [IoSliceMut]) -> io::Result<usize> {
         let refusal = |what| Err(io::Error::new(ErrorKind::InvalidData, what));
         if self.closer.backlog() >= BACKLOG_TO_STOP_READING {
             return refusal("clients of this address have sent descriptors that will not close");
         }
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_ATTACHED))];
         let mut ancillary = RecvAncillaryBuffer::new(&mut space);
-        let data = &mut [IoSliceMut::new(buffer)];
         let received = recvmsg(&**self, data, &mut ancillary, RecvFlags::CMSG_CLOEXEC)?;
         let Some(RecvAncillaryMessage::ScmRights(files)) = ancillary.drain().next() else {
             return Ok(received.bytes);

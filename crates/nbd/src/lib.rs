@@ -28,6 +28,7 @@ pub const OPT_ABORT: u32 = 2;
 pub const OPT_LIST: u32 = 3;
 pub const OPT_INFO: u32 = 6;
 pub const OPT_GO: u32 = 7;
+pub const OPT_STRUCTURED_REPLY: u32 = 8;
 
 pub const REP_ACK: u32 = 1;
 pub const REP_SERVER: u32 = 2;
@@ -53,6 +54,13 @@ pub const REQUEST_MAGIC: u32 = 0x2560_9513;
 pub const REQUEST_HEADER_BYTES: usize = 28;
 pub const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
 pub const REPLY_HEADER_BYTES: usize = 16;
+pub const STRUCTURED_REPLY_MAGIC: u32 = 0x668e_33ef;
+pub const CHUNK_HEADER_BYTES: usize = 20;
+pub const REPLY_FLAG_DONE: u16 = 1 << 0;
+pub const REPLY_TYPE_NONE: u16 = 0;
+pub const REPLY_TYPE_OFFSET_DATA: u16 = 1;
+pub const REPLY_TYPE_OFFSET_HOLE: u16 = 2;
+pub const REPLY_TYPE_ERROR: u16 = 1 << 15 | 1;
 
 pub const CMD_READ: u16 = 0;
 pub const CMD_WRITE: u16 = 1;

@@ -5,8 +5,8 @@ use tandem_nbd::{
     FLAG_CAN_MULTI_CONN, FLAG_FIXED_NEWSTYLE, FLAG_HAS_FLAGS, FLAG_NO_ZEROES, FLAG_READ_ONLY,
     FLAG_SEND_FAST_ZERO, FLAG_SEND_FLUSH, FLAG_SEND_FUA, FLAG_SEND_TRIM, FLAG_SEND_WRITE_ZEROES,
     INFO_BLOCK_SIZE, INFO_EXPORT, OPT_ABORT, OPT_EXPORT_NAME, OPT_GO, OPT_INFO, OPT_LIST,
-    OPTION_HEADER_BYTES, OPTION_MAGIC, OPTION_REPLY_MAGIC, REP_ACK, REP_ERR_INVALID,
-    REP_ERR_UNKNOWN, REP_ERR_UNSUP, REP_INFO, REP_SERVER,
+    OPT_STRUCTURED_REPLY, OPTION_HEADER_BYTES, OPTION_MAGIC, OPTION_REPLY_MAGIC, REP_ACK,
+    REP_ERR_INVALID, REP_ERR_UNKNOWN, REP_ERR_UNSUP, REP_INFO, REP_SERVER,
 };
 use tandem_protocol::{Export, MAX_REQUEST_BYTES};
 
@@ -42,11 +42,17 @@ pub enum Step {
 #[derive(Debug, Default)]
 pub struct Handshake {
     client_flags: Option<u32>,
+    is_structured: bool,
 }
 
 impl Handshake {
     /// What the server says first: two magic numbers, and that it is fixed newstyle without zeros.
     pub const GREETING: &[u8] = &tandem_nbd::greeting(FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES);
+
+    /// Whether the client has asked for structured replies.
+    pub fn is_structured(&self) -> bool {
+        self.is_structured
+    }
 
     /// Handles the message at the start of `input` and appends its answer to `reply`. Returns the
     /// message's length and what follows it, or `None` if it has not all arrived.
@@ -75,7 +81,8 @@ impl Handshake {
             return Err(Violation::OptionTooLong(len));
         }
         let Some(data) = input.get(..len as usize) else { return Ok(None) };
-        let step = Answer { option, export, reply }.to(data, client_flags)?;
+        let step = Answer { option, export, reply, is_structured: &mut self.is_structured }
+            .to(data, client_flags)?;
         Ok(Some((OPTION_HEADER_BYTES + data.len(), step)))
     }
 }
@@ -85,6 +92,7 @@ struct Answer<'a> {
     option: u32,
     export: &'a Export,
     reply: &'a mut Vec<u8>,
+    is_structured: &'a mut bool,
 }
 
 impl Answer<'_> {
@@ -106,7 +114,13 @@ impl Answer<'_> {
                 self.put(REP_SERVER, &[&(name.len() as u32).to_be_bytes(), name]);
                 self.put(REP_ACK, &[]);
             }
-            OPT_LIST => self.put(REP_ERR_INVALID, &[b"a list request carries no data"]),
+            OPT_STRUCTURED_REPLY if data.is_empty() && knob!("STRUCT", 1) == 1 => {
+                *self.is_structured = true;
+                self.put(REP_ACK, &[]);
+            }
+            OPT_LIST | OPT_STRUCTURED_REPLY => {
+                self.put(REP_ERR_INVALID, &[b"this option carries no data"])
+            }
             OPT_INFO | OPT_GO => return Ok(self.describe(data)),
             _ => self.put(REP_ERR_UNSUP, &[]),
         }

@@ -1,16 +1,13 @@
 //! Bytes from a client, read with as few system calls as they allow.
 
-use std::io::ErrorKind;
-use std::sync::Arc;
+use std::io::{ErrorKind, IoSliceMut};
 
 use bytes::{Bytes, BytesMut};
 use mio::net::UnixStream;
 use tandem_log::buffer;
 
-use super::errand::{Errand, Moved};
 use crate::closer::Guarded;
 use crate::connection::Hangup;
-use crate::job::{CopyJob, STEP_BYTES};
 
 /// A small write arrives in one read, header and all.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -25,11 +22,16 @@ struct Readiness {
 }
 
 impl Readiness {
-    fn read(&mut self, socket: &Guarded<UnixStream>, buffer: &mut [u8]) -> Result<usize, Hangup> {
-        if !self.readable || buffer.is_empty() {
+    fn read(
+        &mut self,
+        socket: &Guarded<UnixStream>,
+        buffers: &mut [IoSliceMut],
+    ) -> Result<usize, Hangup> {
+        let room_bytes: usize = buffers.iter().map(|it| it.len()).sum();
+        if !self.readable || room_bytes == 0 {
             return Ok(0);
         }
-        let count = match socket.receive(buffer) {
+        let count = match socket.receive_vectored(buffers) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 self.readable = false;
                 return Ok(0);
@@ -38,7 +40,7 @@ impl Readiness {
         };
         self.ended = count == 0;
         // A short read has emptied the socket, so there is no need to be told so by another.
-        self.readable = !self.ended && (count == buffer.len() || self.closing);
+        self.readable = !self.ended && (count == room_bytes || self.closing);
         Ok(count)
     }
 }
@@ -79,49 +81,32 @@ impl Inbox {
         self.start += bytes;
     }
 
-    /// Reads once, if there is anything to read.
-    pub fn refill(&mut self, socket: &Guarded<UnixStream>) -> Result<(), Hangup> {
+    /// Reads once, if there is anything to read. Returns how many bytes came.
+    pub fn refill(&mut self, socket: &Guarded<UnixStream>) -> Result<usize, Hangup> {
         self.buffer.copy_within(self.start..self.end, 0);
         (self.start, self.end) = (0, self.end - self.start);
-        self.end += self.readiness.read(socket, &mut self.buffer[self.end..])?;
-        Ok(())
+        let count =
+            self.readiness.read(socket, &mut [IoSliceMut::new(&mut self.buffer[self.end..])])?;
+        self.end += count;
+        Ok(count)
     }
 
-    /// Reads once, straight into a payload. Only for when nothing is unread.
+    /// The same, straight into a payload, with whatever follows that. Only for when nothing is unread.
     pub fn read_into(
         &mut self,
         socket: &Guarded<UnixStream>,
         payload: &mut Payload,
-    ) -> Result<(), Hangup> {
-        payload.read(&mut self.readiness, socket).map(drop)
-    }
-
-    /// Has another thread read a payload. Only for when nothing is unread.
-    pub fn lend(
-        &mut self,
-        socket: Arc<Guarded<UnixStream>>,
-        payload: Payload,
-    ) -> (Errand<Payload>, CopyJob) {
-        // If the job stalls, what arrives afterwards causes an event.
-        self.readiness.readable = false;
-        Errand::start(payload, move |payload| {
-            let mut readiness = Readiness { readable: true, ..Readiness::default() };
-            Ok(match payload.read(&mut readiness, &socket)? {
-                _ if readiness.ended => return Err(Hangup::Left),
-                _ if payload.missing_bytes() == 0 => Moved::All,
-                0 => Moved::Nothing,
-                _ => Moved::Some,
-            })
-        })
-    }
-
-    /// The job of [`Self::lend`] is over. A client that has stopped sending may still be listening.
-    pub fn take_back(&mut self, moved: Result<Moved, Hangup>) -> Result<(), Hangup> {
-        match moved {
-            Err(Hangup::Left) => self.readiness.ended = true,
-            moved => self.readiness.readable |= moved? != Moved::Nothing,
-        }
-        Ok(())
+    ) -> Result<usize, Hangup> {
+        // Touching a large buffer's pages costs as much as filling them, so that is spread out too.
+        payload.data.resize(payload.len.min(payload.filled + (knob!("PIECE", 128) << 10)), 0);
+        let following =
+            if payload.data.len() == payload.len { &mut self.buffer[..] } else { &mut [] };
+        let room = &mut payload.data[payload.filled..];
+        let count =
+            self.readiness.read(socket, &mut [&mut *room, following].map(IoSliceMut::new))?;
+        payload.filled += count.min(room.len());
+        (self.start, self.end) = (0, count.saturating_sub(room.len()));
+        Ok(count)
     }
 
     /// Moves unread bytes into a payload. Returns whether that is now whole.
@@ -149,18 +134,6 @@ pub struct Payload {
 impl Payload {
     pub fn new(len: usize) -> Self {
         Self { data: buffer::take(len), filled: 0, len }
-    }
-
-    fn read(
-        &mut self,
-        readiness: &mut Readiness,
-        socket: &Guarded<UnixStream>,
-    ) -> Result<usize, Hangup> {
-        // Touching a large buffer's pages costs as much as filling them, so that is spread out too.
-        self.data.resize(self.len.min(self.filled + STEP_BYTES), 0);
-        let count = readiness.read(socket, &mut self.data[self.filled..])?;
-        self.filled += count;
-        Ok(count)
     }
 
     pub fn missing_bytes(&self) -> usize {

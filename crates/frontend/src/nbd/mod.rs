@@ -1,11 +1,20 @@
-//! The NBD server: fixed newstyle, with simple replies.
+//! The NBD server: fixed newstyle, with simple and structured replies.
 //!
 //! [`Handshake`] and [`Request`] decode everything that a client can send, and do no I/O.
 
-mod errand;
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+            std::env::var(concat!("NBD_", $name)).map_or($default, |it| it.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
+
 mod handshake;
 mod inbox;
 mod outbox;
+mod reply;
 mod request;
 mod server;
 

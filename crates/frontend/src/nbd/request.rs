@@ -1,10 +1,9 @@
-//! Requests and their replies.
+//! Requests.
 
-use bytes::{Buf, BufMut};
+use bytes::Buf;
 use tandem_nbd::{
     CMD_DISC, CMD_FLAG_FAST_ZERO, CMD_FLAG_FUA, CMD_FLAG_NO_HOLE, CMD_FLUSH, CMD_READ, CMD_TRIM,
-    CMD_WRITE, CMD_WRITE_ZEROES, REPLY_HEADER_BYTES, REQUEST_HEADER_BYTES, REQUEST_MAGIC,
-    SIMPLE_REPLY_MAGIC,
+    CMD_WRITE, CMD_WRITE_ZEROES, REQUEST_HEADER_BYTES, REQUEST_MAGIC,
 };
 use tandem_protocol::{GuestError, MAX_REQUEST_BYTES};
 
@@ -48,6 +47,8 @@ pub struct Request {
     pub cookie: u64,
     /// The data that follows the header, even if the request is invalid.
     pub payload_bytes: usize,
+    /// Where it starts, if it is a read, even an invalid one.
+    pub reads_from: Option<u64>,
     /// What to do, or why not.
     pub command: Result<Command, Errno>,
 }
@@ -88,15 +89,11 @@ impl Request {
             _ => Err(Errno::Invalid),
         };
         let payload_bytes = if kind == CMD_WRITE { len as usize } else { 0 };
-        Ok(Some(Self { cookie, payload_bytes, command }))
+        Ok(Some(Self {
+            cookie,
+            payload_bytes,
+            reads_from: (kind == CMD_READ).then_some(offset),
+            command,
+        }))
     }
-}
-
-pub fn reply_header(cookie: u64, error: Option<Errno>) -> [u8; REPLY_HEADER_BYTES] {
-    let mut header = [0; REPLY_HEADER_BYTES];
-    let mut rest = &mut header[..];
-    rest.put_u32(SIMPLE_REPLY_MAGIC);
-    rest.put_u32(error.map_or(0, |errno| errno as u32));
-    rest.put_u64(cookie);
-    header
 }

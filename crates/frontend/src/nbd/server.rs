@@ -8,26 +8,21 @@ use std::mem;
 use std::net::Shutdown;
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use mio::net::UnixStream;
 use mio::unix::SourceFd;
 use mio::{Registry, Token};
+use slab::Slab;
 use tandem_protocol::{GuestError, GuestOp, ReadData};
 
-use super::errand::Errand;
 use super::inbox::{Inbox, Payload};
 use super::outbox::Outbox;
-use super::request::reply_header;
+use super::reply::{Asker, Reply};
 use super::{Command, Errno, Handshake, Request, Step};
 use crate::budget::{Class, Permit};
 use crate::closer::Guarded;
 use crate::connection::{Connection, Hangup, Intake, Needs, Session, TURN_REQUESTS};
-use crate::job::{CopyJob, STEP_BYTES};
-
-/// A turn has time to read some requests, the rest of a payload, and the requests behind that.
-const TURN_READS: usize = 3;
 
 /// What the next bytes from the client are.
 #[derive(Debug)]
@@ -35,21 +30,14 @@ enum Expect {
     Option(Handshake),
     Request,
     Payload {
-        cookie: u64,
+        asker: Asker,
         offset: u64,
         payload: Payload,
         permit: Permit,
     },
-    /// The same, while another thread reads it.
-    LentPayload {
-        cookie: u64,
-        offset: u64,
-        errand: Errand<Payload>,
-        permit: Permit,
-    },
     /// The payload of an invalid write. Clients expect the refusal only after they have sent it.
     Refuse {
-        cookie: u64,
+        asker: Asker,
         errno: Errno,
         skip_bytes: usize,
         permit: Permit,
@@ -64,19 +52,17 @@ enum Progress {
     Made,
     NeedsInput,
     NeedsRoom,
-    /// Another thread is reading a payload, and will have the shard poll when it has done.
-    NeedsJob,
 }
 
 /// A request that has been read whole.
 struct Waiting {
-    cookie: u64,
+    asker: Asker,
     permit: Permit,
     op: GuestOp,
 }
 
 pub struct Server {
-    socket: Arc<Guarded<UnixStream>>,
+    socket: Guarded<UnixStream>,
     registry: Rc<Registry>,
     inbox: Inbox,
     outbox: Outbox,
@@ -84,6 +70,10 @@ pub struct Server {
     progress: Progress,
     /// Requests that the host has not been given, by class.
     waiting: [VecDeque<Waiting>; Class::ALL.len()],
+    /// Those that it has, by their tags.
+    submitted: Slab<Asker>,
+    /// Whether reads get structured replies.
+    is_structured: bool,
     /// The client can hear no answer, so what it left unread in the socket is dropped. It may be
     /// sending the same again on a new connection.
     abandoned: bool,
@@ -97,25 +87,33 @@ impl Server {
         token: Token,
     ) -> std::io::Result<Self> {
         rustix::net::sockopt::set_socket_oobinline(&*socket, true)?;
+        if knob!("SNDBUF", 512) > 0 {
+            rustix::net::sockopt::set_socket_send_buffer_size(
+                &*socket,
+                knob!("SNDBUF", 512) << 10,
+            )?;
+        }
         registry.register(&mut *socket, token, mio::Interest::READABLE)?;
         let mut outbox = Outbox::new(Rc::clone(&registry), token);
         outbox.push_raw(Bytes::from_static(Handshake::GREETING));
         let expect = Expect::Option(Handshake::default());
         let progress = Progress::NeedsInput;
         Ok(Self {
-            socket: socket.into(),
+            socket,
             registry,
             inbox: Inbox::new(),
             outbox,
             expect,
             progress,
             waiting: Default::default(),
+            submitted: Slab::new(),
+            is_structured: false,
             abandoned: false,
         })
     }
 
-    fn enqueue(&mut self, cookie: u64, permit: Permit, op: GuestOp) {
-        self.waiting[permit.class() as usize].push_back(Waiting { cookie, permit, op });
+    fn enqueue(&mut self, asker: Asker, permit: Permit, op: GuestOp) {
+        self.waiting[permit.class() as usize].push_back(Waiting { asker, permit, op });
     }
 
     /// Returns whether any request fitted in its window.
@@ -127,26 +125,16 @@ impl Server {
                 else {
                     break;
                 };
-                intake.submit(session, next.cookie, next.permit, next.op);
+                let tag = self.submitted.insert(next.asker) as u64;
+                intake.submit(session, tag, next.permit, next.op);
                 progressed = true;
             }
         }
         progressed
     }
 
-    /// Reads once. The rest of a long payload is handed out instead.
-    fn receive(&mut self, jobs: &mut Vec<CopyJob>) -> Result<(), Hangup> {
-        match mem::replace(&mut self.expect, Expect::Nothing) {
-            Expect::Payload { cookie, offset, payload, permit }
-                if payload.missing_bytes() > STEP_BYTES =>
-            {
-                let (errand, job) = self.inbox.lend(self.socket.clone(), payload);
-                self.expect = Expect::LentPayload { cookie, offset, errand, permit };
-                jobs.push(job);
-                return Ok(());
-            }
-            other => self.expect = other,
-        }
+    /// Reads once, and returns how many bytes came.
+    fn receive(&mut self) -> Result<usize, Hangup> {
         match &mut self.expect {
             Expect::Payload { payload, permit, .. } if permit.class() == Class::LargeWrite => {
                 self.inbox.read_into(&self.socket, payload)
@@ -164,6 +152,7 @@ impl Server {
                 let step = handshake.step(self.inbox.unread(), &session.export, &mut reply)?;
                 let Some((len, step)) = step else { return Ok(Progress::NeedsInput) };
                 self.inbox.consume(len);
+                self.is_structured = handshake.is_structured();
                 self.outbox.push_raw(reply.into());
                 match step {
                     Step::Negotiate => {}
@@ -173,18 +162,6 @@ impl Server {
                 Ok(Progress::Made)
             }
             Expect::Request => self.begin_request(session),
-            Expect::LentPayload { errand, .. } => {
-                let Some((payload, moved)) = errand.finished() else {
-                    return Ok(Progress::NeedsJob);
-                };
-                self.inbox.take_back(moved)?;
-                if let Expect::LentPayload { cookie, offset, permit, .. } =
-                    mem::replace(&mut self.expect, Expect::Nothing)
-                {
-                    self.expect = Expect::Payload { cookie, offset, payload, permit };
-                }
-                Ok(Progress::Made)
-            }
             Expect::Payload { payload, .. } => {
                 let whole = self.inbox.drain_into(payload);
                 Ok(if whole { self.end_request() } else { Progress::NeedsInput })
@@ -204,7 +181,7 @@ impl Server {
     }
 
     fn begin_request(&mut self, session: &Session) -> Result<Progress, Hangup> {
-        let Some(Request { cookie, payload_bytes, command }) =
+        let Some(Request { cookie, payload_bytes, reads_from, command }) =
             Request::decode(self.inbox.unread(), session.export.size_bytes)?
         else {
             return Ok(Progress::NeedsInput);
@@ -227,21 +204,22 @@ impl Server {
             return Ok(Progress::NeedsRoom);
         };
         self.inbox.consume(Request::HEADER_BYTES);
+        let asker = Asker { cookie, chunks_from: reads_from.filter(|_| self.is_structured) };
         match command {
             Ok(Command::Read { offset, len }) => {
-                self.enqueue(cookie, permit, GuestOp::Read { offset, len });
+                self.enqueue(asker, permit, GuestOp::Read { offset, len });
             }
             Ok(Command::Zero { offset, len, unmap }) => {
-                self.enqueue(cookie, permit, GuestOp::Zero { offset, len, unmap });
+                self.enqueue(asker, permit, GuestOp::Zero { offset, len, unmap });
             }
-            Ok(Command::Flush) => self.enqueue(cookie, permit, GuestOp::Flush),
+            Ok(Command::Flush) => self.enqueue(asker, permit, GuestOp::Flush),
             Ok(Command::Write { offset }) => {
                 let payload = Payload::new(payload_bytes);
-                self.expect = Expect::Payload { cookie, offset, payload, permit };
+                self.expect = Expect::Payload { asker, offset, payload, permit };
             }
             Ok(Command::Disconnect) => self.expect = Expect::Nothing,
             Err(errno) => {
-                self.expect = Expect::Refuse { cookie, errno, skip_bytes: payload_bytes, permit };
+                self.expect = Expect::Refuse { asker, errno, skip_bytes: payload_bytes, permit };
             }
         }
         Ok(Progress::Made)
@@ -249,16 +227,12 @@ impl Server {
 
     fn end_request(&mut self) -> Progress {
         match mem::replace(&mut self.expect, Expect::Request) {
-            Expect::Payload { cookie, offset, payload, permit } => {
+            Expect::Payload { asker, offset, payload, permit } => {
                 let write = GuestOp::Write { offset, data: payload.into_bytes() };
-                self.enqueue(cookie, permit, write);
+                self.enqueue(asker, permit, write);
             }
-            Expect::Refuse { cookie, errno, permit, .. } => {
-                self.outbox.push_reply(
-                    reply_header(cookie, Some(errno)),
-                    ReadData::default(),
-                    permit,
-                );
+            Expect::Refuse { asker, errno, permit, .. } => {
+                self.outbox.push(Reply { to: asker, result: Err(errno) }, permit);
             }
             other => self.expect = other,
         }
@@ -277,9 +251,9 @@ impl Connection for Server {
         if self.abandoned {
             return Err(Hangup::Left);
         }
-        let (mut progressed, mut reads) = (self.outbox.take_back(&self.socket)?, 0);
-        // A write is decoded in two parts.
-        for _ in 0..2 * TURN_REQUESTS {
+        let (mut progressed, mut read_bytes) = (false, 0);
+        // A write is decoded in two parts, and reads come between.
+        for _ in 0..knob!("LOOP", 4 * TURN_REQUESTS) {
             self.progress = self.decode(session)?;
             match self.progress {
                 Progress::Made => progressed = true,
@@ -287,27 +261,30 @@ impl Connection for Server {
                     (self.expect, self.progress) = (Expect::Nothing, Progress::Made);
                     progressed = true;
                 }
-                Progress::NeedsInput if self.inbox.is_readable() && reads < TURN_READS => {
-                    self.receive(intake.jobs)?;
-                    (self.progress, progressed, reads) = (Progress::Made, true, reads + 1);
+                Progress::NeedsInput
+                    if self.inbox.is_readable() && read_bytes < knob!("IN", 192) << 10 =>
+                {
+                    read_bytes += self.receive()?;
+                    (self.progress, progressed) = (Progress::Made, true);
                 }
-                Progress::NeedsInput | Progress::NeedsRoom | Progress::NeedsJob => break,
+                Progress::NeedsInput | Progress::NeedsRoom => break,
             }
         }
         Ok(self.submit(session, intake) || progressed)
     }
 
-    fn answer(&mut self, cookie: u64, result: Result<ReadData, GuestError>, permit: Permit) {
-        let header = reply_header(cookie, result.as_ref().err().map(|&error| error.into()));
-        self.outbox.push_reply(header, result.unwrap_or_default(), permit);
+    fn answer(&mut self, tag: u64, result: Result<ReadData, GuestError>, permit: Permit) {
+        let (to, result) = (self.submitted.remove(tag as usize), result.map_err(Errno::from));
+        self.outbox.push(Reply { to, result }, permit);
     }
 
     fn flush(&mut self) -> Result<bool, Hangup> {
-        self.outbox.send_small(&self.socket)
+        self.outbox.send(&self.socket)
     }
 
-    fn step(&mut self, jobs: &mut Vec<CopyJob>) -> Result<(), Hangup> {
-        self.outbox.send_large(&self.socket, jobs)
+    fn step(&mut self) -> Result<(), Hangup> {
+        self.outbox.add_piece();
+        self.flush().map(drop)
     }
 
     fn needs(&self) -> Needs {
@@ -315,12 +292,9 @@ impl Connection for Server {
             && !self.inbox.has_ended()
             && !self.inbox.is_readable();
         Needs {
-            poll: !awaits_event
-                || self.abandoned
-                || self.outbox.is_lent()
-                || self.waiting.iter().any(|it| !it.is_empty()),
-            flush: self.outbox.can_send_small(),
-            step: self.outbox.can_send_large(),
+            poll: !awaits_event || self.abandoned || self.waiting.iter().any(|it| !it.is_empty()),
+            flush: self.outbox.can_send(),
+            step: self.outbox.can_add_piece(),
         }
     }
 

@@ -47,6 +47,16 @@ fn invalid_requests_are_refused_and_the_connection_goes_on() {
 }
 
 #[test]
+fn with_structured_replies_an_invalid_read_gets_an_error_chunk() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let mut client = RawNbd::open_structured(&host, "a");
+    client.send(&header(READ, DISK_BYTES, 512));
+    assert_eq!(client.chunk(), ([1, 0x8001], !DISK_BYTES, vec![0, 0, 0, EINVAL as u8, 0, 0]));
+    assert_eq!(client.write(1, &[1; 512]), EINVAL);
+}
+
+#[test]
 fn a_socket_reaches_only_its_own_disk() {
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());

@@ -48,6 +48,25 @@ impl RawNbd {
         Self::greet(host, name).choose(name)
     }
 
+    pub fn open_structured(host: &MemoryHost, name: &str) -> Self {
+        let mut client = Self::greet(host, name);
+        client.send(&option(8, &[]));
+        assert_eq!(client.receive(20)[12..], [0, 0, 0, 1, 0, 0, 0, 0]);
+        client.choose(name)
+    }
+
+    /// The next chunk's flags and type, its cookie and its payload.
+    pub fn chunk(&mut self) -> ([u16; 2], u64, Vec<u8>) {
+        let header = self.receive(20);
+        let mut header = &header[..];
+        assert_eq!(header.get_u32(), 0x668e_33ef);
+        (
+            [header.get_u16(), header.get_u16()],
+            header.get_u64(),
+            self.receive(header.get_u32() as usize),
+        )
+    }
+
     /// Opens the default export on a connection that the caller has made.
     pub fn open_on(socket: UnixStream) -> Self {
         Self::greet_on(socket).choose("")

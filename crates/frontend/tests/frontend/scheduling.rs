@@ -18,7 +18,7 @@ use virtio_bindings::virtio_blk::{
 };
 
 use crate::memory_host::{MemoryHost, State, wait_until};
-use crate::raw_nbd::{READ, RawNbd, header};
+use crate::raw_nbd::{READ, RawNbd, WRITE, header};
 use crate::raw_vhost::*;
 
 const MIB: u32 = 1 << 20;
@@ -399,4 +399,33 @@ fn over_nbd_a_small_reply_waits_for_one_large_reply_at_most() {
         assert_eq!(client.reply(), 0);
         client.receive(8 * MIB as usize);
     }
+}
+
+#[test]
+fn over_nbd_a_small_reply_passes_between_the_chunks_of_a_large_one() {
+    let (_dir, host) = start();
+    let (mut client, mut written) =
+        (RawNbd::open_structured(&host, "a"), vec![0; 8 * MIB as usize]);
+    fastrand::fill(&mut written);
+    assert_eq!(client.write(4096, &written), 0);
+    client.send(&header(READ, 4096, 8 * MIB));
+    let mut read = client.chunk().2.split_off(8);
+    host.stall(Some("a"));
+    client.send(&header(READ, 512, 512));
+    wait_until("the small read is in", || host.waiting() == 1);
+    host.stall(None);
+    wait_until("it is answered", || host.waiting() == 0);
+
+    let mut has_passed = false;
+    while read.len() < written.len() {
+        let (flags_and_type, cookie, payload) = client.chunk();
+        if cookie == !512 {
+            has_passed = true;
+            continue;
+        }
+        assert_eq!(payload[..8], (4096 + read.len() as u64).to_be_bytes());
+        read.extend(&payload[8..]);
+        assert_eq!(flags_and_type, [(read.len() == written.len()).into(), 1]);
+    }
+    assert!(has_passed && read == written);
 }

@@ -4,7 +4,8 @@ use std::io::{self, Read, Write};
 
 use bytes::{Buf, BufMut};
 use tandem_nbd::{
-    FLAG_FIXED_NEWSTYLE, INFO_EXPORT, OPT_GO, OPTION_MAGIC, REP_ACK, REP_FLAG_ERROR, REP_INFO,
+    FLAG_FIXED_NEWSTYLE, INFO_EXPORT, OPT_GO, OPT_STRUCTURED_REPLY, OPTION_MAGIC, REP_ACK,
+    REP_FLAG_ERROR, REP_INFO,
 };
 
 use crate::error::violation;
@@ -22,6 +23,12 @@ pub(super) fn negotiate(stream: &mut (impl Read + Write), export: &str) -> io::R
     let name_bytes = u16::try_from(export.len()).map_err(io::Error::other)?;
     let mut go = Vec::new();
     go.put_u32(FLAG_FIXED_NEWSTYLE);
+    // As QEMU does. Each reply says which kind it is, so the server's answer does not matter.
+    go.put_u64(OPTION_MAGIC);
+    go.put_u32(OPT_STRUCTURED_REPLY);
+    go.put_u32(0);
+    stream.write_all(&std::mem::take(&mut go))?;
+    read_reply(stream)?;
     go.put_u64(OPTION_MAGIC);
     go.put_u32(OPT_GO);
     go.put_u32(4 + u32::from(name_bytes) + 2);

@@ -1,5 +1,6 @@
-//! An NBD client with simple replies, over a non-blocking socket.
+//! An NBD client over a non-blocking socket.
 
+mod frame;
 mod handshake;
 
 use std::collections::VecDeque;
@@ -14,12 +15,10 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, BytesMut};
 use rustix::event::{PollFd, PollFlags};
 use slab::Slab;
-use tandem_nbd::{
-    CMD_FLUSH, CMD_READ, CMD_TRIM, CMD_WRITE, CMD_WRITE_ZEROES, REPLY_HEADER_BYTES, REQUEST_MAGIC,
-    SIMPLE_REPLY_MAGIC,
-};
+use tandem_nbd::{CMD_FLUSH, CMD_READ, CMD_TRIM, CMD_WRITE, CMD_WRITE_ZEROES, REQUEST_MAGIC};
 use vm_memory::MmapRegion;
 
+use self::frame::Frame;
 use crate::client::Transport;
 use crate::error::violation;
 use crate::memory::{self, BUFFER_MEMORY_BYTES};
@@ -30,11 +29,26 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// The most of a transfer's data that one system call moves.
 const PIECE_BYTES: usize = 32 << 10;
 
+#[derive(Default)]
 struct Pending {
     tag: u64,
-    read_bytes: usize,
-    /// The part of a transfer's buffer that its reply has yet to fill.
-    unfilled: Range<usize>,
+    /// The bytes of the disk that it reads.
+    read: Range<u64>,
+    /// Where they go: in the client's memory for a transfer, and otherwise in `own`.
+    buffer: Option<Range<usize>>,
+    own: Vec<u8>,
+    arrived_bytes: usize,
+    refusal: Option<Refusal>,
+}
+
+impl Pending {
+    fn destination<'a>(&'a mut self, memory: &'a mut MmapRegion) -> &'a mut [u8] {
+        let Some(buffer) = self.buffer.clone() else {
+            self.own.resize((self.read.end - self.read.start) as usize, 0);
+            return &mut self.own;
+        };
+        memory::buffer(memory, buffer)
+    }
 }
 
 struct Header {
@@ -65,8 +79,8 @@ pub(crate) struct Nbd<S> {
     memory: MmapRegion,
     /// Transfers that come after `unsent`, each with the data that it has yet to add to it.
     queued: VecDeque<(Option<Header>, Range<usize>)>,
-    /// The cookie of the transfer whose data is arriving.
-    filling: Option<usize>,
+    /// The frame whose data is arriving.
+    filling: Option<Frame>,
     /// The first `received_bytes` hold the start of the next reply.
     inbox: Vec<u8>,
     received_bytes: usize,
@@ -169,10 +183,10 @@ impl<S: Read + Write> Nbd<S> {
     /// Reads once. Returns whether anything came.
     fn receive(&mut self, complete: &mut dyn FnMut(Completion<'_>)) -> io::Result<bool> {
         // The middle of a long reply goes straight to its buffer.
-        let unfilled = self.filling.map(|cookie| &mut self.pending[cookie].unfilled);
-        let (room, filled) = match unfilled.filter(|it| it.len() > PIECE_BYTES) {
-            Some(Range { start, .. }) => {
-                (memory::buffer(&mut self.memory, *start..*start + PIECE_BYTES), start)
+        let (room, filled) = match self.filling.as_mut().filter(|it| it.left.len() > PIECE_BYTES) {
+            Some(Frame { cookie, left: Range { start, .. }, .. }) => {
+                let room = self.pending[*cookie].destination(&mut self.memory);
+                (&mut room[*start..*start + PIECE_BYTES], start)
             }
             None => (&mut self.inbox[self.received_bytes..], &mut self.received_bytes),
         };
@@ -184,31 +198,11 @@ impl<S: Read + Write> Nbd<S> {
         }
         let mut at = 0;
         loop {
-            at += self.fill(at, complete);
-            if self.received_bytes - at < REPLY_HEADER_BYTES {
-                break;
-            }
-            let mut header = &self.inbox[at..];
-            let (magic, errno, cookie) = (header.get_u32(), header.get_i32(), header.get_u64());
-            let cookie = usize::try_from(cookie).unwrap_or(usize::MAX);
-            let Some(pending) = self.pending.get(cookie).filter(|_| magic == SIMPLE_REPLY_MAGIC)
-            else {
-                return Err(violation("the server's reply answers no request"));
-            };
-            if errno == 0 && !pending.unfilled.is_empty() {
-                self.filling = Some(cookie);
-                at += REPLY_HEADER_BYTES;
-                continue;
-            }
-            let reply_bytes = REPLY_HEADER_BYTES + if errno == 0 { pending.read_bytes } else { 0 };
-            if self.received_bytes - at < reply_bytes {
-                self.inbox.resize(self.inbox.len().max(reply_bytes), 0);
-                break;
-            }
-            let data = &self.inbox[at + REPLY_HEADER_BYTES..at + reply_bytes];
-            let result = if errno == 0 { Ok(data) } else { Err(Refusal { errno }) };
-            complete(Completion { tag: self.pending.remove(cookie).tag, result });
-            at += reply_bytes;
+            at += self.fill(at, complete)?;
+            let mut input = &self.inbox[at..self.received_bytes];
+            let read_of = |cookie| self.pending.get(cookie).map(|it: &Pending| it.read.clone());
+            let Some(frame) = Frame::decode(&mut input, read_of)? else { break };
+            (at, self.filling) = (self.received_bytes - input.len(), Some(frame));
         }
         if at > 0 {
             self.inbox.copy_within(at..self.received_bytes, 0);
@@ -217,19 +211,37 @@ impl<S: Read + Write> Nbd<S> {
         Ok(true)
     }
 
-    /// Gives the inbox from `at` to the transfer whose data is arriving. Returns the bytes taken.
-    fn fill(&mut self, at: usize, complete: &mut dyn FnMut(Completion<'_>)) -> usize {
-        let Some(cookie) = self.filling else { return 0 };
-        let unfilled = &mut self.pending[cookie].unfilled;
-        let len = unfilled.len().min(self.received_bytes - at);
-        memory::buffer(&mut self.memory, unfilled.start..unfilled.start + len)
-            .copy_from_slice(&self.inbox[at..at + len]);
-        unfilled.start += len;
-        if unfilled.start == unfilled.end {
-            self.filling = None;
-            complete(Completion { tag: self.pending.remove(cookie).tag, result: Ok(&[]) });
+    /// Gives the inbox from `at` to the frame that is arriving. Returns the bytes taken.
+    fn fill(&mut self, at: usize, complete: &mut dyn FnMut(Completion<'_>)) -> io::Result<usize> {
+        let Some(frame) = &mut self.filling else { return Ok(0) };
+        let pending = &mut self.pending[frame.cookie];
+        // A read that is refused may be of any length.
+        let room = match frame.left.is_empty() {
+            true => &mut [],
+            false => &mut pending.destination(&mut self.memory)[frame.left.clone()],
+        };
+        let mut len = 0;
+        if frame.is_hole {
+            room.fill(0);
+        } else {
+            len = room.len().min(self.received_bytes - at);
+            room[..len].copy_from_slice(&self.inbox[at..at + len]);
+            frame.left.start += len;
         }
-        len
+        let Some(frame) = self.filling.take_if(|it| it.is_hole || it.left.is_empty()) else {
+            return Ok(len);
+        };
+        pending.arrived_bytes += frame.data_bytes;
+        pending.refusal = pending.refusal.or(frame.refusal);
+        if frame.is_last {
+            let Pending { tag, read, own, arrived_bytes, refusal, .. } =
+                self.pending.remove(frame.cookie);
+            if refusal.is_none() && arrived_bytes as u64 != read.end - read.start {
+                return Err(violation("the server's chunks do not add up to the read"));
+            }
+            complete(Completion { tag, result: refusal.map_or(Ok(&own), Err) });
+        }
+        Ok(len)
     }
 }
 
@@ -256,8 +268,8 @@ impl<S: Read + Write + AsFd + Send> Transport for Nbd<S> {
             Request::Trim { offset, len } => (CMD_TRIM, offset, len, &[][..], false),
             Request::Zero { offset, len } => (CMD_WRITE_ZEROES, offset, len, &[][..], false),
         };
-        let read_bytes = if command == CMD_READ { len as usize } else { 0 };
-        let cookie = self.pending.insert(Pending { tag, read_bytes, unfilled: 0..0 });
+        let read = offset..offset.saturating_add(if command == CMD_READ { len.into() } else { 0 });
+        let cookie = self.pending.insert(Pending { tag, read, ..Pending::default() });
         let header = Header { command, fua, cookie, offset, len };
         if data.is_empty() {
             self.queued.push_back((Some(header), 0..0));
@@ -284,7 +296,8 @@ impl<S: Read + Write + AsFd + Send> Transport for Nbd<S> {
             Transfer::Write { offset, buffer, fua } => (CMD_WRITE, offset, fua, buffer, 0..0),
         };
         let len = data.len().max(unfilled.len()) as u32;
-        let cookie = self.pending.insert(Pending { tag, read_bytes: 0, unfilled });
+        let (read, buffer) = (offset..offset + unfilled.len() as u64, Some(unfilled));
+        let cookie = self.pending.insert(Pending { tag, read, buffer, ..Pending::default() });
         self.queued.push_back((Some(Header { command, fua, cookie, offset, len }), data));
         // As in `submit`, the next poll meets the same error.
         let _ = self.send();
