@@ -23,9 +23,9 @@ pub const GOALS: [Goal; 18] = [
     goal("slow-holder-reads", "slow-holder", SETTLED_READS, AtMost(1e3)),
     goal("slow-holder-max", "slow-holder", ANY_REQUEST, AtMost(1e6)),
     goal("slow-array", "slow-array", ANY_REQUEST, AtMost(1e6)),
-    goal("host-dies", "host-failover", SERVED, AtMost(2.0)),
-    goal("host-forced", "host-failover --force", SERVED, AtMost(0.3)),
-    goal("survivors", "host-failover", "p99_during_repair_us", AtMost(400.0)),
+    goal("host-dies", "host-failover --lost-disks 21", SERVED, AtMost(2.0)),
+    goal("host-forced", "host-failover --lost-disks 21 --force", SERVED, AtMost(0.3)),
+    goal("survivors", "host-failover --lost-disks 21", "p99_during_repair_us", AtMost(400.0)),
     goal("ten-migrate", "migration", SMALL_WRITE, AtMost(25e3)),
     goal("power-cut", "power-cut", SERVED, AtMost(5.0)),
 ];

@@ -27,7 +27,7 @@ pub fn slow_owner(args: &Args, subject: &Subject) -> Result<Report> {
 pub fn slow_mirror(args: &Args, subject: &Subject) -> Result<Report> {
     let hosts = args.hosts.map_or(4, usize::from);
     let plan = Plan::new(args, Defaults { hosts, owners: Some(hosts - 1), ..DEFAULTS })?;
-    with_slow_flash(plan, subject, hosts - 1)
+    with_slow_flash(plan.with_room_to_lose_a_flash(), subject, hosts - 1)
 }
 
 fn with_slow_flash(plan: Plan<'_>, subject: &Subject, host: usize) -> Result<Report> {

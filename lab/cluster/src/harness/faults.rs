@@ -149,6 +149,10 @@ impl Cluster {
             let size = config.hosts.get(&host.parse()?).and_then(|it| it.flash_size);
             File::create(&path)?.set_len(size.context("the host's flash has no size")?)?;
         }
+        // A stand-in for a drive takes only a file in memory.
+        self.edit_config(|config| {
+            config["hosts"][host].as_table_mut().map(|it| it.remove("flash_stand_in"));
+        })?;
         let (path, start) = (path.canonicalize()?, || self.start(host));
         match kind {
             FlashKind::File => FaultyFile::interpose(&path, mode, start),
