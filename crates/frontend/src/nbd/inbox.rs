@@ -6,6 +6,7 @@ use bytes::{Bytes, BytesMut};
 use mio::net::UnixStream;
 use tandem_log::buffer;
 
+use super::PIECE_BYTES;
 use crate::closer::Guarded;
 use crate::connection::Hangup;
 
@@ -98,7 +99,7 @@ impl Inbox {
         payload: &mut Payload,
     ) -> Result<usize, Hangup> {
         // Touching a large buffer's pages costs as much as filling them, so that is spread out too.
-        payload.data.resize(payload.len.min(payload.filled + (knob!("PIECE", 128) << 10)), 0);
+        payload.data.resize(payload.len.min(payload.filled + PIECE_BYTES), 0);
         let following =
             if payload.data.len() == payload.len { &mut self.buffer[..] } else { &mut [] };
         let room = &mut payload.data[payload.filled..];

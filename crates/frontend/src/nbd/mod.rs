@@ -2,15 +2,6 @@
 //!
 //! [`Handshake`] and [`Request`] decode everything that a client can send, and do no I/O.
 
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("NBD_", $name)).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
 mod handshake;
 mod inbox;
 mod outbox;
@@ -21,6 +12,9 @@ mod server;
 pub use handshake::{Handshake, Step};
 pub use request::{Command, Errno, Request};
 pub(crate) use server::Server;
+
+/// The most of large requests' data that one system call moves, which takes about 15 µs.
+const PIECE_BYTES: usize = 128 << 10;
 
 /// Input after which the rest of the stream cannot be understood.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use tandem_protocol::SMALL_REQUEST_BYTES;
 
+use super::PIECE_BYTES;
 use super::reply::{Frame, Reply};
 use crate::budget::Permit;
 use crate::connection::Hangup;
@@ -79,7 +80,7 @@ impl Outbox {
 
     /// Queues the next piece of the large replies for the socket, if the last has gone.
     pub fn add_piece(&mut self) {
-        let mut room_bytes = if self.can_add_piece() { knob!("OUT", 128) << 10 } else { 0 };
+        let mut room_bytes = if self.can_add_piece() { PIECE_BYTES } else { 0 };
         while room_bytes > 0
             && let Some((reply, _)) = self.large.front_mut()
         {
@@ -108,7 +109,7 @@ impl Outbox {
 
     /// Returns how many bytes went. There is room for a piece, and for as much again of small replies.
     fn write(&self, socket: &UnixStream) -> Result<usize, Hangup> {
-        let mut room_bytes: usize = 2 * (knob!("OUT", 128) << 10);
+        let mut room_bytes = 2 * PIECE_BYTES;
         let parts = self.frames.iter().flat_map(|(frame, _)| frame.buffers());
         let clipped = parts.map_while(|part| {
             let len = part.len().min(room_bytes);

@@ -2,6 +2,9 @@
 //!
 //! Nothing in a stream can be read before what precedes it. So writes are read for as long as there
 //! is memory, and wait here for their disk's window, where requests of another class can pass them.
+//!
+//! For the same reason the shard moves every byte itself. The whole stream would wait for any thread that
+//! it was lent to. See journal/nbd-and-other-requests.md.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -23,6 +26,11 @@ use super::{Command, Errno, Handshake, Request, Step};
 use crate::budget::{Class, Permit};
 use crate::closer::Guarded;
 use crate::connection::{Connection, Hangup, Intake, Needs, Session, TURN_REQUESTS};
+
+/// A turn stops reading after this much, which is about what a client's socket holds by default.
+const TURN_INPUT_BYTES: usize = 192 << 10;
+/// Room for a turn's replies while the client still reads the last. The kernel may allow less.
+const SEND_BUFFER_BYTES: usize = 512 << 10;
 
 /// What the next bytes from the client are.
 #[derive(Debug)]
@@ -87,12 +95,7 @@ impl Server {
         token: Token,
     ) -> std::io::Result<Self> {
         rustix::net::sockopt::set_socket_oobinline(&*socket, true)?;
-        if knob!("SNDBUF", 512) > 0 {
-            rustix::net::sockopt::set_socket_send_buffer_size(
-                &*socket,
-                knob!("SNDBUF", 512) << 10,
-            )?;
-        }
+        rustix::net::sockopt::set_socket_send_buffer_size(&*socket, SEND_BUFFER_BYTES)?;
         registry.register(&mut *socket, token, mio::Interest::READABLE)?;
         let mut outbox = Outbox::new(Rc::clone(&registry), token);
         outbox.push_raw(Bytes::from_static(Handshake::GREETING));
@@ -253,7 +256,7 @@ impl Connection for Server {
         }
         let (mut progressed, mut read_bytes) = (false, 0);
         // A write is decoded in two parts, and reads come between.
-        for _ in 0..knob!("LOOP", 4 * TURN_REQUESTS) {
+        for _ in 0..4 * TURN_REQUESTS {
             self.progress = self.decode(session)?;
             match self.progress {
                 Progress::Made => progressed = true,
@@ -262,7 +265,7 @@ impl Connection for Server {
                     progressed = true;
                 }
                 Progress::NeedsInput
-                    if self.inbox.is_readable() && read_bytes < knob!("IN", 192) << 10 =>
+                    if self.inbox.is_readable() && read_bytes < TURN_INPUT_BYTES =>
                 {
                     read_bytes += self.receive()?;
                     (self.progress, progressed) = (Progress::Made, true);

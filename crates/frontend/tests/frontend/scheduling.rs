@@ -18,7 +18,7 @@ use virtio_bindings::virtio_blk::{
 };
 
 use crate::memory_host::{MemoryHost, State, wait_until};
-use crate::raw_nbd::{READ, RawNbd, WRITE, header};
+use crate::raw_nbd::{READ, RawNbd, header};
 use crate::raw_vhost::*;
 
 const MIB: u32 = 1 << 20;
