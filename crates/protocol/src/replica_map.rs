@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use rangemap::RangeSet;
 use tandem_log::{HostId, SECTOR_BYTES, Seq, Span};
 
-use crate::message::Health;
+use crate::message::{Caveats, Health};
 use crate::{Entry, Identity};
 
 /// It has only the holders that the entry is known to list.
@@ -21,6 +21,10 @@ struct Holding {
     /// Who said what is in `have`, and its damage count then.
     said_by: Option<(Identity, u64)>,
     have: RangeSet<Seq>,
+    /// The part of `have` that is only on suspect drives, and so is no copy.
+    suspect: RangeSet<Seq>,
+    /// A drive that is out of reach may have more than `have`, up to here.
+    hidden_until: Seq,
     /// Whether `have` is all that it has, and not just what it has acknowledged since.
     complete: bool,
     /// It has nothing of use from here on.
@@ -77,18 +81,54 @@ impl ReplicaMap {
             holding.until = holding.until.max(seqs.end);
         }
         if let Some(holding) = self.current(from, health).filter(|_| !seqs.is_empty()) {
+            if !holding.suspect.is_empty() {
+                holding.suspect.remove(seqs.clone());
+            }
             holding.have.insert(seqs);
+        }
+    }
+
+    /// Takes in some or all of a holder's inventory.
+    pub fn add_listed(
+        &mut self,
+        from: Identity,
+        health: Health,
+        have: &[Range<Seq>],
+        caveats: &Caveats,
+    ) {
+        have.iter().for_each(|seqs| self.add(from, health, seqs.clone()));
+        for seqs in caveats.suspect.iter() {
+            self.current(from, health).into_iter().for_each(|it| it.suspect.insert(seqs.clone()));
         }
     }
 
     /// The holder has now said all that it has. `have` is all of it, and not just the last page: a
     /// late answer from an earlier run may have made this map forget the pages before.
-    pub fn complete(&mut self, from: Identity, health: Health, have: &[Range<Seq>]) {
-        have.iter().for_each(|seqs| self.add(from, health, seqs.clone()));
+    pub fn complete(
+        &mut self,
+        from: Identity,
+        health: Health,
+        have: &[Range<Seq>],
+        caveats: &Caveats,
+    ) {
+        self.add_listed(from, health, have, caveats);
         if let Some(holding) = self.current(from, health) {
             holding.complete = true;
-            holding.until = holding.until.min(holding.have.last().map_or(Seq(0), |last| last.end));
+            holding.hidden_until = caveats.hidden_until();
+            let listed_until = holding.have.last().map_or(Seq(0), |last| last.end);
+            let hidden_until = holding.hidden_until;
+            holding.until = holding.until.min(listed_until.max(hidden_until));
         }
+    }
+
+    /// Whether a drive of this holder that is out of reach may have the record at `seq`, or a later one.
+    pub fn may_hide(&self, host: HostId, seq: Seq) -> bool {
+        self.0.get(&host).is_some_and(|holding| holding.hidden_until > seq)
+    }
+
+    /// The records that a listed holder can produce, and that do not count as copies.
+    pub fn suspect_at(&self, host: HostId) -> &RangeSet<Seq> {
+        &self.0[&host].suspect
     }
 
     pub fn trim(&mut self, watermark: Seq) {
@@ -143,17 +183,17 @@ impl<'a> ReplicaState<'a> {
 }
 
 /// The part of `log` that these holders have in fewer than `copies` fault domains.
-pub fn short_of_copies<'a>(
+pub fn short_of_copies(
     log: &RangeSet<Seq>,
     copies: usize,
-    holders: impl Iterator<Item = (HostId, &'a RangeSet<Seq>)>,
+    holders: impl Iterator<Item = (HostId, RangeSet<Seq>)>,
     same_domain: impl Fn(HostId, HostId) -> bool,
 ) -> RangeSet<Seq> {
     let mut domains: Vec<(HostId, RangeSet<Seq>)> = Vec::new();
     for (host, have) in holders {
         match domains.iter_mut().find(|(other, _)| same_domain(*other, host)) {
-            Some((_, all)) => all.extend(have.iter().cloned()),
-            None => domains.push((host, have.clone())),
+            Some((_, all)) => all.extend(have),
+            None => domains.push((host, have)),
         }
     }
     // `more_than[n]` has more than `n` copies in the domains seen so far.
@@ -195,7 +235,7 @@ mod tests {
         let mut map = ReplicaMap(BTreeMap::new());
         map.list(run("a", 1).host);
         map.add(run("a", 1), damaged(1), Seq(0)..Seq(10));
-        map.complete(run("a", 1), damaged(1), &[]);
+        map.complete(run("a", 1), damaged(1), &[], &Caveats::default());
         map
     }
 
@@ -224,7 +264,7 @@ mod tests {
         map.add(run("a", 2), health, pages[0].clone());
         map.add(run("a", 1), damaged(1), Seq(10)..Seq(20));
         map.add(run("a", 2), health, pages[1].clone());
-        map.complete(run("a", 2), health, &pages);
+        map.complete(run("a", 2), health, &pages, &Caveats::default());
         let survey = map.survey(|_| Some((run("a", 2), health)));
         assert!(matches!(survey[0].1, ReplicaState::Complete(have) if *have == set(0..20)));
     }
@@ -232,10 +272,10 @@ mod tests {
     #[test]
     fn two_copies_in_one_fault_domain_count_as_one() {
         let (all, half) = (set(0..10), set(0..5));
-        let holders =
-            [("a1", &all), ("a2", &all), ("b1", &half)].map(|(it, have)| (run(it, 1).host, have));
+        let holders = [("a1", &all), ("a2", &all), ("b1", &half)]
+            .map(|(it, have)| (run(it, 1).host, have.clone()));
         let same_rack = |one: HostId, other: HostId| one.as_str()[..1] == other.as_str()[..1];
-        assert_eq!(short_of_copies(&all, 2, holders.into_iter(), same_rack), set(5..10));
+        assert_eq!(short_of_copies(&all, 2, holders.clone().into_iter(), same_rack), set(5..10));
         assert_eq!(short_of_copies(&all, 3, holders.into_iter(), same_rack), all);
     }
 }

@@ -9,16 +9,16 @@
 //! [`Action::WakeShards`](crate::Action::WakeShards).
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tandem_log::DiskId;
 
-use crate::holder::{CopyPace, FlashStatus, Recovery, SegmentPool};
+use crate::holder::{Chores, CopyPace, FlashStatus, SharedDrive};
 use crate::ledger::LedgerState;
 use crate::node::Totals;
 use crate::owner::Unanswered;
-use crate::{MAX_SHARDS, shard_of};
+use crate::{DriveIndex, MAX_DRIVES, MAX_SHARDS, shard_of};
 
 /// One thread's part of a host, and its handle on what the parts share.
 pub struct Shard {
@@ -32,15 +32,12 @@ pub struct Shard {
 /// What a host's shards share. Each lock is held for a few instructions, and never with another.
 pub(crate) struct Common {
     count: usize,
-    /// The segments that hold records still needed, in all shards.
-    pub held_segments: AtomicU32,
-    /// The segments that are out of use until they pass a test, in all shards.
-    pub quarantined_segments: AtomicU32,
+    /// One for each index that a drive can have.
+    drives: Box<[SharedDrive; MAX_DRIVES]>,
     /// Counts the segments that have entered any shard's cache, which puts them all in one order.
     insertions: AtomicU64,
-    pub pool: Locked<SegmentPool>,
-    pub recovery: Locked<Recovery>,
     pub flash: Locked<FlashStatus>,
+    pub chores: Locked<Chores>,
     pub ledger: Locked<LedgerState>,
     pub copy_pace: Locked<CopyPace>,
     pub relog_pace: Locked<crate::pace::Pacer>,
@@ -52,7 +49,7 @@ pub(crate) struct Common {
 pub(crate) struct Locked<T>(Mutex<T>);
 
 impl<T> Locked<T> {
-    fn new(value: T) -> Self {
+    pub fn new(value: T) -> Self {
         Self(Mutex::new(value))
     }
 
@@ -67,12 +64,10 @@ impl Shard {
         assert!((1..=MAX_SHARDS).contains(&count));
         let common = Arc::new(Common {
             count,
-            held_segments: AtomicU32::new(0),
-            quarantined_segments: AtomicU32::new(0),
+            drives: Box::new(std::array::from_fn(|_| SharedDrive::new(count))),
             insertions: AtomicU64::new(1),
-            pool: Locked::new(SegmentPool::new(count)),
-            recovery: Locked::new(Recovery::new(count)),
             flash: Locked::new(FlashStatus::new(count)),
+            chores: Locked::default(),
             ledger: Locked::default(),
             copy_pace: Locked::default(),
             relog_pace: Locked::default(),
@@ -119,8 +114,8 @@ impl Shard {
         &self.common
     }
 
-    pub(crate) fn held_segments(&self) -> u32 {
-        self.common.held_segments.load(Relaxed)
+    pub(crate) fn drive(&self, drive: DriveIndex) -> &SharedDrive {
+        &self.common.drives[usize::from(drive.0)]
     }
 
     pub(crate) fn next_insertion(&self) -> u64 {

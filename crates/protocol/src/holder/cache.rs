@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use super::pool::EvictionCost;
 use super::store::{SegmentId, Store};
+use crate::DriveIndex;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Class {
@@ -63,40 +64,58 @@ impl Cache {
 }
 
 impl Store {
+    pub(super) fn cache(&self, drive: DriveIndex) -> &Cache {
+        &self.spaces[usize::from(drive.0)].cache
+    }
+
+    /// Lets a segment be reused. Until it is, it can still be read.
+    pub(super) fn offer(&mut self, id: SegmentId, class: Class) {
+        let insertion = self.shard.next_insertion();
+        let position = self.space(id.drive()).cache.insert(id, class, insertion);
+        self.segment(id).cache_position = Some(position);
+    }
+
+    /// Takes a segment out of the order of reuse. Returns its class there, if it had one.
+    pub(super) fn leave_cache(&mut self, id: SegmentId) -> Option<Class> {
+        let position = self.segment(id).cache_position.take()?;
+        self.space(id.drive()).cache.remove(position);
+        Some(position.0)
+    }
+
     /// The next segment to evict. One with a write in flight is passed over.
-    fn next_victim(&self) -> Option<(CachePosition, SegmentId)> {
+    fn next_victim(&self, drive: DriveIndex) -> Option<(CachePosition, SegmentId)> {
         let idle = |(_, id): &(&u64, &SegmentId)| {
-            self.segments[id.0 as usize].writer.as_ref().is_none_or(|writer| writer.is_idle())
+            self.segments
+                .get(**id)
+                .and_then(|it| it.writer.as_ref())
+                .is_none_or(|writer| writer.is_idle())
         };
-        self.cache.order().into_iter().find_map(|class| {
-            let (place, id) = self.cache.queues[class as usize].iter().find(idle)?;
+        self.cache(drive).order().into_iter().find_map(|class| {
+            let (place, id) = self.cache(drive).queues[class as usize].iter().find(idle)?;
             Some((CachePosition(class, *place), *id))
         })
     }
 
-    pub(super) fn has_spare(&self) -> bool {
-        self.eviction_cost() == Some(0)
+    pub(super) fn has_spare(&self, drive: DriveIndex) -> bool {
+        self.eviction_cost(drive) == Some(0)
     }
 
     /// Data that nobody will read costs nothing, a scan's costs little, and the rest goes by age.
-    pub(super) fn eviction_cost(&self) -> EvictionCost {
-        self.next_victim().map(|(CachePosition(class, place), _)| match class {
+    pub(super) fn eviction_cost(&self, drive: DriveIndex) -> EvictionCost {
+        self.next_victim(drive).map(|(CachePosition(class, place), _)| match class {
             Class::Spare => 0,
             Class::Scan => 1,
             Class::Probation | Class::Protected => 1 + place,
         })
     }
 
-    /// Takes a segment out of the cache.
-    pub(super) fn evict(&mut self) -> Option<SegmentId> {
+    /// Takes the segment that is least worth keeping out of a drive's cache.
+    pub(super) fn evict(&mut self, drive: DriveIndex) -> Option<SegmentId> {
         let earned = (1 + self.geometry.segment_bytes / BYTES_PER_HIT) as u16;
         for promotions in 0.. {
-            let id = self.next_victim()?.1;
-            let segment = self.segment(id);
-            let (cache_position, hits) =
-                (segment.cache_position.take()?, std::mem::take(&mut segment.hits));
-            self.cache.remove(cache_position);
-            if cache_position.0 == Class::Spare || hits < earned || promotions == MAX_PROMOTIONS {
+            let id = self.next_victim(drive)?.1;
+            let (class, hits) = (self.leave_cache(id)?, std::mem::take(&mut self.segment(id).hits));
+            if class == Class::Spare || hits < earned || promotions == MAX_PROMOTIONS {
                 return Some(id);
             }
             self.offer(id, Class::Protected);

@@ -1,4 +1,4 @@
-//! The flash device as a whole: the operations that it has, and whether it can be trusted.
+//! One drive as a whole: the operations that it has, and whether it can be trusted.
 //!
 //! ```text
 //!            a write fails, or records are gone           reads fail, or an operation is overdue
@@ -15,7 +15,7 @@
 use slab::Slab;
 
 use crate::limits::{FLASH_OPERATION_HEARTBEATS, FLASH_READ_HEARTBEATS, FLASH_SILENT_HEARTBEATS};
-use crate::{FlashFailure, FlashState, OpId};
+use crate::{DriveIndex, FlashFailure, FlashState, MAX_DRIVES, OpId};
 
 /// How many heartbeats a suspect device waits before it is written to again. The wait doubles with
 /// each relapse, so that a flapping device does not start one repair after another.
@@ -28,6 +28,7 @@ const HANG_RELAPSE_HEARTBEATS: u32 = FLASH_OPERATION_HEARTBEATS + 5;
 
 /// `W` is whoever waits for an operation.
 pub struct Device<W> {
+    drive: DriveIndex,
     state: FlashState,
     /// Until the flash has been read through, this host does not know what it holds.
     recovered: bool,
@@ -47,10 +48,20 @@ struct Operation<W> {
     is_read: bool,
 }
 
+/// An operation's id says which drive has it, and where it is among that drive's operations.
+pub fn drive_of(op: OpId) -> DriveIndex {
+    DriveIndex((op.0 as usize % MAX_DRIVES) as u8)
+}
+
+fn key_of(op: OpId) -> usize {
+    op.0 as usize / MAX_DRIVES
+}
+
 impl<W> Device<W> {
-    pub fn new(failure: Option<FlashFailure>) -> Self {
+    pub fn new(drive: DriveIndex) -> Self {
         Self {
-            state: failure.map_or(FlashState::Working, FlashState::Failed),
+            drive,
+            state: FlashState::Working,
             recovered: false,
             recognisable: true,
             outstanding: Slab::new(),
@@ -97,25 +108,25 @@ impl<W> Device<W> {
 
     pub fn start(&mut self, waiter: W) -> OpId {
         let operation = Operation { waiter: Some(waiter), heartbeats: None, is_read: false };
-        OpId(self.outstanding.insert(operation) as u64)
+        OpId((self.outstanding.insert(operation) * MAX_DRIVES) as u64 + u64::from(self.drive.0))
     }
 
     /// The same for a read, which has a longer deadline.
     pub fn start_read(&mut self, waiter: W) -> OpId {
         let op = self.start(waiter);
-        self.outstanding[op.0 as usize].is_read = true;
+        self.outstanding[key_of(op)].is_read = true;
         op
     }
 
     /// The operation has left the driver's queue for the device.
     pub fn given(&mut self, op: OpId) {
-        self.outstanding[op.0 as usize].heartbeats = Some(0);
+        self.outstanding[key_of(op)].heartbeats = Some(0);
     }
 
     /// Returns the operation's waiter, unless it has been told already that the device failed.
     pub fn finish(&mut self, op: OpId) -> Option<W> {
         self.silent_heartbeats = 0;
-        self.outstanding.remove(op.0 as usize).waiter
+        self.outstanding.remove(key_of(op)).waiter
     }
 
     /// Ages the operations. Returns whether one that somebody waits for is overdue, or whether
@@ -201,7 +212,7 @@ mod tests {
     use super::*;
 
     fn working() -> Device<&'static str> {
-        let mut device = Device::new(None);
+        let mut device = Device::new(DriveIndex(3));
         device.mark_recovered();
         device
     }
@@ -291,7 +302,7 @@ mod tests {
 
     #[test]
     fn a_device_that_failed_before_it_was_read_through_stays_failed_until_it_has_been() {
-        let mut device = Device::<()>::new(None);
+        let mut device = Device::<()>::new(DriveIndex(3));
         device.fail(FlashFailure::ReadErrors);
         device.reads_work();
         assert!((0..1000).all(|_| !device.heartbeat()));

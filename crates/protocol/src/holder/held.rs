@@ -54,10 +54,6 @@ impl<T: Ord + Copy> Held<T> {
     pub fn remove(&mut self, item: &T) -> bool {
         self.top.take_if(|top| top == item).is_some() || self.tree.remove(item)
     }
-
-    pub fn pop_first(&mut self) -> Option<T> {
-        self.tree.pop_first().or_else(|| self.top.take())
-    }
 }
 
 #[cfg(test)]
@@ -72,7 +68,7 @@ mod tests {
             let item = rng.u8(..8);
             match rng.u8(..4) {
                 0 => assert_eq!(held.remove(&item), plain.remove(&item)),
-                1 => assert_eq!(held.pop_first(), plain.pop_first()),
+                1 => assert!(plain.pop_first().is_none_or(|first| held.remove(&first))),
                 _ => {
                     held.insert(item);
                     plain.insert(item);

@@ -19,7 +19,7 @@ use super::recovery::SCAN_STEP_BYTES;
 use super::store::SegmentId;
 use crate::node::Node;
 use crate::rules::{Rule, holds};
-use crate::{Action, FlashOp, Urgency};
+use crate::{Action, DriveIndex, FlashOp, Urgency};
 
 /// The wait before another look at the segments that a writer or a test had taken.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -42,7 +42,8 @@ impl Node {
         id: SegmentId,
         head: Option<Bytes>,
     ) -> Result<Vacancy, DeviceFailed> {
-        let is_marked = self.holder.was_marked_at_start && holds(Rule::ErasedIsNotEmpty);
+        let is_marked =
+            self.holder.drive(id.drive()).config.is_marked && holds(Rule::ErasedIsNotEmpty);
         match &head {
             Some(head) if head.starts_with(&UNUSED_MARK) => return Ok(Vacancy::Empty),
             Some(head) if !is_marked && is_blank(head) => return Ok(Vacancy::Unmarked),
@@ -88,16 +89,16 @@ impl Node {
     /// Marks a segment that is still in the pool. Returns whether it has its marks now, or
     /// something in their place.
     async fn ensure_marked(&self, id: SegmentId) -> bool {
-        self.changed.until(|| self.flash_state().is_working()).await;
-        let pool = &self.shard.common().pool;
+        self.changed.until(|| self.drive_view().writable.has(id.drive())).await;
+        let pool = &self.shard.drive(id.drive()).pool;
         if !pool.lock().take_unmarked(id) {
             return self.has_an_end(id).await;
         }
         let sectors = (self.geometry.sector_bytes / SECTOR_BYTES) as usize;
         let data = Bytes::from(UNUSED_MARK.repeat(sectors));
         let write = |end| FlashOp::Write { offset: self.flash_offset(id, end), data: data.clone() };
-        let head = self.flash(Urgency::Background, write(0)).await;
-        let tail = self.flash(Urgency::Background, write(self.label_offset())).await;
+        let head = self.flash(id.drive(), Urgency::Background, write(0)).await;
+        let tail = self.flash(id.drive(), Urgency::Background, write(self.label_offset())).await;
         if head.is_ok() && tail.is_ok() {
             pool.lock().give(id);
         } else {
@@ -119,8 +120,8 @@ impl Node {
 }
 
 /// Marks these segments one at a time, in the order in which the pool hands them out, and then
-/// tells the driver that the whole flash is marked.
-pub(super) async fn mark_flash(node: Rc<Node>, mut unmarked: Vec<SegmentId>) {
+/// tells the driver that their whole drive is marked.
+pub(super) async fn mark_flash(node: Rc<Node>, drive: DriveIndex, mut unmarked: Vec<SegmentId>) {
     unmarked.sort_unstable();
     loop {
         for id in std::mem::take(&mut unmarked) {
@@ -129,7 +130,7 @@ pub(super) async fn mark_flash(node: Rc<Node>, mut unmarked: Vec<SegmentId>) {
             }
         }
         if unmarked.is_empty() {
-            return node.act(Action::FlashMarked(crate::DriveIndex(0)));
+            return node.act(Action::FlashMarked(drive));
         }
         node.clock.sleep(LOOK_AGAIN_AFTER).await;
     }

@@ -1,4 +1,4 @@
-//! The free segments that a host's shards draw on, so that one disk can use the whole flash.
+//! The free segments of one drive. All shards draw on them, so that one disk can use the whole drive.
 //!
 //! Every segment is either here or in exactly one shard's store. When few are left here, the shard
 //! whose next eviction costs least gives one up, so the shards' caches age as one.

@@ -6,41 +6,64 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use super::drive_view::DriveSet;
 use crate::task::Signal;
+use crate::{DriveIndex, MAX_DRIVES};
 
 /// A busy host delays some probes, and slow flash delays all of them.
 const SLOW_PROBES_TO_GO_ROUND: u32 = 3;
 const SLOW_PROBES_TO_REPORT: u32 = 10;
 
+/// Reads go round all of the drives while any one of them is slow.
 #[derive(Default)]
 pub struct Responsiveness {
-    /// How many probes in a row have been slow, and the time of the quickest of those.
-    slow_probes: Cell<(u32, Duration)>,
-    /// The last probe is still out, after a whole heartbeat.
-    is_stalled: Cell<bool>,
+    /// For each drive, how many probes in a row have been slow, and the time of the quickest of those.
+    slow_probes: [Cell<(u32, Duration)>; MAX_DRIVES],
+    /// The drives whose last probe is still out, after a whole heartbeat.
+    stalled: Cell<DriveSet>,
+    /// The stalled drives, and those with several slow probes in a row.
+    slow: Cell<DriveSet>,
     worsened: Signal,
 }
 
+fn set(drives: &Cell<DriveSet>, drive: DriveIndex, is_in: bool) {
+    let mut changed = drives.get();
+    changed.set(drive, is_in);
+    drives.set(changed);
+}
+
 impl Responsiveness {
-    pub(super) fn probe_is_late(&self) {
-        self.is_stalled.set(true);
+    pub(super) fn probe_is_late(&self, drive: DriveIndex) {
+        set(&self.stalled, drive, true);
+        set(&self.slow, drive, true);
         self.worsened.notify();
     }
 
-    pub(super) fn probe_took(&self, took: Duration, limit: Duration) {
-        self.is_stalled.set(false);
-        self.slow_probes.update(|(count, quickest)| match count {
+    pub(super) fn probe_took(&self, drive: DriveIndex, took: Duration, limit: Duration) {
+        let slow_probes = &self.slow_probes[usize::from(drive.0)];
+        slow_probes.update(|(count, quickest)| match count {
             _ if took < limit => (0, took),
             0 => (1, took),
             _ => (count.saturating_add(1), quickest.min(took)),
         });
+        set(&self.stalled, drive, false);
+        set(&self.slow, drive, slow_probes.get().0 >= SLOW_PROBES_TO_GO_ROUND);
         if self.is_slow() {
             self.worsened.notify();
         }
     }
 
+    /// A drive that is out of use is no reason to go round the others.
+    pub(super) fn forget(&self, drive: DriveIndex) {
+        self.probe_took(drive, Duration::ZERO, Duration::MAX);
+    }
+
+    pub(super) fn slow_drives(&self) -> DriveSet {
+        self.slow.get()
+    }
+
     pub fn is_slow(&self) -> bool {
-        self.is_stalled.get() || self.slow_probes.get().0 >= SLOW_PROBES_TO_GO_ROUND
+        !self.slow.get().is_empty()
     }
 
     pub fn slowed(&self) -> impl Future<Output = ()> {
@@ -48,13 +71,15 @@ impl Responsiveness {
     }
 
     pub fn stalled(&self) -> impl Future<Output = ()> {
-        self.worsened.until(|| self.is_stalled.get())
+        self.worsened.until(|| !self.stalled.get().is_empty())
     }
 
-    /// The least that a read takes, once the flash has been slow for long enough to tell the operator.
+    /// The least that a read of the slowest drive takes, once it has been slow for long enough to
+    /// tell the operator.
     pub fn lasting_delay(&self) -> Option<Duration> {
-        let (count, quickest) = self.slow_probes.get();
-        (count >= SLOW_PROBES_TO_REPORT).then_some(quickest)
+        let lasting =
+            self.slow_probes.iter().map(Cell::get).filter(|it| it.0 >= SLOW_PROBES_TO_REPORT);
+        lasting.map(|(_, quickest)| quickest).max()
     }
 }
 
@@ -66,11 +91,11 @@ mod tests {
     fn it_takes_three_slow_probes_in_a_row_or_one_that_does_not_return() {
         let (flash, ms) = (Responsiveness::default(), Duration::from_millis);
         let verdicts = [9, 9, 0, 9, 9, 9, 0].map(|took| {
-            flash.probe_took(ms(took), ms(1));
+            flash.probe_took(DriveIndex(1), ms(took), ms(1));
             flash.is_slow()
         });
         assert_eq!(verdicts, [false, false, false, false, false, true, false]);
-        flash.probe_is_late();
+        flash.probe_is_late(DriveIndex(1));
         assert!(flash.is_slow());
     }
 }

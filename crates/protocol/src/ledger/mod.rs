@@ -309,6 +309,7 @@ pub async fn follow(node: Rc<Node>) {
 pub async fn keep(node: Rc<Node>) {
     let ledger = &node.ledger;
     let mut table = read(&node).await;
+    node.drives().iter().for_each(|drive| node.note_ledger_read(drive.index));
     // A host joins the cluster of its ledger, unless that could not be read when the daemon started.
     let is_foreign =
         |joined| table.cluster().is_some_and(|it| it != joined) && table.records().next().is_some();
@@ -350,7 +351,7 @@ pub async fn keep(node: Rc<Node>) {
 async fn write(node: &Rc<Node>) {
     let ledger = &node.ledger;
     let request = ledger.state().table.as_mut().expect("it has been read").begin_write();
-    let mut write = std::pin::pin!(node.flash(Urgency::Guest, request));
+    let mut write = std::pin::pin!(node.flash(crate::DriveIndex(0), Urgency::Guest, request));
     let succeeded = match node.clock.within(LEDGER_WRITE_TIMEOUT, &mut write).await {
         Some(result) => result.is_ok(),
         None => {
@@ -404,7 +405,9 @@ async fn read(node: &Node) -> Table {
 
 /// The ledger's bytes with zeros for bad sectors, and the offsets of those.
 async fn read_region(node: &Node) -> Result<(Vec<u8>, Vec<u64>), FlashError> {
-    let read = |offset, len| node.flash(Urgency::Background, FlashOp::Read { offset, len });
+    let read = |offset, len| {
+        node.flash(crate::DriveIndex(0), Urgency::Background, FlashOp::Read { offset, len })
+    };
     let starts = stream::iter(node.geometry.ledger().step_by(READ_BYTES as usize));
     let chunks = starts.map(|start| async move { (start, read(start, READ_BYTES).await) });
     let mut chunks = chunks.buffered(READS_AT_ONCE);

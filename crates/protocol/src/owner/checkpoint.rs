@@ -232,7 +232,10 @@ impl Owner {
     }
 
     /// Changes the entry, unless a newer claim has been made.
-    async fn change_entry(&self, mut change: impl FnMut(&mut Entry)) -> Result<(), Refusal> {
+    pub(super) async fn change_entry(
+        &self,
+        mut change: impl FnMut(&mut Entry),
+    ) -> Result<(), Refusal> {
         let mut ours = |entry: &mut Entry| (entry.epoch == self.epoch).then(|| change(entry));
         self.disk.update(|entry| ours(entry).ok_or(Refusal::NotOwner)).await
     }

@@ -57,6 +57,9 @@ struct Round {
 /// A range of the log, all of which is on the same holders.
 struct Stretch {
     seqs: Range<Seq>,
+    /// The holders that can produce it.
+    sources: Vec<HostId>,
+    /// Those of them that do not have it only on a suspect drive.
     keepers: Vec<HostId>,
 }
 
@@ -173,10 +176,12 @@ impl Owner {
         while self.node.now() < until.get() {
             let next = left.borrow().overlapping(from..Seq::LIMIT).next().cloned();
             let Some(next) = next else { break };
-            let Stretch { mut seqs, keepers } = self.stretch(next.start.max(from)..next.end);
+            let Stretch { mut seqs, mut sources, keepers } =
+                self.stretch(next.start.max(from)..next.end);
             from = seqs.end;
             let suits = !needed || self.targets(&keepers).contains(&target);
-            let Some(lender) = self.lender(&keepers) else {
+            sources.retain(|source| !suits || *source != target);
+            let Some(lender) = self.lender(&sources) else {
                 result = best_of(result, Err(Stall::NoSource));
                 continue;
             };
@@ -221,31 +226,32 @@ impl Owner {
 
     /// The stretch at the start of `seqs`.
     fn stretch(&self, seqs: Range<Seq>) -> Stretch {
-        let (mut end, mut keepers) = (seqs.end, Vec::new());
+        let (mut end, mut sources, mut keepers) = (seqs.end, Vec::new(), Vec::new());
+        let mut starts_in = |runs: &RangeSet<Seq>| {
+            let Some(run) = runs.overlapping(&seqs).next() else { return false };
+            end = end.min(if run.start <= seqs.start { run.end } else { run.start });
+            run.start <= seqs.start
+        };
         self.survey(|holders| {
-            for (host, have) in
-                holders.iter().filter_map(|(host, state)| Some((*host, state.have()?)))
-            {
-                match have.overlapping(&seqs).next() {
-                    Some(run) if run.start <= seqs.start => {
-                        keepers.push(host);
-                        end = end.min(run.end);
+            for (host, state) in holders {
+                if state.have().is_some_and(&mut starts_in) {
+                    sources.push(*host);
+                    if !starts_in(self.replica_map.borrow().suspect_at(*host)) {
+                        keepers.push(*host);
                     }
-                    Some(run) => end = end.min(run.start),
-                    None => {}
                 }
             }
         });
-        Stretch { seqs: seqs.start..end, keepers }
+        Stretch { seqs: seqs.start..end, sources, keepers }
     }
 
     /// Chooses the holder to copy from, at random among the prompt ones. A host that is being
     /// evacuated is avoided: it has a copy of everything that must move, and would be the
     /// bottleneck.
-    fn lender(&self, keepers: &[HostId]) -> Option<HostId> {
+    fn lender(&self, sources: &[HostId]) -> Option<HostId> {
         let (fleet, mut rng) = (self.node.fleet.borrow(), self.node.rng.borrow_mut());
         let late = |host| host != self.node.me.host && !fleet.is_prompt(host);
-        keepers
+        sources
             .iter()
             .copied()
             .min_by_key(|host| (late(*host), !fleet.in_service(*host), rng.u8(..)))

@@ -174,7 +174,7 @@ impl Owner {
         // Its copies count until it is found to be down.
         let overdue = |host| fleet.up(host).is_some() && !fleet.is_prompt(host);
         let headroom = (Fullness::SLOW.fraction() - pressure.fraction()).max(0.0);
-        let headroom_bytes = (headroom * self.node.geometry.bytes() as f64) as u64;
+        let headroom_bytes = (headroom * self.node.flash_bytes() as f64) as u64;
         // What has been swept and stamped is on the array. Its holders are forgotten a moment before
         // the registry says so.
         let (short, unswept) = (self.underprotected(), self.stamped().swept()..Seq::LIMIT);

@@ -6,6 +6,7 @@ use rangemap::RangeSet;
 use tandem_log::{FlashId, HostId, Seq, Span};
 
 use crate::fleet::Fleet;
+use crate::message::Caveats;
 use crate::node::Node;
 use crate::owner::{Owner, SealReply};
 use crate::rules::{Rule, holds};
@@ -89,6 +90,23 @@ impl BlockedReason {
     }
 }
 
+/// What a holder with several drives has always counts. What it lacks may be on one that is out of reach.
+impl SealReply {
+    /// Whether such a drive may have a record past `end` that the `listed` run acknowledged. A run
+    /// stores nothing on a drive that it has not read, and remembers what it has on the others.
+    fn may_hide_past(&self, listed: &Identity, end: Seq) -> bool {
+        let Caveats { away_until, has_unread_drive, .. } = self.caveats;
+        self.from.flash == listed.flash
+            && ((away_until > end) || (has_unread_drive && self.from != *listed))
+    }
+
+    /// Whether it has all of the ledger that the `listed` run wrote. The newest frames may be on one drive only.
+    fn has_ledger_of(&self, listed: &Identity) -> bool {
+        let lacks_a_drive = self.caveats.has_unread_drive || self.caveats.has_given_up_drive;
+        self.from == *listed || (self.from.flash == listed.flash && !lacks_a_drive)
+    }
+}
+
 impl Evidence {
     /// Whether the old owner is known to answer no more reads.
     pub fn owner_has_stopped(&self, entry: &Entry) -> bool {
@@ -107,8 +125,10 @@ impl Evidence {
 
     /// Whether an epoch is open, and the ledger of its owner has not been held against the entry.
     pub fn is_owner_unheard(&self, entry: &Entry) -> bool {
-        let flash_of = |host| self.answers.get(&host).map(|it| it.from.flash);
-        entry.write_set.first().is_some_and(|owner| flash_of(owner.host) != Some(owner.flash))
+        let is_heard = |owner: &Identity| {
+            self.answers.get(&owner.host).is_some_and(|it| it.has_ledger_of(owner))
+        };
+        !entry.write_set.first().is_none_or(is_heard)
     }
 
     /// Whether some host may have any amount of log past the end that was found, if the registry has gone
@@ -188,8 +208,10 @@ impl Evidence {
     /// was withdrawn since, so the others must also be too few to have committed anything.
     fn has_stayed_idle(&self, entry: &Entry, found: &RangeSet<Seq>) -> bool {
         let is_whole = |listed: &&Identity| {
-            self.answers.get(&listed.host).is_some_and(|SealReply { from, health, inventory }| {
+            self.answers.get(&listed.host).is_some_and(|answer| {
+                let SealReply { from, health, inventory, .. } = answer;
                 from.flash == listed.flash
+                    && !answer.may_hide_past(listed, entry.committed)
                     && health.flash.is_readable()
                     && !inventory.incomplete
                     && inventory.damaged_until.max(inventory.committed) <= entry.committed
@@ -211,14 +233,16 @@ impl Evidence {
     ///
     /// A device that has failed counts as silent until it is retired, because its records may still
     /// be there. If it counted as lost, one passing error would be enough to have a restarted
-    /// member believed, although that member's flash may be an old copy.
+    /// member believed, although that member's flash may be an old copy. One drive of several counts
+    /// in the same way, for the disks whose newest records it may have.
     fn out_of_sight(&self, entry: &Entry, fleet: &Fleet, end: Seq) -> Option<BlockedReason> {
         let (mut silent, mut lost, mut restarted) = (Vec::new(), Vec::new(), Vec::new());
         let mut partly_read = Vec::new();
         for listed in entry.counted_members() {
             let answer = self.answers.get(&listed.host);
             let answer = answer
-                .filter(|it| it.health.flash.is_readable() || !holds(Rule::FailedFlashIsSilent));
+                .filter(|it| it.health.flash.is_readable() || !holds(Rule::FailedFlashIsSilent))
+                .filter(|it| !it.may_hide_past(listed, end));
             match answer.map(|it| (it.from, &it.inventory)) {
                 None if fleet.is_retired(listed.host, listed.flash) => &mut lost,
                 None => &mut silent,
@@ -248,8 +272,10 @@ impl Evidence {
             }
             false => "they may have the only copies of acknowledged writes".into(),
         };
-        let members =
-            entry.counted_members().iter().filter(|it| self.may_return(fleet, it.host, it.flash));
+        let members = entry
+            .counted_members()
+            .iter()
+            .filter(|it| self.may_return(entry, fleet, it.host, it.flash));
         Some(BlockedReason { what, waiting_for: members.map(|it| it.host).collect() })
     }
 
@@ -261,7 +287,7 @@ impl Evidence {
         }
         let is_member = |host| entry.write_set.iter().any(|member| member.host == host);
         let others = entry.holders.iter().filter(|holder| !is_member(holder.host));
-        let silent = others.filter(|it| self.may_return(fleet, it.host, it.flash));
+        let silent = others.filter(|it| self.may_return(entry, fleet, it.host, it.flash));
         let waiting_for: Vec<_> = silent.map(|holder| holder.host).collect();
         let what = "they may have become mirrors in a change that etcd has lost".into();
         (!waiting_for.is_empty()).then_some(BlockedReason { what, waiting_for })
@@ -276,11 +302,12 @@ impl Evidence {
             let has_ledger = |it: &SealReply| {
                 let is_owner = entry.write_set.first() == Some(listed);
                 let is_believed = !is_owner || self.vouched_runs.contains(&it.from);
-                it.from.flash == listed.flash && it.health.flash.is_readable() && is_believed
+                it.has_ledger_of(listed) && it.health.flash.is_readable() && is_believed
             };
             answer.is_some_and(|it| it.from == *listed || has_ledger(it))
         };
-        let silent = self.witnesses.iter().filter(|it| self.may_return(fleet, it.host, it.flash));
+        let silent =
+            self.witnesses.iter().filter(|it| self.may_return(entry, fleet, it.host, it.flash));
         // `host retire` cannot name a flash that only the superblock remembers.
         let waiting_for: Vec<_> =
             silent.map(|it| it.host).filter(|host| !fleet.is_host_retired(*host)).collect();
@@ -289,10 +316,12 @@ impl Evidence {
         (!is_settled && holds(Rule::HearAWitness)).then_some(BlockedReason { what, waiting_for })
     }
 
-    /// Whether waiting may yet bring a holder's records: its host is silent or its device has
-    /// failed, and the operator has not given up on it.
-    fn may_return(&self, fleet: &Fleet, host: HostId, flash: FlashId) -> bool {
-        self.answers.get(&host).is_none_or(|answer| !answer.health.flash.is_readable())
+    /// Whether waiting may yet bring a holder's records: its host is silent, or a drive that may have
+    /// them is out of reach, and the operator has not given up on it.
+    fn may_return(&self, entry: &Entry, fleet: &Fleet, host: HostId, flash: FlashId) -> bool {
+        let is_partial =
+            |it: &SealReply| it.from.flash == flash && it.caveats.hidden_until() > entry.watermark;
+        self.answers.get(&host).is_none_or(|it| !it.health.flash.is_readable() || is_partial(it))
             && !fleet.is_retired(host, flash)
     }
 
@@ -300,8 +329,9 @@ impl Evidence {
     /// cannot have committed, because it is not in the journal and too many members never had it.
     fn acknowledged_at_most(&self, entry: &Entry, committed: Seq) -> Seq {
         let intact = |listed: &Identity| {
-            let SealReply { from, health, inventory } = self.answers.get(&listed.host)?;
-            (from == listed && health.flash.is_readable() && inventory.damaged_until <= committed)
+            let SealReply { from, health, inventory, caveats } = self.answers.get(&listed.host)?;
+            let lacks_until = inventory.damaged_until.max(caveats.away_until);
+            (from == listed && health.flash.is_readable() && lacks_until <= committed)
                 .then(|| inventory.have.iter().cloned().collect::<RangeSet<_>>())
         };
         let witnesses: Vec<_> = entry.write_set.iter().filter_map(intact).collect();
@@ -332,7 +362,8 @@ impl Evidence {
     }
 
     fn absent_holders(&self, entry: &Entry, fleet: &Fleet) -> Vec<HostId> {
-        let absent = entry.holders.iter().filter(|it| self.may_return(fleet, it.host, it.flash));
+        let absent =
+            entry.holders.iter().filter(|it| self.may_return(entry, fleet, it.host, it.flash));
         absent.map(|holder| holder.host).collect()
     }
 }
@@ -360,7 +391,12 @@ mod tests {
     fn intact(host: &str, have: Range<u64>) -> SealReply {
         let have = Some(Seq(have.start)..Seq(have.end)).into_iter().filter(|it| !it.is_empty());
         let inventory = Inventory { have: have.collect(), ..Inventory::default() };
-        SealReply { from: listed(host), health: Health::default(), inventory }
+        SealReply {
+            from: listed(host),
+            health: Health::default(),
+            inventory,
+            caveats: Caveats::default(),
+        }
     }
 
     fn restarted(mut answer: SealReply) -> SealReply {

@@ -126,7 +126,7 @@ impl WritePath<'_> {
         let void_bytes: u64 = voids.iter().map(Span::bytes).sum();
         // The rest of the flash is for other hosts' copies.
         let usable =
-            self.node.geometry.bytes() as f64 * Fullness::SLOW.fraction() / spec.copies as f64;
+            self.node.flash_bytes() as f64 * Fullness::SLOW.fraction() / spec.copies as f64;
         let weight = u64::from(spec.weight.max(1));
         Usage {
             pressure: self.pressure(),
