@@ -62,7 +62,10 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<Frame>, u8)| {
         place.iter_mut().zip(frame.encode()).for_each(|(old, new)| *old = new);
     }
     let me = Identity { host: "ha".parse().unwrap(), incarnation: Incarnation(1), flash: FLASH };
-    let ledger = HostLedger::from_flash(me, GEOMETRY, &region, bad_sectors.into());
+    let id = tandem_log::DriveId(FLASH.0);
+    let drive = tandem_protocol::DriveConfig { id, geometry: GEOMETRY, is_marked: true };
+    let drive = tandem_protocol::DriveLedger::read(FLASH, drive, &region, bad_sectors.into());
+    let ledger = HostLedger::from_drives(me, GEOMETRY, &[drive]);
     let _ = (ledger.bound_to(), ledger.last_cluster(), ledger.position());
     for (record, next) in ledger.records.iter().zip(ledger.records.iter().rev()) {
         let _ = (record.is_followed_by(&next.entry, next.revision), record.entry.concerns(me.host));

@@ -81,6 +81,7 @@ tests:
       - { series: 'tandem_host_ready{host="h1"}', values: 0x30 }
       - { series: 'tandem_host_etcd_reachable{host="h1"}', values: 0x30 }
       - { series: 'tandem_host_flash_failing{host="h1"}', values: 1x30 }
+      - { series: 'tandem_drive_out{host="h2",drive="/dev/b",id="2"}', values: 1x30 }
       - { series: 'tandem_host_damaged_segments_total{host="h1"}', values: 0 1x30 }
       - { series: 'tandem_host_array_medium_errors_total{host="h1"}', values: 0 1x30 }
       - { series: 'tandem_host_time_to_full_seconds{host="h1"}', values: 600x30 }
@@ -101,6 +102,7 @@ tests:
           - { labels: '{alertname="TandemNoHostAnswers"}', value: 1 }
           - { labels: '{alertname="TandemEtcdUnreachable"}', value: 1 }
           - { labels: '{alertname="TandemHostWaitsForEtcd"}', value: 1 }
+          - { labels: '{alertname="TandemDriveOut"}', value: 1 }
           - { labels: '{alertname="TandemFlashFailing"}', value: 1 }
           - { labels: '{alertname="TandemFlashDamaged"}', value: 1 }
           - { labels: '{alertname="TandemArrayErrors"}', value: 1 }

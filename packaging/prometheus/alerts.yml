@@ -129,6 +129,14 @@ groups:
           summary: "The checkpoint of disk {{ $labels.disk }} has broken, so its backup is of no use"
           runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemcheckpointbroken
 
+      - alert: TandemDriveOut
+        expr: tandem_drive_out == 1 unless ignoring(drive, id) tandem_host_flash_failing == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The drive {{ $labels.drive }} of {{ $labels.host }} is out of use"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemdriveout
+
       - alert: TandemFlashFailing
         expr: tandem_host_flash_failing == 1
         labels: { severity: critical }

@@ -16,6 +16,7 @@ use tandem_registry::{HostRecord, Registry};
 use tandem_runtime::{FlashSettings, Polling, StandIn};
 use tandem_tls::{Credentials, Role, TlsError};
 
+use crate::flash_paths;
 use crate::units::{deserialize_size, time};
 
 /// What concerns the whole cluster.
@@ -104,9 +105,10 @@ pub struct HostSection {
     pub admin: String,
     /// The same for `admin`.
     pub admin_listen: Option<SocketAddr>,
-    /// The file or block device that holds all of its durable state.
-    pub flash: PathBuf,
-    /// How much to use when formatting, as in `"4G"`. By default, all of an existing file or device.
+    /// The file or block device that holds all of its durable state, or a list of them. See drives.md.
+    #[serde(with = "flash_paths")]
+    pub flash: Vec<PathBuf>,
+    /// How much of each to use when formatting, as in `"4G"`. By default, all of an existing file or device.
     #[serde(default, deserialize_with = "deserialize_size")]
     pub flash_size: Option<u64>,
     /// The smallest write that leaves its neighbours alone: 512 or 4096, the same on every host.
@@ -155,16 +157,21 @@ pub struct HostSection {
 }
 
 impl HostSection {
-    /// Its flash, as the data path takes it.
-    pub fn flash_settings(&self, config: &Config) -> FlashSettings {
-        FlashSettings {
-            path: self.flash.clone(),
+    /// The size of all of its drives together, if the config says.
+    pub fn total_flash_size(&self) -> Option<u64> {
+        self.flash_size.map(|each| each.saturating_mul(self.flash.len() as u64))
+    }
+
+    /// Its drives, as the data path takes them.
+    pub fn flash_settings(&self, config: &Config) -> Vec<FlashSettings> {
+        Vec::from_iter(self.flash.iter().map(|path| FlashSettings {
+            path: path.clone(),
             size_bytes: self.flash_size,
             sector_bytes: self.flash_sector_size,
             may_be_in_memory: config.array.is_some(),
             latency: self.flash_latency,
             stand_in: self.flash_stand_in,
-        }
+        }))
     }
 
     /// What `host` registers about itself when it starts on this flash.
@@ -181,6 +188,7 @@ impl HostSection {
             retired: Vec::new(),
             retired_at: None,
             failed_over: Vec::new(),
+            drives: Vec::new(),
             unknown: Default::default(),
         }
     }
@@ -245,7 +253,10 @@ impl Config {
 
         let file = std::path::absolute(path).map_err(unreadable)?;
         let folder = file.parent().unwrap_or(&file);
-        let hosts = config.hosts.values_mut().flat_map(|it| [&mut it.flash, &mut it.socket_dir]);
+        let hosts = config
+            .hosts
+            .values_mut()
+            .flat_map(|it| it.flash.iter_mut().chain([&mut it.socket_dir]));
         let array = config.array.iter_mut().map(|array| &mut array.dir);
         for path in hosts.chain(array).chain([&mut config.certs]) {
             *path = folder.join(&path);
@@ -299,6 +310,9 @@ impl Config {
                 ));
             }
             name.as_str().parse::<HostId>().map_err(|error| error.to_string())?;
+            if let Some(flaw) = flash_paths::flaw(&host.flash) {
+                return Err(format!("hosts.{name}.flash {flaw}"));
+            }
             if ![512, 4096].contains(&host.flash_sector_size) {
                 return Err(format!("hosts.{name}.flash_sector_size must be 512 or 4096"));
             }

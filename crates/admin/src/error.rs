@@ -172,6 +172,20 @@ pub enum Error {
     NotDead { host: HostId, asker: String },
     #[error("{host} refuses: {}", problem.message)]
     Refused { host: HostId, problem: Problem },
+    #[error("cannot add {path}: {why}")]
+    DriveUnusable { path: String, why: String },
+    #[error(
+        "{host} has never had a drive {name:.300}: `tandem host drive list {host}` shows its drives"
+    )]
+    NoSuchDrive { host: HostId, name: String },
+    #[error(
+        "none of {0}'s drives works, so none can record a new one: put the new drive in its `flash` setting in place of the others, and restart its daemon"
+    )]
+    NoWorkingDrive(HostId),
+    #[error(
+        "without this drive, the next start would not find {0}'s others: list them in its `flash` setting, and restart its daemon"
+    )]
+    OtherDrivesUnlisted(HostId),
     #[error("{0} is still running: evacuate it and stop its daemon before retiring it")]
     StillRunning(HostId),
     #[error(

@@ -6,6 +6,7 @@ pub mod certificates;
 pub mod commands;
 pub mod config;
 mod error;
+mod flash_paths;
 pub mod guest_run;
 pub mod operations;
 mod placement;

@@ -13,7 +13,7 @@ use tandem_protocol::{
 };
 use tandem_registry::Member;
 
-use crate::api::{CallError, HostStatus};
+use crate::api::{CallError, DriveStatus, HostStatus};
 use crate::problems::{self, Kind, Problem};
 use crate::settings::Settings;
 
@@ -383,6 +383,8 @@ pub struct HostView {
     pub trouble: Option<Kind>,
     /// How many disks it owns.
     pub disks: Option<usize>,
+    /// The drives that it has, or should have.
+    pub drives: Option<Vec<DriveStatus>>,
     pub flash_bytes: Option<u64>,
     pub held_bytes: Option<u64>,
     pub cached_bytes: Option<u64>,
@@ -455,6 +457,7 @@ impl HostView {
             detail,
             trouble,
             disks: owned.clone().map(Iterator::count),
+            drives: status.map(|it| it.drives.clone()).filter(|it| !it.is_empty()),
             flash_bytes: report.map(|it| it.flash_bytes),
             held_bytes: report.map(|it| it.held_bytes),
             cached_bytes: report.map(|it| it.cached_bytes),
@@ -470,7 +473,7 @@ impl HostView {
 }
 
 fn trouble_of(name: HostId, answer: &Result<HostStatus, CallError>) -> Option<(Kind, String)> {
-    let HostStatus { etcd_trouble, report, .. } = match answer {
+    let HostStatus { etcd_trouble, report, drives, .. } = match answer {
         Ok(status) => status,
         Err(error) => return Some((Kind::HostDown, error.to_string())),
     };
@@ -490,6 +493,10 @@ fn trouble_of(name: HostId, answer: &Result<HostStatus, CallError>) -> Option<(K
         None if report.flash_failing => {
             (Kind::FlashFailing, format!("{name}'s flash {}", report.flash_state))
         }
-        None => return None,
+        None => {
+            let drive = drives.iter().find(|it| it.state.is_faulty())?;
+            let (state, why) = (word(&drive.state), drive.detail.as_deref().unwrap_or_default());
+            (Kind::DriveOut, format!("{name}'s drive {} is {state}: {why}", drive.name()))
+        }
     })
 }

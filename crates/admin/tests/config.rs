@@ -33,10 +33,20 @@ fn load(text: &str) -> Result<Config, ConfigError> {
 fn a_short_config_has_tls_and_absolute_paths_and_survives_being_printed() {
     let config = load(GOOD).unwrap();
     let host = config.host("h1".parse().unwrap()).unwrap();
-    assert!(config.tls && config.certs.is_absolute() && host.flash.is_absolute());
+    assert!(config.tls && config.certs.is_absolute() && host.flash[0].is_absolute());
     assert_eq!(host.flash_size, Some(64 << 20));
     assert!(config.etcd.addresses().eq(["etcd.example.net:2379"]));
     assert_eq!(load(&toml::to_string(&config).unwrap()).unwrap(), config);
+}
+
+#[test]
+fn flash_can_be_a_list_and_is_printed_as_one_only_if_it_has_several_paths() {
+    for (list, count) in [("['a']", 1), ("['a', '/dev/b']", 2)] {
+        let config = load(&GOOD.replace("\"h1.flash\"", list)).unwrap();
+        let paths = &config.host("h1".parse().unwrap()).unwrap().flash;
+        assert!(paths.len() == count && paths.iter().all(|it| it.is_absolute()));
+        assert_eq!(toml::to_string(&config).unwrap().contains("flash = ["), count > 1);
+    }
 }
 
 #[test]
@@ -61,6 +71,9 @@ fn each_mistake_is_named() {
     for (right, wrong, hint) in [
         ("flash_size", "flash_sise", "flash_sise"),
         ("\"64M\"", "\"64X\"", "is not a size"),
+        ("\"h1.flash\"", "[]", "list 1 to 32 drives"),
+        ("\"h1.flash\"", "['a', 'b', 'a']", "names a twice"),
+        ("\"h1.flash\"", "3", "a path in quotes, or a list"),
         (":7410", "", "hosts.h1.peer"),
         ("h1.example.net:7410", "10.0.0.1:7411", "are both"),
         ("hosts.h1", "hosts.H_1", "is not a host name"),

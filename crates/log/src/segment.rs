@@ -23,6 +23,9 @@ use crate::outline::{pack, unpack};
 use crate::record::{Header, Record, RecordMeta};
 use crate::{DiskId, SECTOR_BYTES, Seq, Span, checksum};
 
+/// No drive has a larger ledger. It has room for 16,000 entries, and a start reads all of it.
+pub const MAX_LEDGER_BYTES: u64 = 128 << 20;
+
 /// How a flash device is divided. Segment `n` starts at byte `n * segment_bytes`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Geometry {
@@ -32,7 +35,7 @@ pub struct Geometry {
     pub segment_bytes: u64,
     /// How many segments there are.
     pub segments: u32,
-    /// For a model that shrinks its flash and not its number of disks. On a device it is zero.
+    /// The size of the ledger, if that is more than release 0.3.0 gives so many segments.
     #[serde(skip)]
     pub least_ledger_bytes: u64,
 }
@@ -41,9 +44,21 @@ impl Geometry {
     /// Divides `bytes` of flash. Every disk keeps a segment open, so small devices get small ones.
     pub fn for_size(bytes: u64, sector_bytes: u64) -> Self {
         let segment_bytes = (bytes / 2048).next_power_of_two().clamp(128 << 10, 4 << 20);
-        let room = bytes.saturating_sub(ledger_bytes_beside(bytes));
-        let segments = u32::try_from(room / segment_bytes).unwrap_or(u32::MAX);
-        Self::new(sector_bytes, segment_bytes, segments)
+        // Such a ledger begins as release 0.3.0 would have it, and can grow only if it doubles.
+        let larger =
+            Some(larger_ledger_bytes(bytes)).filter(|it| *it >= 2 * ledger_bytes_beside(bytes));
+        Self::new(sector_bytes, segment_bytes, 0).filling(bytes, larger.unwrap_or(0))
+    }
+
+    /// Divides `bytes` of another drive of the same host, with the same segments and no smaller ledger.
+    pub fn for_another_drive(&self, bytes: u64) -> Self {
+        self.filling(bytes, larger_ledger_bytes(bytes).max(self.ledger_bytes()))
+    }
+
+    fn filling(self, bytes: u64, least_ledger_bytes: u64) -> Self {
+        let room = bytes.saturating_sub(ledger_bytes_beside(bytes).max(least_ledger_bytes));
+        let segments = u32::try_from(room / self.segment_bytes).unwrap_or(u32::MAX);
+        Self { segments, least_ledger_bytes, ..self }
     }
 
     /// Its ledger has the size that goes with so many segments.
@@ -58,7 +73,19 @@ impl Geometry {
 
     /// The bytes that hold the host's ledger of registry entries, which follow the last segment.
     pub fn ledger(&self) -> Range<u64> {
-        self.bytes()..self.bytes() + ledger_bytes_beside(self.bytes()).max(self.least_ledger_bytes)
+        self.bytes()..self.bytes() + self.ledger_bytes()
+    }
+
+    /// The size of the ledger.
+    pub fn ledger_bytes(&self) -> u64 {
+        ledger_bytes_beside(self.bytes()).max(self.least_ledger_bytes)
+    }
+
+    /// The part of the ledger that is used for as long as the entries fit there. On a host's first
+    /// drive, it is all that release 0.3.0 knows of.
+    pub fn small_ledger_bytes(&self) -> u64 {
+        let small = ledger_bytes_beside(self.bytes());
+        if self.ledger_bytes() >= 2 * small { small } else { self.ledger_bytes() }
     }
 
     /// The room that a summary takes at the end of its segment.
@@ -78,6 +105,10 @@ impl Geometry {
 fn ledger_bytes_beside(flash_bytes: u64) -> u64 {
     let (small, large) = ((flash_bytes / 32).min(4 << 20), (flash_bytes / 4096).min(32 << 20));
     small.max(large).max(1).next_multiple_of(128 << 10)
+}
+
+fn larger_ledger_bytes(flash_bytes: u64) -> u64 {
+    (flash_bytes / 4096).min(MAX_LEDGER_BYTES).next_multiple_of(128 << 10)
 }
 
 /// Records that follow one another both in the log and in a segment.

@@ -82,6 +82,11 @@ impl Shard {
         (0..count).map(shard).collect()
     }
 
+    /// Spares the host reading the ledgers that its driver has just read.
+    pub fn give_ledgers(&self, ledgers: Vec<crate::DriveLedger>) {
+        self.common.ledger.lock().read_by_driver = ledgers;
+    }
+
     /// The only shard of a host that runs on one thread.
     pub fn only() -> Self {
         Self::split(1).remove(0)

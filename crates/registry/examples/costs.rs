@@ -100,6 +100,7 @@ async fn main() {
             release: Some(tandem_protocol::Release::this()),
             evacuating: false,
             retired,
+            drives: Vec::new(),
             failed_over: Vec::new(),
             unknown: Default::default(),
         };

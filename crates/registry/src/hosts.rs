@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use etcd_client::{Txn, TxnOp};
 use serde::{Deserialize, Serialize};
-use tandem_log::{FlashId, HostId};
+use tandem_log::{DriveId, FlashId, HostId};
 use tandem_protocol::recovery::FlashHistory;
-use tandem_protocol::{Era, HostInfo, Release, Revision, UnknownFields, domain_key};
+use tandem_protocol::{DriveStage, Era, HostInfo, Release, Revision, UnknownFields, domain_key};
 
 use crate::disks::unchanged;
 use crate::keys::{decode, encode};
@@ -44,12 +44,47 @@ pub struct HostRecord {
     /// The disks that `tandem host failover` has set out to take from it since it last started.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failed_over: Vec<String>,
+    /// The drives of the last flash in which it had several.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drives: Vec<DriveRecord>,
     /// What a later release has added.
     #[serde(flatten)]
     pub unknown: UnknownFields,
 }
 
+/// How far one of a host's drives has got in leaving it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct DriveRecord {
+    pub flash: FlashId,
+    pub id: DriveId,
+    pub stage: DriveStage,
+}
+
 impl HostRecord {
+    /// What it says of the drives of one flash.
+    pub fn drive_stages(&self, flash: FlashId) -> Vec<(DriveId, DriveStage)> {
+        self.drives.iter().filter(|it| it.flash == flash).map(|it| (it.id, it.stage)).collect()
+    }
+
+    /// The record with the stages of a roster, unless it has none or the host has other flash by now.
+    /// No stage falls.
+    pub fn with_drive_stages(self, flash: FlashId, stages: &[(DriveId, DriveStage)]) -> Self {
+        if stages.is_empty() || flash != self.flash {
+            return self;
+        }
+        let known = BTreeMap::from_iter(self.drive_stages(flash));
+        let raised = |&(id, stage): &(DriveId, DriveStage)| DriveRecord {
+            flash,
+            id,
+            stage: known.get(&id).map_or(stage, |it| stage.max(*it)),
+        };
+        let unlisted = self.drives.iter().filter(|it| stages.iter().all(|(id, _)| *id != it.id));
+        // A roster forgets only drives that were removed long ago.
+        let kept = unlisted.filter(|it| it.flash == flash && it.stage < DriveStage::Removed);
+        Self { drives: stages.iter().map(raised).chain(kept.copied()).collect(), ..self }
+    }
+
     /// Whether the flash that it last started with is retired.
     pub fn is_retired(&self) -> bool {
         self.retired.contains(&self.flash)
@@ -89,6 +124,7 @@ impl HostRecord {
             flashes,
             retired: self.retired,
             retired_at: self.retired_at,
+            drives: self.drives,
             unknown: self.unknown,
             ..fresh.clone()
         }

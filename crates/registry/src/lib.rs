@@ -33,7 +33,7 @@ pub use fleet::FleetNews;
 pub use follow::Watches;
 pub use format::FormatSurvey;
 pub use groups::MOST_DISKS_IN_GROUP;
-pub use hosts::{Fleet, HostRecord, Member};
+pub use hosts::{DriveRecord, Fleet, HostRecord, Member};
 pub use index::Label;
 pub use join::{BoundPort, Run};
 pub use link::{Registry, Settings};

@@ -59,6 +59,7 @@ fn record(flash: u64) -> HostRecord {
         evacuating: false,
         retired: vec![],
         retired_at: None,
+        drives: Vec::new(),
         failed_over: Vec::new(),
         unknown: Default::default(),
     }

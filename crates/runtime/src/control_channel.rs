@@ -5,11 +5,12 @@ use std::sync::{Arc, mpsc};
 
 use tandem_array::ArrayClient;
 use tandem_protocol::{
-    ArrayOp, CommandId, DiskOnVolume, Event, Message, OpId, Outcome, Refusal, SessionsOf, Token,
-    Volume,
+    ArrayOp, CommandId, DiskOnVolume, DriveIndex, Event, Message, OpId, Outcome, Refusal, Roster,
+    SessionsOf, Token, Volume,
 };
 
 use crate::FlashKeeper;
+use crate::flash::Drives;
 use crate::guests::Guests;
 use crate::handle::{ControlMessage, Handle, RegistryCall, Reply};
 use crate::relief::Records;
@@ -23,7 +24,8 @@ pub enum DeferredCall {
     Registry(RegistryCall),
     Reply { id: CommandId, result: Result<Outcome, Refusal> },
     WakeShards,
-    FlashMarked,
+    FlashMarked(DriveIndex),
+    RosterChanged(Roster),
 }
 
 impl From<RegistryCall> for DeferredCall {
@@ -101,7 +103,8 @@ impl ControlChannel {
                 }
                 DeferredCall::Registry(call) => (self.services.registry)(call),
                 DeferredCall::WakeShards => self.services.shards.wake_all_but(self.shard),
-                DeferredCall::FlashMarked => self.services.flash.note_fully_marked(),
+                DeferredCall::FlashMarked(drive) => self.services.flash.note_fully_marked(drive),
+                DeferredCall::RosterChanged(roster) => self.services.flash.note_roster(roster),
                 DeferredCall::Reply { id, result } => {
                     // The operator may have just given up.
                     if let Some(reply) = self.commands.remove(&id) {
@@ -118,7 +121,12 @@ impl ControlChannel {
     }
 
     /// Deals with `message`, and returns what the host must be told of it.
-    pub fn open(&mut self, message: ControlMessage, guests: &mut Guests) -> Option<Event> {
+    pub fn open(
+        &mut self,
+        message: ControlMessage,
+        guests: &mut Guests,
+        drives: &mut Drives,
+    ) -> Option<Event> {
         match message {
             ControlMessage::Event(event) => Some(event),
             ControlMessage::Command { id, command, reply } => {
@@ -126,6 +134,16 @@ impl ControlChannel {
                 Some(Event::Command { id, command })
             }
             ControlMessage::Abandon(id) => self.commands.remove(&id).map(|_| Event::Abandon(id)),
+            ControlMessage::OpenDrive(index, config, drive) => {
+                if let Err(error) = drives.open(drive) {
+                    tracing::error!(%error, drive = %config.id, "a shard cannot use a drive");
+                }
+                Some(Event::DriveOpened(index, config))
+            }
+            ControlMessage::CloseDrive(index) => {
+                drives.close(index);
+                None
+            }
             ControlMessage::Latencies(reply) => {
                 reply.send(guests.latencies()).ok();
                 None

@@ -18,7 +18,7 @@ use crate::clock::{self, Alarm};
 use crate::control_channel::{ControlChannel, DeferredCall};
 use crate::data_thread::ShardSet;
 use crate::doorbell::Doorbell;
-use crate::flash::Flash;
+use crate::flash::Drives;
 use crate::guests::Guests;
 use crate::handle::{ControlMessage, RegistryCall};
 use crate::pacing::Activity;
@@ -88,7 +88,7 @@ pub struct Wiring {
     pub poll: Poll,
     pub alarm: Alarm,
     pub bell: Arc<Doorbell>,
-    pub flash: Flash,
+    pub flash: Drives,
     pub peers: Peers<Message>,
     pub bulk: Arc<BulkQueue>,
     pub relief: Relief,
@@ -102,7 +102,7 @@ pub struct EventLoop {
     events: Events,
     alarm: Alarm,
     bell: Arc<Doorbell>,
-    flash: Flash,
+    flash: Drives,
     peers: Peers<Message>,
     bulk: Arc<BulkQueue>,
     relief: Relief,
@@ -367,11 +367,11 @@ impl EventLoop {
                 self.relief.hold(to, message);
             }
             Action::Send { to, lane, message } => self.peers.enqueue(to, lane, message),
-            Action::Flash { op, urgency, request, .. } => {
+            Action::Flash { op, drive, urgency, request } => {
                 if urgency != Urgency::Background {
                     self.activity.get_or_insert(Activity::Flash);
                 }
-                self.flash.enqueue(op, urgency, request);
+                self.flash.enqueue(drive, op, urgency, request);
             }
             Action::Compute { op, work } => {
                 let shards = self.control.shards();
@@ -404,7 +404,10 @@ impl EventLoop {
             Action::CommandDone { id, result } => {
                 self.control.defer(DeferredCall::Reply { id, result })
             }
-            Action::FlashMarked(_) => self.control.defer(DeferredCall::FlashMarked),
+            Action::FlashMarked(drive) => self.control.defer(DeferredCall::FlashMarked(drive)),
+            Action::RosterChanged(roster) => {
+                self.control.defer(DeferredCall::RosterChanged(roster))
+            }
             Action::WakeShards => self.control.defer(DeferredCall::WakeShards),
             Action::Probe(event) => self.guests.tracer.probe(event),
         }
@@ -444,7 +447,7 @@ impl EventLoop {
         if let ControlMessage::Send(records) = message {
             self.activity = Some(Activity::Guest);
             records.into_iter().for_each(|(to, record)| self.peers.enqueue(to, Lane::Fast, record));
-        } else if let Some(event) = self.control.open(message, &mut self.guests) {
+        } else if let Some(event) = self.control.open(message, &mut self.guests, &mut self.flash) {
             if matches!(&event, Event::Message { message, .. } if message.is_for_a_guest(Lane::Bulk))
             {
                 self.activity = Some(Activity::Guest);

@@ -7,11 +7,12 @@ use futures_util::future::{join_all, try_join_all};
 use tandem_frontend::{NotAdmitted, Qemu};
 use tandem_log::DiskId;
 use tandem_protocol::{
-    Command, CommandId, Event, Export, Generation, OpId, Outcome, QemuId, Recipient, Refusal,
-    RegistryOp, shard_of,
+    Command, CommandId, DriveConfig, DriveIndex, Event, Export, Generation, OpId, Outcome, QemuId,
+    Recipient, Refusal, RegistryOp, shard_of,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
+use crate::flash::device::Drive;
 use crate::peers::Addresses;
 use crate::relief::Records;
 use crate::trace::{Summary, TraceId};
@@ -51,6 +52,8 @@ pub(crate) enum ControlMessage {
         command: Command,
         reply: Reply,
     },
+    OpenDrive(DriveIndex, DriveConfig, Arc<Drive>),
+    CloseDrive(DriveIndex),
     Abandon(CommandId),
     Latencies(oneshot::Sender<Latencies>),
     AttachmentsWithQemu(DiskId, oneshot::Sender<Vec<Generation>>),
@@ -93,6 +96,18 @@ impl Handle {
 
     pub(crate) fn ask_to_send(&self, shard: usize, records: Records) {
         self.shards[shard].send(ControlMessage::Send(records));
+    }
+
+    /// Gives every shard a drive. The first shard hears of it last: it is the one that lets a drive
+    /// join, so the others have the drive before they can hear of that.
+    pub(crate) fn open_drive(&self, index: DriveIndex, config: DriveConfig, drive: &Arc<Drive>) {
+        for shard in self.shards.iter().rev() {
+            shard.send(ControlMessage::OpenDrive(index, config, drive.clone()));
+        }
+    }
+
+    pub(crate) fn close_drive(&self, index: DriveIndex) {
+        self.shards.iter().for_each(|shard| shard.send(ControlMessage::CloseDrive(index)));
     }
 
     pub(crate) fn wake_all_but(&self, shard: usize) {

@@ -27,7 +27,9 @@ mod settings;
 pub mod trace;
 
 pub use flash::device::check_io_uring;
-pub use flash::{FlashContents, FlashError, FlashKeeper, Superblock, examine_flash};
+pub use flash::{
+    AddOptions, DriveSlot, FlashContents, FlashError, FlashKeeper, Superblock, examine_flash,
+};
 pub use handle::{Handle, RegistryCall, Stopped, Trace};
 pub use latency::{DiskTraffic, Latencies};
 pub use pacing::scheduler::ask_for_short_slices;

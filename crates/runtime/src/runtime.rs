@@ -4,20 +4,20 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::panic::resume_unwind;
 use std::path::PathBuf;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
+use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use socket2::{Domain, Socket, Type};
 use tandem_array::{ArrayClient, ClientOptions};
 use tandem_frontend::{Frontends, Relay, SocketDirectory, SocketStore};
 use tandem_log::FlashId;
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{
-    DriveConfig, DriveIndex, Event, Host, HostConfig, Identity, Incarnation, Shard, shard_of,
+    DriveLedger, Event, Host, HostConfig, Identity, Incarnation, Shard, shard_of,
 };
 use tokio::sync::watch;
 
-use crate::Settings;
 use crate::bulk::{BulkQueue, BulkThread, Job};
 use crate::clock::{self, Alarm};
 use crate::control_channel::{ControlChannel, Services};
@@ -25,24 +25,19 @@ use crate::data_thread::{DataThread, Role, Roster};
 use crate::doorbell::{self, Doorbell};
 use crate::event_loop::{EventLoop, FIRST_GUEST, FIRST_PEER, WAKE, Wiring};
 use crate::flash::device::Drive;
-use crate::flash::{
-    Flash, FlashError, FlashKeeper, LedgerImage, Medium, Requests, Superblock, Watch, deadline,
-    ready_flash,
-};
+use crate::flash::{Drives, FlashError, FlashKeeper, MakeDevice, Opener, ready_flash};
 use crate::guests::Guests;
 use crate::handle::{ControlMessage, Handle, RegistryCall};
 use crate::pacing::{Linger, Poller, scheduler};
 use crate::peers::{self, Addresses, Endpoint, Local, Peers};
 use crate::relief::Backlogs;
+use crate::{FlashSettings, Settings};
 
 /// The buffers that a thread's first burst of requests needs, as lengths and counts.
 const PREFAULTED: [(usize, usize); 3] = [(4 << 10, 256), (32 << 10, 32), (128 << 10, 8)];
 
 /// Room for a whole fleet that calls at once.
 const LISTEN_BACKLOG: i32 = 1024;
-/// How long one step of opening the flash may take. Guests wait meanwhile, but the first step can be
-/// a sync of all that a busy file system has cached, and giving up costs the whole run its flash.
-const OPEN_STEP_LIMIT: Duration = Duration::from_secs(15);
 const LOOK_FOR_FLASH_EVERY: Duration = Duration::from_secs(1);
 
 /// Why the daemon could not start or go on.
@@ -64,14 +59,12 @@ pub struct Runtime {
     settings: Settings,
     config: HostConfig,
     ledger: HostLedger,
-    bad_ledger_sectors: Vec<u64>,
+    drive_ledgers: Vec<DriveLedger>,
     inboxes: Vec<Inbox>,
     bulk_inbox: Option<Inbox>,
-    drive: Drive,
-    /// Until it is started.
-    flash_watch: Option<(Watch, Requests)>,
     flash_keeper: FlashKeeper,
-    flash_is_late: bool,
+    /// In a run without flash, the drives that may only be late.
+    late_drives: Vec<FlashSettings>,
     listener: TcpListener,
     kept_sockets: SocketStore,
     relay: Option<Relay>,
@@ -80,27 +73,14 @@ pub struct Runtime {
 }
 
 impl Runtime {
-    /// Opens the flash, formatting it if it is new, and binds the peers' port. If the device is
-    /// absent, fails or hangs, the daemon runs without it.
+    /// Opens the drives, formatting the first if all are new, and binds the peers' port. If a device
+    /// is absent, fails or hangs, the daemon runs without it.
     pub fn open(settings: Settings) -> Result<Self, Error> {
         let kept_sockets = SocketStore::from_systemd();
-        let path = settings.flash.path.clone();
-        let opened = open_flash(&settings);
-        let flash_is_late = opened.as_ref().is_err_and(FlashError::may_pass);
-        let ((superblock, ledger, drive, flash_watch), is_opened) = match opened {
-            Ok(opened) => (opened, true),
-            Err(error) if error.is_device_failure() => {
-                tracing::error!(
-                    path = %path.display(),
-                    %error,
-                    "starting without flash: guests are served from peers and the array",
-                );
-                (stand_in_for_flash(&settings)?, false)
-            }
-            Err(error) => return Err(Error::Flash { path, error }),
-        };
-        let Superblock { flash, geometry, format, is_fully_marked: is_marked, .. } = superblock;
-        let first = DriveConfig { id: tandem_log::DriveId(flash.0), geometry, is_marked };
+        let opener = Opener::new(&settings);
+        let found = opener.find_members()?;
+        let (flash, geometry, drives) = (found.flash, found.geometry, found.configs());
+        let (drive_ledgers, late_drives) = (found.ledgers(), found.late_drives(&opener));
         let incarnation = Incarnation(crate::random()?);
         let identity = Identity { host: settings.name, incarnation, flash };
 
@@ -111,28 +91,21 @@ impl Runtime {
             settings.has_bulk_thread.then(Inbox::new).transpose()?.unzip();
         let (publish, addresses) = watch::channel(Addresses::new());
         let handle = Handle::new(senders, bulk_sender, publish);
-        let (flash_keeper, requests) = FlashKeeper::new(format, handle.clone());
+        let flash_keeper = FlashKeeper::new(opener, found, handle.clone())?;
         Ok(Self {
-            ledger: HostLedger::from_flash(
-                identity,
-                geometry,
-                &ledger.bytes,
-                ledger.bad_sectors.len(),
-            ),
-            bad_ledger_sectors: ledger.bad_sectors,
+            ledger: HostLedger::from_drives(identity, geometry, &drive_ledgers),
+            drive_ledgers,
             config: HostConfig {
                 identity,
                 initiator: tandem_array::initiator_name().into(),
                 geometry,
-                drives: is_opened.then_some(first).into_iter().collect(),
+                drives,
                 tuning: settings.tuning,
             },
             inboxes,
             bulk_inbox,
-            drive,
-            flash_watch: flash_watch.map(|watch| (watch, requests)),
             flash_keeper,
-            flash_is_late,
+            late_drives,
             listener: listen(address).map_err(|error| Error::Listen { address, error })?,
             kept_sockets,
             relay: None,
@@ -161,11 +134,11 @@ impl Runtime {
     /// keeps its identity, so only a new one can use it.
     pub fn late_flash(&self) -> io::Result<impl Future<Output = FlashId> + Send + use<>> {
         let (tell, told) = tokio::sync::oneshot::channel();
-        if self.flash_is_late {
-            let (host, flash) = (self.settings.name, self.settings.flash.clone());
+        if !self.late_drives.is_empty() {
+            let (host, drives) = (self.settings.name, self.late_drives.clone());
             std::thread::Builder::new().name("await-flash".into()).spawn(move || {
                 while !tell.is_closed() {
-                    if let Some(id) = ready_flash(host, &flash) {
+                    if let Some(id) = drives.iter().find_map(|it| ready_flash(host, it)) {
                         return tell.send(id).unwrap_or_default();
                     }
                     std::thread::sleep(LOOK_FOR_FLASH_EVERY);
@@ -180,14 +153,9 @@ impl Runtime {
         })
     }
 
-    /// Starts to watch the flash, if that has not begun, and returns the way to its superblock.
-    pub fn flash_keeper(&mut self) -> io::Result<FlashKeeper> {
-        if let Some((watch, requests)) = self.flash_watch.take() {
-            let shards = self.handle();
-            let report = move |is| shards.deliver(Event::FlashRecognisable(DriveIndex(0), is));
-            watch.start(self.drive.clone(), requests, report)?;
-        }
-        Ok(self.flash_keeper.clone())
+    /// The way to the drives for other threads.
+    pub fn flash_keeper(&self) -> FlashKeeper {
+        self.flash_keeper.clone()
     }
 
     /// The ledger as the last run left it, which says what cluster this host may join.
@@ -202,12 +170,10 @@ impl Runtime {
 
     /// Makes this the first data thread and starts the others, until [`Handle::stop`].
     /// `registry` must not block.
-    pub fn run(
-        mut self,
-        registry: impl Fn(RegistryCall) + Send + Sync + 'static,
-    ) -> Result<(), Error> {
-        let flash = self.flash_keeper()?;
-        let Self { settings, config, inboxes, bulk_inbox, drive, handle, .. } = self;
+    pub fn run(self, registry: impl Fn(RegistryCall) + Send + Sync + 'static) -> Result<(), Error> {
+        let flash = self.flash_keeper();
+        let drives = flash.start(self.config.drives.len())?;
+        let Self { settings, config, inboxes, bulk_inbox, handle, .. } = self;
         let (count, credentials) = (inboxes.len(), settings.credentials.clone());
 
         let source = Some(settings.listen.ip()).filter(|ip| !ip.is_unspecified());
@@ -248,22 +214,21 @@ impl Runtime {
         }
 
         let (bulk, backlogs) = (bulk.into(), Backlogs::new(count));
-        let bad_ledger_sectors = self.bad_ledger_sectors;
         let seat = |inbox: &Inbox| Ok((inbox.poll.registry().try_clone()?, bell(inbox)));
         let roster = Roster::new(inboxes.iter().map(seat).collect::<io::Result<_>>()?);
         let common = &Common {
             roster,
             settings,
             config,
-            drive,
-            bad_ledger_sectors,
+            drives: vec![drives; count].into(),
             directory,
             services,
             bulk,
             backlogs,
         };
-        let mut shards =
-            Shard::split(count).into_iter().zip(inboxes).zip(endpoints).zip(Role::all(count));
+        let shards = Shard::split(count);
+        shards[0].give_ledgers(self.drive_ledgers);
+        let mut shards = shards.into_iter().zip(inboxes).zip(endpoints).zip(Role::all(count));
         let (((first, inbox), endpoint), role) = shards.next().expect("there is a shard");
         std::thread::scope(|scope| {
             let spawn = |(((shard, inbox), endpoint), role): (((Shard, _), _), _)| {
@@ -308,9 +273,8 @@ struct Common {
     roster: Roster,
     settings: Settings,
     config: HostConfig,
-    drive: Drive,
-    /// The host reads its ledger again, and need not wait for these to fail again.
-    bad_ledger_sectors: Vec<u64>,
+    /// The drives that the run starts with. Each shard takes one of these lists.
+    drives: Mutex<Vec<Vec<Arc<Drive>>>>,
     directory: SocketDirectory,
     services: Services,
     bulk: Arc<BulkQueue>,
@@ -333,6 +297,7 @@ impl Common {
         let started = seat.fill(|| self.start_shard(shard, inbox, endpoint));
         let result = started.and_then(|()| DataThread::new(&self.roster, index, poller).run(role));
         self.services.shards.stop();
+        self.services.flash.stop();
         self.roster.stop();
         seat.clear();
         result
@@ -350,13 +315,32 @@ impl Common {
         result
     }
 
+    /// Call it before the thread is pinned. A device's own threads keep the cores that its maker has, so
+    /// that gets all of them back for the moment.
+    fn device_maker(
+        &self,
+        shard: usize,
+        registry: mio::Registry,
+        bell: Arc<Doorbell>,
+    ) -> io::Result<MakeDevice> {
+        let (bulk, all_cores) = (self.bulk.clone(), sched_getaffinity(None)?);
+        Ok(Box::new(move |drive| {
+            let (bulk, own_cores) = (bulk.clone(), sched_getaffinity(None)?);
+            let hand_out = Box::new(move |work| bulk.push(Job::Run(work), shard, clock::now()));
+            sched_setaffinity(None, &all_cores)?;
+            let device = drive.device(&registry, WAKE, &bell, hand_out);
+            sched_setaffinity(None, &own_cores)?;
+            device
+        }))
+    }
+
     fn start_shard(&self, shard: Shard, inbox: Inbox, endpoint: Endpoint) -> io::Result<EventLoop> {
         let (Inbox { poll, bell, messages }, index, count) = (inbox, shard.index(), shard.count());
         let tokens = || poll.registry().try_clone();
-        let bulk = self.bulk.clone();
-        let hand_out = Box::new(move |work| bulk.push(Job::Run(work), index, clock::now()));
-        let device = self.drive.device(poll.registry(), WAKE, &bell, hand_out)?;
-        // Only now, because threads that the device has started would inherit these.
+        let make_device = self.device_maker(index, tokens()?, bell.clone())?;
+        let mut flash = Drives::new(make_device, self.settings.flash[0].latency);
+        let drives = self.drives.lock().expect("a panic ends the daemon").pop();
+        drives.into_iter().flatten().try_for_each(|drive| flash.open(drive))?;
         self.settings.shard_cores[index].map_or(Ok(()), scheduler::pin_to)?;
         scheduler::ask_for_short_slices();
         prefault_buffers();
@@ -370,8 +354,7 @@ impl Common {
         let wiring = Wiring {
             relief: self.backlogs.relief_for(index),
             alarm: Alarm::new(poll.registry(), WAKE)?,
-            flash: Flash::new(device, self.settings.flash.latency)
-                .with_bad_sectors(&self.bad_ledger_sectors),
+            flash,
             peers: Peers::new(endpoint, (tokens()?, FIRST_PEER), &bell),
             guests: Guests::new(frontends),
             control: ControlChannel::new(index, messages, self.services.clone()),
@@ -385,35 +368,6 @@ impl Common {
 
 fn prefault_buffers() {
     PREFAULTED.into_iter().for_each(|(len, count)| tandem_log::buffer::prefault(len, count));
-}
-
-type OpenedFlash = (Superblock, LedgerImage, Drive, Option<Watch>);
-
-fn open_flash(settings: &Settings) -> Result<OpenedFlash, FlashError> {
-    let (host, flash) = (settings.name, settings.flash.clone());
-    let path = flash.path.clone();
-    let probe = move || crate::flash::device::answers(&path);
-    let notify = |state: sd_notify::NotifyState<'_>| drop(sd_notify::notify(&[state]));
-    deadline::run_with_probe(OPEN_STEP_LIMIT, probe, notify, move |progress| {
-        let medium = Medium::open(host, &flash, progress)?;
-        let watch = Watch::new(&medium, &flash.path)?;
-        let superblock = medium.superblock;
-        let drive = match flash.stand_in {
-            Some(stand_in) => Drive::stand_in(medium, stand_in)?,
-            None => Drive::new(medium)?,
-        };
-        let read = |offset, len| drive.read_now(offset, len);
-        let ledger = LedgerImage::read(superblock.geometry, progress, read)?;
-        Ok((superblock, ledger, drive, Some(watch)))
-    })
-}
-
-/// Its id is new, so that no other host takes it for flash that holds records.
-fn stand_in_for_flash(settings: &Settings) -> io::Result<OpenedFlash> {
-    const NOMINAL_BYTES: u64 = 32 << 20;
-    let (flash, sector_bytes) = (FlashId(crate::random()?), settings.flash.sector_bytes);
-    let superblock = Superblock::new(flash, settings.name, NOMINAL_BYTES, sector_bytes);
-    Ok((superblock, LedgerImage::default(), Drive::Missing, None))
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {

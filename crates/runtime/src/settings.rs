@@ -16,8 +16,8 @@ pub struct Settings {
     pub name: HostId,
     /// Where peers reach it. Its own connections to them come from the same IP address.
     pub listen: SocketAddr,
-    /// Its flash.
-    pub flash: FlashSettings,
+    /// The drives in its config. There is at least one, and they differ only in their paths.
+    pub flash: Vec<FlashSettings>,
     /// Where its disks' sockets are made.
     pub socket_dir: PathBuf,
     /// A directory that outlasts a reboot. No data depends on it.
@@ -34,7 +34,7 @@ pub struct Settings {
     pub has_bulk_thread: bool,
 }
 
-/// A host's flash.
+/// One of a host's drives.
 #[derive(Clone, Debug)]
 pub struct FlashSettings {
     /// A file or a block device.

@@ -34,7 +34,7 @@ impl Daemon {
         let settings = Settings {
             name: "h1".parse().expect("a host name"),
             listen: ([127, 0, 0, 1], 0).into(),
-            flash,
+            flash: vec![flash],
             state_dir: None,
             socket_dir: dir.join("sockets"),
             credentials: None,

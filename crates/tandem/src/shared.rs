@@ -60,6 +60,12 @@ fn describe(outcome: &Outcome) -> String {
             hosts.iter().map(|it| format!("{}\n", it.name)).collect()
         }
         Outcome::Hosts { hosts, .. } => tables::hosts_with_notes(hosts),
+        Outcome::Drives { drives, .. } => tables::drives(drives),
+        Outcome::DriveAdded { name, drive } => format!(
+            "{name} uses {}, with {}. List it in the host's `flash` setting too.",
+            drive.name(),
+            tables::size(drive.bytes)
+        ),
         Outcome::Reloads { hosts } => describe_reloads(hosts),
         Outcome::Trace(report) => trace::text(report),
         Outcome::Failover(failover) => describe_failover(failover),

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 
+use tandem_admin::api::DriveStatus;
 use tandem_admin::units::{format_forecast, format_seconds, format_size};
 pub use tandem_admin::view::word;
 use tandem_admin::view::{DiskView, HostView};
@@ -48,6 +49,18 @@ pub fn hosts_with_notes(all: &[HostView]) -> String {
     let troubled = all.iter().filter(|host| host.trouble.is_some());
     let notes: Vec<_> = troubled.filter_map(|host| host.detail.clone()).collect();
     [hosts(all), notes.join("\n")].join("\n")
+}
+
+/// `tandem host drive list`.
+pub fn drives(all: &[DriveStatus]) -> String {
+    let headings = ["PATH", "ID", "STATE", "SIZE", "HELD"].map(Into::into);
+    let row = |it: &DriveStatus| {
+        let (path, id) = (known(it.path.as_ref()), known(it.id.as_ref()));
+        [path, id, word(&it.state), size(it.bytes), size(it.held_bytes)]
+    };
+    let notes = all.iter().filter_map(|it| Some(format!("{}: {}", it.name(), it.detail.as_ref()?)));
+    [align([headings].into_iter().chain(all.iter().map(row))), Vec::from_iter(notes).join("\n")]
+        .join("\n")
 }
 
 /// `tandem disk list`.

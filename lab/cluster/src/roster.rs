@@ -30,8 +30,11 @@ pub struct Member {
     pub address: Ipv4Addr,
     /// Its `ip netns` name.
     pub netns: Option<String>,
-    /// A host's flash file.
+    /// A host's first drive.
     pub flash: Option<PathBuf>,
+    /// All the drives that `local up` gave it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drives: Vec<PathBuf>,
     /// Where its output goes.
     pub log: PathBuf,
 }

@@ -1,26 +1,20 @@
 //! Running beside the last release, going back to it, and committing. `make upgrades` builds that
 //! release, and runs the tests that need it.
 
+mod busy_guests;
+
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
+use busy_guests::{HOSTS, tandem, under_load};
 use serde_json::Value;
-use tandem_cluster::harness::{Cluster, DiskView, San, TIMEOUT, run_tool, wait_for, wait_until};
-use tandem_guest::{Client, Error, Stamp};
+use tandem_cluster::harness::{Cluster, DiskView, San, TIMEOUT, wait_for, wait_until};
+use tandem_guest::Client;
 
 const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
-const HOSTS: [&str; 3] = ["h1", "h2", "h3"];
-const BLOCKS: u64 = 2048;
 
 fn previous() -> Result<PathBuf> {
     Ok(std::env::var_os("PREVIOUS_TANDEM").context("run this with `make upgrades`")?.into())
-}
-
-/// This release's command, whichever the cluster was started with.
-fn tandem(cluster: &Cluster, args: &[&str]) -> Result<String> {
-    let mut command = std::process::Command::new(TANDEM);
-    run_tool(command.env("TANDEM_CONFIG", cluster.config_path()).args(args))
 }
 
 fn format(cluster: &Cluster) -> Result<Value> {
@@ -32,85 +26,6 @@ fn lose_etcd(cluster: &Cluster) -> Result<()> {
     cluster.kill("etcd")?;
     cluster.replace_etcd_data(None)?;
     cluster.start("etcd")
-}
-
-/// Writes and checks random blocks of one disk, and reconnects as QEMU would.
-struct Guest {
-    disk: &'static str,
-    uri: String,
-    writes: AtomicU64,
-}
-
-impl Guest {
-    fn block(block: u64, version: u64) -> Vec<u8> {
-        match version {
-            0 => vec![0; 4096],
-            _ => Stamp { run: 1, disk: 0, sector: block * 8, version }.sectors(8),
-        }
-    }
-
-    /// Returns what the disk must hold.
-    fn run(&self, stop: &AtomicBool) -> Result<Vec<u8>> {
-        let connect = || wait_for(self.disk, || Ok(Client::connect(&self.uri, TIMEOUT)?));
-        let (mut client, mut versions) = (connect()?, vec![0; BLOCKS as usize]);
-        while !stop.load(Relaxed) {
-            let [written, read] = [(); 2].map(|()| fastrand::u64(..BLOCKS));
-            versions[written as usize] += 1;
-            let [data, expected] = [written, read].map(|it| Self::block(it, versions[it as usize]));
-            let found = loop {
-                let write = client.write(written * 4096, &data);
-                match write.and_then(|()| client.read(read * 4096, 4096)) {
-                    Err(refusal @ Error::Refused(_)) => return Err(refusal.into()),
-                    Err(_) => client = connect()?,
-                    Ok(found) => break found,
-                }
-            };
-            ensure!(found == expected, "block {read} of {} is wrong", self.disk);
-            self.writes.fetch_add(1, Relaxed);
-        }
-        Ok((0..).zip(versions).flat_map(|(block, version)| Self::block(block, version)).collect())
-    }
-}
-
-/// Runs `steps` under a busy guest on each host, and then checks every block. Each step is given a
-/// function that waits for all guests to make progress.
-fn under_load(
-    cluster: &Cluster,
-    steps: impl FnOnce(&dyn Fn() -> Result<()>) -> Result<()>,
-) -> Result<()> {
-    let mut guests = Vec::new();
-    for (host, (disk, policy)) in HOSTS.into_iter().zip([
-        ("one", "write-back"),
-        ("two", "write-back"),
-        ("through", "write-through"),
-    ]) {
-        cluster.run(&["disk", "create", disk, "--size", "8M", "--policy", policy])?;
-        guests.push(Guest { disk, uri: cluster.attach(disk, host)?.nbd, writes: 0.into() });
-    }
-    let stop = AtomicBool::new(false);
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = guests.iter().map(|it| scope.spawn(|| it.run(&stop))).collect();
-        let progress = || {
-            guests.iter().zip(&threads).try_for_each(|(guest, thread)| {
-                let goal = guest.writes.load(Relaxed) + 100;
-                wait_until(guest.disk, || {
-                    guest.writes.load(Relaxed) >= goal || thread.is_finished()
-                })
-            })
-        };
-        let outcome = progress().and_then(|()| steps(&progress));
-        stop.store(true, Relaxed);
-        let images = threads.into_iter().map(|it| it.join().expect("a guest does not panic"));
-        let images = images.collect::<Result<Vec<_>>>();
-        outcome?;
-        for (guest, image) in guests.iter().zip(images?) {
-            let found = Client::connect(&guest.uri, TIMEOUT)?.read(0, image.len() as u32)?;
-            ensure!(found == image, "{} reads wrongly", guest.disk);
-            tandem(cluster, &["disk", "drain", guest.disk])?;
-            ensure!(std::fs::read(cluster.array_path(guest.disk))?.starts_with(&image));
-        }
-        Ok(())
-    })
 }
 
 fn start(tandem: &Path) -> Result<Cluster> {
@@ -153,6 +68,35 @@ fn a_dirty_cluster_upgrades_under_load_and_can_go_back_until_the_commit() -> Res
         cluster.start_as("h1", new)?;
         roll(new, Cluster::kill)
     })
+}
+
+#[test]
+#[ignore = "this is `make upgrades`"]
+fn a_cluster_of_the_last_release_gains_second_drives_with_its_dirty_data_in_place() -> Result<()> {
+    let (old, new) = (&*previous()?, Path::new(TANDEM));
+    let cluster = Cluster::builder(old).flash_size("128M").set("hold", "1h").up()?;
+    cluster.create_disk("idle", "8M")?;
+    let uri = cluster.attach("idle", "h1")?.nbd;
+    cluster.wait_for_disk("idle", "a mirror", |it| it.holders.len() > 1)?;
+    Client::connect(&uri, TIMEOUT)?.write(0, &[1; 4096])?;
+    under_load(&cluster, |progress| {
+        for host in HOSTS {
+            cluster.kill(host)?;
+            cluster.start_as(host, new)?;
+            wait_for("a sound cluster", || cluster.run(&["status", "--check"]))?;
+        }
+        tandem(&cluster, &["upgrade", "commit"])?;
+        for host in HOSTS {
+            let second = cluster.flash_path(host)?.with_extension("second");
+            tandem(&cluster, &["host", "drive", "add", host, &second.to_string_lossy()])?;
+            progress()?;
+        }
+        cluster.kill_together(&HOSTS)?;
+        HOSTS.into_iter().try_for_each(|host| cluster.start_as(host, new))?;
+        progress()
+    })?;
+    ensure!(Client::connect(&uri, TIMEOUT)?.read(0, 4096)? == [1; 4096]);
+    Ok(())
 }
 
 #[test]

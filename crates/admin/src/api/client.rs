@@ -21,8 +21,8 @@ use tokio::time::timeout;
 use super::access::USER_HEADER;
 use super::steps::{STEP_HEADER, Step, StepToken};
 use super::{
-    AS_OF_HEADER, FORMAT_HEADER, HostStatus, LatencyReport, LedgerAnswer, NO_WAIT_HEADER,
-    Overrides, Problem, Sockets, TraceReport, Verb,
+    AS_OF_HEADER, DriveRemoval, DriveStatus, FORMAT_HEADER, HostStatus, LatencyReport,
+    LedgerAnswer, NO_WAIT_HEADER, NewDrive, Overrides, Problem, Sockets, TraceReport, Verb,
 };
 use crate::operations::{Attempt, Start, Taking};
 use crate::settings::Reload;
@@ -61,6 +61,16 @@ pub enum CallError {
     Answered(Problem),
 }
 
+impl CallError {
+    /// The error of an operation that has called `host` once.
+    pub(crate) fn at(self, host: HostId) -> crate::Error {
+        match self {
+            Self::Silent(why) => crate::Error::Silent(why),
+            Self::Answered(problem) => crate::Error::Refused { host, problem },
+        }
+    }
+}
+
 impl HostClient {
     /// The host's view of itself and its disks.
     pub async fn status(&self) -> Result<HostStatus, CallError> {
@@ -75,6 +85,17 @@ impl HostClient {
     /// Has it read its config file again.
     pub async fn reload(&self) -> Result<Reload, CallError> {
         self.call(Method::POST, "/v1/reload").await
+    }
+
+    /// Has it take a drive into use, however long that takes.
+    pub async fn add_drive(&self, drive: &NewDrive) -> Result<DriveStatus, CallError> {
+        self.send(Method::POST, "/v1/drives", serde_json::json!(drive).to_string().into()).await
+    }
+
+    /// Has it take a drive out of use, however long that takes. Returns the drive's id.
+    pub async fn remove_drive(&self, removal: &DriveRemoval) -> Result<String, CallError> {
+        let body = serde_json::json!(removal).to_string();
+        self.send(Method::POST, "/v1/drive-removals", body.into()).await
     }
 
     /// Traces its writes for `span`.

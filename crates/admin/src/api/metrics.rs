@@ -95,6 +95,7 @@ impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let mut page = Page(encoder);
         self.host(&mut page)?;
+        self.drives(&mut page)?;
         self.disks(&mut page)?;
         self.timings(&mut page)?;
         self.slowdowns(&mut page)?;
@@ -134,6 +135,19 @@ impl Scrape {
         let absent = absent.filter(|(_, it)| !it.record.evacuating);
         let absent = absent.map(|(peer, _)| ([("peer", peer.as_str())], 1.0));
         page.gauge("peer_absent", "A host in service whose lease has lapsed", absent)
+    }
+
+    fn drives(&self, page: &mut Page<'_>) -> fmt::Result {
+        let drives = || {
+            let labelled = self.status.drives.iter();
+            labelled.map(|it| ([("drive", it.name()), ("id", it.id.as_deref().unwrap_or(""))], it))
+        };
+        let faults = drives().map(|(labels, it)| (labels, it.state.is_faulty().into()));
+        page.gauge("drive_out", "Whether it is failing, missing, old or unused", faults)?;
+        let sizes = drives().filter_map(|(labels, it)| Some((labels, it.bytes? as f64)));
+        page.gauge("drive_bytes", "The room that it has for records", sizes)?;
+        let held = drives().filter_map(|(labels, it)| Some((labels, it.held_bytes? as f64)));
+        page.gauge("drive_held_bytes", "How much of it holds records still needed", held)
     }
 
     fn disks(&self, page: &mut Page<'_>) -> fmt::Result {

@@ -4,6 +4,7 @@
 mod access;
 mod client;
 mod disk_size;
+mod drives;
 mod errands;
 mod guests;
 mod input;
@@ -28,6 +29,8 @@ use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
 pub use client::{CallError, HostClient};
+pub(crate) use drives::check_drive_path;
+pub use drives::{DriveRemoval, DriveState, DriveStatus, NewDrive};
 pub use errands::OPERATIONS_THREAD;
 pub use latency::{Buckets, LatencyReport};
 pub use listener::serve;
@@ -65,6 +68,9 @@ pub struct HostStatus {
     pub etcd_halted: bool,
     /// The hosts that it knew to be evacuating before it made the report.
     pub evacuating: Vec<HostId>,
+    /// The drives that it has, or should have. Release 0.3.0 lists none.
+    #[serde(default)]
+    pub drives: Vec<DriveStatus>,
     /// Its view of itself and its disks.
     pub report: HostReport,
 }

@@ -35,7 +35,7 @@ use super::{
     NO_WAIT_HEADER, Overrides, Problem, ProblemCode, Sockets, TraceReport, Verb, digest_of_uri,
     metrics,
 };
-use super::{guests, input, operations, resumption, steps, takeovers};
+use super::{drives, guests, input, operations, resumption, steps, takeovers};
 use crate::settings::{Reload, RunningConfig};
 
 pub(super) const ASK_AGAIN: &str = "The host is stopping, or cannot reach etcd. Ask again.";
@@ -114,6 +114,8 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(witness))
         .routes(routes!(take_from))
         .routes(routes!(resumption::decide, resumption::has_old_qemu))
+        .routes(routes!(drives::add))
+        .routes(routes!(drives::remove))
         .routes(routes!(takeovers::take))
         .routes(routes!(guests::start))
         .routes(routes!(guests::user_of, guests::admit_guest))
@@ -631,6 +633,7 @@ impl Daemon {
             etcd_trouble: self.registry.trouble(),
             etcd_halted: self.registry.is_halted(),
             evacuating,
+            drives: self.drives(&report),
             report,
         })
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tandem_log::HostId;
 
 use super::list::HostFilters;
-use super::{CHANGE_LIMIT, Kind, LOOK_LIMIT, MOVE_LIMIT, Outcome};
+use super::{CHANGE_LIMIT, DriveCommand, Kind, LOOK_LIMIT, MOVE_LIMIT, Outcome};
 use crate::Operator;
 use crate::api::LONGEST_TRACE;
 use crate::error::Result;
@@ -37,6 +37,9 @@ pub enum HostCommand {
         #[arg(long = "for", default_value = "5s", value_parser = parse_span, value_name = "TIME")]
         span: Duration,
     },
+    /// List a host's drives, and add or remove one under running guests
+    #[command(subcommand)]
+    Drive(DriveCommand),
     /// Attach all of a dead host's disks elsewhere, and print where
     Failover {
         /// The host
@@ -84,6 +87,7 @@ impl HostCommand {
     pub(super) fn kind(&self) -> Kind {
         match self {
             Self::List(_) => Kind::Looks,
+            Self::Drive(command) => command.kind(),
             Self::Failover { .. } | Self::Evacuate { .. } | Self::Resume { .. } => Kind::Manages,
             Self::Retire { keep_key: false, .. } => Kind::RevokesKey,
             _ => Kind::AdminOnly,
@@ -93,6 +97,7 @@ impl HostCommand {
     pub(super) fn time_limit(&self) -> Duration {
         match self {
             Self::List(_) => LOOK_LIMIT,
+            Self::Drive(command) => command.time_limit(),
             Self::Trace { span, .. } => *span + TRACE_SLACK,
             Self::Evacuate { .. } => MOVE_LIMIT,
             _ => CHANGE_LIMIT,
@@ -102,6 +107,7 @@ impl HostCommand {
     pub(super) async fn run(self, operator: &Operator) -> Result<Outcome> {
         Ok(match self {
             Self::List(filters) => filters.apply(operator.status().await?),
+            Self::Drive(command) => command.run(operator).await?,
             Self::Reload { names } => Outcome::Reloads { hosts: operator.reload(names).await? },
             Self::Trace { name, span } => Outcome::Trace(operator.trace(name, span).await?.into()),
             Self::Failover { name, to, force } => {

@@ -2,6 +2,7 @@
 //! definitions, and carry them out with this code.
 
 mod disk;
+mod drive;
 mod host;
 pub(crate) mod json;
 mod list;
@@ -11,6 +12,7 @@ mod set;
 use std::time::Duration;
 
 pub use disk::DiskCommand;
+pub use drive::DriveCommand;
 pub use host::HostCommand;
 pub use outcome::{DiskSettings, Outcome};
 

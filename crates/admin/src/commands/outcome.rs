@@ -6,7 +6,7 @@ use serde::Serialize;
 use tandem_log::HostId;
 use tandem_protocol::{DiskSpec, Policy};
 
-use crate::api::{Sockets, TraceReport};
+use crate::api::{DriveStatus, Sockets, TraceReport};
 use crate::operations::{Failover, Finding, GroupSockets, HostReload};
 use crate::problems::{count, some_of};
 use crate::view::{DiskView, HostView};
@@ -56,6 +56,14 @@ pub enum Outcome {
         hosts: Vec<HostView>,
         #[serde(skip)]
         only_names: bool,
+    },
+    Drives {
+        name: HostId,
+        drives: Vec<DriveStatus>,
+    },
+    DriveAdded {
+        name: HostId,
+        drive: DriveStatus,
     },
     Reloads {
         hosts: Vec<HostReload>,

@@ -6,6 +6,7 @@ mod catalog;
 mod change;
 mod checkpoint;
 mod detach;
+mod drives;
 mod excuse;
 mod failover;
 mod groups;

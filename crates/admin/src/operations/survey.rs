@@ -11,7 +11,6 @@ use tandem_registry::Fleet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Operator, POLL};
-use crate::Error;
 use crate::api::{CallError, HostStatus, LatencyReport, TraceReport};
 use crate::error::Result;
 use crate::view::{Claim, ClusterView, DiskView, HostView, claimant};
@@ -132,10 +131,7 @@ impl Operator {
     pub async fn trace(&self, host: HostId, span: Duration) -> Result<TraceReport> {
         let client = self.client(host).await?;
         self.note(format!("{host} is tracing its writes"));
-        client.trace(span).await.map_err(|error| match error {
-            CallError::Silent(why) => Error::Silent(why),
-            CallError::Answered(problem) => Error::Refused { host, problem },
-        })
+        client.trace(span).await.map_err(|error| error.at(host))
     }
 
     /// Returns only if etcd is down and some host knows the disk.

@@ -82,6 +82,9 @@ pub enum Command {
     /// The [move of a group](crate::Entry::move_with_group) has given this host the attachment
     /// `generation`. Done when it is exported and served.
     Serve { disk: DiskId, generation: Generation, was_forced: bool },
+    /// Take one of this host's drives out of use. Done when nothing depends on it. With `force`, one
+    /// that does not work is given up at once, and a takeover may then report its records as lost.
+    RemoveDrive { drive: tandem_log::DriveId, force: bool },
 }
 
 /// A step in deciding which guest may resume with a disk on this host.
@@ -133,6 +136,7 @@ impl Command {
             | Self::ReadLedger { .. }
             | Self::AwaitTakeovers
             | Self::Excuse(_)
+            | Self::RemoveDrive { .. }
             | Self::Shutdown => None,
         }
     }
@@ -300,6 +304,9 @@ pub enum Refusal {
         "the disk has been taken by force, and this guest is not known to have booted since (its definition lacks {0}={1}): stop it or discard its saved memory. If it is the disk's present guest, see \"A guest may not migrate or be restored\" in the runbook"
     )]
     ForcedSinceBoot(String, u32),
+    /// No other drive could record that this one has left.
+    #[error("no other drive of this host works: add one first, or evacuate the host")]
+    LastDrive,
 }
 
 /// What a host can tell whoever is about to fail another over.
@@ -356,6 +363,9 @@ pub struct HostReport {
     pub flash_state: FlashState,
     /// The size of its flash.
     pub flash_bytes: u64,
+    /// The drives that this run has opened. The driver knows the rest, and reports all of them.
+    #[serde(skip)]
+    pub drives: Vec<crate::DriveReport>,
     /// Flash that holds records still needed, its own and other hosts'.
     pub held_bytes: u64,
     /// Flash that holds clean data.

@@ -22,11 +22,11 @@ pub use probe::*;
 pub use read_data::ReadData;
 pub use registry::*;
 use serde::{Deserialize, Serialize};
-use tandem_log::{ClusterId, DiskId, HostId};
+use tandem_log::{ClusterId, DiskId, DriveId, HostId};
 pub use timings::*;
 
 use crate::routing::{shard_of, shard_of_tag};
-use crate::{Generation, Identity, Lane, Message, Tuning, Volume};
+use crate::{Generation, Identity, Lane, Message, Roster, Tuning, Volume};
 
 /// Nanoseconds on a clock that never goes back, and runs through a pause. Its rate may differ from
 /// other hosts'.
@@ -104,6 +104,10 @@ pub enum Event {
     /// The driver has opened another drive, under the next index. It is a new one, or a member that
     /// was missing at the start.
     DriveOpened(DriveIndex, DriveConfig),
+    /// Where the driver has found a drive. The roster keeps that for later starts.
+    DrivePath(DriveId, String),
+    /// The stages of this host's drives as the registry has them, before anything else from there.
+    DriveStages(Vec<(DriveId, DriveStage)>),
     /// Completes [`Action::Array`]. Only a read returns bytes.
     ArrayDone { op: OpId, result: Result<Bytes, ArrayError> },
     /// Completes [`Action::Compute`].
@@ -165,6 +169,7 @@ impl Event {
             | Self::Computed { op }
             | Self::RegistryDone { op, .. } => Recipient::Shard(shard_of_tag(op.0, count)),
             Self::Command { command, .. } => command.disk().map_or(Recipient::All, with),
+            Self::DrivePath(..) | Self::DriveStages(_) => Recipient::Shard(0),
             Self::Unreachable(_)
             | Self::FlashRecognisable(..)
             | Self::DriveOpened(..)
@@ -193,6 +198,9 @@ pub enum Action {
     /// Every segment of a drive has its marks now. Remember that with the drive, for
     /// [`DriveConfig::is_marked`]. If that fails, the next run says it again.
     FlashMarked(DriveIndex),
+    /// The roster has changed, and is durable. Close the drives that have left, and give the registry
+    /// the stages. A host that has only ever had one drive does not say this.
+    RosterChanged(Roster),
     /// Use a volume on the array. `disk` is the same for all of a token's requests.
     Array { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume, token: Token, request: ArrayOp },
     /// This host will probably fence the volume within [`PREPARED_VOLUME_LIFETIME`](crate::PREPARED_VOLUME_LIFETIME).

@@ -99,12 +99,6 @@ impl Node {
         }
     }
 
-    /// Whether some member is missing, or its ledger or its segments have yet to be read.
-    #[allow(dead_code, reason = "the ledger has no roster yet")]
-    pub fn has_unread_drive(&self) -> bool {
-        self.drive_view().has_unread
-    }
-
     /// The drives that this run has opened.
     pub fn drives(&self) -> Vec<DriveReport> {
         let mut status = self.shard.common().flash.lock();
@@ -164,7 +158,6 @@ impl Node {
     }
 
     /// Takes in what a roster says of a drive, which need not have been opened.
-    #[allow(dead_code, reason = "the ledger has no roster yet")]
     pub fn raise_drive_stage(&self, id: DriveId, stage: DriveStage) {
         self.change_flash_status(|status| status.raise_stage(id, stage));
     }

@@ -26,7 +26,6 @@ const ASK_OWNER_EVERY: Duration = Duration::from_secs(1);
 const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
 const DISKS_AT_ONCE: usize = 8;
 
-#[allow(dead_code, reason = "the ledger has no roster yet")]
 impl Node {
     /// Moves a drive's needed records to the other drives. It takes no new ones while this runs, or
     /// while the result lives. Without room or a way to read them, this waits for destage.

@@ -45,9 +45,17 @@ pub struct Frame {
 }
 
 impl Frame {
+    fn body_bytes(&self) -> usize {
+        self.records.iter().map(|it| size_of::<U32>() + it.len()).sum()
+    }
+
+    /// The size of one copy, without its padding.
+    pub fn bytes(&self) -> usize {
+        size_of::<RawHeader>() + self.body_bytes()
+    }
+
     /// Both copies.
     pub fn encode(&self, flash: FlashId, sector_bytes: u64) -> Bytes {
-        let body_bytes: usize = self.records.iter().map(|it| size_of::<U32>() + it.len()).sum();
         let header = RawHeader {
             magic: MAGIC,
             checksum: 0.into(),
@@ -55,7 +63,7 @@ impl Frame {
             cluster: self.cluster.unwrap_or_default().0.into(),
             serial: self.serial.into(),
             is_snapshot: u32::from(self.is_snapshot).into(),
-            body_bytes: (body_bytes as u32).into(),
+            body_bytes: (self.body_bytes() as u32).into(),
         };
         let mut bytes = header.as_bytes().to_vec();
         for record in &self.records {

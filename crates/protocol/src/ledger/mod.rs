@@ -5,34 +5,32 @@
 //! from all hosts' ledgers. So an entry is written here before the host acts on it. If the flash
 //! fails, the host acts all the same, but it neither frees records nor acknowledges as a mirror.
 
+mod copies;
+mod cursor;
+mod drives;
 mod frame;
+mod keeper;
+mod stored;
 mod table;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::{Arc, MutexGuard};
-use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tandem_log::{ClusterId, DiskId, Epoch, HostId};
+use tandem_log::{ClusterId, DiskId, DriveId, Epoch, HostId};
 
+pub(crate) use self::copies::Copies;
+pub use self::drives::{hear_of_drives, remove_drive};
+pub use self::keeper::keep;
+pub use self::stored::DriveLedger;
 pub(crate) use self::table::Table;
-use crate::holder::FlashError;
-use crate::limits::LEDGER_WRITE_TIMEOUT;
 use crate::node::Node;
 use crate::recovery::LedgerHealth;
 use crate::rules::{Rule, holds};
 use crate::task::{OnDrop, Signal};
-use crate::{Doubt, Entry, Era, FlashOp, Revision, Shard, Stamp, Time, Urgency};
-
-const RETRY: Duration = Duration::from_millis(500);
-/// How long a host still says that it is full. A refusal ends as soon as the owner has chosen another mirror,
-/// and owners would otherwise go round hosts that have no room as fast as the registry answers.
-const FULL_FOR: Duration = Duration::from_secs(10);
-const READ_BYTES: u64 = 64 << 10;
-const READS_AT_ONCE: usize = 8;
+use crate::{Doubt, Entry, Era, Revision, Shard, Stamp, Time};
 
 /// What a ledger has on one disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,11 +81,13 @@ impl LedgerRecord {
 pub struct LedgerState {
     /// `None` until the flash has been read.
     table: Option<Table>,
+    pub(crate) read_by_driver: Vec<DriveLedger>,
     has_tried_to_read: bool,
     /// The last write failed or is overdue. Nothing new is taken until one succeeds.
     failing: bool,
     full: bool,
     was_full_until: Time,
+    may_grow: bool,
     cluster: Option<ClusterId>,
     /// The freeze, which holds even if the flash cannot be read.
     frozen_until: Era,
@@ -108,6 +108,8 @@ pub struct Ledger {
     full: Cell<bool>,
     was_full_until: Cell<Time>,
     changed: Signal,
+    /// Only the first shard uses these.
+    copies: RefCell<Copies>,
 }
 
 impl Ledger {
@@ -117,6 +119,7 @@ impl Ledger {
             full: false.into(),
             was_full_until: Cell::default(),
             changed: Signal::default(),
+            copies: RefCell::default(),
         }
     }
 
@@ -148,6 +151,19 @@ impl Ledger {
             state.cluster = Some(cluster);
             state.table.iter_mut().for_each(|table| table.set_cluster(cluster));
         });
+    }
+
+    /// The upgrade from release 0.3.0 is committed, so the ledger may use all of its room.
+    pub fn let_grow(&self) {
+        let state = &mut *self.state();
+        state.may_grow = true;
+        state.table.iter_mut().for_each(|table| table.set_may_grow(true));
+    }
+
+    /// Notes where the driver has found a drive, so that later starts look there.
+    pub fn set_drive_path(&self, id: DriveId, path: String) {
+        self.copies.borrow_mut().set_path(id, path);
+        self.changed.notify();
     }
 
     /// The cluster that the ledger belongs to, or `None` if it cannot be read or belongs to none.
@@ -212,6 +228,10 @@ impl Ledger {
         let Some(serial) = serial else { return LedgerHealth::Unreadable };
         let is_durable = || self.look(|table| Some(table.has_written(serial))) == Some(true);
         self.changed.until(|| is_durable() || self.state().failing).await;
+        // A drive that is away may have the only word of some disk. The first shard answers for all.
+        if !self.copies.borrow().has_read_all() {
+            return LedgerHealth::Unreadable;
+        }
         if self.state().failing { LedgerHealth::Unwritable } else { LedgerHealth::Working }
     }
 
@@ -303,129 +323,4 @@ pub async fn follow(node: Rc<Node>) {
             }
         }
     }
-}
-
-/// The one task in a host that reads and writes the ledger.
-pub async fn keep(node: Rc<Node>) {
-    let ledger = &node.ledger;
-    let mut table = read(&node).await;
-    node.drives().iter().for_each(|drive| node.note_ledger_read(drive.index));
-    // A host joins the cluster of its ledger, unless that could not be read when the daemon started.
-    let is_foreign =
-        |joined| table.cluster().is_some_and(|it| it != joined) && table.records().next().is_some();
-    if ledger.state().cluster.is_some_and(is_foreign) {
-        tracing::error!(
-            "the ledger is of another cluster than this host has joined, so it goes on without \
-             it: restart the daemon"
-        );
-        return ledger.change(|state| state.has_tried_to_read = true);
-    }
-    ledger.change(|state| {
-        state.cluster.into_iter().for_each(|cluster| table.set_cluster(cluster));
-        (state.table, state.has_tried_to_read) = (Some(table), true);
-        state.reopenings += 1;
-    });
-
-    let needs_write = || ledger.look(|table| Some(table.needs_write())) == Some(true);
-    let mut was_full = false;
-    loop {
-        ledger.changed.until(|| needs_write() || ledger.is_full()).await;
-        if ledger.is_full() && !std::mem::replace(&mut was_full, true) {
-            tracing::error!("the ledger is full: move disks away, or use larger flash");
-        }
-        if node.clock.within(RETRY, ledger.changed.until(needs_write)).await.is_some() {
-            write(&node).await;
-        }
-        // The disks that were refused offer their records again, and say so if there is still no room.
-        if ledger.is_full() {
-            ledger.change(|state| {
-                (state.full, state.was_full_until) = (false, node.now() + FULL_FOR);
-                state.reopenings += 1;
-            });
-        } else {
-            was_full = false;
-        }
-    }
-}
-
-async fn write(node: &Rc<Node>) {
-    let ledger = &node.ledger;
-    let request = ledger.state().table.as_mut().expect("it has been read").begin_write();
-    let mut write = std::pin::pin!(node.flash(crate::DriveIndex(0), Urgency::Guest, request));
-    let succeeded = match node.clock.within(LEDGER_WRITE_TIMEOUT, &mut write).await {
-        Some(result) => result.is_ok(),
-        None => {
-            if !ledger.change(|state| std::mem::replace(&mut state.failing, true)) {
-                tracing::warn!("a write of the ledger is overdue: this host goes on without it");
-            }
-            write.await.is_ok()
-        }
-    };
-    let was_failing = ledger.change(|state| {
-        let has_news = state.table.as_mut().expect("it has been read").finish_write(succeeded);
-        state.writes += u64::from(has_news);
-        state.reopenings += u64::from(succeeded && state.failing);
-        std::mem::replace(&mut state.failing, !succeeded)
-    });
-    if !succeeded {
-        if !was_failing {
-            tracing::error!("cannot write the ledger: this host goes on without it");
-        }
-        node.clock.sleep(RETRY).await;
-    } else if was_failing {
-        tracing::info!("the ledger can be written again");
-    }
-}
-
-/// Reads the ledger, however long the device takes to allow that. Sectors that fail twice running
-/// on a device that works are taken for bad.
-async fn read(node: &Node) -> Table {
-    let mut bad_before = Vec::new();
-    loop {
-        match read_region(node).await {
-            Ok((region, bad)) if bad.is_empty() || bad == bad_before => {
-                let mut table = Table::load(node.me.flash, node.geometry, &region);
-                if bad.len() > 1 {
-                    tracing::warn!(bad_sectors = bad.len(), "part of the ledger cannot be read");
-                    table.allow_for_lost_frames();
-                }
-                return table;
-            }
-            Ok((_, bad)) if bad_before.is_empty() => bad_before = bad,
-            outcome => {
-                bad_before = outcome.map(|(_, bad)| bad).unwrap_or_default();
-                if !node.ledger.change(|it| std::mem::replace(&mut it.has_tried_to_read, true)) {
-                    tracing::error!("cannot read the ledger: this host goes on without it");
-                }
-                node.clock.sleep(RETRY).await;
-            }
-        }
-    }
-}
-
-/// The ledger's bytes with zeros for bad sectors, and the offsets of those.
-async fn read_region(node: &Node) -> Result<(Vec<u8>, Vec<u64>), FlashError> {
-    let read = |offset, len| {
-        node.flash(crate::DriveIndex(0), Urgency::Background, FlashOp::Read { offset, len })
-    };
-    let starts = stream::iter(node.geometry.ledger().step_by(READ_BYTES as usize));
-    let chunks = starts.map(|start| async move { (start, read(start, READ_BYTES).await) });
-    let mut chunks = chunks.buffered(READS_AT_ONCE);
-    let (mut region, mut bad, sector_bytes) = (Vec::new(), Vec::new(), node.geometry.sector_bytes);
-    while let Some((start, chunk)) = chunks.next().await {
-        if chunk != Err(FlashError::Medium) {
-            region.extend_from_slice(&chunk?);
-            continue;
-        }
-        for offset in (start..start + READ_BYTES).step_by(sector_bytes as usize) {
-            match read(offset, sector_bytes).await {
-                Err(FlashError::Medium) => {
-                    bad.push(offset);
-                    region.resize(region.len() + sector_bytes as usize, 0);
-                }
-                sector => region.extend_from_slice(&sector?),
-            }
-        }
-    }
-    Ok((region, bad))
 }

@@ -1,15 +1,20 @@
-//! The ledger's records, and the flash writes that make them durable. It does no I/O itself.
+//! The ledger's records, and the frames that make them durable. It does no I/O itself.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry, HostId};
 
-use super::LedgerRecord;
+use super::cursor::NextFrame;
 use super::frame::Frame;
-use crate::{Doubt, Entry, Era, FlashOp, Stamp};
+use super::stored::{Departures, Freeze, WithCounter, encode};
+use super::{DriveLedger, LedgerRecord};
+use crate::{Doubt, Entry, Era, Roster, Stamp};
+
+/// How many former clusters are kept. To forget one only makes a recovery more cautious.
+const MOST_FORMER_CLUSTERS: usize = 4;
 
 /// The disks that are in use leave no room for another record.
 #[derive(Debug, PartialEq, Eq)]
@@ -18,6 +23,8 @@ pub struct LedgerFull;
 pub struct Table {
     flash: FlashId,
     geometry: Geometry,
+    /// Whether it may outgrow the ledger that release 0.3.0 would read.
+    may_grow: bool,
     cluster: Option<ClusterId>,
     former_clusters: Vec<ClusterId>,
     frozen_until: Era,
@@ -28,15 +35,12 @@ pub struct Table {
     serial: u64,
     /// The serial of the last frame that is known to be durable.
     durable_serial: u64,
-    /// The half that has the newest durable snapshot.
-    half: u64,
-    /// Where in that half the next update goes, or `None` if a snapshot must come next.
-    tail: Option<u64>,
-    /// Where in each half the last snapshot started.
-    starts: [u64; 2],
-    /// Where the snapshot after a failed one starts.
-    retry_at: Option<u64>,
-    in_flight: Option<Write>,
+    /// The next frame must be a snapshot on every drive.
+    needs_snapshot: bool,
+    /// A frame is wanted, even if it has no record.
+    needs_frame: bool,
+    /// The serial number and the changed records of the frame that is being written.
+    in_flight: Option<(u64, Vec<Arc<LedgerRecord>>)>,
 }
 
 struct Row {
@@ -55,54 +59,34 @@ struct Counted {
     serial: u64,
 }
 
-/// A record as it is stored, with the last counter that this host has raised on the disk's volume.
-#[derive(Serialize, Deserialize)]
-struct WithCounter<R> {
-    #[serde(flatten)]
-    record: R,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    counter: Option<Stamp>,
+impl Row {
+    /// Takes the later of two records. If that does not follow from the earlier, the registry went
+    /// back in time between them, and the earlier is kept because it is the evidence of that.
+    fn merged(self, other: Self) -> Self {
+        let counter = self.counter.into_iter().chain(other.counter).max_by_key(|it| it.counter);
+        let is_other_later = other.latest.position() > self.latest.position();
+        let (earlier, later) = if is_other_later { (self, other) } else { (other, self) };
+        let follows = earlier.latest.is_followed_by(&later.latest.entry, later.latest.revision);
+        let (mut kept, dropped) = if follows { (later, earlier) } else { (earlier, later) };
+        if let Some(doubt) = &dropped.latest.doubt {
+            Arc::make_mut(&mut kept.latest).note(doubt);
+        }
+        let durable = kept.durable.or(dropped.durable);
+        Self { encoded: encode_row(&kept.latest, counter), counter, durable, ..kept }
+    }
 }
 
 fn encode_row(record: &LedgerRecord, counted: Option<Counted>) -> Bytes {
     encode(&WithCounter { record, counter: counted.map(|it| it.counter) })
 }
 
-struct Write {
-    records: Vec<Arc<LedgerRecord>>,
-    half: u64,
-    end: u64,
-}
-
-/// Follows the records in every frame, once a recovery has frozen the ledger.
-#[derive(Serialize, Deserialize)]
-struct Freeze {
-    frozen_until: Era,
-}
-
-/// Follows them too, once the host has left a cluster in which it had no record.
-#[derive(Serialize, Deserialize)]
-struct Departures {
-    former_clusters: Vec<ClusterId>,
-}
-
-/// How many of those are kept. To forget one only makes a recovery more cautious.
-const MOST_FORMER_CLUSTERS: usize = 4;
-
-fn encode(record: &impl Serialize) -> Bytes {
-    serde_json::to_vec(record).expect("every key in an entry is a string").into()
-}
-
 impl Table {
-    /// Reads the ledger's whole region. Flash that was never written gives an empty table.
-    pub fn load(flash: FlashId, geometry: Geometry, region: &[u8]) -> Self {
-        let starts = (0..region.len()).step_by(geometry.sector_bytes as usize);
-        let frames = starts.filter_map(|at| Some((at, Frame::decode(&region[at..], flash)?)));
-        let frames: BTreeMap<_, _> = frames.map(|(at, it)| (it.serial, (at, it))).collect();
-        let snapshot = frames.values().rfind(|(_, frame)| frame.is_snapshot);
-        let mut table = Self {
+    /// An empty table, with the room that a ledger of `geometry` has.
+    pub fn new(flash: FlashId, geometry: Geometry) -> Self {
+        Self {
             flash,
             geometry,
+            may_grow: false,
             cluster: None,
             former_clusters: Vec::new(),
             frozen_until: Era(0),
@@ -110,39 +94,62 @@ impl Table {
             rows: BTreeMap::new(),
             used_bytes: 0,
             unwritten: BTreeSet::new(),
-            serial: frames.keys().last().copied().unwrap_or(0),
-            half: snapshot.map_or(1, |(at, _)| u64::from(*at >= region.len() / 2)),
-            // Whatever follows the last whole frame may be torn, so nothing is appended to it.
-            tail: None,
-            starts: [0; 2],
-            retry_at: None,
+            serial: 0,
+            needs_snapshot: true,
+            needs_frame: false,
             in_flight: None,
-        };
-        let mut newest = BTreeMap::new();
-        for (_, frame) in frames.range(snapshot.map_or(0, |(_, it)| it.serial)..).map(|it| it.1) {
-            table.cluster = frame.cluster;
-            for encoded in &frame.records {
-                if let Ok(it) = serde_json::from_slice::<WithCounter<LedgerRecord>>(encoded) {
-                    newest.insert(it.record.entry.spec.id, (it, encoded, frame.serial));
-                } else if let Ok(Freeze { frozen_until }) = serde_json::from_slice(encoded) {
-                    table.frozen_until = frozen_until;
-                } else if let Ok(Departures { former_clusters }) = serde_json::from_slice(encoded) {
-                    table.former_clusters = former_clusters;
-                }
-            }
         }
-        for (disk, (WithCounter { record, counter }, encoded, changed_at)) in newest {
-            let (latest, counter) =
-                (Arc::new(record), counter.map(|counter| Counted { counter, serial: 0 }));
-            table.used_bytes += encoded.len() as u64;
-            let (durable, encoded) = (Some(latest.clone()), encoded.clone());
-            table.rows.insert(disk, Row { latest, encoded, durable, changed_at, counter });
-        }
-        table
     }
 
-    /// Both copies of some frames may have been unreadable. So no record is known to be the last
-    /// that its host relied on, and new frames must outrank those if they become readable again.
+    /// Adds what one drive has. Two runs may each have had only some of the drives, so this goes disk
+    /// by disk.
+    pub fn merge(&mut self, ledger: &DriveLedger) {
+        if self.cluster.is_none() {
+            self.cluster = ledger.cluster;
+            self.former_clusters.clone_from(&ledger.former_clusters);
+        }
+        // A host leaves a cluster only while it has no record, so such a copy has nothing to add.
+        if self.cluster != ledger.cluster {
+            return;
+        }
+        self.frozen_until = self.frozen_until.max(ledger.frozen_until);
+        for (disk, (WithCounter { record, counter }, encoded, changed_at)) in ledger.rows.clone() {
+            let (latest, counter) =
+                (Arc::new(record), counter.map(|counter| Counted { counter, serial: 0 }));
+            let row = Row { durable: Some(latest.clone()), latest, encoded, changed_at, counter };
+            let merged = match self.rows.remove(&disk) {
+                Some(known) => known.merged(row),
+                None => row,
+            };
+            self.rows.insert(disk, merged);
+        }
+        self.used_bytes = self.rows.values().map(|row| row.encoded.len() as u64).sum();
+        self.needs_snapshot = true;
+        if ledger.may_lack_frames {
+            self.number_past(ledger.serial);
+            self.allow_for_lost_frames();
+        }
+    }
+
+    pub fn set_may_grow(&mut self, may_grow: bool) {
+        self.may_grow = may_grow;
+    }
+
+    pub fn flash(&self) -> FlashId {
+        self.flash
+    }
+
+    /// The serial number of the last frame that was begun.
+    pub fn serial(&self) -> u64 {
+        self.serial
+    }
+
+    pub fn number_past(&mut self, serial: u64) {
+        self.serial = self.serial.max(serial);
+    }
+
+    /// Some frames may be unreadable, or on a drive that is missing. So no record is known to be the
+    /// last that its host relied on, and new frames must outrank those if they are found again.
     pub fn allow_for_lost_frames(&mut self) {
         self.serial += 1 << 32;
         for row in self.rows.values_mut() {
@@ -159,7 +166,7 @@ impl Table {
     pub fn set_cluster(&mut self, cluster: ClusterId) {
         let before = self.cluster.replace(cluster);
         if before != Some(cluster) {
-            self.tail = None;
+            self.needs_snapshot = true;
         }
         if let Some(left) = before.filter(|before| *before != cluster) {
             // Each cluster counts its own eras.
@@ -196,7 +203,7 @@ impl Table {
                 let _ = self.put(record, &in_use);
             }
         }
-        (self.frozen_until, self.tail) = (era.max(self.frozen_until), None);
+        (self.frozen_until, self.needs_snapshot) = (era.max(self.frozen_until), true);
         self.serial + 1
     }
 
@@ -221,7 +228,10 @@ impl Table {
     }
 
     fn half_bytes(&self) -> u64 {
-        (self.geometry.ledger().end - self.geometry.ledger().start) / 2
+        match self.may_grow {
+            true => self.geometry.ledger_bytes() / 2,
+            false => self.geometry.small_ledger_bytes() / 2,
+        }
     }
 
     /// Whether the records of these disks take three quarters of the room for new ones.
@@ -313,57 +323,50 @@ impl Table {
         self.rows.remove(&disk);
         self.unwritten.remove(&disk);
         // Otherwise the next start would find it again, and might then exceed the limit.
-        self.tail = None;
+        self.needs_snapshot = true;
         Ok(())
     }
 
+    /// Asks for a frame, whether or not a record has changed. Returns its serial number.
+    pub fn ask_for_frame(&mut self) -> u64 {
+        self.needs_frame = true;
+        self.serial + 1
+    }
+
     pub fn needs_write(&self) -> bool {
-        !self.unwritten.is_empty()
-            || (self.tail.is_none() && (self.cluster.is_some() || self.frozen_until > Era(0)))
+        self.needs_frame
+            || !self.unwritten.is_empty()
+            || (self.needs_snapshot && (self.cluster.is_some() || self.frozen_until > Era(0)))
     }
 
-    /// The next write. It must be [finished](Self::finish_write) before another is begun.
-    pub fn begin_write(&mut self) -> FlashOp {
-        assert!(self.in_flight.is_none(), "a torn frame must be the last");
-        self.serial += 1;
-        let changed: Vec<_> = std::mem::take(&mut self.unwritten).into_iter().collect();
-        let update = self.tail.map(|tail| (self.half, tail, self.frame(&changed, false), changed));
-        let fits =
-            |(_, tail, data, _): &(_, u64, Bytes, _)| tail + data.len() as u64 <= self.half_bytes();
-        let (half, start, data, disks) = update.filter(fits).unwrap_or_else(|| {
-            let all: Vec<_> = self.rows.keys().copied().collect();
-            let (start, data) = self.place_snapshot(self.frame(&all, true));
-            (1 - self.half, start, data, all)
-        });
-        let end = start + data.len() as u64;
-        assert!(end <= self.half_bytes(), "the limit on records leaves room for a snapshot");
-        let records = disks.iter().map(|disk| self.rows[disk].latest.clone()).collect();
-        self.in_flight = Some(Write { records, half, end });
-        self.tail = Some(end);
-        let offset = self.geometry.ledger().start + half * self.half_bytes() + start;
-        FlashOp::Write { offset, data }
+    /// The next frame. It must be [finished](Self::finish_write) before another is begun.
+    pub fn begin_write(&mut self, roster: Option<&Roster>) -> NextFrame<impl FnOnce() -> Bytes> {
+        assert!(self.in_flight.is_none(), "frames are written one at a time");
+        (self.serial, self.needs_frame) = (self.serial + 1, false);
+        let changed = std::mem::take(&mut self.unwritten);
+        let may_update = !std::mem::take(&mut self.needs_snapshot);
+        let records = changed.iter().map(|disk| self.rows[disk].latest.clone()).collect();
+        self.in_flight = Some((self.serial, records));
+        let (table, changed) = (&*self, changed.iter().map(|disk| &self.rows[disk]));
+        NextFrame {
+            serial: self.serial,
+            update: may_update.then(|| self.frame(changed, roster, false)),
+            snapshot: LazyCell::new(move || table.frame(table.rows.values(), roster, true)),
+        }
     }
 
-    /// Where in the other half a snapshot goes, and the copies of it that fit there. Each try
-    /// starts one copy further on than the last, to get past a sector that cannot be written.
-    fn place_snapshot(&mut self, both_copies: Bytes) -> (u64, Bytes) {
-        let (half, half_bytes) = (1 - self.half as usize, self.half_bytes());
-        let copy_bytes = both_copies.len() as u64 / 2;
-        let retry = self.retry_at.map(|at| Some(at).filter(|at| at + copy_bytes <= half_bytes));
-        let usual = Some(self.starts[half]).filter(|at| at + 2 * copy_bytes <= half_bytes);
-        let start = retry.unwrap_or(usual).unwrap_or(0);
-        (self.starts[half], self.retry_at) = (start, Some(start + copy_bytes));
-        let has_room = start + 2 * copy_bytes <= half_bytes;
-        (start, if has_room { both_copies } else { both_copies.slice(..copy_bytes as usize) })
-    }
-
-    fn frame(&self, disks: &[DiskId], is_snapshot: bool) -> Bytes {
+    fn frame<'a>(
+        &self,
+        rows: impl Iterator<Item = &'a Row>,
+        roster: Option<&Roster>,
+        is_snapshot: bool,
+    ) -> Bytes {
         let frozen_until = self.frozen_until;
         let freeze = (frozen_until > Era(0)).then(|| encode(&Freeze { frozen_until }));
         let former_clusters = self.former_clusters.clone();
         let departures =
             (!former_clusters.is_empty()).then(|| encode(&Departures { former_clusters }));
-        let records = disks.iter().map(|disk| self.rows[disk].encoded.clone());
+        let records = rows.map(|row| row.encoded.clone()).chain(roster.map(encode));
         let records = records.chain(departures).chain(freeze).collect();
         Frame { cluster: self.cluster, serial: self.serial, is_snapshot, records }
             .encode(self.flash, self.geometry.sector_bytes)
@@ -371,10 +374,10 @@ impl Table {
 
     /// Returns whether a record has become durable that was not.
     pub fn finish_write(&mut self, succeeded: bool) -> bool {
-        let Write { records, half, end } = self.in_flight.take().expect("a write was begun");
-        self.tail = self.tail.and(Some(end)).filter(|_| succeeded);
+        let (serial, records) = self.in_flight.take().expect("a write was begun");
+        self.needs_frame |= !succeeded;
         if succeeded {
-            (self.half, self.retry_at, self.durable_serial) = (half, None, self.serial);
+            self.durable_serial = serial;
         }
         let mut has_news = false;
         for record in records {
@@ -393,230 +396,4 @@ impl Table {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::recovery::tests::attached_entry;
-    use crate::{Floor, Revision};
-
-    const FLASH: FlashId = FlashId(7);
-    const GEOMETRY: Geometry = Geometry::new(512, 1 << 16, 0);
-
-    fn blank() -> Vec<u8> {
-        vec![0; GEOMETRY.ledger().end as usize]
-    }
-
-    fn record(disk: u64, revision: u64) -> Arc<LedgerRecord> {
-        let mut entry = attached_entry();
-        entry.spec.id = DiskId(disk);
-        Arc::new(LedgerRecord { revision: Revision(revision), entry, owned: Epoch(0), doubt: None })
-    }
-
-    fn next_write(table: &mut Table) -> (usize, Bytes) {
-        let FlashOp::Write { offset, data } = table.begin_write() else { panic!("not a write") };
-        (offset as usize, data)
-    }
-
-    fn write(table: &mut Table, region: &mut [u8]) {
-        let (offset, data) = next_write(table);
-        region[offset..][..data.len()].copy_from_slice(&data);
-        table.finish_write(true);
-    }
-
-    fn revision_on_flash(region: &[u8], disk: u64) -> Option<u64> {
-        Some(Table::load(FLASH, GEOMETRY, region).durable(DiskId(disk))?.revision.0)
-    }
-
-    #[test]
-    fn a_frame_with_the_last_serial_number_stops_no_host() {
-        let frame = Frame { cluster: None, serial: u64::MAX, is_snapshot: true, records: vec![] };
-        let (mut region, bytes) = (blank(), frame.encode(FLASH, 512));
-        region[..bytes.len()].copy_from_slice(&bytes);
-        let mut table = Table::load(FLASH, GEOMETRY, &region);
-        table.put(record(1, 2), |_| true).unwrap();
-        write(&mut table, &mut region);
-        assert_eq!(revision_on_flash(&region, 1), Some(2));
-    }
-
-    #[test]
-    fn no_torn_write_and_no_restart_loses_a_durable_record() {
-        let (mut rng, mut region) = (fastrand::Rng::with_seed(1), blank());
-        let mut table = Table::load(FLASH, GEOMETRY, &region);
-        let mut durable = BTreeMap::new();
-        for revision in 1..1500 {
-            let disk = rng.u64(..5);
-            table.put(record(disk, revision), |_| true).unwrap();
-            if rng.u32(..64) > 0 {
-                write(&mut table, &mut region);
-                durable.insert(disk, revision);
-                continue;
-            }
-            let (offset, data) = next_write(&mut table);
-            for (sector, new) in region[offset..].chunks_mut(512).zip(data.chunks(512)) {
-                if rng.bool() { sector.copy_from_slice(new) } else { rng.fill(sector) }
-            }
-            table.finish_write(false);
-            if rng.bool() {
-                table = Table::load(FLASH, GEOMETRY, &region);
-            }
-            for (disk, revision) in &durable {
-                assert!(revision_on_flash(&region, *disk) >= Some(*revision));
-            }
-        }
-    }
-
-    #[test]
-    fn a_counter_never_falls_and_outlasts_new_records_and_a_restart() {
-        let mut region = blank();
-        let mut table = Table::load(FLASH, GEOMETRY, &region);
-        let [low, high] = [2, 3].map(|epoch| Stamp::first_of(Epoch(epoch)));
-        assert_eq!(table.raise_counter(DiskId(1), high), None);
-        table.put(record(1, 1), |_| true).unwrap();
-        write(&mut table, &mut region);
-
-        let serial = table.raise_counter(DiskId(1), high).unwrap();
-        assert_eq!(table.raise_counter(DiskId(1), low), Some(serial));
-        assert!(table.needs_write() && !table.has_written(serial));
-        table.put(record(1, 2), |_| true).unwrap();
-        write(&mut table, &mut region);
-        assert!(table.has_written(serial));
-        assert_eq!(Table::load(FLASH, GEOMETRY, &region).counter(DiskId(1)), Some(high));
-        assert_eq!(revision_on_flash(&region, 1), Some(2));
-    }
-
-    #[test]
-    fn no_single_bad_sector_loses_a_record() {
-        let mut region = blank();
-        let mut table = Table::load(FLASH, GEOMETRY, &region);
-        for (disk, revision) in [(1, 1), (2, 2), (1, 3)] {
-            table.put(record(disk, revision), |_| true).unwrap();
-            write(&mut table, &mut region);
-        }
-        for sector in 0..32 {
-            let mut damaged = region.clone();
-            damaged[sector * 512 + 20] ^= 1;
-            assert_eq!([1, 2].map(|disk| revision_on_flash(&damaged, disk)), [Some(3), Some(2)]);
-        }
-    }
-
-    /// Returns how many tries failed.
-    fn write_around(bad: usize, table: &mut Table, region: &mut [u8]) -> u32 {
-        for failures in 0..4 {
-            let (offset, data) = next_write(table);
-            let fails = (offset..offset + data.len()).contains(&bad);
-            let landed = if fails { bad - offset } else { data.len() };
-            region[offset..][..landed].copy_from_slice(&data[..landed]);
-            table.finish_write(!fails);
-            if !fails {
-                return failures;
-            }
-        }
-        panic!("byte {bad} stops the ledger");
-    }
-
-    #[test]
-    fn no_unwritable_sector_stops_a_ledger_however_full_it_is() {
-        for disks in [1, u64::MAX] {
-            for bad in (0..blank().len()).step_by(blank().len() / 16) {
-                let mut region = blank();
-                let mut table = Table::load(FLASH, GEOMETRY, &region);
-                let _ = (0..disks).try_for_each(|disk| table.put(record(disk, 1), |_| true));
-                // The first record then grows until it has all the room that is left.
-                for revision in 2..80 {
-                    let mut grown = (*record(0, revision)).clone();
-                    grown.entry.spec.name = "d".repeat(disks.min(64) as usize * revision as usize);
-                    if table.put(Arc::new(grown), |_| true).is_ok() {
-                        write_around(bad, &mut table, &mut region);
-                        assert_eq!(revision_on_flash(&region, 0), Some(revision));
-                    }
-                }
-            }
-        }
-    }
-
-    #[test]
-    fn a_place_for_snapshots_that_has_failed_is_not_tried_again() {
-        let mut region = blank();
-        let mut table = Table::load(FLASH, GEOMETRY, &region);
-        let failures = (1..500).map(|revision| {
-            table.put(record(0, revision), |_| true).unwrap();
-            write_around(0, &mut table, &mut region)
-        });
-        assert_eq!(failures.sum::<u32>(), 1);
-    }
-
-    #[test]
-    fn a_ledger_remembers_the_clusters_that_it_has_left() {
-        let mut region = blank();
-        for (joined, left) in [(1, &[][..]), (2, &[1]), (2, &[1]), (3, &[2, 1]), (1, &[3, 2])] {
-            let mut table = Table::load(FLASH, GEOMETRY, &region);
-            table.set_cluster(ClusterId(joined));
-            write(&mut table, &mut region);
-            let table = Table::load(FLASH, GEOMETRY, &region);
-            assert_eq!(Vec::from_iter(table.former_clusters().iter().map(|it| it.0)), left);
-        }
-    }
-
-    #[test]
-    fn a_ledger_from_before_formatting_is_ignored() {
-        let mut region = blank();
-        let mut table = Table::load(FlashId(8), GEOMETRY, &region);
-        table.set_cluster(ClusterId(1));
-        table.put(record(1, 1), |_| true).unwrap();
-        write(&mut table, &mut region);
-        assert_eq!(Table::load(FlashId(8), GEOMETRY, &region).cluster(), Some(ClusterId(1)));
-        assert_eq!(Table::load(FLASH, GEOMETRY, &region).cluster(), None);
-        assert_eq!(revision_on_flash(&region, 1), None);
-    }
-
-    #[test]
-    fn a_full_ledger_evicts_detached_disks_last_and_disks_in_use_never() {
-        let mut region = blank();
-        let mut table = Table::load(FLASH, GEOMETRY, &region);
-        let entry = Entry { attachment: None, ..record(0, 1).entry.clone() };
-        table.put(Arc::new(LedgerRecord { entry, ..(*record(0, 1)).clone() }), |_| true).unwrap();
-        let refused = (1..).find(|disk| table.put(record(*disk, 1), |_| true).is_err()).unwrap();
-        assert_eq!(table.put(record(1, 1000), |_| true), Ok(()), "a disk that is here can change");
-
-        table.put(record(refused, 1), |disk| ![0, 2].contains(&disk.0)).unwrap();
-        write(&mut table, &mut region);
-        let kept = [0, 1, 2, refused].map(|disk| revision_on_flash(&region, disk));
-        assert_eq!(kept, [Some(1), Some(1000), None, Some(1)]);
-    }
-
-    #[test]
-    fn a_ledger_that_is_full_of_tombstones_seldom_writes_a_snapshot() {
-        let mut region = blank();
-        let mut table = Table::load(FLASH, GEOMETRY, &region);
-        let mut snapshots = 0;
-        for disk in 0..1000 {
-            let entry = record(disk, 1).entry.tombstone();
-            table
-                .put(Arc::new(LedgerRecord { entry, ..(*record(disk, 1)).clone() }), |_| false)
-                .unwrap();
-            snapshots += u32::from(table.tail.is_none());
-            write(&mut table, &mut region);
-        }
-        assert!(table.rows.len() < 100 && snapshots < 500, "{snapshots} for {}", table.rows.len());
-    }
-
-    #[test]
-    fn a_recoverys_era_and_doubts_outlast_a_restart_and_entries_from_before_it() {
-        let mut region = blank();
-        let mut table = Table::load(FLASH, GEOMETRY, &region);
-        table.put(record(1, 1), |_| true).unwrap();
-        let floor = Floor { era: Era(3), epoch: Epoch(3072), ..Floor::default() };
-        let doubt = Doubt { reasons: Vec::new(), unheard: Vec::new(), found_in: Era(0), floor };
-        let serial = table.record_recovery(Era(3), &[(DiskId(1), doubt.clone())], |_| true);
-        assert!(!table.has_written(serial));
-        write(&mut table, &mut region);
-        assert!(table.has_written(serial));
-
-        let mut table = Table::load(FLASH, GEOMETRY, &region);
-        table.put(record(1, 2), |_| true).unwrap();
-        let kept = |table: &Table| table.latest(DiskId(1)).unwrap().doubt.clone();
-        assert_eq!((table.frozen_until(), kept(&table)), (Era(3), Some(doubt.into())));
-        let entry = Entry { era: Era(3), epoch: Epoch(3073), ..record(1, 1).entry.clone() };
-        table.put(Arc::new(LedgerRecord { entry, ..(*record(1, 1)).clone() }), |_| true).unwrap();
-        assert_eq!(kept(&table), None);
-    }
-}
+mod tests;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{ClusterId, DiskId, FlashId, Geometry, HostId};
 
 use super::JournalSuperblock;
-use crate::ledger::Table;
+use crate::ledger::{Copies, DriveLedger, Table};
 use crate::{DiskSpec, Entry, Era, Identity, LedgerRecord, Revision, Token};
 
 /// What the operator gives up, or vouches for, in order to go on.
@@ -159,7 +159,7 @@ impl FlashHistory {
 /// How well a host's ledger works, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LedgerHealth {
-    /// Its flash cannot be read, so what the ledger holds is unknown.
+    /// One of its drives cannot be read, so what the ledger holds is unknown.
     Unreadable,
     /// It was read, and the host has kept it current in memory, but it cannot be written.
     Unwritable,
@@ -209,21 +209,17 @@ impl HostLedger {
         });
     }
 
-    /// Reads the bytes of [`Geometry::ledger`], for a host that is not running yet. There are none
-    /// if its flash could not be opened or read, and zeros for its `bad_sectors`.
-    pub fn from_flash(
-        identity: Identity,
-        geometry: Geometry,
-        region: &[u8],
-        bad_sectors: usize,
-    ) -> Self {
-        let mut table = Table::load(identity.flash, geometry, region);
-        if bad_sectors > 1 {
-            table.allow_for_lost_frames();
-        }
+    /// Merges the ledgers of the drives that could be read, for a host that is not running yet.
+    pub fn from_drives(identity: Identity, geometry: Geometry, drives: &[DriveLedger]) -> Self {
+        let (mut table, mut copies) = (Table::new(identity.flash, geometry), Copies::default());
+        copies.take_in(&mut table, drives);
         Self {
             identity,
-            health: if region.is_empty() { LedgerHealth::Unreadable } else { LedgerHealth::Idle },
+            health: if copies.has_read_all() {
+                LedgerHealth::Idle
+            } else {
+                LedgerHealth::Unreadable
+            },
             cluster: table.cluster(),
             former_clusters: table.former_clusters().to_vec(),
             records: table.records().map(|record| LedgerRecord::clone(record)).collect(),

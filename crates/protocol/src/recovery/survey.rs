@@ -107,6 +107,8 @@ impl<'a> Survey<'a> {
         let is_new = |it: &HostLedger| {
             it.cluster.is_none() || (!bound.is_empty() && !it.has_been_in(&bound))
         };
+        // The drive that it lacks may have had the newest frames.
+        let is_partial = |it: &HostLedger| it.health == LedgerHealth::Unreadable;
         for (&host, answer) in &facts.hosts {
             let ledger = answer.as_ref().map(|answer| &answer.ledger);
             let retirement = self.retirement(host).filter(|_| ledger.is_err());
@@ -122,7 +124,7 @@ impl<'a> Survey<'a> {
                 (None, true) if ledger.is_ok() && !is_foreign => {
                     return Err(Refused::NotGone(host));
                 }
-                _ if is_foreign || ledger.ok().is_none_or(is_new) => {
+                _ if is_foreign || ledger.ok().is_none_or(|it| is_new(it) || is_partial(it)) => {
                     self.lost.insert(host, retirement.flatten());
                 }
                 _ => {}
@@ -237,7 +239,9 @@ impl LedgerHealth {
     /// of a later owner, and could not keep a recovery's era or its doubts.
     pub fn trouble(self, host: HostId) -> Option<String> {
         match self {
-            Self::Unreadable => Some(format!("{host} answers, but cannot read its ledger")),
+            Self::Unreadable => {
+                Some(format!("{host} answers, but cannot read its ledger on every drive"))
+            }
             Self::Unwritable => Some(format!("{host} answers, but cannot write its ledger")),
             Self::Idle | Self::Working => None,
         }

@@ -8,7 +8,9 @@ use std::ptr::null_mut;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fgetxattr, fsetxattr, fstatfs};
+use rustix::fs::{
+    FallocateFlags, SeekFrom, XattrFlags, fallocate, fgetxattr, fsetxattr, fstatfs, seek,
+};
 use rustix::io::Errno;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
 use tandem_log::record::{Header, MAX_RECORD_SECTORS, Record};
@@ -42,6 +44,27 @@ pub fn is_blank(drive: &Access) -> io::Result<bool> {
         }
     }
     Ok(true)
+}
+
+/// Where a sample of `file` has anything but zeros and marks. An image of a disk can have blank ends.
+pub fn find_data(file: &File, progress: &Progress) -> io::Result<Option<u64>> {
+    const SAMPLES: u64 = 4096;
+    const SAMPLE_BYTES: u64 = 256 << 10;
+    let drive = Access::blocking(file);
+    let (length, mut offset) = (drive.length()?, 0);
+    while offset < length {
+        progress.step()?;
+        offset = match seek(file, SeekFrom::Data(offset)) {
+            Err(Errno::NXIO) => break,
+            // A device has no holes to skip.
+            found => found.unwrap_or(offset),
+        };
+        if !segment::is_blank(&drive.read(offset, SAMPLE_BYTES.min(length - offset))?) {
+            return Ok(Some(offset));
+        }
+        offset += (length / SAMPLES + 1).next_multiple_of(SAMPLE_BYTES);
+    }
+    Ok(None)
 }
 
 /// Marks a regular file as flash, in a place that damage to its contents does not reach.

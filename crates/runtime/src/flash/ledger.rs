@@ -25,6 +25,7 @@ pub struct LedgerImage {
     pub bytes: Vec<u8>,
     /// Their offsets.
     pub bad_sectors: Vec<u64>,
+    start: u64,
 }
 
 impl LedgerImage {
@@ -51,19 +52,29 @@ impl LedgerImage {
         progress: &Progress,
         read: impl Fn(u64, u64) -> io::Result<Bytes> + Sync,
     ) -> io::Result<Self> {
-        let (mut image, sector_bytes) = (Self::default(), geometry.sector_bytes);
+        let bytes = vec![0; geometry.ledger_bytes() as usize];
+        let mut image =
+            Self { bytes, start: SEGMENTS_OFFSET + geometry.ledger().start, ..Self::default() };
         for start in geometry.ledger().step_by(READ_BYTES as usize).map(|it| SEGMENTS_OFFSET + it) {
             progress.step()?;
             if let Ok(bytes) = read(start, READ_BYTES) {
-                image.bytes.extend_from_slice(&bytes);
+                image.fill(start, &bytes);
                 continue;
             }
             progress.step()?;
             for page in (start..start + READ_BYTES).step_by(PAGE_BYTES as usize) {
-                image.read_page(page, sector_bytes, progress, &read)?;
+                image.read_page(page, geometry.sector_bytes, progress, &read)?;
             }
         }
         Ok(image)
+    }
+
+    /// Most of a large ledger has never been written, and zeros that are not copied take no memory.
+    fn fill(&mut self, offset: u64, bytes: &[u8]) {
+        let place = &mut self.bytes[(offset - self.start) as usize..][..bytes.len()];
+        if place != bytes {
+            place.copy_from_slice(bytes);
+        }
     }
 
     /// The sectors of a page tend to fail together, so they are all asked for at once. A drive may
@@ -87,7 +98,7 @@ impl LedgerImage {
                 let (offset, sector) =
                     reader.join().unwrap_or_else(|panic| resume_unwind(panic))?;
                 self.bad_sectors.extend(sector.is_err().then_some(offset));
-                self.bytes.extend(sector.unwrap_or_else(|_| vec![0; sector_bytes as usize].into()));
+                self.fill(offset, &sector.unwrap_or_default());
             }
             Ok(())
         })

@@ -2,29 +2,33 @@
 
 pub mod deadline;
 pub mod device;
+mod drives;
+mod error;
 mod foreign;
 mod format;
-mod keeper;
 mod ledger;
 mod marks;
 mod open;
+mod purpose;
+mod set;
 mod superblock;
 #[cfg(test)]
 pub mod tests;
 mod watch;
 
-use std::collections::{BTreeSet, VecDeque};
-use std::io;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use drives::{Drives, MakeDevice};
+pub use error::FlashError;
 pub use format::is_blank;
-pub use keeper::{FlashKeeper, Requests};
 pub use ledger::LedgerImage;
-pub use open::{FlashContents, FlashError, Medium, examine_flash, ready_flash};
+pub use open::{FlashContents, Medium, examine_flash, ready_flash};
+pub use set::{AddOptions, DriveSlot, FlashKeeper, Opener};
 pub use superblock::{SEGMENTS_OFFSET, Superblock};
 use tandem_protocol::{FlashFailed, FlashOp, OpId, Time, Urgency};
-pub use watch::Watch;
+pub use watch::{Request, Watch};
 
 use self::device::{Completion, Device, MAX_IN_FLIGHT, Ticket};
 use crate::clock;
@@ -84,8 +88,6 @@ pub struct Flash {
     /// Done by the device, and waiting out the injected latency. The earliest due is first.
     finished: VecDeque<Completion>,
     failures: u64,
-    /// The offsets of sectors that have failed again and again, and have not been written since.
-    known_bad: BTreeSet<u64>,
 }
 
 impl Flash {
@@ -95,7 +97,6 @@ impl Flash {
             [GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, BACKGROUND_WINDOW_BYTES]
                 .map(Queue::new);
         let (started, finished) = Default::default();
-        let known_bad = BTreeSet::new();
         let read_latency = latency.max(device.injected_read_latency());
         Self {
             device,
@@ -106,14 +107,7 @@ impl Flash {
             started,
             finished,
             failures: 0,
-            known_bad,
         }
-    }
-
-    /// Fails the reads of these sectors without asking the device, which may take seconds over each.
-    /// A sector gets another chance when it is written.
-    pub fn with_bad_sectors(self, offsets: &[u64]) -> Self {
-        Self { known_bad: offsets.iter().copied().collect(), ..self }
     }
 
     /// Takes an operation, without starting it.
@@ -205,14 +199,6 @@ impl Flash {
             let is_read = matches!(request, FlashOp::Read { .. });
             let latency = if is_read { self.read_latency } else { self.latency };
             let ticket = Ticket { op, class, len, due: clock::now() + latency };
-            let extent = request.extent();
-            if !is_read {
-                self.known_bad.extract_if(extent, |_| true).for_each(drop);
-            } else if self.known_bad.range(extent).next().is_some() {
-                queue.in_flight_bytes -= len.max(OPERATION_BYTES);
-                self.finished.push_back((ticket, Err(io::Error::other("the sector is bad"))));
-                continue;
-            }
             self.device.start(ticket, request);
         }
         started_bytes > 0

@@ -14,9 +14,10 @@ use tandem_log::{FlashId, HostId};
 use super::deadline::Progress;
 use super::device::{Access, direct_io_alignment};
 use super::foreign::refuse_if_taken_over;
-use super::format;
 use super::marks::Stretches;
+use super::purpose::{Formatting, Purpose};
 use super::superblock::{MIN_FLASH_BYTES, Superblock};
+use super::{FlashError, format};
 use crate::FlashSettings;
 
 /// A daemon that was just killed keeps its claim until its last write has landed.
@@ -24,102 +25,15 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(3);
 /// No page of the page cache is larger.
 const PAGE_BYTES: u64 = 2 << 20;
 
-/// Why flash cannot be used.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum FlashError {
-    #[error("{0}")]
-    Io(#[from] io::Error),
-    #[error("there is no such device: check the path, and that the kernel sees the drive")]
-    Absent,
-    #[error("it has not answered for {0:?}")]
-    Hung(Duration),
-    #[error("another process is using it, or it is mounted: stop that first")]
-    InUse,
-    #[error("an earlier daemon has exited, but its last write to it has not finished")]
-    StillClaimed,
-    #[error(
-        "it holds data but no intact Tandem superblock: check the path; to discard the data, \
-         delete the file or zero the device's first and last MiB"
-    )]
-    Foreign,
-    #[error(
-        "it was flash, but now has {what} at byte {offset}, so it is left as it is: check the \
-         path; to discard all that it holds, delete the file or zero the device's first and last MiB"
-    )]
-    TakenOver { what: &'static str, offset: u64 },
-    #[error("it is not formatted: a host formats it when it first starts")]
-    Blank,
-    #[error("it belongs to host {0}: check the path, or start this daemon as {0}")]
-    OtherHost(HostId),
-    #[error("its format is version {0}, which this program does not know: upgrade Tandem")]
-    UnknownVersion(u32),
-    #[error(
-        "Tandem 0.2 formatted it, with no room for a ledger, and it may hold the only copy of some \
-         writes: drain and detach every disk under 0.2, then erase the flash and start again"
-    )]
-    WithoutLedger,
-    #[error(
-        "it was formatted with sectors of {0} bytes: set flash_sector_size to that; to discard its \
-         records instead, delete the file or zero the device's first and last MiB"
-    )]
-    OtherSectorSize(u64),
-    #[error("sectors of {0} bytes will not do: use 512 or 4096, and no less than the device's")]
-    BadSectorSize(u64),
-    #[error(
-        "its file system has no direct I/O in sectors of {0} bytes, without which a power cut can \
-         damage acknowledged writes: move the file to another file system, or use a block device"
-    )]
-    NoDirectIo(u64),
-    #[error(
-        "it is in memory, so a power cut would lose acknowledged writes: move it to a drive. Only a \
-         trial, whose config has the test array's [array] section, may keep flash in memory"
-    )]
-    InMemory,
-    #[error(
-        "the device has sectors of {0} bytes: set flash_sector_size to that on every host, or \
-         format the drive with smaller sectors; nothing was written to it"
-    )]
-    SectorsTooLarge(u64),
-    #[error(
-        "it holds records in sectors smaller than the device's: copy it to a device with sectors \
-         of 512 bytes; to discard the records, zero the device's first and last MiB"
-    )]
-    CopiedToLargerSectors,
-    #[error("{0} bytes are too few to format: set a flash size of 4M or more")]
-    TooSmall(u64),
-    #[error("the device has {length} bytes, not {size_bytes}: check the path and the flash size")]
-    DeviceTooSmall { length: u64, size_bytes: u64 },
-    #[error("cannot allocate {size_bytes} bytes: {error}; make room, or set a smaller flash size")]
-    NoRoom { size_bytes: u64, error: io::Error },
-}
-
-impl FlashError {
-    /// Whether the device is at fault, or its file system is full. Anything else is a mistake that the operator must correct,
-    /// and that a daemon which ran on without flash would hide.
-    pub(crate) fn is_device_failure(&self) -> bool {
-        use libc::{EBADE, EILSEQ, EIO, ENODATA, ENODEV, ENOLINK, ENOMEDIUM, ENOTCONN, ENXIO};
-        use libc::{EREMOTEIO, ETIMEDOUT, EUCLEAN};
-        /// What the block layer makes of a drive's errors, and what a broken file system returns.
-        const FAILURES: [i32; 12] = [
-            EIO, ENXIO, ENODEV, ENOMEDIUM, ENODATA, EILSEQ, ETIMEDOUT, ENOLINK, EREMOTEIO, EBADE,
-            ENOTCONN, EUCLEAN,
-        ];
-        const FULL: [i32; 2] = [libc::ENOSPC, libc::EDQUOT];
-        match self {
-            Self::Absent | Self::StillClaimed | Self::Hung(_) => true,
-            // A drive that returns noise looks the same.
-            Self::TakenOver { .. } => true,
-            Self::Io(error) | Self::NoRoom { error, .. } => {
-                error.raw_os_error().is_some_and(|it| FAILURES.contains(&it) || FULL.contains(&it))
-            }
-            _ => false,
-        }
-    }
-
-    /// Whether the flash is only late. A failing device is not, or it would bring restart after restart.
-    pub(crate) fn may_pass(&self) -> bool {
-        matches!(self, Self::Absent | Self::StillClaimed)
+/// Says why a path is not worth claiming, unless it has or had a superblock of `host`'s.
+fn refuse_unless_flash_of(host: HostId, path: &Path) -> Result<(), FlashError> {
+    let file = File::open(path)?;
+    let drive = Access::blocking(&file);
+    match Superblock::find(&drive)? {
+        Some((found, _)) if found.host != host => Err(FlashError::OtherHost(found.host)),
+        None if format::is_blank(&drive)? => Err(FlashError::Blank),
+        None if !format::was_flash(&file) => Err(FlashError::Foreign),
+        _ => Ok(()),
     }
 }
 
@@ -131,10 +45,11 @@ pub struct Medium {
 }
 
 impl Medium {
-    /// Opens `host`'s flash, and formats it if it is a missing file or is blank.
+    /// Opens one of `host`'s drives. A missing file counts as blank.
     pub fn open(
         host: HostId,
         settings: &FlashSettings,
+        purpose: Purpose,
         progress: &Progress,
     ) -> Result<Self, FlashError> {
         if !matches!(settings.sector_bytes, 512 | 4096) {
@@ -142,14 +57,21 @@ impl Medium {
         }
         let path = &settings.path;
         let is_device = match fs::metadata(path) {
-            Ok(found) => found.file_type().is_block_device(),
+            Ok(found) if found.is_file() => false,
+            Ok(found) if found.file_type().is_block_device() => true,
+            Ok(_) => return Err(FlashError::NotADrive),
             Err(_) if leads_into_dev(path) => return Err(FlashError::Absent),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+            Err(_) if purpose.formatting() == Formatting::Never => return Err(FlashError::Blank),
             Err(_) => false,
         };
+        if let Purpose::Follow = purpose {
+            refuse_unless_flash_of(host, path)?;
+        }
         let file = claim(path, is_device, progress)?;
         let drive = Access::blocking(&file);
         let opening = Opening { file: &file, drive: &drive, is_device, host, settings, progress };
-        let (superblock, is_new) = opening.prepare()?;
+        let (superblock, is_new) = opening.prepare(purpose)?;
         format::label(&file);
         // A host reports what it reads as durable, and the last run may have died in mid-write.
         file.sync_all()?;
@@ -211,7 +133,9 @@ pub fn examine_flash(host: HostId, settings: &FlashSettings) -> Result<FlashCont
         Some((found, true)) => fit(found.size_bytes).map(FlashContents::Formatted),
         Some((found, false)) => fit(found.size_bytes).map(|_| FlashContents::Damaged),
         None if format::is_blank(&drive)? => fit(blank(drive.length()?)?).map(FlashContents::Blank),
-        None if format::was_flash(&file) => opening.salvageable().map(|_| FlashContents::Damaged),
+        None if format::was_flash(&file) => {
+            opening.salvageable(Purpose::Found).map(|_| FlashContents::Damaged)
+        }
         None => Err(FlashError::Foreign),
     }
 }
@@ -339,17 +263,18 @@ struct Opening<'a, 'f> {
 impl Opening<'_, '_> {
     /// Recognises the flash or formats it. Returns the superblock that it should have, and whether
     /// that has a new id.
-    fn prepare(&self) -> Result<(Superblock, bool), FlashError> {
+    fn prepare(&self, purpose: Purpose) -> Result<(Superblock, bool), FlashError> {
         let smallest_write_bytes = self.check_device()?;
+        let is_kept = matches!(purpose, Purpose::Keep | Purpose::Follow);
         let new = match recognise(self.drive, self.progress)? {
             Some((found, _)) if found.host != self.host => Err(FlashError::OtherHost(found.host)),
             Some((found, _)) if found.geometry.sector_bytes < smallest_write_bytes => {
-                self.reformat(&found)
+                self.reformat(&found, purpose)
             }
-            Some((found, true)) => return Ok((self.reuse(found)?, false)),
-            Some((found, false)) => self.rename(found),
-            None if format::is_blank(self.drive)? => self.clear(),
-            None if format::was_flash(self.file) => self.salvage(),
+            Some((found, true)) if is_kept => return Ok((self.reuse(found)?, false)),
+            Some((found, _)) => self.rename(found, purpose),
+            None if format::is_blank(self.drive)? => self.clear(purpose),
+            None if format::was_flash(self.file) => self.salvage(purpose),
             None => Err(FlashError::Foreign),
         };
         Ok((new?, true))
@@ -385,21 +310,25 @@ impl Opening<'_, '_> {
 
     /// Any of its records may be gone without a trace, so no takeover must count on it. The others
     /// stay, because one may be the last copy.
-    fn rename(&self, found: Superblock) -> Result<Superblock, FlashError> {
-        let flash = FlashId(crate::random()?);
-        let superblock = self.reuse(Superblock { flash, is_fully_marked: false, ..found })?;
-        tracing::warn!(flash = %superblock.flash, "the flash was partly erased: joining as new flash");
+    fn rename(&self, found: Superblock, purpose: Purpose) -> Result<Superblock, FlashError> {
+        if matches!(purpose, Purpose::Join(set, _) if !set.suits(found.geometry)) {
+            return Err(FlashError::OtherGeometry);
+        }
+        let superblock =
+            self.reuse(purpose.name(Superblock { is_fully_marked: false, ..found })?)?;
+        let path = self.settings.path.display();
+        tracing::warn!(%path, drive = %superblock.drive, "the drive had left, or was partly erased: joining as new flash");
         Ok(superblock)
     }
 
     /// Version 0.2.0 formatted a device with sectors smaller than its own, and only then refused
     /// it. No daemon can have run on it, but it may be a copy of a device that one has run on.
-    fn reformat(&self, found: &Superblock) -> Result<Superblock, FlashError> {
+    fn reformat(&self, found: &Superblock, purpose: Purpose) -> Result<Superblock, FlashError> {
         if format::has_a_record(self.drive, found, self.progress)? {
             return Err(FlashError::CopiedToLargerSectors);
         }
         tracing::warn!("the flash was formatted with too small sectors, and holds no record");
-        self.clear()
+        self.clear(purpose)
     }
 
     /// A file that was copied back may be sparse, or cut short.
@@ -418,27 +347,31 @@ impl Opening<'_, '_> {
         Ok(())
     }
 
-    fn new_superblock(&self) -> Result<Superblock, FlashError> {
+    fn new_superblock(&self, purpose: Purpose) -> Result<Superblock, FlashError> {
         let size_bytes = self.settings.size_bytes.unwrap_or(self.drive.length()?);
         if size_bytes < MIN_FLASH_BYTES {
             return Err(FlashError::TooSmall(size_bytes));
         }
-        let flash = FlashId(crate::random()?);
-        Ok(Superblock::new(flash, self.host, size_bytes, self.settings.sector_bytes))
+        let mut new =
+            Superblock::new(FlashId(0), self.host, size_bytes, self.settings.sector_bytes);
+        if let Purpose::Join(set, _) = purpose {
+            new.geometry = set.lay_out(size_bytes)?;
+        }
+        purpose.name(new)
     }
 
     /// Flash that has lost both superblocks comes back as new flash, so no takeover counts on it.
     /// Its records stay, because each proves itself, and one may be the last copy.
-    fn salvage(&self) -> Result<Superblock, FlashError> {
-        let superblock = self.salvageable()?;
+    fn salvage(&self, purpose: Purpose) -> Result<Superblock, FlashError> {
+        let superblock = self.salvageable(purpose)?;
         tracing::warn!(flash = %superblock.flash, "both superblocks are damaged: joining as new flash");
         self.restore_size(superblock.size_bytes)?;
         Ok(superblock)
     }
 
     /// The superblock to give a file that has lost both, if it still holds records and nothing else.
-    fn salvageable(&self) -> Result<Superblock, FlashError> {
-        let superblock = self.new_superblock()?;
+    fn salvageable(&self, purpose: Purpose) -> Result<Superblock, FlashError> {
+        let superblock = self.new_superblock(purpose)?;
         if format::has_a_record_of_0_2(self.drive, &superblock, self.progress)? {
             return Err(FlashError::WithoutLedger);
         }
@@ -451,8 +384,16 @@ impl Opening<'_, '_> {
         Ok(superblock)
     }
 
-    fn clear(&self) -> Result<Superblock, FlashError> {
-        let superblock = self.new_superblock()?;
+    fn clear(&self, purpose: Purpose) -> Result<Superblock, FlashError> {
+        if purpose.formatting() == Formatting::Never {
+            return Err(FlashError::Blank);
+        }
+        if purpose.formatting() == Formatting::IfUnused
+            && let Some(offset) = format::find_data(self.file, self.progress)?
+        {
+            return Err(FlashError::HasData(offset));
+        }
+        let superblock = self.new_superblock(purpose)?;
         let Superblock { flash, size_bytes, .. } = superblock;
         self.progress.step()?;
         tracing::info!(path = %self.settings.path.display(), size_bytes, %flash, "formatting flash");

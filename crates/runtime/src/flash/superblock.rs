@@ -15,7 +15,8 @@
 use std::io;
 
 use serde::Serialize;
-use tandem_log::{FlashId, Geometry, HostId};
+use tandem_log::segment::MAX_LEDGER_BYTES;
+use tandem_log::{DriveId, FlashId, Geometry, HostId};
 use tandem_protocol::{FIRST_FORMAT, FORMATS};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
@@ -52,7 +53,11 @@ struct Raw {
     has_marks: u8,
     /// Release 0.3.0 ignores it, and keeps the marks.
     is_fully_marked: u8,
-    reserved: [u8; 426],
+    /// Zero on the first drive of a set, whose id is the flash id.
+    drive: U64,
+    /// The size of the ledger, if that is larger than release 0.3.0 would make it.
+    ledger_bytes: U64,
+    reserved: [u8; 410],
     /// CRC-32C of everything before it.
     checksum: U32,
 }
@@ -66,8 +71,10 @@ impl Raw {
 /// Whose flash this is, and how it is laid out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Superblock {
-    /// Chosen when it was formatted.
+    /// Names the set of drives that it belongs to.
     pub flash: FlashId,
+    /// Names this drive.
+    pub drive: DriveId,
     /// The host that formatted it.
     pub host: HostId,
     /// The size that it was formatted for, superblocks included.
@@ -86,10 +93,10 @@ pub struct Superblock {
 impl Superblock {
     /// Lays out `size_bytes` of new flash, which is at least [`MIN_FLASH_BYTES`].
     pub(crate) fn new(flash: FlashId, host: HostId, size_bytes: u64, sector_bytes: u64) -> Self {
-        let room = last_copy_offset(size_bytes) - SEGMENTS_OFFSET - COPY_BYTES;
-        let geometry = Geometry::for_size(room, sector_bytes);
+        let geometry = Geometry::for_size(Self::room_in(size_bytes), sector_bytes);
         Self {
             flash,
+            drive: DriveId(flash.0),
             host,
             size_bytes,
             geometry,
@@ -99,15 +106,32 @@ impl Superblock {
         }
     }
 
-    /// Whether the two differ only in what changes after formatting.
+    /// How much of `size_bytes` is left for a geometry.
+    pub(super) fn room_in(size_bytes: u64) -> u64 {
+        last_copy_offset(size_bytes) - SEGMENTS_OFFSET - COPY_BYTES
+    }
+
+    /// Whether the two differ only in what changes after formatting. If release 0.3.0 mends a copy, it
+    /// leaves out the size of the ledger.
     pub(crate) fn is_same_flash(&self, other: &Self) -> bool {
-        *self == Self { format: self.format, is_fully_marked: self.is_fully_marked, ..*other }
+        let geometry =
+            Geometry { least_ledger_bytes: self.geometry.least_ledger_bytes, ..other.geometry };
+        *self
+            == Self {
+                geometry,
+                format: self.format,
+                is_fully_marked: self.is_fully_marked,
+                ..*other
+            }
     }
 
     /// Adds what another copy knows, since a power cut can come between the writes of the two.
     fn merged(self, other: Option<Self>) -> Self {
         let other = other.filter(|it| it.is_same_flash(&self)).unwrap_or(self);
         Self {
+            geometry: std::cmp::max_by_key(self.geometry, other.geometry, |it| {
+                it.least_ledger_bytes
+            }),
             format: self.format.max(other.format).max(FIRST_FORMAT),
             is_fully_marked: self.is_fully_marked || other.is_fully_marked,
             ..self
@@ -220,6 +244,8 @@ impl Superblock {
             segment_bytes: self.geometry.segment_bytes.into(),
             has_marks: self.has_marks.into(),
             is_fully_marked: self.is_fully_marked.into(),
+            drive: if self.drive.0 == self.flash.0 { 0 } else { self.drive.0 }.into(),
+            ledger_bytes: self.geometry.least_ledger_bytes.into(),
             ..Raw::new_zeroed()
         };
         let name = self.host.as_str().as_bytes();
@@ -238,17 +264,30 @@ impl Superblock {
             _ if version == 1 => return Err(FlashError::WithoutLedger),
             _ => return Err(FlashError::UnknownVersion(version)),
         };
-        let geometry =
-            Geometry::new(raw.sector_bytes.get(), raw.segment_bytes.get(), raw.segments.get());
+        let geometry = Geometry {
+            least_ledger_bytes: raw.ledger_bytes.get(),
+            ..Geometry::new(raw.sector_bytes.get(), raw.segment_bytes.get(), raw.segments.get())
+        };
         let (flash, size_bytes) = (FlashId(raw.flash.get()), raw.size_bytes.get());
         let sound = matches!(geometry.sector_bytes, 512 | 4096)
             && geometry.segment_bytes.is_power_of_two()
             && (64 << 10..=1 << 30).contains(&geometry.segment_bytes)
+            && geometry.least_ledger_bytes <= MAX_LEDGER_BYTES
+            && geometry.least_ledger_bytes.is_multiple_of(128 << 10)
             && SEGMENTS_OFFSET + geometry.ledger().end <= last_copy_offset(size_bytes);
         let host = String::from_utf8_lossy(&raw.host).trim_end_matches('\0').parse().ok();
         let (has_marks, is_fully_marked) = (raw.has_marks != 0, raw.is_fully_marked != 0);
-        let found =
-            |host| Self { flash, host, size_bytes, geometry, format, is_fully_marked, has_marks };
+        let drive = DriveId(if raw.drive.get() == 0 { flash.0 } else { raw.drive.get() });
+        let found = |host| Self {
+            flash,
+            drive,
+            host,
+            size_bytes,
+            geometry,
+            format,
+            is_fully_marked,
+            has_marks,
+        };
         Ok(host.filter(|_| sound).map(found))
     }
 }

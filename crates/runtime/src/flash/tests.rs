@@ -14,6 +14,7 @@ use super::deadline::Progress;
 use super::device::{
     Access, Drive, FailedSyncs, Inline, MemoryFile, Ring, Syncs, Threads, bypass_cache,
 };
+use super::purpose::Purpose;
 use super::*;
 use crate::FlashSettings;
 use crate::doorbell::Doorbell;
@@ -43,7 +44,13 @@ impl Scratch {
     }
 
     pub fn open(&self) -> Result<Medium, FlashError> {
-        Medium::open("h1".parse().unwrap(), &self.settings, &Progress::UNWATCHED)
+        let open = |purpose| {
+            Medium::open("h1".parse().unwrap(), &self.settings, purpose, &Progress::UNWATCHED)
+        };
+        match open(Purpose::Keep) {
+            Err(FlashError::Blank | FlashError::Damaged) => open(Purpose::Found),
+            kept => kept,
+        }
     }
 
     pub fn file(&self) -> File {
@@ -182,8 +189,12 @@ fn a_file_that_was_cut_short_gets_its_size_back_under_a_new_identity() {
     scratch.file().set_len(SIZE / 2).unwrap();
     let medium = scratch.open().unwrap();
     assert_ne!(medium.superblock.flash, superblock.flash);
-    let superblock =
-        Superblock { flash: medium.superblock.flash, is_fully_marked: false, ..superblock };
+    let superblock = Superblock {
+        flash: medium.superblock.flash,
+        drive: medium.superblock.drive,
+        is_fully_marked: false,
+        ..superblock
+    };
     assert_eq!(
         Superblock::read_copies(&Access::blocking(&medium.file)).unwrap(),
         [Some(superblock); 2]
@@ -210,7 +221,12 @@ fn foreign_data_is_refused_and_left_alone() {
 fn flash_of_another_host_or_sector_size_is_refused() {
     let mut scratch = Scratch::new();
     scratch.open().unwrap();
-    let result = Medium::open("h2".parse().unwrap(), &scratch.settings, &Progress::UNWATCHED);
+    let result = Medium::open(
+        "h2".parse().unwrap(),
+        &scratch.settings,
+        Purpose::Found,
+        &Progress::UNWATCHED,
+    );
     assert!(matches!(result, Err(FlashError::OtherHost(host)) if host.as_str() == "h1"));
     scratch.settings.sector_bytes = 4096;
     assert!(matches!(scratch.open(), Err(FlashError::OtherSectorSize(512))));
@@ -508,24 +524,6 @@ fn every_device_writes_a_list_of_buffers_whether_or_not_they_are_aligned() {
 }
 
 #[test]
-fn a_sector_that_is_known_to_be_bad_is_not_asked_for_until_it_has_been_written() {
-    for rig in Rig::each(Duration::ZERO) {
-        let mut rig = Rig { flash: rig.flash.with_bad_sectors(&[SEGMENTS_OFFSET + 1024]), ..rig };
-        let readable = |rig: &mut Rig| {
-            let reads = [(512, 512), (1024, 512), (1536, 512), (0, 4096)];
-            let reads = reads.map(|(offset, len)| FlashOp::Read { offset, len });
-            Vec::from_iter(rig.run(Urgency::Background, reads.into()).iter().map(Result::is_ok))
-        };
-        for _ in 0..100 {
-            assert_eq!(readable(&mut rig), [true, false, true, false]);
-        }
-        let write = FlashOp::Write { offset: 1024, data: vec![1; 512].into() };
-        assert!(rig.run(Urgency::Guest, vec![write])[0].is_ok());
-        assert_eq!(readable(&mut rig), [true; 4]);
-    }
-}
-
-#[test]
 fn a_read_past_the_end_of_a_truncated_file_fails() {
     for mut rig in Rig::each(Duration::ZERO) {
         rig.scratch.overwrite(SEGMENTS_OFFSET, &[0; 4096]);
@@ -607,7 +605,7 @@ fn a_write_that_syncs_itself_fails_if_one_fails_on_another_ring_meanwhile() {
 
 #[test]
 fn an_operation_is_reported_as_started_when_it_leaves_the_queue_and_not_before() {
-    let mut flash = Rig::on(&Drive::Missing).flash;
+    let mut flash = Flash::new(Box::new(device::Missing::default()), Duration::ZERO);
     for op in (0..100).map(OpId) {
         flash.enqueue(op, Urgency::GuestBulk, FlashOp::Read { offset: 0, len: 64 << 10 });
     }

@@ -96,15 +96,16 @@ impl Control {
         let membership = async {
             let (bound, newest) = (control.ledger.last_cluster(), control.ledger.position());
             let cluster = control.registry.enter(bound, newest).await?;
-            control.handle.deliver(Event::Joined(cluster));
+            control.flash.announce_cluster(cluster);
             let format = control.registry.join(control.host, &control.record, &control.run).await?;
             if newest == Default::default() && format < control.flash.format() {
-                control.flash.forget_format().await;
+                control.flash.forget_format().await?;
             }
             control.flash.clone().announce_format(format).await;
+            control.fetch_drive_stages().await;
             let thread = tokio::runtime::Handle::current();
             joined.send(Gateway { thread, control: control.clone() }).ok();
-            control.take_part(&told).await
+            anyhow::Ok(control.take_part(&told).await?)
         };
         let services = async {
             let reloads = async {
@@ -142,12 +143,12 @@ impl Control {
         };
         let outcome = tokio::select! {
             outcome = membership => outcome,
-            revoked = control.until_revoked() => Err(revoked),
+            revoked = control.until_revoked() => Err(revoked.into()),
             () = services => Ok(()),
             () = shutdown => Ok(()),
         };
         control.handle.stop();
-        Ok(outcome?)
+        outcome
     }
 
     /// Returns only if this host's flash is retired while it runs, say from behind a partition, or
@@ -166,6 +167,7 @@ impl Control {
                 self.registry
                     .follow_connections(|it| self.handle.deliver(Event::RegistryConnected(it))),
                 self.registry.follow_format(|format| self.take_format(format)),
+                self.publish_drive_stages(told.subscribe()),
                 self.registry.audit_member(),
                 join_all(self.credentials.iter().map(|it| self.registry.follow_revocations(it))),
                 self.registry.follow_fleet(|news| drop(tell.send(news))),

@@ -3,6 +3,7 @@
 
 mod control;
 pub mod cores;
+mod drive_stages;
 mod memory;
 mod peers;
 mod port;
@@ -63,12 +64,12 @@ fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
     // A thread inherits its cores from the one that starts it.
     let confine_to =
         |cores| cores::confine_to(cores).with_context(|| format!("correct hosts.{host}.cores"));
-    let machine = cores::Machine::this(section.flash_size);
+    let machine = cores::Machine::this(section.total_flash_size());
     let placement = cores::Placement::new(&section.cores, config.tuning.shards, machine);
     confine_to(&placement.others)?;
     let _logs = prepare_process(global)?;
     credentials.iter().try_for_each(Credentials::follow_files)?;
-    memory::prepare(section.flash_size).context("cannot set memory aside")?;
+    memory::prepare(section.total_flash_size()).context("cannot set memory aside")?;
     // Formatting the flash can use every core.
     confine_to(&section.cores)?;
 
@@ -104,7 +105,7 @@ fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
         socket_dir: section.socket_dir.clone(),
         ledger: runtime.ledger(),
         handle: runtime.handle(),
-        flash: runtime.flash_keeper()?,
+        flash: runtime.flash_keeper(),
         registry: config.registry(credentials.clone()),
         watches: Watches::default(),
         credentials,

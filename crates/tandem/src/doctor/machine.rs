@@ -10,7 +10,7 @@ use rustix::thread::{Pid, sched_getaffinity};
 use tandem_admin::problems::{count, some_of};
 use tandem_admin::units::format_size;
 use tandem_frontend::Addresses;
-use tandem_runtime::{FlashContents, check_io_uring, examine_flash};
+use tandem_runtime::{FlashContents, FlashSettings, check_io_uring, examine_flash};
 
 use super::{Finding, Subject, failed, is_denied, ok, refused, warning};
 use crate::daemon::cores::{Machine, Placement, confine_to};
@@ -19,7 +19,7 @@ use crate::daemon::cores::{Machine, Placement, confine_to};
 const IN_MEMORY: [u64; 2] = [0x0102_1994, 0x8584_58f6];
 
 pub fn cores(Subject { name, section, config, .. }: &Subject) -> Vec<Finding> {
-    let machine = Machine::this(section.flash_size);
+    let machine = Machine::this(section.total_flash_size());
     let Placement { shards, .. } = Placement::new(&section.cores, config.tuning.shards, machine);
     // This check has a thread of its own.
     if let Err(error) = confine_to(&section.cores) {
@@ -65,9 +65,20 @@ fn qemus_on(cores: &[usize]) -> BTreeSet<i32> {
 }
 
 pub fn flash(subject: &Subject) -> Vec<Finding> {
+    let drives = subject.section.flash_settings(&subject.config);
+    let mut findings = Vec::from_iter(drives.iter().flat_map(|it| drive(subject, it)));
+    findings.extend(check_io_uring().err().map(|error| {
+        let remedy =
+            "flash will be slower: see the sysctl kernel.io_uring_disabled, and any seccomp filter";
+        warning(format!("io_uring cannot be used ({error})"), remedy)
+    }));
+    findings
+}
+
+fn drive(subject: &Subject, settings: &FlashSettings) -> Vec<Finding> {
     let Subject { name, section, .. } = subject;
-    let (path, shown) = (&section.flash, section.flash.display());
-    let mut findings = vec![match examine_flash(*name, &section.flash_settings(&subject.config)) {
+    let (path, shown) = (&settings.path, settings.path.display());
+    let mut findings = vec![match examine_flash(*name, settings) {
         Err(error) => return vec![refused(format!("{shown}: {error}"))],
         Ok(FlashContents::Formatted(bytes)) => {
             ok(format!("{shown} is {name}'s, with {}", format_size(bytes)))
@@ -108,11 +119,6 @@ pub fn flash(subject: &Subject) -> Vec<Finding> {
             format!("make {user} its owner, for a device with a udev rule as in install.md");
         findings.push(failed(format!("{user} cannot write {}", path.display()), remedy));
     }
-    findings.extend(check_io_uring().err().map(|error| {
-        let remedy =
-            "flash will be slower: see the sysctl kernel.io_uring_disabled, and any seccomp filter";
-        warning(format!("io_uring cannot be used ({error})"), remedy)
-    }));
     findings
 }
 

@@ -46,7 +46,12 @@ impl Builder {
         self
     }
 
-    /// Each host's flash, such as `64M`.
+    /// How many drives each host has.
+    pub fn drives(self, count: u8) -> Self {
+        self.args(["--drives", &count.to_string()])
+    }
+
+    /// The size of each drive, such as `64M`.
     pub fn flash_size(self, size: &str) -> Self {
         self.args(["--flash-size", size])
     }

@@ -33,7 +33,10 @@ pub(super) fn write(dir: &ClusterDir, shape: &Shape, network: Network) -> Result
     for number in 1..=shape.hosts() {
         let service = Service::Host(number);
         let mut host = Table::new();
-        set(&mut host, &["flash"], dir.data(service))?;
+        match &dir.drives(service, shape)[..] {
+            [only] => set(&mut host, &["flash"], only)?,
+            several => set(&mut host, &["flash"], several)?,
+        }
         set(&mut host, &["flash_size"], shape.flash_size.unwrap_or(1 << 30))?;
         set(&mut host, &["flash_latency"], time(shape.flash_latency()))?;
         set(&mut host, &["socket_dir"], dir.sockets(service))?;
@@ -108,7 +111,8 @@ pub(super) fn enrol_again(dir: &ClusterDir, service: Service) -> Result<()> {
         return Ok(());
     }
     let (authority, host) = (config.authority()?, service.to_string().parse()?);
-    if authority.is_revoked(host) && !looks_formatted(&config.host(host)?.flash) {
+    if authority.is_revoked(host) && !config.host(host)?.flash.iter().any(|it| looks_formatted(it))
+    {
         config.issue(&authority, Role::Host(host))?;
     }
     Ok(())

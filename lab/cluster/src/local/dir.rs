@@ -64,12 +64,20 @@ impl ClusterDir {
         self.0.join("certs")
     }
 
-    /// The durable state of a process: a file for a host, and a folder for the others.
+    /// The durable state of a process: the first drive for a host, and a folder for the others.
     pub fn data(&self, service: Service) -> PathBuf {
         match service {
             Service::Host(_) => self.0.join(format!("flash/{service}.flash")),
             Service::Etcd | Service::Array => self.0.join(service.to_string()),
         }
+    }
+
+    /// The files that are a host's drives. Other processes have none.
+    pub fn drives(&self, service: Service, shape: &Shape) -> Vec<PathBuf> {
+        let further =
+            (2..=shape.drives()).map(|it| self.0.join(format!("flash/{service}-{it}.flash")));
+        let all = [self.data(service)].into_iter().chain(further);
+        all.filter(|_| matches!(service, Service::Host(_))).collect()
     }
 
     pub fn sockets(&self, service: Service) -> PathBuf {

@@ -64,6 +64,7 @@ pub(super) fn launch(
         address: state.network().address(service),
         netns,
         flash: matches!(service, Service::Host(_)).then(|| dir.data(service)),
+        drives: dir.drives(service, &state.shape),
         log,
     };
     roster.processes.insert(service.to_string(), member.clone());

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use tandem_admin::api::{DriveState, DriveStatus};
 
 use super::dir::ClusterDir;
 use super::launch::Launched;
@@ -25,6 +26,7 @@ struct HostStatus {
     name: String,
     up: Option<bool>,
     detail: Option<String>,
+    drives: Option<Vec<DriveStatus>>,
 }
 
 /// Waits until `status` works, and shows every host that was just started as up.
@@ -61,7 +63,9 @@ pub(super) fn wait_for_rejoin(
 /// A daemon runs on without flash that it cannot create, which would spoil a measurement unseen.
 pub(super) fn check_flash(dir: &ClusterDir) -> Result<()> {
     for detail in read_status(dir)?.hosts.into_iter().filter_map(|host| host.detail) {
-        ensure!(!detail.contains("could not be opened"), "{detail}; see {dir}/logs");
+        let is_unmade =
+            detail.contains("could not be opened") || detail.contains("cannot allocate");
+        ensure!(!is_unmade, "{detail}; see {dir}/logs");
     }
     Ok(())
 }
@@ -77,8 +81,10 @@ fn check_status(dir: &ClusterDir, launched: &[Launched]) -> Result<()> {
     for service in launched.iter().map(|it| it.service).filter(|it| matches!(it, Service::Host(_)))
     {
         let name = service.to_string();
-        let is_up = status.hosts.iter().any(|host| host.name == name && host.up == Some(true));
-        ensure!(is_up, "{name} has not joined");
+        let host = status.hosts.iter().find(|host| host.name == name && host.up == Some(true));
+        let mut drives =
+            host.with_context(|| format!("{name} has not joined"))?.drives.iter().flatten();
+        ensure!(drives.all(|it| it.state != DriveState::Starting), "{name} is formatting a drive");
     }
     Ok(())
 }

@@ -9,6 +9,7 @@ use super::Service;
 
 /// A bridge has 1,024 ports.
 const MAX_HOSTS: i64 = 1000;
+const MAX_DRIVES: i64 = 32;
 
 /// How hosts reach flash that is a file in memory.
 #[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +34,10 @@ pub(super) struct Shape {
     /// How many hosts [default: 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=MAX_HOSTS))]
     hosts: Option<u16>,
-    /// Each host's flash, 32M at least [default: 1G]
+    /// How many drives each host has [default: 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=MAX_DRIVES))]
+    drives: Option<u8>,
+    /// The size of each drive, 32M at least [default: 1G]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub flash_size: Option<u64>,
     /// The wait injected into every flash operation [default: 20us]
@@ -88,6 +92,10 @@ impl Shape {
         self.hosts.unwrap_or(3)
     }
 
+    pub fn drives(&self) -> u8 {
+        self.drives.unwrap_or(1)
+    }
+
     pub fn flash_latency(&self) -> Duration {
         self.flash_latency.unwrap_or(Duration::from_micros(20))
     }
@@ -101,6 +109,7 @@ impl Shape {
     pub fn or(self, earlier: Self) -> Self {
         Self {
             hosts: self.hosts.or(earlier.hosts),
+            drives: self.drives.or(earlier.drives),
             flash_size: self.flash_size.or(earlier.flash_size),
             flash_latency: self.flash_latency.or(earlier.flash_latency),
             flash_io: self.flash_io.or(earlier.flash_io),

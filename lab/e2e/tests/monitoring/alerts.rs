@@ -171,6 +171,13 @@ fn the_cache_is_full() -> Result<()> {
 }
 
 #[test]
+fn one_of_two_drives_is_deleted() -> Result<()> {
+    let (cluster, prometheus, _) = watched(hosts(2).drives(2), "8M")?;
+    std::fs::remove_file(cluster.flash_path("h1")?)?;
+    prometheus.fires("TandemDriveOut", r#"host="h1""#)
+}
+
+#[test]
 fn flash_rots_and_then_fails() -> Result<()> {
     const MARK: &[u8; 16] = b"find me on flash";
     let (cluster, prometheus, uri) = watched(hosts(2).set("hold", "1h"), "8M")?;

@@ -369,6 +369,7 @@ impl World {
                 agenda.after(delay, Step::Deliver(by, Event::Computed { op }));
             }
             Action::FlashMarked(_) => self.machines[by.node.0].flash.is_marked = true,
+            Action::RosterChanged(_) => {}
             Action::WakeShards => {
                 let delay = another_threads_delay(agenda);
                 agenda.after(delay, Step::Deliver(by, Event::ShardsChanged));

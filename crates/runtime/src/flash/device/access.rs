@@ -55,7 +55,7 @@ impl<'a> Access<'a> {
     pub fn length(&self) -> io::Result<u64> {
         let mut file = match &self.kind {
             Kind::Blocking(file) => *file,
-            Kind::Queued { drive, .. } => drive.file()?,
+            Kind::Queued { drive, .. } => drive.file(),
         };
         file.seek(SeekFrom::End(0))
     }

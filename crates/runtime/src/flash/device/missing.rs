@@ -1,4 +1,4 @@
-//! Stands in for flash that could not be opened.
+//! Stands in for a drive that has been closed.
 
 use std::collections::VecDeque;
 use std::io;
@@ -17,6 +17,6 @@ impl Device for Missing {
     }
 
     fn reap(&mut self) -> Option<Completion> {
-        Some((self.0.pop_front()?, Err(io::Error::other("this run has no flash"))))
+        Some((self.0.pop_front()?, Err(io::Error::other("the drive is not open"))))
     }
 }

@@ -17,7 +17,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 pub use access::Access;
@@ -84,8 +84,6 @@ pub trait Device {
 /// Opened flash, from which each data thread makes a [`Device`] of its own.
 #[derive(Clone)]
 pub enum Drive {
-    /// It could not be opened.
-    Missing,
     Memory(MemoryFile),
     /// A file in memory, and the thread that makes it play a drive.
     StandIn {
@@ -125,8 +123,13 @@ impl Drive {
         Ok(Self::File { file: Arc::new(file), sector_bytes, syncs, failed: FailedSyncs::default() })
     }
 
-    /// Reaches `medium`, which must be a file in memory, as if it were a drive.
-    pub fn stand_in(medium: Medium, stand_in: StandIn) -> io::Result<Self> {
+    /// Reaches `medium`, which must be a file in memory, as if it were a drive. The first such
+    /// drive starts the `shared` thread.
+    pub fn stand_in(
+        medium: Medium,
+        stand_in: StandIn,
+        shared: &OnceLock<Arc<Poller>>,
+    ) -> io::Result<Self> {
         let Medium { file, is_device, superblock } = medium;
         if is_device || !super::format::is_in_memory(&file) {
             return Err(io::Error::other("it is not a file in memory: remove flash_stand_in"));
@@ -141,7 +144,11 @@ impl Drive {
                 ))
             })?;
         let sector_bytes = superblock.geometry.sector_bytes;
-        Ok(Self::StandIn { file: Arc::new(file), sector_bytes, poller: Arc::new(poller) })
+        Ok(Self::StandIn {
+            file: Arc::new(file),
+            sector_bytes,
+            poller: shared.get_or_init(|| poller.into()).clone(),
+        })
     }
 
     /// A device for the calling thread. Its completions ring `bell`, or show up in `registry` as
@@ -154,7 +161,6 @@ impl Drive {
         hand_out: HandOut,
     ) -> io::Result<Box<dyn Device>> {
         Ok(match self {
-            Self::Missing => Box::new(Missing::default()),
             Self::Memory(file) => Box::new(Inline::new(file.clone(), hand_out)),
             Self::StandIn { file, sector_bytes, poller } => {
                 Box::new(poller.ring(file.clone(), *sector_bytes, registry, token)?)
@@ -180,14 +186,13 @@ impl Drive {
 
     /// Reads whole sectors on the calling thread. The page cache would fail a page for one of them.
     pub fn read_now(&self, offset: u64, len: u64) -> io::Result<Bytes> {
-        Access::blocking(self.file()?).read(offset, len)
+        Access::blocking(self.file()).read(offset, len)
     }
 
-    fn file(&self) -> io::Result<&File> {
+    fn file(&self) -> &File {
         match self {
-            Self::Missing => Err(io::Error::other("this run has no flash")),
-            Self::Memory(memory) => Ok(memory.file()),
-            Self::File { file, .. } | Self::StandIn { file, .. } => Ok(file),
+            Self::Memory(memory) => memory.file(),
+            Self::File { file, .. } | Self::StandIn { file, .. } => file,
         }
     }
 }

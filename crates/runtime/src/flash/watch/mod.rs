@@ -14,9 +14,9 @@ use bytes::Bytes;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
 use tandem_protocol::{FIRST_FORMAT, FlashOp};
+use tokio::sync::oneshot;
 
 use super::device::{Access, Drive};
-use super::keeper::{Request, Requests};
 use super::marks::{MOST_STRETCHES, Stretches};
 use super::superblock::{COPY_BYTES, FIRST_GUARD_OFFSET, copy_offsets, ends};
 use super::{Medium, SEGMENTS_OFFSET, Superblock};
@@ -32,6 +32,18 @@ const STRETCHES_IN_A_LOOK: u32 = 4;
 /// A prime, which reaches every stretch. It leaps far, so that a large erasure is met at once.
 const STRETCH_STEP: u32 = 1657;
 const _: () = assert!(STRETCH_STEP > MOST_STRETCHES);
+
+/// What the watching thread is asked to do.
+pub enum Request {
+    RaiseFormat(u16),
+    ForgetFormat,
+    NoteFullyMarked,
+    /// Say whether the flash counts, even if that has not changed.
+    Report,
+}
+
+/// The sender is dropped once the request has been tried.
+type Requests = mpsc::Receiver<(Request, oneshot::Sender<()>)>;
 
 /// What a start must find.
 pub struct Watch {

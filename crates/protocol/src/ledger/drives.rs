@@ -1,0 +1,191 @@
+//! How drives join a host and leave it. All of this runs in the host's first shard.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join3;
+use tandem_log::DriveId;
+
+use super::DriveLedger;
+use crate::node::Node;
+use crate::task::unless;
+use crate::{Action, DriveIndex, DriveStage, Refusal, Roster, Urgency};
+
+/// While records are being stored, the drives tell one another this often how far each has got. An
+/// older copy of a drive is recognised if it is older than that.
+const DATE_DRIVES_EVERY: Duration = Duration::from_secs(1);
+/// A drive that fails while it is in use keeps its place for this long, since most failures pass.
+const FAILED_DRIVE_GRACE: Duration = Duration::from_secs(120);
+
+/// Tells the holder and the driver of a roster that is durable, if it has news.
+pub(super) fn announce(node: &Rc<Node>, roster: Roster) {
+    if node.ledger.copies.borrow_mut().note_announced(&roster) {
+        roster.entries().iter().for_each(|it| node.raise_drive_stage(it.id, it.stage));
+        node.act(Action::RosterChanged(roster));
+    }
+}
+
+/// Tells the holder the stages that came from the drives or the registry, and so are durable.
+pub(super) fn announce_what_was_read(node: &Rc<Node>) {
+    let stages = node.ledger.copies.borrow().stages_read();
+    stages.into_iter().for_each(|(id, stage)| node.raise_drive_stage(id, stage));
+}
+
+/// Takes the stages that the registry has. They show that a drive has left, even if that drive is the
+/// only one here.
+pub fn hear_of_drives(node: &Rc<Node>, stages: Vec<(DriveId, DriveStage)>) {
+    node.ledger.copies.borrow_mut().hear(stages);
+    announce_what_was_read(node);
+    node.ledger.changed.notify();
+}
+
+/// Waits until a member has the roster as it is now.
+async fn write_roster(node: &Node) {
+    let ledger = &node.ledger;
+    ledger.changed.until(|| ledger.state().table.is_some()).await;
+    let serial = ledger.state().table.as_mut().expect("it has been read").ask_for_frame();
+    ledger.changed.notify();
+    ledger.changed.until(|| ledger.look(|it| Some(it.has_written(serial))) == Some(true)).await;
+}
+
+/// Makes a drive that no roster lists a member.
+pub(super) async fn add(node: &Rc<Node>, index: DriveIndex, found: &DriveLedger) {
+    let ledger = &node.ledger;
+    // Release 0.3.0 would take one drive for the whole set.
+    node.changed.until(|| node.has_second_format()).await;
+    ledger.changed.until(|| ledger.state().table.is_some()).await;
+    ledger.copies.borrow_mut().list(ledger.state().table.as_mut().expect("it was read"), found);
+    write_roster(node).await;
+    ledger.copies.borrow_mut().start_writing(found);
+    write_roster(node).await;
+    node.note_ledger_read(index);
+    tracing::info!(drive = %found.drive.id, "a drive has joined");
+}
+
+fn is_member(node: &Node, id: DriveId) -> bool {
+    node.ledger.copies.borrow().roster().is_member(id)
+}
+
+/// Whether a drive takes records, or will once its segments have been read.
+fn works(node: &Node, id: DriveId) -> bool {
+    is_member(node, id)
+        && node.ledger.copies.borrow().has_read(id)
+        && node.drives().iter().rfind(|it| it.id == id).is_some_and(|it| it.state.is_working())
+}
+
+/// Only such a drive can record that another has left.
+fn another_works(node: &Node, id: DriveId) -> bool {
+    node.drives().iter().any(|other| other.id != id && works(node, other.id))
+}
+
+/// Carries out [`Command::RemoveDrive`](crate::Command::RemoveDrive).
+pub async fn remove_drive(node: &Rc<Node>, id: DriveId, force: bool) -> Result<(), Refusal> {
+    if node.shard.index() > 0 {
+        return Ok(());
+    }
+    node.ledger.first_read().await;
+    if is_member(node, id) && !another_works(node, id) {
+        return Err(Refusal::LastDrive);
+    }
+    let is_given_up = force && !works(node, id);
+    if is_given_up {
+        node.ledger.copies.borrow_mut().edit_roster(|it| it.raise(id, DriveStage::GivenUp));
+    } else {
+        release(node, id).await?;
+    }
+    node.ledger.copies.borrow_mut().edit_roster(|roster| roster.dismiss(id));
+    write_roster(node).await;
+    Ok(())
+}
+
+/// Removes a member once nothing depends on it. Its needed records are moved to the other drives if
+/// it can be read. Otherwise their owners must have copied them from other hosts.
+async fn release(node: &Rc<Node>, id: DriveId) -> Result<(), Refusal> {
+    let repaired = async {
+        loop {
+            node.changed.until(|| !works(node, id)).await;
+            let is_back = node.changed.until(|| works(node, id));
+            if unless(is_back, node.until_absent_drives_are_spare()).await.is_some() {
+                return;
+            }
+        }
+    };
+    // The drive takes no record while this future or its result lives.
+    let mut vacating = std::pin::pin!(node.vacate_drive(id));
+    let has_left = node.changed.until(|| !is_member(node, id));
+    let Some(_vacancy) = unless(has_left, unless(repaired, &mut vacating)).await else {
+        return Ok(());
+    };
+    if !another_works(node, id) {
+        return Err(Refusal::LastDrive);
+    }
+    // A start that does not find this stage finds a member that nothing depends on, so the holder
+    // need not wait for the roster to be durable.
+    node.ledger.copies.borrow_mut().edit_roster(|roster| roster.raise(id, DriveStage::Removed));
+    node.raise_drive_stage(id, DriveStage::Removed);
+    node.ledger.changed.notify();
+    tracing::info!(drive = %id, "a drive has left, and nothing depends on it");
+    Ok(())
+}
+
+/// The chores of a host with several drives.
+pub(super) async fn look_after(node: Rc<Node>) {
+    let roster = || node.ledger.copies.borrow().roster().clone();
+    let at_start = roster();
+    node.changed.until(|| node.ledger.copies.borrow().roster().is_stored()).await;
+    let watch_members = async {
+        let mut watched = Vec::new();
+        loop {
+            let next = || roster().members().map(|it| it.id).find(|id| !watched.contains(id));
+            node.changed.until(|| next().is_some()).await;
+            let id = next().expect("it was there a moment ago");
+            watched.push(id);
+            node.spawn(Urgency::Background, release_if_absent(node.clone(), id));
+        }
+    };
+    join3(watch_members, forget_given_up(&node, &at_start), keep_drives_dated(&node)).await;
+}
+
+/// A member that stayed away would make its host silent after every restart, and a later power cut
+/// would then need an operator. If it returns once it has left, it joins as a new drive.
+async fn release_if_absent(node: Rc<Node>, id: DriveId) {
+    let node = &node;
+    let is_joining = || node.ledger.copies.borrow().is_joining(id);
+    let is_absent = || !works(node, id) && !is_joining() && another_works(node, id);
+    while is_member(node, id) {
+        node.changed.until(is_absent).await;
+        let release = async {
+            if node.ledger.copies.borrow().has_read(id) {
+                node.clock.sleep(FAILED_DRIVE_GRACE).await;
+            }
+            release(node, id).await
+        };
+        unless(node.changed.until(|| !is_absent()), release).await;
+    }
+}
+
+/// A drive that an earlier run gave up matters only to takeovers whose write sets name such a run.
+async fn forget_given_up(node: &Rc<Node>, at_start: &Roster) {
+    for drive in at_start.entries().iter().filter(|it| it.stage == DriveStage::GivenUp) {
+        node.earlier_runs_outlived().await;
+        node.ledger.copies.borrow_mut().edit_roster(|it| it.raise(drive.id, DriveStage::Removed));
+        node.ledger.changed.notify();
+    }
+}
+
+/// A drive is known to be old only if it lacks a frame that another drive knows it to have had. So
+/// whatever is stored is followed by two frames: one for each drive to have, and one to say so.
+async fn keep_drives_dated(node: &Node) {
+    let progress = || {
+        let working = node.drives().iter().filter(|it| it.state.is_working()).count();
+        (node.totals.get().written_bytes, node.ledger.state().writes, working)
+    };
+    let mut dated = None;
+    loop {
+        if dated.replace(progress()) != dated {
+            write_roster(node).await;
+            write_roster(node).await;
+        }
+        node.clock.tick(DATE_DRIVES_EVERY).await;
+    }
+}

@@ -1,0 +1,135 @@
+//! What one drive's ledger holds, and the kinds of record in its frames.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tandem_log::{ClusterId, DiskId, FlashId};
+
+use super::LedgerRecord;
+use super::frame::Frame;
+use crate::{DriveConfig, Era, Revision, Roster, Stamp, Standing};
+
+/// A record as it is stored, with the last counter that this host has raised on the disk's volume.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct WithCounter<R> {
+    #[serde(flatten)]
+    pub record: R,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counter: Option<Stamp>,
+}
+
+/// Follows the records in every frame, once a recovery has frozen the ledger.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Freeze {
+    pub frozen_until: Era,
+}
+
+/// Follows them too, once the host has left a cluster in which it had no record.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Departures {
+    pub former_clusters: Vec<ClusterId>,
+}
+
+pub(super) fn encode(record: &impl Serialize) -> Bytes {
+    serde_json::to_vec(record).expect("every key in an entry is a string").into()
+}
+
+/// The ledger as one drive has it.
+#[derive(Clone)]
+pub struct DriveLedger {
+    /// The drive.
+    pub drive: DriveConfig,
+    /// The serial number of its last frame.
+    pub(super) serial: u64,
+    /// The bytes from its newest snapshot to its last frame.
+    pub(super) needed: Range<u64>,
+    /// Both copies of some frame may have been unreadable.
+    pub(super) may_lack_frames: bool,
+    pub(super) cluster: Option<ClusterId>,
+    pub(super) former_clusters: Vec<ClusterId>,
+    pub(super) frozen_until: Era,
+    /// Empty unless it lists this drive. Any other roster is from before the drive got its id.
+    pub(super) roster: Roster,
+    /// Each record with its bytes, and the serial number of its frame.
+    pub(super) rows: BTreeMap<DiskId, (WithCounter<LedgerRecord>, Bytes, u64)>,
+}
+
+impl DriveLedger {
+    /// Decodes the bytes of [`Geometry::ledger`](tandem_log::Geometry::ledger), which have zeros for
+    /// their `bad_sectors`. A drive that was never written gives an empty ledger.
+    pub fn read(flash: FlashId, drive: DriveConfig, region: &[u8], bad_sectors: usize) -> Self {
+        let starts = (0..region.len()).step_by(drive.geometry.sector_bytes as usize);
+        let frames = starts.filter_map(|at| Some((at, Frame::decode(&region[at..], flash)?)));
+        let frames: BTreeMap<_, _> = frames.map(|(at, it)| (it.serial, (at, it))).collect();
+        let snapshot = frames.values().rfind(|(_, frame)| frame.is_snapshot);
+        let (start, first) = snapshot.map_or((0, 0), |(at, frame)| (*at, frame.serial));
+        let half = start..(start + 1).next_multiple_of(region.len() / 2);
+        let in_half = frames.range(first..).filter(|(_, (at, _))| half.contains(at));
+        let end = in_half.map(|(_, (at, frame))| at + frame.bytes()).max().unwrap_or(0);
+        let mut ledger = Self {
+            drive,
+            serial: frames.keys().last().copied().unwrap_or(0),
+            needed: start as u64..end as u64,
+            may_lack_frames: bad_sectors > 1,
+            cluster: None,
+            former_clusters: Vec::new(),
+            frozen_until: Era(0),
+            roster: Roster::default(),
+            rows: BTreeMap::new(),
+        };
+        for (_, (_, frame)) in frames.range(first..) {
+            ledger.cluster = frame.cluster;
+            frame.records.iter().for_each(|encoded| ledger.apply(encoded, frame.serial));
+        }
+        ledger
+    }
+
+    /// The only cluster that the drive may join. A ledger without entries binds it to none.
+    pub fn bound_to(&self) -> Option<ClusterId> {
+        self.cluster.filter(|_| !self.rows.is_empty())
+    }
+
+    /// The newest revision of the registry that it has.
+    pub fn position(&self) -> (Era, Revision) {
+        self.rows.values().map(|(it, ..)| it.record.position()).max().unwrap_or_default()
+    }
+
+    fn apply(&mut self, encoded: &Bytes, serial: u64) {
+        if let Ok(it) = serde_json::from_slice::<WithCounter<LedgerRecord>>(encoded) {
+            self.rows.insert(it.record.entry.spec.id, (it, encoded.clone(), serial));
+        } else if let Ok(roster) = serde_json::from_slice::<Roster>(encoded) {
+            self.roster =
+                if roster.get(self.drive.id).is_some() { roster } else { Roster::default() };
+        } else if let Ok(Freeze { frozen_until }) = serde_json::from_slice(encoded) {
+            self.frozen_until = frozen_until;
+        } else if let Ok(Departures { former_clusters }) = serde_json::from_slice(encoded) {
+            self.former_clusters = former_clusters;
+        }
+    }
+}
+
+pub(super) fn newest_first<'a>(
+    ledgers: impl IntoIterator<Item = &'a DriveLedger>,
+) -> Vec<&'a DriveLedger> {
+    let mut ledgers = Vec::from_iter(ledgers);
+    ledgers.sort_by_key(|it| Reverse(it.serial));
+    ledgers
+}
+
+impl Roster {
+    /// All that these drives of `flash` know of their set.
+    pub fn of<'a>(flash: FlashId, ledgers: impl IntoIterator<Item = &'a DriveLedger>) -> Self {
+        let mut roster = Self::default();
+        newest_first(ledgers).into_iter().for_each(|it| roster.merge(&it.roster));
+        roster.list_founder(flash);
+        roster
+    }
+
+    /// What the drive that has this ledger is to its host.
+    pub fn standing(&self, ledger: &DriveLedger) -> Standing {
+        self.standing_at(ledger.drive.id, ledger.serial)
+    }
+}

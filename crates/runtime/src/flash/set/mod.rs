@@ -1,0 +1,128 @@
+//! A host's set of drives: which paths are opened, and what becomes of whatever is there.
+//!
+//! A drive is known by the ids in its superblock, and never by its path. `start.rs` opens the members
+//! before the host runs. `bay.rs` brings in every other drive while it runs, and `keeper.rs` is what
+//! the rest of the daemon sees. The protocol's roster says who is a member.
+
+mod bay;
+mod keeper;
+mod note;
+mod start;
+#[cfg(test)]
+mod tests;
+
+use std::fs;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+pub use bay::{AddOptions, DriveSlot};
+pub use keeper::FlashKeeper;
+pub use start::Found;
+use tandem_log::HostId;
+use tandem_protocol::{DriveConfig, DriveLedger};
+
+use self::note::RosterNote;
+use super::device::{Drive, Poller, answers};
+use super::purpose::Purpose;
+use super::{FlashError, LedgerImage, Medium, Superblock, Watch, deadline};
+use crate::{FlashSettings, Settings};
+
+/// How long one step of opening a drive may take. Guests wait meanwhile, but the first step can be
+/// a sync of all that a busy file system has cached, and giving up can cost the whole run its flash.
+const OPEN_STEP_LIMIT: Duration = Duration::from_secs(15);
+
+/// All that it takes to open one of a host's drives.
+#[derive(Clone)]
+pub struct Opener {
+    host: HostId,
+    /// The drives in the config. Any other is opened with the first one's settings.
+    configured: Vec<FlashSettings>,
+    note: RosterNote,
+    /// One thread plays all of a host's stand-ins.
+    poller: Arc<OnceLock<Arc<Poller>>>,
+}
+
+/// A drive that this process has claimed.
+pub struct OpenDrive {
+    path: PathBuf,
+    node: Option<(u64, u64)>,
+    superblock: Superblock,
+    /// `None` if none of it can be read.
+    ledger: Option<DriveLedger>,
+    drive: Arc<Drive>,
+    watch: Watch,
+}
+
+impl Opener {
+    pub fn new(settings: &Settings) -> Self {
+        let note = RosterNote::new(settings.state_dir.as_deref());
+        Self {
+            host: settings.name,
+            configured: settings.flash.clone(),
+            note,
+            poller: Arc::default(),
+        }
+    }
+
+    fn configured_paths(&self) -> impl Iterator<Item = &Path> {
+        self.configured.iter().map(|it| &*it.path)
+    }
+
+    fn is_configured(&self, path: &Path) -> bool {
+        self.configured_paths().any(|it| it == path)
+    }
+
+    fn settings_for(&self, path: &Path) -> FlashSettings {
+        FlashSettings { path: path.to_owned(), ..self.configured[0].clone() }
+    }
+
+    fn open(&self, settings: &FlashSettings, purpose: Purpose) -> Result<OpenDrive, FlashError> {
+        let (Self { host, poller, .. }, settings) = (self.clone(), settings.clone());
+        let path = settings.path.clone();
+        let probe = move || answers(&path);
+        let notify = |state: sd_notify::NotifyState<'_>| drop(sd_notify::notify(&[state]));
+        deadline::run_with_probe(OPEN_STEP_LIMIT, probe, notify, move |progress| {
+            let medium = Medium::open(host, &settings, purpose, progress)?;
+            let (watch, superblock) = (Watch::new(&medium, &settings.path)?, medium.superblock);
+            let drive = match settings.stand_in {
+                Some(stand_in) => Drive::stand_in(medium, stand_in, &poller)?,
+                None => Drive::new(medium)?,
+            };
+            let read = |offset, len| drive.read_now(offset, len);
+            let LedgerImage { bytes, bad_sectors, .. } =
+                LedgerImage::read(superblock.geometry, progress, read)?;
+            let ledger = (!bytes.is_empty()).then(|| {
+                DriveLedger::read(
+                    superblock.flash,
+                    config_of(&superblock),
+                    &bytes,
+                    bad_sectors.len(),
+                )
+            });
+            let (node, path) = (node_at(&settings.path), settings.path);
+            Ok(OpenDrive { path, node, superblock, ledger, drive: drive.into(), watch })
+        })
+    }
+}
+
+fn config_of(superblock: &Superblock) -> DriveConfig {
+    let Superblock { drive: id, geometry, is_fully_marked: is_marked, .. } = *superblock;
+    DriveConfig { id, geometry, is_marked }
+}
+
+/// The same for all paths that lead to one device or file.
+fn node_at(path: &Path) -> Option<(u64, u64)> {
+    let found = fs::metadata(path).ok()?;
+    Some(if found.file_type().is_block_device() {
+        (found.rdev(), 0)
+    } else {
+        (found.dev(), found.ino())
+    })
+}
+
+/// A path as a roster has it. Paths come from the config or the admin API, so they are text.
+fn text_of(path: &Path) -> String {
+    path.to_string_lossy().into_owned()
+}

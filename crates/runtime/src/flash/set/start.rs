@@ -1,0 +1,215 @@
+//! What a start makes of the drives that it finds.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::resume_unwind;
+use std::path::{Path, PathBuf};
+
+use tandem_log::{FlashId, Geometry};
+use tandem_protocol::{DriveConfig, DriveLedger, Roster, Standing};
+
+use super::note::Noted;
+use super::{OpenDrive, Opener, config_of, node_at, text_of};
+use crate::flash::purpose::Purpose;
+use crate::flash::{FlashError, Superblock};
+use crate::{Error, FlashSettings};
+
+/// The size that a run without flash pretends to have.
+const NOMINAL_BYTES: u64 = 32 << 20;
+
+/// The drives that a run starts with.
+pub struct Found {
+    /// Without members it is new, so that no other host takes it for flash that holds records.
+    pub flash: FlashId,
+    /// That of the member with the smallest ledger.
+    pub geometry: Geometry,
+    pub(super) members: Vec<OpenDrive>,
+    pub(super) roster: Roster,
+    /// Why each other path gave no drive.
+    pub(super) errors: BTreeMap<PathBuf, FlashError>,
+}
+
+impl Found {
+    /// The members, in the order of their indexes.
+    pub fn configs(&self) -> Vec<DriveConfig> {
+        self.members.iter().map(|it| config_of(&it.superblock)).collect()
+    }
+
+    /// Their ledgers, where those can be read.
+    pub fn ledgers(&self) -> Vec<DriveLedger> {
+        self.members.iter().filter_map(|it| it.ledger.clone()).collect()
+    }
+
+    /// The drives that a run without flash should look out for.
+    pub fn late_drives(&self, opener: &Opener) -> Vec<FlashSettings> {
+        let late = self.errors.iter().filter(|(_, it)| self.members.is_empty() && it.may_pass());
+        late.map(|(path, _)| opener.settings_for(path)).collect()
+    }
+}
+
+/// What has been found so far. Nothing has been formatted or given a new id.
+struct Search<'a> {
+    opener: &'a Opener,
+    noted: Noted,
+    intact: Vec<OpenDrive>,
+    errors: BTreeMap<PathBuf, FlashError>,
+}
+
+impl Opener {
+    /// Opens the members of this host's set. If there are none, it founds a set on the first drive.
+    pub fn find_members(&self) -> Result<Found, Error> {
+        let (intact, errors) = Default::default();
+        let mut search = Search { opener: self, noted: self.note.read(), intact, errors };
+        let mut paths = Vec::from_iter(self.configured_paths().map(Path::to_owned));
+        while !paths.is_empty() {
+            search.open_all(paths);
+            paths = search.paths_to_follow();
+        }
+        match search.newest_set()? {
+            Some(flash) => search.into_set(flash),
+            None => search.found_set(),
+        }
+    }
+}
+
+impl Search<'_> {
+    fn open_all(&mut self, paths: Vec<PathBuf>) {
+        let opener = self.opener;
+        let open = |path: PathBuf| {
+            let purpose = if opener.is_configured(&path) { Purpose::Keep } else { Purpose::Follow };
+            (opener.open(&opener.settings_for(&path), purpose), path)
+        };
+        std::thread::scope(|scope| {
+            for thread in Vec::from_iter(paths.into_iter().map(|it| scope.spawn(move || open(it))))
+            {
+                match thread.join().unwrap_or_else(|panic| resume_unwind(panic)) {
+                    (Ok(drive), _) => self.intact.push(drive),
+                    (Err(error), path) => drop(self.errors.insert(path, error)),
+                }
+            }
+        });
+    }
+
+    fn of_set(&self, flash: FlashId) -> impl Iterator<Item = &OpenDrive> {
+        self.intact.iter().filter(move |it| it.superblock.flash == flash)
+    }
+
+    fn sets(&self) -> BTreeSet<FlashId> {
+        self.intact.iter().map(|it| it.superblock.flash).collect()
+    }
+
+    fn roster(&self, flash: FlashId) -> Roster {
+        let mut roster = Roster::of(flash, self.of_set(flash).filter_map(|it| it.ledger.as_ref()));
+        if self.noted.flash == flash {
+            roster.merge_listing(&self.noted.roster);
+        }
+        roster
+    }
+
+    /// Where the members were last seen that have not been found yet.
+    fn paths_to_follow(&self) -> Vec<PathBuf> {
+        let mut rosters = Vec::from_iter(self.sets().into_iter().map(|it| self.roster(it)));
+        rosters.push(self.noted.roster.clone());
+        let is_found = |id| self.intact.iter().any(|it| it.superblock.drive == id);
+        let missing = rosters.iter().flat_map(Roster::members).filter(|it| !is_found(it.id));
+        let mut paths =
+            BTreeSet::from_iter(missing.filter_map(|it| it.path.as_ref()).map(PathBuf::from));
+        let tried = || self.intact.iter().map(|it| &it.path).chain(self.errors.keys());
+        paths.retain(|path| {
+            !tried().any(|it| it == path || node_at(it).is_some_and(|it| Some(it) == node_at(path)))
+        });
+        Vec::from_iter(paths)
+    }
+
+    /// The set that has a member here. If a host has had several, this takes the one whose ledger is
+    /// newest. Any would be safe, because other hosts tell them apart by their ids.
+    fn newest_set(&self) -> Result<Option<FlashId>, Error> {
+        let members =
+            self.intact.iter().filter(|it| is_member(&self.roster(it.superblock.flash), it));
+        let newest = members.clone().max_by_key(|it| it.ledger.as_ref().map(DriveLedger::position));
+        let Some(newest) = newest else { return Ok(None) };
+        let cluster = |drive: &OpenDrive| drive.ledger.as_ref()?.bound_to();
+        for other in members.filter(|it| it.superblock.flash != newest.superblock.flash) {
+            if cluster(other).is_some_and(|it| Some(it) != cluster(newest)) {
+                let error = FlashError::TwoClusters(newest.path.clone());
+                return Err(Error::Flash { path: other.path.clone(), error });
+            }
+        }
+        Ok(Some(newest.superblock.flash))
+    }
+
+    /// Closes the drives that are not members. They are looked at again once the host runs.
+    fn into_set(self, flash: FlashId) -> Result<Found, Error> {
+        let (roster, Self { intact: mut members, errors, .. }) = (self.roster(flash), self);
+        members.retain(|it| it.superblock.flash == flash && is_member(&roster, it));
+        let mut paths = BTreeMap::new();
+        for OpenDrive { path, superblock, .. } in &members {
+            if let Some(other) = paths.insert(superblock.drive, path.clone()) {
+                return Err(Error::Flash { path: path.clone(), error: FlashError::CopyOf(other) });
+            }
+        }
+        let geometries = members.iter().map(|it| it.superblock.geometry);
+        let geometry = geometries.min_by_key(Geometry::ledger_bytes).expect("the set has a member");
+        Ok(Found { flash, geometry, members, roster, errors })
+    }
+
+    /// Makes a new flash id, unless some configured drive cannot be read. That may be a member, and
+    /// other hosts would take a new id to mean that its records are lost.
+    fn found_set(mut self) -> Result<Found, Error> {
+        let is_dismissed = |path: &&Path| self.noted.roster.is_dismissed(&text_of(path));
+        let paths = Vec::from_iter(self.opener.configured_paths().filter(|it| !is_dismissed(it)));
+        let is_blank = |path: &&Path| matches!(self.errors.get(*path), Some(FlashError::Blank));
+        let is_readable = |path: &&Path| {
+            matches!(self.errors.get(*path), None | Some(FlashError::Blank | FlashError::Damaged))
+        };
+        // A drive that has records goes first, since it may be the only one until the upgrade is committed.
+        let founder = paths.iter().copied().min_by_key(is_blank);
+        self.intact.clear();
+        if let Some(path) = founder.filter(|_| paths.iter().all(is_readable)) {
+            match self.opener.open(&self.opener.settings_for(path), Purpose::Found) {
+                Ok(founder) => {
+                    let flash = founder.superblock.flash;
+                    self.opener.note.remove();
+                    self.errors.remove(path);
+                    self.intact.push(founder);
+                    return self.into_set(flash);
+                }
+                Err(error) => drop(self.errors.insert(path.to_owned(), error)),
+            }
+        }
+        self.without_flash(&paths)
+    }
+
+    /// A daemon runs without flash only if a device is at fault. It would hide any other mistake.
+    fn without_flash(self, paths: &[&Path]) -> Result<Found, Error> {
+        let Self { opener, mut errors, .. } = self;
+        errors.retain(|_, error| !matches!(error, FlashError::Blank | FlashError::Damaged));
+        if !errors.values().any(FlashError::is_device_failure) {
+            let mistake = paths.iter().find_map(|path| errors.remove_entry(*path));
+            let all_removed = || (opener.configured[0].path.clone(), FlashError::NoDriveLeft);
+            let (path, error) = mistake.unwrap_or_else(all_removed);
+            return Err(Error::Flash { path, error });
+        }
+        for (path, error) in &errors {
+            tracing::error!(
+                path = %path.display(),
+                %error,
+                "starting without flash: guests are served from peers and the array",
+            );
+        }
+        let (flash, sector_bytes) = (FlashId(crate::random()?), opener.configured[0].sector_bytes);
+        let geometry = Superblock::new(flash, opener.host, NOMINAL_BYTES, sector_bytes).geometry;
+        Ok(Found { flash, geometry, members: Vec::new(), roster: Roster::default(), errors })
+    }
+}
+
+/// A drive whose ledger cannot be read is judged by its id. The host tries to read that again.
+pub(super) fn standing(roster: &Roster, drive: &OpenDrive) -> Standing {
+    match &drive.ledger {
+        Some(ledger) => roster.standing(ledger),
+        None => roster.standing_at(drive.superblock.drive, u64::MAX),
+    }
+}
+
+fn is_member(roster: &Roster, drive: &OpenDrive) -> bool {
+    standing(roster, drive) == Standing::Member
+}

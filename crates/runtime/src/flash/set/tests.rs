@@ -1,0 +1,99 @@
+//! What a start does before any roster exists. The end-to-end tests have the rest.
+
+use std::os::unix::fs::FileExt;
+
+use super::*;
+use crate::Error;
+use crate::flash::purpose::{Formatting, Set};
+use crate::flash::tests::{SIZE, Scratch};
+
+const ABSENT: &str = "/dev/disk/by-id/no-such-drive";
+
+fn opener(paths: &[&Path]) -> Opener {
+    let settings = |path: &&Path| FlashSettings { path: path.into(), ..Scratch::new().settings };
+    let (host, configured) = ("h1".parse().unwrap(), paths.iter().map(settings).collect());
+    Opener { host, configured, note: RosterNote::new(None), poller: Arc::default() }
+}
+
+fn path(scratch: &Scratch) -> &Path {
+    &scratch.settings.path
+}
+
+fn members(paths: &[&Path]) -> Vec<PathBuf> {
+    opener(paths).find_members().unwrap().members.into_iter().map(|it| it.path).collect()
+}
+
+fn join(first: &Scratch, new: &Scratch, formatting: Formatting) -> Result<Superblock, FlashError> {
+    let Superblock { flash, geometry, .. } = first.open().unwrap().superblock;
+    let purpose = Purpose::Join(Set { flash, geometry }, formatting);
+    opener(&[path(first)]).open(&new.settings, purpose).map(|it| it.superblock)
+}
+
+#[test]
+fn of_several_blank_drives_a_start_formats_only_the_first_and_as_release_0_3_would() {
+    let [a, b] = [(); 2].map(|()| Scratch::new());
+    assert_eq!(members(&[path(&a), path(&b)]), [path(&a)]);
+    assert_eq!(members(&[path(&b), path(&a)]), [path(&a)]);
+    assert!(!path(&b).exists() && a.open().unwrap().superblock.format == 1);
+}
+
+#[test]
+fn a_blank_drive_founds_no_set_while_another_is_absent() {
+    let blank = Scratch::new();
+    let opener = opener(&[path(&blank), ABSENT.as_ref()]);
+    let found = opener.find_members().unwrap();
+    assert!(found.members.is_empty() && !path(&blank).exists());
+    assert_eq!(found.late_drives(&opener)[0].path, Path::new(ABSENT));
+}
+
+#[test]
+fn somebody_elses_drive_stops_a_start_only_if_there_is_no_member() {
+    let [ours, theirs] = [(); 2].map(|()| Scratch::new());
+    fs::write(path(&theirs), "precious").unwrap();
+    let refusal = opener(&[path(&ours), path(&theirs)]).find_members().err();
+    assert!(matches!(refusal, Some(Error::Flash { error: FlashError::Foreign, .. })));
+    ours.open().unwrap();
+    assert_eq!(members(&[path(&theirs), path(&ours), ABSENT.as_ref()]), [path(&ours)]);
+    assert_eq!(fs::read(path(&theirs)).unwrap(), b"precious");
+}
+
+#[test]
+fn two_drives_with_one_id_stop_a_start() {
+    let [original, copy] = [(); 2].map(|()| Scratch::new());
+    original.open().unwrap();
+    fs::copy(path(&original), path(&copy)).unwrap();
+    let refusal = opener(&[path(&original), path(&copy)]).find_members().err();
+    assert!(matches!(refusal, Some(Error::Flash { error: FlashError::CopyOf(_), .. })));
+}
+
+#[test]
+fn a_drive_that_no_roster_lists_is_no_member_even_alone() {
+    let [first, second] = [(); 2].map(|()| Scratch::new());
+    let joined = join(&first, &second, Formatting::IfUnused).unwrap();
+    assert!(joined.format == 2 && joined.drive.0 != joined.flash.0);
+    assert_eq!(members(&[path(&second), path(&first)]), [path(&first)]);
+    assert!(members(&[path(&second), ABSENT.as_ref()]).is_empty());
+    assert_eq!(second.open().unwrap().superblock, joined);
+}
+
+#[test]
+fn an_image_with_blank_ends_is_formatted_only_if_the_operator_insists() {
+    let [first, image] = [(); 2].map(|()| Scratch::new());
+    let file = fs::File::create(path(&image)).unwrap();
+    file.set_len(SIZE).and_then(|()| file.write_all_at(b"precious", 3_000_000)).unwrap();
+    assert!(matches!(join(&first, &image, Formatting::Never), Err(FlashError::Blank)));
+    assert!(matches!(join(&first, &image, Formatting::IfUnused), Err(FlashError::HasData(_))));
+    assert!(fs::read(path(&image)).unwrap()[3_000_000..].starts_with(b"precious"));
+    join(&first, &image, Formatting::IfEndsAreBlank).unwrap();
+}
+
+#[test]
+fn a_further_drive_has_the_segments_of_its_set_and_no_smaller_ledger() {
+    let geometry = tandem_log::Geometry::for_size(100 << 30, 512);
+    let set = Set { flash: Default::default(), geometry };
+    let Err(FlashError::UnlikeTheOthers { least, .. }) = set.lay_out(SIZE) else { panic!() };
+    for size_bytes in [least, 1 << 30, 30 << 40] {
+        let other = set.lay_out(size_bytes).unwrap();
+        assert!(set.suits(other) && other.ledger().end <= Superblock::room_in(size_bytes));
+    }
+}

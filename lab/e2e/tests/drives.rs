@@ -1,0 +1,391 @@
+//! Hosts with several drives.
+
+mod busy_guests;
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use busy_guests::under_load;
+use serde_json::Value;
+use tandem_admin::api::DriveState::{self, Failing, Missing, Old, Unused, Working};
+use tandem_admin::api::DriveStatus;
+use tandem_cluster::harness::{Cluster, FaultyFile, FileMode, LoopDevice, TIMEOUT, wait_for};
+use tandem_guest::{Client, Stamp};
+
+const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
+const MIB: u64 = 1 << 20;
+
+/// Nothing is destaged unless flash runs short.
+fn cluster(hosts: usize, drives: u8) -> Result<Cluster> {
+    Cluster::builder(TANDEM).hosts(hosts).drives(drives).flash_size("32M").set("hold", "1h").up()
+}
+
+fn paths(cluster: &Cluster, host: &str) -> Result<Vec<String>> {
+    Ok(cluster.process(host)?.drives.iter().map(|it| it.display().to_string()).collect())
+}
+
+fn spare_path(cluster: &Cluster, name: &str) -> String {
+    cluster.dir().join("flash").join(name).display().to_string()
+}
+
+fn drives(cluster: &Cluster, host: &str) -> Result<Vec<DriveStatus>> {
+    let list: Value = cluster.json(&["host", "drive", "list", host])?;
+    Ok(serde_json::from_value(list["drives"].clone())?)
+}
+
+/// Waits until the only drive that is listed at a path is in this state, and returns it.
+fn wait_for_drive(
+    cluster: &Cluster,
+    host: &str,
+    path: &str,
+    state: DriveState,
+) -> Result<DriveStatus> {
+    wait_for(&format!("{path} to be {state:?}"), || {
+        let mut here = drives(cluster, host)?;
+        here.retain(|it| it.name() == path);
+        ensure!(here.len() == 1 && here[0].state == state, "{here:?}");
+        Ok(here.remove(0))
+    })
+}
+
+fn wait_until_sound(cluster: &Cluster) -> Result<()> {
+    wait_for("a sound cluster", || cluster.run(&["status", "--check"])).map(drop)
+}
+
+fn mebibyte(number: u64, version: u64) -> Vec<u8> {
+    Stamp { run: 1, disk: 0, sector: number * 2048, version }.sectors(2048)
+}
+
+/// Makes the disk `vm` on h1 if need be, and writes its first `mib` on h1 and h2.
+fn write(cluster: &Cluster, mib: u64, version: u64) -> Result<()> {
+    cluster.create_disk("vm", "64M")?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    cluster.wait_for_disk("vm", "a mirror", |it| it.holders.len() >= 2)?;
+    for number in 0..mib {
+        // Small writes in this order are no stream, so they stay in flash.
+        for (block, data) in mebibyte(number, version).chunks(16 << 10).enumerate().rev() {
+            guest.write(number * MIB + ((block as u64) << 14), data)?;
+        }
+    }
+    Ok(())
+}
+
+fn check(cluster: &Cluster, mib: u64, version: u64) -> Result<()> {
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    for number in 0..mib {
+        ensure!(guest.read(number * MIB, MIB as u32)? == mebibyte(number, version), "MiB {number}");
+    }
+    Ok(())
+}
+
+/// Kills both hosts, and destroys h2's copy of everything. `meanwhile` runs while they are down.
+fn leave_h1_the_only_copy(cluster: &Cluster, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
+    ensure!(cluster.show("vm")?.dirty_bytes > Some(MIB));
+    cluster.kill_together(&["h1", "h2"])?;
+    paths(cluster, "h2")?.iter().try_for_each(fs::remove_file)?;
+    meanwhile()?;
+    ["h2", "h1"].iter().try_for_each(|host| cluster.start(host))
+}
+
+fn wait_until_the_disk_waits_for_h1(cluster: &Cluster) -> Result<()> {
+    cluster.wait_for_disk("vm", "to wait", |it| it.state == "waiting")?;
+    let accept =
+        ["disk", "attach", "vm", "--host", "h1", "--force", "--accept-loss", "--timeout", "3s"];
+    cluster.refusal(&accept)?;
+    ensure!(cluster.show("vm")?.state == "waiting");
+    Ok(())
+}
+
+#[test]
+fn one_disk_holds_more_than_one_drive_has_and_keeps_it_through_a_power_cut() -> Result<()> {
+    let cluster = cluster(2, 4)?;
+    write(&cluster, 40, 1)?;
+    ensure!(cluster.show("vm")?.dirty_bytes > Some(32 * MIB));
+    let before = drives(&cluster, "h1")?;
+    ensure!(before.len() == 4 && before.iter().all(|it| it.held_bytes > Some(0)), "{before:?}");
+    leave_h1_the_only_copy(&cluster, || Ok(()))?;
+    check(&cluster, 40, 1)
+}
+
+#[test]
+fn a_drive_that_fails_or_hangs_under_load_costs_only_its_own_copies_and_then_returns() -> Result<()>
+{
+    let cluster = Cluster::builder(TANDEM).drives(3).flash_size("128M").up()?;
+    let path = &paths(&cluster, "h1")?[0];
+    cluster.stop("h1")?;
+    let drive = FaultyFile::interpose(Path::new(path), FileMode::Working, || cluster.start("h1"))?;
+    let id = wait_for_drive(&cluster, "h1", path, Working)?.id;
+    under_load(&cluster, |progress| {
+        for mode in [FileMode::Failing, FileMode::Hung] {
+            wait_for("records on the drive", || {
+                ensure!(wait_for_drive(&cluster, "h1", path, Working)?.held_bytes > Some(0));
+                Ok(())
+            })?;
+            drive.set(mode);
+            wait_for_drive(&cluster, "h1", path, Failing)?;
+            progress()?;
+            cluster.wait_for_disk("one", "write-back with all copies", |it| {
+                it.state == "write-back" && it.underprotected_bytes == Some(0)
+            })?;
+            let status = cluster.run(&["status"])?;
+            ensure!(
+                status.contains("[drive-out]") && !status.contains("[flash-failing]"),
+                "{status}"
+            );
+            drive.set(FileMode::Working);
+            ensure!(wait_for_drive(&cluster, "h1", path, Working)?.id == id);
+            progress()?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn drives_are_added_and_removed_under_load_until_none_of_the_first_is_left() -> Result<()> {
+    let cluster = Cluster::builder(TANDEM).flash_size("128M").array_iops(600).up()?;
+    let device = LoopDevice::new(cluster.dir(), 128 * MIB)?;
+    let (first, file) = (&paths(&cluster, "h1")?[0], &spare_path(&cluster, "a \"new\" one"));
+    let device = &device.path().display().to_string();
+    under_load(&cluster, |progress| {
+        let steps =
+            [("add", file), ("remove", first), ("add", device), ("remove", file), ("add", file)];
+        for (verb, path) in steps.into_iter().flat_map(|step| [step; 2]) {
+            cluster.run(&["host", "drive", verb, "h1", path])?;
+            progress()?;
+        }
+        File::open(first)?.try_lock().context("a removed drive is still claimed")?;
+
+        // The config names only the first drive, which is now somebody else's.
+        fs::write(first, "precious")?;
+        cluster.kill_together(&["h1", "h2", "h3"])?;
+        cluster.up_again()?;
+        progress()?;
+        wait_until_sound(&cluster)?;
+        ensure!(drives(&cluster, "h1")?.len() == 2 && fs::read(first)? == b"precious");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_removal_moves_the_only_copy_to_the_other_drives() -> Result<()> {
+    let cluster = cluster(2, 1)?;
+    write(&cluster, 6, 1)?;
+    let (old, new) = (&paths(&cluster, "h1")?[0], &spare_path(&cluster, "new"));
+    cluster.run(&["host", "drive", "add", "h1", new, "--size", "48M"])?;
+    cluster.run(&["host", "drive", "remove", "h1", old])?;
+    leave_h1_the_only_copy(&cluster, || Ok(fs::remove_file(old)?))?;
+    check(&cluster, 6, 1)?;
+    ensure!(!Path::new(old).exists(), "a removed drive was made again");
+    Ok(())
+}
+
+#[test]
+fn drives_are_recognised_at_other_paths() -> Result<()> {
+    let cluster = cluster(2, 3)?;
+    write(&cluster, 6, 1)?;
+    let (old, elsewhere) = (paths(&cluster, "h1")?, spare_path(&cluster, "elsewhere"));
+    let id_at = |path: &String| Ok(wait_for_drive(&cluster, "h1", path, Working)?.id);
+    let ids = old.iter().map(id_at).collect::<Result<Vec<_>>>()?;
+    let new = vec![elsewhere, old[0].clone(), old[1].clone()];
+    leave_h1_the_only_copy(&cluster, || {
+        old.iter().zip(&new).try_for_each(|(from, to)| fs::rename(from, to))?;
+        cluster.edit_config(|config| config["hosts"]["h1"]["flash"] = new.clone().into())
+    })?;
+    check(&cluster, 6, 1)?;
+    ensure!(new.iter().map(id_at).collect::<Result<Vec<_>>>()? == ids);
+    wait_until_sound(&cluster)
+}
+
+#[test]
+fn a_disk_waits_for_the_drive_that_has_its_only_copy_while_that_is_old_or_empty() -> Result<()> {
+    let cluster = cluster(2, 2)?;
+    let path = &paths(&cluster, "h1")?[0];
+    let [older, newest] = ["older", "newest"].map(|name| spare_path(&cluster, name));
+    write(&cluster, 4, 1)?;
+    cluster.stop("h1")?;
+    fs::copy(path, &older)?;
+    cluster.start("h1")?;
+    write(&cluster, 4, 2)?;
+    leave_h1_the_only_copy(&cluster, || {
+        fs::rename(path, &newest)?;
+        Ok(fs::copy(&older, path).map(drop)?)
+    })?;
+    wait_for_drive(&cluster, "h1", path, Old)?;
+    wait_until_the_disk_waits_for_h1(&cluster)?;
+    let segments = |path| fs::read(path).map(|it| it[64 << 10..30 << 20].to_vec());
+    ensure!(segments(path)? == segments(&older)?, "the old drive was written to");
+
+    cluster.kill("h1")?;
+    fs::remove_file(path)?;
+    cluster.start("h1")?;
+    wait_for("a new drive beside the missing one", || {
+        let states = Vec::from_iter(drives(&cluster, "h1")?.into_iter().map(|it| it.state));
+        ensure!(states == [Working, Working, Missing], "{states:?}");
+        Ok(())
+    })?;
+    wait_until_the_disk_waits_for_h1(&cluster)?;
+
+    cluster.run(&["host", "drive", "add", "h1", &newest])?;
+    check(&cluster, 4, 2)
+}
+
+#[test]
+fn only_a_forced_removal_gives_up_the_last_copy_and_the_loss_is_reported() -> Result<()> {
+    let cluster = cluster(2, 2)?;
+    let path = &paths(&cluster, "h1")?[1];
+    write(&cluster, 4, 1)?;
+    leave_h1_the_only_copy(&cluster, || Ok(fs::write(path, "somebody else's")?))?;
+    let id = wait_for_drive(&cluster, "h1", path, Missing)?.id.context("a member has an id")?;
+    wait_until_the_disk_waits_for_h1(&cluster)?;
+    cluster.waits_for(&["host", "drive", "remove", "h1", path], "--force gives that up")?;
+
+    cluster.run(&["host", "drive", "remove", "h1", &id, "--force"])?;
+    cluster.wait_for_disk("vm", "to be lost", |it| it.state == "lost")?;
+    cluster.kill("h1")?;
+    cluster.start("h1")?;
+    cluster.wait_for_disk("vm", "to be lost still", |it| it.state == "lost")?;
+    cluster.run(&["disk", "attach", "vm", "--host", "h1", "--force", "--accept-loss"]).map(drop)
+}
+
+#[test]
+fn a_drive_that_comes_back_old_empty_or_partly_erased_needs_no_operator() -> Result<()> {
+    let cluster = cluster(2, 2)?;
+    let (paths, older) = (paths(&cluster, "h1")?, spare_path(&cluster, "older"));
+    type Harm<'a> = &'a dyn Fn(&str) -> std::io::Result<()>;
+    let harms: [Harm<'_>; 3] =
+        [&|path| fs::copy(&older, path).map(drop), &|path| fs::remove_file(path), &|path| {
+            File::options().write(true).open(path)?.write_all_at(&vec![0; 1 << 20], 0)
+        }];
+    for ((version, harm), path) in (1..).zip(harms).zip(paths.iter().cycle()) {
+        cluster.stop("h1")?;
+        fs::copy(path, &older)?;
+        cluster.start("h1")?;
+        write(&cluster, 3, version)?;
+        let before = wait_for_drive(&cluster, "h1", path, Working)?.id;
+        cluster.kill("h1")?;
+        harm(path)?;
+        cluster.start("h1")?;
+        check(&cluster, 3, version)?;
+        ensure!(wait_for_drive(&cluster, "h1", path, Working)?.id != before);
+        wait_until_sound(&cluster)?;
+    }
+    // The drives that have gone no longer make their host silent.
+    write(&cluster, 3, 4)?;
+    leave_h1_the_only_copy(&cluster, || Ok(()))?;
+    check(&cluster, 3, 4)
+}
+
+#[test]
+fn a_late_drive_is_taken_in_without_a_restart() -> Result<()> {
+    let cluster = cluster(2, 1)?;
+    let [added, away] = ["added", "away"].map(|name| spare_path(&cluster, name));
+    cluster.run(&["host", "drive", "add", "h1", &added])?;
+    write(&cluster, 4, 1)?;
+    leave_h1_the_only_copy(&cluster, || Ok(fs::rename(&added, &away)?))?;
+    wait_for_drive(&cluster, "h1", &added, Missing)?;
+    wait_until_the_disk_waits_for_h1(&cluster)?;
+    fs::rename(&away, &added)?;
+    check(&cluster, 4, 1)?;
+
+    // A path that is not in the config may lead to anybody's drive after a reboot.
+    cluster.stop("h1")?;
+    File::create(&added)?.set_len(32 * MIB)?;
+    cluster.start("h1")?;
+    wait_for_drive(&cluster, "h1", &added, Unused)?;
+    ensure!(fs::read(&added)?.iter().all(|byte| *byte == 0));
+    cluster.run(&["host", "drive", "remove", "h1", &added])?;
+    wait_until_sound(&cluster)
+}
+
+#[test]
+fn a_removed_drive_that_a_start_finds_alone_takes_no_records() -> Result<()> {
+    let cluster = cluster(2, 1)?;
+    let [added, away] = ["added", "away"].map(|name| spare_path(&cluster, name));
+    let first = &paths(&cluster, "h1")?[0];
+    cluster.run(&["host", "drive", "add", "h1", &added])?;
+    cluster.run(&["host", "drive", "remove", "h1", first])?;
+    write(&cluster, 2, 1)?;
+    cluster.stop("h1")?;
+    // Now only etcd knows that the first drive has left.
+    fs::rename(&added, &away)?;
+    fs::remove_file(cluster.dir().join("state/h1/drives.json"))?;
+    cluster.start("h1")?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(8 * MIB, &[9; 4096])?;
+    ensure!(cluster.find_in_flash("h1", &[9; 512])?.is_empty());
+    check(&cluster, 2, 1)
+}
+
+#[test]
+fn a_recovery_waits_for_a_host_that_lacks_a_drive() -> Result<()> {
+    let cluster = cluster(2, 1)?;
+    let [added, away] = ["added", "away"].map(|name| spare_path(&cluster, name));
+    cluster.run(&["host", "drive", "add", "h1", &added])?;
+    write(&cluster, 2, 1)?;
+    cluster.kill_together(&["h1", "etcd"])?;
+    cluster.replace_etcd_data(None)?;
+    fs::rename(&added, &away)?;
+    ["etcd", "h1"].iter().try_for_each(|name| cluster.start(name))?;
+    let refusal = cluster.refusal(&["recover", "--yes", "--timeout", "10s"])?;
+    ensure!(refusal.contains("h1 must be heard first"), "{refusal}");
+
+    cluster.kill("h1")?;
+    fs::rename(&away, &added)?;
+    cluster.start("h1")?;
+    cluster.run(&["recover", "--yes"])?;
+    check(&cluster, 2, 1)
+}
+
+#[test]
+fn nobody_elses_drive_is_added_and_the_last_is_not_removed() -> Result<()> {
+    let cluster = cluster(2, 1)?;
+    let [text, image, copy, tiny] =
+        ["text", "image", "copy", "tiny"].map(|it| spare_path(&cluster, it));
+    let (own, neighbours) = (&paths(&cluster, "h1")?[0], &paths(&cluster, "h2")?[0]);
+    fs::write(&text, "precious")?;
+    let file = File::create(&image)?;
+    file.set_len(64 * MIB).and_then(|()| file.write_all_at(b"precious", 40 * MIB))?;
+    fs::copy(own, &copy)?;
+    let contents = || [&text, &image].map(|it| fs::read(it).ok());
+    let before = contents();
+    for (args, reason) in [
+        (&["add", "h1", &text][..], "holds data"),
+        (&["add", "h1", &text, "--erase"], "holds data"),
+        (&["add", "h1", &image], "pass --erase"),
+        (&["add", "h1", neighbours], "belongs to host h2"),
+        (&["add", "h1", &copy], "one is a copy"),
+        (&["add", "h1", &spare_path(&cluster, "")], "neither a regular file nor a block device"),
+        (&["add", "h1", "/dev/no-such-drive"], "no such device"),
+        (&["add", "h1", "relative"], "absolute path"),
+        (&["add", "h1", &tiny, "--size", "1M"], "too few to format"),
+        (&["remove", "h1", &text], "has never had a drive"),
+        (&["remove", "h1", own], "no other drive"),
+        (&["remove", "h1", own, "--force"], "no other drive"),
+    ] {
+        let refusal = cluster.refusal(&[&["host", "drive"], args].concat())?;
+        ensure!(refusal.contains(reason), "{args:?}: {refusal}");
+    }
+    ensure!(contents() == before && drives(&cluster, "h1")?.len() == 1);
+    wait_until_sound(&cluster)
+}
+
+#[test]
+fn a_second_drive_waits_for_the_commit_and_then_joins_a_dirty_host() -> Result<()> {
+    let cluster = cluster(2, 1)?;
+    cluster.start_again_in_first_format()?;
+    write(&cluster, 4, 1)?;
+    let both = vec![spare_path(&cluster, "second"), paths(&cluster, "h1")?.remove(0)];
+    ensure!(cluster.refusal(&["host", "drive", "add", "h1", &both[0]])?.contains("upgrade commit"));
+    cluster.kill("h1")?;
+    cluster.edit_config(|config| config["hosts"]["h1"]["flash"] = both.clone().into())?;
+    cluster.start("h1")?;
+    wait_for_drive(&cluster, "h1", &both[0], Unused)?;
+    ensure!(!Path::new(&both[0]).exists());
+
+    cluster.run(&["upgrade", "commit"])?;
+    wait_for_drive(&cluster, "h1", &both[0], Working)?;
+    check(&cluster, 4, 1)?;
+    leave_h1_the_only_copy(&cluster, || Ok(()))?;
+    check(&cluster, 4, 1)
+}
