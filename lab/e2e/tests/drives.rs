@@ -11,7 +11,9 @@ use busy_guests::under_load;
 use serde_json::Value;
 use tandem_admin::api::DriveState::{self, Failing, Missing, Old, Unused, Working};
 use tandem_admin::api::DriveStatus;
-use tandem_cluster::harness::{Cluster, FaultyFile, FileMode, LoopDevice, TIMEOUT, wait_for};
+use tandem_cluster::harness::{
+    Cluster, FaultyFile, FileMode, LoopDevice, TIMEOUT, wait_for, wait_until,
+};
 use tandem_guest::{Client, Stamp};
 
 const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
@@ -250,6 +252,24 @@ fn only_a_forced_removal_gives_up_the_last_copy_and_the_loss_is_reported() -> Re
 }
 
 #[test]
+fn drives_that_were_given_up_and_repaired_do_not_make_a_later_power_cut_a_loss() -> Result<()> {
+    let cluster = cluster(2, 2)?;
+    for host in ["h1", "h2"] {
+        write(&cluster, 2, 1)?;
+        let path = &paths(&cluster, host)?[1];
+        fs::remove_file(path)?;
+        wait_for_drive(&cluster, host, path, Failing)?;
+        cluster.run(&["host", "drive", "remove", host, path, "--force"])?;
+        wait_until("the repair", || {
+            cluster.log(host).is_ok_and(|it| it.contains("a drive has left"))
+        })?;
+    }
+    write(&cluster, 2, 2)?;
+    leave_h1_the_only_copy(&cluster, || Ok(()))?;
+    check(&cluster, 2, 2)
+}
+
+#[test]
 fn a_drive_that_comes_back_old_empty_or_partly_erased_needs_no_operator() -> Result<()> {
     let cluster = cluster(2, 2)?;
     let (paths, older) = (paths(&cluster, "h1")?, spare_path(&cluster, "older"));
@@ -317,8 +337,8 @@ fn a_removed_drive_that_a_start_finds_alone_takes_no_records() -> Result<()> {
     check(&cluster, 2, 1)
 }
 
-#[test]
-fn a_recovery_waits_for_a_host_that_lacks_a_drive() -> Result<()> {
+/// Returns a cluster whose etcd is empty, with the paths from and to which a drive of h1 has been moved.
+fn a_recovery_waits_for_a_host_that_lacks_a_drive() -> Result<(Cluster, [String; 2])> {
     let cluster = cluster(2, 1)?;
     let [added, away] = ["added", "away"].map(|name| spare_path(&cluster, name));
     cluster.run(&["host", "drive", "add", "h1", &added])?;
@@ -329,7 +349,21 @@ fn a_recovery_waits_for_a_host_that_lacks_a_drive() -> Result<()> {
     ["etcd", "h1"].iter().try_for_each(|name| cluster.start(name))?;
     let refusal = cluster.refusal(&["recover", "--yes", "--timeout", "10s"])?;
     ensure!(refusal.contains("h1 must be heard first"), "{refusal}");
+    Ok((cluster, [added, away]))
+}
 
+#[test]
+fn a_recovery_goes_on_without_a_drive_that_is_gone_and_its_host_stays() -> Result<()> {
+    let (cluster, [added, _]) = a_recovery_waits_for_a_host_that_lacks_a_drive()?;
+    cluster.run(&["recover", "--yes", "--gone", "h1"])?;
+    check(&cluster, 2, 1)?;
+    cluster.run(&["host", "drive", "remove", "h1", &added])?;
+    wait_until_sound(&cluster)
+}
+
+#[test]
+fn a_recovery_goes_on_when_the_missing_drive_is_back() -> Result<()> {
+    let (cluster, [added, away]) = a_recovery_waits_for_a_host_that_lacks_a_drive()?;
     cluster.kill("h1")?;
     fs::rename(&away, &added)?;
     cluster.start("h1")?;

@@ -217,7 +217,9 @@ impl Daemon {
     async fn report(&self) -> Answer<HostReport> {
         match self.ask(self.handle.command(Command::Report)).await? {
             Some(Ok(Outcome::Report(report))) => Ok(report),
-            _ => Err(Problem::unavailable("it has not joined etcd")),
+            _ => Err(Problem::unavailable(
+                "it has not joined etcd. If that has lost its data, run `tandem recover` first",
+            )),
         }
     }
 

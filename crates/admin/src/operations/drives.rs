@@ -26,7 +26,6 @@ impl Operator {
 
     /// Returns the drive's id when nothing depends on it.
     pub async fn remove_drive(&self, host: HostId, removal: &DriveRemoval) -> Result<String> {
-        self.require_commit("a drive's removal").await?;
         let client = self.client(host).await?;
         self.advise("The drive is still in use. Look at `tandem status`, and repeat the command with a longer --timeout");
         let waiting = format!("{host} is emptying the drive");

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join3;
+use futures_util::future::join;
 use tandem_log::DriveId;
 
 use super::DriveLedger;
@@ -119,13 +119,17 @@ async fn release(node: &Rc<Node>, id: DriveId) -> Result<(), Refusal> {
     if !another_works(node, id) {
         return Err(Refusal::LastDrive);
     }
+    mark_removed(node, id);
+    Ok(())
+}
+
+fn mark_removed(node: &Node, id: DriveId) {
     // A start that does not find this stage finds a member that nothing depends on, so the holder
     // need not wait for the roster to be durable.
     node.ledger.copies.borrow_mut().edit_roster(|roster| roster.raise(id, DriveStage::Removed));
     node.raise_drive_stage(id, DriveStage::Removed);
     node.ledger.changed.notify();
     tracing::info!(drive = %id, "a drive has left, and nothing depends on it");
-    Ok(())
 }
 
 /// The chores of a host with several drives.
@@ -136,14 +140,17 @@ pub(super) async fn look_after(node: Rc<Node>) {
     let watch_members = async {
         let mut watched = Vec::new();
         loop {
-            let next = || roster().members().map(|it| it.id).find(|id| !watched.contains(id));
+            let next =
+                || roster().entries().iter().map(|it| it.id).find(|id| !watched.contains(id));
             node.changed.until(|| next().is_some()).await;
             let id = next().expect("it was there a moment ago");
             watched.push(id);
             node.spawn(Urgency::Background, release_if_absent(node.clone(), id));
+            let was_given_up = at_start.get(id).is_some_and(|it| it.stage == DriveStage::GivenUp);
+            node.spawn(Urgency::Background, forget_if_given_up(node.clone(), id, was_given_up));
         }
     };
-    join3(watch_members, forget_given_up(&node, &at_start), keep_drives_dated(&node)).await;
+    join(watch_members, keep_drives_dated(&node)).await;
 }
 
 /// A member that stayed away would make its host silent after every restart, and a later power cut
@@ -164,12 +171,17 @@ async fn release_if_absent(node: Rc<Node>, id: DriveId) {
     }
 }
 
-/// A drive that an earlier run gave up matters only to takeovers whose write sets name such a run.
-async fn forget_given_up(node: &Rc<Node>, at_start: &Roster) {
-    for drive in at_start.entries().iter().filter(|it| it.stage == DriveStage::GivenUp) {
-        node.earlier_runs_outlived().await;
-        node.ledger.copies.borrow_mut().edit_roster(|it| it.raise(drive.id, DriveStage::Removed));
-        node.ledger.changed.notify();
+/// A drive that has been given up makes its host count as harmed after a restart. If that lasted, a
+/// later power cut could be reported as a loss.
+async fn forget_if_given_up(node: Rc<Node>, id: DriveId, was_at_start: bool) {
+    let stage = || node.ledger.copies.borrow().roster().get(id).map(|it| it.stage);
+    node.changed.until(|| stage() != Some(DriveStage::Member)).await;
+    if stage() == Some(DriveStage::GivenUp) {
+        match was_at_start {
+            true => node.earlier_runs_outlived().await,
+            false => node.until_absent_drives_are_spare().await,
+        }
+        mark_removed(&node, id);
     }
 }
 

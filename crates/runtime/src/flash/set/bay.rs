@@ -134,6 +134,11 @@ impl Bay {
         self.state.lock().expect("a panic ends the daemon")
     }
 
+    /// A copy, because whoever held the roster's lock while waiting for the state could deadlock.
+    pub fn roster_now(&self) -> Roster {
+        self.roster.borrow().clone()
+    }
+
     /// Makes a change after which any path may have another outcome.
     pub fn change(&self, change: impl FnOnce(&mut State)) {
         let mut state = self.state();
@@ -179,7 +184,7 @@ impl Bay {
 
     /// The open drives, the members that are missing, and the other paths that should have a drive.
     pub fn slots(&self) -> Vec<DriveSlot> {
-        let (roster, state) = (self.roster.borrow().clone(), self.state());
+        let (roster, state) = (self.roster_now(), self.state());
         let absent = |id, path: Option<PathBuf>| {
             let error = path.as_ref().and_then(|it| state.errors.get(it)).map(|it| it.0.clone());
             DriveSlot { id, path, is_open: false, error }
@@ -203,7 +208,7 @@ impl Bay {
         let Some(Set { flash, .. }) = self.set else { return };
         let mut state = self.state();
         while !state.is_stopped {
-            let roster = self.roster.borrow().clone();
+            let roster = self.roster_now();
             let closed = self.close_those_that_left(&mut state, &roster);
             let is_noted = state.noted.as_ref().is_some_and(|(noted, _)| *noted == roster);
             if !closed.is_empty() || (roster.is_stored() && !is_noted) {
@@ -300,7 +305,7 @@ impl Bay {
     /// Gives the shards the drive at `path`, unless they have it. `asked` is set if the operator asks.
     fn attempt(&self, path: &Path, asked: Option<AddOptions>) -> Result<DriveId, FlashError> {
         loop {
-            let roster = self.roster.borrow().clone();
+            let roster = self.roster_now();
             let outcome = self.attempt_with(&roster, path, asked);
             if outcome.is_ok() || *self.roster.borrow() == roster {
                 return outcome;

@@ -134,7 +134,7 @@ impl FlashKeeper {
     /// The drive that an operator means by an id or a path. A path means the last drive that was there.
     /// This may wait for a file system.
     pub fn named(&self, name: &str) -> Option<DriveId> {
-        let (node, roster) = (node_at(Path::new(name)), self.0.roster.borrow().clone());
+        let (node, roster) = (node_at(Path::new(name)), self.0.roster_now());
         let state = self.0.state();
         let open = state.in_use().find(|it| node.is_some() && it.node == node);
         let open = open.or_else(|| state.in_use().filter(|it| text_of(&it.path) == name).last());

@@ -1,0 +1,76 @@
+# Which drives a host has
+
+[several-drives.md](several-drives.md) has the design, which was argued on paper. This entry records what changed when the roster, the ledger's copies and the daemon's handling of paths were built, and why.
+
+## A missing drive must leave by itself
+
+In the design, a drive that is missing, old or replaced stayed a member until the operator removed it. Such a member makes its host silent for every write set that names an earlier run. That silence ends soon after a
+start, but it begins again at the next. So one dead drive, and an ordinary power cut a week later, would have stopped every disk that was being written.
+
+| option | verdict |
+| --- | --- |
+| Leave it to the operator. | A single failure and a power cut must not need one. |
+| Add a stage in which the drive no longer silences its host, but may still return. | It needs another stored stage, and another flag in every inventory. |
+| Remove the drive as soon as every owner says that its log has all of its copies. | **Chosen.** It is the same code as `host drive remove`. |
+
+A drive that has been let go costs nothing to bring back: it joins under a new id, with its records. So an old copy, a partly erased drive and a very late one all take one path.
+A drive that fails in a running host keeps its id for two minutes, because the holder already takes such a drive back, and a run has only 32 indexes. Neither figure was tuned.
+
+The same mistake was left in for a drive that is given up with `--force`, and an attack on real processes found it. The design had only a later start raise that stage. Two hosts that had each lost a drive long ago then both
+counted as harmed after a plain power cut, and a whole disk was reported as lost. Such a drive now leaves in the same run, by the same test.
+
+## Two of the four rules were stronger than they need be
+
+- **Rule 1** asked for the roster on the new drive too. An earlier member is enough. A drive that has no roster of its own does not pass for a member when it is found alone.
+- **Rule 2** asked that every working member have a frame, and that a member get a snapshot before it works again. A frame is now durable once any member has it, because a host that cannot read all of its members
+  does not vouch with its ledger. The holder therefore never waits for the ledger. A write still waits up to 250 ms for the other drives, so that losing one drive loses no frame that was acted on.
+
+`ledger/copies/tests.rs` runs the real code through every sequence of three runs on three drives, with any drives present, any of those taking writes, and any being added. A run that calls itself whole has always read every drive that was ever used.
+
+## Merging ledgers
+
+The design merged all members' ledgers disk by disk. That is wrong for a drive that has only missed frames. It still has the records that were evicted since, and a live record of a disk that has been removed looks like a loss of etcd's data.
+So the roster also notes the last frame that was *sent* to each drive, and a ledger that has nothing beyond that is not merged. A run that lacks a member skips 2^32 serial numbers, as it does after bad sectors, so its frames are always beyond.
+
+Where two records of one disk do not follow from one another, the design gave the disk a doubt. The merge keeps the earlier record instead, and the existing check against etcd then stops the disk.
+
+The design also put a host that had given up a drive among `Survey::replaced_since`. That was not built. The other drives lack a frame only if they were failing when it was written, and such a host is no worse than one whose single drive is an older copy.
+
+## Recognising an old drive
+
+A drive is old if it lacks a frame that another drive knows it to have had. Frames used to be written only when an entry changed, which a busy disk may not do for minutes. A host with several drives now writes two frames
+in each second in which it has stored anything: one for each drive to have, and one to say so. With eight drives that is about 6 KiB a second on each, by arithmetic. An idle host writes none.
+
+## What may be formatted
+
+`flash` used to name one path, which the operator had chosen for this. Now the roster supplies paths too, and a path such as `/dev/nvme2n1` may be another drive after a reboot.
+
+- Only a path that is in the config, and was blank at the start, is formatted without being asked for. A path from the roster is not even claimed unless it has this host's superblock.
+- A path whose drive the operator has removed is left alone, even if the config still lists it.
+- `host drive add` samples the whole drive, and skips holes in a file. The old test of the first and last MiB takes many a raw image for blank.
+
+## Finding drives that the config does not list
+
+The natural way to replace a host's only drive is to add the new one, remove the old, and pull it. If the config is not edited, the next start then finds one missing path, and no roster. For a file, it would have joined as an empty host.
+So the daemon keeps a copy of the roster in its state directory. Without such a directory, it refuses to remove the last drive that the config names.
+etcd could not serve for this, because a host needs its flash id before it can join.
+
+The copy's frame numbers are ignored. Otherwise a host whose drives had all gone back together would have no member left, where today it catches up.
+
+## Drives of two sets
+
+The design refused to start. That would let one old drive, put back into a host that has since been rebuilt, keep the whole host down. The start takes the set whose ledger is newest, and reports the other drive.
+It still refuses if the two belong to different clusters, or if two drives have one id.
+
+## A deadlock
+
+In the first build, 4 of 46 clusters of six hosts hung as they came up. One statement built a tuple from a clone of the roster and the lock on the drives' state, so the roster's read lock lived until the other lock was had.
+Another thread took the two in the opposite order, behind a data thread that wanted to write the roster. One function now makes the copy. None of thirteen end-to-end tests had met it.
+
+## A ledger sized by its flash
+
+The design had the ledger grow when the superblock was raised, which needs a stored mode and a guard that moves. Neither is there. The ledger has its full size from formatting on, and a snapshot goes to a half of the small size if it fits,
+and otherwise to a half of the whole. In both cases it avoids the frames that a start would need. Only the limit on records waits for the commit, so until then 0.3.0 finds all of them.
+
+The cap is 128 MiB and not 256, because a start reads all of it from every drive. That is room for 16,000 entries, and 500 disks with eight holders each need 5 MiB of its 16.
+The daemon used to read the ledger twice, once to choose a cluster and once in the host. It now hands over what it has read, which also removed the list of known bad sectors from the path of every flash operation.
