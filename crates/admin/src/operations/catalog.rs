@@ -616,11 +616,17 @@ impl Operator {
     where
         F: Future<Output = std::result::Result<T, AdminError>>,
     {
-        let mut pause = POLL;
+        let (mut pause, before) = (POLL, self.progress.borrow().clone());
+        if before.waiting == super::FIRST_WAIT {
+            self.note("the array has not answered");
+        }
         loop {
             match call().await {
                 Err(error @ AdminError::Unreachable { .. }) => self.note(error),
-                result => return result.map_err(Error::Volume),
+                result => {
+                    self.progress.send_replace(before);
+                    return result.map_err(Error::Volume);
+                }
             }
             sleep(pause).await;
             pause = (pause * 2).min(LONGEST_ARRAY_PAUSE);

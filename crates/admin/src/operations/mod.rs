@@ -54,6 +54,8 @@ const POLL: Duration = Duration::from_millis(100);
 /// Lets `status` answer within two seconds, whatever is silent.
 const TIMEOUT: Duration = Duration::from_millis(1500);
 
+/// What an operation waits for until it says otherwise.
+const FIRST_WAIT: &str = "etcd has not answered";
 const USUAL_ADVICE: &str = "What was started goes on. Look at `tandem status`, and repeat the command with a longer --timeout";
 
 /// An operator's connection to a cluster.
@@ -118,7 +120,7 @@ impl Operator {
     ) -> Result<T> {
         self.time_limit.set(TIMEOUT.min(limit / 2));
         self.deadline.set(Instant::now().checked_add(limit));
-        self.note("etcd has not answered");
+        self.note(FIRST_WAIT);
         self.advise(USUAL_ADVICE);
         let outcome = timeout(limit, operation).await.unwrap_or_else(|_| {
             let etcd = self.registry.connection_error().map(tandem_registry::Error::Unavailable);
