@@ -219,6 +219,11 @@ fn each_key_is_held_to_its_own_commands() -> Result<()> {
     for path in ["/v1/takeovers", "/v1/starts", "/v1/guests/vm"] {
         assert_eq!(host.call("POST", path, &["-d", "[]"])?.0, 403, "{path}");
     }
+    let volume = admin.run(show.clone())?["volume"].to_string();
+    for (path, has_volume) in [("/v1/ledger", true), ("/v1/known-entries", false)] {
+        let (status, answer) = admin.call("POST", path, &[])?;
+        assert_eq!((status, answer.to_string().contains(&volume)), (200, has_volume), "{path}");
+    }
     // A host's key gets nowhere by claiming to have a caller. Its daemon does not confirm the step.
     let forged = ["-H", "tandem-step: 0123456789abcdef0123456789abcdef"];
     for thief in [host, Api::new(&cluster, "h1", "host-h1")?] {
@@ -227,6 +232,19 @@ fn each_key_is_held_to_its_own_commands() -> Result<()> {
                 assert_eq!(thief.call("POST", path, claim)?.0, 403, "{path} {claim:?}");
             }
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_operation_compares_etcd_with_what_hosts_know_although_it_gets_no_ledger() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h4", "control")?;
+    api.dirty_disk()?;
+    api.run(json!({ "command": "disk create", "name": "other", "size": "16M" }))?;
+    // The repeat has only a tombstone to go by, so it compares every entry, that of `vm` included.
+    for _ in 0..2 {
+        api.run(json!({ "command": "disk remove", "name": "other" }))?;
     }
     Ok(())
 }
