@@ -50,9 +50,8 @@ class Lio(lio.LioAdm):
     def prepare_for_tandem(self, volume: Volume, iqn: str) -> Json:
         """Any host may have to drain a disk, so this admits all that know the volume's secret."""
         _, user, password = volume.provider_auth.split()
-        admit = ["generate_node_acls=1", "cache_dynamic_acls=1", "demo_mode_write_protect=0"]
-        for setting in ["auth", f"userid={user}", f"password={password}"], ["attribute", *admit]:
-            self._execute("targetcli", f"/iscsi/{iqn}/tpg1", "set", *setting, run_as_root=True)
+        options = ["--iqn", iqn, "--user", user, "--password", password]
+        self._execute("tandem-lio-admit", *options, run_as_root=True)
         self._persist_configuration(volume.id)
         return {}
 

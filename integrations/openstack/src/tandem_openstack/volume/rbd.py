@@ -8,7 +8,7 @@ from cinder.volume.drivers import rbd
 from oslo_config import cfg
 
 from ..api import Json
-from .cached import Cached
+from .cached import Cached, users_of
 
 OPTIONS = [
     cfg.StrOpt(
@@ -30,6 +30,28 @@ class Driver(Cached, rbd.RBDDriver):
         settings = self.configuration
         query = f"conf={settings.tandem_ceph_conf}&id={settings.tandem_ceph_user}"
         return {"volume": f"rbd://{settings.rbd_pool}/{volume.name}?{query}"}
+
+    def get_backup_device(self, context: Any, backup: Any) -> Any:
+        """Ceph's backup driver reads the volume itself, whatever it is offered, unless the backup
+        is of a snapshot. So the backup service is told that it is, and Cinder's record is not."""
+        volume = Volume.get_by_id(context, backup.volume_id)
+        if (
+            backup.snapshot_id
+            or "backup.drivers.ceph" not in backup.service
+            or not users_of(volume)
+        ):
+            return super().get_backup_device(context, backup)
+        snapshot = self._create_temp_snapshot(context, volume)
+        backup.temp_snapshot_id = snapshot.id
+        backup.save()
+        copy = self._create_temp_volume_from_snapshot(
+            context, volume, snapshot, status="backing-up"
+        )
+        backup.temp_volume_id = copy.id
+        backup.save()
+        backup.snapshot_id = snapshot.id
+        backup.obj_reset_changes(["snapshot_id"])
+        return copy, False
 
     def _get_rbd_handle(self, volume: Volume) -> Any:
         """An upload only reads, so its connection must not take the volume out of Tandem."""
