@@ -5,7 +5,7 @@ TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build check test known-issues demo lint openapi reference fixtures deb upgrades packages sim storms full-size chaos audit power-cuts flood alerts migrations pacemaker paths ceph checkpoints restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build check test known-issues demo lint openapi reference fixtures deb upgrades packages sim storms full-size chaos audit power-cuts flood alerts migrations pacemaker openstack paths ceph checkpoints restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -105,6 +105,10 @@ migrations: deps ## Migrate real guests 100 times while daemons are killed; take
 
 pacemaker: deps ## Have Pacemaker restart a dead host's guest on another; needs root
 	cargo test --locked --package tandem-e2e --test guests -- --ignored --nocapture pacemaker::
+
+openstack: binaries ## Run a scenario and tempest on a real OpenStack, for each of TYPES (vhost nbd lio tgt); needs root
+	@scripts/install-deps containers
+	lab/openstack/run target/openstack target/release $(TYPES)
 
 paths: deps ## Fail the active one of two iSCSI portals twenty times under load, and time guests' waits
 	cargo test --locked --package tandem-e2e --test arrays -- --ignored --nocapture paths::

@@ -81,6 +81,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [volume-rollback.md](volume-rollback.md): noticing a volume that has gone back in time, with no false alarm and for few writes.
 - [host-failover.md](host-failover.md): moving all of a dead host's disks, safely and more than once.
 - [groups.md](groups.md): moving a guest's disks in one transaction, starting it on any host, and when a host is silent.
+- [openstack.md](openstack.md): the drivers for Cinder and Nova, how they cope with long drains, and what the scenario and tempest showed.
 - [whole-api.md](whole-api.md): every command in the admin API, from the command line's own definitions.
 - [registry-and-admin.md](registry-and-admin.md): how hosts use etcd, and how the operator's commands work.
 - [recovery.md](recovery.md): noticing that etcd has lost data, and rebuilding it from the hosts and the array.

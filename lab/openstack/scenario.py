@@ -5,6 +5,7 @@ usage: scenario.py TYPE [STEP...]
 TYPE is a volume type: vhost or nbd on Ceph, or lio or tgt on the storage node.
 """
 
+import re
 import sys
 import time
 import traceback
@@ -24,6 +25,10 @@ STEPS: list[Step] = []
 
 def step(when: bool = True) -> Callable[[Step], None]:
     return lambda function: STEPS.extend([function] * when)
+
+
+def guest_image() -> str:
+    return str(glance.get("/images?name=guest").json()["images"][0]["id"])
 
 
 def written_volume(server: Server, size: int = 1) -> tuple[Volume, int]:
@@ -137,6 +142,7 @@ def upload_in_use(server: Server) -> None:
 def back_up_in_use(server: Server) -> None:
     count, backup = server.count(), Resource("backup", volume_id=server.root.id, force=True)
     backup.settle()
+    server.root.settle("in-use")
     server.check_and_delete(Volume(KIND, backup_id=backup.id), count)
     cinder.delete(backup.path)
 
@@ -302,6 +308,15 @@ def evacuate_live_host(server: Server) -> None:
         assert "FAILED vda" in server.console(source)
 
 
+@step(IS_ON_CEPH)
+def rebuild(server: Server) -> None:
+    """Cinder replaces the root volume's contents, so none of its dirty data may come back."""
+    server.ask("rebuild", {"imageRef": guest_image()})
+    server.settle()
+    server.writes()
+    assert re.findall(r"FOUND vda \S+ (\d+)", server.console())[-1] == "0"
+
+
 def delete(server: Server) -> None:
     nova.delete(server.path)
     server.root.settle()
@@ -323,8 +338,7 @@ def main() -> None:
     steps = {it.__name__: it for it in STEPS}
     chosen = [steps[name] for name in sys.argv[2:] or steps]
     until(lambda: f"@{KIND}#" in cinder.get("/scheduler-stats/get_pools").text, 1800)
-    image = glance.get("/images?name=guest").json()["images"][0]["id"]
-    server = Server(Volume(KIND, imageRef=image))
+    server = Server(Volume(KIND, imageRef=guest_image()))
     server.says(f"FOUND vda {server.root.id[:20]}", since=0)
     server.writes()
     results = [attempt(it, server) for it in [*chosen, delete]]

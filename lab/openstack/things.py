@@ -52,7 +52,7 @@ class Resource:
         return cinder.get(self.path).json()[self.kind][field]
 
     def settle(self, status: str = "available") -> None:
-        until(lambda: re.fullmatch(f"{status}|error.*", self["status"]), 900)
+        until(lambda: re.fullmatch(f"{status}|error.*", self["status"]))
         assert self["status"] == status, self["status"]
 
     def ask(self, action: str, **arguments: object) -> Any:
