@@ -190,7 +190,9 @@ impl Transfer {
         self.jobs += 1;
         let copy =
             PieceCopy { link: link.clone(), memory: self.memory.clone(), guest, transfer, piece };
-        CopyJob::once(|| copy.run())
+        let mut job = CopyJob::once(|| copy.run());
+        job.is_short = self.request.data.len() <= STEP_BYTES;
+        job
     }
 
     fn finish(self, memory: &Memory) -> Result<Copied, Fault> {
