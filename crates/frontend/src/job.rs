@@ -4,16 +4,12 @@
 pub const STEP_BYTES: usize = 64 << 10;
 
 /// Part of a large request's data, to be moved between a guest and a buffer.
-pub struct CopyJob {
-    step: Box<dyn FnMut() -> bool + Send>,
-    /// One step moves all of its request's data.
-    pub is_short: bool,
-}
+pub struct CopyJob(Box<dyn FnMut() -> bool + Send>);
 
 impl CopyJob {
     /// `step` returns whether it has finished, and is not called again after that.
     pub fn in_steps(step: impl FnMut() -> bool + Send + 'static) -> Self {
-        Self { step: Box::new(step), is_short: false }
+        Self(Box::new(step))
     }
 
     pub(crate) fn once(copy: impl FnOnce() + Send + 'static) -> Self {
@@ -24,11 +20,11 @@ impl CopyJob {
     /// Moves up to 64 KiB, and returns what is left to do. Once nothing is, the shard that
     /// handed out the job must be made to poll its front ends.
     pub fn step(mut self) -> Option<Self> {
-        (!(self.step)()).then_some(self)
+        (!(self.0)()).then_some(self)
     }
 
     /// Takes all of its steps.
     pub fn run(mut self) {
-        while !(self.step)() {}
+        while !(self.0)() {}
     }
 }

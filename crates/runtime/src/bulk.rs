@@ -129,8 +129,7 @@ impl BulkQueue {
         let has_small_writes = since < self.small_writes_until.load(Relaxed);
         let patience = match self.bulk_thread {
             None => Duration::ZERO,
-            Some(_) if is_own => SELF_HELP_AFTER.max(Duration::from_micros(tandem_log::trial::knob('h', 300))),
-            Some(_) if has_small_writes => Duration::from_micros(tandem_log::trial::knob('h', 300)),
+            Some(_) if is_own || has_small_writes => SELF_HELP_AFTER,
             Some(_) => HELP_AFTER,
         };
         Some(Time(since) + patience)

@@ -25,8 +25,6 @@ use crate::pacing::Activity;
 use crate::peers::{PeerEvent, Peers};
 use crate::relief::Relief;
 use crate::trace::Work;
-use tandem_log::trial::{timed, knob};
-use std::collections::VecDeque;
 
 /// For whatever only has to end a sleep.
 pub const WAKE: Token = Token(0);
@@ -47,7 +45,7 @@ const EVENTS_PER_TURN: usize = 256;
 type Step = fn(&mut EventLoop) -> bool;
 
 /// The stages of large requests, which take it in turns.
-const LARGE: [Step; 6] = [
+const LARGE: [Step; 5] = [
     |this| this.control.make_deferred_calls(),
     |this| this.work_left && this.host.work_for_large_requests(clock::now()),
     |this| this.flash.start_large_reads(),
@@ -57,7 +55,6 @@ const LARGE: [Step; 6] = [
         received
     },
     EventLoop::help_with_bulk,
-    EventLoop::do_short_job,
 ];
 
 /// The kinds of background work, which take it in turns.
@@ -117,9 +114,6 @@ pub struct EventLoop {
     work_left: bool,
     next_background: usize,
     next_large: usize,
-    reads: VecDeque<(Time, Event)>,
-    short_jobs: VecDeque<Job>,
-    small_write_at: Time,
 }
 
 impl EventLoop {
@@ -141,7 +135,6 @@ impl EventLoop {
             work_left: true,
             next_background: 0,
             next_large: 0,
- reads: VecDeque::new(), short_jobs: VecDeque::new(), small_write_at: Time(0),
         }
     }
 
@@ -219,10 +212,6 @@ impl EventLoop {
                 && data.len() as u64 <= SMALL_REQUEST_BYTES
             {
                 self.bulk.note_small_write(now);
-                self.small_write_at = now;
-            }
-            if matches!(&event, Event::Guest(GuestRequest { op: GuestOp::Read { .. }, .. })) && knob('a', 0) > 0 && now - self.small_write_at < Duration::from_millis(1) {
-                return self.reads.push_back((now, event));
             }
             self.host.handle(now, event);
             self.work_left = true;
@@ -232,47 +221,9 @@ impl EventLoop {
             self.relief.found(requests, elsewhere, now);
             self.serve_reads();
         }
-        let any = any | timed(5, || self.take_reads(any || arrived.is_some()));
-        let has_more = has_more || !self.reads.is_empty();
         self.send_output(Outlets::ALL);
         self.guests.tracer.tried(Work::SmallRequests, busy);
         Served { any: any || arrived.is_some(), has_more: busy || has_more }
-    }
-
-    fn take_reads(&mut self, is_busy: bool) -> bool {
-        let Some((since, _)) = self.reads.front() else { return false };
-        let now = clock::now();
-        let count = match is_busy {
-            _ if now - *since > Duration::from_micros(knob('a', 0)) => 8,
-            true => 0,
-            false => knob('k', 2),
-        };
-        for _ in 0..count {
-            let Some((_, event)) = self.reads.pop_front() else { break };
-            self.tell(now, event);
-        }
-        count > 0
-    }
-
-    fn is_calm(&self) -> bool {
-        clock::now() - self.small_write_at >= Duration::from_micros(knob('q', 100))
-    }
-
-    fn hand_out(&mut self, job: Job, is_short: bool) {
-        if is_short && (knob('s', 0) == 1 || knob('s', 0) == 2 && self.is_calm()) {
-            self.short_jobs.push_back(job);
-        } else {
-            self.bulk.push(job, self.control.shard(), clock::now());
-        }
-    }
-
-    fn do_short_job(&mut self) -> bool {
-        match self.short_jobs.pop_front() {
-            Some(Job::Run(work)) => work(),
-            Some(Job::Copy(copy)) => copy.run(),
-            _ => return false,
-        }
-        true
     }
 
     fn serve_reads(&mut self) {
@@ -288,9 +239,8 @@ impl EventLoop {
     fn clear_the_way(&mut self) -> bool {
         // Over NBD, small answers wait in the stream behind a large one.
         let answered = self.guests.frontends.step();
-        for copy in Vec::from_iter(self.guests.frontends.take_jobs()) {
-            let is_short = copy.is_short;
-            self.hand_out(Job::Copy(copy), is_short);
+        for copy in self.guests.frontends.take_jobs() {
+            self.bulk.push(Job::Copy(copy), self.control.shard(), clock::now());
         }
         // A disk's small writes commit behind its large records.
         let stepped = self.peers.send_once(Lane::Fast) || answered;
@@ -301,14 +251,14 @@ impl EventLoop {
     /// Gives large requests a slice that began at `began`.
     pub fn serve_large(&mut self, began: Time) -> Served {
         let any = self.step_large_request();
-        while any && clock::now() < began + LARGE_SLICE * knob('L', 8) as u32 / 8 && self.step_large_request() {}
+        while any && clock::now() < began + LARGE_SLICE && self.step_large_request() {}
         Served { any, has_more: any || !self.peers.is_idle() }
     }
 
     fn step_large_request(&mut self) -> bool {
         let stepped = (0..LARGE.len()).any(|_| {
             self.next_large = (self.next_large + 1) % LARGE.len();
-            timed(10 + self.next_large, || LARGE[self.next_large](self))
+            LARGE[self.next_large](self)
         });
         self.send_output(Outlets::NONE);
         self.guests.tracer.tried(Work::LargeRequests, stepped);
@@ -317,7 +267,7 @@ impl EventLoop {
 
     fn help_with_bulk(&mut self) -> bool {
         let is_due =
-            self.bulk.help_due(self.control.shard()).is_some_and(|due| due + Duration::from_micros(if self.is_calm() { 0 } else { knob('H', 10000) }) <= clock::now());
+            self.bulk.help_due(self.control.shard()).is_some_and(|due| due <= clock::now());
         let helped = self.bulk.step(&mut self.peers, is_due);
         self.guests.tracer.tried(Work::PeersBulk, helped);
         if helped {
@@ -332,10 +282,6 @@ impl EventLoop {
         let mut any = false;
         self.flash.take_started().for_each(|op| self.host.flash_started(op));
         while let Some((op, result)) = self.flash.next_done(now) {
-            if result.as_ref().is_ok_and(|it| !it.is_empty()) && knob('a', 0) > 0 && now - self.small_write_at < Duration::from_millis(1) {
-                self.reads.push_back((now, Event::FlashDone { op, result }));
-                continue;
-            }
             self.tell(now, Event::FlashDone { op, result });
             any = true;
         }
@@ -344,9 +290,6 @@ impl EventLoop {
                 PeerEvent::Message { from, lane, message } => {
                     self.guests.tracer.received(&message);
                     message.precompute();
-                    if message.appends_to().is_some() && message.size_hint() >= 512 {
-                        self.small_write_at = now;
-                    }
                     if message.is_for_a_guest(lane) {
                         self.activity = Some(Activity::Guest);
                     }
@@ -431,12 +374,12 @@ impl EventLoop {
                 self.flash.enqueue(drive, op, urgency, request);
             }
             Action::Compute { op, work } => {
-                let (shards, is_short) = (self.control.shards(), work.bytes <= 64 << 10);
+                let shards = self.control.shards();
                 let job = Job::Run(Box::new(move || {
                     work.run();
                     shards.deliver(Event::Computed { op });
                 }));
-                self.hand_out(job, is_short);
+                self.bulk.push(job, self.control.shard(), now);
             }
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),
@@ -476,7 +419,7 @@ impl EventLoop {
         let mut any = false;
         while idle_kinds < BACKGROUND.len() {
             self.next_background = (self.next_background + 1) % BACKGROUND.len();
-            if !timed(20 + self.next_background, || BACKGROUND[self.next_background](self)) {
+            if !BACKGROUND[self.next_background](self) {
                 idle_kinds += 1;
                 continue;
             }

@@ -190,9 +190,7 @@ impl Transfer {
         self.jobs += 1;
         let copy =
             PieceCopy { link: link.clone(), memory: self.memory.clone(), guest, transfer, piece };
-        let mut job = CopyJob::once(|| copy.run());
-        job.is_short = self.request.data.len() <= STEP_BYTES;
-        job
+        CopyJob::once(|| copy.run())
     }
 
     fn finish(self, memory: &Memory) -> Result<Copied, Fault> {

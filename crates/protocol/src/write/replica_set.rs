@@ -267,7 +267,7 @@ impl ReplicaSet {
 
     /// How long a record waits before it is hedged.
     pub fn hedge_delay(&self) -> Duration {
-        (self.round_trip * 4).min(SLOW_ROUND_TRIP).max(self.round_trip * 2).max(self.hedge_after).max(Duration::from_micros(tandem_log::trial::knob('e', 0)))
+        (self.round_trip * 4).min(SLOW_ROUND_TRIP).max(self.round_trip * 2).max(self.hedge_after)
     }
 
     /// How long a record waits before it goes to the array journal, and is sent again.

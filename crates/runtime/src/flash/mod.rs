@@ -6,7 +6,6 @@ mod drives;
 mod error;
 mod foreign;
 mod format;
-mod gate;
 mod ledger;
 mod marks;
 mod open;
@@ -56,43 +55,23 @@ const _: () = assert!(
 pub enum Class {
     GuestWrite,
     GuestRead,
-    LargeWrite,
     LargeRead,
     Background,
-}
-
-static GATE: std::sync::LazyLock<gate::Gate> = std::sync::LazyLock::new(Default::default);
-
-impl Class {
-    fn is_gated(self) -> bool {
-        !matches!(self, Self::GuestWrite | Self::GuestRead)
-    }
 }
 
 struct Queue {
     waiting: VecDeque<(OpId, FlashOp)>,
     in_flight_bytes: u64,
     window_bytes: u64,
-    /// The gate is keeping the first operation back, at most until then.
-    held_until: Option<Time>,
 }
 
 impl Queue {
     fn new(window_bytes: u64) -> Self {
-        Self { waiting: VecDeque::new(), in_flight_bytes: 0, window_bytes, held_until: None }
+        Self { waiting: VecDeque::new(), in_flight_bytes: 0, window_bytes }
     }
 
     fn can_start(&self) -> bool {
         !self.waiting.is_empty() && self.in_flight_bytes < self.window_bytes
-    }
-
-    /// Whether the first operation may pass the gate now.
-    fn passes(&mut self, gate: &gate::Gate) -> bool {
-        let (now, request) = (clock::now(), &self.waiting[0].1);
-        let (extent, is_read) = (request.extent(), matches!(request, FlashOp::Read { .. }));
-        let until = self.held_until.unwrap_or(now + gate::longest_wait(extent.end - extent.start, is_read));
-        self.held_until = Some(until).filter(|until| now < *until && !gate.is_open(now));
-        self.held_until.is_none()
     }
 }
 
@@ -102,7 +81,7 @@ pub struct Flash {
     latency: Duration,
     read_latency: Duration,
     /// By [`Class`].
-    queues: [Queue; 5],
+    queues: [Queue; 4],
     submitted: bool,
     /// Given to the device since the host was last told.
     started: Vec<OpId>,
@@ -115,7 +94,7 @@ impl Flash {
     /// No operation will complete in less than `latency`.
     pub fn new(device: Box<dyn Device>, latency: Duration) -> Self {
         let queues =
-            [GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, BACKGROUND_WINDOW_BYTES]
+            [GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, BACKGROUND_WINDOW_BYTES]
                 .map(Queue::new);
         let (started, finished) = Default::default();
         let read_latency = latency.max(device.injected_read_latency());
@@ -136,8 +115,7 @@ impl Flash {
         let class = match (urgency, &request) {
             (Urgency::Guest, FlashOp::Read { .. }) => Class::GuestRead,
             (Urgency::GuestBulk, FlashOp::Read { .. }) => Class::LargeRead,
-            (Urgency::Guest, _) => Class::GuestWrite,
-            (Urgency::GuestBulk, _) => Class::LargeWrite,
+            (Urgency::Guest | Urgency::GuestBulk, _) => Class::GuestWrite,
             (Urgency::Background, _) => Class::Background,
         };
         self.queues[class as usize].waiting.push_back((op, request));
@@ -147,7 +125,6 @@ impl Flash {
     /// are left, [`Self::deadline`] has passed.
     pub fn start_urgent(&mut self) {
         self.start(Class::GuestWrite, WRITE_BATCH_BYTES);
-        self.start(Class::LargeWrite, WRITE_BATCH_BYTES);
         self.start(Class::GuestRead, READ_BATCH_BYTES);
         self.device.submit();
         self.reap();
@@ -208,7 +185,6 @@ impl Flash {
         let (queue, mut started_bytes) = (&mut self.queues[class as usize], 0);
         while started_bytes < batch_bytes
             && queue.can_start()
-            && (!class.is_gated() || queue.passes(&GATE))
             && let Some((op, mut request)) = queue.waiting.pop_front()
         {
             let extent = request.extent();
@@ -223,11 +199,6 @@ impl Flash {
             let is_read = matches!(request, FlashOp::Read { .. });
             let latency = if is_read { self.read_latency } else { self.latency };
             let ticket = Ticket { op, class, len, due: clock::now() + latency };
-            if class.is_gated() {
-                GATE.enter(len);
-            } else if class == Class::GuestWrite && len > 512 {
-                GATE.small_writes.note(ticket.due);
-            }
             self.device.start(ticket, request);
         }
         started_bytes > 0
@@ -238,10 +209,6 @@ impl Flash {
         let before = self.finished.len();
         while let Some((ticket, result)) = self.device.reap() {
             self.queues[ticket.class as usize].in_flight_bytes -= ticket.len.max(OPERATION_BYTES);
-            if ticket.class.is_gated() {
-                GATE.leave(ticket.len);
-            }
-            if (clock::now() - ticket.due).as_micros() > 1800 { tandem_log::trial::stalled(clock::now().0 - ticket.due.0); } //T
             let place = self.finished.partition_point(|(other, _)| other.due <= ticket.due);
             self.finished.insert(place, (ticket, result));
         }

@@ -2,14 +2,12 @@
 //! when it needs another thread.
 
 mod background;
-mod lately;
 mod load;
 mod polling;
 mod precedence;
 pub mod scheduler;
 
 pub use self::background::BackgroundShare;
-pub use self::lately::Lately;
 pub use self::load::{Load, SPARE_STAYS};
 pub use self::polling::{Activity, Linger, Poller};
 pub use self::precedence::Precedence;

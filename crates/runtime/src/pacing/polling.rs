@@ -86,7 +86,6 @@ impl Poller {
 
     pub fn note(&mut self, activity: Activity, now: Time) {
         let linger = match activity {
-            Activity::Guest if self.linger == Linger::BETWEEN_JOBS.0 => Duration::from_micros(tandem_log::trial::knob('d', 1000)),
             Activity::Guest => self.linger,
             Activity::Flash => Linger::ON_ANY_CORE.0,
         };

@@ -107,9 +107,6 @@ impl WritePath<'_> {
             let late_at = staging.late_at(next, draft_window.queueing_time());
             if replicas.is_enough(self.node, next.holders(now)) {
                 window_bytes = self.node.tuning.get().large_write_window_bytes.max(1);
-                if self.state.small_write_at.is_some_and(|at| now - at < Duration::from_millis(2)) {
-                    return admission.large_uncommitted_bytes() < tandem_log::trial::knob('c', 264) << 10;
-                }
             } else if now < late_at {
                 self.probe(|| Probe::Held(Hold::Draft));
                 self.owner.alarm.set(late_at);

@@ -60,8 +60,6 @@ pub struct WriteState {
     draft_window: SendWindow,
     /// Since when writes have found no way into the log.
     unmirrored_since: Option<Time>,
-    /// When the last small write arrived.
-    small_write_at: Option<Time>,
 }
 
 impl WriteState {
@@ -77,7 +75,6 @@ impl WriteState {
             send_window: SendWindow::new(node.shard.clone(), Traffic::Records),
             draft_window: SendWindow::new(node.shard.clone(), Traffic::Drafts),
             unmirrored_since: None,
-            small_write_at: None,
         }
     }
 }
@@ -118,7 +115,6 @@ impl WritePath<'_> {
     /// Takes a guest's write. `doubt` comes with one that an earlier claim left unfinished.
     pub fn write(&mut self, request: GuestRequest, range: Range<Sector>, doubt: Option<InDoubt>) {
         if self.state.admission.push(request, range, doubt) == Size::Small {
-            self.state.small_write_at = Some(self.node.now());
             self.admit_next();
         } else {
             self.stage();

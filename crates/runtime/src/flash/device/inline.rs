@@ -51,7 +51,7 @@ impl Inline {
 impl Device for Inline {
     fn start(&mut self, ticket: Ticket, request: FlashOp) {
         let is_bulk = match ticket.class {
-            Class::GuestWrite | Class::GuestRead | Class::LargeWrite => false,
+            Class::GuestWrite | Class::GuestRead => false,
             Class::LargeRead => true,
             Class::Background => ticket.len > SMALL_REQUEST_BYTES,
         };

@@ -36,7 +36,7 @@ impl Threads {
 impl Device for Threads {
     fn start(&mut self, ticket: Ticket, request: FlashOp) {
         let pool = match ticket.class {
-            Class::GuestWrite | Class::GuestRead | Class::LargeWrite => &self.guest,
+            Class::GuestWrite | Class::GuestRead => &self.guest,
             Class::LargeRead | Class::Background => &self.background,
         };
         pool.send((ticket, request)).expect("the threads run until their queue is dropped");
