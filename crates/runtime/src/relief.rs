@@ -1,4 +1,5 @@
-//! A shard that falls behind its guests has a shard on another thread send its records.
+//! A shard that falls behind its guests has a shard on another thread send its records, and its
+//! acknowledgements and requests for leases too.
 //!
 //! A disk belongs to one shard, so one disk's surge can ask more of a core than it has while the
 //! host's other cores poll. Encrypting and sending are the largest part of a small write that needs
@@ -6,7 +7,7 @@
 //!
 //! A record then visits two more cores, which is worth it only while writes queue. And each change of
 //! path may reorder two records, which splits the mirror's copy of the log. So relief begins with a
-//! backlog, and lasts for a while.
+//! backlog, and lasts for a while. See journal/mixed-traffic.md.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,11 +19,11 @@ use tandem_protocol::{Message, Time};
 use crate::data_thread::ShardSet;
 
 /// A shard is behind if one look at its guests finds this many new requests.
-const BACKLOG_REQUESTS: usize = 4;
+const BACKLOG_REQUESTS: usize = 2;
 /// It counts as behind for this long afterwards.
-const LASTS: Duration = Duration::from_micros(250);
+const LASTS: Duration = Duration::from_millis(1);
 
-/// Records for a sibling to send, in order.
+/// Messages for a sibling to send, in order.
 pub type Records = Vec<(HostId, Message)>;
 
 /// Until when a shard is behind. It has a cache line to itself.
@@ -72,7 +73,7 @@ impl Relief {
 
     /// Whether a sibling should send this message.
     pub fn is_for_sibling(&self, message: &Message, now: Time) -> bool {
-        self.sibling.is_some_and(|(_, until)| now < until) && message.appends_to().is_some()
+        self.sibling.is_some_and(|(_, until)| now < until) && message.is_routine()
     }
 
     /// Keeps a message that is for the sibling, until [`Self::take`].
