@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use tandem_protocol::Time;
 
-/// After this long without a sign of a guest, no write is on its way through its next step.
-const GAP: Duration = Duration::from_micros(45);
+/// After this long without a sign of a guest, no write is waiting for its mirror.
+const GAP: Duration = Duration::from_micros(100);
 /// Background work earns one part of time for this many parts that others take.
 const OTHERS_PARTS: u32 = 3;
-/// It takes what it has earned once that is this much. Most bursts end sooner.
-const WORTH_TAKING: Duration = Duration::from_micros(50);
+/// It takes what it has earned once that is this much. Most surges end sooner.
+const WORTH_TAKING: Duration = Duration::from_micros(500);
 const MOST_OWED: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
