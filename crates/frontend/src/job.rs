@@ -4,27 +4,31 @@
 pub const STEP_BYTES: usize = 64 << 10;
 
 /// Part of a large request's data, to be moved between a guest and a buffer.
-pub struct CopyJob(Box<dyn FnMut() -> bool + Send>);
+pub struct CopyJob {
+    step: Box<dyn FnMut() -> bool + Send>,
+    /// Whether one step moves all of its request's data.
+    pub is_short: bool,
+}
 
 impl CopyJob {
     /// `step` returns whether it has finished, and is not called again after that.
     pub fn in_steps(step: impl FnMut() -> bool + Send + 'static) -> Self {
-        Self(Box::new(step))
+        Self { step: Box::new(step), is_short: false }
     }
 
-    pub(crate) fn once(copy: impl FnOnce() + Send + 'static) -> Self {
+    pub(crate) fn once(is_short: bool, copy: impl FnOnce() + Send + 'static) -> Self {
         let mut copy = Some(copy);
-        Self::in_steps(move || copy.take().map(|copy| copy()).is_some())
+        Self { is_short, ..Self::in_steps(move || copy.take().map(|copy| copy()).is_some()) }
     }
 
     /// Moves up to 64 KiB, and returns what is left to do. Once nothing is, the shard that
     /// handed out the job must be made to poll its front ends.
     pub fn step(mut self) -> Option<Self> {
-        (!(self.0)()).then_some(self)
+        (!(self.step)()).then_some(self)
     }
 
     /// Takes all of its steps.
     pub fn run(mut self) {
-        while !(self.0)() {}
+        while !(self.step)() {}
     }
 }

@@ -1,9 +1,9 @@
 //! Work on bulk bytes, which is done by whichever of the host's threads has time.
 //!
 //! Copying, checksumming, encrypting and sending a large request cost many times what the rest of
-//! it does. So a shard does none of that itself. It puts a [`Job`] in the host's one queue, and goes
+//! it does. So a shard does little of that itself. It puts a [`Job`] in the host's one queue, and goes
 //! on with its small requests. The *bulk thread*, which has no disks, takes the jobs. When it falls
-//! behind, or the host has none, shards take them too, one in a turn.
+//! behind, or the host has none, shards take them too, one in a turn: see [`crate::bulk_share`].
 //!
 //! Each thread sends on bulk connections of its own, which lead to its counterpart at the peer. So
 //! receiving is spread as sending is. The thread that receives a message verifies it, and passes it
@@ -30,8 +30,9 @@ use crate::{Polling, clock};
 /// Shards leave work to the bulk thread for this long. While a shard does some, its small requests
 /// wait, so it should not do so for a single large write.
 const HELP_AFTER: Duration = Duration::from_micros(100);
+/// The same while the host gets small writes. It is less than a stream of large writes keeps queued.
+const HELP_BESIDE_SMALL_WRITES_AFTER: Duration = Duration::from_micros(300);
 /// The shard that has handed work out is the busy one, so it also leaves that to the other shards.
-/// While the host's guests make small writes, every shard waits this long.
 const SELF_HELP_AFTER: Duration = Duration::from_millis(1);
 /// After a small write, more are expected for between half of this and all of it.
 const SMALL_WRITES_LAST: Duration = Duration::from_millis(2);
@@ -91,6 +92,10 @@ impl BulkQueue {
         }
     }
 
+    pub fn is_bulk_thread_awake(&self) -> bool {
+        self.bulk_thread.as_ref().is_some_and(|bell| !bell.is_asleep())
+    }
+
     fn change<T>(&self, change: impl FnOnce(&mut VecDeque<Waiting>) -> T) -> T {
         let mut waiting = self.waiting.lock().unwrap_or_else(PoisonError::into_inner);
         let result = change(&mut waiting);
@@ -129,7 +134,8 @@ impl BulkQueue {
         let has_small_writes = since < self.small_writes_until.load(Relaxed);
         let patience = match self.bulk_thread {
             None => Duration::ZERO,
-            Some(_) if is_own || has_small_writes => SELF_HELP_AFTER,
+            Some(_) if is_own => SELF_HELP_AFTER,
+            Some(_) if has_small_writes => HELP_BESIDE_SMALL_WRITES_AFTER,
             Some(_) => HELP_AFTER,
         };
         Some(Time(since) + patience)
@@ -265,7 +271,7 @@ mod tests {
         let queue = queue(true, 2);
         queue.note_small_write(Time(0));
         for (at, patience) in
-            [(Time(5), SELF_HELP_AFTER), (Time(0) + SMALL_WRITES_LAST, HELP_AFTER)]
+            [(Time(5), HELP_BESIDE_SMALL_WRITES_AFTER), (Time(0) + SMALL_WRITES_LAST, HELP_AFTER)]
         {
             queue.push(nothing(), 1, at);
             assert_eq!(queue.help_due(0), Some(at + patience));

@@ -14,6 +14,7 @@ use tandem_protocol::{
 };
 
 use crate::bulk::{BulkQueue, Job};
+use crate::bulk_share::{BulkShare, SHORT_JOB_BYTES};
 use crate::clock::{self, Alarm};
 use crate::control_channel::{ControlChannel, DeferredCall};
 use crate::data_thread::ShardSet;
@@ -45,7 +46,7 @@ const EVENTS_PER_TURN: usize = 256;
 type Step = fn(&mut EventLoop) -> bool;
 
 /// The stages of large requests, which take it in turns.
-const LARGE: [Step; 5] = [
+const LARGE: [Step; 6] = [
     |this| this.control.make_deferred_calls(),
     |this| this.work_left && this.host.work_for_large_requests(clock::now()),
     |this| this.flash.start_large_reads(),
@@ -54,6 +55,7 @@ const LARGE: [Step; 5] = [
         this.guests.tracer.tried(Work::PeersBulk, received);
         received
     },
+    |this| this.bulk.run_kept(),
     EventLoop::help_with_bulk,
 ];
 
@@ -104,7 +106,7 @@ pub struct EventLoop {
     bell: Arc<Doorbell>,
     flash: Drives,
     peers: Peers<Message>,
-    bulk: Arc<BulkQueue>,
+    bulk: BulkShare,
     relief: Relief,
     guests: Guests,
     control: ControlChannel,
@@ -127,7 +129,7 @@ impl EventLoop {
             bell,
             flash,
             peers,
-            bulk,
+            bulk: BulkShare::new(bulk, control.shard()),
             relief,
             guests,
             control,
@@ -185,8 +187,7 @@ impl EventLoop {
     /// Arranges to be woken by anything that matters. Returns false if something already does.
     pub fn prepare_to_sleep(&mut self, now: Time) -> io::Result<bool> {
         let deadlines = [self.host.deadline(), self.flash.deadline(), self.guests.deadline()];
-        match deadlines.into_iter().flatten().chain(self.bulk.help_due(self.control.shard())).min()
-        {
+        match deadlines.into_iter().flatten().chain(self.bulk.deadline()).min() {
             Some(deadline) if deadline <= now + SHORTEST_SLEEP => return Ok(false),
             Some(deadline) => self.alarm.ring_by(deadline)?,
             None => {}
@@ -240,7 +241,10 @@ impl EventLoop {
         // Over NBD, small answers wait in the stream behind a large one.
         let answered = self.guests.frontends.step();
         for copy in self.guests.frontends.take_jobs() {
-            self.bulk.push(Job::Copy(copy), self.control.shard(), clock::now());
+            match copy.is_short {
+                true => self.bulk.keep_or_hand_out(Box::new(|| copy.run()), clock::now()),
+                false => self.bulk.hand_out(Job::Copy(copy), clock::now()),
+            }
         }
         // A disk's small writes commit behind its large records.
         let stepped = self.peers.send_once(Lane::Fast) || answered;
@@ -266,9 +270,7 @@ impl EventLoop {
     }
 
     fn help_with_bulk(&mut self) -> bool {
-        let is_due =
-            self.bulk.help_due(self.control.shard()).is_some_and(|due| due <= clock::now());
-        let helped = self.bulk.step(&mut self.peers, is_due);
+        let helped = self.bulk.help(&mut self.peers);
         self.guests.tracer.tried(Work::PeersBulk, helped);
         if helped {
             self.activity = Some(Activity::Guest);
@@ -290,6 +292,9 @@ impl EventLoop {
                 PeerEvent::Message { from, lane, message } => {
                     self.guests.tracer.received(&message);
                     message.precompute();
+                    if message.has_whole_record() {
+                        self.bulk.note_small_write(now);
+                    }
                     if message.is_for_a_guest(lane) {
                         self.activity = Some(Activity::Guest);
                     }
@@ -361,7 +366,7 @@ impl EventLoop {
         match action {
             Action::Answer { id, result } => self.guests.answer(now, id, result),
             Action::Send { to, lane: Lane::Bulk, message } => {
-                self.bulk.push(Job::Send { to, message }, self.control.shard(), now);
+                self.bulk.hand_out(Job::Send { to, message }, now);
             }
             Action::Send { to, message, .. } if self.relief.is_for_sibling(&message, now) => {
                 self.relief.hold(to, message);
@@ -374,12 +379,15 @@ impl EventLoop {
                 self.flash.enqueue(drive, op, urgency, request);
             }
             Action::Compute { op, work } => {
-                let shards = self.control.shards();
-                let job = Job::Run(Box::new(move || {
+                let (shards, is_short) = (self.control.shards(), work.bytes <= SHORT_JOB_BYTES);
+                let work = Box::new(move || {
                     work.run();
                     shards.deliver(Event::Computed { op });
-                }));
-                self.bulk.push(job, self.control.shard(), now);
+                });
+                match is_short {
+                    true => self.bulk.keep_or_hand_out(work, now),
+                    false => self.bulk.hand_out(Job::Run(work), now),
+                }
             }
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),

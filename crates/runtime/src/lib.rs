@@ -9,6 +9,7 @@
 //! [`Runtime`] sets them up, and a [`Handle`] talks to them.
 
 mod bulk;
+mod bulk_share;
 mod clock;
 mod control_channel;
 mod data_thread;

@@ -63,12 +63,16 @@ pub enum Urgency {
 }
 
 /// Work on bytes that are in memory, such as verifying them. It touches no state of the host's.
-pub struct Computation(pub(crate) Box<dyn FnOnce() + Send>);
+pub struct Computation {
+    /// About how many bytes it goes through.
+    pub bytes: u64,
+    pub(crate) work: Box<dyn FnOnce() + Send>,
+}
 
 impl Computation {
     /// Does it, on any thread.
     pub fn run(self) {
-        (self.0)();
+        (self.work)();
     }
 }
 

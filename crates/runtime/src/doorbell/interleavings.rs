@@ -9,6 +9,7 @@ use loom::sync::{Condvar, Mutex};
 
 #[path = "state.rs"]
 #[allow(clippy::duplicate_mod, reason = "the same code, on loom's atomics")]
+#[allow(dead_code, reason = "nothing relies on the answer of `is_asleep`")]
 mod state;
 
 const SENDERS: u8 = 2;

@@ -36,6 +36,11 @@ impl Doorbell {
         self.state.prepare_to_sleep()
     }
 
+    /// Whether a ring would have to wake the loop. The answer may be out of date at once.
+    pub fn is_asleep(&self) -> bool {
+        self.state.is_asleep()
+    }
+
     /// Forgets earlier rings. The loop must look at every channel before it next sleeps.
     pub fn reset(&self) {
         self.state.reset();

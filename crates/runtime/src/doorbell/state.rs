@@ -19,6 +19,10 @@ impl State {
         self.0.compare_exchange(AWAKE, ASLEEP, Ordering::AcqRel, Ordering::Acquire).is_ok()
     }
 
+    pub fn is_asleep(&self) -> bool {
+        self.0.load(Ordering::Relaxed) == ASLEEP
+    }
+
     pub fn reset(&self) {
         self.0.swap(AWAKE, Ordering::AcqRel);
     }
