@@ -35,8 +35,9 @@ impl Linger {
     pub const ON_OWN_CORE: Self = Self(Duration::from_secs(1));
     /// The core may be a guest's, so only a steady load is worth it.
     pub const ON_ANY_CORE: Self = Self(Duration::from_millis(5));
-    /// No small request waits for the bulk thread, so it polls only for about as long as waking takes.
-    pub const BETWEEN_JOBS: Self = Self(Duration::from_micros(50));
+    /// Each wake of the bulk thread holds a shard up for as long as a small write does. So it polls
+    /// through the pauses of a steady flow of large requests. See journal/mixed-traffic.md.
+    pub const BETWEEN_JOBS: Self = Self(Duration::from_micros(500));
 }
 
 /// A reason to poll.
