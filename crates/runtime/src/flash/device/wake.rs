@@ -41,3 +41,33 @@ impl WakeSource {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+    use std::time::Duration;
+
+    use rustix::event::{EventfdFlags, eventfd};
+
+    use super::*;
+
+    #[test]
+    fn a_completion_just_before_a_sleep_ends_it_and_those_of_a_polling_thread_cause_no_event() {
+        let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));
+        let ring = eventfd(0, EventfdFlags::CLOEXEC).unwrap();
+        let mut wake = WakeSource::new(ring.as_raw_fd(), poll.registry(), Token(0)).unwrap();
+        let complete = || rustix::io::write(&ring, &1u64.to_ne_bytes()).unwrap();
+        let mut has_event = || {
+            poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+            !events.is_empty()
+        };
+        for polled in [0, 1, COMPLETIONS_TO_LEAVE - 1, COMPLETIONS_TO_LEAVE, 1000, 0] {
+            complete();
+            wake.arm().unwrap();
+            assert!(has_event());
+            (0..polled).for_each(|_| wake.count_completion());
+            complete();
+            assert_eq!(has_event(), polled < COMPLETIONS_TO_LEAVE);
+        }
+    }
+}
