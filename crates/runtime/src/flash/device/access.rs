@@ -114,6 +114,8 @@ impl<'a> Access<'a> {
             if let Kind::Queued { poll, bell, .. } = &self.kind
                 && bell.prepare_to_sleep()
             {
+                // If it cannot arrange that, the time limit ends the sleep.
+                device.prepare_to_sleep();
                 let mut events = Events::with_capacity(1);
                 poll.borrow_mut().poll(&mut events, Some(SUBMIT_AGAIN_AFTER)).ok();
             }
@@ -133,6 +135,37 @@ mod tests {
         assert!(drive.write_together(writes, &Progress::UNWATCHED).is_err());
         assert_eq!(drive.read(0, 4).unwrap(), "abcd");
         assert_eq!(drive.read(0, 5).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+    }
+
+    /// Finishes nothing until its thread has had to wait.
+    struct Slow<'a> {
+        device: Box<dyn Device + 'a>,
+        has_waited: bool,
+        would_wake: bool,
+    }
+
+    impl Device for Slow<'_> {
+        fn start(&mut self, ticket: Ticket, request: FlashOp) {
+            self.device.start(ticket, request);
+        }
+
+        fn reap(&mut self) -> Option<super::super::Completion> {
+            std::mem::replace(&mut self.has_waited, true).then_some(())?;
+            assert!(self.would_wake, "the thread has slept through the completion");
+            self.device.reap()
+        }
+
+        fn prepare_to_sleep(&mut self) -> bool {
+            self.would_wake = true;
+            self.device.submit()
+        }
+    }
+
+    #[test]
+    fn a_device_is_asked_to_wake_the_thread_that_waits_for_it() {
+        let file = File::open("/dev/zero").unwrap();
+        let slow = |device| Slow { device, has_waited: false, would_wake: false };
+        assert_eq!(Access::blocking(&file).wrapped(slow).read(0, 2).unwrap(), "\0\0");
     }
 
     #[test]
