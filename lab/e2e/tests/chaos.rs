@@ -86,6 +86,13 @@ mod promises_hold_when {
         owner_starts_with_hung_flash
         power_cut_leaves_one_drive
         flash_syncs_fail
+        one_drive_dies
+        one_drive_hangs
+        one_drive_wiped
+        one_drive_rolled_back
+        one_drive_is_late
+        one_drive_is_replaced
+        two_drives_change_paths
         both_copies_gone
         retire
         migrate_around

@@ -2,6 +2,7 @@
 
 mod ceph;
 mod changes;
+mod drives;
 mod etcd_loss;
 mod flash;
 mod interface;
@@ -52,6 +53,8 @@ const FOUR: Setup = Setup::PLAIN.hosts(4);
 /// Data that is dirty at one step of a story is still dirty at the next.
 const SLOW_IOPS: u64 = 400;
 const SMALL_FLASH: Setup = Setup { flash_bytes: 32 << 20, ..THREE.array_iops(SLOW_IOPS) };
+const SEVERAL_DRIVES: Setup =
+    Setup { drives: 3, flash_bytes: 64 << 20, ..THREE.hosts(2).array_iops(SLOW_IOPS) };
 
 const CROWDED: Setup =
     Setup { flash_bytes: 256 << 20, holds_dirty_data: true, ..FOUR.array_iops(20_000) };
@@ -112,6 +115,13 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("owner-starts-with-hung-flash", THREE, |t| flash::owner_starts_without(t, Hung)),
     scenario("power-cut-leaves-one-drive", THREE.hosts(2).on_devices(), power::cut_with_one_drive_left),
     scenario("flash-syncs-fail", THREE.hosts(2).array_iops(SLOW_IOPS).on_devices(), power::syncs_fail),
+    scenario("one-drive-dies", SEVERAL_DRIVES, |t| drives::one_fails(t, Failing)),
+    scenario("one-drive-hangs", SEVERAL_DRIVES, |t| drives::one_fails(t, Hung)),
+    scenario("one-drive-wiped", SEVERAL_DRIVES, |t| drives::one_comes_back(t, true)),
+    scenario("one-drive-rolled-back", SEVERAL_DRIVES, |t| drives::one_comes_back(t, false)),
+    scenario("one-drive-is-late", SEVERAL_DRIVES, drives::one_is_late),
+    scenario("one-drive-is-replaced", SEVERAL_DRIVES, drives::one_is_replaced),
+    scenario("two-drives-change-paths", SEVERAL_DRIVES, drives::two_change_paths),
     scenario("both-copies-gone", THREE, loss::both_copies_gone),
     scenario("retire", FOUR, loss::retire),
     scenario("migrate-around", THREE, migration::around),

@@ -66,6 +66,8 @@ pub struct Options {
 pub struct Setup {
     pub hosts: usize,
     pub netns: bool,
+    /// How many drives each host has, and the size of each.
+    pub drives: u8,
     pub flash_bytes: u64,
     /// Low enough for the array to be always behind the guests.
     pub array_iops: u64,
@@ -84,6 +86,7 @@ impl Setup {
     pub const PLAIN: Self = Self {
         hosts: 3,
         netns: false,
+        drives: 1,
         flash_bytes: 96 << 20,
         array_iops: 1000,
         short_array_deadline: false,
@@ -211,6 +214,7 @@ impl Trial {
     fn start(setup: Setup, options: &Options) -> Result<Self> {
         let builder = Cluster::builder(&options.binary)
             .hosts(setup.hosts)
+            .drives(setup.drives)
             .flash_size(&setup.flash_bytes.to_string())
             .flash_latency(FLASH_LATENCY)
             .array_iops(setup.array_iops)
