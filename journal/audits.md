@@ -66,6 +66,16 @@ A round that fails once has found a bug, even if it then passes.
 | the same | 657020000 | 54 | 54 | 0 | 23,616,492 | 1,274 | 633 | 63 | none, but no episode named A14, so it exited with 2 |
 | 69d8e7a1 | 657015030 | 3 | 3 | 1 | 1,013,959 | 53 | 15 | 29 | B6, F14 |
 | 69d8e7a1, with that episode corrected | 657015032 | 1 | 2 | 0 | 358,918 | 46 | 1 | 14 | none |
+| 79b7c094, a release build | 668000000 | 54 | 54 | 0 | 22,123,924 | 1,269 | 842 | 64 | none |
+| the same | 668002000 | 6 | 6 | 0 | 5,416,626 | 148 | 151 | 36 | none |
+| the same | 668004000 | 4 | 24 | 0 | 3,707,833 | 442 | 59 | 34 | none |
+| the same | 668005000 | 5 | 10 | 0 | 4,489,540 | 230 | 175 | 37 | none |
+| the same, beside 0.3.0 | 668006000 | 6 | 6 | 0 | 2,539,145 | 157 | 108 | 41 | none |
+| a draft of several drives | 668007000 | 4 | 4 | 1 | 1,265,711 | 96 | 11 | 15 | none, but a new episode had a mistake |
+| the same, with three drives in older scenarios too | 668008000 | 16 | 18 | 2 | 5,112,627 | 502 | 187 | 40 | B6, F14, and one cluster did not start |
+| 4e21f267 | 668009000 | 11 | 12 | 0 | 4,158,917 | 184 | 59 | 48 | none |
+| 323dfc2b | 668010000 | 10 | 10 | 0 | 2,994,769 | 181 | 79 | 39 | none |
+| eacf1af9 | 668008007 | 5 | 5 | 1 | 1,103,518 | 129 | 13 | 20 | F34, by a mistake in a new fault |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -449,7 +459,7 @@ Two rounds failed on a development build, at load averages of about 90 on 32 cor
 | `slow-drives`, `slow-links` | going round a slow part | The drive's flaw was met, and packets were dropped. |
 | `staggered-boots` | a power cut of the site, and `host excuse` | It counts the boots. It does not check that a disk was idle at the cut. |
 | `cut-off-owners` | a holder that drains for a stranded owner, and the fail-over of an isolated host | The owner's log says that it made way. |
-| `shared-sessions`, `shared-clients` | twelve disks on one target, or in one pool | It does not count sessions. |
+| `shared-sessions`, `shared-clients` | twelve disks on one target, or in one pool | It counts a host's connections. 0.3.0 fails that, with six for six disks. |
 | `debt`, `compacting` | logging data again | An owner's `relogged_bytes` is above zero. |
 | `busy-threads` | shards that change threads | It cannot see whether they did. |
 
@@ -473,3 +483,31 @@ Five of 2,267 tests failed. Two were mistakes in tests. One showed [a missing al
 In `a_flooded_host_serves_every_guest…`, two hosts' loop devices stopped answering within a second of each other, before the flood began, while seeds loaded the machine. Their files share one disk, which probably stalled. That was not proved, and the test passed at 7d3bc6ff.
 
 On Ceph, the fault scenario `owner-alone-then-destroyed` failed once at 6d2ced94, with seed 655000020 on overloaded cores. A caretaker took the disk before the scenario had seen its guest make progress. Its history was not checked.
+
+## The attacks at 79b7c094
+
+None of these lost a write or got a wrong read.
+
+| what was attacked | how | result |
+| --- | --- | --- |
+| logging again | The three `copies-and-…` scenarios begin a fault, a move or a command as soon as the owner's `relogged_bytes` rises. | 122 episodes began so, and all passed. Checkpoints were seen to be refused or to break for want of space, so few can have held. Only the test array was used. |
+| the search for a moved superblock | A script made one to three random resizes on tgt, lost etcd, put every ledger back, and stated wrong sizes before the right one. | All 43 disks opened at the right size, with every write. |
+| boots and fail-overs | `unheard-hosts` adds one-way cuts, with old flash or a restored etcd. | All 12 rounds passed. |
+| the bound on caretakers | A host died with 100 disks that had no live holder. | [36 never got a caretaker](bugs/orphans-past-the-bound-never-drain.md). |
+| reads held behind a large vhost-user write | Three NBD readers compared their data with the guest's ring during 61 writes of 33 to 100 MiB. Restarts of the daemon interrupted 17. | None of 3,766 reads saw an unfinished write. This was not run on a build that has the bug. |
+| two hosts of a write set die just after a drain | 24 hosts with 12 disks each | Six disks waited, and said `lost` once both hosts were retired. That is a documented limit. |
+| a site's power cut, with one of 36 hosts left off | 756 disks, all just written | 42 waited for that host, as documented. No early host had over 71 claims. |
+
+**The wait of 41 s in `slow-drives-380183000` was the audit's own.** A census pauses every host while it reads their flash, and it read the slow drive too, at 0.3 s a request. A replay kept the hosts paused for 42 s.
+The table of waits now leaves that time out. In that replay, at a load average of about 100, small writes also waited for up to 17 s while their own host's drive took 0.3 s. That was not traced.
+
+**An excuse did not free a disk without a standby,** in the round with seed 668008011. It had nothing to do with that round's several drives, and [is fixed](power-cut-of-the-site.md#why-a-busy-disk-needs-it).
+
+## The attack on several drives
+
+Five scenarios give each host three drives, which fail, hang, stay away, come back old, empty or at other paths, and are replaced amid storms. The draft had two bugs, both fixed in eacf1af9.
+
+- A drive that was removed with `--force` counted as damage until its host had restarted once more. If two hosts had each had one, a plain power cut made a disk say `lost`, although nothing was. A script showed it, and a restart in between was the control.
+- A daemon deadlocked as its drives joined, in 4 of 46 starts of a cluster of six hosts. Two threads took the roster's lock and the list of open drives in opposite orders.
+
+Two rounds failed by mistakes in the new episodes. One did not add a drive again after removing its path. The other hid a drive behind a path that was merely an absent file, which a daemon rightly takes for blank flash. The path now leads to an absent device.

@@ -486,7 +486,7 @@ def flash_zeroed_while_busy(r, disk):
     host = r.rng.choice([disk.host, disk.mirrors()[0]])
     r.strike()
     with r.rig.fault("flash zeroed under its daemon", host):
-        r.rig.overwrite_flash(host, bytes(r.rig.flash_bytes))
+        r.rig.overwrite_flash(host)
     r.read_back("F7")
     _scrubbed(r)
     _outlive_the_other_copy(r, disk, host)
@@ -500,7 +500,7 @@ def flash_zeroed_while_clean(r, disk):
         each.rest()
         r.rig.insist("C1", "disk", "drain", each.name)
     with r.rig.fault("flash zeroed under its daemon", host):
-        r.rig.overwrite_flash(host, bytes(r.rig.flash_bytes))
+        r.rig.overwrite_flash(host)
     for each in r.disks:
         each.vary("trickle")
     r.protected()
@@ -652,7 +652,8 @@ def resize(r, disk):
 
 
 def change(r, disk):
-    setting = r.rng.choice([("--copies", 2), ("--copies", 3), ("--policy", "write-back"), ("--policy", "write-back"), ("--policy", "write-through"),
+    limits = [] if r.rig.previous else [("--read-limit", r.rng.choice([0, 1000])), ("--bandwidth-limit", r.rng.choice([0, "30M"]))]
+    setting = r.rng.choice([*limits, ("--copies", 2), ("--copies", 3), ("--policy", "write-back"), ("--policy", "write-back"), ("--policy", "write-through"),
                             ("--weight", r.rng.randint(1, 8)), ("--write-limit", r.rng.choice([0, 0, 2000]))])
     if r.rig.insist("C7", "disk", "set", disk.name, *setting, accept=["migrating"])[0]:
         return

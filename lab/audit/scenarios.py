@@ -1,11 +1,12 @@
 """The scenarios. A round of one starts a cluster of its shape, plays its episodes in any order until the time is up, and then an ending."""
 from dataclasses import dataclass, field
 
+import drive_sets
 from episodes import *  # noqa: F403
 from flaws import *  # noqa: F403
 from relogging import amid_copies
 from sessions import sessions_counted
-from silences import boot_behind_cuts, live_host_failed_over
+from silences import boot_behind_cuts, faults_while_idle, live_host_failed_over
 from tenants import hostile_vmms
 
 
@@ -33,6 +34,8 @@ SHARING = [storm, forced_attach, forced_attach_amid_outages, outages, maintenanc
 ROOMY, ANY_FLASH, SCRUB = {"flash_mib": 256}, {"flash": "any", "flash_mib": 64}, {"scrub_bytes_per_second": 64 * MIB}
 DRIVES = {"hosts": 3, "flash_mib": 64, "flash_sector": "4K", "drives": ("h1", "h2", "h3")}
 SMALL_SAN = {"hosts": 3, "flash_mib": 64, "san": True}
+SETS = {"flash_mib": 32, "bays": 3, "array_iops": 600}
+FAULTY_SETS, DIRTY = DRIVES | SETS, {"hold": "5s"}
 STARVED, QUICK_STAMPS = {"hosts": 3, "flash_mib": 32, "array_iops": 60}, {"stamp_interval": "1s", "array_operation_bytes": 64 << 10}
 
 SCENARIOS = {
@@ -53,6 +56,7 @@ SCENARIOS = {
 
     # One kind of fault
     "outages": Scenario([*OUTAGES, copies_counted], "censuses"),
+    "idle-disks": Scenario([faults_while_idle], disks=MANY_DISKS[:6]),
     "takeovers": Scenario([forced_attach, forced_attach, forced_attach_amid_outages], "stale requests, move: forced attach"),
     "migrations": Scenario([migrations, migrations_amid_outages, migrations_amid_outages, migration_loses_a_host, maintenance],
                            "stale requests, move: migration, move: migration aborted", cluster={"hosts": 5}),
@@ -102,6 +106,18 @@ SCENARIOS = {
                                {"hosts": 3, "flash_mib": 64, "san": True}, disks=TWO_DISKS, array_has_cache=True),
     "failing-flash": Scenario([flash_fails, flash_fails, outages, migrations], cluster={"hosts": 5, "flash_mib": 64, "drives": ("h1", "h2")}),
     "bad-flash": Scenario([flash_rots, flash_forgets], "fault: flash rotted", cluster=ANY_FLASH, tuning=SCRUB),
+
+    # Several drives in each host
+    "failing-drives": Scenario([drive_sets.one_drive_fails, drive_sets.one_drive_fails, power_cut, copies_counted], "censuses", cluster=FAULTY_SETS, tuning=DIRTY,
+                               disks=TWO_DISKS),
+    "lost-drives": Scenario([drive_sets.one_drive_is_lost, drive_sets.power_cut_takes_a_drive, *LOSSES[:3], etcd_lost], "fault: flash wiped",
+                            cluster=SETS | {"flash": "any"}, tuning=DIRTY),
+    "late-drives": Scenario([drive_sets.last_copy_is_late, drive_sets.last_copy_is_late, drive_sets.drives_take_turns, drive_sets.drives_change_paths],
+                            "fault: drive missing, fault: drives changed paths", cluster=SETS | {"hosts": 3, "flash": "any"}, tuning=DIRTY, disks=TWO_DISKS),
+    "absent-drives": Scenario([drive_sets.absent_drive_is_let_go, drive_sets.etcd_lost_without_a_drive], "drives let go, fault: etcd restored",
+                              cluster=SETS | {"flash": "any"}, tuning=DIRTY, disks=TWO_DISKS),
+    "replaced-drives": Scenario([drive_sets.drive_removed, drive_sets.drives_replaced_in_a_storm], "drives removed, drives added", cluster=FAULTY_SETS, tuning=DIRTY,
+                                disks=TWO_DISKS),
 
     # Faults that leave most of a thing working
     "full-volume": Scenario([volume_full], "times that full volume was met, times that flash was full", cluster={"hosts": 3, "flash_mib": 32, "shards": [1]},

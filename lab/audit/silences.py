@@ -12,13 +12,13 @@ from round import Round
 CUTS = ["cut", "made deaf", "made mute"]
 
 
-def _snapshot_etcd(r: Round) -> None:
+def snapshot_etcd(r: Round) -> None:
     with r.rig.paused("etcd"):
         shutil.copytree(r.rig.dir / "etcd", r.rig.dir / "etcd.snapshot")
 
 
 @contextlib.contextmanager
-def _etcd_restored(r: Round) -> Iterator[None]:
+def etcd_restored(r: Round) -> Iterator[None]:
     with r.rig.killed("etcd"):
         r.rig.count("fault: etcd restored")
         shutil.rmtree(r.rig.dir / "etcd")
@@ -26,7 +26,7 @@ def _etcd_restored(r: Round) -> Iterator[None]:
         yield
 
 
-def _ask_for_everything(r: Round) -> None:
+def ask_for_everything(r: Round) -> None:
     """The reads may have to wait. Whatever they get meanwhile is judged."""
     for disk in r.disks:
         path = socket_of(disk.attachment.addresses["nbd"])
@@ -45,8 +45,8 @@ def boot_behind_cuts(r: Round, disk: Disk) -> None:
     members = [disk.host, *disk.mirrors()]
     _idle_for_a_while(r, disk)
     if is_restored := r.rng.random() < 0.5:
-        _snapshot_etcd(r)
-        faults = {"etcd": _etcd_restored(r)}
+        snapshot_etcd(r)
+        faults = {"etcd": etcd_restored(r)}
     else:
         host = r.rng.choice(members)
         faults = {host: r.rig.destroyed(host, r.rig.copy_flash(host))}
@@ -61,7 +61,7 @@ def boot_behind_cuts(r: Round, disk: Disk) -> None:
             others = [name for name in [*r.hosts, "etcd", "array"] if name != host]
             cuts.enter_context(r.rig.cut(host, r.rng.sample(others, 2), r.rng.choice(CUTS)))
         _boot_in_any_order(r, faults)
-        _ask_for_everything(r)
+        ask_for_everything(r)
     if is_restored:
         _recover(r, "--restored")
 
@@ -75,8 +75,8 @@ def live_host_failed_over(r: Round, disk: Disk) -> None:
     host, rig = disk.host, r.rig
     other = r.rng.choice(disk.elsewhere())
     if is_restored := r.rng.random() < 0.5:
-        _snapshot_etcd(r)
-        fault = _etcd_restored(r)
+        snapshot_etcd(r)
+        fault = etcd_restored(r)
     else:
         fault = rig.destroyed(other, rig.copy_flash(other))
     r.protected()
@@ -92,5 +92,27 @@ def live_host_failed_over(r: Round, disk: Disk) -> None:
         with fault:
             pass
     if is_restored:
-        _ask_for_everything(r)
+        ask_for_everything(r)
         _recover(r, "--restored")
+
+
+@episode("B1 B2 D2 F3")
+def faults_while_idle(r: Round, disk: Disk) -> None:
+    """Every disk rests, drained or not, and wakes during the faults or only after them."""
+
+    def wake(each: Disk) -> None:
+        r.rig.sleep(0, 8)
+        each.vary()
+
+    for each in r.disks:
+        each.rest()
+        if r.rng.random() < 0.7:
+            r.rig.insist("C1", "disk", "drain", each.name)
+    r.rig.sleep(1, 8)
+    faults = r.outages(r.rng.randint(1, 3), delay=2)
+    if r.rng.random() < 0.3:
+        faults.append(r.rig.soon(r.rig.destroyed(r.rng.choice(r.hosts)), 6))
+    wakings = [r.rig.spawn(wake, each) for each in r.disks]
+    if r.rng.random() < 0.3:
+        disk.migrate(r.rng.choice(disk.elsewhere()))
+    r.rig.join(*faults, *wakings)
