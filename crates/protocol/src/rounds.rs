@@ -21,6 +21,7 @@ pub async fn make_rounds(node: Rc<Node>) {
         for owner in node.claims().into_iter().filter(|it| it.phase() != Phase::Ended) {
             totals.disks += 1;
             totals.sweeping += u32::from(owner.is_sweeping());
+            totals.squeezed += u32::from(owner.write_path().is_squeezed());
             totals.weight += owner.weight();
             totals.index_bytes += owner.index_bytes();
             totals.earned_bytes += owner.earned_bytes();

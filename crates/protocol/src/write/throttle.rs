@@ -17,6 +17,8 @@ use crate::pace::Pacer;
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 /// However full the flash is, a disk has this part of its allowance as room.
 const OWN_ROOM: f64 = 0.25;
+/// The flash may fill by this much before other disks hear that one is squeezed.
+const SQUEEZED_WITHIN: Fullness = Fullness(5);
 /// Slowing starts at the rate that would use up the room in this time.
 const HORIZON: Duration = Duration::from_millis(750);
 /// On large flash it starts here, or it would all happen in the last sliver of the room.
@@ -77,6 +79,13 @@ impl Usage {
         let nearly = Fullness::NEARLY_SLOW.fraction() / Fullness::SLOW.fraction();
         self.pressure >= Fullness::NEARLY_SLOW
             && self.log_bytes as f64 > self.allowance_bytes() * nearly
+    }
+
+    /// Whether the disk is within its fair share, but its allowance is about to shrink below its log.
+    pub fn is_squeezed(&self) -> bool {
+        let fuller = Self { pressure: Fullness(self.pressure.0 + SQUEEZED_WITHIN.0), ..*self };
+        let log = self.log_bytes as f64;
+        fuller.allowance_bytes() < log && log <= self.fair_share_bytes
     }
 
     /// How fast the disk may log, if it is being slowed.

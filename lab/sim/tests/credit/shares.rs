@@ -196,10 +196,12 @@ fn a_deep_queue_of_writes_does_not_end_write_back_for_a_light_neighbour() -> Ver
     Ok(())
 }
 
-/// A known issue. The neighbour's share is 51 MiB.
+/// The neighbour's share is 51 MiB.
 #[test]
-fn still_open_a_deep_queue_of_writes_shrinks_its_neighbours_allowance() -> Verdict {
-    assert!(beside_a_queue(4, 44)? < ms(10));
-    assert!(beside_a_queue(32, 44)? > ms(100), "the bug is fixed");
+fn a_deep_queue_of_writes_does_not_slow_a_neighbour_within_its_share() -> Verdict {
+    for depth in [4, 32] {
+        let longest = beside_a_queue(depth, 44)?;
+        assert!(longest < ms(10), "{longest:?} beside {depth} MiB");
+    }
     Ok(())
 }

@@ -145,8 +145,13 @@ impl WritePath<'_> {
 
     pub(super) fn allowed_large_bytes_per_second(&self) -> Option<f64> {
         let rate = self.allowed_bytes_per_second()?;
-        let may_hurry = self.is_overdue() && self.pressure() < OVERDUE_PACE_ENDS;
+        let may_hurry = self.is_overdue() && self.pressure() < OVERDUE_PACE_ENDS && self.node.totals.get().squeezed == 0;
         Some(if may_hurry { rate.max(OVERDUE_BYTES_PER_SECOND) } else { rate })
+    }
+
+    /// Whether its guest has not been asking for more than it gets, and a fuller flash would slow it.
+    pub fn is_squeezed(&self) -> bool {
+        !self.state.admission.has_queued() && self.usage().is_squeezed()
     }
 
     pub fn is_slowed(&self) -> bool {
