@@ -1,6 +1,7 @@
 //! The storms, on small fleets. Time is virtual, so their goals do not depend on the machine.
 
 use clap::Parser;
+use tandem_protocol::{Sizing, Tuning};
 use tandem_sim::{Args, Output, run};
 
 #[derive(Parser)]
@@ -9,13 +10,22 @@ struct Line {
     args: Args,
 }
 
-/// Fails if a promise is broken. Returns the goals that were missed.
+/// Returns the goals that were missed.
 fn misses(line: &str) -> Vec<&'static str> {
+    play(line, "").0
+}
+
+fn figure(line: &str, name: &str) -> f64 {
+    play(line, name).1.expect("the storm has that figure")
+}
+
+/// Fails if a promise is broken. Returns the goals that were missed, and one figure.
+fn play(line: &str, figure: &str) -> (Vec<&'static str>, Option<f64>) {
     let args = Line::parse_from(["sim"].into_iter().chain(line.split(' '))).args;
     match run(args, None) {
         Ok(Output::Storm(report)) => {
             println!("{report}");
-            report.misses()
+            (report.misses(), report.figure(figure))
         }
         other => panic!("{other:?}"),
     }
@@ -54,4 +64,46 @@ fn a_dead_hosts_data_is_repaired_by_many_hosts_within_two_minutes() {
 #[test]
 fn the_benchmarks_fail_over_can_be_simulated() {
     assert_eq!(misses("--storm benchmark --hosts 4 --shrink 32 --slow 32"), [""; 0]);
+}
+
+/// The storms' fleet, as `tandem sizing` would be told of it.
+fn fleet(overwritten: f64) -> Sizing {
+    Sizing {
+        hosts: 240.0,
+        // A storm's segments are so small that each holds only 14 of these records.
+        flash_bytes: 3e12 * 14.0 * 4.5 / 68.0,
+        flash_sector_bytes: 512.0,
+        copies: 2.0,
+        array_writes_per_second: 150e3,
+        operation_bytes: 65_536.0,
+        peak_writes_per_second: 2e6,
+        write_bytes: 4096.0,
+        overwritten,
+        area_bytes: 5000.0 * 300e9,
+        busiest_tenth: 0.4,
+        peak_seconds: 4.0 * 3600.0,
+        off_peak: 0.1,
+        tuning: Tuning::default(),
+    }
+}
+
+fn assert_is_within_a_fifth(answer: Option<f64>, simulated: f64) {
+    let ratio = answer.expect("there is an answer") / simulated;
+    assert!((0.8..1.2).contains(&ratio), "{answer:?} against {simulated}");
+}
+
+fn check_peak_from_empty(storm: &str, overwritten: f64) {
+    let hours = figure(storm, "hours of peak until writers are slowed");
+    assert_is_within_a_fifth(fleet(overwritten).seconds_from_empty(), hours * 3600.0);
+}
+
+#[test]
+fn sizing_says_how_long_a_peak_can_last() {
+    check_peak_from_empty("--storm full --hosts 4 --workload plain --shrink 10000 --hours 12", 0.0);
+}
+
+#[test]
+fn sizing_says_how_long_a_peak_can_last_that_the_array_nearly_keeps_up_with() {
+    let storm = "--storm full --hosts 4 --workload overwriting --shrink 10000 --hours 26";
+    check_peak_from_empty(storm, 2.0 / 3.0);
 }

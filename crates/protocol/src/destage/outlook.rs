@@ -6,9 +6,9 @@ use utoipa::ToSchema;
 use super::load::Load;
 use super::luck::Luck;
 use super::model::{Means, Model};
-use crate::HostReport;
 use crate::fullness::Fullness;
 use crate::units::FORECASTS_AGREE;
+use crate::{HostReport, MAX_ARRAY_BYTES};
 
 /// With less of the held flash than this in its own logs, a host is mostly a mirror. It cannot model other
 /// hosts' disks, and keeps to its trend.
@@ -70,6 +70,24 @@ pub fn forecast_filling(report: &mut HostReport) {
         [disk.seconds_to_full, disk.seconds_to_full_at_most] =
             bounds(disk.seconds_to_full, disk.outlook.pressure.max(fullness));
     }
+}
+
+/// The smallest size of an array operation with which a host's flash would last twice as long as it will
+/// with `operation_bytes`, if there is one. The report must have its forecasts.
+pub fn better_operation_bytes(report: &HostReport, operation_bytes: u64) -> Option<u64> {
+    let seconds = report.seconds_to_full.filter(|it| *it > 0.0)?;
+    let lasts_twice = |bytes: &u64| {
+        let mut report = report.clone();
+        let disks = report.disks.iter_mut().filter_map(|it| it.figures.as_mut());
+        // A disk whose gaps cannot be read from the array does not use the reach that it has.
+        let loads = disks.filter_map(|it| it.outlook.load.as_mut());
+        for load in loads.filter(|it| it.reach_bytes >= operation_bytes as f64) {
+            load.reach_bytes = *bytes as f64;
+        }
+        forecast_filling(&mut report);
+        report.seconds_to_full.is_none_or(|it| it >= 2.0 * seconds)
+    };
+    (1..).map(|it| operation_bytes << it).take_while(|it| *it <= MAX_ARRAY_BYTES).find(lasts_twice)
 }
 
 /// When the logs will first reach each multiple of their present size.

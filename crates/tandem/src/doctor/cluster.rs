@@ -8,6 +8,8 @@ use tandem_admin::api::HostClient;
 use tandem_admin::problems::{CERTIFICATE_NOTICE, Kind, count, some_of};
 use tandem_admin::settings::Reload;
 use tandem_admin::view::HostView;
+use tandem_protocol::units::format_size;
+use tandem_protocol::{HostReport, better_operation_bytes};
 use tandem_tls::{Credentials, PemPaths, RevocationList, Role};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -128,8 +130,23 @@ pub fn daemon(subject: &Subject) -> Vec<Finding> {
                     .push(warning(format!("the config file changes {}", some_of(changes)), remedy));
             }
         }
+        let operation_bytes = config.tuning.array_operation_bytes;
+        findings.extend(answer.ok().and_then(|it| operation_size(&it.report, operation_bytes)));
         findings
     })
+}
+
+/// Advises larger array operations, if the host's flash is filling and they would help.
+fn operation_size(report: &HostReport, operation_bytes: u64) -> Option<Finding> {
+    let size = format_size(better_operation_bytes(report, operation_bytes)?);
+    Some(warning(
+        format!(
+            "its flash is filling, and would last twice as long with array operations of {size}"
+        ),
+        format!(
+            "if the array can write {size} as often, set array_operation_bytes = \"{size}\" in [tuning]"
+        ),
+    ))
 }
 
 pub fn peers(Subject { name, section, config, .. }: &Subject) -> Vec<Finding> {

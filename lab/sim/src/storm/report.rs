@@ -104,6 +104,11 @@ impl Report {
         )
     }
 
+    /// The figure of this name, if the storm has one.
+    pub fn figure(&self, name: &str) -> Option<f64> {
+        self.figures.iter().find(|it| it.name == name).map(|it| it.value)
+    }
+
     /// The names of the figures that missed their goals.
     pub fn misses(&self) -> Vec<&'static str> {
         self.figures.iter().filter(|it| it.is_missed()).map(|it| it.name).collect()

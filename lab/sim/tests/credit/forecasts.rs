@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::thread::Builder;
 
 use tandem_protocol::units::format_forecast;
-use tandem_protocol::{Command, HostReport, Tuning};
+use tandem_protocol::{Command, HostReport, Tuning, better_operation_bytes};
 use tandem_sim::{Verdict, ms};
 
 use crate::host::{Habit, Host, OWNER, layout};
@@ -209,5 +209,21 @@ fn a_load_that_levels_off_well_below_the_limit_is_seldom_forecast_to_fill_the_fl
     let readings = check_readings(&mut loaded_host(512, 300, 1)?, 120)?;
     let alarms = readings.iter().filter(|it| it.soonest.is_finite()).count();
     assert!(readings[0].truth.end.is_infinite() && alarms * 4 < readings.len(), "{readings:.1?}");
+    Ok(())
+}
+
+#[test]
+fn flash_lasts_twice_as_long_with_the_size_of_operation_that_is_advised() -> Verdict {
+    let (mut before, mut after) = (one_disk(2048, 100)?, one_disk(2048, 100)?);
+    assert_eq!(better_operation_bytes(&before.report()?, 64 << 10), None);
+    before.watch(5)?;
+    let array_operation_bytes =
+        better_operation_bytes(&before.report()?, 64 << 10).expect("larger operations would help");
+    after.world.speeds_mut().array_operation_bytes = array_operation_bytes;
+    after.world.retune(OWNER, Tuning { array_operation_bytes, ..Tuning::default() });
+    after.watch(10)?;
+    while before.watch(1)?.most_full_percent < 80.0 {
+        assert!(after.watch(2)?.most_full_percent < 80.0, "with {array_operation_bytes} bytes");
+    }
     Ok(())
 }

@@ -145,7 +145,9 @@ impl WritePath<'_> {
 
     pub(super) fn allowed_large_bytes_per_second(&self) -> Option<f64> {
         let rate = self.allowed_bytes_per_second()?;
-        let may_hurry = self.is_overdue() && self.pressure() < OVERDUE_PACE_ENDS && self.node.totals.get().squeezed == 0;
+        let may_hurry = self.is_overdue()
+            && self.pressure() < OVERDUE_PACE_ENDS
+            && self.node.totals.get().squeezed == 0;
         Some(if may_hurry { rate.max(OVERDUE_BYTES_PER_SECOND) } else { rate })
     }
 
