@@ -10,7 +10,7 @@ use crate::Time;
 use crate::task::OnDrop;
 
 /// All of a shard's reads together stay below this many for each of its writes.
-const READS_PER_WRITE: f64 = 0.8;
+const READS_PER_WRITE: f64 = 0.65;
 const MOST_SPARE: f64 = 4.0;
 const MOST_OWED: f64 = 16.0;
 const RATIONED_AFTER_MISS: Duration = Duration::from_secs(2);
@@ -57,7 +57,7 @@ mod tests {
         assert!(reads.reserve(now).is_some());
         reads.note_miss(now);
         assert!(reads.reserve(now).is_none());
-        reads.count(0, 3);
+        reads.count(0, 6);
         let only = reads.reserve(now);
         assert!(only.is_some() && reads.reserve(now).is_none());
         assert!(reads.reserve(now + RATIONED_AFTER_MISS).is_some());
