@@ -199,7 +199,7 @@ fn a_load_that_will_level_off_is_never_said_to_fill_the_flash_for_certain() -> V
 fn check_levelling_off(seed: u64) -> Verdict {
     let mut host = loaded_host(512, 200, seed)?;
     let readings = check_readings(&mut host, 120)?;
-    assert!(host.full_percent()? > 60.0 && readings[0].truth.end.is_infinite());
+    assert!(host.watch(20)?.most_full_percent > 60.0 && readings[0].truth.end.is_infinite());
     assert!(readings.iter().all(|it| it.latest.is_infinite()), "{readings:.1?}");
     Ok(())
 }
