@@ -32,7 +32,11 @@ From 88%, a deep queue gets only the pace of its destage again, and can wait for
 On real processes, a guest kept 32 MiB in flight for seven minutes, on an array that took four writes a second. Its host's flash stayed at 88%. A light neighbour stayed in write-back, and none of its writes took 30 ms.
 The deep queue's longest write took 134 s. The test fails without the fix. Nothing was found.
 
-## What is left
+## Its neighbours were still slowed
 
-At 88% an allowance is a quarter of the fair share. So a neighbour with more than that dirty is slowed for the deep queue's sake: with 44 MiB of its 51, a write took up to 0.3 s and not 0.1 ms.
-`still_open_a_deep_queue_of_writes_shrinks…` shows it. On 3 TB, one such guest needs about two days or more to fill those 3%.
+At 88% an allowance is a quarter of the fair share. So a neighbour with more than that dirty was slowed for the deep queue's sake: with 44 MiB of its 51, a write took up to 0.3 s and not 0.1 ms.
+
+The faster pace now also ends while some disk of the host is *squeezed*: it is within its fair share, has no write waiting, and would be slowed if the flash filled by another half percent.
+The heavy disks of a flood always have writes waiting, so they do not end it. The flood itself was not run again. The test is `a_deep_queue_of_writes_does_not_slow_a_neighbour…`, whose earlier form asserted the slow write.
+
+The deep queue then gets only the pace of its destage. A host does not see the disks of other hosts that share its mirrors, so those can still be slowed.
