@@ -41,6 +41,7 @@ pub(crate) struct Common {
     pub ledger: Locked<LedgerState>,
     pub copy_pace: Locked<CopyPace>,
     pub relog_pace: Locked<crate::pace::Pacer>,
+    pub batch: Locked<crate::owner::progress::Batch>,
     pub totals: Locked<Vec<Totals>>,
 }
 
@@ -71,6 +72,7 @@ impl Shard {
             ledger: Locked::default(),
             copy_pace: Locked::default(),
             relog_pace: Locked::default(),
+            batch: Locked::default(),
             totals: Locked::new(vec![Totals::default(); count]),
         });
         let shard = |index| Self {

@@ -81,13 +81,6 @@ pub(crate) fn unchanged(key: &str, revision: Revision) -> Compare {
     Compare::mod_revision(key, CompareOp::Equal, revision.0.cast_signed())
 }
 
-/// Every host that the entry [concerns](Entry::concerns).
-fn hosts_with_a_role(entry: &Entry) -> BTreeSet<HostId> {
-    let rights = entry.attachment.iter().chain(&entry.migration).map(|right| right.host);
-    let rights = rights.chain(entry.held_checkpoint().map(|it| it.host));
-    rights.chain(entry.taker).chain(entry.holders.iter().map(|holder| holder.host)).collect()
-}
-
 impl Registry {
     /// Carries out a host's request. A compare-and-swap is sent at most once.
     pub async fn serve(&self, request: RegistryOp) -> RegistryReply {
@@ -97,17 +90,20 @@ impl Registry {
             RegistryOp::GetIfWritable(_) => 2,
             RegistryOp::Scan(_) | RegistryOp::Halt { .. } => 3,
         };
-        match timeout(calls * TIMEOUT + RETRY_PAUSE, self.attempt(request)).await {
-            Ok(Ok(reply)) => return reply,
-            Ok(Err(error @ Error::Unreadable { .. })) => {
+        let is_batched = matches!(request, RegistryOp::CompareAndSwap { is_routine: true, .. });
+        let attempt =
+            async { timeout(calls * TIMEOUT + TIMEOUT / 4, self.attempt(request)).await.ok() };
+        match if is_batched { attempt.await } else { self.window().send(attempt).await.flatten() } {
+            Some(Ok(reply)) => return reply,
+            Some(Err(error @ Error::Unreadable { .. })) => {
                 tracing::error!(%error);
                 sleep(REFUSED_PAUSE).await;
             }
-            Ok(Err(Error::Halted(_) | Error::NoCluster | Error::Full)) => {
+            Some(Err(Error::Halted(_) | Error::NoCluster | Error::Full)) => {
                 sleep(REFUSED_PAUSE).await
             }
-            Ok(Err(error)) => tracing::debug!(%error),
-            Err(_) => {}
+            Some(Err(error)) => tracing::debug!(%error),
+            None => {}
         }
         // The host will ask again at once.
         sleep(RETRY_PAUSE).await;
@@ -122,8 +118,8 @@ impl Registry {
                 RegistryReply::Current(Box::new(self.get(disk).await?))
             }
             RegistryOp::Get(disk) => RegistryReply::Current(Box::new(self.get(disk).await?)),
-            RegistryOp::CompareAndSwap { expected, entry, over, is_routine } => {
-                match self.swap_over(over, expected, &entry, is_routine).await? {
+            RegistryOp::CompareAndSwap { expected, entry, new_hosts, over, is_routine } => {
+                match self.swap_over(over, expected, &entry, new_hosts, is_routine).await? {
                     Ok(revision) => {
                         self.note_version(entry.era, revision);
                         RegistryReply::Swapped(revision)
@@ -157,11 +153,8 @@ impl Registry {
         stored.entry.iter().for_each(|entry| self.note_version(entry.era, stored.revision));
     }
 
-    /// Most compare-and-swaps only raise the watermark. Those write one key, not one for each
-    /// holder.
-    pub(crate) fn add_roles(&self, entry: &Entry) -> Vec<TxnOp> {
-        let add = |host| put_if_absent(self.keys().role(host, entry.spec.id));
-        hosts_with_a_role(entry).into_iter().map(add).collect()
+    pub(crate) fn add_roles(&self, disk: DiskId, hosts: BTreeSet<HostId>) -> Vec<TxnOp> {
+        hosts.into_iter().map(|host| put_if_absent(self.keys().role(host, disk))).collect()
     }
 
     /// Looks a disk up by its name.

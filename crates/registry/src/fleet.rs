@@ -79,6 +79,17 @@ impl Registry {
         Ok(self.fleet_and_revision().await?.0)
     }
 
+    /// One of them.
+    pub async fn member(&self, host: HostId) -> Result<Option<Member>> {
+        let reads =
+            [self.keys().record(host), self.keys().live(host)].map(|it| TxnOp::get(it, None));
+        let mut folder = Folder::default();
+        for pair in reads_of(&self.transact(Txn::new().and_then(reads)).await?).flatten() {
+            folder.apply(self.keys(), EventType::Put, &pair);
+        }
+        Ok(folder.fleet().remove(&host))
+    }
+
     pub(crate) async fn fleet_and_revision(&self) -> Result<(Fleet, i64)> {
         let (folder, read_at) = self.read_fleet().await?;
         Ok((folder.fleet(), read_at))

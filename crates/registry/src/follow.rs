@@ -14,12 +14,16 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tandem_log::DiskId;
 use tandem_protocol::{Revision, Stored};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::sleep;
 
 use crate::disks::{readable, stored};
-use crate::link::{EtcdConnection, TIMEOUT};
+use crate::link::{EtcdConnection, RETRY_PAUSE, TIMEOUT};
 use crate::scan::NOW;
 use crate::{Error, Registry, Result};
+
+/// A fleet that reconnects begins its watches no faster than etcd confirms them.
+const WATCHES_BEGUN_AT_ONCE: usize = 16;
 
 /// The disks to follow. Clones share the set, and no method waits for I/O.
 #[derive(Clone, Default)]
@@ -123,9 +127,10 @@ impl Registry {
         let mut client = link.client.clone();
         let opening = client.watch(self.keys().disks(), None);
         let (requests, responses) = link.expect(TIMEOUT, opening).await?.split();
+        let room = Semaphore::new(WATCHES_BEGUN_AT_ONCE);
         tokio::select! {
-            ended = self.request_watches(requests, watches) => ended,
-            ended = self.report_changes(responses, watches, report) => ended,
+            ended = self.request_watches(requests, watches, &room) => ended,
+            ended = self.report_changes(responses, watches, &room, report) => ended,
         }
     }
 
@@ -134,12 +139,14 @@ impl Registry {
         &self,
         mut requests: WatchRequestSender,
         watches: &Watches,
+        room: &Semaphore,
     ) -> Result<()> {
         let mut open = BTreeMap::new();
         loop {
             let wanted = watches.0.wanted.lock().ids.clone();
             for (disk, id) in &wanted {
                 if open.get(disk) != Some(id) {
+                    room.acquire().await.expect("it is never closed").forget();
                     let options = WatchOptions::new().with_watch_id(*id);
                     requests.watch(self.keys().disk(*disk), Some(options)).await?;
                 }
@@ -158,6 +165,7 @@ impl Registry {
         &self,
         mut responses: WatchResponseStream,
         watches: &Watches,
+        room: &Semaphore,
         report: impl Fn(Stored),
     ) -> Result<()> {
         let report = |id, stored: Option<Stored>| {
@@ -166,17 +174,27 @@ impl Registry {
                 report(stored);
             }
         };
-        let (mut unread_ids, mut unread) = (Vec::new(), Vec::new());
+        let (mut unread_ids, mut unread, mut confirmed) = (Vec::new(), Vec::new(), 0);
         loop {
             // Confirmations that arrive together are read together.
             let response = match next_response(&mut responses).now_or_never() {
                 Some(response) => response?,
                 None => {
-                    let entries = self.get_many(&std::mem::take(&mut unread), NOW).await?;
+                    let entries = match self.get_many(&unread, NOW).await {
+                        // Ending the session would end all its watches.
+                        Err(error) if error.is_timeout() => {
+                            sleep(RETRY_PAUSE).await;
+                            continue;
+                        }
+                        entries => entries?,
+                    };
+                    unread.clear();
+                    room.add_permits(std::mem::take(&mut confirmed));
                     unread_ids.drain(..).zip(entries).for_each(|(id, stored)| report(id, stored));
                     next_response(&mut responses).await?
                 }
             };
+            confirmed += usize::from(response.created());
             let id = response.watch_id();
             let Some(disk) = watches.disk(id) else { continue };
             if response.canceled() {

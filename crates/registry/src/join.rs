@@ -208,15 +208,19 @@ impl Registry {
             let revision = pair.as_ref().map_or(0, KeyValue::mod_revision);
             unchanged(key, Revision(revision.cast_unsigned()))
         });
+        let is_first_of_its_size = sets_sector_size.is_some();
         let take_name = Txn::new().when(as_read.chain(sets_sector_size).collect::<Vec<_>>());
         let lease = self.grant_lease().await?;
         let [record_key, live_key, run_key, replaced_key, _] = keys;
-        let record = old.map_or_else(|| fresh.clone(), |old| old.restarted_as(fresh));
+        let record = old.clone().map_or_else(|| fresh.clone(), |old| old.restarted_as(fresh));
         let mut writes = vec![
-            TxnOp::put(record_key, encode(&record), None),
             TxnOp::put(live_key, encode(run), Some(PutOptions::new().with_lease(lease))),
             TxnOp::put(run_key, encode(run), None),
         ];
+        // Every host is sent a record that is written.
+        if old.as_ref() != Some(&record) || is_first_of_its_size {
+            writes.push(TxnOp::put(record_key, encode(&record), None));
+        }
         writes.extend(predecessor.map(|pair| TxnOp::put(replaced_key, pair.value(), None)));
         let response = self.transact(take_name.and_then(writes)).await?;
         if !response.succeeded() {

@@ -23,6 +23,7 @@ mod scan;
 mod sector_size;
 mod swaps;
 mod tombstones;
+mod window;
 
 use tandem_log::{ClusterId, FlashId, HostId};
 use tandem_protocol::Versions;
@@ -40,7 +41,7 @@ pub use link::{Registry, Settings};
 pub use revocations::PublishedList;
 
 /// Why the registry could not do as it was asked.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Error {
     /// A change may have landed, or may yet land.
@@ -107,6 +108,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether this client or etcd itself gave up waiting.
+    fn is_timeout(&self) -> bool {
+        matches!(self, Self::Unavailable(why) if why.contains("timed out") || why.contains("too many requests"))
+    }
+
     fn timed_out() -> Self {
         Self::Unavailable("timed out".into())
     }

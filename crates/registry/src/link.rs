@@ -1,4 +1,4 @@
-//! One connection to one member of etcd, replaced as soon as a call on it gets no answer.
+//! One connection to one member of etcd, replaced as soon as that member falls silent.
 //!
 //! Spreading calls over all members would make every third one wait for a member that is cut off.
 //! Keeping a connection through a partition would leave it deep in TCP's back-off when that heals.
@@ -23,6 +23,7 @@ use crate::cluster::Binding;
 use crate::join::Registration;
 use crate::keys::Keys;
 use crate::swaps::Batches;
+use crate::window::Window;
 use crate::{Error, Result};
 
 /// How long a call waits for a connection and an answer.
@@ -32,6 +33,10 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// While no member answers, the pause doubles up to this, and up to as much again is added at random. So a
 /// fleet does not return to etcd all at once, and each host still does before its lease lapses.
 const LONGEST_PAUSE: Duration = Duration::from_millis(600);
+/// How long a member that is slow has to show that it is there.
+const SIGN_OF_LIFE: Duration = Duration::from_millis(300);
+/// A member that has served nothing for this long is left, even if it is there.
+const LONGEST_STANDSTILL: Duration = Duration::from_secs(6);
 /// The pause after a refusal that lasts until an operator acts. Every owner has a compare-and-swap
 /// that it keeps trying.
 pub(crate) const REFUSED_PAUSE: Duration = Duration::from_secs(1);
@@ -78,6 +83,7 @@ struct Shared {
     binding: Mutex<Option<Binding>>,
     free_to_rejoin: CancellationToken,
     batches: Mutex<Batches>,
+    window: Window,
 }
 
 #[derive(Clone)]
@@ -86,10 +92,11 @@ pub(crate) struct EtcdConnection {
     pub number: RegistryConnection,
     /// Whoever finds the connection wanting says so here, and all its users move on.
     pub broken: CancellationToken,
+    last_served: Arc<Mutex<Instant>>,
 }
 
 impl EtcdConnection {
-    /// Gives up on the connection unless `call` is answered within `time_limit`.
+    /// Waits `time_limit` for the answer to a `call` that needs a quorum.
     pub async fn expect<T>(
         &self,
         time_limit: Duration,
@@ -97,10 +104,25 @@ impl EtcdConnection {
     ) -> Result<T> {
         let answer = timeout(time_limit, call).await.map_err(|_| Error::timed_out());
         let answer = answer.and_then(|answer| Ok(answer?));
-        if matches!(answer, Err(Error::Unavailable(_))) {
-            self.broken.cancel();
+        match &answer {
+            Err(error @ Error::Unavailable(_)) => self.leave_unless_busy(error).await,
+            _ => *self.last_served.lock() = Instant::now(),
         }
         answer
+    }
+
+    /// Gives up on the connection after an `error`, unless its member is only slow. A new connection costs etcd
+    /// a watch and a read for each of the host's disks, and so would keep it slow.
+    pub async fn leave_unless_busy(&self, error: &Error) {
+        let may_be_busy =
+            error.is_timeout() && self.last_served.lock().elapsed() < LONGEST_STANDSTILL;
+        let is_busy = may_be_busy && {
+            let status = timeout(SIGN_OF_LIFE, Box::pin(self.client.clone().status())).await;
+            status.is_ok_and(|answer| answer.is_ok_and(|it| it.leader() != 0))
+        };
+        if !is_busy {
+            self.broken.cancel();
+        }
     }
 }
 
@@ -124,6 +146,7 @@ impl Registry {
             binding,
             free_to_rejoin,
             batches: Mutex::default(),
+            window: Window::default(),
         }))
     }
 
@@ -197,6 +220,10 @@ impl Registry {
         self.0.binding.lock()
     }
 
+    pub(crate) fn window(&self) -> &Window {
+        &self.0.window
+    }
+
     pub(crate) fn batches(&self) -> MutexGuard<'_, Batches> {
         self.0.batches.lock()
     }
@@ -254,7 +281,7 @@ impl Registry {
             let link = self.link().await;
             if let Some(Err(error)) = link.broken.run_until_cancelled(session(link.clone())).await {
                 tracing::info!(purpose, %error, "reconnecting to etcd");
-                link.broken.cancel();
+                link.leave_unless_busy(&error).await;
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -278,7 +305,8 @@ impl Registry {
                     }
                     self.0.connected.send_modify(|newest| newest.0 += 1);
                     let (number, broken) = (*self.0.connected.borrow(), CancellationToken::new());
-                    *slot = Some(EtcdConnection { client, number, broken });
+                    let last_served = Arc::new(Mutex::new(Instant::now()));
+                    *slot = Some(EtcdConnection { client, number, broken, last_served });
                 }
                 Err(failure) => {
                     // An etcd that answers, but is the wrong one, is news even after an outage.

@@ -53,7 +53,7 @@ impl Registry {
                 }
                 Some(Err(error)) => {
                     tracing::info!(purpose = "lease", %error, "reconnecting to etcd");
-                    link.broken.cancel();
+                    link.leave_unless_busy(&error).await;
                 }
                 Some(Ok(_)) | None => {}
             }

@@ -52,6 +52,7 @@ impl Standing {
     }
 }
 
+#[derive(Clone)]
 struct Answer<'a> {
     address: &'a str,
     client: Client,
@@ -80,6 +81,7 @@ impl Registry {
     /// Connects to the best member. If none is open, it first halts those that are behind.
     pub(crate) async fn find_member(&self) -> std::result::Result<Client, NoMember> {
         let (mut answers, failure) = self.ask_members().await;
+        let quickest = answers.iter().find(|it| it.standing.is_open()).cloned();
         answers.sort_by_key(|answer| answer.standing);
         let Some(best) = answers.last() else {
             let message = "no member is configured".into();
@@ -88,7 +90,7 @@ impl Registry {
         if best.standing.is_open() {
             *self.none_open_since() = None;
             self.note_standing(best.standing);
-            return Ok(best.client.clone());
+            return Ok(self.prefer(quickest, best).await);
         }
         for Answer { address, client, standing } in &answers {
             if let Standing::Behind(era, revision) = *standing {
@@ -106,6 +108,20 @@ impl Registry {
                 is_wrong_etcd: true,
             }),
         }
+    }
+
+    /// While entries keep changing, the slowest member seems the furthest ahead, since it is read last. So the
+    /// quickest is read again, and is taken if it has got as far.
+    async fn prefer(&self, quickest: Option<Answer<'_>>, best: &Answer<'_>) -> Client {
+        if let Some(Answer { client, standing, .. }) = quickest {
+            let again = || timeout(STRAGGLER_GRACE, Box::pin(self.standing(client.clone())));
+            if standing == best.standing
+                || matches!(again().await, Ok(Ok(now)) if now >= best.standing)
+            {
+                return client;
+            }
+        }
+        best.client.clone()
     }
 
     /// The members that answer, and the most telling failure among the others.
@@ -192,7 +208,8 @@ impl Registry {
     async fn audit(&self, link: EtcdConnection) -> Result<()> {
         let mut next_comparison = Instant::now() + COMPARISON_PERIOD;
         loop {
-            let status = link.expect(TIMEOUT, link.client.clone().status()).await?;
+            let status = timeout(TIMEOUT, link.client.clone().status()).await;
+            let status = status.map_err(|_| Error::timed_out())??;
             self.set_full(status.errors().iter().any(|it| it.contains("NOSPACE")));
 
             let mut best = None;

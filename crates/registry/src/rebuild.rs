@@ -91,7 +91,7 @@ impl Registry {
             }
         }
         // A rebuilt entry can have more hosts than a transaction has room for operations.
-        let mut roles = self.add_roles(entry);
+        let mut roles = self.add_roles(entry.spec.id, entry.hosts().collect());
         let more_roles = roles.split_off(roles.len().min(BATCH_KEYS));
         writes.extend(roles);
         if !self.transact(Txn::new().when(conditions).and_then(writes)).await?.succeeded() {

@@ -1,44 +1,42 @@
 //! Replacing entries by compare-and-swap, one at a time or several in one write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use etcd_client::{Txn, TxnOp, TxnOpResponse, TxnResponse};
-use futures_util::future::join_all;
-use tandem_log::DiskId;
-use tandem_protocol::{Entry, RegistryConnection, Revision, Stored};
+use etcd_client::{KeyValue, Txn, TxnOp, TxnOpResponse};
+use tandem_log::{DiskId, HostId};
+use tandem_protocol::{Entry, Era, RegistryConnection, Revision, Stored};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::cluster::open_era;
-use crate::disks::{present, stored, unchanged};
+use crate::disks::{stored, unchanged};
 use crate::keys::{decode, encode, reads_of, revision_of};
+use crate::scan::{BATCH_KEYS, NOW};
 use crate::{Error, Registry, Result};
 
 /// A host's shards send their disks' progress at the same moment, or nearly.
 const GATHERING: Duration = Duration::from_millis(10);
-/// etcd allows 128 operations for a transaction and the largest one in it together. A swap has one
-/// for each of its disk's hosts.
-const SWAPS_IN_A_WRITE: usize = 16;
 
 /// The revision of the new entry, or else the entry as it is.
 type Outcome = std::result::Result<Revision, Stored>;
 
 /// The swaps that wait to be sent together. etcd refuses a transaction that could write a key twice.
-pub(crate) type Batches = BTreeMap<RegistryConnection, BTreeMap<DiskId, Waiting>>;
+pub(crate) type Batches = BTreeMap<(RegistryConnection, Era), BTreeMap<DiskId, Waiting>>;
 
 pub(crate) struct Waiting {
     swap: Txn,
-    /// Gets the swap's response, and etcd's revision after the write.
-    answer: oneshot::Sender<(TxnResponse, i64)>,
+    answer: oneshot::Sender<Result<Outcome>>,
 }
 
 impl Registry {
     /// Replaces an entry if it is still at `expected`, or else returns it as it is. A client
     /// that has joined is refused unless etcd has its run under its host's name.
     pub async fn compare_and_swap(&self, expected: Revision, entry: &Entry) -> Result<Outcome> {
+        let mut writes = self.add_roles(entry.spec.id, entry.hosts().collect());
         // Only commands change what a disk is looked up by.
-        self.swap_alone(None, self.swap(expected, entry, self.index(&entry.spec)), entry).await
+        writes.extend(self.index(&entry.spec));
+        self.swap_alone(None, self.swap(expected, entry, writes), entry).await
     }
 
     /// The same for a host, over one connection or not at all.
@@ -47,22 +45,21 @@ impl Registry {
         over: RegistryConnection,
         expected: Revision,
         entry: &Entry,
+        new_hosts: BTreeSet<HostId>,
         is_routine: bool,
     ) -> Result<Outcome> {
-        let swap = self.swap(expected, entry, Vec::new());
+        let swap = self.swap(expected, entry, self.add_roles(entry.spec.id, new_hosts));
         if !is_routine {
             return self.swap_alone(Some(over), swap, entry).await;
         }
         let (answer, answered) = oneshot::channel();
         let begin_batch = || {
-            tokio::spawn(self.clone().send_batch(over));
+            tokio::spawn(self.clone().send_batch(over, entry.era));
             BTreeMap::new()
         };
         let (disk, waiting) = (entry.spec.id, Waiting { swap, answer });
-        self.batches().entry(over).or_insert_with(begin_batch).insert(disk, waiting);
-        let failed = |_| Error::Unavailable("a write of several entries failed".into());
-        let (response, now) = answered.await.map_err(failed)?;
-        self.outcome(disk, &response, now)
+        self.batches().entry((over, entry.era)).or_insert_with(begin_batch).insert(disk, waiting);
+        answered.await.map_err(|_| Error::Unavailable("a later swap took its place".into()))?
     }
 
     async fn swap_alone(
@@ -71,65 +68,76 @@ impl Registry {
         swap: Txn,
         entry: &Entry,
     ) -> Result<Outcome> {
-        let response = self.transact_over(over, swap).await?;
-        self.outcome(entry.spec.id, &response, revision_of(response.header()))
+        self.send(over, entry.era, vec![(entry.spec.id, swap)]).await?.remove(0)
     }
 
-    /// Each swap keeps its own conditions, so one that fails holds up no other.
-    async fn send_batch(self, over: RegistryConnection) {
+    async fn send_batch(self, over: RegistryConnection, era: Era) {
         sleep(GATHERING).await;
-        let batch = self.batches().remove(&over).unwrap_or_default();
-        let (mut waiting, mut writes) = (batch.into_values(), Vec::new());
-        while waiting.len() > 0 {
-            writes
-                .push(self.send_together(over, waiting.by_ref().take(SWAPS_IN_A_WRITE).collect()));
-        }
-        join_all(writes).await;
-    }
-
-    async fn send_together(&self, over: RegistryConnection, waiting: Vec<Waiting>) {
-        let (swaps, answers): (Vec<_>, Vec<_>) =
-            waiting.into_iter().map(|it| (TxnOp::txn(it.swap), it.answer)).unzip();
-        let whole = match self.transact_over(Some(over), Txn::new().and_then(swaps)).await {
-            Ok(whole) => whole,
-            Err(error) => return tracing::debug!(%error),
-        };
-        for (part, answer) in whole.op_responses().into_iter().zip(answers) {
-            if let TxnOpResponse::Txn(response) = part {
-                answer.send((response, revision_of(whole.header()))).ok();
-            }
+        let mut batch = self.batches().remove(&(over, era)).unwrap_or_default().into_iter();
+        while batch.len() > 0 {
+            let some = batch.by_ref().take(BATCH_KEYS);
+            let (swaps, answers): (_, Vec<_>) =
+                some.map(|(disk, it)| ((disk, it.swap), it.answer)).unzip();
+            let outcomes = self.send(Some(over), era, swaps).await;
+            let outcomes = outcomes.unwrap_or_else(|error| vec![Err(error); answers.len()]);
+            answers.into_iter().zip(outcomes).for_each(|(answer, it)| drop(answer.send(it)));
         }
     }
 
+    /// One disk's part of a write. If its condition fails, that holds up no other's.
     fn swap(&self, expected: Revision, entry: &Entry, mut writes: Vec<TxnOp>) -> Txn {
         let key = self.keys().disk(entry.spec.id);
         writes.push(TxnOp::put(&*key, encode(entry), None));
-        writes.extend(self.add_roles(entry));
-        // To etcd a missing key is at revision 0, and a compare-and-swap must not bring a removed
-        // disk back.
-        let exists = present(&key);
-        let mut conditions = vec![exists, unchanged(&key, expected), self.is_open_in(entry.era)];
-        conditions.extend(self.is_own_cluster());
-        let mut reads = vec![TxnOp::get(key, None), TxnOp::get(self.keys().admission(), None)];
-        if let Some(registration) = self.registration().clone() {
-            conditions.push(registration.is_latest(self));
-            reads.push(TxnOp::get(self.keys().run(registration.host), None));
-            reads.push(TxnOp::get(self.keys().replaced_run(registration.host), None));
-        }
-        Txn::new().when(conditions).and_then(writes).or_else(reads)
+        // To etcd a missing key is at revision 0, and a swap must not bring a removed disk back. No key is at 1.
+        let condition = unchanged(&key, expected.max(Revision(1)));
+        Txn::new()
+            .when([condition])
+            .and_then(writes)
+            .or_else(self.read_either_place(entry.spec.id, NOW))
     }
 
-    fn outcome(&self, disk: DiskId, response: &TxnResponse, now: i64) -> Result<Outcome> {
-        if response.succeeded() {
-            return Ok(Ok(Revision(now.cast_unsigned())));
+    /// Makes one write of these swaps, and returns what came of each.
+    async fn send(
+        &self,
+        over: Option<RegistryConnection>,
+        era: Era,
+        swaps: Vec<(DiskId, Txn)>,
+    ) -> Result<Vec<Result<Outcome>>> {
+        let (disks, swaps): (Vec<_>, Vec<_>) =
+            swaps.into_iter().map(|(disk, swap)| (disk, TxnOp::txn(swap))).unzip();
+        let mut conditions = vec![self.is_open_in(era)];
+        conditions.extend(self.is_own_cluster());
+        let mut keys = Vec::from_iter(disks.iter().map(|disk| self.keys().disk(*disk)));
+        keys.push(self.keys().admission());
+        let registration = self.registration().clone();
+        if let Some(registration) = &registration {
+            conditions.push(registration.is_latest(self));
+            keys.extend([
+                self.keys().run(registration.host),
+                self.keys().replaced_run(registration.host),
+            ]);
         }
-        let mut found = reads_of(response);
-        let [current, admission, latest_run, replaced_run] =
-            [(); 4].map(|()| found.next().flatten());
+        let reads = Vec::from_iter(keys.into_iter().map(|key| TxnOp::get(key, None)));
+        let write = Txn::new().when(conditions).and_then(swaps).or_else(reads);
+        let response = self.transact_over(over, write).await?;
+        let now = revision_of(response.header());
+        let refused = |disk, found: Option<KeyValue>| stored(disk, found.as_ref(), now).map(Err);
+        if response.succeeded() {
+            let outcome = |(disk, part)| match part {
+                TxnOpResponse::Txn(it) if it.succeeded() => Ok(Ok(Revision(now.cast_unsigned()))),
+                TxnOpResponse::Txn(it) => refused(disk, reads_of(&it).flatten().next()),
+                _ => Err(Error::Unavailable("it answered another request".into())),
+            };
+            return Ok(disks.into_iter().zip(response.op_responses()).map(outcome).collect());
+        }
+        let mut found = reads_of(&response);
+        let outcomes =
+            disks.into_iter().map(|disk| refused(disk, found.next().flatten())).collect();
+        let [admission, latest_run, replaced_run] = [(); 3].map(|()| found.next().flatten());
         open_era(admission.as_ref().map(decode).transpose()?)?;
-        if let Some(registration) = self.registration().clone() {
+        if let Some(registration) = registration {
             registration.check(self, latest_run.as_ref(), replaced_run.as_ref())?;
         }
-        Ok(Err(stored(disk, current.as_ref(), now)?))
+        Ok(outcomes)
     }
 }

@@ -444,6 +444,7 @@ async fn a_swap_is_not_sent_to_an_etcd_that_has_restarted_since_its_connection_w
         registry.serve(RegistryOp::CompareAndSwap {
             expected: disk.revision,
             entry,
+            new_hosts: BTreeSet::new(),
             over,
             is_routine: false,
         })
@@ -820,7 +821,7 @@ async fn only_one_of_two_hosts_that_start_together_sets_the_sector_size() {
 }
 
 #[tokio::test]
-async fn routine_swaps_share_writes_and_one_that_is_stale_fails_alone() {
+async fn routine_swaps_share_a_write_and_one_that_is_stale_fails_alone() {
     let etcd = Etcd::start(1);
     let registry = etcd.registry();
     let mut disks = Vec::new();
@@ -832,11 +833,15 @@ async fn routine_swaps_share_writes_and_one_that_is_stale_fails_alone() {
     registry.follow_connections(|it| newest.set(it)).now_or_never();
 
     let swap = |disk: &Disk| {
-        let holder = |n| Holder { host: host(&format!("h{n}")), flash: FlashId(1) };
-        let holders = (0..25).map(holder).collect();
-        let entry = Box::new(Entry { watermark: Seq(8), holders, ..disk.entry.clone() });
+        let entry = Box::new(Entry { watermark: Seq(8), ..disk.entry.clone() });
         let (expected, over) = (disk.revision, newest.get());
-        registry.serve(RegistryOp::CompareAndSwap { expected, entry, over, is_routine: true })
+        registry.serve(RegistryOp::CompareAndSwap {
+            expected,
+            entry,
+            new_hosts: BTreeSet::new(),
+            over,
+            is_routine: true,
+        })
     };
     let mut revisions = BTreeSet::new();
     for (id, reply) in (0..).zip(futures_util::future::join_all(disks.iter().map(swap)).await) {
@@ -849,7 +854,7 @@ async fn routine_swaps_share_writes_and_one_that_is_stale_fails_alone() {
         assert_eq!(now.entry.unwrap().watermark, Seq(if id == 7 { 0 } else { 8 }));
         revisions.extend((id != 7).then_some(now.revision));
     }
-    assert_eq!(revisions.len(), 3);
+    assert_eq!(revisions.len(), 1);
 }
 
 #[tokio::test]

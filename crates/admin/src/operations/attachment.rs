@@ -79,8 +79,10 @@ impl Operator {
     }
 
     pub(super) async fn is_live(&self, host: HostId) -> Result<bool> {
-        let fleet = self.with_retries(|| self.registry.fleet()).await?;
-        Ok(fleet.get(&host).is_some_and(|member| member.live))
+        Ok(self
+            .with_retries(|| self.registry.member(host))
+            .await?
+            .is_some_and(|member| member.live))
     }
 
     /// Asks for something that only `host` can do, and that gives the disk sockets there.
@@ -161,8 +163,7 @@ impl Operator {
     async fn until_not_worth_waiting_for(&self, host: HostId, verb: Verb) -> Error {
         loop {
             sleep(10 * POLL).await;
-            let fleet = self.registry.fleet().await.unwrap_or_default();
-            let Some(member) = fleet.get(&host) else { continue };
+            let Ok(Some(member)) = self.registry.member(host).await else { continue };
             if member.record.is_retired() && self.problem_at(host).await.is_some() {
                 return Error::Retired(host);
             }

@@ -153,8 +153,8 @@ impl Operator {
         let address = match self.config.hosts.get(&host) {
             Some(section) => section.admin.clone(),
             None => {
-                let mut fleet = self.with_retries(|| self.registry.fleet()).await?;
-                fleet.remove(&host).ok_or(Error::NoSuchHost(host))?.record.admin
+                let member = self.with_retries(|| self.registry.member(host)).await?;
+                member.ok_or(Error::NoSuchHost(host))?.record.admin
             }
         };
         Ok(HostClient { host, address, credentials: self.credentials.clone() })

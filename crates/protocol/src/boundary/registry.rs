@@ -1,5 +1,7 @@
 //! The registry (etcd): who owns what, and who is alive.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, FlashId, HostId};
 
@@ -36,10 +38,12 @@ pub enum RegistryOp {
     /// Replace an entry if it is still at `expected`. Answered with `Swapped`, or else `Current`.
     /// While the registry is halted, or in another era than the entry, it is `Unknown`.
     /// It is sent `over` that connection or not at all, and is then `Unknown` too.
+    /// `new_hosts` are those that it concerns, and that the old entry did not.
     /// One that `is_routine` may wait a few milliseconds, to share a write with other disks' swaps.
     CompareAndSwap {
         expected: Revision,
         entry: Box<Entry>,
+        new_hosts: BTreeSet<HostId>,
         over: RegistryConnection,
         is_routine: bool,
     },

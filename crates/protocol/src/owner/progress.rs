@@ -13,6 +13,8 @@ use crate::{Entry, Stamp, Time};
 
 /// How often a host with several disks sends their progress.
 const BATCH_PERIOD: Duration = Duration::from_secs(1);
+/// Twice what a host sends on average. When all its guests begin to write at once, some disks wait for a later batch.
+const DISKS_IN_A_BATCH: u32 = 8;
 /// While space is short, a disk frees this part of the flash without waiting for the next batch.
 const WORTH_FREEING_AT_ONCE: Fullness = Fullness(1);
 
@@ -23,6 +25,23 @@ pub enum Leeway {
     NextBatch,
     /// It may wait to go with the disk's next commit point.
     Long,
+}
+
+/// The latest batch that any of a host's disks has joined.
+#[derive(Default)]
+pub struct Batch {
+    at: Time,
+    disks: u32,
+}
+
+impl Batch {
+    fn join(&mut self, at: Time) -> bool {
+        if at > self.at {
+            *self = Self { at, disks: 0 };
+        }
+        self.disks += 1;
+        self.disks <= DISKS_IN_A_BATCH
+    }
 }
 
 /// What one claim's tasks wait for the registry to have, and when it is next told.
@@ -44,15 +63,27 @@ impl Reporting {
     }
 
     /// When to send a new entry. A disk records a commit point at most once in `interval`.
-    pub fn time_to_send(&mut self, now: Time, leeway: Leeway, interval: Duration) -> Time {
+    pub fn time_to_send(
+        &mut self,
+        now: Time,
+        leeway: Leeway,
+        interval: Duration,
+        batch: &mut Batch,
+    ) -> Time {
         let earliest = match leeway {
             Leeway::None => return now,
             Leeway::NextBatch => now,
             Leeway::Long => now.max(self.last_sent + 2 * interval),
         };
         let period = interval.min(BATCH_PERIOD).as_nanos().max(1) as u64;
-        let batch = Time(earliest.0.next_multiple_of(period));
-        *self.next_batch.insert(self.next_batch.map_or(batch, |it| it.min(batch)))
+        let first = Time(earliest.0.next_multiple_of(period));
+        let due = self.next_batch.map_or(first, |it| it.min(first));
+        let is_full = due <= now && !batch.join(due);
+        *self.next_batch.insert(if is_full {
+            Time((now.0 + 1).next_multiple_of(period))
+        } else {
+            due
+        })
     }
 
     pub fn note_nothing_to_send(&mut self) {
@@ -107,18 +138,26 @@ mod tests {
 
     #[test]
     fn a_task_that_wakes_late_is_not_put_off_to_the_batch_after() {
-        let mut reporting = Reporting::default();
-        assert_eq!(reporting.time_to_send(at(1300), Leeway::NextBatch, INTERVAL), at(2000));
-        assert_eq!(reporting.time_to_send(at(2001), Leeway::NextBatch, INTERVAL), at(2000));
+        let (mut reporting, batch) = (Reporting::default(), &mut Batch::default());
+        assert_eq!(reporting.time_to_send(at(1300), Leeway::NextBatch, INTERVAL, batch), at(2000));
+        assert_eq!(reporting.time_to_send(at(2001), Leeway::NextBatch, INTERVAL, batch), at(2000));
         reporting.note_sent(at(2001));
-        assert_eq!(reporting.time_to_send(at(2002), Leeway::NextBatch, INTERVAL), at(3000));
+        assert_eq!(reporting.time_to_send(at(2002), Leeway::NextBatch, INTERVAL, batch), at(3000));
     }
 
     #[test]
     fn a_long_wait_ends_once_there_is_less_leeway() {
-        let mut reporting = Reporting::default();
-        assert_eq!(reporting.time_to_send(at(500), Leeway::Long, INTERVAL), at(60_000));
-        assert_eq!(reporting.time_to_send(at(4500), Leeway::NextBatch, INTERVAL), at(5000));
-        assert_eq!(reporting.time_to_send(at(4600), Leeway::None, INTERVAL), at(4600));
+        let (mut reporting, batch) = (Reporting::default(), &mut Batch::default());
+        assert_eq!(reporting.time_to_send(at(500), Leeway::Long, INTERVAL, batch), at(60_000));
+        assert_eq!(reporting.time_to_send(at(4500), Leeway::NextBatch, INTERVAL, batch), at(5000));
+        assert_eq!(reporting.time_to_send(at(4600), Leeway::None, INTERVAL, batch), at(4600));
+    }
+
+    #[test]
+    fn disks_that_find_a_batch_full_wait_for_the_next() {
+        let batch = &mut Batch::default();
+        let due =
+            |_| Reporting::default().time_to_send(at(1000), Leeway::NextBatch, INTERVAL, batch);
+        assert!((0..10).map(due).eq([at(1000); 8].into_iter().chain([at(2000); 2])));
     }
 }
