@@ -36,3 +36,22 @@ Watching only partners and holders was not built. A host needs every name and fa
 ## On separate machines
 
 The question that one machine cannot answer: do 500 hosts with 50,000 disks, and three members of etcd, come through a cold start, a rack's loss and a power cut with no acknowledged write lost? They need 150,000 watches and 50,000 connections to the array, and 240 idle hosts already took a third of the machine.
+
+Ten hosts shared each of 50 virtual machines, with 640 MiB of flash, one shard, no polling and 100 disks each, in 25 racks. Each member of etcd had eight cores, and eight test arrays shared four machines. The round trip was about 2 ms, through tunnels that use the machines' cores. Each host's guests made about 20 writes and 20 reads a second over NBD, unevenly over its disks, and checked every read against a record of what had been acknowledged.
+
+### The first run: etcd never came back
+
+The hosts' machines had four cores. 500 new hosts were up within a minute, and 48,000 disks were added at 140 a second. Each attach read the whole fleet to ask whether one host was live, which made etcd send 33 MiB a second.
+
+Then most guests began to write. Every disk recorded a commit point and a watermark at once, since the limit was for each disk. At 2,900 keys a second etcd fell over a second behind, and a lease's renewal timed out. That made each host drop its connection, and with it 300 watches. Two minutes later each member still got 13,000 new watches and 8,000 reads a second, 580 leases had lapsed, and the hosts' machines were at 99%. One member was also short of cores, which its hypervisor held back.
+
+No guest got an error or a wrong read in about 470,000 writes, and the longest took 2.7 s. But no fail-over could have run. The changes:
+
+- A call that times out keeps its connection if the member answers `Status` and has a leader, for up to 6 s.
+- A host has eight requests at etcd at once, and one while answers take over 150 ms. It begins 16 watches at a time.
+- A batch has at most eight disks. A routine swap has one comparison, where it had eight.
+- Of members in step, a host took the one that answered last, since it had seen the latest revision. So the slowest got most hosts. It now reads the quickest again.
+
+The second run asks the same question of that build.
+
+That build nested every swap in an outer transaction, and the test of a full etcd then never saw its alarm: etcd 3.4 does not hold nested puts to its quota. A single swap is flat again, and a batch also writes one empty key.

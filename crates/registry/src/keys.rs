@@ -4,6 +4,7 @@
 //! cluster/ids/ID        empty; a host uses no etcd that lacks the id on its flash
 //! cluster/admission     the era whose entries may change, or why none may
 //! last-recovery         the era of the last recovery that began
+//! last-batch            empty; written with each batch of entries
 //! format                the format that hosts may write; the first if there is no key
 //! revoked-keys          the revocation list, in PEM
 //! disks/ID              the entry, or a removed disk's tombstone
@@ -49,6 +50,10 @@ impl Keys {
 
     pub fn last_recovery(&self) -> String {
         format!("{}/last-recovery", self.prefix)
+    }
+
+    pub fn last_batch(&self) -> String {
+        format!("{}/last-batch", self.prefix)
     }
 
     pub fn format(&self) -> String {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use etcd_client::{KeyValue, Txn, TxnOp, TxnOpResponse};
+use etcd_client::{Compare, KeyValue, Txn, TxnOp, TxnOpResponse};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::{Entry, Era, RegistryConnection, Revision, Stored};
 use tokio::sync::oneshot;
@@ -24,8 +24,14 @@ type Outcome = std::result::Result<Revision, Stored>;
 /// The swaps that wait to be sent together. etcd refuses a transaction that could write a key twice.
 pub(crate) type Batches = BTreeMap<(RegistryConnection, Era), BTreeMap<DiskId, Waiting>>;
 
+/// One disk's part of a write. If its condition fails, that holds up no other's.
+struct Swap {
+    condition: Compare,
+    writes: Vec<TxnOp>,
+}
+
 pub(crate) struct Waiting {
-    swap: Txn,
+    swap: Swap,
     answer: oneshot::Sender<Result<Outcome>>,
 }
 
@@ -65,7 +71,7 @@ impl Registry {
     async fn swap_alone(
         &self,
         over: Option<RegistryConnection>,
-        swap: Txn,
+        swap: Swap,
         entry: &Entry,
     ) -> Result<Outcome> {
         self.send(over, entry.era, vec![(entry.spec.id, swap)]).await?.remove(0)
@@ -84,16 +90,12 @@ impl Registry {
         }
     }
 
-    /// One disk's part of a write. If its condition fails, that holds up no other's.
-    fn swap(&self, expected: Revision, entry: &Entry, mut writes: Vec<TxnOp>) -> Txn {
+    fn swap(&self, expected: Revision, entry: &Entry, mut writes: Vec<TxnOp>) -> Swap {
         let key = self.keys().disk(entry.spec.id);
         writes.push(TxnOp::put(&*key, encode(entry), None));
         // To etcd a missing key is at revision 0, and a swap must not bring a removed disk back. No key is at 1.
         let condition = unchanged(&key, expected.max(Revision(1)));
-        Txn::new()
-            .when([condition])
-            .and_then(writes)
-            .or_else(self.read_either_place(entry.spec.id, NOW))
+        Swap { condition, writes }
     }
 
     /// Makes one write of these swaps, and returns what came of each.
@@ -101,11 +103,22 @@ impl Registry {
         &self,
         over: Option<RegistryConnection>,
         era: Era,
-        swaps: Vec<(DiskId, Txn)>,
+        swaps: Vec<(DiskId, Swap)>,
     ) -> Result<Vec<Result<Outcome>>> {
-        let (disks, swaps): (Vec<_>, Vec<_>) =
-            swaps.into_iter().map(|(disk, swap)| (disk, TxnOp::txn(swap))).unzip();
-        let mut conditions = vec![self.is_open_in(era)];
+        let disks = Vec::from_iter(swaps.iter().map(|(disk, _)| *disk));
+        let (mut conditions, mut parts) = (vec![self.is_open_in(era)], Vec::new());
+        let is_alone = disks.len() == 1;
+        for (disk, Swap { condition, writes }) in swaps {
+            if is_alone {
+                conditions.push(condition);
+                parts.extend(writes);
+            } else {
+                let swap = Txn::new().when([condition]).and_then(writes);
+                parts.push(TxnOp::txn(swap.or_else(self.read_either_place(disk, NOW))));
+            }
+        }
+        // etcd holds a write to its quota only if it has a put that is not nested.
+        parts.extend((!is_alone).then(|| TxnOp::put(self.keys().last_batch(), [], None)));
         conditions.extend(self.is_own_cluster());
         let mut keys = Vec::from_iter(disks.iter().map(|disk| self.keys().disk(*disk)));
         keys.push(self.keys().admission());
@@ -118,13 +131,16 @@ impl Registry {
             ]);
         }
         let reads = Vec::from_iter(keys.into_iter().map(|key| TxnOp::get(key, None)));
-        let write = Txn::new().when(conditions).and_then(swaps).or_else(reads);
+        let write = Txn::new().when(conditions).and_then(parts).or_else(reads);
         let response = self.transact_over(over, write).await?;
         let now = revision_of(response.header());
         let refused = |disk, found: Option<KeyValue>| stored(disk, found.as_ref(), now).map(Err);
-        if response.succeeded() {
+        let swapped = || Ok(Ok(Revision(now.cast_unsigned())));
+        if response.succeeded() && is_alone {
+            return Ok(vec![swapped()]);
+        } else if response.succeeded() {
             let outcome = |(disk, part)| match part {
-                TxnOpResponse::Txn(it) if it.succeeded() => Ok(Ok(Revision(now.cast_unsigned()))),
+                TxnOpResponse::Txn(it) if it.succeeded() => swapped(),
                 TxnOpResponse::Txn(it) => refused(disk, reads_of(&it).flatten().next()),
                 _ => Err(Error::Unavailable("it answered another request".into())),
             };
