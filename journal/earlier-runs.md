@@ -79,7 +79,7 @@ passed 6,000 seeds and five minutes of random faults, with 1,966,733 requests.
 | With no journal, writes in flight when the last mirror went waited until a peer came back. | `full-journal` |
 | A stale owner that was shut down could close its successor's epoch, and void acknowledged writes. | reading, and the simulator; no scenario hits it (`sim/tests/closing.rs`) |
 | A garbled message from a migration's source made the destination panic. | fuzzing |
-| In a full fleet, disks swapped full mirrors for nearly full ones until etcd fell behind. | a rack's death among 240 hosts ([scale.md](../docs/scale.md#on-separate-machines)) |
+| In a full fleet, disks swapped full mirrors for nearly full ones until etcd fell behind. | a rack's death among 240 hosts ([scale.md](separate-machines.md#240-hosts-on-separate-machines)) |
 | A source did not bound the reads that a migration's destination kept asking for again. | [checking the changed tests](audit.md) |
 | A summary with a right checksum could give the index a range out of bounds. | fuzzing |
 | `inspect` ran out of memory on a superblock that claimed more flash than there was. | fuzzing |

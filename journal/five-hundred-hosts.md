@@ -55,3 +55,18 @@ No guest got an error or a wrong read in about 470,000 writes, and the longest t
 The second run asks the same question of that build.
 
 That build nested every swap in an outer transaction, and the test of a full etcd then never saw its alarm: etcd 3.4 does not hold nested puts to its quota. A single swap is flat again, and a batch also writes one empty key.
+
+### The second run
+
+The hosts' machines had eight cores, so it does not show that the changes alone would have saved the first. No change was timed by itself. When the guests began to write, etcd took 4,300 keys a second, and then settled at 1,900. No live host's lease lapsed at any time.
+[docs/scale.md](../docs/scale.md#500-hosts-and-50000-disks-scaled) has the results. The rack's disks were forced back to its empty hosts before they were read, and all 50,000 were read after the power cut.
+
+| aim | result | what is in the way |
+| --- | --- | --- |
+| under 2 writes a second for 100 dirty disks, and no more bytes than 21 took | 1.1 to 1.7 writes, with 3.8 keys where 21 disks had 6.8 | met, if a transaction counts as one write |
+| `status` in 1 s | 1.7 s at rest | It reads 50 MB of entries, and as much again from the hosts. That took 2.5 s of the caller's processors. |
+| `disk remove` in 0.1 s | 0.45 s | It makes a TLS connection to each of 500 hosts, since any ledger may have the disk. |
+| every disk serves within 5 s of a power cut | 56 s | 50,000 openings wrote about 230,000 keys, one transaction for each swap. Batching those too is the next thing to try. |
+| a linear cold start | quadratic | See above. |
+
+Once, 25 s after the last disk had opened, `status` called 128 hosts unreachable. The next seven calls saw all 500, and no host logged an error. The cause was not found.

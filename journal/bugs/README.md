@@ -124,6 +124,9 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [early-request-passes-for-a-broken-migration.md](early-request-passes-for-a-broken-migration.md): A request before DRIVER_OK froze QEMU.
 - [freebsd-refuses-the-disk.md](freebsd-refuses-the-disk.md): FreeBSD's driver would refuse a vhost-user disk.
 - [unfinished-flash-operation-counts-as-a-fault.md](unfinished-flash-operation-counts-as-a-fault.md): An operation that the kernel put off counted as a fault of the drive.
+- [orphans-past-the-bound-never-drain.md](orphans-past-the-bound-never-drain.md): Some of a dead host's many disks never got a caretaker.
+- [two-starts-split-detached-disks.md](two-starts-split-detached-disks.md): Two starts at once could each take some of a guest's detached disks.
+- [write-throughs-flood-array.md](write-throughs-flood-array.md): A full host kept four times its window at a slow array, and a takeover waited for minutes.
 - [unfinished-writes-stall-detach.md](unfinished-writes-stall-detach.md): A detach never drained while unfinished write-throughs were left.
 - [search-takes-the-older-slot.md](search-takes-the-older-slot.md): A search for a moved superblock took its older slot.
 - [cold-reads-wait-in-a-flood.md](cold-reads-wait-in-a-flood.md): Cold reads waited for half a minute while writes flooded the link.
@@ -132,7 +135,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [concurrent-adds-misjudge-target.md](concurrent-adds-misjudge-target.md): Two `disk add` commands at once misjudged a target.
 - [dead-superblock-sector-costs-device.md](dead-superblock-sector-costs-device.md): One dead sector under a superblock cost the whole device.
 - [dead-taker-leaves-its-mark.md](dead-taker-leaves-its-mark.md): On Ceph, a taker that died as it replaced a short ban left its mark for good. **It is still open for a host that stays down.**
-- [deep-queue-fills-the-flash.md](deep-queue-fills-the-flash.md): One deep queue filled the flash, and its neighbours wrote through. **It is still open for neighbours that are slowed.**
+- [deep-queue-fills-the-flash.md](deep-queue-fills-the-flash.md): One deep queue filled the flash, and its neighbours wrote through.
 - [deleted-volume-pins-its-disk.md](deleted-volume-pins-its-disk.md): A disk whose volume was gone could never be removed.
 - [destination-loads-journal-frame-by-frame.md](destination-loads-journal-frame-by-frame.md): A migration's destination loaded the journal one frame at a time.
 - [destination-reads-ask-again-and-again.md](destination-reads-ask-again-and-again.md): A destination's reads asked again every 20 ms.
@@ -218,7 +221,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [slow-volume-starves-destage.md](slow-volume-starves-destage.md): One slow volume all but stopped the destage of the others.
 - [stale-client-blocks-fixed-address.md](stale-client-blocks-fixed-address.md): A stale client kept the rightful guest from the fixed address.
 - [stopped-device-never-reconnects.md](stopped-device-never-reconnects.md): On QEMU 7.2, a stopped device that loses its relay never gets its disk back. **It is open.**
-- [stopped-guest-follows-dead-migration.md](stopped-guest-follows-dead-migration.md): A guest that stops after its destination has crashed cannot start on its own host. **It is open.**
+- [stopped-guest-follows-dead-migration.md](stopped-guest-follows-dead-migration.md): A guest that stops after its destination has crashed could not start on its own host.
 - [stuck-caretaker-is-never-relieved.md](stuck-caretaker-is-never-relieved.md): A caretaker without a path to the volume kept all others away.
 - [stuck-write-keeps-daemon-down.md](stuck-write-keeps-daemon-down.md): One hung write kept every later daemon from starting.
 - [three-copies-test-looks-too-late.md](three-copies-test-looks-too-late.md): A test of three copies failed on a busy machine.
@@ -301,7 +304,7 @@ Each script had been run before, at 05f398ff, and at 82d1a02c and 03e211f3 or el
 | [`lost_superblock_still_counts`](lost-superblock-still-counts.md) | fixed | `status` reports the flash, and the write survives the restart. |
 | [`erased_segment_hides_new_write`](erased-segment-hides-new-write.md) | fixed | The owner notices the erasure, and writes through. The guest reads the new write. |
 | [`forced_attach_spares_destination`](forced-attach-spares-destination.md) | fixed | The old guest's write fails, and the disk keeps the new guest's. |
-| [`hook_starts_guest_twice`](hook-starts-guest-twice.md) | fixed | The second start fails. [A stopped guest that cannot start at home](stopped-guest-follows-dead-migration.md), which the script also shows but does not judge, is open. |
+| [`hook_starts_guest_twice`](hook-starts-guest-twice.md) | fixed | The second start fails. [A stopped guest that cannot start at home](stopped-guest-follows-dead-migration.md), which the script also shows but does not judge, is fixed too. |
 | [`libvirt_leftover_intent_steals_disk`](libvirt-leftover-intent-steals-disk.md) | fixed | The second start fails, and the first guest works. |
 | [`start_right_after_offline_migration`](start-right-after-offline-migration.md) | fixed | Both second starts fail, and three live migrations succeed. |
 | [`migrate_back_kills_guest`](migrate-back-kills-guest.md) | refused | The second `migrate --to`, until the first has been finished. The guest works. The test is `the_source_takes_no_guest_until_the_migration_is_settled`. |
