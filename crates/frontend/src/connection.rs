@@ -75,8 +75,8 @@ pub trait Connection {
     fn answer(&mut self, tag: u64, result: Result<ReadData, GuestError>, permit: Permit);
     /// Delivers one turn's worth of small answers.
     fn flush(&mut self) -> Result<bool, Hangup>;
-    /// Hands out the sending of its large answers.
-    fn step(&mut self, _jobs: &mut Vec<CopyJob>) -> Result<(), Hangup> {
+    /// Moves a little of a large answer.
+    fn step(&mut self) -> Result<(), Hangup> {
         unreachable!("a connection that needs steps takes them")
     }
     /// Which calls it needs, until its next event or answer, or a call that gets somewhere.

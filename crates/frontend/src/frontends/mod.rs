@@ -228,7 +228,7 @@ impl Frontends {
         self.review_held_reads(key);
     }
 
-    /// The copies that [`Self::poll`] and [`Self::step`] have left for any thread to do. Every one must be run.
+    /// The copies that [`Self::poll`] has left for any thread to do. Every one must be run.
     pub fn take_jobs(&mut self) -> impl Iterator<Item = CopyJob> {
         self.jobs.drain(..)
     }
@@ -238,14 +238,14 @@ impl Frontends {
         !self.to_step.is_empty()
     }
 
-    /// Hands out the sending of one NBD connection's large answers. Connections take turns.
+    /// Sends a piece of a large answer over NBD. Connections take turns.
     /// Returns whether there was anything to do.
     pub fn step(&mut self) -> bool {
         let Some(key) = self.to_step.pop() else { return false };
         let Role::Client(client) = &mut self.endpoints[key] else {
             unreachable!("a listener has no requests");
         };
-        let outcome = client.connection.step(&mut self.jobs);
+        let outcome = client.connection.step();
         self.conclude(key, outcome.map(|()| true));
         true
     }

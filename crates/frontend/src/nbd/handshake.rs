@@ -114,7 +114,7 @@ impl Answer<'_> {
                 self.put(REP_SERVER, &[&(name.len() as u32).to_be_bytes(), name]);
                 self.put(REP_ACK, &[]);
             }
-            OPT_STRUCTURED_REPLY if data.is_empty() && knob!("STRUCT", 1) == 1 => {
+            OPT_STRUCTURED_REPLY if data.is_empty() => {
                 *self.is_structured = true;
                 self.put(REP_ACK, &[]);
             }

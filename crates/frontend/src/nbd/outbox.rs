@@ -1,30 +1,38 @@
-//! The shard's view of the replies on their way to a client. It sends small ones, and hands out large ones.
+//! Replies on their way to a client, many to a system call.
+//!
+//! A small reply joins the queue for the socket at once. Large ones join it a piece at a time, when the last
+//! piece has gone. So a small reply waits for one piece at most, which for a client without structured replies
+//! is a whole reply.
 
 use std::collections::VecDeque;
+use std::io::IoSlice;
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
-use std::sync::{Arc, mpsc};
 
+use arrayvec::ArrayVec;
 use bytes::Bytes;
 use mio::net::UnixStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use rustix::io::Errno;
+use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use tandem_protocol::SMALL_REQUEST_BYTES;
 
+use super::PIECE_BYTES;
 use super::reply::{Frame, Reply};
-use super::wire::{Sent, Size, Wire};
-use crate::CopyJob;
 use crate::budget::Permit;
-use crate::closer::Guarded;
 use crate::connection::Hangup;
+
+const MAX_SLICES: usize = 256;
 
 #[derive(Debug)]
 pub struct Outbox {
-    wire: Arc<Wire>,
-    /// For each unsent reply, by size. A client that does not read its replies soon cannot send requests either.
-    permits: [VecDeque<Option<Permit>>; 2],
-    /// Says how the job that sends large replies has ended, while there is one.
-    job: Option<mpsc::Receiver<Result<Sent, Hangup>>>,
+    /// In the order of the stream. A reply's last frame keeps its request's permit, so a client that does not
+    /// read its replies soon cannot send requests either.
+    frames: VecDeque<(Frame, Option<Permit>)>,
+    /// How many of those must go before the next piece may join them.
+    frames_before_piece: usize,
+    large: VecDeque<(Reply, Permit)>,
     /// The socket is full, and only then is it watched for room: otherwise every reply that the
     /// client reads would cause an event.
     blocked: bool,
@@ -34,13 +42,9 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(socket: Guarded<UnixStream>, registry: Rc<Registry>, token: Token) -> Self {
-        let (permits, job, blocked, watching) = Default::default();
-        Self { wire: Wire::new(socket).into(), permits, job, blocked, watching, registry, token }
-    }
-
-    pub fn socket(&self) -> &Guarded<UnixStream> {
-        &self.wire.socket
+    pub fn new(registry: Rc<Registry>, token: Token) -> Self {
+        let (frames, frames_before_piece, large, blocked, watching) = Default::default();
+        Self { frames, frames_before_piece, large, blocked, watching, registry, token }
     }
 
     pub fn ready(&mut self, event: &mio::event::Event) {
@@ -48,99 +52,86 @@ impl Outbox {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.permits.iter().all(VecDeque::is_empty)
+        self.frames.is_empty() && self.large.is_empty()
     }
 
-    pub fn has_job(&self) -> bool {
-        self.job.is_some()
+    pub fn can_send(&self) -> bool {
+        !self.blocked && !self.frames.is_empty()
     }
 
-    pub fn can_send(&self, size: Size) -> bool {
-        !self.blocked && !self.permits[size as usize].is_empty()
+    pub fn can_add_piece(&self) -> bool {
+        self.frames_before_piece == 0 && !self.large.is_empty()
     }
 
     /// Queues a part of the handshake.
     pub fn push_raw(&mut self, data: Bytes) {
         if !data.is_empty() {
-            self.permits[Size::Small as usize].push_back(None);
-            self.wire.push_small(Frame::new(&[], data.into()));
+            self.frames.push_back((Frame::new(&[], data.into()), None));
         }
     }
 
     pub fn push(&mut self, mut reply: Reply, permit: Permit) {
         if reply.data_bytes() as u64 > SMALL_REQUEST_BYTES {
-            self.permits[Size::Large as usize].push_back(Some(permit));
-            self.wire.push_large(reply);
+            self.large.push_back((reply, permit));
         } else {
-            self.permits[Size::Small as usize].push_back(Some(permit));
-            self.wire.push_small(reply.next_frame(usize::MAX));
+            self.frames.push_back((reply.next_frame(usize::MAX), Some(permit)));
         }
     }
 
-    /// Writes small replies once, if any can go. Returns whether that got anywhere.
-    pub fn send_small(&mut self) -> Result<bool, Hangup> {
-        if !self.can_send(Size::Small) {
+    /// Queues the next piece of the large replies for the socket, if the last has gone.
+    pub fn add_piece(&mut self) {
+        let mut room_bytes = if self.can_add_piece() { PIECE_BYTES } else { 0 };
+        while room_bytes > 0
+            && let Some((reply, _)) = self.large.front_mut()
+        {
+            let (before, frame) = (reply.data_bytes(), reply.next_frame(room_bytes));
+            room_bytes = room_bytes.saturating_sub(before - reply.data_bytes());
+            let done = self.large.pop_front_if(|(reply, _)| reply.data_bytes() == 0);
+            self.frames.push_back((frame, done.map(|(_, permit)| permit)));
+            self.frames_before_piece = self.frames.len();
+        }
+    }
+
+    /// Writes once, if anything can go. Returns whether anything went.
+    pub fn send(&mut self, socket: &UnixStream) -> Result<bool, Hangup> {
+        if !self.can_send() {
             return Ok(false);
         }
-        let had_room = self.wire.send(Size::Small)? != Sent::Nothing;
-        self.release_permits();
-        self.note_room(had_room).map(|()| had_room)
-    }
-
-    /// A job that sends large replies until none is left or the socket is full, unless there is one already.
-    pub fn send_large(&mut self) -> Result<Option<CopyJob>, Hangup> {
-        if knob!("LEND", 1) == 0 {
-            let had_room = self.wire.send(Size::Large)? != Sent::Nothing;
-            self.release_permits();
-            return self.note_room(had_room).map(|()| None);
+        let sent = self.write(socket)?;
+        let mut bytes = sent;
+        while let Some((done, _)) = self.frames.pop_front_if(|(frame, _)| frame.len() <= bytes) {
+            bytes -= done.len();
+            self.frames_before_piece = self.frames_before_piece.saturating_sub(1);
         }
-        if self.has_job() {
-            return Ok(None);
-        }
-        let (wire, (sender, receiver)) = (self.wire.clone(), mpsc::sync_channel(1));
-        self.job = Some(receiver);
-        Ok(Some(CopyJob::in_steps(move || match wire.send(Size::Large) {
-            Ok(Sent::Part) => false,
-            outcome => {
-                // The connection may have ended.
-                sender.send(outcome).unwrap_or_default();
-                true
-            }
-        })))
+        self.frames.front_mut().into_iter().for_each(|(frame, _)| frame.advance(bytes));
+        self.note_room(socket, sent > 0).map(|()| sent > 0)
     }
 
-    /// Takes note of what the job has done. Returns whether it has ended.
-    pub fn follow_job(&mut self) -> Result<bool, Hangup> {
-        let Some(outcome) = self.job.as_ref().map(mpsc::Receiver::try_recv) else {
-            return Ok(false);
-        };
-        self.release_permits();
-        let Ok(sent) = outcome else { return Ok(false) };
-        let had_room = sent? != Sent::Nothing;
-        // An event may have said that there is room again before the job was back. Asking anew to
-        // watch the socket repeats that event.
-        (self.job, self.watching) = (None, self.watching && had_room);
-        self.note_room(had_room).map(|()| true)
-    }
-
-    fn release_permits(&mut self) {
-        for size in [Size::Small, Size::Large] {
-            self.permits[size as usize].drain(..self.wire.take_gone(size));
+    /// Returns how many bytes went. There is room for a piece, and for as much again of small replies.
+    fn write(&self, socket: &UnixStream) -> Result<usize, Hangup> {
+        let mut room_bytes = 2 * PIECE_BYTES;
+        let parts = self.frames.iter().flat_map(|(frame, _)| frame.buffers());
+        let clipped = parts.map_while(|part| {
+            let len = part.len().min(room_bytes);
+            room_bytes -= len;
+            (len > 0).then(|| IoSlice::new(&part[..len]))
+        });
+        let mut slices = ArrayVec::<_, MAX_SLICES>::new();
+        slices.extend(clipped.take(MAX_SLICES));
+        match sendmsg(socket, &slices, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL) {
+            Err(Errno::AGAIN) => Ok(0),
+            result => Ok(result?),
         }
     }
 
-    fn note_room(&mut self, had_room: bool) -> Result<(), Hangup> {
+    fn note_room(&mut self, socket: &UnixStream, had_room: bool) -> Result<(), Hangup> {
         self.blocked = !had_room;
         let watch = self.blocked || (self.watching && !self.is_empty());
         if watch != self.watching {
             self.watching = watch;
             let both = Interest::READABLE | Interest::WRITABLE;
             let interest = if watch { both } else { Interest::READABLE };
-            self.registry.reregister(
-                &mut SourceFd(&self.wire.socket.as_raw_fd()),
-                self.token,
-                interest,
-            )?;
+            self.registry.reregister(&mut SourceFd(&socket.as_raw_fd()), self.token, interest)?;
         }
         Ok(())
     }

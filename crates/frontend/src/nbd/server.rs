@@ -22,9 +22,7 @@ use tandem_protocol::{GuestError, GuestOp, ReadData};
 use super::inbox::{Inbox, Payload};
 use super::outbox::Outbox;
 use super::reply::{Asker, Reply};
-use super::wire::Size;
 use super::{Command, Errno, Handshake, Request, Step};
-use crate::CopyJob;
 use crate::budget::{Class, Permit};
 use crate::closer::Guarded;
 use crate::connection::{Connection, Hangup, Intake, Needs, Session, TURN_REQUESTS};
@@ -72,6 +70,7 @@ struct Waiting {
 }
 
 pub struct Server {
+    socket: Guarded<UnixStream>,
     registry: Rc<Registry>,
     inbox: Inbox,
     outbox: Outbox,
@@ -96,16 +95,14 @@ impl Server {
         token: Token,
     ) -> std::io::Result<Self> {
         rustix::net::sockopt::set_socket_oobinline(&*socket, true)?;
-        rustix::net::sockopt::set_socket_send_buffer_size(
-            &*socket,
-            knob!("SNDBUF", SEND_BUFFER_BYTES),
-        )?;
+        rustix::net::sockopt::set_socket_send_buffer_size(&*socket, SEND_BUFFER_BYTES)?;
         registry.register(&mut *socket, token, mio::Interest::READABLE)?;
-        let mut outbox = Outbox::new(socket, Rc::clone(&registry), token);
+        let mut outbox = Outbox::new(Rc::clone(&registry), token);
         outbox.push_raw(Bytes::from_static(Handshake::GREETING));
         let expect = Expect::Option(Handshake::default());
         let progress = Progress::NeedsInput;
         Ok(Self {
+            socket,
             registry,
             inbox: Inbox::new(),
             outbox,
@@ -143,9 +140,9 @@ impl Server {
     fn receive(&mut self) -> Result<usize, Hangup> {
         match &mut self.expect {
             Expect::Payload { payload, permit, .. } if permit.class() == Class::LargeWrite => {
-                self.inbox.read_into(self.outbox.socket(), payload)
+                self.inbox.read_into(&self.socket, payload)
             }
-            _ => self.inbox.refill(self.outbox.socket()),
+            _ => self.inbox.refill(&self.socket),
         }
     }
 
@@ -257,9 +254,9 @@ impl Connection for Server {
         if self.abandoned {
             return Err(Hangup::Left);
         }
-        let (mut progressed, mut read_bytes) = (self.outbox.follow_job()?, 0);
+        let (mut progressed, mut read_bytes) = (false, 0);
         // A write is decoded in two parts, and reads come between.
-        for _ in 0..knob!("LOOP", 4 * TURN_REQUESTS) {
+        for _ in 0..4 * TURN_REQUESTS {
             self.progress = self.decode(session)?;
             match self.progress {
                 Progress::Made => progressed = true,
@@ -268,7 +265,7 @@ impl Connection for Server {
                     progressed = true;
                 }
                 Progress::NeedsInput
-                    if self.inbox.is_readable() && read_bytes < knob!("IN", TURN_INPUT_BYTES) =>
+                    if self.inbox.is_readable() && read_bytes < TURN_INPUT_BYTES =>
                 {
                     read_bytes += self.receive()?;
                     (self.progress, progressed) = (Progress::Made, true);
@@ -285,12 +282,12 @@ impl Connection for Server {
     }
 
     fn flush(&mut self) -> Result<bool, Hangup> {
-        self.outbox.send_small()
+        self.outbox.send(&self.socket)
     }
 
-    fn step(&mut self, jobs: &mut Vec<CopyJob>) -> Result<(), Hangup> {
-        jobs.extend(self.outbox.send_large()?);
-        Ok(())
+    fn step(&mut self) -> Result<(), Hangup> {
+        self.outbox.add_piece();
+        self.flush().map(drop)
     }
 
     fn needs(&self) -> Needs {
@@ -298,18 +295,15 @@ impl Connection for Server {
             && !self.inbox.has_ended()
             && !self.inbox.is_readable();
         Needs {
-            poll: !awaits_event
-                || self.abandoned
-                || self.outbox.has_job()
-                || self.waiting.iter().any(|it| !it.is_empty()),
-            flush: self.outbox.can_send(Size::Small),
-            step: self.outbox.can_send(Size::Large) && !self.outbox.has_job(),
+            poll: !awaits_event || self.abandoned || self.waiting.iter().any(|it| !it.is_empty()),
+            flush: self.outbox.can_send(),
+            step: self.outbox.can_add_piece(),
         }
     }
 
     fn dismiss(&mut self) {
-        let _ = self.registry.deregister(&mut SourceFd(&self.outbox.socket().as_raw_fd()));
-        let _ = self.outbox.socket().shutdown(Shutdown::Both);
+        let _ = self.registry.deregister(&mut SourceFd(&self.socket.as_raw_fd()));
+        let _ = self.socket.shutdown(Shutdown::Both);
     }
 
     fn is_established(&self) -> bool {
