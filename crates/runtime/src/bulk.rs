@@ -16,7 +16,6 @@ use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::Duration;
 
 use mio::{Events, Poll};
-use tandem_frontend::CopyJob;
 use tandem_log::HostId;
 use tandem_protocol::{Event, Lane, Message, Time};
 
@@ -47,8 +46,6 @@ pub enum Job {
     },
     /// The shard that handed it out takes a turn afterwards.
     Run(Work),
-    /// The same, for a front end.
-    Copy(CopyJob),
 }
 
 pub type Work = Box<dyn FnOnce() + Send>;
@@ -59,7 +56,6 @@ struct Waiting {
     job: Job,
     since: Time,
     from_shard: usize,
-    has_begun: bool,
 }
 
 /// The work that no thread has taken yet. The protocol's and the front ends' windows bound it.
@@ -106,18 +102,7 @@ impl BulkQueue {
 
     /// Queues a job. The shard does not sleep beyond [`Self::help_due`], so no job is ever left.
     pub fn push(&self, job: Job, from_shard: usize, now: Time) {
-        self.insert(Waiting { job, since: now, from_shard, has_begun: false });
-    }
-
-    /// A job that has begun keeps its lead, because small requests may be waiting in the same stream.
-    /// But a client decides how long it lasts, so it lets one job that has not begun go first.
-    fn insert(&self, job: Waiting) {
-        let now = job.since;
-        self.change(|waiting| {
-            let next_new = || waiting.iter().position(|it| !it.has_begun);
-            let place = job.has_begun.then(next_new).flatten();
-            waiting.insert(place.map_or(waiting.len(), |place| place + 1), job);
-        });
+        self.change(|waiting| waiting.push_back(Waiting { job, since: now, from_shard }));
         self.bulk_thread.iter().for_each(|bell| bell.ring());
         self.call_for_help(now);
     }
@@ -150,7 +135,7 @@ impl BulkQueue {
         may_take && self.take_step(|to, message| peers.enqueue(to, Lane::Bulk, message))
     }
 
-    /// Takes one step of the oldest job, if there is one.
+    /// Takes the oldest job, if there is one.
     fn take_step(&self, send: impl FnOnce(HostId, Message)) -> bool {
         if self.oldest.0.load(Relaxed) == NOTHING_WAITS {
             return false;
@@ -168,13 +153,6 @@ impl BulkQueue {
                 work();
                 self.shards[from_shard].ring();
             }
-            Job::Copy(copy) => match copy.step() {
-                Some(rest) => {
-                    let (job, since) = (Job::Copy(rest), clock::now());
-                    self.insert(Waiting { job, since, from_shard, has_begun: true });
-                }
-                None => self.shards[from_shard].ring(),
-            },
         }
         true
     }
@@ -296,33 +274,6 @@ mod tests {
         assert!(!queue.shards[1].prepare_to_sleep());
     }
 
-    /// An NBD client can make its job last for minutes, by sending a byte at a time.
-    #[test]
-    fn jobs_that_never_end_starve_neither_a_later_job_nor_each_other() {
-        let (queue, (report, steps)) = (queue(true, 1), mpsc::channel());
-        for (name, ends) in "abcXY".chars().map(|name| (name, name.is_uppercase())) {
-            let report = report.clone();
-            let job = CopyJob::in_steps(move || report.send(name).is_ok() && ends);
-            queue.push(Job::Copy(job), 0, Time(0));
-        }
-        let take = |count| -> String {
-            (0..count).for_each(|_| assert!(queue.take_step(|_, _| {})));
-            steps.try_iter().collect()
-        };
-        let (first, later) = (take(20), take(3));
-        assert!(first.contains('X') && first.contains('Y'), "{first}");
-        assert!("abc".chars().all(|name| later.contains(name)), "{later}");
-    }
-
-    #[test]
-    fn a_job_that_has_begun_gets_every_other_step_however_many_wait() {
-        let (queue, (report, steps)) = (queue(true, 1), mpsc::channel());
-        queue.push(Job::Copy(CopyJob::in_steps(move || report.send(()).is_err())), 0, Time(0));
-        (0..100).for_each(|_| queue.push(nothing(), 0, Time(0)));
-        (0..10).for_each(|_| assert!(queue.take_step(|_, _| {})));
-        assert_eq!(steps.try_iter().count(), 5);
-    }
-
     /// The shards never help here, and every thread sleeps whenever it may.
     #[test]
     fn the_bulk_thread_never_sleeps_through_a_job_nor_a_shard_through_its_end() {
@@ -345,11 +296,7 @@ mod tests {
             let mut events = Events::with_capacity(1);
             for round in 0..2000 {
                 let (report, done) = mpsc::channel();
-                let work = move || report.send(()).is_ok();
-                let job = match round % 2 {
-                    0 => Job::Run(Box::new(move || assert!(work()))),
-                    _ => Job::Copy(CopyJob::in_steps(work)),
-                };
+                let job = Job::Run(Box::new(move || report.send(()).unwrap()));
                 // A job of this age never has one shard wake the other.
                 queue.push(job, shard, Time(u64::MAX / 2));
                 while done.try_recv().is_err() {

@@ -243,7 +243,7 @@ impl EventLoop {
         for copy in self.guests.frontends.take_jobs() {
             match copy.is_short {
                 true => self.bulk.keep_or_hand_out(Box::new(|| copy.run()), clock::now()),
-                false => self.bulk.hand_out(Job::Copy(copy), clock::now()),
+                false => self.bulk.hand_out(Job::Run(Box::new(|| copy.run())), clock::now()),
             }
         }
         // A disk's small writes commit behind its large records.

@@ -190,7 +190,7 @@ impl Transfer {
         self.jobs += 1;
         let copy =
             PieceCopy { link: link.clone(), memory: self.memory.clone(), guest, transfer, piece };
-        CopyJob::once(self.request.data.len() <= STEP_BYTES, || copy.run())
+        CopyJob::new(self.request.data.len() <= STEP_BYTES, || copy.run())
     }
 
     fn finish(self, memory: &Memory) -> Result<Copied, Fault> {
