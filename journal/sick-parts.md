@@ -41,9 +41,49 @@ Having the caretaker destage the wanted blocks first would be far better for a l
 
 An owner that has lost the array too keeps its claim, and only says that it is isolated. If it made way, a guest whose array came back would wait for a drain of hours.
 
-## Figures
+## The goals, at peak
 
-`tandem-lab bench-goals --faults` gives the table of goals. It has not been run at peak, or on a quiet machine. These are from debug builds at 500 writes a second, on four shared cores of a machine with a load average over 100, where a p99 under 4 ms
+These are three runs of `tandem-lab bench-goals --faults -- --no-drain --duration 3500ms`, on a virtual machine with 32 cores that ran nothing else. Its hypervisor held cores back for over 10 s in all during those
+with an asterisk. They are from before the changes in [small-write.md](small-write.md).
+
+| fault | figure | runs | limit |
+| --- | --- | --- | ---: |
+| a mirror dies | the longest small write, ms | 3.9, 2.8, 0.9 | 10 |
+| it pauses | the same | 2.4, 3.7, 37\* | 10 |
+| its drive takes 20 ms | the same | 0.7, 0.9, 0.9 | 10 |
+| the same, and the other hosts are nearly full | the same | **2,638, 2,263, 2,535\*** | 10 |
+| the owner's drive takes 20 ms | small writes' p99 from 2 s on, µs | 432, 258, 8,452\* | 1,000 |
+| | hits' p99, µs | 495, 344, 6,328\* | 1,000 |
+| | the longest request, ms | 20, 20, 203\* | 1,000 |
+| it hangs | small writes' p99, µs | 308, 314, 248 | 1,000 |
+| | hits' p99, µs | 402, 424, 321 | 1,000 |
+| | the longest request, ms | 354, 242, 317 | 1,000 |
+| a holder's link is slow | small writes' p99, µs | 342, 240, 397 | 1,000 |
+| | hits' p99, µs | 5,176, 306, 557 | 1,000 |
+| | the longest request, ms | 30, 6, 26 | 1,000 |
+| the array restarts, three times slower | the longest request, ms | 186, 204, 174 | 1,000 |
+| a host dies with 21 dirty disks | served after, s | 1.19, 1.18 | 2 |
+| | the same with `--force` | 0.295, 0.264 | 0.3 |
+| | survivors' p99 during the repair, µs | **770, 552** | 400 |
+| ten disks migrate | the longest small write, ms | **56, 51, 48** | 25 |
+| a power cut | served after, s | 0.43, 0.38, 0.43 | 5 |
+
+The fail-overs have two runs, because our own time limit cut the third short. The hung drive's scenario had not been able to start beside polled drives, and was mended.
+
+The slow mirror first ran with flash that was sized for four hosts. Going round the fourth filled the other three, and a trace showed disks writing to the slow one, at 32 writes in 20 ms. That is less than the busiest disks ask
+for, so they fell behind. The scenario now has twice the flash, as the one with a slow owner always had, and both results are above.
+
+On a busy machine one host's p99 was 29 ms even with room. From reading the code, a stall of 20 ms lets the slow mirror win a hedge. Its answers then raise the delay before the next hedge above its own time, and the disk
+stays there until an exchange at random, 1.6 s later on average. That is not mended.
+
+The survivors run `mixed`, whose p99 was 550 to 760 µs on the same machine with no fault at all.
+
+A migration's switch-over waits for a swap in etcd and then for four commands, one after another, at an array that destage keeps saturated: the fence, two reads of the superblock, and its write. Using the first read
+for both would save about 4 ms of the 50. The rest is what [keeps a restored etcd from starting a second history](bugs/unfenced-handover-forks-history.md), so nothing was changed.
+
+## Before and after
+
+These are from debug builds at 500 writes a second, on four shared cores of a machine with a load average over 100, where a p99 under 4 ms
 cannot be seen. The two builds took turns, three times each. Times are in ms.
 
 | | before | now |
