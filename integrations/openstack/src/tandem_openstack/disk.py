@@ -88,13 +88,13 @@ class Disk:
             why = "Tandem's hosts cannot read etcd: run `tandem status`"
             self.deadline.pause_or_raise(TandemError("etcd-unavailable", why))
 
-    def attach(self, host: str, serial: str, read_only: bool) -> Json:
+    def attach(self, host: str, settings: Json) -> Json:
         """Gives the disk to a new guest, and returns its addresses. Any earlier guest loses it."""
         view = self.show()
         if view and view["attached_to"]:
             self._end_attachment(view)
-        if view and (view["serial"], view["read_only"]) != (serial, read_only):
-            self.run("set", serial=serial, read_only=read_only)
+        if view and any((view[name] or 0) != value for name, value in settings.items()):
+            self.run("set", **settings)
         return self.run("attach", host=host)
 
     def begin_migration(self, host: str, users: Sequence[Attachment]) -> Json:

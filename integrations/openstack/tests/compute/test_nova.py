@@ -32,6 +32,7 @@ def driver():
 def connection(front_end, host):
     addresses = {"vhost_user": f"/{host}/a&b.vhost", "nbd": f"nbd+unix:///d?socket=/{host}/d.nbd"}
     data = {"front_end": front_end, "discard": True, "access_mode": "ro", **addresses}
+    data |= {"qos_specs": {"read_iops_sec": "9"}, "enforced_qos": ["read_iops_sec"]}
     return {"driver_volume_type": "tandem", "serial": VOLUME, "data": data}
 
 
@@ -43,7 +44,7 @@ def disk_xml(driver, front_end):
 def test_a_vhost_user_disk_has_nothing_that_libvirt_refuses(driver):
     disk = etree.fromstring(disk_xml(driver, "vhost_user"))
     assert (disk.get("type"), disk.find("source").get("path")) == ("vhostuser", "/h1/a&b.vhost")
-    assert not disk.xpath("serial | readonly | driver/@cache | driver/@discard")
+    assert not disk.xpath("serial | iotune | readonly | driver/@cache | driver/@discard")
 
 
 def test_an_nbd_disk_keeps_its_settings_and_can_be_unplugged(driver):

@@ -4,7 +4,7 @@ import os
 import uuid
 
 from cinder import context, objects
-from cinder.volume import driver
+from cinder.volume import driver, volume_types
 from nbd import Connection
 
 from tandem_openstack.volume.cached import GIB, Cached
@@ -98,6 +98,7 @@ class Cloud:
     def __init__(self, driver, cluster):
         self.driver, self.cluster = driver, cluster
         self.context = context.get_admin_context()
+        self.type_id = volume_types.create(self.context, str(uuid.uuid4()))["id"]
         self.server = str(uuid.uuid4())
 
     def create(self, kind, **fields):
@@ -106,7 +107,7 @@ class Cloud:
         return kind.get_by_id(self.context, record.id)
 
     def volume(self):
-        volume = self.create(objects.Volume, size=1, volume_type_id=str(uuid.uuid4()))
+        volume = self.create(objects.Volume, size=1, volume_type_id=self.type_id)
         self.driver.create_volume(volume)
         return volume
 

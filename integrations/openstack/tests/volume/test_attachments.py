@@ -2,6 +2,7 @@ import uuid
 
 import pytest
 from cinder import exception
+from cinder.volume import qos_specs
 from file_cloud import BLOCK, Guest
 
 from tandem_openstack.api import Api, TandemError
@@ -100,6 +101,22 @@ def test_a_read_only_attachment_refuses_writes_and_the_next_does_not(cloud):
         guest = Guest(cloud.attach(volume, "h1", mode=mode))
         assert guest.has(b"\0") and guest.write(b"a") == (mode == "rw")
         cloud.detach(volume, guest.attachment)
+
+
+@pytest.mark.parametrize(("front_end", "limit"), [("vhost-user", 5 << 20), ("nbd", None)])
+def test_tandem_enforces_the_qos_that_qemu_cannot(make_cloud, front_end, limit):
+    cloud = make_cloud(front_end)
+    specs = {"consumer": "front-end", "total_bytes_sec": str(5 << 20), "total_iops_sec": "7"}
+    qos, volume = qos_specs.create(cloud.context, cloud.type_id, specs), cloud.volume()
+    qos_specs.associate_qos_with_type(cloud.context, qos.id, cloud.type_id)
+    attachment = cloud.attach(volume, "h1")
+    assert attachment.connection_info["enforced_qos"] == (["total_bytes_sec"] if limit else [])
+    assert cloud.disk(volume)["bandwidth_limit"] == limit
+
+    cloud.detach(volume, attachment)
+    qos_specs.disassociate_all(cloud.context, qos.id)
+    cloud.attach(volume, "h1")
+    assert cloud.disk(volume)["bandwidth_limit"] is None
 
 
 def test_the_serial_number_is_the_volumes_id_even_after_a_retype(cloud):

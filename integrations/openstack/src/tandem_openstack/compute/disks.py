@@ -24,6 +24,8 @@ class GuestDisk(config.LibvirtConfigGuestDisk):
             self.serial = self.driver_discard = None
             self.driver_cache: str | None = None
             self.readonly = False
+            for spec in data["enforced_qos"]:
+                setattr(self, f"disk_{spec}", None)
         else:
             # Every write is durable when it is answered, so the guest need send no flushes.
             self.source_type, self.driver_cache = "network", "directsync"

@@ -13,7 +13,7 @@ from cinder import context as contexts
 from cinder import coordination, exception, objects
 from cinder.objects.snapshot import Snapshot
 from cinder.objects.volume import Volume
-from cinder.volume import configuration, driver
+from cinder.volume import configuration, driver, volume_types
 from oslo_config import cfg
 
 from .. import CAPTURED, CONNECTION_TYPE, HOST_KEY, NBD, VHOST_USER
@@ -25,6 +25,12 @@ GIB = 1 << 30
 SERIAL_BYTES = 20
 # Ceph lists a client that has died as a user of its image for 30 s.
 BUSY_SECONDS = 90
+# Cinder's QoS specs, and the limits of Tandem's that stand for them.
+LIMITS = {
+    "read_iops_sec": "read_limit",
+    "write_iops_sec": "write_limit",
+    "total_bytes_sec": "bandwidth_limit",
+}
 
 OPTIONS = [
     cfg.ListOpt(
@@ -163,6 +169,7 @@ class Cached(driver.BaseVD):
         addresses = self._connect_to_tandem(volume, host, connector)
         data = {NBD: addresses[NBD], VHOST_USER: addresses[VHOST_USER], "discard": True}
         data |= {"front_end": self._tandem_front_end, "volume_id": volume.id}
+        data["enforced_qos"] = list(self._qos_for_tandem(volume))
         return {"driver_volume_type": CONNECTION_TYPE, "data": data}
 
     def _connect_to_tandem(self, volume: Volume, host: str, connector: Json) -> Json:
@@ -176,8 +183,18 @@ class Cached(driver.BaseVD):
                 return disk.run("attach", host=host)
             if not disk.show():
                 disk.run("add", **self._prepare_for_tandem(volume))
-            read_only = connector.get("mode") == "ro"
-            return disk.attach(host, volume.id[:SERIAL_BYTES], read_only)
+            qos = self._qos_for_tandem(volume)
+            settings: Json = {limit: qos.get(spec, 0) for spec, limit in LIMITS.items()}
+            settings["serial"] = volume.id[:SERIAL_BYTES]
+            settings["read_only"] = connector.get("mode") == "ro"
+            return disk.attach(host, settings)
+
+    def _qos_for_tandem(self, volume: Volume) -> dict[str, int]:
+        """The front-end QoS specs that Tandem enforces, since QEMU cannot over vhost-user."""
+        qos = volume_types.get_volume_type_qos_specs(volume.volume_type_id)["qos_specs"]
+        if self._tandem_front_end == NBD or not qos or qos["consumer"] == "back-end":
+            return {}
+        return {spec: int(value) for spec, value in qos["specs"].items() if spec in LIMITS}
 
     def terminate_connection(self, volume: Volume, connector: Json | None, **kwargs: Any) -> Any:
         disk = self._tandem_disk(volume, in_a_hurry=True)
