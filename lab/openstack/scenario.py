@@ -244,10 +244,10 @@ def extend_in_use(server: Server) -> None:
 def extend_detached(server: Server) -> None:
     volume, count = written_volume(server)
     server.detach(volume)
-    volume.ask("os-extend", new_size=4)
+    volume.ask("os-extend", new_size=2)
     volume.settle()
     disk = server.attach(volume, count)
-    server.says(f"WROTE {disk} .* sectors={4 << 21}", since=len(server.console()))
+    server.says(f"WROTE {disk} .* sectors={2 << 21}", since=len(server.console()))
     server.detach(volume)
     volume.delete()
 
