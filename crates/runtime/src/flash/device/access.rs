@@ -111,11 +111,11 @@ impl<'a> Access<'a> {
             if let Some((_, result)) = device.reap() {
                 return result;
             }
+            // If the device cannot arrange to wake this thread, the time limit does.
+            device.prepare_to_sleep();
             if let Kind::Queued { poll, bell, .. } = &self.kind
                 && bell.prepare_to_sleep()
             {
-                // If it cannot arrange that, the time limit ends the sleep.
-                device.prepare_to_sleep();
                 let mut events = Events::with_capacity(1);
                 poll.borrow_mut().poll(&mut events, Some(SUBMIT_AGAIN_AFTER)).ok();
             }
