@@ -74,3 +74,32 @@ A queueing model of three hosts, with the costs above and `peak`'s arrivals, ran
 | with short turns, and a third less work outside the kernel | 68, 175 | 68, 190 |
 
 A burst's writes are 30 µs apart, which is too far for them to share a send and too close for the thread to finish each. So no order helps much, and every microsecond of work that is saved counts several times at p99.
+
+## The changes
+
+1. **Fewer clock reads.** A visit to a shard that finds nothing no longer reads the clock, and a thread with its own core yields it every 200 µs instead of every 20. The clock had 11% of a polling thread's samples.
+2. **One list of rings.** A turn compares each ring's available index with its last value, and visits only the connections where that has moved (`frontends/lookout.rs`). Visiting them all had 20% of the samples.
+3. **A drive's io_uring leaves the epoll while its thread polls** (`flash/device/wake.rs`). Each completion had also been an event to collect. The first version forgot the thread that watches a drive, which could then wait 100 ms for each read.
+4. **The pool reuses the buffer that it lent last.** Destage holds buffers of the same size for milliseconds, and a write's buffer was found free only behind those.
+5. **A mirror's flash writes start before the turn's sends,** and acknowledgements leave with the turn's new records.
+6. **The heap's reserve may have huge pages.** [tail.md](tail.md) had turned them off, because a first touch stalls for milliseconds. They are now turned off once the reserve has been touched. That costs about 4 MB.
+
+On the quiet machine, with default settings and three hosts, all six and the two trials numbered 7 and 8 below gave this together. The floor took 48 and 108 µs. These builds had no link-time optimization.
+
+| | before | after |
+| --- | --- | --- |
+| `peak` in turns, p50 | 96, 98, 85 | 90, 95, 80 |
+| its p99 | 281, 274, 240 | 255, 243, 232 |
+| its cores | 2.7, 2.7, 2.5 | 2.8, 2.9, 2.4 |
+| a fiftieth of the peak in whole runs, p50 | 147, 124, 111 | 132, 106, 111 |
+| its p99 | 422, 302, 281 | 409, 216, 252 |
+
+An empty turn of three shards took 1.9 µs instead of 3.8, on two different machines of the same kind.
+
+## Measured, and not built
+
+- **Huge pages for the program's code.** A preloaded library moved the code into them. On a busy machine, in two runs in turns, p50 was 69.8 and 70.8 without any, 69.0 and 67.2 with the heap in them, and 69.2 and 69.4 with the code too.
+- **Datagrams.** The floor's median was 40, 46 and 45 µs over UDP, against 61, 63 and 63 over TCP, on a busy machine. That is more than all the changes above. But it would replace TLS with a protocol of our own, and need its own handling of loss, congestion and small packets.
+  Loopback also overstates it, because there the sender runs the receiver's half of TCP.
+- **Not waking the array client.** It would have to poll or use a timer instead. Polling costs cores, and a timer would delay misses and disturb the latencies from which the array's window is sized. The gain would be about 4 µs of the slowest writes' 300.
+- **Building the record in the front end's buffer.** All of a write's copies outside the kernel take 2.7 µs on both hosts, including the one from the guest, which must stay. The one that this would save has its source in the cache.
