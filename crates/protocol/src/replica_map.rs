@@ -11,6 +11,7 @@ use rangemap::RangeSet;
 use tandem_log::{HostId, SECTOR_BYTES, Seq, Span};
 
 use crate::message::{Caveats, Health};
+use crate::rules::{Rule, holds};
 use crate::{Entry, Identity};
 
 /// It has only the holders that the entry is known to list.
@@ -97,7 +98,7 @@ impl ReplicaMap {
         caveats: &Caveats,
     ) {
         have.iter().for_each(|seqs| self.add(from, health, seqs.clone()));
-        for seqs in caveats.suspect.iter() {
+        for seqs in caveats.suspect.iter().filter(|_| holds(Rule::SuspectDriveIsNoCopy)) {
             self.current(from, health).into_iter().for_each(|it| it.suspect.insert(seqs.clone()));
         }
     }
@@ -116,7 +117,8 @@ impl ReplicaMap {
             holding.complete = true;
             holding.hidden_until = caveats.hidden_until();
             let listed_until = holding.have.last().map_or(Seq(0), |last| last.end);
-            let hidden_until = holding.hidden_until;
+            let hidden_until =
+                if holds(Rule::KeepPartialHolder) { holding.hidden_until } else { Seq(0) };
             holding.until = holding.until.min(listed_until.max(hidden_until));
         }
     }

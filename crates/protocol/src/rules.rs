@@ -71,6 +71,26 @@ pub enum Rule {
     Quorum,
     /// A holder whose device has failed counts as silent in a takeover, never as lost or empty.
     FailedFlashIsSilent,
+    /// A holder acknowledges no record on the strength of a drive that is worse than its health says.
+    CountOnlyWorkingDrives,
+    /// An owner repairs the records that a holder has only on a suspect drive.
+    SuspectDriveIsNoCopy,
+    /// A holder stays in the entry while a drive of it that is out of reach may have needed records.
+    KeepPartialHolder,
+    /// A read waits, and does not fail, while such a drive may have its data.
+    WaitForAbsentDrive,
+    /// A member counts as silent in a takeover if a failed drive has records past the end that was found.
+    FailedDriveIsSilent,
+    /// A member that has restarted counts as silent in a takeover until it has read all of its drives.
+    UnreadDriveIsSilent,
+    /// No loss is reported or accepted while a drive that may have the records could return.
+    AbsentDriveMayReturn,
+    /// A holder that has given up a drive counts as harmed in a takeover, and never as whole.
+    GivenUpDriveIsLost,
+    /// A drive that works is removed only after its needed records have been moved to the others.
+    MoveBeforeRemoving,
+    /// A failed or missing drive is removed only once no takeover and no read could need it.
+    RepairBeforeRemoving,
     /// The adopted log reaches every known commit point.
     ReachCommitted,
     /// The adopted tail gets its copies before it is served.

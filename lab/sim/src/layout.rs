@@ -39,9 +39,11 @@ impl fmt::Debug for Node {
 pub struct HostLayout {
     /// Its fault domain.
     pub domain: u16,
-    /// Its flash.
+    /// That of each of its drives.
     pub geometry: Geometry,
-    /// Whether that starts with all segments marked. Otherwise it is as 0.3.0 formatted it.
+    /// How many drives it has. All but the first join it once it runs.
+    pub drives: usize,
+    /// Whether its flash starts with all segments marked. Otherwise it is as 0.3.0 formatted it.
     pub has_marked_flash: bool,
     /// Its settings.
     pub tuning: Tuning,
@@ -195,6 +197,7 @@ impl Layout {
             domain,
             geometry: Geometry::new(512, 128 << 10, 128),
             tuning: Tuning::default(),
+            drives: 1,
             has_marked_flash: true,
             clock_rate: 1000,
             shards: 1,

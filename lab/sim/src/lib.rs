@@ -26,4 +26,6 @@ pub use script::{JOB, TIMEOUT};
 pub use storm::{Plan, Report, Storm};
 pub use totals::Totals;
 pub use trace::traced;
-pub use world::{Afterlife, Ask, Connection, Defect, Fault, Processors, Trap, Workload, World};
+pub use world::{
+    Afterlife, Ask, Connection, Defect, DriveFault, Fault, Processors, Trap, Workload, World,
+};

@@ -6,14 +6,15 @@ use tandem_log::{DiskId, Seq, Span};
 use super::store::Store;
 use crate::limits::MAX_INVENTORY_RUNS;
 use crate::message::{Caveats, Inventory};
+use crate::rules::{Rule, holds};
 
 impl Store {
     /// One page of what is here of a disk's log, starting with the run that reaches past `from`.
     pub fn inventory(&self, disk: DiskId, from: Seq) -> (Inventory, Caveats) {
         let view = &self.view;
-
-        let incomplete =
-            self.spaces.iter().any(|space| space.unread.concerns(disk)) || view.has_given_up;
+        let tells_of_loss = holds(Rule::GivenUpDriveIsLost);
+        let incomplete = self.spaces.iter().any(|space| space.unread.concerns(disk))
+            || (view.has_given_up && tells_of_loss);
         let mut caveats = Caveats {
             has_unread_drive: view.has_unread,
             has_given_up_drive: view.has_given_up,
@@ -39,7 +40,7 @@ impl Store {
                 suspect.extend((!view.vouched_for.has(drive)).then(|| run.clone()));
             } else if !view.gone.has(drive) {
                 caveats.away_until = run.end;
-            } else {
+            } else if tells_of_loss {
                 damaged_until = damaged_until.max(run.end);
             }
         }

@@ -19,6 +19,7 @@ use crate::fullness::Fullness;
 use crate::limits::{COPY_CHUNK_SECTORS, HEARTBEAT};
 use crate::message::{Reply, Request};
 use crate::node::Node;
+use crate::rules::{Rule, holds};
 use crate::task::{OnDrop, yield_now};
 use crate::{DriveIndex, Identity, Urgency};
 
@@ -35,9 +36,9 @@ impl Node {
         let (drive, node) = (find().expect("a drive stays read").index, self.clone());
         self.change_flash_status(|status| status.drive(drive).removals += 1);
         let leaving = OnDrop(move || node.change_flash_status(|it| it.drive(drive).removals -= 1));
-
-        self.in_every_shard(Chore::Vacate(drive)).await;
-
+        if holds(Rule::MoveBeforeRemoving) {
+            self.in_every_shard(Chore::Vacate(drive)).await;
+        }
         leaving
     }
 
@@ -50,7 +51,7 @@ impl Node {
     pub async fn until_absent_drives_are_spare(&self) {
         let damage = || self.shard.common().flash.lock().report().damage;
         let mut repaired = None;
-        while repaired != Some(damage()) {
+        while repaired != Some(damage()) && holds(Rule::RepairBeforeRemoving) {
             repaired = Some(damage());
             self.in_every_shard(Chore::AwaitRepairs).await;
         }
@@ -176,13 +177,14 @@ impl Store {
         is_closed
     }
 
-    /// The end of a disk's last needed record that is only on a drive that does not work.
+    /// The end of a disk's last needed record that this run has had, and that is on no working drive.
     fn away_until(&self, disk: DiskId) -> Seq {
         let next = |from: Option<Seq>| Some(self.inventory(disk, from?));
         let pages = std::iter::successors(next(Some(Seq(0))), |(page, _)| next(page.continues_at));
-        pages
-            .flat_map(|(_, it)| it.suspect.last().map(|seqs| seqs.end).max(Some(it.away_until)))
-            .max()
-            .unwrap_or_default()
+        let ends = pages.flat_map(|(page, it)| {
+            let suspect_until = it.suspect.last().map_or(Seq(0), |seqs| seqs.end);
+            [page.damaged_until, it.away_until, suspect_until]
+        });
+        ends.max().unwrap_or_default()
     }
 }

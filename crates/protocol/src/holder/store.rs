@@ -17,6 +17,7 @@ use super::fills::FoundFills;
 use super::held::Held;
 use super::run_map::RunMap;
 use super::space::DriveSpace;
+use crate::rules::{Rule, holds};
 use crate::{DriveIndex, LogSize, MAX_DRIVES, Shard};
 
 /// A drive's index in the top bits, and the segment's number on that drive in the rest.
@@ -249,7 +250,9 @@ impl Store {
     pub fn has(&self, disk: DiskId, seqs: &Range<Seq>) -> bool {
         let keepers = self.view.writable.or(self.view.vouched_for);
         self.extents.get(&disk).is_some_and(|extents| {
-            let is_kept = |(_, at): (_, &Location)| keepers.has(at.segment.drive());
+            let is_kept = |(_, at): (_, &Location)| {
+                keepers.has(at.segment.drive()) || !holds(Rule::CountOnlyWorkingDrives)
+            };
             seqs.end <= extents.watermark
                 || (extents.runs.gaps(seqs).next().is_none()
                     && extents.runs.overlapping(seqs).all(is_kept))

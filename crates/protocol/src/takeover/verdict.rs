@@ -97,7 +97,8 @@ impl SealReply {
     fn may_hide_past(&self, listed: &Identity, end: Seq) -> bool {
         let Caveats { away_until, has_unread_drive, .. } = self.caveats;
         self.from.flash == listed.flash
-            && ((away_until > end) || (has_unread_drive && self.from != *listed))
+            && ((away_until > end && holds(Rule::FailedDriveIsSilent))
+                || (has_unread_drive && self.from != *listed && holds(Rule::UnreadDriveIsSilent)))
     }
 
     /// Whether it has all of the ledger that the `listed` run wrote. The newest frames may be on one drive only.
@@ -262,9 +263,12 @@ impl Evidence {
         if doubtful <= spare || (silent.is_empty() && harmed <= spare) || !holds(Rule::Quorum) {
             return None;
         }
+        let has_given_up =
+            partly_read.iter().any(|host| self.answers[host].caveats.has_given_up_drive);
+        let cause = if has_given_up { "a drive that was given up" } else { "unreadable sectors" };
         let what = match silent.is_empty() {
             true if lost.len() <= spare => format!(
-                "unreadable sectors at {} may have held the only copy of the last writes",
+                "{cause} at {} may have held the only copy of the last writes",
                 names(&partly_read)
             ),
             true => {
@@ -319,8 +323,11 @@ impl Evidence {
     /// Whether waiting may yet bring a holder's records: its host is silent, or a drive that may have
     /// them is out of reach, and the operator has not given up on it.
     fn may_return(&self, entry: &Entry, fleet: &Fleet, host: HostId, flash: FlashId) -> bool {
-        let is_partial =
-            |it: &SealReply| it.from.flash == flash && it.caveats.hidden_until() > entry.watermark;
+        let is_partial = |it: &SealReply| {
+            it.from.flash == flash
+                && it.caveats.hidden_until() > entry.watermark
+                && holds(Rule::AbsentDriveMayReturn)
+        };
         self.answers.get(&host).is_none_or(|it| !it.health.flash.is_readable() || is_partial(it))
             && !fleet.is_retired(host, flash)
     }
@@ -496,6 +503,40 @@ mod tests {
         for failure in [Hung, ReadErrors, WriteErrors, LostRecords, NotOpened] {
             assert_eq!(beside(failure), Err("mirror".into()), "{failure:?}");
         }
+    }
+
+    #[test]
+    fn a_drive_that_is_out_of_reach_silences_a_member_only_if_it_may_have_the_last_records() {
+        let beside = |mirror, caveats| {
+            judge([wiped("owner"), SealReply { caveats, ..mirror }, intact("standby", 0..20)])
+        };
+        let failed = |end| Caveats { away_until: Seq(end), ..Caveats::default() };
+        assert_eq!(beside(intact("mirror", 0..10), failed(20)), Ok(20));
+        assert_eq!(beside(intact("mirror", 0..10), failed(21)), Err("mirror".into()));
+        let unread = || Caveats { has_unread_drive: true, ..Caveats::default() };
+        assert_eq!(beside(intact("mirror", 0..10), unread()), Ok(20));
+        assert_eq!(beside(restarted(intact("mirror", 0..10)), unread()), Err("mirror".into()));
+    }
+
+    #[test]
+    fn a_witness_that_has_restarted_without_a_drive_confirms_nothing() {
+        let beside = |has_unread_drive| {
+            let mut witness = restarted(intact("witness", 0..0));
+            witness.caveats.has_unread_drive = has_unread_drive;
+            let answers = [witness, intact("mirror", 0..20), intact("standby", 0..0)];
+            let evidence = Evidence { witnesses: vec![listed("witness")], ..evidence(answers) };
+            verdict(&entry(), &evidence, &fleet())
+        };
+        assert_eq!([false, true].map(beside), [Ok(20), Err("witness".into())]);
+    }
+
+    #[test]
+    fn a_failed_drive_does_not_show_that_a_record_was_never_acknowledged() {
+        let mut mirror = intact("mirror", 0..20);
+        mirror.caveats.away_until = Seq(30);
+        let answers = [intact("owner", 0..30), mirror, intact("standby", 0..0)];
+        let no_space = Evidence { no_space: true, ..evidence(answers) };
+        assert_eq!(verdict(&entry(), &no_space, &fleet()), Ok(30));
     }
 
     #[test]

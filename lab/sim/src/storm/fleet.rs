@@ -97,6 +97,7 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
             least_ledger_bytes: LEDGER_BYTES,
         },
         tuning,
+        drives: 1,
         has_marked_flash: true,
         clock_rate: 1000,
         shards,

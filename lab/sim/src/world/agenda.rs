@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use slab::Slab;
-use tandem_protocol::{Event, FlashOp, Identity, Message, OpId, Time};
+use tandem_protocol::{DriveIndex, Event, FlashOp, Identity, Message, OpId, Time};
 
 use super::registry::RegistryStep;
 use super::{Fault, Process};
@@ -22,9 +22,11 @@ pub(crate) enum Step {
     /// A process gets to do its work.
     Wake(Process),
     /// A process has had the time to make a flash operation.
-    Submit(Process, OpId, FlashOp),
+    Submit(Process, OpId, DriveIndex, FlashOp),
     /// A flash operation takes effect.
     Flash(Process, OpId),
+    /// A daemon looks for drives that it does not have open.
+    LookAtDrives(Process),
     /// A request reaches the array.
     Array(u64),
     /// Something happens at the registry.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tandem_log::{ClusterId, DiskId, FlashId};
 use tandem_protocol::{
-    Action, DiskOnVolume, DriveConfig, Event, Export, FlashOp, Generation, HostConfig, Identity,
+    Action, DiskOnVolume, DriveIndex, Event, Export, FlashOp, Generation, HostConfig, Identity,
     Incarnation, OpId, ReadData, RegistryOp, Time, Urgency,
 };
 use tracing::info;
@@ -110,17 +110,15 @@ impl Clock {
 
 impl World {
     pub(super) fn start(&mut self, node: Node) {
+        self.machines[node.0].runs += 1;
+        let process = Process { node, run: self.machines[node.0].runs };
+        let drives = self.open_members(process);
         let (machine, layout) = (&mut self.machines[node.0], &self.layout.hosts[node.0]);
-        machine.runs += 1;
-        let process = Process { node, run: machine.runs };
-        let absent = self.agenda.suffers(Fault::FlashAbsent(node));
-        let flash = if absent { FlashId(self.agenda.rng.u64(..)) } else { machine.flash.id };
+        let flash =
+            if drives.is_empty() { FlashId(self.agenda.rng.u64(..)) } else { machine.flash.id };
         let incarnation = Incarnation(self.agenda.rng.u64(..));
-        let drive = DriveConfig {
-            id: tandem_log::DriveId(flash.0),
-            geometry: layout.geometry,
-            is_marked: machine.flash.is_marked,
-        };
+        let roster = Some(&machine.flash.roster).filter(|it| it.is_stored() && !drives.is_empty());
+        let stages = roster.map(|it| Event::DriveStages(it.stages()));
         info!("{process:?} starts as {incarnation:x?} on flash {flash}");
         let identity = Identity { host: node.id(), incarnation, flash };
         let clock = Clock { offset: self.agenda.rng.scaled(1..1 << 56), rate: layout.clock_rate };
@@ -128,7 +126,7 @@ impl World {
             initiator: format!("iqn.{node:?}"),
             identity,
             geometry: layout.geometry,
-            drives: if absent { Vec::new() } else { vec![drive] },
+            drives,
             tuning: layout.tuning,
         };
         let former: BTreeMap<_, _> = machine.offered.keys().copied().collect();
@@ -143,6 +141,7 @@ impl World {
             inbox: former
                 .into_iter()
                 .map(|(disk, generation)| Event::FormerExport { disk, generation })
+                .chain(stages)
                 .chain([Event::Joined(CLUSTER), Event::Format(self.layout.format)])
                 .collect(),
             interrupted: None,
@@ -237,18 +236,24 @@ impl World {
         Ok(())
     }
 
-    pub(super) fn submit_to_flash(&mut self, by: Process, op: OpId, request: FlashOp) -> Verdict {
+    pub(super) fn submit_to_flash(
+        &mut self,
+        by: Process,
+        op: OpId,
+        drive: DriveIndex,
+        request: FlashOp,
+    ) -> Verdict {
         if let Some((_, flash)) = self.machines[by.node.0].running(by) {
-            flash.submit(by, op, request)?;
-            self.feed_flash(by);
+            flash.submit(by, op, drive, request)?;
+            self.feed_flash(by, drive);
         }
         Ok(())
     }
 
-    /// Gives the device a queued operation if it has room, and tells the host so.
-    pub(super) fn feed_flash(&mut self, by: Process) {
+    /// Gives a drive a queued operation if it has room, and tells the host so.
+    pub(super) fn feed_flash(&mut self, by: Process, drive: DriveIndex) {
         let (daemon, flash) = self.machines[by.node.0].running(by).expect("it runs");
-        if let Some(op) = flash.start_next(by, &mut self.agenda) {
+        if let Some(op) = flash.start_next(by, drive, &mut self.agenda) {
             daemon.host.flash_started(op);
         }
     }
@@ -274,7 +279,7 @@ impl World {
 
     fn carry_out(&mut self, by: Process, action: Action) -> Verdict {
         let (machine, agenda) = (&mut self.machines[by.node.0], &mut self.agenda);
-        let (daemon, _) = machine.running(by).expect("only a running host acts");
+        let (daemon, flash) = machine.running(by).expect("only a running host acts");
         match action {
             Action::Answer { id, result } => self.answered(id, result.map(ReadData::into_bytes))?,
             Action::Send { to, lane, message } => {
@@ -288,7 +293,7 @@ impl World {
                 let envelope = Envelope { sender: by, from: daemon.identity, to, lane, message };
                 self.network.send(envelope, self.machines[to.0].daemon.is_some(), agenda)?;
             }
-            Action::Flash { op, urgency, request, .. } => {
+            Action::Flash { op, drive, urgency, request } => {
                 if let FlashOp::Read { len, .. } = request
                     && urgency != Urgency::Background
                 {
@@ -300,8 +305,8 @@ impl World {
                 // Only background work is held up. The protocol's timers are not slowed with the
                 // processors, so it would take a log write that was for a failure.
                 match takes.filter(|takes| urgency == Urgency::Background && !takes.is_zero()) {
-                    Some(takes) => agenda.after(takes, Step::Submit(by, op, request)),
-                    None => self.submit_to_flash(by, op, request)?,
+                    Some(takes) => agenda.after(takes, Step::Submit(by, op, drive, request)),
+                    None => self.submit_to_flash(by, op, drive, request)?,
                 }
             }
             Action::Array {
@@ -368,8 +373,8 @@ impl World {
                 let delay = another_threads_delay(agenda);
                 agenda.after(delay, Step::Deliver(by, Event::Computed { op }));
             }
-            Action::FlashMarked(_) => self.machines[by.node.0].flash.is_marked = true,
-            Action::RosterChanged(_) => {}
+            Action::FlashMarked(drive) => flash.note_marked(drive),
+            Action::RosterChanged(roster) => flash.note_roster(roster, &mut agenda.rng),
             Action::WakeShards => {
                 let delay = another_threads_delay(agenda);
                 agenda.after(delay, Step::Deliver(by, Event::ShardsChanged));

@@ -14,7 +14,7 @@ type Page = [Packed; PAGE_SECTORS as usize];
 
 /// One sector. Nearly all are a stamp over and over, or a header and zeros, and packing those lets
 /// a whole fleet's flash fit in RAM.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 enum Packed {
     Repeated([u8; STAMP_BYTES]),
     /// The same, with zeros for the mark at its start.
@@ -63,6 +63,11 @@ pub(crate) struct Medium {
     formatted: Option<Geometry>,
 }
 
+/// How far apart the drives of one host lie on its medium.
+pub(super) fn bay_bytes(geometry: Geometry) -> u64 {
+    geometry.ledger().end.next_multiple_of(geometry.segment_bytes)
+}
+
 impl Medium {
     /// Flash as formatting leaves it.
     pub fn formatted(geometry: Geometry) -> Self {
@@ -71,7 +76,7 @@ impl Medium {
 
     fn unwritten(formatted: Option<Geometry>, sector: u64) -> &'static Packed {
         let is_an_end = |it: Geometry| {
-            let offset = sector * SECTOR_BYTES;
+            let offset = sector * SECTOR_BYTES % bay_bytes(it);
             offset < it.bytes() && (offset + SECTOR_BYTES) % it.segment_bytes <= SECTOR_BYTES
         };
         if formatted.is_some_and(is_an_end) { &Packed::Unused } else { &Packed::ZEROS }
@@ -104,6 +109,14 @@ impl Medium {
             let page =
                 self.pages[index].get_or_insert_with(|| Rc::new(std::array::from_fn(unwritten)));
             Rc::make_mut(page)[(sector % PAGE_SECTORS) as usize] = Packed::new(bytes);
+        }
+    }
+
+    pub fn copy_from(&mut self, other: &Self, sectors: std::ops::Range<u64>) {
+        for sector in sectors {
+            if self.packed(sector) != other.packed(sector) {
+                self.write(sector, &other.sector(sector));
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use tandem_protocol::{
-    Action, CommandId, Event, Host, HostConfig, OpId, Outcome, Recipient, Shard, Time,
+    Action, CommandId, Event, Host, HostConfig, OpId, Outcome, Recipient, Refusal, Shard, Time,
 };
 
 /// It has the face of one [`Host`].
@@ -13,7 +13,7 @@ pub(super) struct Shards {
     /// Which of them may have work that is ready.
     busy: Vec<bool>,
     /// Commands that every shard answers: how many have yet to, and what the others have said.
-    merging: BTreeMap<CommandId, (usize, Option<Outcome>)>,
+    merging: BTreeMap<CommandId, (usize, Option<Result<Outcome, Refusal>>)>,
     rng: Rng,
 }
 
@@ -93,11 +93,12 @@ impl Shards {
                 }
                 (_, Action::CommandDone { id, result }) if self.merging.contains_key(&id) => {
                     let (left, so_far) = self.merging.remove(&id).expect("it is there");
-                    let outcome = result.expect("a command for the whole host is never refused");
-                    let merged =
-                        so_far.into_iter().fold(outcome, |last, so_far| so_far.merge(last));
+                    let merged = match so_far {
+                        None => result,
+                        Some(so_far) => so_far.and_then(|so_far| Ok(so_far.merge(result?))),
+                    };
                     if left == 1 {
-                        return Some(Action::CommandDone { id, result: Ok(merged) });
+                        return Some(Action::CommandDone { id, result: merged });
                     }
                     self.merging.insert(id, (left - 1, Some(merged)));
                 }

@@ -4,6 +4,7 @@
 //! pass with the rule back. Where chance seldom needs a rule, a story sets the scene.
 
 mod damaged_flash;
+mod drives;
 mod erased_segments;
 mod failed_destage;
 mod forgotten_detach;
@@ -21,6 +22,7 @@ mod unfinished_writes;
 mod witnesses;
 
 use damaged_flash::*;
+use drives::*;
 use erased_segments::*;
 use failed_destage::*;
 use forgotten_detach::*;
@@ -76,6 +78,12 @@ fn a_volume_loses_the_zeros_over_its_old_journal() {
     ] {
         is_caught(Rule::StampZeros, story, Promise::LatestRead);
     }
+}
+
+#[test]
+fn a_restart_forgets_a_drive_that_was_given_up() {
+    let story = a_mirror_gives_up_the_last_copy_and_restarts;
+    is_caught(Rule::GivenUpDriveIsLost, story, Promise::LatestRead);
 }
 
 macro_rules! needed {
@@ -139,6 +147,21 @@ needed! {
     a_takeover_that_hears_too_few_loses_writes: Quorum, every_copy_is_out_of_sight => LatestRead;
     a_dead_device_that_passes_for_empty_loses_writes:
         FailedFlashIsSilent, a_mirrors_flash_is_out_for_a_while => LatestRead;
+    a_record_on_a_dead_drive_passes_for_repaired:
+        CountOnlyWorkingDrives, a_drive_dies_some_time_before_the_owner => Drain;
+    a_suspect_drive_is_not_repaired: SuspectDriveIsNoCopy, a_suspect_drive_dies_with_the_owner => Drain;
+    a_holder_is_dropped_with_the_last_copy:
+        KeepPartialHolder, a_mirror_is_replaced_while_the_last_copy_is_away => Drain;
+    a_read_fails_although_its_drive_returns:
+        WaitForAbsentDrive, a_guest_reads_while_the_last_copy_is_away => Protection;
+    a_failed_drive_passes_for_an_empty_one: FailedDriveIsSilent, the_last_copy_is_on_a_failed_drive => LatestRead;
+    a_missing_drive_is_not_missed: UnreadDriveIsSilent, the_last_copy_is_on_a_missing_drive => LatestRead;
+    data_is_called_lost_although_its_drive_returns:
+        AbsentDriveMayReturn, the_last_copy_is_on_a_failed_drive => Protection;
+    a_drive_that_was_given_up_is_not_missed:
+        GivenUpDriveIsLost, a_running_mirror_gives_up_the_last_copy => LatestRead;
+    a_drive_leaves_with_the_last_copy: MoveBeforeRemoving, the_drive_with_the_last_copy_is_removed => LatestRead;
+    a_missing_drive_is_forgotten_too_soon: RepairBeforeRemoving, the_last_copy_is_on_a_missing_drive => LatestRead;
     a_log_cut_short_loses_writes: ReachCommitted, owner_dies_replacing_a_mirror => LatestRead;
     an_unprotected_tail_strands_the_disk: ProtectTail, a_taker_dies_as_it_opens => Drain;
     an_unloaded_range_is_read_from_the_array: UnloadedIsUnknown, random_run => LatestRead;

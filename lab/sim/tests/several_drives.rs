@@ -1,0 +1,201 @@
+//! Hosts with several drives.
+
+use std::collections::BTreeSet;
+
+use tandem_log::DiskId;
+use tandem_protocol::{Command, DiskState};
+use tandem_sim::DriveFault::{self, *};
+use tandem_sim::{DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs, us};
+
+const DISK: DiskId = DiskId(1);
+const OWNER: Node = Node(0);
+const MIRROR: Node = Node(1);
+
+/// Two hosts with three drives of 4 MiB each, and a disk with so many dirty sectors.
+fn dirty_disk(sectors: u64, seed: u64) -> Verdict<World> {
+    let mut layout = Layout::plain(2);
+    layout.disks = vec![DiskLayout::new(DISK.0, sectors * 512)];
+    for host in &mut layout.hosts {
+        (host.drives, host.geometry.segments, host.shards) = (3, 32, 1 + seed as usize % 3);
+        host.tuning.hold = secs(3600);
+    }
+    let mut world = World::new(layout, seed);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.snapshot(MIRROR);
+    world.inject(Fault::ArrayCut(OWNER));
+    write(&mut world, sectors)?;
+    Ok(world)
+}
+
+fn write(world: &mut World, sectors: u64) -> Verdict {
+    (0..sectors).step_by(16).try_for_each(|first| world.write(OWNER, DISK, first..first + 16))
+}
+
+fn newest_bay(world: &World, node: Node) -> usize {
+    world.record_bays(node, DISK).pop().expect("the host has records")
+}
+
+fn strike(world: &mut World, fault: DriveFault, node: Node) -> Fault {
+    let fault = Fault::Drive(fault, node, newest_bay(world, node));
+    world.inject(fault);
+    fault
+}
+
+fn is_protected(world: &mut World) -> Verdict<bool> {
+    let figures = world.disk_report(DISK)?.and_then(|report| report.figures);
+    Ok(figures.is_some_and(|it| it.underprotected_bytes == 0))
+}
+
+#[test]
+fn one_disk_spreads_over_all_drives_and_holds_more_than_any_of_them() -> Verdict {
+    for seed in 0..3 {
+        let mut world = dirty_disk(12_000, seed)?;
+        for node in [OWNER, MIRROR] {
+            let bays = world.record_bays(node, DISK);
+            let counts = [0, 1, 2].map(|bay| bays.iter().filter(|it| **it == bay).count());
+            assert!(counts.iter().all(|count| (225..275).contains(count)), "{counts:?}");
+            world.inject_for(Fault::Down(node), ms(1));
+        }
+        world.lift(Fault::ArrayCut(OWNER));
+        world.read_back(OWNER, DISK)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_bad_drive_costs_only_its_own_copies_and_its_host_stays_in_write_back() -> Verdict {
+    for (seed, fault) in (0..).zip([Dies, Fails, FailsWrites, Stalls, IsUnrecognisable]) {
+        for (node, other) in [(OWNER, MIRROR), (MIRROR, OWNER)] {
+            let mut world = dirty_disk(4096, seed)?;
+            let (write_set, bay) = (world.entry(DISK).write_set.clone(), newest_bay(&world, node));
+            strike(&mut world, fault, node);
+            write(&mut world, 1024)?;
+            world.run_for(secs(5))?;
+            assert!(is_protected(&mut world)?, "{fault:?}");
+            assert_eq!(world.state(DISK)?, Some(DiskState::WriteBack));
+            assert_eq!(world.entry(DISK).write_set, write_set);
+            let repaired = world.report(OWNER)?.expect("it runs").counters.repaired_bytes;
+            assert!((500_000..1_000_000).contains(&repaired), "{fault:?}: {repaired}");
+
+            world.inject(Fault::Drive(Dies, node, bay));
+            world.inject_for(Fault::Wiped(other), secs(1));
+            world.lift(Fault::ArrayCut(OWNER));
+            world.read_back(OWNER, DISK)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_takeover_adopts_the_last_copy_from_a_drive_that_is_only_suspect() -> Verdict {
+    for fault in [FailsWrites, IsUnrecognisable] {
+        let mut world = dirty_disk(1024, 1)?;
+        strike(&mut world, fault, MIRROR);
+        world.inject_for(Fault::Wiped(OWNER), secs(1));
+        world.lift(Fault::ArrayCut(OWNER));
+        world.read_back(OWNER, DISK)?;
+        let drives = world.report(MIRROR)?.expect("it runs").drives;
+        assert_eq!(drives.iter().filter(|it| !it.state.is_working()).count(), 1);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_loss_cannot_be_accepted_while_the_drive_with_the_last_copy_may_return() -> Verdict {
+    for (seed, fault) in (0..).zip([Fails, Stalls, IsAbsent]) {
+        let mut world = dirty_disk(1024, seed)?;
+        let fault = strike(&mut world, fault, MIRROR);
+        world.inject_for(Fault::Wiped(OWNER), secs(3));
+        world.lift(Fault::ArrayCut(OWNER));
+        world.run_for(secs(300))?;
+        let id =
+            world.command(OWNER, Command::Attach { disk: DISK, force: true, accept_loss: true });
+        world.run_for(secs(10))?;
+        assert!(!matches!(id.and_then(|id| world.result(id)), Some(Ok(_))));
+        assert_eq!(world.state(DISK)?, Some(DiskState::Waiting), "{fault:?}");
+        world.lift(fault);
+        world.read_back(OWNER, DISK)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_old_copy_of_a_drive_is_not_believed() -> Verdict {
+    let mut world = dirty_disk(1024, 1)?;
+    world.inject(Fault::RegistryCut(OWNER));
+    world.run_for(secs(3))?;
+    let fault = strike(&mut world, RolledBack, MIRROR);
+    world.lift(fault);
+    world.inject(Fault::Wiped(OWNER));
+    world.heal();
+    world.run_for(secs(30))?;
+    assert_eq!(world.state(DISK)?, Some(DiskState::Waiting));
+    Ok(())
+}
+
+#[test]
+fn a_power_cut_some_minutes_after_a_drive_has_died_needs_no_operator() -> Verdict {
+    for (seed, node) in (1..).zip([OWNER, MIRROR]) {
+        let mut world = dirty_disk(1024, seed)?;
+        strike(&mut world, Dies, node);
+        world.lift(Fault::ArrayCut(OWNER));
+        for _ in 0..600 {
+            world.run_for(ms(250))?;
+            world.write(OWNER, DISK, 0..1)?;
+        }
+        [OWNER, MIRROR].into_iter().for_each(|it| world.inject_for(Fault::Down(it), secs(1)));
+        world.read_back(OWNER, DISK)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_removal_that_a_crash_cuts_short_loses_nothing_and_can_be_run_again() -> Verdict {
+    let mut outcomes = BTreeSet::new();
+    for step in 0..60 {
+        let mut world = dirty_disk(1024, step)?;
+        let drive = world.drive_id(MIRROR, newest_bay(&world, MIRROR));
+        world.inject(Fault::Wiped(OWNER));
+        world.command(MIRROR, Command::RemoveDrive { drive, force: false });
+        world.run_for(us(10).mul_f64(1.2f64.powi(step as i32)))?;
+        outcomes.insert(world.roster(MIRROR).is_member(drive));
+        world.inject_for(Fault::Down(MIRROR), ms(1));
+        world.run_for(secs(1))?;
+        world.require(MIRROR, Command::RemoveDrive { drive, force: false })?;
+        assert!(world.run_until(TIMEOUT, |world| Ok(world.has_all_drives(MIRROR)))?);
+        world.heal();
+        world.read_back(OWNER, DISK)?;
+    }
+    assert_eq!(outcomes.len(), 2);
+    Ok(())
+}
+
+#[test]
+fn a_drive_whose_addition_a_crash_cuts_short_joins_at_the_next_start() -> Verdict {
+    for step in 0..60 {
+        let mut layout = Layout::plain(2);
+        layout.hosts.iter_mut().for_each(|it| (it.drives, it.shards) = (3, 1 + step as usize % 3));
+        let mut world = World::new(layout, step);
+        world.run_for(ms(1) + us(10 * step))?;
+        world.inject_for(Fault::Down(MIRROR), ms(1));
+        world.run_for(secs(2))?;
+        assert!(world.has_all_drives(MIRROR), "step {step}");
+        world.attach(OWNER, DISK)?;
+        write(&mut world, 1024)?;
+        assert_eq!(BTreeSet::from_iter(world.record_bays(MIRROR, DISK)).len(), 3);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_removal_without_room_waits_for_destage() -> Verdict {
+    let mut world = dirty_disk(15_200, 1)?;
+    let removal = Command::RemoveDrive { drive: world.drive_id(MIRROR, 0), force: false };
+    let id = world.command(MIRROR, removal).expect("the host runs");
+    world.run_for(secs(10))?;
+    assert!(world.result(id).is_none() && is_protected(&mut world)?);
+    world.heal();
+    assert!(world.run_until(TIMEOUT, |world| Ok(world.result(id).is_some_and(Result::is_ok)))?);
+    world.read_back(OWNER, DISK)
+}
