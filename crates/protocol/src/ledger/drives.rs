@@ -16,6 +16,8 @@ use crate::{Action, DriveIndex, DriveStage, Refusal, Roster, Urgency};
 const DATE_DRIVES_EVERY: Duration = Duration::from_secs(1);
 /// A drive that fails while it is in use keeps its place for this long, since most failures pass.
 const FAILED_DRIVE_GRACE: Duration = Duration::from_secs(120);
+/// A removal is refused once no drive that could record it has worked for this long.
+const OTHER_DRIVES_GRACE: Duration = Duration::from_secs(30);
 
 /// Tells the holder and the driver of a roster that is durable, if it has news.
 pub(super) fn announce(node: &Rc<Node>, roster: Roster) {
@@ -84,9 +86,22 @@ pub async fn remove_drive(node: &Rc<Node>, id: DriveId, force: bool) -> Result<(
         return Ok(());
     }
     node.ledger.first_read().await;
-    if is_member(node, id) && !another_works(node, id) {
+    if !another_works(node, id) {
         return Err(Refusal::LastDrive);
     }
+    let others_have_failed = async {
+        loop {
+            node.changed.until(|| !another_works(node, id)).await;
+            let one_is_back = node.changed.until(|| another_works(node, id));
+            if node.clock.within(OTHER_DRIVES_GRACE, one_is_back).await.is_none() {
+                return;
+            }
+        }
+    };
+    unless(others_have_failed, dismiss(node, id, force)).await.unwrap_or(Err(Refusal::LastDrive))
+}
+
+async fn dismiss(node: &Rc<Node>, id: DriveId, force: bool) -> Result<(), Refusal> {
     let is_given_up = force && !works(node, id);
     if is_given_up {
         node.ledger.copies.borrow_mut().edit_roster(|it| it.raise(id, DriveStage::GivenUp));

@@ -83,7 +83,7 @@ impl BlockedReason {
                 "data is lost: {what}; `disk attach --force --accept-loss` opens what is left"
             ),
             hosts => format!(
-                "waiting for {}: {what}; start them or mend their flash, or `host retire` one whose flash is gone for good",
+                "waiting for {}: {what}; start them or mend their flash, or `host retire` one whose flash is gone for good (`host drive remove --force` if only a drive is)",
                 names(hosts)
             ),
         }
