@@ -35,6 +35,7 @@ pub struct Tuning {
     #[serde(deserialize_with = "deserialize_size")]
     pub large_write_window_bytes: u64,
     /// The RAM that indexes may use before writers are slowed.
+    /// With 0, that is 4G for each TiB of flash, up to a quarter of the machine's RAM, and at least 12G.
     #[serde(deserialize_with = "deserialize_size")]
     pub index_budget_bytes: u64,
     /// How long a takeover waits before it asks for each batch of summaries. Each later step of a
@@ -108,7 +109,7 @@ impl Default for Tuning {
             repair_bytes_per_second: 1_000_000_000,
             scrub_bytes_per_second: 16 << 20,
             large_write_window_bytes: 256 << 10,
-            index_budget_bytes: 12 << 30,
+            index_budget_bytes: 0,
             index_load_pause: Duration::ZERO,
             array_operation_bytes: 64 << 10,
             relog_bytes_per_second: 200_000_000,

@@ -40,6 +40,7 @@ fn run_and_watch_reads(
         geometry,
         drives: vec![DriveConfig { id: DriveId(1), geometry, is_marked: false }],
         initiator: String::new(),
+        memory_bytes: 512 << 30,
         tuning,
     };
     let mut host = Host::new(config, Shard::only(), Time(0));

@@ -49,6 +49,7 @@ impl Pair {
             geometry,
             drives: vec![DriveConfig { id: DriveId(1), geometry, is_marked: false }],
             initiator: String::new(),
+            memory_bytes: 512 << 30,
             tuning,
         };
         let mut entry = Entry::new(DiskSpec {

@@ -81,6 +81,7 @@ impl Runtime {
         let found = opener.find_members()?;
         let (flash, geometry, drives) = (found.flash, found.geometry, found.configs());
         let (drive_ledgers, late_drives) = (found.ledgers(), found.late_drives(&opener));
+        let memory = rustix::system::sysinfo();
         let incarnation = Incarnation(crate::random()?);
         let identity = Identity { host: settings.name, incarnation, flash };
 
@@ -100,6 +101,7 @@ impl Runtime {
                 initiator: tandem_array::initiator_name().into(),
                 geometry,
                 drives,
+                memory_bytes: memory.totalram * u64::from(memory.mem_unit),
                 tuning: settings.tuning,
             },
             inboxes,

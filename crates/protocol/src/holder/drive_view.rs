@@ -66,6 +66,8 @@ pub struct DriveView {
     pub measured: DriveSet,
     /// How many segments the measured drives have, without those that are being removed.
     pub segments: u64,
+    /// How many segments the members have, whatever their states.
+    pub member_segments: u64,
     /// Every drive that the run began with has been read, or has failed.
     pub is_known: bool,
     /// Some member is missing or has yet to be read, and earlier runs may have stored anything there.

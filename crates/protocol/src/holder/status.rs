@@ -171,7 +171,9 @@ impl FlashStatus {
         let has_one_drive = self.stages.len() == 1;
         let read = among(members, &|it| it.is_read() && (it.is_ledger_read || has_one_drive));
         let measured = working.or(readable).or(members);
-        let sizes = writable.or(measured).iter().map(|it| status(it).config.geometry.segments);
+        let segments = |drives: DriveSet| {
+            drives.iter().map(|it| u64::from(status(it).config.geometry.segments)).sum()
+        };
 
         let states = members.without(joining).iter().map(|drive| status(drive).state);
         let best = states.min_by_key(|state| severity(*state));
@@ -182,7 +184,8 @@ impl FlashStatus {
             writable,
             gone,
             measured,
-            segments: sizes.map(u64::from).sum(),
+            segments: segments(writable.or(measured)),
+            member_segments: segments(members),
             is_known: being_read == joining,
             has_unread: at(DriveStage::Member)
                 .any(|id| read.iter().all(|it| status(it).config.id != id)),

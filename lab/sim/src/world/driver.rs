@@ -127,6 +127,7 @@ impl World {
             identity,
             geometry: layout.geometry,
             drives,
+            memory_bytes: 512 << 30,
             tuning: layout.tuning,
         };
         let former: BTreeMap<_, _> = machine.offered.keys().copied().collect();

@@ -92,6 +92,7 @@ impl World {
                 geometry: geometry(),
                 is_marked: true,
             }],
+            memory_bytes: 512 << 30,
             tuning,
         };
         let mut host = Host::new(config, shard, self.now());
