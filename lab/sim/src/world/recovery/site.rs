@@ -249,6 +249,7 @@ impl World {
             Promise::Protection,
             "a recovery retired flash of {host}, which was not declared gone"
         );
+        debug!("registry: recovery has retired {:?} of {host}", history.retired);
         self.registry.restore_host(node, history, &mut self.agenda);
         Ok(())
     }
