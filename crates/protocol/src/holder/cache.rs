@@ -76,6 +76,7 @@ impl Store {
     }
 
     /// Takes a segment out of the order of reuse. Returns its class there, if it had one.
+    #[inline]
     pub(super) fn leave_cache(&mut self, id: SegmentId) -> Option<Class> {
         let position = self.segment(id).cache_position.take()?;
         self.space(id.drive()).cache.remove(position);

@@ -51,22 +51,24 @@ impl Store {
         &mut self.spaces[usize::from(drive.0)]
     }
 
-    fn measure(&self, drives: DriveSet, segments: impl Fn(&SharedDrive) -> u32) -> u64 {
+    fn count(&self, drives: DriveSet, segments: impl Fn(&SharedDrive) -> u32) -> u64 {
         let of_each = drives.iter().map(|drive| segments(self.shard.drive(drive)));
-        of_each.map(u64::from).sum::<u64>() * self.geometry.segment_bytes
+        of_each.map(u64::from).sum::<u64>()
     }
 
     /// The flash that holds records still needed, in all shards.
     pub fn held_bytes(&self) -> u64 {
-        self.measure(self.view.measured, |drive| drive.held_segments.load(Relaxed))
+        self.count(self.view.measured, |drive| drive.held_segments.load(Relaxed))
+            * self.geometry.segment_bytes
     }
 
     /// What is needed or out of use on these drives, as a part of the drives that take records.
+    #[inline]
     fn fullness(&self, drives: DriveSet) -> Fullness {
         let taken = |it: &SharedDrive| {
             it.held_segments.load(Relaxed) + it.quarantined_segments.load(Relaxed)
         };
-        Fullness::of(self.measure(drives, taken), self.view.segments * self.geometry.segment_bytes)
+        Fullness::of(self.count(drives, taken), self.view.segments)
     }
 
     /// Unlike the host's fullness, this leaves out what has yet to be moved off a drive that is leaving.
@@ -84,14 +86,12 @@ impl Store {
         segments as u64 * self.geometry.segment_bytes
     }
 
-    /// Flash that does not work says that it is full, which keeps everyone's writes away from it.
+    /// Flash that takes no records says that it is full, which keeps everyone's writes away from it.
+    #[inline]
     pub fn health(&self, FlashReport { state: flash, damage, .. }: FlashReport) -> Health {
+        let takes_records = !(self.view.is_known && self.view.writable.is_empty());
         let fullness =
-            if flash.is_working() && !(self.view.is_known && self.view.writable.is_empty()) {
-                self.fullness(self.view.measured)
-            } else {
-                Fullness::FULL
-            };
+            if takes_records { self.fullness(self.view.measured) } else { Fullness::FULL };
         Health { fullness, damage, flash }
     }
 

@@ -54,11 +54,17 @@ impl Segments {
     }
 
     /// One that this shard does not have reads as empty, with a life that no reader has seen.
+    #[inline]
     pub fn get_mut(&mut self, id: SegmentId) -> &mut Segment {
-        self.by_drive[usize::from(id.drive().0)][id.number() as usize].get_or_insert_with(|| {
-            self.last_life += 1;
-            Box::new(Segment { life: self.last_life, ..Segment::default() })
-        })
+        #[cold]
+        fn begin_life(last_life: &mut u64) -> Box<Segment> {
+            *last_life += 1;
+            Box::new(Segment { life: *last_life, ..Segment::default() })
+        }
+        match &mut self.by_drive[usize::from(id.drive().0)][id.number() as usize] {
+            Some(segment) => segment,
+            absent => absent.insert(begin_life(&mut self.last_life)),
+        }
     }
 
     /// Ends a segment's life, and returns what it was.
