@@ -26,6 +26,7 @@ use crate::pacing::Activity;
 use crate::peers::{PeerEvent, Peers};
 use crate::relief::Relief;
 use crate::trace::Work;
+use tandem_log::trial::timed;
 
 /// For whatever only has to end a sleep.
 pub const WAKE: Token = Token(0);
@@ -262,7 +263,7 @@ impl EventLoop {
     fn step_large_request(&mut self) -> bool {
         let stepped = (0..LARGE.len()).any(|_| {
             self.next_large = (self.next_large + 1) % LARGE.len();
-            LARGE[self.next_large](self)
+            timed(10 + self.next_large, || LARGE[self.next_large](self))
         });
         self.send_output(Outlets::NONE);
         self.guests.tracer.tried(Work::LargeRequests, stepped);
@@ -427,7 +428,7 @@ impl EventLoop {
         let mut any = false;
         while idle_kinds < BACKGROUND.len() {
             self.next_background = (self.next_background + 1) % BACKGROUND.len();
-            if !BACKGROUND[self.next_background](self) {
+            if !timed(20 + self.next_background, || BACKGROUND[self.next_background](self)) {
                 idle_kinds += 1;
                 continue;
             }

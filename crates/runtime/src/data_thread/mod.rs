@@ -123,6 +123,22 @@ impl<'a> DataThread<'a> {
     }
 
     fn turn(&mut self) -> io::Result<()> {
+        let began = self.now;
+        self.untimed_turn()?;
+        let took = self.now.0 - began.0;
+        if took > 800_000 && !self.meanwhile.contains(&Work::Asleep) {
+            tandem_log::trial::stalled(took);
+        } else if took > 70_000 && tandem_log::trial::knob('P', 0) > 0 {
+            use std::sync::atomic::Ordering::Relaxed;
+            let words = *tandem_log::trial::SHARED;
+            let at = 4096 + words[4095].fetch_add(3, Relaxed) as usize % 120_000;
+            let thread = rustix::thread::gettid().as_raw_nonzero().get() as u64;
+            [thread, began.0, self.now.0].iter().zip(&words[at..]).for_each(|(it, word)| word.store(*it, Relaxed));
+        }
+        Ok(())
+    }
+
+    fn untimed_turn(&mut self) -> io::Result<()> {
         let (shards, mut any, mut busy) = (self.shards(), false, false);
         let elsewhere = self.roster.all_but(shards);
         for shard in shards.starting_at(0) {
@@ -153,7 +169,9 @@ impl<'a> DataThread<'a> {
             // A spare may already be asleep on this shard, and would miss what the step leaves to do.
             (is_borrowed || roster.not_lent().has(shard)).then(|| {
                 it.resume(thread, meanwhile);
-                (step(it), it.take_activity(), it.is_stopped())
+                let mut served = None;
+                tandem_log::trial::timed(work as usize, || served.insert(step(it)).as_ref().is_ok_and(|it| it.any));
+                (served.unwrap(), it.take_activity(), it.is_stopped())
             })
         });
         let Some((served, activity, is_stopped)) = visited.flatten() else {
@@ -217,7 +235,11 @@ impl<'a> DataThread<'a> {
     /// Ends a turn that has left nothing to do.
     fn wait(&mut self) -> io::Result<()> {
         if self.poller.should_poll(self.now) {
+            let began = self.now;
             self.now = self.poller.offer_core(self.now);
+            if (self.now - began).as_micros() > 800 {
+                tandem_log::trial::stalled(self.now.0 - began.0);
+            }
             return Ok(());
         }
         if !self.rested || self.roster.is_stopped() {
