@@ -117,6 +117,7 @@ pub struct EventLoop {
     work_left: bool,
     next_background: usize,
     next_large: usize,
+    reads: Vec<Event>,
 }
 
 impl EventLoop {
@@ -138,6 +139,7 @@ impl EventLoop {
             work_left: true,
             next_background: 0,
             next_large: 0,
+            reads: Vec::new(),
         }
     }
 
@@ -202,6 +204,7 @@ impl EventLoop {
     fn serve_small_requests(&mut self, elsewhere: ShardSet, now: Time) -> Served {
         let any = self.take_completions(now);
         let has_more = (0..MESSAGES_PER_TURN).all(|_| self.take_control_message());
+        let any = any || tandem_log::trial::knob('m', 0) > 0 && matches!(self.activity, Some(Activity::Guest));
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.serve_reads();
         self.send_local_output();
@@ -215,7 +218,11 @@ impl EventLoop {
             {
                 self.bulk.note_small_write(now);
             }
-            self.host.handle(now, event);
+            if tandem_log::trial::knob('o', 0) & 1 > 0 && matches!(&event, Event::Guest(GuestRequest { op: GuestOp::Read { .. }, .. })) {
+                self.reads.push(event);
+            } else {
+                self.host.handle(now, event);
+            }
             self.work_left = true;
             arrived.get_or_insert((0, now)).0 += 1;
         });
@@ -223,9 +230,22 @@ impl EventLoop {
             self.relief.found(requests, elsewhere, now);
             self.serve_reads();
         }
+        if !self.reads.is_empty() {
+            self.send_output(Outlets::ALL);
+            self.take_reads();
+            self.serve_reads();
+        }
         self.send_output(Outlets::ALL);
         self.guests.tracer.tried(Work::SmallRequests, busy);
         Served { any: any || arrived.is_some(), has_more: busy || has_more }
+    }
+
+    fn take_reads(&mut self) {
+        let now = clock::now();
+        for event in self.reads.drain(..) {
+            self.host.handle(now, event);
+            self.work_left = true;
+        }
     }
 
     fn serve_reads(&mut self) {
@@ -285,7 +305,11 @@ impl EventLoop {
         let mut any = false;
         self.flash.take_started().for_each(|op| self.host.flash_started(op));
         while let Some((op, result)) = self.flash.next_done(now) {
-            self.tell(now, Event::FlashDone { op, result });
+            if tandem_log::trial::knob('o', 0) & 2 > 0 && result.as_ref().is_ok_and(|it| !it.is_empty()) {
+                self.reads.push(Event::FlashDone { op, result });
+            } else {
+                self.tell(now, Event::FlashDone { op, result });
+            }
             any = true;
         }
         while let Some(event) = self.peers.next_event() {
@@ -435,6 +459,7 @@ impl EventLoop {
             self.guests.tracer.did(Work::Background);
             (any, idle_kinds) = (true, 0);
             if self.take_completions(clock::now()) {
+                self.take_reads();
                 self.send_output(Outlets::NONE);
                 self.guests.tracer.did(Work::SmallRequests);
             }

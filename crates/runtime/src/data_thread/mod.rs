@@ -54,6 +54,7 @@ pub struct DataThread<'a> {
     /// The last turn looked for background work in every shard, and found none.
     rested: bool,
     next_large: usize,
+    large_at: Time,
     next_background: usize,
 }
 
@@ -71,6 +72,7 @@ impl<'a> DataThread<'a> {
             meanwhile: vec![Work::Polling; roster.len()],
             rested: false,
             next_large: 0,
+            large_at: Time(0),
             next_background: 0,
         }
     }
@@ -147,6 +149,9 @@ impl<'a> DataThread<'a> {
         }
         self.now = clock::now();
         if self.precedence.ends_turn(self.now, any) {
+            if (self.now - self.large_at).as_micros() as u64 >= tandem_log::trial::knob('u', 1 << 40) {
+                self.serve_large_requests(shards)?;
+            }
             self.background.pass(self.now);
             return Ok(());
         }
@@ -201,6 +206,7 @@ impl<'a> DataThread<'a> {
     /// Gives a slice to the next shard that has large requests. Returns whether there may be more.
     fn serve_large_requests(&mut self, shards: ShardSet) -> io::Result<bool> {
         let mut has_more = false;
+        self.large_at = self.now;
         for shard in shards.starting_at(self.next_large) {
             let now = self.now;
             let served = self.visit(shard, Work::LargeRequests, |it| Ok(it.serve_large(now)))?;
