@@ -13,7 +13,6 @@ pub mod index;
 pub mod outline;
 pub mod record;
 pub mod segment;
-pub mod trial;
 
 pub use ids::{
     BadHostName, ClusterId, DiskId, DriveId, Epoch, FlashId, HostId, SECTOR_BYTES, Sector, Seq,

@@ -120,7 +120,7 @@ impl BulkQueue {
         let patience = match self.bulk_thread {
             None => Duration::ZERO,
             Some(_) if is_own => SELF_HELP_AFTER,
-            Some(_) if has_small_writes => HELP_BESIDE_SMALL_WRITES_AFTER * tandem_log::trial::knob('h', 300) as u32 / 300,
+            Some(_) if has_small_writes => HELP_BESIDE_SMALL_WRITES_AFTER,
             Some(_) => HELP_AFTER,
         };
         Some(Time(since) + patience)

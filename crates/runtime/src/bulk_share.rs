@@ -51,7 +51,7 @@ impl BulkShare {
     /// Takes a short job. The shard must call [`Self::run_kept`] before it sleeps.
     pub fn keep_or_hand_out(&mut self, work: Work, now: Time) {
         let has_time = now >= self.small_write_at + REST;
-        if tandem_log::trial::knob('s', 1) > 0 && self.kept.is_none() && (has_time || !self.queue.is_bulk_thread_awake()) {
+        if self.kept.is_none() && (has_time || !self.queue.is_bulk_thread_awake()) {
             self.kept = Some(work);
         } else {
             self.hand_out(Job::Run(work), now);
@@ -64,7 +64,7 @@ impl BulkShare {
             return Some(Time(0));
         }
         let due = self.queue.help_due(self.shard)?;
-        Some((self.small_write_at + PAUSE).clamp(due, due + LONGEST_WAIT_FOR_A_PAUSE * tandem_log::trial::knob('H', 10) as u32 / 10))
+        Some((self.small_write_at + PAUSE).clamp(due, due + LONGEST_WAIT_FOR_A_PAUSE))
     }
 
     /// Does the short job that it has kept. Returns whether there was one.

@@ -26,7 +26,6 @@ use crate::pacing::Activity;
 use crate::peers::{PeerEvent, Peers};
 use crate::relief::Relief;
 use crate::trace::Work;
-use tandem_log::trial::timed;
 
 /// For whatever only has to end a sleep.
 pub const WAKE: Token = Token(0);
@@ -117,7 +116,6 @@ pub struct EventLoop {
     work_left: bool,
     next_background: usize,
     next_large: usize,
-    reads: Vec<Event>,
 }
 
 impl EventLoop {
@@ -139,7 +137,6 @@ impl EventLoop {
             work_left: true,
             next_background: 0,
             next_large: 0,
-            reads: Vec::new(),
         }
     }
 
@@ -204,7 +201,6 @@ impl EventLoop {
     fn serve_small_requests(&mut self, elsewhere: ShardSet, now: Time) -> Served {
         let any = self.take_completions(now);
         let has_more = (0..MESSAGES_PER_TURN).all(|_| self.take_control_message());
-        let any = any || tandem_log::trial::knob('m', 0) > 0 && matches!(self.activity, Some(Activity::Guest));
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.serve_reads();
         self.send_local_output();
@@ -218,11 +214,7 @@ impl EventLoop {
             {
                 self.bulk.note_small_write(now);
             }
-            if tandem_log::trial::knob('o', 0) & 1 > 0 && matches!(&event, Event::Guest(GuestRequest { op: GuestOp::Read { .. }, .. })) {
-                self.reads.push(event);
-            } else {
-                self.host.handle(now, event);
-            }
+            self.host.handle(now, event);
             self.work_left = true;
             arrived.get_or_insert((0, now)).0 += 1;
         });
@@ -230,22 +222,9 @@ impl EventLoop {
             self.relief.found(requests, elsewhere, now);
             self.serve_reads();
         }
-        if !self.reads.is_empty() {
-            self.send_output(Outlets::ALL);
-            self.take_reads();
-            self.serve_reads();
-        }
         self.send_output(Outlets::ALL);
         self.guests.tracer.tried(Work::SmallRequests, busy);
         Served { any: any || arrived.is_some(), has_more: busy || has_more }
-    }
-
-    fn take_reads(&mut self) {
-        let now = clock::now();
-        for event in self.reads.drain(..) {
-            self.host.handle(now, event);
-            self.work_left = true;
-        }
     }
 
     fn serve_reads(&mut self) {
@@ -283,7 +262,7 @@ impl EventLoop {
     fn step_large_request(&mut self) -> bool {
         let stepped = (0..LARGE.len()).any(|_| {
             self.next_large = (self.next_large + 1) % LARGE.len();
-            timed(10 + self.next_large, || LARGE[self.next_large](self))
+            LARGE[self.next_large](self)
         });
         self.send_output(Outlets::NONE);
         self.guests.tracer.tried(Work::LargeRequests, stepped);
@@ -305,11 +284,7 @@ impl EventLoop {
         let mut any = false;
         self.flash.take_started().for_each(|op| self.host.flash_started(op));
         while let Some((op, result)) = self.flash.next_done(now) {
-            if tandem_log::trial::knob('o', 0) & 2 > 0 && result.as_ref().is_ok_and(|it| !it.is_empty()) {
-                self.reads.push(Event::FlashDone { op, result });
-            } else {
-                self.tell(now, Event::FlashDone { op, result });
-            }
+            self.tell(now, Event::FlashDone { op, result });
             any = true;
         }
         while let Some(event) = self.peers.next_event() {
@@ -452,14 +427,13 @@ impl EventLoop {
         let mut any = false;
         while idle_kinds < BACKGROUND.len() {
             self.next_background = (self.next_background + 1) % BACKGROUND.len();
-            if !timed(20 + self.next_background, || BACKGROUND[self.next_background](self)) {
+            if !BACKGROUND[self.next_background](self) {
                 idle_kinds += 1;
                 continue;
             }
             self.guests.tracer.did(Work::Background);
             (any, idle_kinds) = (true, 0);
             if self.take_completions(clock::now()) {
-                self.take_reads();
                 self.send_output(Outlets::NONE);
                 self.guests.tracer.did(Work::SmallRequests);
             }

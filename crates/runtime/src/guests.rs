@@ -20,7 +20,6 @@ pub struct Guests {
     pub tracer: Tracer,
     stopwatch: Stopwatch,
     requests: Vec<GuestRequest>,
-    in_flight: BTreeMap<u64, (DiskId, usize)>,
     /// The exports whose sockets could not be made, by disk and whether each is a checkpoint's, with
     /// when to try again and what went wrong.
     unexported: BTreeMap<(DiskId, bool), (Export, Time, String)>,
@@ -29,7 +28,7 @@ pub struct Guests {
 impl Guests {
     pub fn new(frontends: Frontends) -> Self {
         let (tracer, stopwatch) = (Tracer::default(), Stopwatch::new());
-        Self { frontends, tracer, stopwatch, requests: Vec::new(), in_flight: BTreeMap::new(), unexported: BTreeMap::new() }
+        Self { frontends, tracer, stopwatch, requests: Vec::new(), unexported: BTreeMap::new() }
     }
 
     pub fn export(&mut self, export: Export) {
@@ -88,17 +87,6 @@ impl Guests {
     fn pass_on_requests(&mut self, looked: Time, mut take: impl FnMut(Time, Event)) {
         let mut now = None;
         for request in self.requests.drain(..) {
-            if tandem_log::trial::knob('Q', 0) > 0 {
-                use tandem_protocol::GuestOp;
-                let class = match &request.op { GuestOp::Write { data, .. } => 6 * usize::from(data.len() > 16384), GuestOp::Read { len, .. } => 1 + 6 * usize::from(*len > 16384), _ => 1 };
-                let same = self.in_flight.values().filter(|it| it.0 == request.disk);
-                let group = if same.clone().count() >= 80 { 32 } else { 0 };
-                tandem_log::trial::count(group, 1);
-                let mut sums = [0; 8];
-                same.for_each(|it| sums[it.1] += 1000);
-                [0, 1, 6, 7].into_iter().filter(|_| group > 0).for_each(|it| tandem_log::trial::count(group + 1 + it, sums[it]));
-                self.in_flight.insert(request.id.0, (request.disk, class));
-            }
             self.stopwatch.start(&request, looked);
             self.tracer.submitting(&request, || self.frontends.first_seen(request.id));
             take(*now.get_or_insert_with(clock::now), Event::Guest(request));
@@ -109,7 +97,6 @@ impl Guests {
         self.frontends.answer(id, result);
         self.stopwatch.stop(id, now);
         self.tracer.answering(id);
-        self.in_flight.remove(&id.0);
     }
 
     /// Sends the answers that are queued.

@@ -57,10 +57,10 @@ impl Relief {
     /// Takes note of a look at the guests. Call it only while no record is held. Only a sibling that
     /// is `elsewhere`, on another thread, is any relief.
     pub fn found(&mut self, requests: usize, elsewhere: ShardSet, now: Time) {
-        if requests < tandem_log::trial::knob('r', BACKLOG_REQUESTS as u64) as usize {
+        if requests < BACKLOG_REQUESTS {
             return;
         }
-        let (count, until) = (self.shards.len(), now + LASTS * tandem_log::trial::knob('l', 4) as u32 / 4);
+        let (count, until) = (self.shards.len(), now + LASTS);
         self.shards[self.shard].0.store(until.0, Relaxed);
         let present = self.sibling.map(|(sibling, _)| sibling);
         let mut siblings =
@@ -73,7 +73,7 @@ impl Relief {
 
     /// Whether a sibling should send this message.
     pub fn is_for_sibling(&self, message: &Message, now: Time) -> bool {
-        self.sibling.is_some_and(|(_, until)| now < until) && message.is_routine() && (message.appends_to().is_some() || tandem_log::trial::knob('R', 1) > 0)
+        self.sibling.is_some_and(|(_, until)| now < until) && message.is_routine()
     }
 
     /// Keeps a message that is for the sibling, until [`Self::take`].

@@ -328,91 +328,10 @@ impl<'a> Trial<'a> {
     /// Runs any load for as long as the plan says.
     pub fn hold(&mut self, job: impl Fn(&Seat) -> Job) -> Result<Record> {
         let seconds = self.plan.seconds;
-        if let Ok(variants) = std::env::var("TRIAL") {
-            return self.switch_variants(&variants, job);
-        }
         match &self.plan.args.place {
             Some(place) => self.take_turns(place, job),
             None => Ok(self.run(job, |control| control.wait(seconds))?.0),
         }
-    }
-
-    /// Gives each variant, as in `a0,b64`, turns with the same arrivals in one cluster.
-    fn switch_variants(&mut self, variants: &str, job: impl Fn(&Seat) -> Job) -> Result<Record> {
-        use crate::load::Kind;
-        use std::sync::atomic::Ordering::Relaxed;
-        use tandem_log::trial::{self, SHARED};
-        let setting = |name, default: f64| std::env::var(name).map_or(default, |it| it.parse().unwrap());
-        let (lead, turn) = (setting("LEAD", 0.03), setting("TURN", 0.2));
-        let load = Load { threads: self.layout.generator.clone(), warm_up_seconds: lead, expected_seconds: turn };
-        let variants: Vec<_> = variants.split(' ').collect();
-        let rounds = (self.plan.seconds / (lead + turn) / variants.len() as f64).ceil() as u64;
-        cores::confine_this_thread(&self.layout.services)?;
-        let cluster = self.cluster()?;
-        let _traces = self.plan.args.trace.map(|span| Traces::start(&cluster, 1, span));
-        let mut samples = vec![Vec::new(); variants.len()];
-        let mut counts = vec![vec![0u64; 2048]; variants.len()];
-        let (mut cores_used, mut bytes) = (vec![0.0; variants.len()], vec![0.0; variants.len()]);
-        let seed = fastrand::u64(..);
-        let mut last = load.run(&mut self.guests, |it| Some(job(it)), |it| it.wait(2.0 * turn))?.0;
-        for round in 0..rounds {
-            let mut order = Vec::from_iter(0..variants.len());
-            fastrand::shuffle(&mut order);
-            for index in order {
-                (1..128).for_each(|knob| SHARED[knob].store(0, Relaxed));
-                for it in variants[index].split(',').filter(|it| it.len() > 1) {
-                    SHARED[it.as_bytes()[0] as usize].store(it[1..].parse::<u64>()? + 1, Relaxed);
-                }
-                (trial::COUNTERS..2048).for_each(|it| SHARED[it].store(0, Relaxed));
-                let (hosts, mut costs) = (self.hosts()?, Figures::default());
-                fastrand::seed(seed.wrapping_add(round));
-                last = load.run(&mut self.guests, |it| Some(job(it)), |it| {
-                    let meter = Meter::start(hosts);
-                    it.wait(turn).map(|()| meter.read(&mut costs))
-                })?.0;
-                (trial::COUNTERS..2048).for_each(|it| counts[index][it] += SHARED[it].load(Relaxed));
-                cores_used[index] += costs.get(crate::report::MEAN_CORES).unwrap_or(0.0) / rounds as f64;
-                bytes[index] += last.achieved_bytes_per_second() / rounds as f64;
-                let began = SHARED[0].load(Relaxed);
-                let is_calm = |due: f32| !trial::was_stalled(began + (f64::from(due) * 1e9) as u64);
-                let all = last.of(|seat| seat.host == 0);
-                samples[index].extend(all.map(|it| (it.kind, it.latency_us, is_calm(it.due_seconds), it.lateness_us)));
-            }
-        }
-        for (index, name) in variants.iter().enumerate() {
-            let (all, counts) = (&samples[index], &counts[index]);
-            let quantiles = |kind, only_calm: bool, parts: &[f64]| {
-                let chosen = all.iter().filter(|it| it.0 == kind && (it.2 || !only_calm));
-                let mut times = Vec::from_iter(chosen.map(|it| it.1 as u32));
-                times.sort_unstable();
-                let at = |part: &f64| times.get((times.len() as f64 * part) as usize).map(u32::to_string);
-                Vec::from_iter(parts.iter().filter_map(at)).join("/")
-            };
-            let stalled = 100 * all.iter().filter(|it| !it.2).count() / all.len();
-            let two = |kind| quantiles(kind, true, &[0.5, 0.99]);
-            println!(
-                "= {name} w {} calm {} ({stalled}%) r {} W {} R {} {:.1}c {:.0}M {}",
-                quantiles(Kind::SmallWrite, false, &[0.99]),
-                quantiles(Kind::SmallWrite, true, &[0.5, 0.9, 0.99]),
-                two(Kind::SmallRead), two(Kind::LargeWrite), two(Kind::LargeRead),
-                cores_used[index], bytes[index] / 1e6, two(Kind::SmallWriteBesideBulk),
-            );
-            let names = "before front - - - - draft window flash late link mirror - earlier - answer | small large bulk backg poll sleep desched";
-            for group in counts[trial::COUNTERS..].chunks(32).take(2).filter(|it| it[0] > 0) {
-                let parts = names.split(' ').filter(|it| *it != "|").zip(&group[1..]);
-                let parts = parts.map(|(name, sum)| (name, sum / group[0] / 1000)).filter(|it| it.1 > 0);
-                println!("=   n {} {}", group[0], Vec::from_iter(parts.map(|it| format!("{} {}", it.0, it.1))).join(" "));
-            }
-            let spans = counts[trial::SPANS..].chunks(16).enumerate().filter(|it| it.1[0] > 0);
-            let spans = spans.map(|(kind, it)| format!("{kind}:{}x{:.1}~{}", it[0], (it[1] / it[0]) as f64 / 1e3, it[2] / it[1]));
-            let spans = Vec::from_iter(spans).join(" ");
-            if !spans.is_empty() {
-                println!("=   {spans}");
-            }
-        }
-        cores::confine_this_thread(self.plan.args.machine_cores())?;
-        self.report.add_record(&last);
-        Ok(last)
     }
 
     /// Destage is not reported, because the array saves up its budget between turns.

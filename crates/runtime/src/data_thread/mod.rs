@@ -54,7 +54,6 @@ pub struct DataThread<'a> {
     /// The last turn looked for background work in every shard, and found none.
     rested: bool,
     next_large: usize,
-    large_at: Time,
     next_background: usize,
 }
 
@@ -72,7 +71,6 @@ impl<'a> DataThread<'a> {
             meanwhile: vec![Work::Polling; roster.len()],
             rested: false,
             next_large: 0,
-            large_at: Time(0),
             next_background: 0,
         }
     }
@@ -125,22 +123,6 @@ impl<'a> DataThread<'a> {
     }
 
     fn turn(&mut self) -> io::Result<()> {
-        let began = self.now;
-        self.untimed_turn()?;
-        let took = self.now.0 - began.0;
-        if took > 800_000 && !self.meanwhile.contains(&Work::Asleep) {
-            tandem_log::trial::stalled(took);
-        } else if took > 70_000 && tandem_log::trial::knob('P', 0) > 0 {
-            use std::sync::atomic::Ordering::Relaxed;
-            let words = *tandem_log::trial::SHARED;
-            let at = 4096 + words[4095].fetch_add(3, Relaxed) as usize % 120_000;
-            let thread = rustix::thread::gettid().as_raw_nonzero().get() as u64;
-            [thread, began.0, self.now.0].iter().zip(&words[at..]).for_each(|(it, word)| word.store(*it, Relaxed));
-        }
-        Ok(())
-    }
-
-    fn untimed_turn(&mut self) -> io::Result<()> {
         let (shards, mut any, mut busy) = (self.shards(), false, false);
         let elsewhere = self.roster.all_but(shards);
         for shard in shards.starting_at(0) {
@@ -149,9 +131,6 @@ impl<'a> DataThread<'a> {
         }
         self.now = clock::now();
         if self.precedence.ends_turn(self.now, any) {
-            if (self.now - self.large_at).as_micros() as u64 >= tandem_log::trial::knob('u', 1 << 40) {
-                self.serve_large_requests(shards)?;
-            }
             self.background.pass(self.now);
             return Ok(());
         }
@@ -174,9 +153,7 @@ impl<'a> DataThread<'a> {
             // A spare may already be asleep on this shard, and would miss what the step leaves to do.
             (is_borrowed || roster.not_lent().has(shard)).then(|| {
                 it.resume(thread, meanwhile);
-                let mut served = None;
-                tandem_log::trial::timed(work as usize, || served.insert(step(it)).as_ref().is_ok_and(|it| it.any));
-                (served.unwrap(), it.take_activity(), it.is_stopped())
+                (step(it), it.take_activity(), it.is_stopped())
             })
         });
         let Some((served, activity, is_stopped)) = visited.flatten() else {
@@ -206,7 +183,6 @@ impl<'a> DataThread<'a> {
     /// Gives a slice to the next shard that has large requests. Returns whether there may be more.
     fn serve_large_requests(&mut self, shards: ShardSet) -> io::Result<bool> {
         let mut has_more = false;
-        self.large_at = self.now;
         for shard in shards.starting_at(self.next_large) {
             let now = self.now;
             let served = self.visit(shard, Work::LargeRequests, |it| Ok(it.serve_large(now)))?;
@@ -241,11 +217,7 @@ impl<'a> DataThread<'a> {
     /// Ends a turn that has left nothing to do.
     fn wait(&mut self) -> io::Result<()> {
         if self.poller.should_poll(self.now) {
-            let began = self.now;
             self.now = self.poller.offer_core(self.now);
-            if (self.now - began).as_micros() > 800 {
-                tandem_log::trial::stalled(self.now.0 - began.0);
-            }
             return Ok(());
         }
         if !self.rested || self.roster.is_stopped() {

@@ -49,7 +49,7 @@ impl Doorbell {
     /// Makes the loop take another turn.
     pub fn ring(&self) {
         if self.state.ring() {
-            tandem_log::trial::timed(30, || self.waker.wake().is_ok());
+            self.waker.wake().expect("an eventfd that we own can be written");
         }
     }
 }

@@ -33,12 +33,12 @@ impl BackgroundShare {
     pub fn slice(&mut self, now: Time, quiet: Option<Duration>) -> Option<Duration> {
         let earned =
             ((now - std::mem::replace(&mut self.last_turn, now)) / OTHERS_PARTS).min(MOST_OWED);
-        if quiet.is_none_or(|quiet| quiet >= GAP * tandem_log::trial::knob('p', 100) as u32 / 100) {
+        if quiet.is_none_or(|quiet| quiet >= GAP) {
             self.owed = Duration::ZERO;
             return Some(Duration::ZERO);
         }
         self.owed = (self.owed + earned).min(MOST_OWED);
-        self.collecting |= self.owed >= WORTH_TAKING * tandem_log::trial::knob('w', 500) as u32 / 500;
+        self.collecting |= self.owed >= WORTH_TAKING;
         self.collecting.then_some(earned)
     }
 

@@ -29,7 +29,7 @@ pub struct Period {
 
 impl Period {
     pub fn is_overload(&self) -> bool {
-        self.percent >= tandem_log::trial::knob('t', OVERLOAD_PERCENT.into()) as u32
+        self.percent >= OVERLOAD_PERCENT
     }
 }
 
@@ -62,7 +62,7 @@ impl Load {
 
     /// Whether a spare thread should keep its shard, while the first thread is `first_percent` busy.
     pub fn is_needed(&mut self, now: Time, first_percent: u32) -> bool {
-        if self.end_period(now).is_some_and(|it| it.percent + first_percent + 5 >= tandem_log::trial::knob('t', OVERLOAD_PERCENT.into()) as u32) {
+        if self.end_period(now).is_some_and(|it| it.percent + first_percent >= NEEDED_PERCENT) {
             self.needed = now;
         }
         now - self.needed < SPARE_STAYS

@@ -87,7 +87,6 @@ impl Poller {
 
     pub fn note(&mut self, activity: Activity, now: Time) {
         let linger = match activity {
-            Activity::Guest if self.linger == Linger::BETWEEN_JOBS.0 => Duration::from_micros(tandem_log::trial::knob('d', 500)),
             Activity::Guest => self.linger,
             Activity::Flash => Linger::ON_ANY_CORE.0,
         };
@@ -136,7 +135,8 @@ impl Poller {
     /// Takes note of a stretch of polling, of which some was `lost` to other threads.
     fn account(&mut self, now: Time, polled: Duration, lost: Duration) {
         self.polled += polled;
-        self.lost += if lost > TOLERATED_LOSS / 2 && std::env::var_os("NOCAP").is_none() { TOLERATED_LOSS / 2 } else { lost };
+        // One loss, however long, may be a pause of the whole process.
+        self.lost += lost.min(TOLERATED_LOSS / 2);
         if self.lost >= TOLERATED_LOSS {
             tracing::debug!(retreat = ?self.next_retreat, "the core is shared");
             self.retreat_until = now + self.next_retreat;
@@ -198,6 +198,13 @@ mod tests {
         assert_eq!(run(&mut poller, &mut now, SECOND, NOTHING), 1.0);
         assert!(run(&mut poller, &mut now, 60 * SECOND, Duration::from_micros(100)) < 0.01);
         run(&mut poller, &mut now, LONGEST_RETREAT, NOTHING);
+        assert_eq!(run(&mut poller, &mut now, SECOND, NOTHING), 1.0);
+    }
+
+    #[test]
+    fn one_pause_of_the_process_does_not_end_polling() {
+        let (mut poller, mut now) = (Poller::new(Polling::Adaptive, Linger::ON_OWN_CORE), Time(0));
+        run(&mut poller, &mut now, SECOND, SECOND);
         assert_eq!(run(&mut poller, &mut now, SECOND, NOTHING), 1.0);
     }
 

@@ -85,12 +85,6 @@ struct Sums {
 
 impl Summary {
     pub(super) fn add(&mut self, write: &TracedWrite) {
-        use tandem_log::trial;
-        if write.bytes <= SMALL_REQUEST_BYTES && !trial::was_stalled(trial::nanos()) {
-            let group = if write.total_nanos > 200_000 { 32 } else { 0 };
-            let amounts = [1].into_iter().chain(write.stage_nanos).chain(write.work_nanos);
-            amounts.enumerate().for_each(|(place, it)| trial::count(group + place, it));
-        }
         if write.bytes <= SMALL_REQUEST_BYTES { &mut self.small } else { &mut self.large }
             .add(write);
     }

@@ -17,7 +17,7 @@ impl Clock {
 
     /// The first call starts the clock.
     pub fn now(&self) -> f64 {
-        self.start.get_or_init(|| { tandem_log::trial::SHARED[0].store(tandem_log::trial::nanos(), Ordering::Relaxed); Instant::now() }).elapsed().as_secs_f64()
+        self.start.get_or_init(Instant::now).elapsed().as_secs_f64()
     }
 
     /// When requests stop falling due. It is infinite until somebody calls `stop`.

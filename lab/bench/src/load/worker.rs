@@ -45,11 +45,8 @@ impl Worker<'_> {
         rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
         cores::confine_this_thread(&self.cores)?;
         let (mut pausing, mut busy_seconds) = (Vec::new(), 0.0);
-        let mut last_look = f64::MAX;
         while !self.disk_loads.iter().all(DiskLoad::is_done) {
             let (now, end) = (clock.now(), clock.end());
-            let gap = now - std::mem::replace(&mut last_look, now);
-            if gap > 0.0008 && self.polling { tandem_log::trial::stalled((gap * 1e9) as u64); }
             let mut busy = false;
             for disk_load in &mut self.disk_loads {
                 busy |= disk_load
