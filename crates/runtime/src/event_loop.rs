@@ -201,6 +201,8 @@ impl EventLoop {
     fn serve_small_requests(&mut self, elsewhere: ShardSet, now: Time) -> Served {
         let any = self.take_completions(now);
         let has_more = (0..MESSAGES_PER_TURN).all(|_| self.take_control_message());
+        // What a sibling passes on for a guest has precedence too.
+        let any = any || matches!(self.activity, Some(Activity::Guest));
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.serve_reads();
         self.send_local_output();
