@@ -28,6 +28,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [large-writes.md](large-writes.md): how large writes were first kept from delaying small ones.
 - [drafts.md](drafts.md): sending a large write before it has a position, and moving its bytes on any core.
 - [large-requests.md](large-requests.md): what large requests cost small writes, keyed digests, and where a MiB's time goes.
+- [mixed-traffic.md](mixed-traffic.md): which queue a slow write stands in among reads and large writes, and why priority could not remove it.
 - [polling-cores.md](polling-cores.md): one thread that runs every shard, spare ones that wake under load, and a quiet host.
 - [surges.md](surges.md): one disk's surge of small requests, whose turn comes first, and a sibling shard that sends its records.
 - [tasks-without-io.md](tasks-without-io.md): async procedures inside a protocol that does no I/O.

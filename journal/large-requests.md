@@ -79,6 +79,8 @@ It halves large reads' median, and uses no more memory. But it put the limit in 
 `large_writes_that_a_full_cache_slows_cross_the_link_once`, and `rolling_maintenance_with_stale_owners_leaves_nothing_underprotected`, in which a migration's last command got no result.
 Both had passed with the change a few commits earlier. Their cause was not found, so the change was taken out. The limit may belong in the driver, which would leave the simulator its slow computations.
 
+It was later put there: see [mixed-traffic.md](mixed-traffic.md). The unfinished migration was [a flood at the array](bugs/write-throughs-flood-array.md).
+
 At twice the rate, whole runs of the first column had a p99 of 13, 15 and 59 ms beside a floor of 98 to 119 µs, and none fell behind.
 
 ## Tried, and not kept

@@ -166,3 +166,5 @@ This is small writes' p99 in µs at 69df55dd, on a quiet machine with three host
 
 So the default is 1.5 to 2.1 times better than 0.3.0 under `mixed`, and level under `peak`. But it is 2.4 to 3.7 times worse than a thread for each shard that never sleeps. That setting changes two things, the shards' threads and the bulk
 thread's sleep, and they have not been told apart. Turns may also be unfair to a rule that follows the load, since each build rests during the other's turn.
+
+[mixed-traffic.md](mixed-traffic.md) tells those apart, and has the changes that closed most of the gap.

@@ -72,13 +72,10 @@ impl StandIn {
 #[serde(rename_all = "kebab-case")]
 pub enum Polling {
     /// Never sleep, and so use a whole core for each shard, and one for the bulk thread.
-    // Not the default. On two shared cores at 2,000 writes a second, its p99 was 535-596 µs against
-    // 869-1,904 for `Adaptive`. On free cores it gained nothing: 250 against 238 µs. It is off
-    // because at 8,333 writes a second on shared cores it fell over a second behind, and it takes
-    // time from other work. Choose it only for a light load on cores that nothing else needs. The
-    // figures are of a stub of the protocol on a busy machine, and good only for comparison. See
-    // journal/event-loop.md. It also keeps each shard on a thread of its own, which shortens the tail
-    // a little: 275 against 297 µs under `peak`, on 4.0 cores against 3.0. See journal/polling-cores.md.
+    // Not the default. It shortens small writes' p99 under `mixed` by about a tenth: 408 and 312 µs
+    // against 440 and 359 (journal/mixed-traffic.md). It is off because it burns all its cores on an idle
+    // host too, and because on shared cores it fell over a second behind at the peak
+    // (journal/event-loop.md). Choose it where nothing else needs the cores.
     Always,
     /// Sleep whenever there is nothing to do, unless a timer is only microseconds away.
     // Not the default. It saves processor time: 1.0 cores against 2.0 on `peak`, in an early build.
