@@ -149,7 +149,8 @@ def last_copy_is_late(r: Round, disk: Disk) -> None:
             rig.say(str(rig.command("host", "drive", "remove", host, drive, timeout=2)))
     if is_asked:
         r.read_back("F34")
-        _add(r, host, bay)
+        for each in rig.bays[host]:
+            _add(r, host, each)
 
 
 @episode("B1 B2 F34")

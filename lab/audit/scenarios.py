@@ -91,6 +91,8 @@ SCENARIOS = {
     # Other shapes, and other flash
     "three-copies": Scenario([two_hosts_destroyed, two_hosts_destroyed, copies_counted, *AMID[:3]], "fault: flash wiped", cluster={"hosts": 5},
                              disks=({"copies": 3}, {"copies": 3, "base_mib": 4084})),
+    "copysets": Scenario([two_hosts_destroyed, storm, outages, maintenance], "move: migration", cluster={"hosts": 9, "racks": 3, "flash_mib": 32},
+                         tuning={"partners": 4}, disks=({"copies": 3, "span_mib": 8, "pace": 0.5},) * 4),
     "racks": Scenario([rack_destroyed, rack_destroyed, *AMID[:3]], "fault: flash wiped", cluster={"hosts": 6, "racks": 3, "flash_mib": 64}),
     "loop-devices": Scenario([*OUTAGES, *MOVES[:3], *LOSSES[:2], copies_counted], "", (drain,), {"flash": "loop"}),
     "busy-threads": Scenario([tides, tides, rolling_restart, owner_destroyed], cluster={"hosts": 3, "flash": "any", "shards": [3], "array_iops": 150000} | ROOMY,

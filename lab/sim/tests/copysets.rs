@@ -52,3 +52,26 @@ fn disks_share_a_few_sets_of_hosts_and_return_to_them_after_a_reboot() -> Verdic
     assert_eq!(write_sets(&world), before);
     Ok(())
 }
+
+#[test]
+fn a_host_of_the_set_stays_out_of_the_write_set_while_it_is_evacuated() -> Verdict {
+    let (mut layout, disk) = (Layout::plain(9), DiskId(1));
+    layout.hosts.iter_mut().for_each(|host| host.tuning.partners = 5);
+    layout.disks[0].spec.copies = 3;
+    let mut world = World::new(layout, 1);
+    world.run_for(secs(1))?;
+    world.attach(owner_of(disk), disk)?;
+    world.run_for(secs(3))?;
+    let (before, mirror) = (write_sets(&world), world.entry(disk).write_set[1].host);
+
+    world.set_evacuating(Node::of(mirror), true);
+    for _ in 0..5 {
+        world.run_for(secs(1))?;
+        let set = &write_sets(&world)[0];
+        assert!(set.len() == 4 && !set.contains(&mirror), "{set:?}");
+    }
+    world.set_evacuating(Node::of(mirror), false);
+    world.run_for(secs(5))?;
+    assert_eq!(write_sets(&world), before);
+    Ok(())
+}
