@@ -142,6 +142,9 @@ def last_copy_is_late(r: Round, disk: Disk) -> None:
         with rig.killed(host), rig.destroyed(other):
             absent.enter_context(absence)
         ask_for_everything(r)
+        for each in r.disks:
+            if each.show().get("state") == "lost":
+                rig.give_up("F34", f"a disk does not wait for {bay}. {each.describe()}")
         if r.rng.random() < 0.5:
             rig.join(*r.outages(2, r.hosts))
         is_asked = r.rng.random() < 0.5
