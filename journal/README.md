@@ -58,6 +58,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [failed-flash.md](failed-flash.md): a device that fails or hangs while its host lives, and why that is never final.
 - [several-drives.md](several-drives.md): one way to a drive, bounded holders, and a design, not yet built, for several drives in a host and for 30 TB of flash.
 - [drive-roster.md](drive-roster.md): how a host knows which drives it has, why a missing one leaves by itself, and what may be formatted.
+- [skip-map.md](skip-map.md): a start that reads only the segments that may be needed.
 - [damaged-flash.md](damaged-flash.md): whose a damaged segment is, when scattered damage counts against a device, and testing bad segments.
 - [index-load.md](index-load.md): loading the index of 100 million records after a crash.
 - [resize.md](resize.md): moving the array journal when a disk grows, and why a change is a new epoch.

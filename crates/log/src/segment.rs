@@ -26,6 +26,13 @@ use crate::{DiskId, SECTOR_BYTES, Seq, Span, checksum};
 /// No drive has a larger ledger. It has room for 16,000 entries, and a start reads all of it.
 pub const MAX_LEDGER_BYTES: u64 = 128 << 20;
 
+/// What a page of a skip map has before its bits.
+pub const SKIP_PAGE_HEADER_BYTES: u64 = 24;
+/// A drive with fewer segments is read whole in a fraction of a second.
+const LEAST_SEGMENTS_FOR_A_MAP: u32 = 8192;
+/// What the driver keeps between the ledger and the skip map.
+const GUARD_BYTES: u64 = 4096;
+
 /// How a flash device is divided. Segment `n` starts at byte `n * segment_bytes`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Geometry {
@@ -38,6 +45,9 @@ pub struct Geometry {
     /// The size of the ledger, if that is more than release 0.3.0 gives so many segments.
     #[serde(skip)]
     pub least_ledger_bytes: u64,
+    /// Whether there is a [`Self::skip_map`].
+    #[serde(skip)]
+    pub has_skip_map: bool,
 }
 
 impl Geometry {
@@ -57,13 +67,23 @@ impl Geometry {
 
     fn filling(self, bytes: u64, least_ledger_bytes: u64) -> Self {
         let room = bytes.saturating_sub(ledger_bytes_beside(bytes).max(least_ledger_bytes));
-        let segments = u32::try_from(room / self.segment_bytes).unwrap_or(u32::MAX);
-        Self { segments, least_ledger_bytes, ..self }
+        let with_room = |room: u64| {
+            let segments = u32::try_from(room / self.segment_bytes).unwrap_or(u32::MAX);
+            Self { segments, least_ledger_bytes, ..self }.with_skip_map_within(u64::MAX)
+        };
+        let map = with_room(room).skip_map();
+        with_room(room - (map.end - map.start))
+    }
+
+    /// Gives a large drive a skip map, if that ends by `end`. Most that release 0.3.0 formatted have the room.
+    pub fn with_skip_map_within(self, end: u64) -> Self {
+        let fits = Self { has_skip_map: true, ..self }.skip_map().end <= end;
+        Self { has_skip_map: fits && self.segments >= LEAST_SEGMENTS_FOR_A_MAP, ..self }
     }
 
     /// Its ledger has the size that goes with so many segments.
     pub const fn new(sector_bytes: u64, segment_bytes: u64, segments: u32) -> Self {
-        Self { sector_bytes, segment_bytes, segments, least_ledger_bytes: 0 }
+        Self { sector_bytes, segment_bytes, segments, least_ledger_bytes: 0, has_skip_map: false }
     }
 
     /// The size of all segments together.
@@ -86,6 +106,16 @@ impl Geometry {
     pub fn small_ledger_bytes(&self) -> u64 {
         let small = ledger_bytes_beside(self.bytes());
         if self.ledger_bytes() >= 2 * small { small } else { self.ledger_bytes() }
+    }
+
+    /// The bytes that say which segments a start need not read. They are the last that a host uses.
+    pub fn skip_map(&self) -> Range<u64> {
+        let in_a_page = 8 * (self.sector_bytes - SKIP_PAGE_HEADER_BYTES);
+        let bytes = u64::from(self.segments).div_ceil(in_a_page) * self.sector_bytes;
+        match self.ledger().end {
+            end if self.has_skip_map => end + GUARD_BYTES..end + GUARD_BYTES + bytes,
+            end => end..end,
+        }
     }
 
     /// The room that a summary takes at the end of its segment.

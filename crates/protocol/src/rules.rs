@@ -47,6 +47,8 @@ pub enum Rule {
     KeepUnreadSegments,
     /// On flash whose segments have all been marked, one that has been erased counts as unreadable.
     ErasedIsNotEmpty,
+    /// A segment takes no record until the drive's map durably says that a start must read it.
+    UnskipBeforeUse,
     /// A read needs a lease that was asked for after it arrived.
     ReadLease,
     /// A taker waits out the timed lease of an owner that it has not sealed.

@@ -86,7 +86,10 @@ fn check(cluster: &Cluster, mib: u64, version: u64) -> Result<()> {
 fn leave_h1_the_only_copy(cluster: &Cluster, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
     ensure!(cluster.show("vm")?.dirty_bytes > Some(MIB));
     cluster.kill_together(&["h1", "h2"])?;
-    paths(cluster, "h2")?.iter().try_for_each(fs::remove_file)?;
+    paths(cluster, "h2")?
+        .iter()
+        .filter(|it| Path::new(it).exists())
+        .try_for_each(fs::remove_file)?;
     meanwhile()?;
     ["h2", "h1"].iter().try_for_each(|host| cluster.start(host))
 }
@@ -176,6 +179,8 @@ fn a_removal_moves_the_only_copy_to_the_other_drives() -> Result<()> {
     write(&cluster, 6, 1)?;
     let (old, new) = (&paths(&cluster, "h1")?[0], &spare_path(&cluster, "new"));
     cluster.run(&["host", "drive", "add", "h1", new, "--size", "48M"])?;
+    let advice = cluster.command(&["doctor", "--host", "h1"]).output()?.stdout;
+    ensure!(String::from_utf8(advice)?.contains("add that path to hosts.h1.flash"));
     cluster.run(&["host", "drive", "remove", "h1", old])?;
     leave_h1_the_only_copy(&cluster, || Ok(fs::remove_file(old)?))?;
     check(&cluster, 6, 1)?;
@@ -408,7 +413,6 @@ fn nobody_elses_drive_is_added_and_the_last_is_not_removed() -> Result<()> {
 fn a_second_drive_waits_for_the_commit_and_then_joins_a_dirty_host() -> Result<()> {
     let cluster = cluster(2, 1)?;
     cluster.start_again_in_first_format()?;
-    write(&cluster, 4, 1)?;
     let both = vec![spare_path(&cluster, "second"), paths(&cluster, "h1")?.remove(0)];
     ensure!(cluster.refusal(&["host", "drive", "add", "h1", &both[0]])?.contains("upgrade commit"));
     cluster.kill("h1")?;
@@ -417,9 +421,49 @@ fn a_second_drive_waits_for_the_commit_and_then_joins_a_dirty_host() -> Result<(
     wait_for_drive(&cluster, "h1", &both[0], Unused)?;
     ensure!(!Path::new(&both[0]).exists());
 
+    write(&cluster, 4, 1)?;
     cluster.run(&["upgrade", "commit"])?;
     wait_for_drive(&cluster, "h1", &both[0], Working)?;
     check(&cluster, 4, 1)?;
     leave_h1_the_only_copy(&cluster, || Ok(()))?;
     check(&cluster, 4, 1)
+}
+
+#[test]
+fn a_start_reads_few_segments_of_a_large_drive_and_finds_its_dirty_data_and_its_saved_cache()
+-> Result<()> {
+    const SEGMENTS: u64 = 10_000;
+    let builder = Cluster::builder(TANDEM).hosts(2).flash_size("64M").set("hold", "1h");
+    let cluster = builder.set("scrub_bytes_per_second", "0").up()?;
+    // Unlike the builder's devices, this one takes memory only where it is written.
+    let device = LoopDevice::new(cluster.dir(), SEGMENTS * 4 * MIB)?;
+    cluster.kill("h1")?;
+    cluster.edit_config(|config| {
+        config["hosts"]["h1"]["flash"] = device.path().display().to_string().into();
+        config["hosts"]["h1"]["flash_size"] = format!("{}M", SEGMENTS * 4).into();
+    })?;
+    cluster.start("h1")?;
+    let statistics = Path::new("/sys/block").join(device.path().strip_prefix("/dev")?).join("stat");
+    let reads = || -> Result<u64> {
+        Ok(fs::read_to_string(&statistics)?
+            .split_whitespace()
+            .next()
+            .context("it is empty")?
+            .parse()?)
+    };
+    write(&cluster, 9, 1)?;
+    cluster.drain("vm")?;
+    cluster.stop("h1")?;
+    cluster.start("h1")?;
+    check(&cluster, 9, 1)?;
+    ensure!(cluster.json::<Value>(&["disk", "show", "vm"])?["read_misses"] == 0);
+
+    write(&cluster, 9, 2)?;
+    cluster.kill_together(&["h1", "h2"])?;
+    cluster.wipe_flash("h2")?;
+    let before = reads()?;
+    ["h2", "h1"].iter().try_for_each(|host| cluster.start(host))?;
+    cluster.wait_until_up("h1")?;
+    ensure!(reads()? - before < SEGMENTS / 2);
+    check(&cluster, 9, 2)
 }

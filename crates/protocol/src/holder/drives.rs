@@ -193,6 +193,7 @@ impl Node {
         let report = self.shard.common().flash.lock().report();
         if self.holder.flash_report.replace(report) != report {
             self.holder.store.borrow_mut().set_view(report.drives);
+            self.recheck_segment_pool();
             self.fleet_changed.notify();
             self.changed.notify();
         }

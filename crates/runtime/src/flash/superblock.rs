@@ -1,8 +1,8 @@
 //! What a flash device says about itself.
 //!
 //! ```text
-//! | superblock | reserved | guard | segment 0 | ... | ledger | guard | unused | superblock |
-//! 0                               64 KiB                               the last whole 4 KiB
+//! | superblock | reserved | guard | segment 0 | ... | ledger | guard | skip map | unused | superblock |
+//! 0                               64 KiB                                          the last whole 4 KiB
 //! ```
 //!
 //! After formatting, only its version and its note that all segments are marked can change. There are
@@ -114,8 +114,11 @@ impl Superblock {
     /// Whether the two differ only in what changes after formatting. If release 0.3.0 mends a copy, it
     /// leaves out the size of the ledger.
     pub(crate) fn is_same_flash(&self, other: &Self) -> bool {
-        let geometry =
-            Geometry { least_ledger_bytes: self.geometry.least_ledger_bytes, ..other.geometry };
+        let geometry = Geometry {
+            least_ledger_bytes: self.geometry.least_ledger_bytes,
+            has_skip_map: self.geometry.has_skip_map,
+            ..other.geometry
+        };
         *self
             == Self {
                 geometry,
@@ -278,15 +281,9 @@ impl Superblock {
         let host = String::from_utf8_lossy(&raw.host).trim_end_matches('\0').parse().ok();
         let (has_marks, is_fully_marked) = (raw.has_marks != 0, raw.is_fully_marked != 0);
         let drive = DriveId(if raw.drive.get() == 0 { flash.0 } else { raw.drive.get() });
-        let found = |host| Self {
-            flash,
-            drive,
-            host,
-            size_bytes,
-            geometry,
-            format,
-            is_fully_marked,
-            has_marks,
+        let found = |host| {
+            let geometry = geometry.with_skip_map_within(last_copy_offset(size_bytes));
+            Self { flash, drive, host, size_bytes, geometry, format, is_fully_marked, has_marks }
         };
         Ok(host.filter(|_| sound).map(found))
     }
@@ -323,6 +320,19 @@ mod tests {
             let mut raw = sample().encode();
             raw.as_mut_bytes()[at] ^= 4;
             assert_eq!(Superblock::decode(&raw).unwrap(), None, "byte {at}");
+        }
+    }
+
+    #[test]
+    fn a_large_drive_keeps_its_ledger_and_its_map_if_release_0_3_has_mended_one_copy() {
+        for size_bytes in [256 << 30, 3_840_755_982_336, 30 << 40] {
+            let new = Superblock::new(FlashId(9), "h1".parse().unwrap(), size_bytes, 512);
+            let mut mended = Raw { ledger_bytes: 0.into(), ..new.encode() };
+            mended.checksum = mended.expected_checksum().into();
+            let [mended, whole] = [mended, new.encode()].map(|it| Superblock::decode(&it).unwrap());
+            assert_eq!(mended.unwrap().merged(whole), new);
+            assert!(new.geometry.has_skip_map && new.geometry.ledger_bytes() >= 64 << 20);
+            assert_eq!(mended.unwrap().geometry.ledger_bytes(), new.geometry.small_ledger_bytes());
         }
     }
 

@@ -102,7 +102,7 @@ pub fn daemon(subject: &Subject) -> Vec<Finding> {
     subject.with_key(async |credentials| {
         let client = HostClient { host: *name, address: section.admin.clone(), credentials };
         let answer = client.status().await;
-        let HostView { trouble, detail, version, settings, .. } =
+        let HostView { trouble, detail, version, settings, drives, .. } =
             HostView::new(*name, None, &answer);
         let (detail, version) = (detail.unwrap_or_default(), version.unwrap_or_default());
         let mut findings = vec![match trouble {
@@ -112,11 +112,19 @@ pub fn daemon(subject: &Subject) -> Vec<Finding> {
                 "`systemctl start tandem-host`, and see `journalctl -u tandem-host`",
             ),
             Some(Kind::HostStarting) => warning(detail, "wait until it has read its flash"),
+            Some(Kind::DriveOut) => warning(detail, format!("see `tandem host drive list {name}`")),
             Some(Kind::WaitingForEtcd) => {
                 failed(detail, "restore etcd's quorum; restarting the daemon again does not help")
             }
             Some(_) => failed(detail, "see `tandem status`, and the runbook"),
         }];
+        let in_use = drives.into_iter().flatten().filter(|it| it.bytes.is_some());
+        let unlisted =
+            in_use.filter(|drive| !section.flash.iter().any(|it| it.as_os_str() == drive.name()));
+        findings.extend(unlisted.map(|drive| {
+            let found = format!("it uses the drive {}, which the config lacks", drive.name());
+            warning(found, format!("add that path to hosts.{name}.flash"))
+        }));
         let installed = env!("CARGO_PKG_VERSION");
         if answer.is_ok() && version != installed {
             let found = format!("version {installed} is installed, and {version} is running");

@@ -95,6 +95,7 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
             segment_bytes,
             segments,
             least_ledger_bytes: LEDGER_BYTES,
+            has_skip_map: false,
         },
         tuning,
         drives: 1,
