@@ -67,6 +67,15 @@ It still refuses if the two belong to different clusters, or if two drives have 
 In the first build, 4 of 46 clusters of six hosts hung as they came up. One statement built a tuple from a clone of the roster and the lock on the drives' state, so the roster's read lock lived until the other lock was had.
 Another thread took the two in the opposite order, behind a data thread that wanted to write the roster. One function now makes the copy. None of thirteen end-to-end tests had met it.
 
+## A drive that is late while etcd is lost
+
+Drives are taken in by a host that runs, and a host runs only once it has joined etcd. So if etcd had lost its data, a drive that came three seconds late was never opened, and `tandem recover` waited for its ledger for ever. The audit found that.
+A daemon that has yet to join now starts afresh when a missing member appears. It serves nobody then, so that costs nothing, and it needs no second way to merge a ledger.
+
+## Timing
+
+On a debug build and a loaded machine, with drives of 512 MiB in memory, `host drive add` took 0.9 s, and `host drive remove` moved 85 MiB in 0.25 s. Each was run once.
+
 ## A ledger sized by its flash
 
 The design had the ledger grow when the superblock was raised, which needs a stored mode and a guard that moves. Neither is there. The ledger has its full size from formatting on, and a snapshot goes to a half of the small size if it fits,

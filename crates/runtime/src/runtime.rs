@@ -63,7 +63,7 @@ pub struct Runtime {
     inboxes: Vec<Inbox>,
     bulk_inbox: Option<Inbox>,
     flash_keeper: FlashKeeper,
-    /// In a run without flash, the drives that may only be late.
+    /// The drives that may only be late.
     late_drives: Vec<FlashSettings>,
     listener: TcpListener,
     kept_sockets: SocketStore,
@@ -133,7 +133,7 @@ impl Runtime {
     }
 
     /// Gives the id of flash that was absent or still claimed at the start, once it can be had. A run
-    /// keeps its identity, so only a new one can use it.
+    /// without flash keeps its identity, so only a new one can use it.
     pub fn late_flash(&self) -> io::Result<impl Future<Output = FlashId> + Send + use<>> {
         let (tell, told) = tokio::sync::oneshot::channel();
         if !self.late_drives.is_empty() {

@@ -369,10 +369,8 @@ fn a_recovery_goes_on_without_a_drive_that_is_gone_and_its_host_stays() -> Resul
 #[test]
 fn a_recovery_goes_on_when_the_missing_drive_is_back() -> Result<()> {
     let (cluster, [added, away]) = a_recovery_waits_for_a_host_that_lacks_a_drive()?;
-    cluster.kill("h1")?;
     fs::rename(&away, &added)?;
-    cluster.start("h1")?;
-    cluster.run(&["recover", "--yes"])?;
+    wait_for("a recovery", || cluster.run(&["recover", "--yes"]))?;
     check(&cluster, 2, 1)
 }
 

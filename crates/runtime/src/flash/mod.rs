@@ -159,7 +159,8 @@ impl Flash {
         let (ticket, result) = self.finished.pop_front_if(|(ticket, _)| ticket.due <= now)?;
         let result = result.map_err(|error| {
             self.failures += 1;
-            if self.failures.is_power_of_two() {
+            // A drive that has been closed fails the last few probes, which is no news.
+            if self.failures.is_power_of_two() && error.kind() != std::io::ErrorKind::NotFound {
                 tracing::error!(%error, self.failures, "a flash operation failed");
             }
             FlashFailed

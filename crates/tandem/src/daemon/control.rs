@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{OptionFuture, join_all};
 use sd_notify::NotifyState;
 use tandem_admin::api::{self, Daemon};
 use tandem_admin::settings::RunningConfig;
@@ -29,6 +29,18 @@ const FLEET_PAUSE: Duration = Duration::from_millis(50);
 const READINESS_POLL: Duration = Duration::from_millis(20);
 /// How often a daemon that has left its restart for later looks again.
 const RESTART_POLL: Duration = Duration::from_secs(2);
+
+/// Ends a run that has not joined the cluster, so that the next can open one more drive.
+#[derive(Debug)]
+pub struct LateDrive;
+
+impl std::fmt::Display for LateDrive {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a drive that was missing can be opened now, so the daemon starts afresh")
+    }
+}
+
+impl std::error::Error for LateDrive {}
 
 pub struct Control {
     pub host: HostId,
@@ -93,11 +105,22 @@ impl Control {
             ledger_at_start: control.ledger.clone(),
         });
         let _admin = serve_admin_api(listener, daemon.clone())?;
+        let (late_flash, late_member) = match control.record.flashes.is_empty() {
+            true => (Some(late_flash), None),
+            false => (None, Some(late_flash)),
+        };
         let membership = async {
             let (bound, newest) = (control.ledger.last_cluster(), control.ledger.position());
-            let cluster = control.registry.enter(bound, newest).await?;
-            control.flash.announce_cluster(cluster);
-            let format = control.registry.join(control.host, &control.record, &control.run).await?;
+            let join = async {
+                let cluster = control.registry.enter(bound, newest).await?;
+                control.flash.announce_cluster(cluster);
+                control.registry.join(control.host, &control.record, &control.run).await
+            };
+            // Only a host that runs can take in a drive, and a recovery of etcd may be waiting for this one.
+            let format = tokio::select! {
+                format = join => format?,
+                Some(_) = OptionFuture::from(late_member) => return Err(LateDrive.into()),
+            };
             if newest == Default::default() && format < control.flash.format() {
                 control.flash.forget_format().await?;
             }
@@ -117,6 +140,7 @@ impl Control {
             tokio::join!(reloads, announce_readiness(&daemon));
         };
         let restart = async {
+            let Some(late_flash) = late_flash else { return std::future::pending().await };
             let flash = late_flash.await;
             let mut told_why = None;
             // Until it has joined, it serves nobody.

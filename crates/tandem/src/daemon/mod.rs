@@ -27,14 +27,16 @@ use tandem_registry::{Run, Watches};
 use tandem_runtime::{Runtime, Settings};
 use tandem_tls::{Credentials, Role};
 
-use self::control::Control;
+use self::control::{Control, LateDrive};
 use crate::global::Global;
 use crate::operate::block_on;
 
 pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     let cores = sched_getaffinity(None).context("cannot tell which cores this process has")?;
     let Err(error) = serve(global, host) else { return Ok(()) };
-    if let Some(tandem_registry::Error::MustRejoin) = error.downcast_ref() {
+    if matches!(error.downcast_ref(), Some(tandem_registry::Error::MustRejoin))
+        || error.is::<LateDrive>()
+    {
         eprintln!("tandem: {error}");
         let Err(failure) = start_afresh(&cores);
         return Err(failure.context("cannot start afresh; start the daemon again"));

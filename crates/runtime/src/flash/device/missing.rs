@@ -17,6 +17,6 @@ impl Device for Missing {
     }
 
     fn reap(&mut self) -> Option<Completion> {
-        Some((self.0.pop_front()?, Err(io::Error::other("the drive is not open"))))
+        Some((self.0.pop_front()?, Err(io::ErrorKind::NotFound.into())))
     }
 }

@@ -39,9 +39,13 @@ impl Found {
         self.members.iter().filter_map(|it| it.ledger.clone()).collect()
     }
 
-    /// The drives that a run without flash should look out for.
+    /// The paths to watch, if the run has no flash or lacks a member.
     pub fn late_drives(&self, opener: &Opener) -> Vec<FlashSettings> {
-        let late = self.errors.iter().filter(|(_, it)| self.members.is_empty() && it.may_pass());
+        let lacks_a_member = self.roster.members().count() > self.members.len();
+        let late = self.errors.iter().filter(|(_, error)| match error {
+            FlashError::Blank => lacks_a_member,
+            _ => error.may_pass() && (lacks_a_member || self.members.is_empty()),
+        });
         late.map(|(path, _)| opener.settings_for(path)).collect()
     }
 }
