@@ -17,7 +17,7 @@ Each drive of 32 GiB or more has a map with a bit for each segment, set if a sta
 - **The map lies in the unused space before the last superblock,** and no field says that it is there. A drive that 0.3.0 formatted has up to 4 MiB unused, and needs 120 KiB of it at 3.84 TB, so nearly all gain a map at the commit.
 
 The design had the skipped segments read in the background, for the saved cache. That would have added a state in which a segment is neither free nor known. A clean shutdown clears the bits of the cache instead.
-The cost is that a clean restart with a full cache is as slow as the first row below. Making that quick is left to do.
+The cost is that a clean restart with a full cache is as slow as a start without a map. Making that quick is left to do.
 
 If a page of the map takes no writes, its 15 GiB of segments cannot be used, and each attempt makes the drive suspect for a moment. They are tried last. Drives remap such sectors, so nothing more was built for it.
 
@@ -26,7 +26,14 @@ If a page of the map takes no writes, its 15 GiB of segments cannot be used, and
 `crates/protocol/examples/large_start.rs` runs the real protocol on three threads, over eight made-up drives of 3.75 TB with 500 disks' segments scattered over them. The drives answer at once, and their contents are
 made up on the same threads. So it leaves out the kernel's work for each read, and includes work that a daemon does not do. The machine was shared, at a load of 60 to 120 on 32 cores, so the counts are exact and the times are rough.
 
-TABLE
+| build | reads | seconds, in three rounds that alternated the builds |
+| --- | --- | --- |
+| no map | 14.3 million | 27.9; 17.1; 9.3 |
+| the map | 1.9 million | 15.3, 11.7, 11.2; 8.3, 4.8, 4.3; 2.6, 4.9, 4.7 |
+| sorted loading, and no map | 14.3 million | 17.6; 15.4; 5.7 |
+| both | 1.9 million | 9.7, 4.8, 3.8; 5.8, 3.2, 3.4; 2.8, 2.9, 3.6 |
+
+The median with both is 3.6 s, and two of nine runs missed the goal. A daemon must also open its drives, join etcd and take its disks over, so the goal has not been shown for a whole restart.
 
 The profile is flat: no function has a tenth of the time. The maps of runs took about a fifth together, because segments were loaded in the order of their places on the drive. Sorting them by disk and position first was the only other change.
 
