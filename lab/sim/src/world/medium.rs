@@ -65,7 +65,7 @@ pub(crate) struct Medium {
 
 /// How far apart the drives of one host lie on its medium.
 pub(super) fn bay_bytes(geometry: Geometry) -> u64 {
-    geometry.ledger().end.next_multiple_of(geometry.segment_bytes)
+    geometry.skip_map().end.next_multiple_of(geometry.segment_bytes)
 }
 
 impl Medium {
