@@ -52,3 +52,4 @@ This machine's kernel has no device mapper, so LVM, LIO and tgt run on an emulat
 - QEMU's user network passed a connection on with the node's own address as its source, and the node dropped it.
 - A `disk add` that timed out on that silent target said "etcd has not answered". It now names the array.
 - Cinder's API refused to upload a volume that had been made from an image, before any driver was called ("Unable to set 'properties'").
+- LIO refused every reservation until it had a `pr` folder, which Debian's packages do not make.
