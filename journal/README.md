@@ -56,7 +56,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [repair.md](repair.md): who copies after a death, and among how many partners.
 - [storm-costs.md](storm-costs.md): a cost for each kind of work in the storms, and why a rack's repair had become slower.
 - [failed-flash.md](failed-flash.md): a device that fails or hangs while its host lives, and why that is never final.
-- [several-drives.md](several-drives.md): one way to a drive, bounded holders, and a design, not yet built, for several drives in a host and for 30 TB of flash.
+- [several-drives.md](several-drives.md): what several drives in a host mean to a holder, to owners and to a takeover; the index's budget; bounded holders.
 - [drive-roster.md](drive-roster.md): how a host knows which drives it has, why a missing one leaves by itself, and what may be formatted.
 - [skip-map.md](skip-map.md): a start that reads only the segments that may be needed.
 - [damaged-flash.md](damaged-flash.md): whose a damaged segment is, when scattered damage counts against a device, and testing bad segments.

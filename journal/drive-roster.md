@@ -1,6 +1,6 @@
 # Which drives a host has
 
-[several-drives.md](several-drives.md) has the design, which was argued on paper. This entry records what changed when the roster, the ledger's copies and the daemon's handling of paths were built, and why.
+[several-drives.md](several-drives.md) says what several drives mean to other hosts. The design was first argued on paper. This entry records what changed when the roster, the ledger's copies and the daemon's handling of paths were built, and why.
 
 ## A missing drive must leave by itself
 
@@ -19,10 +19,10 @@ A drive that fails in a running host keeps its id for two minutes, because the h
 The same mistake was left in for a drive that is given up with `--force`, and an attack on real processes found it. The design had only a later start raise that stage. Two hosts that had each lost a drive long ago then both
 counted as harmed after a plain power cut, and a whole disk was reported as lost. Such a drive now leaves in the same run, by the same test.
 
-## Two of the four rules were stronger than they need be
+## Two rules were stronger than they need be
 
-- **Rule 1** asked for the roster on the new drive too. An earlier member is enough. A drive that has no roster of its own does not pass for a member when it is found alone.
-- **Rule 2** asked that every working member have a frame, and that a member get a snapshot before it works again. A frame is now durable once any member has it, because a host that cannot read all of its members
+- The design's rule for adding a drive asked for the roster on the new drive too. An earlier member is enough. A drive that has no roster of its own does not pass for a member when it is found alone.
+- Its rule for the ledger asked that every working member have a frame, and that a member get a snapshot before it works again. A frame is now durable once any member has it, because a host that cannot read all of its members
   does not vouch with its ledger. The holder therefore never waits for the ledger. A write still waits up to 250 ms for the other drives, so that losing one drive loses no frame that was acted on.
 
 `ledger/copies/tests.rs` runs the real code through every sequence of three runs on three drives, with any drives present, any of those taking writes, and any being added. A run that calls itself whole has always read every drive that was ever used.
