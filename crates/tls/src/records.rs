@@ -3,11 +3,15 @@
 //! rustls makes the handshake and derives every key. Its own record layer allocates and copies for
 //! each record, so the data path does here what kernel TLS would do with the same keys.
 
-use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+mod cipher;
+
+use aws_lc_rs::aead;
 use rustls::client::ClientConnectionData;
 use rustls::kernel::KernelConnection;
 use rustls::server::ServerConnectionData;
 use rustls::{ConnectionTrafficSecrets, ExtractedSecrets};
+
+use self::cipher::{Cipher, NONCE_BYTES, TAG_BYTES};
 
 pub(crate) const HEADER_BYTES: usize = 5;
 const MAX_PLAINTEXT_BYTES: usize = 1 << 14;
@@ -78,8 +82,8 @@ impl KeySchedule {
 
 /// The key of one direction, and how many records it has protected.
 struct TrafficKey {
-    key: LessSafeKey,
-    iv: [u8; NONCE_LEN],
+    cipher: Cipher,
+    iv: [u8; NONCE_BYTES],
     records: u64,
 }
 
@@ -94,39 +98,34 @@ impl TrafficKey {
             }
             _ => return Err(unusable()),
         };
-        let key = UnboundKey::new(algorithm, key.as_ref()).map_err(|_| unusable())?;
+        let cipher = Cipher::new(algorithm, key.as_ref()).ok_or_else(unusable)?;
         let iv = iv.as_ref().try_into().map_err(|_| unusable())?;
-        Ok(Self { key: LessSafeKey::new(key), iv, records })
+        Ok(Self { cipher, iv, records })
     }
 
     /// Counts a record, so that no nonce is given out twice.
-    fn next_nonce(&mut self) -> Nonce {
+    fn next_nonce(&mut self) -> [u8; NONCE_BYTES] {
         let mut nonce = self.iv;
         let count = self.records.to_le_bytes();
         nonce.iter_mut().rev().zip(count).for_each(|(byte, count)| *byte ^= count);
         self.records += 1;
-        Nonce::assume_unique_for_key(nonce)
+        nonce
     }
 
     fn seal(&mut self, content_type: u8, content: &[u8], out: &mut Vec<u8>) {
-        let len = content.len() + size_of_val(&content_type) + self.key.algorithm().tag_len();
+        let len = content.len() + size_of_val(&content_type) + TAG_BYTES;
         let [high, low] = u16::try_from(len).expect("the content was cut to size").to_be_bytes();
         let header = [APPLICATION_DATA, LEGACY_VERSION[0], LEGACY_VERSION[1], high, low];
         out.extend_from_slice(&header);
         let nonce = self.next_nonce();
-        self.key
-            .seal_out_of_place_append(nonce, Aad::from(header), content, &[content_type], out)
-            .expect("a record is within the cipher's limits");
+        self.cipher.seal(nonce, &header, content, content_type, out);
     }
 
     /// Returns the content's type, and the content.
     fn open<'a>(&mut self, record: &'a mut [u8]) -> Result<(u8, &'a [u8]), RecordError> {
         let (header, body) = record.split_at_mut(HEADER_BYTES);
         let nonce = self.next_nonce();
-        let padded = self
-            .key
-            .open_in_place(nonce, Aad::from(header), body)
-            .map_err(|_| RecordError::Forged)?;
+        let padded = self.cipher.open(nonce, header, body).ok_or(RecordError::Forged)?;
         let len = padded.iter().rposition(|byte| *byte != 0).ok_or(RecordError::Malformed)?;
         Ok((padded[len], &padded[..len]))
     }
