@@ -96,6 +96,54 @@ On the quiet machine, with default settings and three hosts, all six and the two
 
 An empty turn of three shards took 1.9 µs instead of 3.8, on two different machines of the same kind.
 
+## Each change by itself
+
+Four more were built:
+
+7. A request's buffers are prefetched as its descriptors are read.
+8. A 4 KiB record is encrypted where it is, as a TLS record of its own, which saves a copy.
+9. **Records use ring's cipher on processors with vector AES but no AVX-512** (`tls/src/records/cipher.rs`). On a Zen 5 core, 4,700 bytes took AWS-LC 0.42 µs, or 1.27 with AVX-512 hidden from it. They took ring 0.61 to 0.66.
+   So neither library is best everywhere. The cost is a second library to build and to trust.
+10. A shard asks a sibling to send from two waiting requests on, instead of four.
+
+The last design was the compiler's: a build of 9 with profile-guided optimization, trained on `peak`.
+
+Each build has all the changes before it. Groups of four took turns of 0.1 s for 2 s each, in three runs on the quiet machine, without link-time optimization. The floor took 40 and 94 µs. Compare rows only within a group, and figures only at the same place in their cells.
+
+| `peak` | p50 | p99 | a typical turn's p99 |
+| --- | --- | --- | --- |
+| *One shard, on 1.18 cores:* none | 108, 108, 122 | 389, 370, 464 | 325, 337, 412 |
+| 1, the clock | 106, 109, 121 | 425, 409, 478 | 344, 335, 402 |
+| 2, the list of rings | 103, 101, 113 | 487, 357, 456 | 336, 321, 370 |
+| 3, the epoll | 102, 101, 110 | 350, 348, 456 | 294, 306, 400 |
+| *One shard:* 3 | 125, 116, 99 | 437, 435, 329 | 392, 396, 309 |
+| 4, the pool | 105, 115, 98 | 432, 417, 356 | 324, 403, 300 |
+| 5, the order | 105, 113, 96 | 362, 412, 354 | 299, 364, 272 |
+| 6, huge pages | 117, 108, 98 | 425, 388, 340 | 344, 342, 261 |
+| *One shard:* 6 | 98, 108, 93 | 358, 385, 340 | 288, 348, 282 |
+| 7 and 8 | 98, 114, 94 | 325, 402, 366 | 272, 384, 286 |
+| 9, the cipher | 93, 101, 87 | 340, 344, 301 | 268, 289, 251 |
+| 9, profile-guided | 96, 109, 91 | 380, 408, 286 | 279, 341, 254 |
+| *Three shards, on 2.4 to 3.0 cores:* 6 | 91, 81, 78 | 297, 229, 222 | 263, 213, 206 |
+| 9 | 87, 78, 77 | 310, 225, 213 | 244, 215, 208 |
+| 10, earlier relief | 83, 79, 79 | 250, 208, 212 | 224, 202, 212 |
+| 9, profile-guided | 87, 79, 79 | 252, 215, 215 | 233, 199, 201 |
+
+Two hosts on mapped flash each reached 142, 154 and 146 thousand writes a second with 6, and 150, 151 and 161 with 9.
+
+Changes 2 and 9 lowered p50 in every run, and 5 lowered p99. The gains of 1, 3, 4 and 6 are within the noise, and 1's p99 was higher in all three runs. Those four stay because each removes work that a profile shows.
+Changes 7 and 8 gained nothing and were reverted, so 9 was timed with one copy fewer than it now makes. The profile-guided build gained nothing, which we had not expected: the misses seem to be on data, and in the kernel.
+Change 10 may be a gain. It was reverted because it was not run under `mixed` or `database`, and each change of path can split the mirror's copy of the log.
+
+Their costs to reads, large writes and repair were not timed.
+
+## What is left
+
+The goals are still missed. `peak` takes 213 to 310 µs on 2.7 to 3.0 cores, or 301 to 344 on 1.18. Its bursts bring a write every 30 µs, and each takes the owner's thread nearly that long, of which 13 µs are TCP.
+The floor has no bursts, and only 4 KiB writes.
+
+For 500,000 writes a second, three threads have 6 µs for a write in both roles. On the quiet machine the kernel alone takes 4.4 at the highest rate, and the faster cipher about 1.5, before any copy or checksum.
+
 ## Measured, and not built
 
 - **Huge pages for the program's code.** A preloaded library moved the code into them. On a busy machine, in two runs in turns, p50 was 69.8 and 70.8 without any, 69.0 and 67.2 with the heap in them, and 69.2 and 69.4 with the code too.
