@@ -13,8 +13,6 @@ use super::Fault;
 use super::memory::Memory;
 
 pub const MAX_DESCRIPTORS: usize = 1024;
-/// As many as a small write has with an indirect table, a header and a status.
-const PREFETCHED_DESCRIPTORS: usize = 7;
 const DESCRIPTOR_BYTES: u32 = size_of::<Descriptor>() as u32;
 
 /// Scattered guest memory, used as one stream of bytes. A guest may cut a request up anywhere.
@@ -185,9 +183,6 @@ impl Chain {
                 (table, index, indirect) =
                     (Table { address, len: len / DESCRIPTOR_BYTES }, 0, true);
                 continue;
-            }
-            if chain.descriptors <= PREFETCHED_DESCRIPTORS {
-                memory.prefetch(address, len as usize);
             }
             match descriptor.is_write_only() {
                 true => chain.writable.push(address, len as usize),

@@ -176,21 +176,6 @@ impl Memory {
         self.locate(address, len).is_some() || self.guest.check_range(address, len)
     }
 
-    /// Starts to fetch the beginning of a range into the processor's cache. The guest's core has just
-    /// written it, and several such fetches take no longer than one.
-    pub fn prefetch(&self, address: GuestAddress, len: usize) {
-        const LINE_BYTES: usize = 64;
-        const MOST_BYTES: usize = 1024;
-        let Some(start) = self.locate(address, len) else { return };
-        for _line in (0..len.min(MOST_BYTES)).step_by(LINE_BYTES).map(|at| start.wrapping_add(at)) {
-            // SAFETY: a prefetch changes nothing and never faults, and every x86-64 has it.
-            #[cfg(target_arch = "x86_64")]
-            unsafe {
-                std::arch::x86_64::_mm_prefetch(_line.cast(), std::arch::x86_64::_MM_HINT_T0);
-            }
-        }
-    }
-
     /// Copies a descriptor or a request's header, which the guest can then no longer change.
     pub fn read_record(&self, address: GuestAddress) -> Result<[u8; 16], Fault> {
         match self.locate(address, 16).map(|source| source.cast::<[u64; 2]>()) {
