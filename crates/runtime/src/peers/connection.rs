@@ -17,7 +17,7 @@ pub const SEND_BYTES: usize = 60 << 10;
 /// A receive takes this much more than a send does, for the TLS records' headers and tags.
 const OVERHEAD_BYTES: usize = 1024;
 /// Data of this size is encrypted from where it is, which makes it a TLS record of its own.
-const UNCOPIED_BYTES: usize = 4 << 10;
+const UNCOPIED_BYTES: usize = 8 << 10;
 
 /// Bulk waits while this much of it is queued for the network card. A queue there that is first in,
 /// first out would make small writes wait behind it: about 50 µs at 10 Gbit/s.
