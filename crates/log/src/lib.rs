@@ -12,7 +12,7 @@ mod ids;
 pub mod index;
 pub mod outline;
 pub mod record;
-pub mod segment;pub mod stamps;
+pub mod segment;
 
 pub use ids::{
     BadHostName, ClusterId, DiskId, DriveId, Epoch, FlashId, HostId, SECTOR_BYTES, Sector, Seq,

@@ -90,7 +90,7 @@ impl ControlChannel {
         for call in self.deferred.drain(..) {
             match call {
                 DeferredCall::Array { op, volume, disk, token, request } => {
-                    self.services.array.submit(op, volume, disk, token, request); tandem_log::stamps::key("a.submit", 0); 
+                    self.services.array.submit(op, volume, disk, token, request);
                 }
                 DeferredCall::Prepare { op, volume, disk } => {
                     self.services.array.prepare(op, volume, disk)

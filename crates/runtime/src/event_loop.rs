@@ -155,8 +155,8 @@ impl EventLoop {
 
     /// Serves small requests, and whatever else cannot wait. Other threads have the shards `elsewhere`.
     pub fn serve_urgent(&mut self, elsewhere: ShardSet) -> io::Result<Served> {
-        self.collect_events()?; tandem_log::stamps::at("epoll"); 
-        self.peers.take_reports(); tandem_log::stamps::at("reports"); 
+        self.collect_events()?;
+        self.peers.take_reports();
         self.peers.receive_fast();
         let now = clock::now();
         let mut served = self.serve_small_requests(elsewhere, now);
@@ -199,7 +199,7 @@ impl EventLoop {
 
     /// Does all that small requests may be waiting for.
     fn serve_small_requests(&mut self, elsewhere: ShardSet, now: Time) -> Served {
-        let any = self.take_completions(now); tandem_log::stamps::at("complete"); 
+        let any = self.take_completions(now);
         let has_more = (0..MESSAGES_PER_TURN).all(|_| self.take_control_message());
         // What a sibling passes on for a guest has precedence too.
         let any = any || matches!(self.activity, Some(Activity::Guest));
@@ -216,8 +216,8 @@ impl EventLoop {
             {
                 self.bulk.note_small_write(now);
             }
-             tandem_log::stamps::key("g.take", 0); self.host.handle(now, event);
-            self.work_left = true; tandem_log::stamps::key("h.guest", 0); 
+            self.host.handle(now, event);
+            self.work_left = true;
             arrived.get_or_insert((0, now)).0 += 1;
         });
         if let Some((requests, now)) = arrived {
@@ -250,7 +250,7 @@ impl EventLoop {
         }
         // A disk's small writes commit behind its large records.
         let stepped = self.peers.send_once(Lane::Fast) || answered;
-        self.guests.tracer.tried(Work::LargeRequests, stepped); tandem_log::stamps::at("large"); 
+        self.guests.tracer.tried(Work::LargeRequests, stepped);
         stepped
     }
 
@@ -267,7 +267,7 @@ impl EventLoop {
             LARGE[self.next_large](self)
         });
         self.send_output(Outlets::NONE);
-        self.guests.tracer.tried(Work::LargeRequests, stepped); tandem_log::stamps::at("large"); 
+        self.guests.tracer.tried(Work::LargeRequests, stepped);
         stepped
     }
 
@@ -286,7 +286,7 @@ impl EventLoop {
         let mut any = false;
         self.flash.take_started().for_each(|op| self.host.flash_started(op));
         while let Some((op, result)) = self.flash.next_done(now) {
-             tandem_log::stamps::key("reap", 0); self.tell(now, Event::FlashDone { op, result }); tandem_log::stamps::key("h.flash", 0); 
+            self.tell(now, Event::FlashDone { op, result });
             any = true;
         }
         while let Some(event) = self.peers.next_event() {
@@ -303,7 +303,7 @@ impl EventLoop {
                     // A peer with another number of shards cannot know which of ours has a disk.
                     let is_ours = self.control.is_for_this_shard(&message);
                     let event = Event::Message { from, message };
-                    if is_ours { self.tell(now, event) } else { self.control.forward(event) } tandem_log::stamps::key("h.msg", 0); 
+                    if is_ours { self.tell(now, event) } else { self.control.forward(event) }
                 }
                 PeerEvent::Unreachable(host) => self.tell(now, Event::Unreachable(host)),
             }
@@ -354,13 +354,13 @@ impl EventLoop {
     fn flush(&mut self, outlets: Outlets) {
         // An answer costs next to nothing. The mirror's copy has further to go than our own.
         if outlets.guests {
-             tandem_log::stamps::at("route"); self.guests.flush(); tandem_log::stamps::at("g.flush"); 
+            self.guests.flush();
         }
         if outlets.peers {
-             tandem_log::stamps::at("route"); self.peers.send_small();
+            self.peers.send_small();
         }
         if outlets.flash {
-             tandem_log::stamps::at("route"); self.flash.start_urgent(); tandem_log::stamps::at("f.start"); 
+            self.flash.start_urgent();
         }
     }
 
@@ -447,7 +447,7 @@ impl EventLoop {
     }
 
     fn work(&mut self) -> bool {
-        self.work_left = self.host.work(clock::now()); tandem_log::stamps::at("work"); 
+        self.work_left = self.host.work(clock::now());
         self.send_output(Outlets::NONE);
         true
     }
@@ -462,7 +462,7 @@ impl EventLoop {
             {
                 self.activity = Some(Activity::Guest);
             }
-            self.tell(clock::now(), event); tandem_log::stamps::key("h.ctl", 0); 
+            self.tell(clock::now(), event);
         }
         self.host.set_probing(self.guests.tracer.is_on());
         true

@@ -70,7 +70,7 @@ impl Guests {
         }
         self.tracer.looking(now);
         self.frontends.set_time(now);
-        let busy = self.frontends.poll(&mut self.requests);if self.requests.is_empty() { tandem_log::stamps::at("g.none"); } else { tandem_log::stamps::key("g.poll", 0); }
+        let busy = self.frontends.poll(&mut self.requests);
         if !busy {
             self.tracer.found_nothing();
         }
@@ -94,8 +94,8 @@ impl Guests {
     }
 
     pub fn answer(&mut self, now: Time, id: GuestId, result: Result<ReadData, GuestError>) {
-         tandem_log::stamps::at("route"); self.frontends.answer(id, result); tandem_log::stamps::key("g.answer", 0); 
-        self.stopwatch.stop(id, now); tandem_log::stamps::at("metrics"); 
+        self.frontends.answer(id, result);
+        self.stopwatch.stop(id, now);
         self.tracer.answering(id);
     }
 

@@ -60,7 +60,7 @@ impl Ready {
     }
 }
 
-struct Bell {name: &'static str,
+struct Bell {
     key: usize,
     urgency: Urgency,
     /// Set while the task is queued, and for good once it has ended.
@@ -80,7 +80,7 @@ impl Tasks {
     pub fn spawn(&self, scope: &Scope, urgency: Urgency, task: impl Future<Output = ()> + 'static) {
         let mut tasks = self.tasks.borrow_mut();
         let (key, ready) = (tasks.vacant_key(), self.ready.clone());
-        let bell = Arc::new(Bell {name: std::any::type_name_of_val(&task), key, urgency, muted: false.into(), ready });
+        let bell = Arc::new(Bell { key, urgency, muted: false.into(), ready });
         bell.clone().wake();
         tasks.insert(Task { future: Some(Box::pin(task)), bell, scope: scope.clone() });
     }
@@ -123,12 +123,12 @@ impl Tasks {
         });
         let Some((mut future, bell, cancelled)) = taken else { return };
         bell.muted.store(false, Relaxed);
-        let name = bell.name.trim_end_matches("::{{closure}}").trim_end_matches(|c: char| !c.is_alphabetic()).trim_end_matches("::{{closure"); let name = &name[name.len() - 8..]; tandem_log::stamps::at("taskpre"); let waker = Waker::from(bell);
+        let waker = Waker::from(bell);
         if cancelled || future.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
             self.tasks.borrow_mut().remove(key).bell.muted.store(true, Relaxed);
         } else {
             self.tasks.borrow_mut()[key].future = Some(future);
-        }tandem_log::stamps::key(name, 0);
+        }
     }
 
     /// Drops every task, and with them their references to the host.

@@ -76,7 +76,7 @@ impl<'a> DataThread<'a> {
     }
 
     /// Runs until a shard is told to stop.
-    pub fn run(mut self, role: Role) -> io::Result<()> {tandem_log::stamps::open(self.index);
+    pub fn run(mut self, role: Role) -> io::Result<()> {
         match role {
             Role::First { spares } => self.run_first(&spares),
             Role::Spare { calls } => {
@@ -122,7 +122,7 @@ impl<'a> DataThread<'a> {
         self.borrowed.map_or_else(|| self.roster.not_lent(), ShardSet::of)
     }
 
-    fn turn(&mut self) -> io::Result<()> {tandem_log::stamps::turn();
+    fn turn(&mut self) -> io::Result<()> {
         let (shards, mut any, mut busy) = (self.shards(), false, false);
         let elsewhere = self.roster.all_but(shards);
         for shard in shards.starting_at(0) {
@@ -152,7 +152,7 @@ impl<'a> DataThread<'a> {
         let visited = roster.shard(shard).try_with(|it| {
             // A spare may already be asleep on this shard, and would miss what the step leaves to do.
             (is_borrowed || roster.not_lent().has(shard)).then(|| {
-                it.resume(thread, meanwhile); tandem_log::stamps::at("visit"); 
+                it.resume(thread, meanwhile);
                 (step(it), it.take_activity(), it.is_stopped())
             })
         });
@@ -217,7 +217,7 @@ impl<'a> DataThread<'a> {
     /// Ends a turn that has left nothing to do.
     fn wait(&mut self) -> io::Result<()> {
         if self.poller.should_poll(self.now) {
-            self.now = self.poller.offer_core(self.now); tandem_log::stamps::at("offer"); 
+            self.now = self.poller.offer_core(self.now);
             return Ok(());
         }
         if !self.rested || self.roster.is_stopped() {

@@ -126,7 +126,7 @@ impl Roster {
         let watch = |shard: usize| PollFd::new(&self.seats[shard].events, PollFlags::IN);
         let limit = limit.map(|it| it.try_into().expect("the limit is short"));
         match poll(&mut Vec::from_iter(shards.starting_at(0).map(watch)), limit.as_ref()) {
-            Ok(_) | Err(Errno::INTR) => Ok(({ tandem_log::stamps::at("SLEEP"); })),
+            Ok(_) | Err(Errno::INTR) => Ok(()),
             Err(error) => Err(error.into()),
         }
     }

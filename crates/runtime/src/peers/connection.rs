@@ -175,7 +175,7 @@ impl Connection {
         scratch: &mut Scratch,
         mut deliver: impl FnMut(M),
     ) -> io::Result<bool> {
-         tandem_log::stamps::at("prerecv"); let start = self.partial_record.len();
+        let start = self.partial_record.len();
         let limit = OVERHEAD_BYTES
             + if self.lane == Lane::Bulk { scratch.bulk_step_bytes } else { SEND_BYTES };
         let len = match self.socket.read(&mut scratch.input[start..start + limit]) {
@@ -184,12 +184,12 @@ impl Connection {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
             Err(error) => return Err(error),
         };
-         tandem_log::stamps::key("recv", 0); let input = &mut scratch.input[..start + len];
+        let input = &mut scratch.input[..start + len];
         if let Some(tls) = &mut self.tls {
             input[..start].copy_from_slice(&self.partial_record);
             let mut at = 0;
             while let Some(opened) = tls.open(&mut input[at..])? {
-                 tandem_log::stamps::key("decrypt", 0); self.reader.feed(opened.plaintext, &mut deliver)?; tandem_log::stamps::key("unframe", 0); 
+                self.reader.feed(opened.plaintext, &mut deliver)?;
                 at += opened.record_bytes;
             }
             input[at..].clone_into(&mut self.partial_record);
@@ -221,8 +221,8 @@ impl Connection {
         self.short_sends_left = self.short_sends_left.saturating_sub(1);
         let mut sealer = Sealer::new(self.tls.as_mut(), scratch);
         queue.write(sizes, limit, self.version, &mut sealer);
-         tandem_log::stamps::key("frame", 0); let bytes = sealer.finish()?; tandem_log::stamps::key("encrypt", 0); 
-        let len = write(&mut self.socket, bytes)?;if len > 500 { tandem_log::stamps::key("send", 0); } else { tandem_log::stamps::key("send.ack", 0); }
+        let bytes = sealer.finish()?;
+        let len = write(&mut self.socket, bytes)?;
         self.writable = len > 0;
         self.unsent.extend_from_slice(&bytes[len..]);
         Ok(())

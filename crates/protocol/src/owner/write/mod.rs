@@ -169,7 +169,7 @@ impl WritePath<'_> {
         let first_step = |range| self.owner.index.borrow().first_step(range);
         let (part, data) = self.state.admission.take_record(key, first_step);
         let header = self.next_header(self.state.admission.kind(key), part.range.clone());
-         tandem_log::stamps::key("o.admit", header.disk.0 ^ header.meta.seqs.end.0); let log_bytes = header.meta.seqs.bytes();
+        let log_bytes = header.meta.seqs.bytes();
         let (record, staged) = match self.state.staging.next_of(key) {
             Some(staged) => {
                 let record =
@@ -179,7 +179,7 @@ impl WritePath<'_> {
             None => (Record::new(header, &data.unwrap_or_default()), None),
         };
         self.state.staging.admitted(key, part.range.end);
-         tandem_log::stamps::key("o.record", 0); self.push(record, staged, Waiter::Guest(part)); tandem_log::stamps::key("o.push", 0); 
+        self.push(record, staged, Waiter::Guest(part));
         self.charge(log_bytes);
         log_bytes
     }
@@ -230,7 +230,7 @@ impl WritePath<'_> {
     /// This host's flash has finished writing some records.
     pub fn stored_locally(&mut self, seqs: Range<Seq>, result: Result<(), FlashFailed>) {
         let local = if result.is_ok() { LocalCopy::Durable } else { LocalCopy::Missing };
-         tandem_log::stamps::key("o.local", self.owner.disk.id.0 ^ seqs.end.0); let appended = self.state.commits.mark_local(&seqs, local);
+        let appended = self.state.commits.mark_local(&seqs, local);
         if result.is_ok() {
             self.state.timings.stored_locally(self.node.now(), seqs.end, appended);
             self.probe(|| Probe::Durable(seqs.clone(), Place::OwnFlash));
@@ -282,7 +282,7 @@ impl WritePath<'_> {
         while let Some(done) = self.state.commits.pop_committed(quorum) {
             let meta = done.record.meta();
             self.probe(|| Probe::Committed(meta.seqs.end));
-             tandem_log::stamps::at("o.pop"); owner.change_index(&meta.range, |index| index.apply(meta)); tandem_log::stamps::key("o.index", owner.disk.id.0 ^ meta.seqs.end.0); 
+            owner.change_index(&meta.range, |index| index.apply(meta));
             let needed = done.acknowledgements_needed(quorum);
             self.state.replicas.keep_quickest(needed, done.sent, done.acknowledged);
             self.state.timings.committed(self.node.now(), &done, quorum);
