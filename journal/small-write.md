@@ -7,6 +7,7 @@ Under `peak`, a small write's median was about twice the floor's, and one thread
 ## The account
 
 A trial build read the processor's time stamp counter after each of some forty steps, on every data thread, and a script joined the owner's and the mirror's stamps by the record's position.
+Both are in the commit "Stamp every step of a small write", which the next one reverts. The trials 7, 8 and 10 below, and their reverts, come just before it.
 The figures are from a quiet virtual machine with 32 Zen 3 cores, at 79b7c094: three hosts with one shard each, the polled drive, and 50,000 writes. Stamping adds 10 to 20 µs to the median. The virtual machine has no counters for cache misses.
 
 | µs from the stage before | quickest tenth | median | from p98 to p99.5 | median on a quiet host with three shards |
