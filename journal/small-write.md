@@ -7,7 +7,7 @@ Under `peak`, a small write's median was about twice the floor's, and one thread
 ## The account
 
 A trial build read the processor's time stamp counter after each of some forty steps, on every data thread, and a script joined the owner's and the mirror's stamps by the record's position.
-Both are in the commit "Stamp every step of a small write", which the next one reverts. The trials 7, 8 and 10 below, and their reverts, come just before it.
+Both are in the commit "Stamp every step of a small write", which the next one reverts. The trials 7 and 8 below, and their reverts, come just before it.
 The figures are from a quiet virtual machine with 32 Zen 3 cores, at 79b7c094: three hosts with one shard each, the polled drive, and 50,000 writes. Stamping adds 10 to 20 µs to the median. The virtual machine has no counters for cache misses.
 
 | µs from the stage before | quickest tenth | median | from p98 to p99.5 | median on a quiet host with three shards |
@@ -134,13 +134,13 @@ Two hosts on mapped flash each reached 142, 154 and 146 thousand writes a second
 
 Changes 2 and 9 lowered p50 in every run, and 5 lowered p99. The gains of 1, 3, 4 and 6 are within the noise, and 1's p99 was higher in all three runs. Those four stay because each removes work that a profile shows.
 Changes 7 and 8 gained nothing and were reverted, so 9 was timed with one copy fewer than it now makes. The profile-guided build gained nothing, which we had not expected: the misses seem to be on data, and in the kernel.
-Change 10 may be a gain. It was reverted because it was not run under `mixed` or `database`, and each change of path can split the mirror's copy of the log.
+Change 10 may be a small gain here. It was made separately, with the work on [mixed traffic](mixed-traffic.md).
 
 Their costs to reads, large writes and repair were not timed.
 
 ## What is left
 
-The goals are still missed. `peak` takes 213 to 310 µs on 2.7 to 3.0 cores, or 301 to 344 on 1.18. Its bursts bring a write every 30 µs, and each takes the owner's thread nearly that long, of which 13 µs are TCP.
+The goals are still missed. `peak` takes 208 to 250 µs on 2.6 to 2.8 cores, or 301 to 344 on 1.18. Its bursts bring a write every 30 µs, and each takes the owner's thread nearly that long, of which 13 µs are TCP.
 The floor has no bursts, and only 4 KiB writes.
 
 For 500,000 writes a second, three threads have 6 µs for a write in both roles. On the quiet machine the kernel alone takes 4.4 at the highest rate, and the faster cipher about 1.5, before any copy or checksum.
