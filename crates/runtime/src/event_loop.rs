@@ -27,15 +27,6 @@ use crate::peers::{PeerEvent, Peers};
 use crate::relief::Relief;
 use crate::trace::Work;
 
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("NBD_", $name)).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
 /// For whatever only has to end a sleep.
 pub const WAKE: Token = Token(0);
 pub const FIRST_GUEST: Token = Token(1);
@@ -55,8 +46,7 @@ const EVENTS_PER_TURN: usize = 256;
 type Step = fn(&mut EventLoop) -> bool;
 
 /// The stages of large requests, which take it in turns.
-const LARGE: [Step; 7] = [
-    |this| knob!("SLICE", 0) == 1 && this.guests.frontends.step(),
+const LARGE: [Step; 6] = [
     |this| this.control.make_deferred_calls(),
     |this| this.work_left && this.host.work_for_large_requests(clock::now()),
     |this| this.flash.start_large_reads(),
@@ -251,7 +241,7 @@ impl EventLoop {
     /// threads can do. Returns whether there was a step.
     fn clear_the_way(&mut self) -> bool {
         // Over NBD, small answers wait in the stream behind a large one.
-        let answered = knob!("SLICE", 0) == 0 && self.guests.frontends.step();
+        let answered = self.guests.frontends.step();
         for copy in self.guests.frontends.take_jobs() {
             match copy.is_short {
                 true => self.bulk.keep_or_hand_out(Box::new(|| copy.run()), clock::now()),

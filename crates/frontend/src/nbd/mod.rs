@@ -2,15 +2,6 @@
 //!
 //! [`Handshake`] and [`Request`] decode everything that a client can send, and do no I/O.
 
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("NBD_", $name)).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
 mod handshake;
 mod inbox;
 mod outbox;

@@ -80,7 +80,7 @@ impl Outbox {
 
     /// Queues the next piece of the large replies for the socket, if the last has gone.
     pub fn add_piece(&mut self) {
-        let mut room_bytes = if self.can_add_piece() { knob!("OUT", PIECE_BYTES) } else { 0 };
+        let mut room_bytes = if self.can_add_piece() { PIECE_BYTES } else { 0 };
         while room_bytes > 0
             && let Some((reply, _)) = self.large.front_mut()
         {

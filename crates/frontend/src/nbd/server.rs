@@ -95,10 +95,7 @@ impl Server {
         token: Token,
     ) -> std::io::Result<Self> {
         rustix::net::sockopt::set_socket_oobinline(&*socket, true)?;
-        rustix::net::sockopt::set_socket_send_buffer_size(
-            &*socket,
-            knob!("SNDBUF", SEND_BUFFER_BYTES),
-        )?;
+        rustix::net::sockopt::set_socket_send_buffer_size(&*socket, SEND_BUFFER_BYTES)?;
         registry.register(&mut *socket, token, mio::Interest::READABLE)?;
         let mut outbox = Outbox::new(Rc::clone(&registry), token);
         outbox.push_raw(Bytes::from_static(Handshake::GREETING));
@@ -126,12 +123,7 @@ impl Server {
     fn submit(&mut self, session: &Session, intake: &mut Intake) -> bool {
         let mut progressed = false;
         for (class, queue) in Class::ALL.into_iter().zip(&mut self.waiting) {
-            let most = if progressed && !class.writes() {
-                knob!("READS", TURN_REQUESTS)
-            } else {
-                TURN_REQUESTS
-            };
-            for _ in 0..most {
+            for _ in 0..TURN_REQUESTS {
                 let Some(next) = queue.pop_front_if(|_| session.budget.is_window_open(class))
                 else {
                     break;
@@ -264,7 +256,7 @@ impl Connection for Server {
         }
         let (mut progressed, mut read_bytes) = (false, 0);
         // A write is decoded in two parts, and reads come between.
-        for _ in 0..knob!("LOOP", 4 * TURN_REQUESTS) {
+        for _ in 0..4 * TURN_REQUESTS {
             self.progress = self.decode(session)?;
             match self.progress {
                 Progress::Made => progressed = true,
@@ -273,7 +265,7 @@ impl Connection for Server {
                     progressed = true;
                 }
                 Progress::NeedsInput
-                    if self.inbox.is_readable() && read_bytes < knob!("IN", TURN_INPUT_BYTES) =>
+                    if self.inbox.is_readable() && read_bytes < TURN_INPUT_BYTES =>
                 {
                     read_bytes += self.receive()?;
                     (self.progress, progressed) = (Progress::Made, true);
