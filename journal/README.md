@@ -37,7 +37,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [real-disk.md](real-disk.md): flash on a real disk: unwritten extents, and one sync for many writes.
 - [block-device.md](block-device.md): what io_uring cost a polling thread, and how much of `mixed` on a loop device is the device's.
 - [front-ends.md](front-ends.md): NBD and vhost-user-blk on the data path's own thread, with guests that are not trusted.
-- [nbd-and-other-requests.md](nbd-and-other-requests.md): three tries at NBD's tail under mixed traffic, and what reads, trims, exports and drains take.
+- [nbd-and-other-requests.md](nbd-and-other-requests.md): why a busy disk's NBD stream fell behind, three designs for it, and what reads, trims, exports and drains take.
 - [guest-queues.md](guest-queues.md): what a request costs in a front end, the buffer pool, small requests passing large ones, and overload.
 - [overload.md](overload.md): a bound for every queue, and deadlines that leave out the wait in them.
 - [slow-links.md](slow-links.md): timers that allow for the queue on a link, what starved destage in a flood, and a drain on a full flash.

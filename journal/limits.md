@@ -29,3 +29,16 @@ Limits are off by default, because they hold a guest back even when the host has
 ## Metrics
 
 Each disk's writes were already timed, for `tandem top`. Reads now are too. `disk_traffic_metrics` only leaves the series out of a scrape, since their number is what costs: 25,500 for 500 disks.
+
+## On real processes
+
+One run each of fio over NBD, for 3 s after the burst was spent, on a busy machine. A neighbour on the same host made 2,000 small writes a second.
+
+| limits | achieved | the neighbour's p99, ms |
+| --- | --- | ---: |
+| the disk is idle | | 3.0 |
+| 5,000 reads and 2,000 writes, 64 of each in flight | 4,978 and 1,981 | 2.9 |
+| 100 MiB, in reads and writes of 4 KiB to 1 MiB | 100.1 MiB | 3.2 |
+| none | 62,950 reads | 1.8 |
+
+So the limits hold within 1%. The machine's noise hides any effect on the neighbour, even that of a disk without limits. What the test of three fields costs a small write was not timed.
