@@ -86,7 +86,7 @@ Each row below takes one change away. The floor's p99 was 137 and 122. In the th
 | no short job is kept | 102, 105 | 400, 969 | 527, 462 | 414, 324 | 3.85 |
 
 The 1,875 was 352 without the requests near stalls. So the gain in p99 is clear only where the shard is near its limit, and no single change's gain in it is established. Relief costs the median about 6 µs.
-`peak` did not change: 210 before and 206 after, on 2.6 cores. Repair, destage's rate and memory were not measured.
+`peak` did not change: 210 before and 206 after, on 2.6 cores. Under `mixed`, destage still kept the array 99.8% busy, and 98.2% on two cores, in one run each on a busy machine. Repair and memory were not measured.
 
 Counting a sibling's records as small requests, which gives them precedence, then took p90 from 189 and 195 to 178 and 179, and p99 to 335 and 364. That was kept too. Calling spares at a tenth of a thread's load gained nothing.
 
@@ -99,7 +99,7 @@ We had guessed that those turns were unfair, because a thread could take its sto
 ## A bulk writer beside small ones
 
 Shards had waited 1 ms before they helped with bulk beside small writes, and a stream of large writes keeps less than that queued. They now wait for 300 µs, and then for a pause between their own small writes.
-These are from the one undisturbed run, in which the writer offered 2,500 MB/s beside `peak`. Two disturbed runs also favoured the second row over the first.
+These are from the one undisturbed run, in which the writer offered 2,500 MB/s beside `peak`. In two disturbed runs the writer also got more from the second row than from the first.
 
 | shards help after | its MB/s | other disks' p50 | their p99 |
 | --- | ---: | ---: | ---: |
@@ -119,6 +119,9 @@ These are from the one undisturbed run, in which the writer offered 2,500 MB/s b
 
 On two cores there is one shard and no sibling. It has 25,000 requests a second of its own before any surge, and burns 1.9 cores. So two cores can be had, but only at ten times the p99.
 At twice the peak a surge is 130,000 requests a second, which is more than twice what one shard does. Only a disk that is served by several threads could take that, or a request that costs a third as much.
+
+Under `database` the slowest writes wait in the front end's queue, behind the same saturated shard. On a busy machine, a window of 96 small writes in place of 32 took p99 from 1,014 to 707.
+With 192 KiB of them taken in a turn as well, it went from 348 and 990 to 379 and 888. That is within the noise, and other disks would wait longer, so neither constant was changed.
 
 A MiB written took 3,624 µs of processor time in one run, against a floor of 610. Nothing was built for it here. In a profile, going to sleep and waking took a fifth to a third of each thread's time.
 [large-requests.md](large-requests.md) has the rest of that account, and the larger drafts and fewer wakes that were tried.
