@@ -137,7 +137,7 @@ In 7,000 seeds, with 11,384 faults of single drives, it found two things.
 
 - `host drive remove` waited for ever on a host whose drives had all failed, because none could record the removal. It is now refused.
 - One seed reported a loss. The simulated operator had passed `--gone` to a recovery for a host that had lost one drive, while that host was down. That retires all of the host's flash, and an owner later dropped it as a holder of a needed copy.
-  A real daemon stops when its flash is retired, and the simulated one runs on. The operator now waits until the host answers, and the manual says so. The command still cannot tell which of the two was meant.
+  A real daemon stops when its flash is retired, and the simulated one runs on. The first remedy was a warning in the manual, which left the trap in place. A lost drive now has its own option, `--gone-drives`, which retires nothing and still waits for a silent host.
 
 Two stories did not fail as expected without their rules. The one for `UnreadDriveIsSilent` had two hosts, and lost nothing until it was given a standby as well. Without `KeepPartialHolder`, the disk waits for ever, and reports no loss.
 

@@ -20,6 +20,9 @@ pub struct Args {
     /// Go on without this host, and retire its flash, which is gone for good
     #[arg(long, value_name = "HOST")]
     gone: Vec<HostId>,
+    /// Go on without the drives that this host lacks. The host must answer, and keeps its other drives
+    #[arg(long, value_name = "HOST")]
+    gone_drives: Vec<HostId>,
     /// Open this disk although it cannot be proved to have every acknowledged write
     #[arg(long, value_name = "NAME")]
     accept_loss: Vec<String>,
@@ -44,12 +47,13 @@ fn parse_name_and_size(text: &str) -> Result<(String, u64), String> {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
-    let Args { yes, gone, accept_loss, size, discard, cluster, restored } = args;
+    let Args { yes, gone, gone_drives, accept_loss, size, discard, cluster, restored } = args;
     let sizes: BTreeMap<_, _> = size.iter().cloned().collect();
     if let Some((name, _)) = size.iter().find(|(name, bytes)| sizes[name] != *bytes) {
         bail!("--size gives {name} two sizes: give only the one that its guest last saw");
     }
-    let options = Options { gone, accept_loss, sizes, discard, clusters: cluster, restored };
+    let options =
+        Options { gone, gone_drives, accept_loss, sizes, discard, clusters: cluster, restored };
     let plan = act(global, CHANGE_LIMIT, async |operator| match yes {
         true => operator.recover(&options).await,
         false => operator.plan_recovery(&options).await,
@@ -61,7 +65,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     if is_needed && !plan.waiting_for.is_empty() {
         bail!(
             "{} must be heard first: start each, or mend its flash, and run this again; or \
-             pass --gone HOST for one whose flash is gone for good",
+             pass --gone HOST for one whose flash is all gone for good, or --gone-drives HOST for one \
+             that runs and has lost only some drives",
             names(plan.waiting_for.keys())
         );
     } else if plan.has_work() && !plan.applied {

@@ -360,7 +360,7 @@ fn a_recovery_waits_for_a_host_that_lacks_a_drive() -> Result<(Cluster, [String;
 #[test]
 fn a_recovery_goes_on_without_a_drive_that_is_gone_and_its_host_stays() -> Result<()> {
     let (cluster, [added, _]) = a_recovery_waits_for_a_host_that_lacks_a_drive()?;
-    cluster.run(&["recover", "--yes", "--gone", "h1"])?;
+    cluster.run(&["recover", "--yes", "--gone-drives", "h1"])?;
     check(&cluster, 2, 1)?;
     cluster.run(&["host", "drive", "remove", "h1", &added])?;
     wait_until_sound(&cluster)

@@ -16,6 +16,8 @@ use crate::{DiskSpec, Entry, Era, Identity, LedgerRecord, Revision, Token};
 pub struct Options {
     /// Hosts whose flash is gone for good. They are not waited for, and that flash is retired.
     pub gone: Vec<HostId>,
+    /// Hosts that must answer, but whose missing drives are not waited for. Nothing of theirs is retired.
+    pub gone_drives: Vec<HostId>,
     /// Disks, by name, to open although they may lack acknowledged writes.
     pub accept_loss: Vec<String>,
     /// The sizes that the operator vouches for, by the names of the disks.

@@ -26,7 +26,9 @@ use crate::{DiskSpec, Doubt, Era, Revision, Token};
 pub enum Refused {
     #[error("there is no host {0}: `tandem status` lists them")]
     NoSuchHost(HostId),
-    #[error("{0} answers and its ledger works, so it is not gone: leave it out of --gone")]
+    #[error(
+        "{0} answers and its ledger works, so it is not gone: leave it out of --gone and --gone-drives"
+    )]
     NotGone(HostId),
     #[error("etcd changed during the recovery, perhaps by another one: run `tandem recover` again")]
     Overtaken,
@@ -210,6 +212,7 @@ async fn carry_out<D: Deployment>(
     for (host, answer) in deployment.freeze_hosts(&hosts, era, &plan.doubts).await {
         let trouble = match answer.map(|answer| answer.ledger.health) {
             _ if options.gone.contains(&host) => None,
+            Ok(LedgerHealth::Unreadable) if options.gone_drives.contains(&host) => None,
             Ok(LedgerHealth::Idle) => Some(format!("{host} answers, but has not joined etcd")),
             Ok(health) => health.trouble(host),
             Err(why) => Some(why),
@@ -232,14 +235,14 @@ impl Survey<'_> {
         Era(self.last_era().0 + u64::from(self.diagnosis.is_some()))
     }
 
-    /// The hosts that take part. Nothing is needed of one whose flash the operator has given up.
+    /// The hosts that take part. Nothing is needed of one whose flash or drives the operator has given up.
     fn hosts_needing(
         &self,
         health: LedgerHealth,
         options: &Options,
     ) -> BTreeMap<HostId, LedgerHealth> {
-        let needed =
-            |host| if options.gone.contains(&host) { LedgerHealth::Unreadable } else { health };
+        let is_excused = |host| options.gone.contains(&host) || options.gone_drives.contains(&host);
+        let needed = |host| if is_excused(host) { LedgerHealth::Unreadable } else { health };
         self.ledgers.iter().map(|it| (it.identity.host, needed(it.identity.host))).collect()
     }
 }

@@ -28,7 +28,12 @@ pub(super) struct Survey<'a> {
 
 impl<'a> Survey<'a> {
     pub fn new(facts: &'a Facts, options: &Options) -> Result<Self, Refused> {
-        if let Some(unknown) = options.gone.iter().find(|host| !facts.hosts.contains_key(host)) {
+        if let Some(unknown) = options
+            .gone
+            .iter()
+            .chain(&options.gone_drives)
+            .find(|host| !facts.hosts.contains_key(host))
+        {
             return Err(Refused::NoSuchHost(*unknown));
         }
         let clusters = own_clusters(facts, options);
@@ -119,7 +124,11 @@ impl<'a> Survey<'a> {
                 Err(_) if retirement.is_some() => None,
                 Err(why) => Some(why.clone()),
             };
-            match (trouble, options.gone.contains(&host)) {
+            // A host that is silent is waited for, even if one of its drives is known to be gone.
+            let has_no_other_trouble = ledger.is_ok_and(|it| is_partial(it) || trouble.is_none());
+            let is_given_up = options.gone.contains(&host)
+                || (options.gone_drives.contains(&host) && has_no_other_trouble);
+            match (trouble, is_given_up) {
                 (Some(why), false) => drop(self.silent.insert(host, why)),
                 (None, true) if ledger.is_ok() && !is_foreign => {
                     return Err(Refused::NotGone(host));

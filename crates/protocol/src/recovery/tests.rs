@@ -579,6 +579,19 @@ mod hosts {
     }
 
     #[test]
+    fn giving_up_a_hosts_drives_needs_its_answer_and_retires_nothing() {
+        let mut scene = Scene::new(&[(1, &attached_entry()), (2, &attached_entry())]);
+        scene.options.gone_drives.push(host(2));
+        let silent = scene.clone().silent(&[2]);
+        assert_eq!(awaited(&silent), [host(2)]);
+        scene.answer(2).ledger.health = LedgerHealth::Unreadable;
+        assert_eq!(awaited(&scene), []);
+        for scene in [silent, scene] {
+            assert!(scene.plan().histories.values().all(|it| it.retired.is_empty()));
+        }
+    }
+
+    #[test]
     fn a_host_whose_ledger_works_cannot_be_given_up() {
         let mut scene = Scene::new(&[(2, &attached_entry())]);
         scene.options.gone.push(host(2));
