@@ -35,8 +35,10 @@ It tries a plain detach before a forced one, because an API host that stalls wit
 
 **A delete never answers "busy".** Cinder would make the volume available again, after its dirty data had been discarded.
 
-**Backups of a volume in use.** The first try offered Ceph's backup driver a clone. That driver made its snapshot on the clone, looked for it on the original by name, and failed. It reads what it is offered only for the backup of a snapshot,
-so the driver makes a temporary one, and names it in the message to the backup service. The cost is a full backup each time. Holding a checkpoint for the backup's length would keep them incremental, but the backup service ignores a failure at its detach, so a break could not fail the backup.
+**Backups of a volume in use.** The first try offered Ceph's backup driver a clone. That driver made its snapshot on the clone, looked for it on the original by name, and failed.
+The second try made a temporary snapshot, and told the backup service that the backup was of that. One backup and its restore passed. Tempest's incremental test then failed, because that driver stores every backup of a volume's snapshots under one name.
+By its source, deleting the failed second backup would have deleted the first one's image. That try was taken out again, and Ceph's backup driver is now refused a volume in use.
+Holding a checkpoint for the backup's length would not do either: the backup service ignores a failure at its detach, so a break could not fail the backup.
 
 **LVM.** Making every logical volume 68 MiB larger is simplest, but backups, images and directly attached guests would then see the journal, and a guest could grow a partition into it. So the room exists only while the volume is a disk, which needs thin volumes.
 On LIO, an access list for every host would take two commands for each host and volume, so the target admits whoever has the volume's CHAP secret, as tgt's does. `targetcli` was tried for that, and failed on a node without D-Bus.

@@ -139,10 +139,14 @@ def upload_in_use(server: Server) -> None:
 
 
 @step(IS_ON_CEPH)
-def back_up_in_use(server: Server) -> None:
-    count, backup = server.count(), Resource("backup", volume_id=server.root.id, force=True)
+def back_up(server: Server) -> None:
+    """Ceph's backup driver is refused a volume in use, and gets all of a detached one."""
+    volume, count = written_volume(server)
+    Resource("backup", volume_id=volume.id, force=True).settle("error")
+    volume.settle("in-use")
+    server.detach(volume)
+    backup = Resource("backup", volume_id=volume.id)
     backup.settle()
-    server.root.settle("in-use")
     server.check_and_delete(Volume(KIND, backup_id=backup.id), count)
     cinder.delete(backup.path)
 

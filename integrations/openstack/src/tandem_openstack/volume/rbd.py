@@ -32,26 +32,12 @@ class Driver(Cached, rbd.RBDDriver):
         return {"volume": f"rbd://{settings.rbd_pool}/{volume.name}?{query}"}
 
     def get_backup_device(self, context: Any, backup: Any) -> Any:
-        """Ceph's backup driver reads the volume itself, whatever it is offered, unless the backup
-        is of a snapshot. So the backup service is told that it is, and Cinder's record is not."""
+        """Ceph's backup driver reads the volume itself, even if it is offered a clone. It is refused
+        when it connects, because an error here would leave the volume `backing-up` for ever."""
         volume = Volume.get_by_id(context, backup.volume_id)
-        if (
-            backup.snapshot_id
-            or "backup.drivers.ceph" not in backup.service
-            or not users_of(volume)
-        ):
-            return super().get_backup_device(context, backup)
-        snapshot = self._create_temp_snapshot(context, volume)
-        backup.temp_snapshot_id = snapshot.id
-        backup.save()
-        copy = self._create_temp_volume_from_snapshot(
-            context, volume, snapshot, status="backing-up"
-        )
-        backup.temp_volume_id = copy.id
-        backup.save()
-        backup.snapshot_id = snapshot.id
-        backup.obj_reset_changes(["snapshot_id"])
-        return copy, False
+        if not backup.snapshot_id and "backup.drivers.ceph" in backup.service and users_of(volume):
+            return volume, False
+        return super().get_backup_device(context, backup)
 
     def _get_rbd_handle(self, volume: Volume) -> Any:
         """An upload only reads, so its connection must not take the volume out of Tandem."""
