@@ -55,3 +55,41 @@ This machine's kernel has no device mapper, so LVM, LIO and tgt run on an emulat
 - A `disk add` that timed out on that silent target said "etcd has not answered". It now names the array.
 - Cinder's API refused to upload a volume that had been made from an image, before any driver was called ("Unable to set 'properties'").
 - LIO refused every reservation until it had a `pr` folder, which Debian's packages do not make.
+
+## What the runs showed
+
+All were on a debug build, with up to three rigs on four cores of a machine whose load was 100 to 200. `lab/openstack/run`, which `make openstack` calls, has not yet been left to run to its end.
+
+| type | the scenario |
+| --- | --- |
+| `vhost` | All 26 steps passed in one run. Its backup step was still that of the second try above. |
+| `nbd` | 24 of 25 steps passed. The backup failed, which was the first try above. The present backup step and the rebuild then passed by themselves. |
+| `tgt` | Boot, a clone in use, growth in use with a live migration, and a revert passed. No other step was run to its end. |
+| `lio` | Boot, live migration, a killed daemon and a snapshot in use passed. No other step was run to its end. |
+
+By Cinder's log, a first attach on Ceph took about 2.5 s, most of it in `disk add`. With 90 MiB to drain at 256 KiB a second, a detach took 0.08 s, and an attach on another host 1.4 s. Preparing a migration took 0.5 s. These are single calls.
+
+### Tempest
+
+Over NBD, 76 of the 108 chosen tests and classes passed, 23 were skipped and 9 failed.
+
+| failed | why |
+| --- | --- |
+| `test_update_attached_volume_with_nonexistent_volume_in_body` | Debian's Nova allows that call only from Cinder, and answers 409. |
+| `test_rebuild_volume_backed_server`, `test_volume_backup_restore`, `test_instances_with_cinder_volumes_on_all_compute_nodes`, and both of `test_minimum_basic` | They need a guest's address, or a real Neutron. The scenario has a rebuild and a restore of its own. |
+| `test_encrypted_cinder_volumes_cryptsetup` | The RBD driver offers only LUKS. |
+| `test_boot_server_from_encrypted_volume_luks` | Its volume was scheduled on the vhost-user back end, which refused it. With that one disabled it passed, so the rig now enables only one of the two. |
+| `test_volume_backup_incremental` | It found the fault in the second try at backups. It and `test_backup_create_attached_volume`, which passed then, are now refused. |
+
+An earlier run over vhost-user had 70 passed, 22 skipped and 16 failed. Nine were the tests above, and one was `test_backup_create_attached_volume`. `test_attach_scsi_disk_with_config_drive` failed because libvirt allows vhost-user only on virtio.
+The other five came from the rig's settings: it had no key manager, the wrong name for a managed snapshot, and a stricter check of service tokens than tempest expects. Those five passed over NBD once that was mended.
+A second run over vhost-user was stopped after 28 had passed, 13 were skipped and none had failed.
+
+| skipped over NBD | why |
+| --- | --- |
+| 8 | They log in to a guest, or need a public network. |
+| 4 | They swap volumes, or retype between back ends, which tempest was not told it may do. The scenario retypes in use. |
+| 4 | They need multi-attach, or growth in use. |
+| 3 | The rig has no serial console or stable rescue. |
+| 2 | They need LUKS 2, which Ceph's driver lacks. |
+| 2 | Tempest marks them as unstable. |
