@@ -143,6 +143,8 @@ Two stories did not fail as expected without their rules. The one for `UnreadDri
 
 ## A start that reads only what may be needed
 
+This is off by default, because [an old map can hide records](bugs/old-skip-map-hides-records.md).
+
 30 TB is 7.2 million segments. The goal is 5 s with 13% of them dirty.
 
 | option | reads | verdict |

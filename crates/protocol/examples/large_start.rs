@@ -119,7 +119,7 @@ fn main() {
     let drives = (1..=DRIVES).map(|id| DriveConfig { id: DriveId(id), geometry, is_marked: true });
     let identity =
         Identity { host: "h1".parse().unwrap(), incarnation: Incarnation(1), flash: FlashId(1) };
-    let tuning = Tuning { scrub_bytes_per_second: 0, ..Tuning::default() };
+    let tuning = Tuning { scrub_bytes_per_second: 0, skip_map: true, ..Tuning::default() };
     let config = HostConfig {
         memory_bytes: 512 << 30,
         identity,

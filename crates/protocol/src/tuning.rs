@@ -1,4 +1,4 @@
-//! The settings that trade one good thing for another. Only `timed_read_lease` affects safety.
+//! The settings that trade one good thing for another. Only `timed_read_lease` and `skip_map` affect safety.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::units::{deserialize_size, time};
 
-/// Settings that trade one good thing for another. Only `timed_read_lease` affects safety, and hosts may differ in them.
+/// Settings that trade one good thing for another. Only `timed_read_lease` and `skip_map` affect safety, and hosts may differ in them.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, Documented, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -72,6 +72,13 @@ pub struct Tuning {
     // write-through disks, whose hits otherwise wait for the array, or where a round trip between hosts takes
     // longer than a flash read. See journal/read-proof.md.
     pub timed_read_lease: bool,
+    /// Whether a drive of 32 GiB or more notes which segments the next start need not read. **This trusts the
+    /// drive never to lose a synced write.** If it goes back in time under its daemon, a start can miss later records that
+    /// counted as copies. Turning it off takes a restart, and erases no earlier note.
+    // It is off because nothing else lets an old fault of a drive cost a later write its copy. It spares a start about
+    // seven reads in eight, of the 14 million that 30 TB need. Turn it on where that wait matters more, preferably
+    // with three copies. See journal/bugs/old-skip-map-hides-records.md.
+    pub skip_map: bool,
     /// How many shards a host has. With 0, it has one for each of its `cores` but the first or, if it
     /// has been given none, up to three.
     pub shards: usize,
@@ -117,6 +124,7 @@ impl Default for Tuning {
             bridge_from_array: true,
             fetch_ahead: true,
             timed_read_lease: false,
+            skip_map: false,
             shards: 0,
             array_deadline: Duration::from_secs(15),
             stamp_interval: Duration::from_secs(10),

@@ -432,7 +432,7 @@ fn a_start_reads_few_segments_of_a_large_drive_and_finds_its_dirty_data_and_its_
 -> Result<()> {
     const SEGMENTS: u64 = 10_000;
     let builder = Cluster::builder(TANDEM).hosts(2).flash_size("64M").set("hold", "1h");
-    let cluster = builder.set("scrub_bytes_per_second", "0").up()?;
+    let cluster = builder.set("scrub_bytes_per_second", "0").set("skip_map", "true").up()?;
     // Unlike the builder's devices, this one takes memory only where it is written.
     let device = LoopDevice::new(cluster.dir(), SEGMENTS * 4 * MIB)?;
     cluster.kill("h1")?;
@@ -464,4 +464,27 @@ fn a_start_reads_few_segments_of_a_large_drive_and_finds_its_dirty_data_and_its_
     cluster.wait_until_up("h1")?;
     ensure!(reads()? - before < SEGMENTS / 2);
     check(&cluster, 9, 2)
+}
+
+/// A drive that is added to a small one has small segments, and so has enough of them for a skip map.
+#[test]
+fn a_large_drive_that_went_back_in_time_while_it_was_clean_keeps_later_writes() -> Result<()> {
+    let cluster = cluster(2, 1)?;
+    let (small, large) = (&paths(&cluster, "h1")?[0], spare_path(&cluster, "large"));
+    cluster.run(&["host", "drive", "add", "h1", &large, "--size", "1100M"])?;
+    cluster.run(&["host", "drive", "remove", "h1", small])?;
+    write(&cluster, 1, 1)?;
+    cluster.drain("vm")?;
+    // This is all that follows the segments.
+    let drive = File::options().read(true).write(true).open(&large)?;
+    let (offset, mut older) = (1096 * MIB, vec![0; 4 * MIB as usize]);
+    drive.read_exact_at(&mut older, offset)?;
+    for version in 2..6 {
+        write(&cluster, 8, version)?;
+        cluster.drain("vm")?;
+    }
+    drive.write_all_at(&older, offset)?;
+    write(&cluster, 2, 6)?;
+    leave_h1_the_only_copy(&cluster, || Ok(()))?;
+    check(&cluster, 2, 6)
 }

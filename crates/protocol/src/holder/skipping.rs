@@ -49,7 +49,7 @@ impl Node {
         }
         let mut pool = self.shard.drive(drive).pool.lock();
         // Release 0.3.0 would use a segment without clearing its bit.
-        if self.has_second_format() && config.is_marked {
+        if self.has_second_format() && config.is_marked && self.tuning.get().skip_map {
             pool.allow_skips();
         }
         if self.takes_map_writes(drive)

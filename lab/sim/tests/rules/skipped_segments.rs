@@ -14,6 +14,7 @@ pub fn the_last_copy_is_in_a_segment_that_was_cache(seed: u64) -> Verdict {
     for host in &mut layout.hosts {
         (host.tuning.hold, host.shards) = (secs(3600), 1 + seed as usize % 2);
         (host.geometry.segments, host.geometry.has_skip_map) = (32, true);
+        host.tuning.skip_map = true;
     }
     let mut world = World::new(layout, seed);
     world.attach(OWNER, DISK)?;
