@@ -49,3 +49,26 @@ So on a busy machine a short run in turns shows a change of a few percent in p50
 The goal for a MiB's processor time is twice 610 µs. That floor adds up parts that were measured apart, on loopback: 380 µs at the owner
 and 230 at the mirror, for copies, checksums, encryption and TCP. It is a constant, so it does not follow the machine as the floor for
 latency does. The first measurement, with polling off, was 2,448 and 2,510 µs.
+
+## The goals at f3d20821
+
+**Every goal that was measured is missed.** These are the median (and the worst) of three runs of `tandem-lab bench-goals -- --no-drain --duration 2500ms` at f3d20821,
+on the polled drive with default settings. The machine is virtual, with 32 cores. Its hypervisor held cores back during two of the runs, so the undisturbed
+one is shown too. Latencies are small writes' p99 in µs. The floor took 106 (132), and 120 (133) at the quiet rate.
+
+| goal | median (worst) | undisturbed run | limit |
+| --- | ---: | ---: | ---: |
+| `peak` | 278 (321) | 278 | 200 |
+| `quiet` | 296 (303) | 296 | 200 |
+| `mixed` | 2,080 (4,387) | 4,387 | 212 |
+| `database` | 4,946 (22,769) | 1,357 | 212 |
+| `mixed-migrating`, one run | | 1,456 | 258 |
+| `two-cores` | 85,224 (fell behind) | 85,224 | 318 |
+| `mixed-nbd` | 9,497 (10,171) | 7,602 | 300 |
+| `twice-peak` | 30,519 (1.5 s) | 30,519 | 1,000 |
+| `plain-nbd`, where QEMU took 893 (40,315) | 241 (2,303) | 241 | 179 |
+| `peak-cores` | 1.78 (2.35) | 1.71 | 1.25 |
+| `mixed-cores` | 3.34 (3.55) | 3.33 | 2 |
+| `mib` | 4,196 (6,155) | 3,684 | 1,220 |
+
+`database-migrating` and `max-rate` were not run.

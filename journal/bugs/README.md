@@ -36,6 +36,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [forced-attach-spares-destination.md](forced-attach-spares-destination.md): A guest that was forced out took its disk back.
 - [forced-detach-keeps-acknowledging.md](forced-detach-keeps-acknowledging.md): A forced detach served its client until the drain had ended, and one that timed out was dropped.
 - [forced-out-guest-migrates-back.md](forced-out-guest-migrates-back.md): A guest that was forced out took its disk back by `virsh migrate`. **It is still open without libvirt, if the operator vouches wrongly.**
+- [old-skip-map-hides-records.md](old-skip-map-hides-records.md): A drive that had gone back in time kept an old map, which hid later records. **It remains with `skip_map` on.**
 - [forecasts-are-far-off.md](forecasts-are-far-off.md): The forecasts of time to drain and time to full were far off.
 - [forged-fence-lets-stale-owner-in.md](forged-fence-lets-stale-owner-in.md): A forged copy of the fence let a stale owner in.
 - [given-up-resize-misleads-add.md](given-up-resize-misleads-add.md): `disk add --recover` believed a resize that had been given up.
@@ -124,6 +125,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [early-request-passes-for-a-broken-migration.md](early-request-passes-for-a-broken-migration.md): A request before DRIVER_OK froze QEMU.
 - [freebsd-refuses-the-disk.md](freebsd-refuses-the-disk.md): FreeBSD's driver would refuse a vhost-user disk.
 - [unfinished-flash-operation-counts-as-a-fault.md](unfinished-flash-operation-counts-as-a-fault.md): An operation that the kernel put off counted as a fault of the drive.
+- [copyset-recruits-an-evacuated-host.md](copyset-recruits-an-evacuated-host.md): An owner dropped and recruited an evacuated host of its fixed set for ever.
 - [orphans-past-the-bound-never-drain.md](orphans-past-the-bound-never-drain.md): Some of a dead host's many disks never got a caretaker.
 - [two-starts-split-detached-disks.md](two-starts-split-detached-disks.md): Two starts at once could each take some of a guest's detached disks.
 - [write-throughs-flood-array.md](write-throughs-flood-array.md): A full host kept four times its window at a slow array, and a takeover waited for minutes.
