@@ -138,3 +138,19 @@ request. The error was in taking any one moment's figure. These are the times of
 | The same, and the trial's request is not rounded up either. | 665 | 4,748 | 2.07 |
 
 On 1,200 fresh seeds the worst was 2,995 before, 4,277 for the third row, and 1,102 for the one that was chosen. It costs the usual burst 40 ms. One cold disk's rate and a busy host's worst second did not change.
+
+## The neighbour's margin
+
+Changes to the order of tasks took one of the neighbour's 20 seeds to 2.05, past its limit of 2. These are 80 seeds of that test, with the window for reads changed:
+
+| change | slowest miss over its usual time: mean | worst | reads a second: mean | fewest |
+| --- | ---: | ---: | ---: | ---: |
+| none | 1.76 | 2.05 | 1,192 | 1,128 |
+| no tolerance, in place of 2% | 1.71 | 1.94 | 1,164 | 1,043 |
+| half the step for fairness | 1.75 | 1.97 | 1,172 | 1,095 |
+| open by 15% in a round trip, in place of 25% | 1.70 | 2.00 | 1,185 | 1,126 |
+| **by an eighth** | 1.71 | 1.91 | 1,187 | 1,138 |
+| by a tenth | 1.71 | 2.00 | 1,187 | 1,143 |
+
+A few quick reads at a full array pass for room, and the window overshot. Opening more slowly costs almost no reads, and a tenth failed the test of a busy host. An eighth and its neighbours differ only by chance.
+The limit is now 3.2 deviations from the mean, where it was 2.4, so about one change of order in 50 may still fail this test.

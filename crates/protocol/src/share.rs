@@ -30,6 +30,7 @@ const WRITES: Aim = Aim {
     tolerance: 1.15,
     scheduling: Duration::from_micros(500),
     gain: 0.5,
+    opening_step: 0.25,
     first_requests: 1.0,
     trial_part: 0.75,
     rounds_between_trials: 40.0,

@@ -20,9 +20,7 @@ const MAX_WINDOW: f64 = 256.0;
 const TRIAL_PERIOD: Duration = Duration::from_millis(500);
 /// By how much hosts' clocks may differ without any effect.
 const CLOCK_SKEW: Duration = Duration::from_millis(2);
-/// A window that opens quickly grows by this part of itself in each round trip.
-const OPENING_STEP: f64 = 0.25;
-/// It grows back from a trial by this much.
+/// A window grows back from a trial by this part of itself in each round trip.
 const REGROWTH_STEP: f64 = 0.5;
 /// A trial's request replaces the baseline if it is off by this many deviations, and by this part of the
 /// baseline. Others only nudge it.
@@ -41,6 +39,8 @@ pub struct Aim {
     pub scheduling: Duration,
     /// The part of its error that the window makes up in one round trip.
     pub gain: f64,
+    /// While there is no sign of a queue, it grows by at least this part of itself in a round trip.
+    pub opening_step: f64,
     /// The first baseline is the mean of this many requests. A small tolerance needs many, but those may
     /// include the window's own queue.
     pub first_requests: f64,
@@ -230,7 +230,7 @@ impl Controller {
         let speed = (tolerated / latency.last).min(2.0);
         let mut step = (speed - 1.0 + demand.queued / self.window) * self.aim.gain;
         if latency.has_room(tolerated) {
-            step = step.max(OPENING_STEP);
+            step = step.max(self.aim.opening_step);
         }
         if step < 0.0 || demand.is_waiting || self.window < 1.0 {
             self.window += step * self.window.min(1.0);

@@ -21,6 +21,7 @@ pub(super) const READS: Aim = Aim {
     tolerance: 1.02,
     scheduling: Duration::from_micros(100),
     gain: 1.0,
+    opening_step: 0.125,
     first_requests: 32.0,
     trial_part: 0.6,
     rounds_between_trials: 24.0,
