@@ -76,6 +76,13 @@ A round that fails once has found a bug, even if it then passes.
 | 4e21f267 | 668009000 | 11 | 12 | 0 | 4,158,917 | 184 | 59 | 48 | none |
 | 323dfc2b | 668010000 | 10 | 10 | 0 | 2,994,769 | 181 | 79 | 39 | none |
 | eacf1af9 | 668008007 | 5 | 5 | 1 | 1,103,518 | 129 | 13 | 20 | F34, by a mistake in a new fault |
+| eacf1af9, with that corrected | 668011000 | 5 | 16 | 0 | 3,436,907 | 410 | 48 | 20 | none |
+| fd28a455, with several drives or nine hosts in older scenarios | 668012000 | 12 | 12 | 2 | 3,897,372 | 134 | 48 | 41 | C8, F6 |
+| 9e501e32 with the fix of copysets | 668012002 | 1 | 3 | 0 | 1,318,659 | 106 | 180 | 17 | none |
+| 45bb95c8, a release build | 668020000 | 64 | 64 | 1 | 33,477,497 | 1,446 | 804 | 66 | F6 |
+| c40c212a, changed so that small drives have a skip map | 668021000 | 12 | 12 | 0 | 3,180,041 | 228 | 45 | 35 | none |
+| 32e3ea19 | 668022000 | 1 | 1 | 1 | 198,377 | 15 | 2 | 10 | F6, because that build lacks `--gone-drives`, which the episode used |
+| cf16bf1b | 668022000 | 1 | 1 | 0 | 293,277 | 30 | 3 | 11 | none |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -511,3 +518,21 @@ Five scenarios give each host three drives, which fail, hang, stay away, come ba
 - A daemon deadlocked as its drives joined, in 4 of 46 starts of a cluster of six hosts. Two threads took the roster's lock and the list of open drives in opposite orders.
 
 Two rounds failed by mistakes in the new episodes. One did not add a drive again after removing its path. The other hid a drive behind a path that was merely an absent file, which a daemon rightly takes for blank flash. The path now leads to an absent device.
+
+The scenarios were tried on builds with one guard taken out. `replaced-drives` caught a removal that moved no records, and `absent-drives` a drive that was let go before the repair, each in its first round.
+`late-drives` missed a host that did not admit to an unread drive, because its disks said `lost` only until the drive was back. It now looks at their state meanwhile, and caught that in its next round.
+
+## What broke at fd28a455 and at 45bb95c8
+
+- **An evacuation never ended** on nine hosts with three copies. [It is fixed](bugs/copyset-recruits-an-evacuated-host.md), and `copysets` is now a scenario.
+- **A recovery waited for ever for a drive that was back.** Its daemon had started without it while etcd was empty, and looked for late drives only once it had joined. That failed the rounds 668012005 and `lost-drives-668020044`.
+  fbb84483 fixes it, with a test. Neither round was played again on a build with that fix.
+
+No scenario has a drive that is large enough for a skip map. Twelve rounds passed on a build that gave small drives one, and so did 25 kills amid the reuse of a full drive of 1,100 MiB.
+A script then [lost writes to an old map](bugs/old-skip-map-hides-records.md), which is now off by default. The rounds may have missed it because busy guests keep the map's only page being rewritten.
+
+The whole audit has not run on a build after 45bb95c8.
+
+## Power cuts at 45bb95c8
+
+The four commands of `make power-cuts` ran side by side on the release build, with seeds 668030001 to 668030004. Random faults broke no promise in 20 minutes on devices, with 4,969,507 requests, or in 10 minutes on files.

@@ -205,7 +205,9 @@ def etcd_lost_without_a_drive(r: Round, disk: Disk) -> None:
             pass
         ask_for_everything(r)
         if is_gone := r.rng.random() < 0.5:
-            rig.insist("F6", "recover", "--yes", "--restored", "--gone", host, despite_faults=True)
+            rig.insist(
+                "F6", "recover", "--yes", "--restored", "--gone-drives", host, despite_faults=True
+            )
             r.read_back("F6", despite_faults=True)
     if not is_gone:
         rig.insist("F6", "recover", "--yes", "--restored")
