@@ -139,3 +139,17 @@ The cost is precision. Three loads of the tests used to get one figure that was 
 ## Cost
 
 A census takes steps of a few microseconds, between guests' requests, and rests a millisecond for each step and each of the host's disks.
+
+## The ranges on real processes
+
+Five loads of uniform 4 KiB writes from fio ran once each at fcf7da4b, on a busy machine with 512 MiB or 1 GiB of flash.
+
+| writes a second | array | what happened | what was shown |
+| --- | --- | --- | --- |
+| 2,000 | 300 | slowed after 55 s | All 23 ranges held the truth. |
+| 3,000 and 1,000 | 500 | slowed after 62 s | All 22 did. |
+| 2,500 | 1,000 | levelled off | No time, in the 11 readings that were looked at. |
+| 3,000 | 800 | levelled off | Two of 11 readings gave a lower bound of about eight minutes. |
+| 2,000, and 500 on another host | 400 | slowed after 113 s | Only lower bounds, and **two of 22 were late**: over 51 s with 22 left, and over 27 s with 17 left. |
+
+In the last run the flash rose and fell by an eighth every half minute, and the late readings came in a trough. Starting the unlucky run from the highest recent level has not been tried.
