@@ -36,6 +36,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [forced-attach-spares-destination.md](forced-attach-spares-destination.md): A guest that was forced out took its disk back.
 - [forced-detach-keeps-acknowledging.md](forced-detach-keeps-acknowledging.md): A forced detach served its client until the drain had ended, and one that timed out was dropped.
 - [forced-out-guest-migrates-back.md](forced-out-guest-migrates-back.md): A guest that was forced out took its disk back by `virsh migrate`. **It is still open without libvirt, if the operator vouches wrongly.**
+- [fifteen-seeds.md](fifteen-seeds.md): Fifteen fresh seeds fail, all but one with several drives. **It is open.**
 - [old-skip-map-hides-records.md](old-skip-map-hides-records.md): A drive that had gone back in time kept an old map, which hid later records. **It remains with `skip_map` on.**
 - [forecasts-are-far-off.md](forecasts-are-far-off.md): The forecasts of time to drain and time to full were far off.
 - [forged-fence-lets-stale-owner-in.md](forged-fence-lets-stale-owner-in.md): A forged copy of the fence let a stale owner in.
