@@ -29,6 +29,9 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [drafts.md](drafts.md): sending a large write before it has a position, and moving its bytes on any core.
 - [large-requests.md](large-requests.md): what large requests cost small writes, keyed digests, and where a MiB's time goes.
 - [mixed-traffic.md](mixed-traffic.md): which queue a slow write stands in among reads and large writes, and why priority could not remove it.
+- [last-microseconds.md](last-microseconds.md): four more tries at a small write's tail, why a quiet host is slower, and 0.4.0 beside earlier releases.
+- [missed-goals.md](missed-goals.md): for each missed goal for speed, where the time goes and what was built against it.
+- [earlier-benchmarks.md](earlier-benchmarks.md): the figures and plots of builds before 0.4.0.
 - [polling-cores.md](polling-cores.md): one thread that runs every shard, spare ones that wake under load, and a quiet host.
 - [surges.md](surges.md): one disk's surge of small requests, whose turn comes first, and a sibling shard that sends its records.
 - [tasks-without-io.md](tasks-without-io.md): async procedures inside a protocol that does no I/O.
@@ -63,6 +66,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [index-load.md](index-load.md): loading the index of 100 million records after a crash.
 - [resize.md](resize.md): moving the array journal when a disk grows, and why a change is a new epoch.
 - [checkpoints.md](checkpoints.md): holding a position in the log as an image, with no cost to a write.
+- [incremental-backups.md](incremental-backups.md): where the map of changed chunks is kept, and what its bound costs.
 - [lazy-index.md](lazy-index.md): serving writes while the index loads.
 - [outlines.md](outlines.md): serving reads while it loads, and migrating before it has been copied.
 
@@ -94,6 +98,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [sick-parts.md](sick-parts.md): going round the owner's own drive, a slow holder and a link that drops packets, and an owner that is cut off.
 - [slow-disks.md](slow-disks.md): naming why a disk is slow without taking load for a fault, and estimating a drain.
 - [fleet-views.md](fleet-views.md): a status that fits 240 hosts, errors' codes, and reloading settings.
+- [adopting-guests.md](adopting-guests.md): moving a running guest in and out through an overlay, and noticing a LUN that is being written.
 - [nbd-under-libvirt.md](nbd-under-libvirt.md): an NBD disk that outlives its daemon under a libvirt that drops `<reconnect>`.
 - [trace.md](trace.md): finding where slow writes wait, in the daemon that ships.
 

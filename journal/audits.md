@@ -538,3 +538,33 @@ The whole audit has not run on a build after 45bb95c8.
 The four commands of `make power-cuts` ran side by side on the release build, with seeds 668030001 to 668030004. Random faults broke no promise in 20 minutes on devices, with 4,969,507 requests, or in 10 minutes on files.
 
 All 80 scenarios of `make power-cuts` passed at 45bb95c8, on devices and on files.
+
+## The whole audit at b331cccc
+
+All 65 scenarios passed one round each, with seeds from 675000000 and 26,528,348 requests. Every promise was tried.
+
+A segment had seemed to stay held after a disk was detached by force from a dead host and removed. It was another disk's, whose late record had gone to its standby. It was there before the detach, and every host held nothing once that disk had drained.
+
+One partition let a host [carry out a detach that its caller had given up](bugs/stalled-host-carries-out-old-request.md). That is fixed.
+
+## The attack on backups
+
+Four scenarios now make incremental backups and groups' checkpoints amid faults. A map is held against the writes and trims between its two checkpoints, and against the two images. Most rounds have light loads, since a busy guest
+marks all of its range within seconds and so hides a missing mark.
+
+In their first run, 7 of 14 rounds failed by the audit's own mistake. It released a job that had been refused, and did not expect `checkpoint-of-other-job`. The 17 rounds after that passed. Four more on Ceph were cut short, because a census cannot read an image while the array is paused.
+
+The checks can fail. With `MarkInheritedLog`, `MapBeforeStamp`, `MapBeforeWriteThrough` or `MapBeforeCheckpoint` turned off, `backups` failed in its first round, and so did `group-backups` without `HoldGroupTogether`.
+A first try at that caught nothing, because it had changed only the simulator's `holds`, and the daemon was the same byte for byte.
+
+A script also changed a disk between two backups in 27 ways, and found every difference marked. They included writes to the volume after detaches from stopped, dead and cut-off hosts, a restored etcd, volume or flash, and growth by exactly the size of a map's slot.
+
+## The last runs of 0.4.0
+
+At b331cccc the whole audit passed, with seeds from 675000000: 65 rounds and 26,528,348 requests.
+
+At 7b67876e it ran for 18 minutes beside `make power-cuts` and the test suite, at load averages of up to 310, and was then stopped. Of 84 rounds, 82 passed.
+`late-drives` failed with seeds 675010050 and 675011007. A daemon without flash exits when its drives return, for systemd to start it, and the audit took that for a crash. It now restarts such a host, and three rounds passed with that.
+`shared-sessions` (675010010) and `shared-clients` (675010011) had not ended after 15 minutes. The cause is not known.
+
+Fresh seeds failed 6 times in 95,000 at a5f79879, once in 32,500 at 7b67876e, and never in 20,000 at 01fcd644. All seven were hangs. Six are mended, and the last, 676014225, looks like one of those.

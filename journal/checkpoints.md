@@ -38,6 +38,19 @@ that has later writes. So the superblock gets the ended checkpoint before anythi
 
 **An older release keeps the field and ignores it.** The checkpoint names the last epoch that obeyed it, and breaks if another was opened in between.
 
+## Several disks at one instant
+
+Two commands in a row give two instants, so a database's log could be older than its data. Only the last of these ways was built, and the others have no numbers.
+
+| way | why, or why not |
+| --- | --- |
+| Each disk takes its commit point, and holds back new writes until all have. | It is wrong. A write that was in flight on the first disk is answered, and the guest's next write gets into the second disk's image. |
+| The command pauses the disks, and resumes them with a second request. | The pause would include two round trips through the admin API, and each reads etcd. |
+| The owners meet in the memory that shards share. All hold back new writes, and only then does any take its commit point. | No write in flight need be waited for, and the pause is one wake-up of another thread. The disks must be on one host, as a guest's are. |
+
+The checkpoints are stored by separate swaps, so an interrupted command can leave some without the others. A repeat must not complete that set with later ones. The ids of a meeting's checkpoints
+differ only in their last six bits, so the command can tell without a new field in the entry. That also catches a host of release 0.3.0, which ignores the meeting and picks ids at random.
+
 ## How it is tested
 
 The simulator's checker knows no log positions. From the guests' requests it works out when each sector can have held what the export or the volume shows,
@@ -51,4 +64,4 @@ array and released. On ten quiet cores, with flash in RAM and the tests' build, 
 
 - A disk whose guest is already being slowed gets no checkpoint. Its log cannot grow, so the checkpoint would break at once.
 - Breaking needs etcd. A write-through waits if etcd and the mirrors are away together.
-- The export does not use the disk's read cache, and does not tell a backup program where the zeros are.
+- The export does not use the disk's read cache, and does not tell a backup program where the zeros are. It does tell [what has changed](incremental-backups.md).

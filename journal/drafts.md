@@ -57,7 +57,7 @@ A later build, which also moved reads' copies and checksums to the queue, gave t
 | `mixed` on links of 10 Gbit/s, p99 | **1,081** | 494 |
 
 The cliff is gone, and the goal for `mixed` is still missed. In the final runs, on a slower machine, `mixed` on four cores took 1,650 against 1,388, so no gain there
-is established. [docs/benchmarks.md](../docs/benchmarks.md) has those figures.
+is established. [earlier-benchmarks.md](earlier-benchmarks.md) has those figures.
 
 ## What was tried beside it
 

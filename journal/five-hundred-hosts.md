@@ -70,3 +70,32 @@ The hosts' machines had eight cores, so it does not show that the changes alone 
 | a linear cold start | quadratic | See above. |
 
 Once, 25 s after the last disk had opened, `status` called 128 hosts unreachable. The next seven calls saw all 500, and no host logged an error. The cause was not found.
+
+## On one machine, before the release
+
+These are from b331cccc on a busy machine, unless they are given in threes. Those alternated de5f6da8 and ca10c510 on a quiet one.
+
+| measure | 0.3.0 | 0.4 |
+| --- | --- | --- |
+| a fail-over of 500 disks, s | 4.9, 4.2, 4.4 | 1.7, 1.7, 1.8 |
+| `disk remove` beside 50,000 entries, s | 1.21, 1.17, 1.20 | 0.02, 0.02, 0.02 |
+| `status` beside them, s | 1.84, 1.93, 2.10 | 1.59, 1.52, 1.51 |
+| the fullest of 27 ledgers in debt, of 512 KiB | full | 277 KiB, with 8.4 holders a disk |
+| a restart with 3 TB of empty flash | | 8.3 s with three shards, and 13.7 s with one |
+
+The restart misses its goal because the skip map is [off by default](bugs/old-skip-map-hides-records.md).
+
+**A cold start of 240 hosts failed its check.** They shared twelve cores with etcd and with compilers, at a load of 160 on 32 cores. They were ready after 68 s, but 1,189 leases lapsed in three minutes, and
+hosts reconnected to etcd 4,097 times. Each had 98 inbound connections, where 60 hosts had 17. A fail-over still took only 1.9 s. A trial of a pause of etcd under those 240 hosts timed out while it attached its disks.
+Starvation is the likely cause, since the second run above had no lapse. But 0.3.0 was not run as a control, and neither check was repeated on quiet cores at that size.
+At a5f79879 and a load of 66, 120 hosts were ready in 4.6 s with one lapse, and a change of the fleet cost each no more than among 30. But each still had 40 inbound connections against 18, so that part of the check fails there too.
+
+Three simulated storms are worse than at 549be333, by one seed each, and the causes were not looked for.
+
+| storm | 549be333 | b331cccc |
+| --- | --- | --- |
+| maintenance on 12 hosts: the fullest host, and the time to empty one | 88%, 28 s | 100%, 43 s |
+| 600 GB repaired on 28 hosts | 64 s | 75 s |
+| debt: the worst second's writes, as a part of the settled rate | 90%, on 240 hosts | 64%, on six, where less averages out |
+
+On 240 hosts the repair went from 52 s to 45 s.

@@ -52,7 +52,7 @@ been asked for 10 s. The third option is its fallback, for a source that dies or
 In the simulator the pages of an index are short and slow on half of the hosts, so that random runs hand over early. Without the rule that what was not sent is unknown,
 they read stale data.
 
-The goal of 10 ms for ten disks at once is still missed under `mixed` ([benchmarks.md](../docs/benchmarks.md#fail-over-repair-and-migration)). The source stops in 0.1 to 1 ms. The swap
+The goal of 10 ms for ten disks at once is still missed under `mixed` ([earlier-benchmarks.md](earlier-benchmarks.md#fail-over-repair-and-migration)). The source stops in 0.1 to 1 ms. The swap
 in etcd took 2 to 8 ms, and 1 to 2 ms once etcd had cores of its own and the thread that talks to it was woken ahead of the bulk thread (one run each). Starting a vhost ring
 still takes up to 31 ms, and we do not know why. In one trace the source's shard was also descheduled for 5 ms during the move.
 

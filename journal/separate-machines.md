@@ -52,7 +52,7 @@ host was 98% full beside two at 60% and 65%, and 26 MB still had one copy after 
 | 240 | 5,040 | 23,977 and 22,098 | 0.51 s | 36 | 0.06 |
 
 The 24 hosts had cores to poll on and the 240 did not, so this shows only that work per host does not explode. Few sweeps end
-in 40 s, so it says little of etcd at peak. `debt` on three hosts is in [benchmarks.md](../docs/benchmarks.md).
+in 40 s, so it says little of etcd at peak. `debt` on three hosts is in [earlier-benchmarks.md](earlier-benchmarks.md).
 
 ## 240 hosts on separate machines
 

@@ -80,7 +80,7 @@ All four were kept, but with twice the deferral, not three times: a read that mi
 
 ## What it came to
 
-Over NBD, on one machine, p99 was 452, 275 and 306 µs, beside the floor's 199, 173 and 220 ([benchmarks](../docs/benchmarks.md)). Before this page, on another,
+Over NBD, on one machine, p99 was 452, 275 and 306 µs, beside the floor's 199, 173 and 220 ([earlier-benchmarks.md](earlier-benchmarks.md)). Before this page, on another,
 it was 295, 326 and 82,703 beside 237, 176 and 199. So a good run is no better than it was. The gain is in the bad ones: in
 twelve runs over both front ends, the worst p99 was 559 µs.
 

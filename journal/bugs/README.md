@@ -36,7 +36,16 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [forced-attach-spares-destination.md](forced-attach-spares-destination.md): A guest that was forced out took its disk back.
 - [forced-detach-keeps-acknowledging.md](forced-detach-keeps-acknowledging.md): A forced detach served its client until the drain had ended, and one that timed out was dropped.
 - [forced-out-guest-migrates-back.md](forced-out-guest-migrates-back.md): A guest that was forced out took its disk back by `virsh migrate`. **It is still open without libvirt, if the operator vouches wrongly.**
-- [fifteen-seeds.md](fifteen-seeds.md): Fifteen fresh seeds fail, all but one with several drives. **It is open.**
+- [fifteen-seeds.md](fifteen-seeds.md): Fresh seeds failed, mostly with several drives.
+- [removal-takes-the-last-good-drive.md](removal-takes-the-last-good-drive.md): A removal took a host's last good drive out of use.
+- [suspect-drives-cannot-give-one-up.md](suspect-drives-cannot-give-one-up.md): A missing drive could not be given up while the others were suspect.
+- [simulated-operator-misjudges-drives.md](simulated-operator-misjudges-drives.md): The simulated operator neglected hosts that had no drive.
+- [stalled-host-carries-out-old-request.md](stalled-host-carries-out-old-request.md): A host carried out a request that its caller had since sent elsewhere. **It remains for callers that give no lease.**
+- [first-map-cuts-old-journal.md](first-map-cuts-old-journal.md): A first map of written chunks overwrote frames that a recovery from the volume would read.
+- [takeover-awaits-a-dropped-frame.md](takeover-awaits-a-dropped-frame.md): A takeover waited for a frame that the array had dropped.
+- [late-ledger-keeps-a-missing-drive.md](late-ledger-keeps-a-missing-drive.md): A ledger that was read late kept a missing drive from leaving.
+- [late-frame-stays-in-new-space.md](late-frame-stays-in-new-space.md): A frame that was on its way at a resize could stay in the new space.
+- [skipped-segments-stay-unmarked.md](skipped-segments-stay-unmarked.md): An erased drive kept its skip map, which was a mistake of the simulator.
 - [old-skip-map-hides-records.md](old-skip-map-hides-records.md): A drive that had gone back in time kept an old map, which hid later records. **It remains with `skip_map` on.**
 - [forecasts-are-far-off.md](forecasts-are-far-off.md): The forecasts of time to drain and time to full were far off.
 - [forged-fence-lets-stale-owner-in.md](forged-fence-lets-stale-owner-in.md): A forged copy of the fence let a stale owner in.

@@ -25,13 +25,13 @@ from round import Round  # noqa: E402
 from scenarios import SCENARIOS  # noqa: E402
 
 HERE = Path(__file__).resolve().parent
-TOOLS = "cc etcd ip nft nsenter tc losetup tgtd tgtadm ceph-mon ceph-osd rbd mkfs.ext4 fsfreeze".split()
+TOOLS = "cc etcd ip nft nsenter tc losetup tgtd tgtadm ceph-mon ceph-osd rbd mkfs.ext4 fsfreeze nbdinfo".split()
 EVERY_ROUND = "B2 C3 D1 D2 D3 D5 F28".split()  # what every round tries, whatever it plays
 ALWAYS_NEEDED = {"writes": 1000, "reads": 300, "trims and zeros": 10, "flushes": 10, "requests over vhost-user": 500}
 TRIED_BY = {"C1": "drains compared", "C4": "checkpoints read", "C5": "checkpoints compared on the array", "C6": "resizes",
             "C7": "settings changed", "C9": "write-through volumes compared", "C10": "checkpoints that held", "C16": "reloads",
             "C13": "disks removed and added again", "A6": "fault: array killed", "A1": "moves on a SAN",
-            "A8": "moves on Ceph", "U1": "upgrades committed"}
+            "A8": "moves on Ceph", "C22": "incremental backups", "C23": "groups' checkpoints read", "U1": "upgrades committed"}
 
 
 def variety(seed, scenario):
@@ -81,11 +81,11 @@ def play_round(name, seed, seconds, folder):
                     rig.broken("D5", f"{host} logged: {line}")
             shutil.copytree(rig.dir / "logs", folder / "logs")
     findings, counts = list(rig.findings), rig.counts
-    for disk, record in histories.items():
-        kinds = Counter()  # A flood of one kind of finding must not hide another kind.
-        for promises, moment, text in history.check(record):
-            kinds[kind := frozenset(promises)] += 1
-            findings += [(promises, moment, f"{disk}: {text}")] * (kinds[kind] <= 50)
+    kinds = Counter()  # A flood of one kind of finding must not hide another kind.
+    for disk, promises, moment, text in history.check(histories):
+        kinds[kind := (disk, frozenset(promises))] += 1
+        findings += [(promises, moment, f"{disk}: {text}")] * (kinds[kind] <= 50)
+    for record in histories.values():
         counts.update(record.counts)
     findings.sort(key=lambda finding: finding[1])
     for index, (promises, moment, text) in enumerate(findings):

@@ -2,6 +2,7 @@
 from dataclasses import dataclass, field
 
 import drive_sets
+from backups import amid_group_backups, backup
 from episodes import *  # noqa: F403
 from flaws import *  # noqa: F403
 from relogging import amid_copies
@@ -37,6 +38,7 @@ SMALL_SAN = {"hosts": 3, "flash_mib": 64, "san": True}
 SETS = {"flash_mib": 32, "bays": 3, "array_iops": 600}
 FAULTY_SETS, DIRTY = DRIVES | SETS, {"hold": "5s"}
 STARVED, QUICK_STAMPS = {"hosts": 3, "flash_mib": 32, "array_iops": 60}, {"stamp_interval": "1s", "array_operation_bytes": 64 << 10}
+MAPS, SPARSE = "incremental backups, sectors that maps left unmarked, writes looked up in maps", ("trickle", "trickle", "trickle", "reads", "surges")
 
 SCENARIOS = {
     # Many things at once
@@ -68,6 +70,12 @@ SCENARIOS = {
     # Commands amid faults
     "changes": Scenario([*AMID, migrations], "resizes, settings changed, drains compared", (drain, resize, resize, change, change, retune)),
     "checkpoints": Scenario([*AMID, migrations], "checkpoints read", (checkpoint,), ROOMY, load=("mixed", "trims", "reads", "trickle")),
+    "backups": Scenario([*AMID, migrations, owner_alone], MAPS, (backup, backup, backup, resize, drain), ROOMY, load=SPARSE),
+    "backups-in-storms": Scenario([storm, storm, etcd_lost, etcd_restored, detached], MAPS, (*[backup] * 6, resize, change, retune), load=SPARSE),
+    "backups-on-a-san": Scenario([array_power_cuts, array_power_cuts, everything_killed, owner_alone, forced_attach_amid_outages, migrations_amid_outages], MAPS,
+                                 (backup, backup, backup, resize, drain), SMALL_SAN, disks=TWO_DISKS, load=SPARSE, array_has_cache=True),
+    "group-backups": Scenario([*map(amid_group_backups, [*AMID, migrations])], "groups' checkpoints read", cluster=ROOMY | {"shards": [1, 2, 3, 3]},
+                              disks=({"span_mib": 8}, {"span_mib": 8, "base_mib": 4092}, {"span_mib": 8, "copies": 3}), load=("mixed", "reads", "reads")),
 
     # Short of something
     "alone": Scenario([owner_alone, owner_alone, outages, forced_attach], "censuses", cluster={"hosts": 3}, disks=TWO_DISKS),

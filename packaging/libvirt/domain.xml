@@ -27,8 +27,8 @@
     <!-- NBD needs no shared memory. Its `reconnect` takes libvirt 9.2: with an older one, the
          daemon's restart would give the guest I/O errors, so follow domain-nbd.xml instead.
          `directsync` spares the guest needless flushes.
-         It is off here because it is slower: under `mixed`, small writes' p99 was 4,578 us against
-         348, in separate runs on one machine (docs/benchmarks.md). No gain in speed was measured.
+         It is off here because it is slower: under `mixed`, small writes' p99 was 2,293 us against
+         1,629, as medians of three runs (docs/benchmarks.md). No gain in speed was measured.
          Use it for a guest that cannot share its memory. See journal/nbd-under-libvirt.md.
     <disk type='network' device='disk'>
       <driver name='qemu' type='raw' cache='directsync' discard='unmap'/>

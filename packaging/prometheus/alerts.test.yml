@@ -91,6 +91,7 @@ tests:
       - { series: 'tandem_disk_state{host="h1",disk="c",state="throttled"}', values: 1x30 }
       - { series: 'tandem_disk_state{host="h1",disk="d",state="write-through"}', values: 1x30 }
       - { series: 'tandem_disk_write_back_wanted{host="h1",disk="d"}', values: 1x30 }
+      - { series: 'tandem_host_refused_checkpoints_total{host="h1"}', values: 0 1x30 }
       - { series: 'tandem_disk_checkpoint_broken{host="h1",disk="d"}', values: 1x30 }
       - { series: 'tandem_request_duration_seconds_bucket{host="h1",op="write",le="0.001"}', values: 0+900x30 }
       - { series: 'tandem_request_duration_seconds_bucket{host="h1",op="write",le="0.005"}', values: 0+1000x30 }
@@ -111,6 +112,7 @@ tests:
           - { labels: '{alertname="TandemDataLost"}', value: 1 }
           - { labels: '{alertname="TandemDiskStopped"}', value: 1 }
           - { labels: '{alertname="TandemCheckpointBroken"}', value: 1 }
+          - { labels: '{alertname="TandemCheckpointRefused"}', value: 1 }
           - { labels: '{alertname="TandemDiskThrottled"}', value: 1 }
           - { labels: '{alertname="TandemWritingThrough"}', value: 1 }
           - { labels: '{alertname="TandemWritesSlow"}', value: 1 }

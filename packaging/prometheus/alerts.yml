@@ -129,6 +129,13 @@ groups:
           summary: "The checkpoint of disk {{ $labels.disk }} has broken, so its backup is of no use"
           runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemcheckpointbroken
 
+      - alert: TandemCheckpointRefused
+        expr: increase(tandem_host_refused_checkpoints_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.host }} has refused a checkpoint, so a backup may have been missed"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemcheckpointrefused
+
       - alert: TandemDriveOut
         expr: tandem_drive_out == 1 unless ignoring(drive, id) tandem_host_flash_failing == 1
         for: 1m

@@ -124,6 +124,8 @@ pub enum Error {
         "disk {0} is not attached, so nothing writes to it and it needs no checkpoint: once `tandem disk drain {0}` succeeds, its volume is the image"
     )]
     NothingToCheckpoint(String),
+    #[error("the disks cannot have checkpoints of one instant, because {0}")]
+    NoCommonInstant(String),
     #[error("disk {0} is not migrating: run `tandem disk migrate {0} --to HOST` first")]
     NotMigrating(String),
     #[error(

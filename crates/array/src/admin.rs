@@ -95,6 +95,37 @@ impl ArrayAdmin {
         self.of(volume)?.adopt(journal, allow_preempt_without_abort).await
     }
 
+    /// The same for a volume that a guest of this machine has open, and only reads.
+    pub async fn adopt_beside_reader(
+        &self,
+        volume: &Volume,
+        disk_bytes: u64,
+        allow_preempt_without_abort: bool,
+    ) -> Result<Adopted, AdminError> {
+        let journal = disk_bytes..disk_bytes + volume.journal_bytes;
+        self.of(volume)?.adopt_beside_reader(journal, allow_preempt_without_abort).await
+    }
+
+    /// Checks, as far as the array shows it, that a guest of this machine is the volume's only user, and
+    /// could go on reading under a disk's fence. It changes nothing.
+    pub async fn check_sole_user(&self, volume: &Volume) -> Result<(), AdminError> {
+        self.of(volume)?.check_sole_user().await
+    }
+
+    /// Refuses a LUN if a sample of its first `disk_bytes` changes within a second. It changes nothing.
+    pub async fn refuse_if_written(
+        &self,
+        volume: &Volume,
+        disk_bytes: u64,
+    ) -> Result<(), AdminError> {
+        self.of(volume)?.refuse_if_written(disk_bytes).await
+    }
+
+    /// Ends the reservation of an [`adopt`](Self::adopt) that was interrupted. It fails if there is any other.
+    pub async fn end_trial(&self, volume: &Volume) -> Result<(), AdminError> {
+        self.of(volume)?.end_trial().await
+    }
+
     /// If an earlier disk's reservation keeps [`adopt`](Self::adopt) out, returns the volume as a disk of
     /// `disk_bytes` would have it, so that its facts can be read. It changes nothing.
     pub async fn lay_out_if_reserved(
@@ -185,9 +216,9 @@ impl ArrayAdmin {
         if backend.keeps_journal_apart() {
             return Ok(None);
         }
-        let (ring, foreign_mark) = backend.read_spare(journal).await?;
+        let (ring, foreign_fence_copy) = backend.read_spare(journal).await?;
         let in_ring = foreign_sectors(&ring).map(|offset| disk_bytes + offset);
-        Ok(ForeignData::at(in_ring.chain(foreign_mark)))
+        Ok(ForeignData::at(in_ring.chain(foreign_fence_copy)))
     }
 
     /// Returns what a new disk's volume holds that the disk would be too small for. It changes nothing.

@@ -112,6 +112,30 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     async fn adopt(&self, journal: Range<u64>, allow_no_abort: bool)
     -> Result<Adopted, AdminError>;
 
+    /// The same for a volume that a guest of this machine has open, and only reads.
+    async fn adopt_beside_reader(
+        &self,
+        journal: Range<u64>,
+        allow_no_abort: bool,
+    ) -> Result<Adopted, AdminError> {
+        self.adopt(journal, allow_no_abort).await
+    }
+
+    /// Checks that such a guest is the only user that shows, and could go on reading under a fence.
+    async fn check_sole_user(&self) -> Result<(), AdminError> {
+        Ok(())
+    }
+
+    /// Refuses a volume that is seen to change. An array that lists its clients needs no such look.
+    async fn refuse_if_written(&self, _disk_bytes: u64) -> Result<(), AdminError> {
+        Ok(())
+    }
+
+    /// Ends the reservation of an [`Self::adopt`] that was interrupted. It fails if there is any other.
+    async fn end_trial(&self) -> Result<(), AdminError> {
+        Ok(())
+    }
+
     /// If an earlier disk's reservation keeps [`Self::adopt`] out, returns what that would put in the
     /// entry, as far as reading goes. It changes nothing.
     async fn lay_out_if_reserved(

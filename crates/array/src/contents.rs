@@ -7,7 +7,7 @@ use tandem_protocol::{DiskSpec, JOURNAL_BYTES};
 use crate::AdminError;
 use crate::admin::SEARCH_BYTES;
 use crate::backend::Backend;
-use crate::iscsi::is_mark;
+use crate::iscsi::is_fence_copy;
 use crate::journal_area::{SPARE_STAMP_MAGIC, is_unused, is_zeros};
 use crate::labels::{HEAD_BYTES, Label};
 
@@ -71,7 +71,7 @@ impl BackwardSearch {
     fn examine(&mut self, start: u64, sectors: &[u8]) {
         for (index, sector) in sectors.chunks(SECTOR_BYTES as usize).enumerate().rev() {
             let offset = start + index as u64 * SECTOR_BYTES;
-            if JournalSuperblock::starts_slot(sector) || is_mark(sector) {
+            if JournalSuperblock::starts_slot(sector) || is_fence_copy(sector) {
                 self.journal_start = Some(offset.saturating_sub(JOURNAL_BYTES));
                 self.last_data.take_if(|data| *data < offset + JournalSuperblock::BYTES);
             } else if self.journal_start.is_none_or(|it| offset < it)

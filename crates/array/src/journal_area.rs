@@ -3,9 +3,12 @@
 //! A frame states its position, so a header in its right place shows that a journal of this size
 //! began at this very offset. It does not show that nothing else has been written since. So each
 //! sector that is not zeros must be close behind such a header.
+//!
+//! A ring that has given its end to maps of written chunks has its frames in other places. There a map in
+//! its right place shows the same, and any header counts.
 
 use tandem_log::{SECTOR_BYTES, frame};
-use tandem_protocol::recovery::JournalSuperblock;
+use tandem_protocol::recovery::{JournalSuperblock, MapArea};
 
 /// A frame, and what is left behind it of one from an earlier lap.
 const REACH_BYTES: u64 = 2 * frame::MAX_BYTES;
@@ -51,20 +54,23 @@ pub(crate) fn foreign_sectors(ring: &[u8]) -> impl Iterator<Item = u64> {
     let size = ring.len() as u64;
     let ring_bytes = size.saturating_sub(JournalSuperblock::BYTES).max(1);
     let sectors = || (0..).step_by(SECTOR_BYTES as usize).zip(ring.chunks(SECTOR_BYTES as usize));
+    let has_maps = MapArea::is_in(ring);
     let is_header = move |&(offset, sector): &(u64, &[u8])| {
         let is_here = |position| [size, ring_bytes].iter().any(|size| position % size == offset);
-        frame::stated_position(sector).is_some_and(is_here)
+        frame::stated_position(sector).is_some_and(|position| has_maps || is_here(position))
     };
     // The last frame may wrap around to the start.
     let last_reach = sectors().filter(is_header).last().map_or(0, |(at, _)| at + REACH_BYTES);
-    let mut reach = last_reach.saturating_sub(ring_bytes);
+    let map_bytes = if has_maps { MapArea::bytes_in(ring_bytes) } else { 0 };
+    let mut reach = last_reach.saturating_sub(ring_bytes - map_bytes).min(REACH_BYTES);
     sectors().filter_map(move |(offset, sector)| {
         if is_header(&(offset, sector)) {
             reach = offset + REACH_BYTES;
         } else if offset >= ring_bytes && JournalSuperblock::starts_slot(sector) {
             reach = reach.max(offset + JournalSuperblock::BYTES / 2);
         }
-        (offset >= reach && !is_unused(sector)).then_some(offset)
+        let is_map = has_maps && MapArea::is_map_sector(sector);
+        (offset >= reach && !is_unused(sector) && !is_map).then_some(offset)
     })
 }
 
@@ -97,6 +103,18 @@ mod tests {
         for used_bytes in [0, 1, RING_BYTES / 2, RING_BYTES, 5 * RING_BYTES / 2] {
             assert_eq!(foreign_sectors(&journal(used_bytes)).next(), None, "{used_bytes}");
         }
+    }
+
+    #[test]
+    fn a_frame_that_wraps_around_a_short_ring_is_not_data() {
+        // The ring that gives up a sixteenth, and is then as long as `journal`'s.
+        let map_bytes = 68 << 12;
+        assert_eq!(MapArea::bytes_in(RING_BYTES as u64 + map_bytes), map_bytes);
+        let rest = [0; 504];
+        let map = [&b"TDW1"[..], &tandem_log::checksum(&rest).to_le_bytes(), &rest].concat();
+        let mut area = [journal(RING_BYTES), map].concat();
+        area.resize(RING_BYTES + (map_bytes + JournalSuperblock::BYTES) as usize, 0);
+        assert_eq!(foreign_sectors(&area).next(), None);
     }
 
     #[test]

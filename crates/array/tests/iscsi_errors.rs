@@ -405,14 +405,14 @@ fn another_commands_zeros_do_not_pass_for_an_unmap() {
 #[test]
 fn a_resize_of_an_untried_lun_does_not_read_all_of_its_new_space() {
     const MORE: u64 = 32 << 20;
-    const MARK: u64 = DISK_BYTES + JOURNAL_BYTES;
+    const FENCE_COPY: u64 = DISK_BYTES + JOURNAL_BYTES;
     for is_ignored in [false, true] {
         let (mut scene, token) = (Scene::with_room(MORE + 4096), token(1, 0));
         scene.host.run(token, write(RING_END - 4096, 1, 4096)).unwrap();
         // This uses up the session's trial in the ring.
         let trim = |offset, len| ArrayOp::Zero { offset, len, unmap: true, durable: true };
         scene.host.run(token, trim(0, 1 << 20)).unwrap();
-        scene.host.run(token, write(MARK + MORE / 2, 1, 4096)).unwrap();
+        scene.host.run(token, write(FENCE_COPY + MORE / 2, 1, 4096)).unwrap();
         let sectors_read = Arc::new(Mutex::new(0));
         let counted = sectors_read.clone();
         scene.play(move |cdb| {
@@ -421,23 +421,24 @@ fn a_resize_of_an_untried_lun_does_not_read_all_of_its_new_space() {
             }
             (is_ignored && cdb[..2] == [WRITE_SAME, FLAG]).then_some(Answer::Good)
         });
-        scene.host.run(token, trim(MARK, MORE)).unwrap();
+        scene.host.run(token, trim(FENCE_COPY, MORE)).unwrap();
         assert!(*sectors_read.lock().unwrap() < 4096);
         let lun = std::fs::read(scene.san.lun_path()).unwrap();
-        assert!(lun[MARK as usize + 512..].iter().all(|byte| *byte == 0));
-        assert!(lun[MARK as usize..].starts_with(b"TNDMFNC1"));
+        assert!(lun[FENCE_COPY as usize + 512..].iter().all(|byte| *byte == 0));
+        assert!(lun[FENCE_COPY as usize..].starts_with(b"TNDMFNC1"));
     }
 }
 
 #[test]
 fn a_resize_remembers_that_its_lun_has_ignored_an_unmap() {
-    // The least growth of a disk whose size is odd, as 0.2.0 laid it out, puts the new superblock on the old mark.
+    // The least growth of a disk whose size is odd, as 0.2.0 laid it out, puts the new superblock on the old fence copy.
     for (more, is_seen_first) in [(1 << 20, true), (1 << 20, false), (64 << 10, true)] {
         let mut scene = Scene::with_room(2 << 20);
         let size_bytes = DISK_BYTES + if more == 64 << 10 { 512 } else { 0 };
-        let mark = size_bytes + JOURNAL_BYTES;
+        let fence_copy = size_bytes + JOURNAL_BYTES;
         if size_bytes > DISK_BYTES {
-            let [from, to] = [mark / 512 - 1, mark / 512].map(|sector| format!("mark={sector}"));
+            let [from, to] =
+                [fence_copy / 512 - 1, fence_copy / 512].map(|sector| format!("mark={sector}"));
             scene.volume.uri = scene.volume.uri.replace(&from, &to);
             scene.host = Host::on(scene.volume.clone(), ClientOptions::default());
             scene.host.fence(token(2, 0));
@@ -453,10 +454,10 @@ fn a_resize_remembers_that_its_lun_has_ignored_an_unmap() {
         scene.host.run(owner, trim.clone()).unwrap();
 
         let growth = early.unwrap_or_else(|| grow(&volume));
-        let len = growth.moves_journal_until.unwrap() - mark;
-        let new_space = ArrayOp::Zero { offset: mark, len, unmap: true, durable: true };
+        let len = growth.moves_journal_until.unwrap() - fence_copy;
+        let new_space = ArrayOp::Zero { offset: fence_copy, len, unmap: true, durable: true };
         scene.host.run(owner, new_space).unwrap();
-        scene.host.run(owner, write(mark + more - (64 << 10), 1, 512)).unwrap();
+        scene.host.run(owner, write(fence_copy + more - (64 << 10), 1, 512)).unwrap();
 
         scene.play(|cdb| match cdb[..2] {
             [WRITE_SAME, FLAG] => Some(Answer::Good),
@@ -467,29 +468,30 @@ fn a_resize_remembers_that_its_lun_has_ignored_an_unmap() {
         for epoch in [66, 67] {
             taker.fence(token(epoch, 0));
             assert_eq!(taker.run(token(epoch, 0), trim.clone()), Err(ArrayError::Medium));
-            taker.run(token(epoch, 0), write(mark, 0, 512)).unwrap();
+            taker.run(token(epoch, 0), write(fence_copy, 0, 512)).unwrap();
         }
     }
 }
 
 #[test]
-fn a_resize_that_covers_the_mark_forgets_no_unmap_that_is_ignored_meanwhile() {
+fn a_resize_that_covers_the_fence_copy_forgets_no_unmap_that_is_ignored_meanwhile() {
     // Version 0.2.0 ended a journal in any sector.
-    const MARK: u64 = DISK_BYTES + 4096 + JOURNAL_BYTES;
+    const FENCE_COPY: u64 = DISK_BYTES + 4096 + JOURNAL_BYTES;
     let scene = Scene::with_room(2 << 20);
     let (place, _) = scene.volume.uri.split_once("mark=").unwrap();
-    let volume = Volume { uri: format!("{place}mark={}", MARK / 512), ..scene.volume.clone() };
+    let volume =
+        Volume { uri: format!("{place}mark={}", FENCE_COPY / 512), ..scene.volume.clone() };
     let mut owner = Host::on(volume.clone(), ClientOptions::default());
     owner.fence(token(2, 0));
     let admin = ArrayAdmin::new(ClientOptions::default());
     let growth = block_on(admin.grow(&volume, DISK_BYTES + 4096 + (64 << 10))).unwrap();
-    assert_eq!(growth.moves_journal_until, Some(MARK + (64 << 10) + 512));
+    assert_eq!(growth.moves_journal_until, Some(FENCE_COPY + (64 << 10) + 512));
 
     let trim = ArrayOp::Zero { offset: 0, len: 4096, unmap: true, durable: true };
     owner.run(token(2, 0), write(0, 1, 4096)).unwrap();
     scene.play(|cdb| (cdb[..2] == [WRITE_SAME, FLAG]).then_some(Answer::Good));
     owner.run(token(2, 0), trim.clone()).unwrap();
-    owner.run(token(2, 0), write(MARK, 1, 512)).unwrap();
+    owner.run(token(2, 0), write(FENCE_COPY, 1, 512)).unwrap();
 
     scene.play(|cdb| match cdb[..2] {
         [WRITE_SAME, FLAG] => Some(Answer::Good),
@@ -502,7 +504,7 @@ fn a_resize_that_covers_the_mark_forgets_no_unmap_that_is_ignored_meanwhile() {
 }
 
 #[test]
-fn a_resize_that_covers_the_mark_and_is_given_up_forgets_no_ignored_unmap() {
+fn a_resize_that_covers_the_fence_copy_and_is_given_up_forgets_no_ignored_unmap() {
     let mut scene = Scene::with_room(2 << 20);
     let trim = ArrayOp::Zero { offset: 0, len: 4096, unmap: true, durable: true };
     scene.host.run(token(1, 0), write(0, 1, 4096)).unwrap();
@@ -525,7 +527,7 @@ fn a_resize_that_covers_the_mark_and_is_given_up_forgets_no_ignored_unmap() {
 
 /// Two controllers have one medium, and reservations of their own. The second has kept an old owner's.
 #[test]
-fn a_new_portal_is_refused_if_its_reservation_is_older_than_the_mark() {
+fn a_new_portal_is_refused_if_its_reservation_is_older_than_the_fence_copy() {
     let [mut first, mut second] = [Scene::new(), Scene::new()];
     let mut entry = Entry::new(second.spec());
     entry.epoch = tandem_log::Epoch(5);
@@ -533,7 +535,7 @@ fn a_new_portal_is_refused_if_its_reservation_is_older_than_the_mark() {
     let (_, path) = second.volume.uri.trim_start_matches("iscsi://").split_once('/').unwrap();
     entry.spec.volume.uri = format!("iscsi://127.0.0.1:1/{path}");
     let admin = ArrayAdmin::new(ClientOptions::default());
-    // Until a disk has opened, the mark too is its predecessor's.
+    // Until a disk has opened, the fence copy too is its predecessor's.
     block_on(admin.check_paths(&second.volume, &entry)).unwrap_err();
     entry.log.opened = tandem_log::Epoch(1);
     block_on(admin.check_paths(&second.volume, &entry)).unwrap();
@@ -620,7 +622,7 @@ fn a_device_that_is_away_has_no_bad_sectors() {
     }
 }
 
-/// Its page cache takes every write, and has the sector of the mark, which the login wrote.
+/// Its page cache takes every write, and has the sector of the fence copy, which the login wrote.
 #[test]
 fn a_device_that_is_away_behind_a_page_cache_has_no_bad_sectors() {
     let (mut scene, token) = (Scene::new(), token(1, 0));

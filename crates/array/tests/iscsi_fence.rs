@@ -145,13 +145,13 @@ fn zeros_get_their_turn_on_tgt_amid_probes() {
     assert_eq!(byte, [0], "the probes keep the zeros out");
 }
 
-fn mark(san: &San) -> [u8; 512] {
+fn fence_copy(san: &San) -> [u8; 512] {
     let mut sector = [0; 512];
     File::open(san.lun_path()).unwrap().read_exact_at(&mut sector, LUN_BYTES - 512).unwrap();
     sector
 }
 
-fn overwrite_mark(san: &San, sector: [u8; 512]) {
+fn overwrite_fence_copy(san: &San, sector: [u8; 512]) {
     let lun = File::options().write(true).open(san.lun_path()).unwrap();
     lun.write_all_at(&sector, LUN_BYTES - 512).unwrap();
 }
@@ -166,14 +166,14 @@ fn a_copy_of_the_fence_admits_nobody_to_a_lun_that_has_forgotten_its_keys() {
     let mut san = San::tgt(LUN_BYTES).unwrap();
     let [mut stale, mut new] = hosts(&adopt(&san));
     stale.fence(token(1, 0));
-    let forged = mark(&san);
+    let forged = fence_copy(&san);
     new.fence(token(2, 0));
-    overwrite_mark(&san, forged);
+    overwrite_fence_copy(&san, forged);
     san.restart().unwrap();
 
     assert_eq!(stale.run(token(1, 1), ArrayOp::Fence), Err(ArrayError::FirstFence));
     assert!(stale.run(token(1, 1), write(0, 1, 512)).is_err());
-    assert!(has_no_owners_key(&san) && mark(&san) == forged);
+    assert!(has_no_owners_key(&san) && fence_copy(&san) == forged);
 }
 
 #[test]
@@ -181,15 +181,15 @@ fn the_registrys_word_does_not_outlive_a_restart_of_the_target() {
     let mut san = San::tgt(LUN_BYTES).unwrap();
     let [mut stale, mut new] = hosts(&adopt(&san));
     stale.fence(token(1, 0));
-    let forged = mark(&san);
+    let forged = fence_copy(&san);
     san.restart().unwrap();
     assert_eq!(stale.run(token(1, 1), ArrayOp::Fence), Err(ArrayError::FirstFence));
     new.fence(token(2, 0));
-    overwrite_mark(&san, forged);
+    overwrite_fence_copy(&san, forged);
     san.restart().unwrap();
 
     assert!(is_broken(&stale.run(token(1, 1), ArrayOp::Probe)));
-    assert!(has_no_owners_key(&san) && mark(&san) == forged);
+    assert!(has_no_owners_key(&san) && fence_copy(&san) == forged);
 }
 
 fn a_stale_owner_returns_to_a_lun_that_was_given_back(san: &San) {
@@ -199,7 +199,7 @@ fn a_stale_owner_returns_to_a_lun_that_was_given_back(san: &San) {
     block_on(admin().give_back(&volume, Epoch(6))).unwrap();
     assert_eq!(stale.run(token(4, 1), ArrayOp::Fence), Err(ArrayError::Fenced));
     assert!(has_no_owners_key(san));
-    overwrite_mark(san, [7; 512]);
+    overwrite_fence_copy(san, [7; 512]);
     assert_eq!(stale.run(token(4, 2), ArrayOp::Fence), Err(ArrayError::FirstFence));
     assert!(has_no_owners_key(san));
 
@@ -229,12 +229,12 @@ fn a_host_that_pauses_on_the_registrys_word_writes_nothing_to_a_lun_that_was_giv
     let volume = adopt(&san);
     let [mut stale] = hosts(&volume);
     stale.fence(token(1, 0));
-    let forged = mark(&san);
+    let forged = fence_copy(&san);
     san.restart().unwrap();
     assert_eq!(stale.run(token(1, 1), ArrayOp::Fence), Err(ArrayError::FirstFence));
     block_on(admin().give_back(&volume, Epoch(3))).unwrap();
-    overwrite_mark(&san, forged);
+    overwrite_fence_copy(&san, forged);
 
     assert_eq!(stale.run(token(1, 1), ArrayOp::Probe), Err(ArrayError::FirstFence));
-    assert!(mark(&san) == forged);
+    assert!(fence_copy(&san) == forged);
 }

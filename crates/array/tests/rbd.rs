@@ -251,17 +251,17 @@ fn no_fence_relies_on_a_short_ban_that_another_program_has_made() {
     is_refused(&mut plain, token(3, 0), &format!("ceph osd blocklist rm {second}"));
 
     // A taker that was paused as it replaced the entry may yet remove the new one.
-    let mark = format!("tandem.prolonging,{second},h9,10.0.0.9:0/9");
-    ceph.run(&format!("rados -p rbd setxattr {fence} {mark} x")).unwrap();
-    is_refused(&mut hosts[0], token(4, 0), &format!("rmxattr {fence} {mark}"));
-    ceph.run(&format!("rados -p rbd rmxattr {fence} {mark}")).unwrap();
+    let notice = format!("tandem.prolonging,{second},h9,10.0.0.9:0/9");
+    ceph.run(&format!("rados -p rbd setxattr {fence} {notice} x")).unwrap();
+    is_refused(&mut hosts[0], token(4, 0), &format!("rmxattr {fence} {notice}"));
+    ceph.run(&format!("rados -p rbd rmxattr {fence} {notice}")).unwrap();
     plain.fence(token(5, 0));
     assert!(ceph.blocklist().unwrap()[&second] > year + 5);
 }
 
 /// Each can remove the long entry that another has just added.
 #[test]
-fn takers_that_replace_one_short_ban_together_leave_no_mark() {
+fn takers_that_replace_one_short_ban_together_leave_no_notice() {
     const TAKERS: u64 = 4;
     let ceph = Ceph::start().unwrap();
     let image = Added::new(&ceph, "vm");
@@ -288,9 +288,9 @@ fn takers_that_replace_one_short_ban_together_leave_no_mark() {
     }
 }
 
-/// A client's mark is played by hand, and its note on its machine's list is real.
+/// A client's notice is played by hand, and its note on its machine's list is real.
 #[test]
-fn a_machine_removes_its_clients_mark_an_hour_after_that_client_has_ended() {
+fn a_machine_removes_its_clients_notice_an_hour_after_that_client_has_ended() {
     let ceph = Ceph::start().unwrap();
     let image = Added::new(&ceph, "vm");
     let lines = |command: &str, with: &str| -> Vec<String> {
@@ -311,14 +311,14 @@ fn a_machine_removes_its_clients_mark_an_hour_after_that_client_has_ended() {
     let note = notes().pop().expect("the taker has noted its mark");
 
     hosts[2].fence(token(3, 0));
-    let mark = format!("tandem.prolonging,{},h,{maker}", holder());
-    lines(&format!("setxattr {fence} {mark} x"), "");
+    let notice = format!("tandem.prolonging,{},h,{maker}", holder());
+    lines(&format!("setxattr {fence} {notice} x"), "");
     let ([taker, maker_host, _], mut connection) = (&mut hosts, 0);
     let mut take = || {
         connection += 1;
         taker.run(token(4, connection), ArrayOp::Fence).is_ok()
     };
-    assert!(!take() && notes() == [note.clone()], "the mark's maker is alive");
+    assert!(!take() && notes() == [note.clone()], "the notice's maker is alive");
 
     maker_host.release(token(2, 0));
     wait_until("its end to be noted", || !take() && notes() != [note.clone()]).unwrap();
@@ -326,7 +326,7 @@ fn a_machine_removes_its_clients_mark_an_hour_after_that_client_has_ended() {
     let mut backdate = Command::new("rados");
     backdate.arg("-c").arg(ceph.conf()).args(["-p", "rbd", "setxattr", &list]);
     run_tool(backdate.args([&format!("{note} 1"), "x"])).unwrap();
-    wait_until("the mark to go", take).unwrap();
+    wait_until("the notice to go", take).unwrap();
 }
 
 /// A placement group serves a request only once it has the map that the request was sent with.

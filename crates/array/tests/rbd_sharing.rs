@@ -129,13 +129,13 @@ fn no_image_relies_on_a_ban_that_the_taker_of_another_image_is_replacing() {
     let banned = holder(&ceph, &images[0]).unwrap();
     assert_eq!(holder(&ceph, &images[4]).as_ref(), Some(&banned));
     ceph.run(&format!("ceph osd blocklist add {banned} 3600")).unwrap();
-    let mark = format!("tandem.prolonging,{banned},h9,10.0.0.9:0/9");
+    let notice = format!("tandem.prolonging,{banned},h9,10.0.0.9:0/9");
     for object in [&fence_object(&images[0]), "rbd_directory"] {
-        ceph.run(&format!("rados -p rbd setxattr {object} {mark} x")).unwrap();
+        ceph.run(&format!("rados -p rbd setxattr {object} {notice} x")).unwrap();
     }
     let refusal = taker.at(&images[4]).run(token(2, 0), ArrayOp::Fence).unwrap_err().to_string();
-    assert!(refusal.contains(&format!("rmxattr rbd_directory {mark}")), "{refusal}");
-    ceph.run(&format!("rados -p rbd rmxattr rbd_directory {mark}")).unwrap();
+    assert!(refusal.contains(&format!("rmxattr rbd_directory {notice}")), "{refusal}");
+    ceph.run(&format!("rados -p rbd rmxattr rbd_directory {notice}")).unwrap();
     taker.fence(token(2, 1));
     assert_eq!(ceph.run("rados -p rbd listxattr rbd_directory").unwrap().trim(), "");
 }

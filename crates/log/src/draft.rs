@@ -147,10 +147,10 @@ mod tests {
     }
 
     #[test]
-    fn a_mirror_that_is_told_each_digest_makes_its_owners_records_and_only_a_marked_one_is_copied()
-    {
+    fn a_mirror_that_is_told_each_digest_makes_its_owners_records_and_only_a_prefixed_one_is_copied()
+     {
         let mut data = draft(3, 250).data.to_vec();
-        data[100 * SECTOR_BYTES as usize..][..2].copy_from_slice(&escape::MARK);
+        data[100 * SECTOR_BYTES as usize..][..2].copy_from_slice(&escape::MAGIC_PREFIX);
         let [owner, mirror] = [Some(Key::new([1; 5])), None]
             .map(|key| Draft::new(Sector(3), data.clone().into(), key));
         for (part, align) in owner.parts().flat_map(|it| [(it.clone(), 512), (it, 4096)]) {

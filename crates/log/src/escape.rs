@@ -4,28 +4,28 @@
 //! one, and what lies past a log's end is old data of any guest. No secret would keep a guest from
 //! imitating a header for long, because a copy of a volume has its journal.
 //!
-//! So every header starts its sector with [`MARK`], and no sector of stored data does. Where a
-//! guest's sector has the mark, its record has zeros, and a bit in the header says so.
+//! So every header starts its sector with [`MAGIC_PREFIX`], and no sector of stored data does. Where a
+//! guest's sector has the prefix, its record has zeros, and a bit in the header says so.
 
 use bytes::Bytes;
 
 use crate::{SECTOR_BYTES, buffer};
 
 /// How the magic starts of a record, a summary, a ledger frame, a journal frame and its superblock.
-pub const MARK: [u8; 2] = *b"TD";
+pub const MAGIC_PREFIX: [u8; 2] = *b"TD";
 const SECTOR: usize = SECTOR_BYTES as usize;
 
 /// Whether some data cannot be stored as it is.
 pub(crate) fn is_needed(data: &[u8]) -> bool {
-    data.chunks(SECTOR).any(|sector| sector.starts_with(&MARK))
+    data.chunks(SECTOR).any(|sector| sector.starts_with(&MAGIC_PREFIX))
 }
 
-/// Takes the marks out of one record's data. Returns a bit for each sector, set if it had one.
-pub(crate) fn remove_marks(data: &mut [u8]) -> u64 {
+/// Takes the prefixes out of one record's data. Returns a bit for each sector, set if it had one.
+pub(crate) fn remove_prefixes(data: &mut [u8]) -> u64 {
     let mut escaped = 0;
     for (place, sector) in data.chunks_mut(SECTOR).enumerate() {
-        if sector.starts_with(&MARK) {
-            sector[..MARK.len()].fill(0);
+        if sector.starts_with(&MAGIC_PREFIX) {
+            sector[..MAGIC_PREFIX.len()].fill(0);
             escaped |= 1 << place;
         }
     }
@@ -33,16 +33,17 @@ pub(crate) fn remove_marks(data: &mut [u8]) -> u64 {
 }
 
 /// Gives back what the guest wrote, of some sectors that start `offset` bytes into a record.
-pub(crate) fn restore_marks(stored: Bytes, offset: u64, escaped: u64) -> Bytes {
+pub(crate) fn restore_prefixes(stored: Bytes, offset: u64, escaped: u64) -> Bytes {
     let first = offset / SECTOR_BYTES - 1;
-    let was_marked = |place: usize| escaped >> (first + place as u64) & 1 == 1;
-    if escaped == 0 || !(0..stored.len() / SECTOR).any(was_marked) {
+    let was_prefixed = |place: usize| escaped >> (first + place as u64) & 1 == 1;
+    if escaped == 0 || !(0..stored.len() / SECTOR).any(was_prefixed) {
         return stored;
     }
     let mut data = buffer::take(stored.len());
     data.extend_from_slice(&stored);
-    for (_, sector) in data.chunks_mut(SECTOR).enumerate().filter(|(place, _)| was_marked(*place)) {
-        sector[..MARK.len()].copy_from_slice(&MARK);
+    for (_, sector) in data.chunks_mut(SECTOR).enumerate().filter(|(place, _)| was_prefixed(*place))
+    {
+        sector[..MAGIC_PREFIX.len()].copy_from_slice(&MAGIC_PREFIX);
     }
     data.freeze()
 }
@@ -98,12 +99,12 @@ mod tests {
     }
 
     #[test]
-    fn every_part_of_marked_data_reads_back_as_it_was_written() {
+    fn every_part_of_prefixed_data_reads_back_as_it_was_written() {
         for (sectors, align_bytes) in [(1, 512), (11, 4096), (64, 512), (64, 4096)] {
             let sector = |at: u64| match at % 3 {
-                0 => [&MARK[..], &[at as u8; SECTOR - 2]].concat(),
+                0 => [&MAGIC_PREFIX[..], &[at as u8; SECTOR - 2]].concat(),
                 1 => [&[0; 2][..], &[at as u8; SECTOR - 2]].concat(),
-                _ => MARK.repeat(SECTOR / 2),
+                _ => MAGIC_PREFIX.repeat(SECTOR / 2),
             };
             let data =
                 |part: &Range<Sector>| Vec::from_iter((part.start.0..part.end.0).flat_map(sector));

@@ -89,7 +89,7 @@ impl Excerpt {
     pub fn into_data(mut self) -> Bytes {
         self.blocks.truncate(self.data.end);
         bytes::Buf::advance(&mut self.blocks, self.data.start);
-        escape::restore_marks(self.blocks, self.offset, self.escaped)
+        escape::restore_prefixes(self.blocks, self.offset, self.escaped)
     }
 }
 

@@ -145,7 +145,7 @@ struct RawHeader {
     kind: U16,
     /// CRC-32C of each block, padding included, and zeros for blocks that the record does not have.
     block_checksums: [U32; MAX_BLOCKS],
-    /// A bit for each sector of the data, set if that is stored without its [`escape::MARK`].
+    /// A bit for each sector of the data, set if that is stored without its [`escape::MAGIC_PREFIX`].
     escaped: U64,
     /// The [`digest`] of the data as it is stored, or 0 in a record from before there was one.
     digest: U64,
@@ -332,7 +332,7 @@ impl Record {
         let len = header.meta.seqs.bytes() as usize;
         let mut bytes = header.begin(data, len);
         bytes.extend_from_slice(data);
-        let escaped = escape::remove_marks(&mut bytes[SECTOR..]);
+        let escaped = escape::remove_prefixes(&mut bytes[SECTOR..]);
         RawHeader::mut_from_prefix(&mut bytes).expect("it has a header").0.escaped.set(escaped);
         bytes.resize(len, 0);
         write_checksums(&mut bytes);
@@ -450,7 +450,7 @@ impl Record {
         let (buffer, from) =
             if self.apart.is_empty() { (&self.front, 0) } else { (&self.apart, SECTOR) };
         let stored = buffer.slice(at.start as usize - from..at.end as usize - from);
-        Some(escape::restore_marks(stored, at.start, self.raw_header().escaped.get()))
+        Some(escape::restore_prefixes(stored, at.start, self.raw_header().escaped.get()))
     }
 }
 

@@ -123,9 +123,9 @@ impl Geometry {
         self.summary_bytes_with(&MAGIC, runs, records)
     }
 
-    fn summary_bytes_with(&self, mark: &[u8], runs: usize, records: usize) -> u64 {
+    fn summary_bytes_with(&self, sector_magic: &[u8], runs: usize, records: usize) -> u64 {
         let bytes = records * size_of::<U64>() + runs * size_of::<RawRun>() + size_of::<Trailer>();
-        let sectors = 1 + bytes.saturating_sub(SECTOR).div_ceil(SECTOR - mark.len());
+        let sectors = 1 + bytes.saturating_sub(SECTOR).div_ceil(SECTOR - sector_magic.len());
         (sectors as u64 * SECTOR_BYTES).next_multiple_of(self.sector_bytes)
     }
 }
@@ -348,14 +348,18 @@ impl Summary {
 
     /// The same for one of the builds with wire version 5, which put no magic in the earlier sectors. So
     /// nothing shows that those are not a guest's data.
-    pub fn decode_unmarked(tail: &[u8], geometry: &Geometry) -> Result<Self, NoSummary> {
+    pub fn decode_format_0(tail: &[u8], geometry: &Geometry) -> Result<Self, NoSummary> {
         Self::decode_with(&[], tail, geometry)
     }
 
-    fn decode_with(mark: &[u8], tail: &[u8], geometry: &Geometry) -> Result<Self, NoSummary> {
+    fn decode_with(
+        sector_magic: &[u8],
+        tail: &[u8],
+        geometry: &Geometry,
+    ) -> Result<Self, NoSummary> {
         let (_, trailer) = Trailer::ref_from_suffix(tail).map_err(|_| NoSummary::Absent)?;
         let (runs, records) = (trailer.runs.get() as usize, trailer.records.get() as usize);
-        let size = geometry.summary_bytes_with(mark, runs, records);
+        let size = geometry.summary_bytes_with(sector_magic, runs, records);
         let committed = Seq(trailer.committed.get());
         if trailer.magic != MAGIC || size > geometry.segment_bytes || committed.is_fill() {
             return Err(NoSummary::Absent);
@@ -368,7 +372,7 @@ impl Summary {
         let (earlier, last) = body.split_at(size as usize - SECTOR);
         let mut lists = Vec::with_capacity(body.len());
         for sector in earlier.chunks(SECTOR) {
-            lists.extend_from_slice(sector.strip_prefix(mark).ok_or(NoSummary::Absent)?);
+            lists.extend_from_slice(sector.strip_prefix(sector_magic).ok_or(NoSummary::Absent)?);
         }
         lists.extend_from_slice(last);
         let (runs, rest) =
@@ -468,7 +472,7 @@ mod tests {
         assert_eq!(checksum(&imitation), true_sum);
         assert_eq!(Summary::decode(&torn, &GEOMETRY), Err(NoSummary::Absent));
 
-        // The guest can make up for the mark that was taken out, too.
+        // The guest can make up for the prefix that was taken out, too.
         let sum = checksum(&torn[..torn.len() - 4]).to_le_bytes();
         *torn.last_chunk_mut().unwrap() = sum;
         assert_eq!(Summary::decode(&torn, &GEOMETRY), Err(NoSummary::Absent));

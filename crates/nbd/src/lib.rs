@@ -29,10 +29,13 @@ pub const OPT_LIST: u32 = 3;
 pub const OPT_INFO: u32 = 6;
 pub const OPT_GO: u32 = 7;
 pub const OPT_STRUCTURED_REPLY: u32 = 8;
+pub const OPT_LIST_META_CONTEXT: u32 = 9;
+pub const OPT_SET_META_CONTEXT: u32 = 10;
 
 pub const REP_ACK: u32 = 1;
 pub const REP_SERVER: u32 = 2;
 pub const REP_INFO: u32 = 3;
+pub const REP_META_CONTEXT: u32 = 4;
 pub const REP_FLAG_ERROR: u32 = 1 << 31;
 pub const REP_ERR_UNSUP: u32 = REP_FLAG_ERROR | 1;
 pub const REP_ERR_INVALID: u32 = REP_FLAG_ERROR | 3;
@@ -53,13 +56,13 @@ pub const FLAG_SEND_FAST_ZERO: u16 = 1 << 11;
 pub const REQUEST_MAGIC: u32 = 0x2560_9513;
 pub const REQUEST_HEADER_BYTES: usize = 28;
 pub const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
-pub const REPLY_HEADER_BYTES: usize = 16;
 pub const STRUCTURED_REPLY_MAGIC: u32 = 0x668e_33ef;
 pub const CHUNK_HEADER_BYTES: usize = 20;
 pub const REPLY_FLAG_DONE: u16 = 1 << 0;
 pub const REPLY_TYPE_NONE: u16 = 0;
 pub const REPLY_TYPE_OFFSET_DATA: u16 = 1;
 pub const REPLY_TYPE_OFFSET_HOLE: u16 = 2;
+pub const REPLY_TYPE_BLOCK_STATUS: u16 = 5;
 pub const REPLY_TYPE_ERROR: u16 = 1 << 15 | 1;
 
 pub const CMD_READ: u16 = 0;
@@ -68,7 +71,12 @@ pub const CMD_DISC: u16 = 2;
 pub const CMD_FLUSH: u16 = 3;
 pub const CMD_TRIM: u16 = 4;
 pub const CMD_WRITE_ZEROES: u16 = 6;
+pub const CMD_BLOCK_STATUS: u16 = 7;
 
 pub const CMD_FLAG_FUA: u16 = 1 << 0;
 pub const CMD_FLAG_NO_HOLE: u16 = 1 << 1;
+pub const CMD_FLAG_REQ_ONE: u16 = 1 << 3;
 pub const CMD_FLAG_FAST_ZERO: u16 = 1 << 4;
+
+/// In QEMU's contexts `qemu:dirty-bitmap:NAME`.
+pub const STATE_DIRTY: u32 = 1 << 0;

@@ -87,6 +87,7 @@ fn load(request: &Request, urgency: Urgency) -> Option<(Traffic, u64)> {
             Some((Traffic::ForwardedReads, range.bytes()))
         }
         Request::Checkpoint(_, range) => Some((Traffic::Checkpoints, range.bytes())),
+        Request::Compare(..) => Some((Traffic::Checkpoints, crate::SMALL_REQUEST_BYTES)),
         // Each reply is one page, and its caller has asked for only a few at a time.
         Request::Holder(_, HolderRequest::Seal(_))
         | Request::Source(_, SourceRequest::Follow { .. } | SourceRequest::LookUp(..)) => None,

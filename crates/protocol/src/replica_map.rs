@@ -145,7 +145,7 @@ impl ReplicaMap {
     }
 
     /// The state of each holder. `standing` says who and how a host is now, if it can be read from.
-    pub fn survey(
+    pub fn states(
         &self,
         standing: impl Fn(HostId) -> Option<(Identity, Health)>,
     ) -> Vec<(HostId, ReplicaState<'_>)> {
@@ -244,7 +244,7 @@ mod tests {
     #[test]
     fn what_a_holder_said_stops_counting_when_it_restarts_or_finds_damage() {
         let map = map_with_ten_sectors();
-        let have = |standing| map.survey(|_| standing)[0].1.have().cloned();
+        let have = |standing| map.states(|_| standing)[0].1.have().cloned();
         assert_eq!(have(Some((run("a", 1), damaged(1)))), Some(set(0..10)));
         assert_eq!(have(Some((run("a", 2), damaged(1)))), Some(RangeSet::new()));
         assert_eq!(have(Some((run("a", 1), damaged(2)))), Some(RangeSet::new()));
@@ -267,8 +267,8 @@ mod tests {
         map.add(run("a", 1), damaged(1), Seq(10)..Seq(20));
         map.add(run("a", 2), health, pages[1].clone());
         map.complete(run("a", 2), health, &pages, &Caveats::default());
-        let survey = map.survey(|_| Some((run("a", 2), health)));
-        assert!(matches!(survey[0].1, ReplicaState::Complete(have) if *have == set(0..20)));
+        let states = map.states(|_| Some((run("a", 2), health)));
+        assert!(matches!(states[0].1, ReplicaState::Complete(have) if *have == set(0..20)));
     }
 
     #[test]

@@ -93,6 +93,8 @@ pub enum Rule {
     MoveBeforeRemoving,
     /// A failed or missing drive is removed only once no takeover and no read could need it.
     RepairBeforeRemoving,
+    /// A drive is removed or given up only after another has taken a write.
+    TestAnotherDriveFirst,
     /// The adopted log reaches every known commit point.
     ReachCommitted,
     /// The adopted tail gets its copies before it is served.
@@ -270,6 +272,20 @@ pub enum Rule {
     SuperblockBeforeWritingPast,
     /// A read of a checkpoint counts only if the checkpoint is still held when it ends.
     CheckAfterReadingImage,
+    /// A disk of a group fixes its checkpoint only once every disk of the group has held back its writes.
+    HoldGroupTogether,
+    /// The volume's map of written chunks is brought up to date before each stamp.
+    MapBeforeStamp,
+    /// A checkpoint is stored only once a stamp covers the whole of the map that it ends.
+    MapBeforeCheckpoint,
+    /// After a new login, an owner reads that map again before it writes it.
+    ReadMapAgain,
+    /// No map is written over the end of the journal's ring until the superblock says that the ring is short.
+    SuperblockBeforeMaps,
+    /// An owner marks as written what its log had after the checkpoint, before it destages that.
+    MarkInheritedLog,
+    /// A write-through waits until the volume's map has its chunks.
+    MapBeforeWriteThrough,
     /// Before the journal moves, every record that it holds has its copies on flash, or is destaged.
     EmptyJournalFirst,
     /// The journal's old place is zeroed before a guest can read it.

@@ -42,6 +42,7 @@ pub(crate) struct Common {
     pub copy_pace: Locked<CopyPace>,
     pub relog_pace: Locked<crate::pace::Pacer>,
     pub batch: Locked<crate::owner::progress::Batch>,
+    pub meetings: Locked<crate::meetings::Meetings>,
     pub totals: Locked<Vec<Totals>>,
 }
 
@@ -73,6 +74,7 @@ impl Shard {
             copy_pace: Locked::default(),
             relog_pace: Locked::default(),
             batch: Locked::default(),
+            meetings: Locked::default(),
             totals: Locked::new(vec![Totals::default(); count]),
         });
         let shard = |index| Self {

@@ -9,6 +9,7 @@
 //! keeps a permit beyond what is usual, and loses the permit once its work is overdue.
 
 mod controller;
+mod gated_turn;
 mod misses;
 mod spare_reads;
 
@@ -20,6 +21,7 @@ use std::time::Duration;
 use futures_channel::oneshot;
 
 use self::controller::{Aim, Controller, Demand};
+pub use self::gated_turn::GatedTurn;
 pub use self::misses::{MissDemand, MissShare};
 use self::spare_reads::SpareReads;
 use crate::Time;

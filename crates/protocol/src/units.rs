@@ -32,7 +32,7 @@ pub fn parse_size(text: &str) -> Result<u64, BadQuantity> {
     let (whole, fraction) = number.trim_end().split_once('.').unwrap_or((number.trim_end(), ""));
     let bytes = || {
         let power = PREFIXES.iter().position(|known| *known == prefix)?;
-        // A fraction of a byte is a forgotten unit, or a mark between thousands.
+        // A fraction of a byte is a forgotten unit, or a separator between thousands.
         (power > 0 || fraction.is_empty()).then_some(())?;
         let scaled: u128 = format!("{whole}{fraction}").parse().ok()?;
         let scale = 10u128.checked_pow(fraction.len().try_into().ok()?)?;

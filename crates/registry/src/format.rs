@@ -12,7 +12,7 @@ use crate::{Fleet, Registry, Result};
 
 /// The cluster's format and its hosts, as they were together.
 #[derive(Clone, Debug)]
-pub struct FormatSurvey {
+pub struct FormatState {
     /// What hosts may write.
     pub format: u16,
     /// Every host that has ever joined.
@@ -38,12 +38,12 @@ impl Registry {
     }
 
     /// Reads the cluster's format, and what each host can read.
-    pub async fn survey_format(&self) -> Result<FormatSurvey> {
+    pub async fn format_state(&self) -> Result<FormatState> {
         let found = self.read(self.keys().format(), None).await?.take_kvs().pop();
         let format_revision =
             Revision(found.as_ref().map_or(0, |it| it.mod_revision().cast_unsigned()));
         let (fleet, fleet_read_at) = self.fleet_and_revision().await?;
-        Ok(FormatSurvey {
+        Ok(FormatState {
             format: format_in(found.as_ref())?,
             fleet,
             format_revision,
@@ -52,7 +52,7 @@ impl Registry {
     }
 
     /// Sets the format, unless it or any host's record has changed since `seen`. Returns whether it did.
-    pub async fn raise_format(&self, to: u16, seen: &FormatSurvey) -> Result<bool> {
+    pub async fn raise_format(&self, to: u16, seen: &FormatState) -> Result<bool> {
         let (key, era) = (self.keys().format(), self.cluster().await?.era()?);
         let no_record_is_newer = self.has_no_record_newer_than(seen.fleet_read_at);
         let raise = Txn::new()

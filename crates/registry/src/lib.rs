@@ -32,7 +32,7 @@ pub use cluster::{Admission, Cluster};
 pub use disks::{Disk, Insertion};
 pub use fleet::FleetNews;
 pub use follow::Watches;
-pub use format::FormatSurvey;
+pub use format::FormatState;
 pub use groups::MOST_DISKS_IN_GROUP;
 pub use hosts::{DriveRecord, Fleet, HostRecord, Member};
 pub use index::Label;

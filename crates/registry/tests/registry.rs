@@ -753,7 +753,7 @@ async fn a_host_can_go_back_until_the_format_is_raised_and_not_after() {
     let (registry, h1) = (etcd.registry(), host("h1"));
     let (now, next) = (FORMATS.newest, FORMATS.newest + 1);
     create(&registry, 1).await;
-    let survey = async || answered(async || registry.survey_format().await).await;
+    let survey = async || answered(async || registry.format_state().await).await;
     registry.join(h1, &reading(next), &run_on("a")).await.unwrap();
     let before_it_went_back = survey().await;
     registry.join(h1, &reading(now), &run_on("a")).await.unwrap();
@@ -787,7 +787,7 @@ async fn a_host_with_another_sector_size_joins_only_once_the_others_flash_is_ret
     create(&registry, 1).await;
     assert!(join_with_sectors(&etcd, "h1", 1, Some(512)).await);
     assert!(!join_with_sectors(&etcd, "h2", 2, Some(4096)).await);
-    let fleet = answered(async || registry.survey_format().await).await.fleet;
+    let fleet = answered(async || registry.format_state().await).await.fleet;
     assert!(!fleet.contains_key(&host("h2")));
     let retire = |old: Option<HostRecord>| Some(HostRecord { retired: vec![FlashId(1)], ..old? });
     answered(async || registry.update_host(host("h1"), retire).await).await;

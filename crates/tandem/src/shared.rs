@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tandem_admin::api::Sockets;
 use tandem_admin::commands::{Command, DiskSettings, Kind, Outcome};
-use tandem_admin::operations::{Failover, HostReload, MovedDisk};
+use tandem_admin::operations::{Changed, Failover, HostReload, MovedDisk};
 use tandem_admin::problems::some_of;
 use tandem_admin::units::format_size;
 use tandem_log::HostId;
@@ -50,7 +50,11 @@ fn describe(outcome: &Outcome) -> String {
             let place = attached_to.map_or("not attached".into(), |it| format!("attached to {it}"));
             format!("{name} is not migrating, and is {place}.")
         }
-        Outcome::Checkpoint { nbd } => align([["nbd".into(), nbd.clone()]]),
+        Outcome::Checkpoint { nbd, changed } => describe_checkpoint(nbd, changed.as_ref()),
+        Outcome::Checkpoints { disks } => {
+            Vec::from_iter(disks.iter().map(|(name, it)| format!("{name}:\n{}", describe(it))))
+                .join("\n")
+        }
         Outcome::Disk(view) => tables::disk(view),
         Outcome::Disks { disks, only_names: true, .. } => {
             disks.iter().map(|it| format!("{}\n", it.name)).collect()
@@ -77,6 +81,20 @@ fn describe(outcome: &Outcome) -> String {
             )
         }
     }
+}
+
+fn describe_checkpoint(nbd: &str, changed: Option<&Changed>) -> String {
+    let mut rows = vec![["nbd".into(), nbd.to_owned()]];
+    if let Some(Changed { since, context, bytes, full_because }) = changed {
+        rows.extend(context.clone().map(|it| ["context".into(), it]));
+        let size = format_size(*bytes);
+        let text = match full_because {
+            Some(why) => format!("unknown since {since}, so everything is marked ({size}): {why}"),
+            None => format!("{size} since {since}"),
+        };
+        rows.push(["changed".into(), text]);
+    }
+    align(rows)
 }
 
 fn describe_sockets(sockets: &Sockets) -> String {

@@ -295,3 +295,27 @@ fn a_bad_request_is_refused_with_its_cause_even_while_etcd_is_down() -> Result<(
     }
     Ok(())
 }
+
+#[test]
+fn a_detach_whose_lease_has_ended_does_not_take_the_next_guests_disk() -> Result<()> {
+    let cluster = cluster()?;
+    let (first, second) =
+        (Api::new(&cluster, "h4", "control")?, Api::new(&cluster, "h3", "control")?);
+    drop(second.dirty_disk()?);
+    let detach = json!({ "command": "disk detach", "name": "vm", "force": true, "timeout": "1h" });
+    assert_eq!(first.put("late?lease=1s", &detach)?.1["code"], "bad-request");
+
+    cluster.kill("etcd")?;
+    first.put("late?wait=0&lease=1s", &detach)?;
+    cluster.pause("h4")?;
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    cluster.start("etcd")?;
+    second.run(detach)?;
+    let attach = json!({ "command": "disk attach", "name": "vm", "host": "h2" });
+    let mut guest = connect(&second.run(attach)?)?;
+
+    cluster.resume("h4")?;
+    let (_, late) = first.call("GET", "/v1/operations/late?wait=1h", &[])?;
+    assert_eq!(late["error"]["code"], "unavailable", "{late}");
+    Ok(guest.write(0, &[8; 4096])?)
+}

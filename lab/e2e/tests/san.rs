@@ -285,9 +285,9 @@ fn a_disk_grows_by_a_little_and_is_brought_back_at_that_size() -> Result<()> {
 
 /// As an owner in epoch 7 would.
 fn leave_a_copy_of_a_fence(san: &San, offset: u64) -> Result<()> {
-    let mut mark = [*b"TNDMFNC1", 0x5400_0007_0000_0001u64.to_be_bytes()].concat();
-    mark.extend(tandem_log::checksum(&mark).to_be_bytes());
-    Ok(OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&mark, offset)?)
+    let mut fence_copy = [*b"TNDMFNC1", 0x5400_0007_0000_0001u64.to_be_bytes()].concat();
+    fence_copy.extend(tandem_log::checksum(&fence_copy).to_be_bytes());
+    Ok(OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&fence_copy, offset)?)
 }
 
 /// Gives a disk that has never been attached the layout of version 0.2.0, which had no first superblock.
@@ -440,9 +440,9 @@ fn a_copy_of_the_fence_that_a_guest_made_up_is_data_and_spends_no_epochs() -> Re
     // The last key there is, and one that is not Tandem's.
     for key in [0x63ff_ffff_ffff_ffff, u64::MAX] {
         let (san, place) = (San::tgt(LUN_BYTES)?, 80 << 20);
-        let mut mark = [*b"TNDMFNC1", key.to_be_bytes()].concat();
-        mark.extend(tandem_log::checksum(&mark).to_be_bytes());
-        OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&mark, place)?;
+        let mut fence_copy = [*b"TNDMFNC1", key.to_be_bytes()].concat();
+        fence_copy.extend(tandem_log::checksum(&fence_copy).to_be_bytes());
+        OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&fence_copy, place)?;
         let refusal = cluster.refusal(&add(&san.uri(), &[WITHOUT_ABORT]))?;
         assert!(refusal.contains(&format!("the first at byte {place}")), "{refusal}");
         cluster.run(&add(&san.uri(), &[WITHOUT_ABORT, "--force"]))?;

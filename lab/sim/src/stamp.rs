@@ -1,12 +1,12 @@
 //! What guests write: every sector says which request wrote it, and where.
 //!
-//! Some start with the mark of a header, so that every path of a record meets escaped data.
+//! Some start with the prefix of a header, so that every path of a record meets escaped data.
 
 use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tandem_log::escape::MARK;
+use tandem_log::escape::MAGIC_PREFIX;
 use tandem_log::record::Header;
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::GuestId;
@@ -17,7 +17,7 @@ pub(crate) const ZEROS: [u8; SECTOR] = [0; SECTOR];
 pub(crate) const ORIGIN: GuestId = GuestId(0);
 
 const MAGIC: u32 = 0x5354_4d50;
-const MARKED_MAGIC: u32 = u32::from_le_bytes([MARK[0], MARK[1], b'T', b'S']);
+const PREFIXED_MAGIC: u32 = u32::from_le_bytes([MAGIC_PREFIX[0], MAGIC_PREFIX[1], b'T', b'S']);
 pub(crate) const STAMP_BYTES: usize = 16;
 
 /// Fills a sector, over and over.
@@ -40,10 +40,10 @@ impl Stamp {
         data.into()
     }
 
-    /// A quarter of all writes have the mark in every sector, and a quarter in every third.
+    /// A quarter of all writes have the prefix in every sector, and a quarter in every third.
     fn magic(write: GuestId, sector: u64) -> u32 {
         match (write.0 % 4, sector % 3) {
-            (0, 0) | (1, _) => MARKED_MAGIC,
+            (0, 0) | (1, _) => PREFIXED_MAGIC,
             _ => MAGIC,
         }
     }
@@ -59,7 +59,7 @@ impl Stamp {
         if is_escaped(sector) {
             return Self::at_start_of(&sector[STAMP_BYTES..]);
         }
-        Self::read(sector).filter(|_| !sector.starts_with(&MARK))
+        Self::read(sector).filter(|_| !sector.starts_with(&MAGIC_PREFIX))
     }
 
     fn at_start_of(bytes: &[u8]) -> Option<Self> {
@@ -70,11 +70,12 @@ impl Stamp {
     }
 }
 
-/// Whether a sector is a marked stamp over and over, with zeros for its first mark.
+/// Whether a sector is a prefixed stamp over and over, with zeros for its first prefix.
 pub(crate) fn is_escaped(sector: &[u8]) -> bool {
-    sector.starts_with(&[0; MARK.len()])
-        && sector[STAMP_BYTES..].starts_with(&MARK)
-        && sector[STAMP_BYTES + MARK.len()..] == sector[MARK.len()..SECTOR - STAMP_BYTES]
+    sector.starts_with(&[0; MAGIC_PREFIX.len()])
+        && sector[STAMP_BYTES..].starts_with(&MAGIC_PREFIX)
+        && sector[STAMP_BYTES + MAGIC_PREFIX.len()..]
+            == sector[MAGIC_PREFIX.len()..SECTOR - STAMP_BYTES]
 }
 
 /// What a sector of a disk holds.

@@ -22,7 +22,8 @@ use super::access::USER_HEADER;
 use super::steps::{STEP_HEADER, Step, StepToken};
 use super::{
     AS_OF_HEADER, DriveRemoval, DriveStatus, FORMAT_HEADER, HostStatus, LatencyReport,
-    LedgerAnswer, NO_WAIT_HEADER, NewDrive, Overrides, Problem, Sockets, TraceReport, Verb,
+    LedgerAnswer, NO_WAIT_HEADER, NewDrive, Overrides, Problem, SEAT_HEADER, SINCE_HEADER, Sockets,
+    TraceReport, Verb,
 };
 use crate::operations::{Attempt, Start, Taking};
 use crate::settings::Reload;
@@ -243,7 +244,9 @@ impl HostClient {
             to_array,
             keep_for_seconds,
             job,
+            since,
             no_wait,
+            seat,
         } = overrides;
         let verb = serde_json::json!(verb);
         let verb = verb.as_str().unwrap_or_default();
@@ -256,6 +259,15 @@ impl HostClient {
         path.extend(keep_for_seconds.map(|seconds| format!("&keep_for_seconds={seconds}")));
         path.extend(job.map(|name| format!("&job={}", String::from(name))));
         let mut headers = as_of_header(as_of);
+        if let Some(job) = since {
+            let name =
+                HeaderValue::try_from(String::from(job)).expect("a job's name is plain ASCII");
+            headers.insert(SINCE_HEADER, name);
+        }
+        if let Some(seat) = seat {
+            let json = HeaderValue::try_from(serde_json::json!(seat).to_string());
+            headers.insert(SEAT_HEADER, json.expect("it has only numbers"));
+        }
         if no_wait {
             headers.insert(NO_WAIT_HEADER, HeaderValue::from_static("true"));
         }

@@ -41,6 +41,7 @@ const HOST_COUNTERS: &[Metric<Counters, u64>] = &[
     ("takeovers", "Takeovers completed", |it| it.takeovers),
     ("handovers", "Disks received by migration", |it| it.handovers),
     ("hedges", "Times that late records went to a standby", |it| it.hedges),
+    ("refused_checkpoints", "Checkpoints that were refused", |it| it.refused_checkpoints),
     ("write_throughs", "Writes that went straight to the array", |it| it.write_throughs),
     ("journal_bytes", "Bytes appended to array journals", |it| it.journal_bytes),
     ("flash_written_bytes", "Bytes of records written to flash", |it| it.flash_written_bytes),

@@ -38,7 +38,7 @@ pub use routes::{Daemon, openapi};
 use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::HostLedger;
-use tandem_protocol::{Command, HostReport, JobName, Refusal};
+use tandem_protocol::{Command, HostReport, JobName, Refusal, Seat};
 use tandem_registry::HostRecord;
 pub use trace::{
     LONGEST_TRACE, SlowWrite, Stage, Times, TraceReport, TracedWrites, UnansweredWrites, Work,
@@ -140,9 +140,15 @@ pub struct Overrides {
     /// or releases that checkpoint.
     #[param(value_type = Option<String>)]
     pub job: Option<JobName>,
+    /// An earlier job's name. The checkpoint's export then tells what has been written since that job's checkpoint.
+    #[param(value_type = Option<String>)]
+    pub since: Option<JobName>,
     /// Answer a detach before the disk has drained. It travels as the header [`NO_WAIT_HEADER`].
     #[serde(skip)]
     pub no_wait: bool,
+    /// The checkpoint's place in a group. It travels as a header.
+    #[serde(skip)]
+    pub seat: Option<Seat>,
 }
 
 /// Carries the count of [`Command::AsOf`]. A host of an earlier release would refuse it in the query.
@@ -153,6 +159,12 @@ const FORMAT_HEADER: &str = "tandem-format";
 
 /// Carries [`Overrides::no_wait`]. A host of release 0.3.0 ignores it, and answers after the drain.
 pub const NO_WAIT_HEADER: &str = "tandem-no-wait";
+
+/// Carries [`Overrides::since`] from commands. A host of release 0.3.0 ignores it, and would refuse it in the query.
+const SINCE_HEADER: &str = "tandem-since";
+
+/// Carries [`Overrides::seat`], as JSON.
+const SEAT_HEADER: &str = "tandem-seat";
 
 /// How long a checkpoint is kept if nobody releases it, or says otherwise.
 pub const CHECKPOINT_LIFETIME: Duration = Duration::from_secs(6 * 3600);
@@ -166,7 +178,9 @@ impl Verb {
             to_array,
             keep_for_seconds,
             job,
+            since,
             no_wait,
+            seat,
             ..
         } = overrides;
         Ok(match self {
@@ -178,7 +192,11 @@ impl Verb {
             Self::Checkpoint => {
                 let keep_for_seconds = keep_for_seconds.unwrap_or(CHECKPOINT_LIFETIME.as_secs());
                 let job = job.ok_or(Refusal::JobNeeded)?;
-                Command::Checkpoint { disk, keep_for_seconds, to_array, job }
+                let make = Command::Checkpoint { disk, keep_for_seconds, to_array, job, since };
+                match seat {
+                    Some(seat) => Command::Together(seat, make.into()),
+                    None => make,
+                }
             }
             Self::ReleaseCheckpoint => Command::ReleaseCheckpoint(disk, job),
             Self::Drain => Command::Drain(disk),

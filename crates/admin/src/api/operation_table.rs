@@ -39,7 +39,33 @@ pub(super) struct Operation {
     /// Why it has failed.
     pub error: Option<Failure>,
     #[serde(skip)]
+    pub lease: Option<Lease>,
+    #[serde(skip)]
     ended: Option<Instant>,
+}
+
+/// How long an operation may go on without a request from its caller.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Lease {
+    length: Duration,
+    renewed: Instant,
+}
+
+impl Lease {
+    pub fn new(length: Duration) -> Self {
+        Self { length, renewed: Instant::now() }
+    }
+
+    pub fn time_left(self) -> Option<Duration> {
+        self.length.checked_sub(self.renewed.elapsed())
+    }
+
+    /// One that has ended stays so, because the request may have waited in a stalled host.
+    pub fn renew(&mut self) {
+        if self.time_left().is_some() {
+            self.renewed = Instant::now();
+        }
+    }
 }
 
 /// How far an operation has got. `done` means that its work is durable.
@@ -127,6 +153,7 @@ impl OperationTable {
             progress: Some(Progress::default()),
             result: None,
             error: None,
+            lease: None,
             ended: None,
         }));
         records
@@ -181,6 +208,17 @@ mod tests {
 
     fn enter(table: &OperationTable, id: usize) -> Answer<Shared> {
         table.enter(&id.to_string(), Role::Control, &Map::new()).map(|(operation, _)| operation)
+    }
+
+    #[test]
+    fn a_lease_is_renewed_only_before_it_has_ended() {
+        let (age, hour) = (Duration::from_secs(2), Duration::from_secs(3600));
+        let renewed = Instant::now() - age;
+        for (length, is_renewed) in [(hour, true), (age / 2, false)] {
+            let mut lease = Lease { length, renewed };
+            lease.renew();
+            assert_eq!(lease.renewed > renewed, is_renewed);
+        }
     }
 
     #[test]

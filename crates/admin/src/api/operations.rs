@@ -9,14 +9,14 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use serde_json::value::{RawValue, to_raw_value};
 use tandem_tls::Role;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 use utoipa::openapi::{RefOr, Schema};
 
 use super::access::forbidden;
 use super::errands::Errands;
 use super::input::{from_json, malformed};
-use super::operation_table::{Failure, Operation, OperationState, OperationTable, Shared};
+use super::operation_table::{Failure, Lease, Operation, OperationState, OperationTable, Shared};
 use super::routes::Answer;
 use super::{Daemon, Problem, ProblemCode};
 use crate::Operator;
@@ -43,6 +43,17 @@ impl Wait {
     }
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Terms {
+    /// How long to wait for the operation's end before answering, as in `0`, `30s` or `2h`. The default is `10s`.
+    wait: Option<String>,
+    /// Interrupt the operation if this long passes without a new `GET` or `PUT` of it, as in `30s`. It then
+    /// fails with the code `unavailable`. This must be longer than `wait`.
+    lease: Option<String>,
+}
+
 /// Stands for a request's body in the OpenAPI document.
 struct Command;
 
@@ -62,7 +73,7 @@ impl utoipa::ToSchema for Command {}
     put,
     path = "/v1/operations/{id}",
     operation_id = "put_operation",
-    params(("id" = String, Path, description = "A new name for it, such as a UUID."), Wait),
+    params(("id" = String, Path, description = "A new name for it, such as a UUID."), Terms),
     request_body = Command,
     responses(
         (status = OK, description = "It is done.", body = Operation),
@@ -81,7 +92,7 @@ pub(super) async fn begin_as(
     Extension(errands): Extension<Errands>,
     Extension(caller): Extension<Role>,
     Path(id): Path<String>,
-    Query(wait): Query<Wait>,
+    Query(Terms { wait, lease }): Query<Terms>,
     body: Bytes,
 ) -> Answer<Report> {
     if id.len() > MAX_ID_BYTES
@@ -91,7 +102,11 @@ pub(super) async fn begin_as(
             "an id has at most 128 letters, digits, dots, hyphens and underscores",
         ));
     }
-    let (wait, fields) = (wait.span()?, from_json(&body)?);
+    let (wait, fields) = (Wait { wait }.span()?, from_json(&body)?);
+    let lease = lease.as_deref().map(parse_duration).transpose().map_err(malformed)?;
+    if lease.is_some_and(|it| it <= wait) {
+        return Err(malformed("the lease would end before the answer: make it longer than `wait`"));
+    }
     let request = Request::from_json(&fields).map_err(malformed)?;
     match request.command.kind() {
         Kind::AdminOnly | Kind::RevokesKey if caller != Role::Admin => return Err(forbidden()),
@@ -103,6 +118,7 @@ pub(super) async fn begin_as(
     }
     let (operation, is_new) = table.enter(&id, caller, &fields)?;
     if is_new {
+        operation.send_modify(|it| it.lease = lease.map(Lease::new));
         // A volume's URI may have a password.
         let shown = serde_json::Value::from_iter(fields.into_iter().filter(|it| it.0 != "volume"));
         tracing::info!(id, command = %shown, "an operation begins");
@@ -118,7 +134,7 @@ pub(super) async fn begin_as(
     post,
     path = "/v1/operations",
     operation_id = "post_operation",
-    params(Wait),
+    params(Terms),
     request_body = Command,
     responses(
         (status = OK, description = "It is done.", body = Operation),
@@ -133,11 +149,11 @@ pub(super) async fn begin(
     table: Extension<Arc<OperationTable>>,
     errands: Extension<Errands>,
     caller: Extension<Role>,
-    wait: Query<Wait>,
+    terms: Query<Terms>,
     body: Bytes,
 ) -> Answer<Report> {
     let id = format!("{:016x}", getrandom::u64().expect("the kernel has randomness"));
-    begin_as(daemon, table, errands, caller, Path(id), wait, body).await
+    begin_as(daemon, table, errands, caller, Path(id), terms, body).await
 }
 
 /// Follow an operation
@@ -203,6 +219,7 @@ pub(super) async fn cancel(
 }
 
 async fn report(operation: &Shared, wait: Duration) -> Report {
+    operation.send_modify(|it| it.lease.iter_mut().for_each(Lease::renew));
     timeout(wait, ended(operation)).await.ok();
     let operation = operation.borrow().clone();
     let status = match operation.state {
@@ -215,6 +232,14 @@ async fn report(operation: &Shared, wait: Duration) -> Report {
 
 async fn ended(operation: &Shared) {
     operation.subscribe().wait_for(Operation::has_ended).await.ok();
+}
+
+/// Never returns for an operation that has no lease.
+async fn lease_ended(operation: &Shared) {
+    let time_left = || operation.borrow().lease.map_or(Some(Duration::MAX), Lease::time_left);
+    while let Some(time) = time_left() {
+        sleep(time).await;
+    }
 }
 
 async fn supervise(errands: Errands, caller: Role, request: Request, operation: Shared) {
@@ -240,6 +265,13 @@ async fn carry_out(
     let mut work = std::pin::pin!(operator.within(limit, command.run(operator)));
     let outcome = loop {
         tokio::select! {
+            // A host that has stalled must not take another step first.
+            biased;
+            () = lease_ended(operation) => {
+                let message = "its lease has ended, and what it had done stands: send the command again";
+                let code = <&str>::from(ProblemCode::Unavailable).into();
+                return (None, Some(Failure { code, message: message.into() }));
+            }
             outcome = &mut work => break outcome,
             Ok(()) = progress.changed() => {
                 operation.send_modify(|it| it.progress = it.progress.take().map(|_| progress.borrow().clone()));

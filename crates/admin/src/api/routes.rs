@@ -14,8 +14,8 @@ use tandem_frontend::{Addresses, until_next_tick};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{
-    Change, Command, Decisions, Entry, Era, FIRST_FORMAT, HostReport, Outcome, Refusal, Revision,
-    Witness,
+    Change, Command, Decisions, Entry, Era, FIRST_FORMAT, HostReport, JobName, Outcome, Refusal,
+    Revision, Witness,
 };
 use tandem_registry::{Disk, Fleet, HostRecord, Registry};
 use tandem_runtime::{FlashKeeper, Handle, Stopped};
@@ -32,8 +32,8 @@ use super::openapi::Preamble;
 use super::operation_table::OperationTable;
 use super::{
     AS_OF_HEADER, FORMAT_HEADER, HostStatus, LONGEST_TRACE, LatencyReport, LedgerAnswer,
-    NO_WAIT_HEADER, Overrides, Problem, ProblemCode, Sockets, TraceReport, Verb, digest_of_uri,
-    metrics,
+    NO_WAIT_HEADER, Overrides, Problem, ProblemCode, SEAT_HEADER, SINCE_HEADER, Sockets,
+    TraceReport, Verb, digest_of_uri, metrics,
 };
 use super::{drives, guests, input, operations, resumption, steps, takeovers};
 use crate::settings::{Reload, RunningConfig};
@@ -408,7 +408,10 @@ async fn command(
     Query(overrides): Query<Overrides>,
     headers: HeaderMap,
 ) -> Answer<Response> {
-    let overrides = Overrides { no_wait: headers.contains_key(NO_WAIT_HEADER), ..overrides };
+    let seat = headers.get(SEAT_HEADER).map(|it| input::from_json(it.as_bytes())).transpose()?;
+    let since = overrides.since.or_else(|| JobName::new(headers.get(SINCE_HEADER)?.to_str().ok()?));
+    let overrides =
+        Overrides { no_wait: headers.contains_key(NO_WAIT_HEADER), since, seat, ..overrides };
     let entry = daemon.entry_of(&name).await?;
     if let Role::Host(host) = caller
         && !host_may_command(host, daemon.host, (verb, overrides), &entry)

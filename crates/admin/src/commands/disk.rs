@@ -6,6 +6,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tandem_log::HostId;
 use tandem_protocol::{JobName, Policy, Refusal};
 
+use super::checkpoint;
 use super::list::DiskFilters;
 use super::set::Changes;
 use super::{CHANGE_LIMIT, Kind, LOOK_LIMIT, MOVE_LIMIT, Outcome};
@@ -106,8 +107,9 @@ pub enum DiskCommand {
     },
     /// Fix a disk as it is at this instant, and print a read-only NBD export of that image
     Checkpoint {
-        /// The disk
-        name: String,
+        /// The disk. Several disks of one host are fixed at the same instant
+        #[arg(required = true)]
+        name: Vec<String>,
         /// Return only when the volume is exactly that image, as it then stays until --release
         // Off by default. It makes the volume itself the image, for the array to snapshot or
         // replicate. Its gain over copying the export was not measured. It is off because it waits
@@ -116,7 +118,7 @@ pub enum DiskCommand {
         #[arg(long)]
         to_array: bool,
         /// Let the checkpoint go. This fails if it had broken
-        #[arg(long, conflicts_with_all = ["to_array", "keep_for"])]
+        #[arg(long, conflicts_with_all = ["to_array", "keep_for", "since"])]
         release: bool,
         /// How long to keep it if nobody releases it [default: 6h]
         #[arg(long, value_name = "TIME", value_parser = parse_duration)]
@@ -125,6 +127,9 @@ pub enum DiskCommand {
         // Clap does not require it, since a checkpoint that 0.3.0 made without a name is released without one.
         #[arg(long, value_name = "NAME", value_parser = |text: &str| JobName::try_from(text.to_owned()))]
         job: Option<JobName>,
+        /// Also offer what has been written since that job's checkpoint, as the NBD context qemu:dirty-bitmap:EARLIER_JOB
+        #[arg(long, value_name = "EARLIER_JOB", value_parser = |text: &str| JobName::try_from(text.to_owned()))]
+        since: Option<JobName>,
     },
     /// End a disk's attachment, and wait until it has drained. The drain goes on if this command is interrupted
     Detach {
@@ -267,6 +272,7 @@ impl DiskCommand {
                 let risks = AddRisks {
                     preempt_without_abort: allow_preempt_without_abort,
                     overwrite_data: force,
+                    has_reader: false,
                     forgotten_disk: (recover.then_some(ForgottenDisk::Recover))
                         .or(accept_loss.then_some(ForgottenDisk::AcceptLoss)),
                 };
@@ -318,15 +324,20 @@ impl DiskCommand {
                 Outcome::done(name, "is drained")
             }
             Self::Checkpoint { name, release: true, job, .. } => {
-                operator.release_checkpoint(&name, job).await?;
-                Outcome::done(name, "has no checkpoint now")
+                checkpoint::release(operator, name.into_iter().collect(), job).await?
             }
-            Self::Checkpoint { name, to_array, keep_for, job, .. } => {
+            Self::Checkpoint { name, to_array, keep_for, job, since, .. } => {
                 let job = job.ok_or(Error::Unusable(Refusal::JobNeeded))?;
                 let keep_for = keep_for.unwrap_or(CHECKPOINT_LIFETIME);
-                Outcome::Checkpoint {
-                    nbd: operator.checkpoint(&name, keep_for, to_array, job).await?,
-                }
+                checkpoint::make(
+                    operator,
+                    name.into_iter().collect(),
+                    keep_for,
+                    to_array,
+                    job,
+                    since,
+                )
+                .await?
             }
             Self::Detach { name, force, no_wait } => {
                 operator.detach(&name, force, no_wait).await?;

@@ -7,7 +7,7 @@ use tandem_log::HostId;
 use tandem_protocol::{DiskSpec, Policy};
 
 use crate::api::{DriveStatus, Sockets, TraceReport};
-use crate::operations::{Failover, Finding, GroupSockets, HostReload};
+use crate::operations::{Changed, Failover, Finding, GroupSockets, HostReload};
 use crate::problems::{count, some_of};
 use crate::view::{DiskView, HostView};
 
@@ -44,6 +44,12 @@ pub enum Outcome {
     },
     Checkpoint {
         nbd: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        changed: Option<Changed>,
+    },
+    /// The [`Self::Checkpoint`] of each of several disks.
+    Checkpoints {
+        disks: BTreeMap<String, Outcome>,
     },
     Disk(Box<DiskView>),
     Disks {

@@ -1,20 +1,18 @@
-//! Making, changing and removing disks.
+//! Making disks, and changing their settings.
 
 use std::path::Path;
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use tandem_array::{AdminError, ArrayAdmin, ClientOptions, ForeignData, VolumeInfo, VolumeUri};
 use tandem_log::{DiskId, Epoch, SECTOR_BYTES};
 use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{
-    DiskSpec, Entry, JOURNAL_BYTES, LAST_EPOCH, MAX_DISK_BYTES, Policy, Token, Unproved, Volume,
+    DiskSpec, Entry, JOURNAL_BYTES, LAST_EPOCH, MAX_DISK_BYTES, Policy, Token, Volume,
 };
 use tandem_registry::{Disk, Insertion, Label};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::attachment::has_lost_its_fence;
-use super::{Operator, POLL, TIMEOUT};
+use super::{Operator, POLL};
 use crate::Error;
 use crate::api::{CallError, HostClient, ProblemCode};
 use crate::error::{MAKE_FINDABLE, Result};
@@ -23,7 +21,6 @@ const MAX_NAME_BYTES: usize = 64;
 const LONGEST_ARRAY_PAUSE: Duration = Duration::from_secs(1);
 /// How long a command that can do without the array waits for it.
 pub(super) const ARRAY_LAST_CALL: Duration = Duration::from_secs(5);
-const BEING_DISCARDED: &str = "`disk remove --discard` has begun, and must be repeated if it was interrupted. To keep the disk";
 
 /// What the operator chooses for every new disk.
 #[derive(Clone, Debug)]
@@ -43,6 +40,8 @@ pub struct AddRisks {
     pub preempt_without_abort: bool,
     /// The journal may overwrite data past the end of the disk.
     pub overwrite_data: bool,
+    /// A guest of this machine has the volume open, and only reads it.
+    pub has_reader: bool,
     /// What to do if the volume's last disk is unknown to etcd, and may have been dirty.
     pub forgotten_disk: Option<ForgottenDisk>,
 }
@@ -76,7 +75,7 @@ pub struct Limits {
 }
 
 impl NewDisk {
-    fn check(&self, size_bytes: Option<u64>) -> Result<()> {
+    pub(super) fn check(&self, size_bytes: Option<u64>) -> Result<()> {
         let allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
         if !self.name.starts_with(|c: char| c.is_ascii_alphanumeric())
             || !self.name.chars().all(allowed)
@@ -108,7 +107,12 @@ impl NewDisk {
         }
     }
 
-    fn entry(&self, uri: &VolumeUri, volume: VolumeInfo, size_bytes: Option<u64>) -> Result<Entry> {
+    pub(super) fn entry(
+        &self,
+        uri: &VolumeUri,
+        volume: VolumeInfo,
+        size_bytes: Option<u64>,
+    ) -> Result<Entry> {
         let volume_bytes = volume.size_bytes;
         let (is_apart, journal_bytes) = (uri.keeps_journal_apart(), JOURNAL_BYTES);
         let size_bytes = size_bytes.or(is_apart.then_some(volume_bytes));
@@ -198,10 +202,16 @@ impl Operator {
                     self.refuse_a_guests_place(&spec).await?;
                 }
                 self.free_for_recovery(&spec, accepted).await?;
+            } else {
+                // This comes first, because the trial of fencing would fail the other program's writes.
+                self.ask_array(|| array.refuse_if_written(&spec.volume, spec.size_bytes)).await?;
             }
-            let adopt =
-                || array.adopt(&spec.volume, spec.size_bytes, accepted.preempt_without_abort);
-            let adopted = self.ask_array(adopt).await?;
+            let (volume, bytes, no_abort) =
+                (&spec.volume, spec.size_bytes, accepted.preempt_without_abort);
+            let adopted = match accepted.has_reader {
+                true => self.ask_array(|| array.adopt_beside_reader(volume, bytes, no_abort)).await,
+                false => self.ask_array(|| array.adopt(volume, bytes, no_abort)).await,
+            }?;
             let spec = DiskSpec { volume: adopted.volume.clone(), ..spec };
             let mut facts = self.ask_array(|| array.read_facts(&spec)).await?;
             let look = || array.find_foreign_data(&adopted.volume, spec.size_bytes);
@@ -335,7 +345,7 @@ impl Operator {
         self.entries_with(Label::Volume(volume.identity.as_ref())).await
     }
 
-    async fn refuse_if_in_use(&self, volume: &Volume) -> Result<()> {
+    pub(super) async fn refuse_if_in_use(&self, volume: &Volume) -> Result<()> {
         let Some(identity) = &volume.identity else { return Ok(()) };
         let user = self.believe(|| self.registry.user_of(identity)).await?;
         user.map_or(Ok(()), |name| Err(Error::VolumeInUse(name)))
@@ -402,143 +412,6 @@ impl Operator {
             }
             _ => Err(Error::ForgottenDisk(last.spec.name.clone())),
         }
-    }
-
-    /// Forgets a disk that is at rest. Its volume stays, as a plain image, and is opened to other
-    /// programs unless `keep_fence`. Returns false if it had been removed before, in whichever way.
-    pub async fn remove(&self, name: &str, keep_fence: bool) -> Result<bool> {
-        let mut is_removed_now = false;
-        while let Some(mut disk) = self.find(name).await? {
-            // An entry that is not sound says nothing of its log, except that no host has any of it.
-            let is_sound = disk.entry.check().is_ok();
-            let is_unused = disk.entry.attachment.is_none()
-                && if is_sound { disk.entry.is_at_rest() } else { disk.entry.holders.is_empty() };
-            if !is_unused {
-                let stopped = disk.entry.why_stopped().filter(|_| !is_sound);
-                let stopped = stopped.map(|reason| Error::Stopped { name: name.into(), reason });
-                return Err(stopped.unwrap_or(Error::InUse(name.to_owned())));
-            }
-            if let Some(reason) = disk.entry.stopped {
-                return Err(Error::Stopped { name: name.to_owned(), reason });
-            }
-            let mut gives_back = !keep_fence;
-            // This comes before the epoch is raised, or a repeat would find the fence in order.
-            if is_sound && disk.entry.spec.has_journal() {
-                let confirming = self.confirm_at_rest(&disk);
-                let confirmed = match keep_fence {
-                    false => confirming.await,
-                    // The array may be gone for good. Then the hosts must bear the entry out.
-                    true => match timeout(ARRAY_LAST_CALL, confirming).await {
-                        Err(_) | Ok(Err(Error::Volume(_))) => {
-                            self.confirm_by_ledgers().await.map(|()| Some(VolumeFacts::default()))
-                        }
-                        Ok(answer) => answer,
-                    },
-                };
-                let Some(facts) = confirmed? else { continue };
-                if has_lost_its_fence(&facts, &disk.entry) {
-                    self.confirm_by_ledgers().await?;
-                    // There is no reservation to end, and a copy of the fence might land in data.
-                    gives_back = false;
-                }
-            }
-            if !keep_fence && disk.entry.check_counts().is_err() {
-                return Err(Error::UnsoundEntry(name.to_owned()));
-            }
-            if !keep_fence {
-                self.end_listed_sessions(&disk.entry).await?;
-            }
-            if gives_back {
-                // An epoch of our own outranks every old owner, and yields to an attach that races.
-                disk.entry.epoch.0 += 1;
-                match self
-                    .with_retries(|| self.registry.compare_and_swap(disk.revision, &disk.entry))
-                    .await?
-                {
-                    Ok(revision) => disk.revision = revision,
-                    Err(_) => continue,
-                }
-                let array = self.array();
-                self.ask_array(|| array.give_back(&disk.entry.spec.volume, disk.entry.epoch))
-                    .await?;
-            }
-            is_removed_now = self.with_retries(|| self.registry.remove(&disk)).await?;
-            self.announce_removal(disk.entry.spec.id).await?;
-            if is_removed_now && gives_back {
-                let (array, fence) = (self.array(), Token::giving_back(disk.entry.epoch));
-                self.note("the disk has been removed, but the array has not deleted its journal");
-                self.ask_array(|| array.erase_journal(&disk.entry.spec.volume, fence)).await?;
-            }
-        }
-        self.confirm_removed(name, is_removed_now).await.map(|()| is_removed_now)
-    }
-
-    /// Forgets a disk in any state, with its attachment and its dirty data. It is for one whose volume
-    /// is gone, and which can therefore never come to rest.
-    pub async fn discard(&self, name: &str) -> Result<()> {
-        let mut is_removed_now = false;
-        while let Some(mut disk) = self.find(name).await? {
-            // A tombstone has no URI, so the fence comes before it, or a repeat could not raise it. The
-            // disk is stopped first: an owner that met the fence would otherwise suspect etcd.
-            if disk.entry.why_stopped().is_none() {
-                disk.entry.stopped = Some(BEING_DISCARDED.into());
-                let stop = || self.registry.compare_and_swap(disk.revision, &disk.entry);
-                match self.with_retries(stop).await? {
-                    Ok(revision) => disk.revision = revision,
-                    // No swap can change an entry of another era.
-                    Err(now) if now.revision == disk.revision => {}
-                    Err(_) => continue,
-                }
-            }
-            // No later disk could climb over a fence at an impossible epoch.
-            let is_countable = disk.entry.check_counts().is_ok();
-            disk.entry.epoch.0 += u64::from(is_countable);
-            // A fence writes a LUN's copy of it. If a recovery doubts the volume, that may land in data.
-            let mut doubts = disk.entry.doubt.iter().flat_map(|it| &it.reasons);
-            let may_fence = is_countable && doubts.all(Unproved::is_possible_loss);
-            let (array, volume) = (self.array(), &disk.entry.spec.volume);
-            let fence = Token { epoch: disk.entry.epoch, connection: 0 };
-            if may_fence {
-                // If the volume is there after all, this shuts out an owner that is cut off from etcd.
-                self.note("the array has not answered");
-                let _ = timeout(ARRAY_LAST_CALL, array.fence(volume, fence)).await;
-            }
-            is_removed_now = self.with_retries(|| self.registry.remove(&disk)).await?;
-            if is_removed_now {
-                self.announce_removal(disk.entry.spec.id).await?;
-            }
-            if is_removed_now && may_fence {
-                let _ = timeout(ARRAY_LAST_CALL, array.erase_journal(volume, fence)).await;
-            }
-        }
-        self.confirm_removed(name, is_removed_now).await
-    }
-
-    /// Only a tombstone shows that a disk was removed. Its name is also missing from an etcd that was
-    /// emptied, and in which new flash has founded a cluster. And an old tombstone is all that a restored
-    /// etcd has of a name that has been used again since.
-    async fn confirm_removed(&self, name: &str, is_removed_now: bool) -> Result<()> {
-        if is_removed_now {
-            return Ok(());
-        }
-        let namesakes = self.entries_with(Label::Name(name)).await?;
-        let is_removed = namesakes.iter().any(|it| it.entry.removed);
-        is_removed.then_some(()).ok_or_else(|| Error::NoSuchDisk(name.to_owned()))?;
-        self.confirm_by_ledgers().await
-    }
-
-    /// Puts the tombstone in the ledgers, so that no recovery brings the disk back. A host that does not
-    /// answer looks for it later.
-    async fn announce_removal(&self, disk: DiskId) -> Result<()> {
-        let mut calls = Vec::new();
-        for (host, member) in self.with_retries(|| self.registry.fleet()).await? {
-            if member.live {
-                let client = self.client(host).await?;
-                calls.push(timeout(TIMEOUT, async move { client.note_removal(disk).await }));
-            }
-        }
-        join_all(calls).await;
-        Ok(())
     }
 
     /// Changes a disk's limits. Its owner follows within moments, and has done so if the disk is to be read-only.

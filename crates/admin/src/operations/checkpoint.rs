@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::future::pending;
 use std::time::Duration;
 
+use serde::Serialize;
 use serde::de::IgnoredAny;
 use tandem_protocol::{Breakage, JobName, Refusal};
 use tandem_registry::{Disk, Label};
@@ -18,6 +19,19 @@ use crate::Error;
 use crate::api::{Overrides, Sockets, Verb};
 use crate::error::Result;
 
+/// What a checkpoint's export marks as written since an earlier job's checkpoint.
+#[derive(Debug, Serialize)]
+pub struct Changed {
+    /// The earlier job.
+    pub since: String,
+    /// The export's NBD context. It has none if release 0.3.0 made the checkpoint.
+    pub context: Option<String>,
+    /// How much is marked.
+    pub bytes: u64,
+    /// Why the whole disk counts as changed, if Tandem cannot tell what has.
+    pub full_because: Option<String>,
+}
+
 impl Operator {
     /// Fixes the disk as it is now, unless it has a checkpoint already, and returns the NBD URI of
     /// that image. With `to_array`, it returns only when the volume is exactly the image.
@@ -27,17 +41,42 @@ impl Operator {
         keep_for: Duration,
         to_array: bool,
         job: JobName,
+        since: Option<JobName>,
     ) -> Result<String> {
         // A release whose caller has given up may still be on its way.
         self.overtake_late_swaps(name).await?;
         let keep_for_seconds = Some(keep_for.as_secs().max(1));
-        let how = Overrides { to_array, keep_for_seconds, job: Some(job), ..Overrides::default() };
+        let how =
+            Overrides { to_array, keep_for_seconds, job: Some(job), since, ..Overrides::default() };
         let route = async |Disk { entry, .. }: &Disk| match entry.attachment {
             Some(_) => Ok(ask_the_owner(entry)),
             None => Err(Error::NothingToCheckpoint(name.to_owned())),
         };
         let ask = async |host| self.insist::<Sockets>(host, name, Verb::Checkpoint, how).await;
         Ok(self.route(name, route, ask).await?.expect("only a host's answer ends it").nbd)
+    }
+
+    /// What has changed between the checkpoint of `since` and the one that `job` has just made.
+    pub async fn changed_since(&self, name: &str, job: JobName, since: JobName) -> Result<Changed> {
+        let (Disk { entry, .. }, since) = (self.disk(name).await?, since.into());
+        let checkpoint = entry.checkpoint.filter(|it| it.job == Some(job));
+        let checkpoint = checkpoint.ok_or(Error::Unusable(Refusal::CheckpointReleased))?;
+        Ok(match entry.comparison() {
+            Some(comparison) => Changed {
+                since,
+                context: Some(comparison.since.bitmap_context()),
+                bytes: comparison.marked.unwrap_or(checkpoint.size_bytes),
+                full_because: comparison.marked.err().map(|why| why.to_string()),
+            },
+            None => Changed {
+                since,
+                context: None,
+                bytes: checkpoint.size_bytes,
+                full_because: Some(
+                    "the disk's host runs Tandem 0.3.0, which has no bitmaps".into(),
+                ),
+            },
+        })
     }
 
     /// Lets the disk's checkpoint go. It fails if that had broken, also when it is repeated. `job` may

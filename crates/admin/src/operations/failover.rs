@@ -125,7 +125,7 @@ impl Operator {
         to: Option<HostId>,
         force: bool,
     ) -> Result<Failover> {
-        let (mut run, mut survey_timeout, mut answers) = (Run::default(), WITNESS_TIMEOUT, None);
+        let (mut run, mut roll_call_timeout, mut answers) = (Run::default(), WITNESS_TIMEOUT, None);
         loop {
             let (entries, fleet) = self.disks_of(dead, &run).await?;
             to.map_or(Ok(()), |to| check_heir(to, dead, &fleet))?;
@@ -141,8 +141,8 @@ impl Operator {
             let mut plan = BTreeMap::<HostId, Vec<Vec<Taking>>>::new();
             let (groups, mut heirs) = (run.movable_groups(&entries, dead), Witnesses::new());
             if !groups.is_empty() {
-                let survey = self.survey_survivors(dead, &fleet, force, survey_timeout);
-                let Some(witnesses) = survey.await? else { continue };
+                let roll_call = self.ask_survivors(dead, &fleet, force, roll_call_timeout);
+                let Some(witnesses) = roll_call.await? else { continue };
                 heirs.clone_from(answers.insert(witnesses));
                 heirs.retain(|host, it| it.ready && is_in_service(&fleet[host]));
                 if to.is_none() && heirs.keys().any(|host| !run.decliners.contains(host)) {
@@ -151,7 +151,7 @@ impl Operator {
                 if to.map_or(heirs.is_empty(), |to| !heirs.contains_key(&to)) {
                     let nobody = to.map_or("no other host is".into(), |to| format!("{to} is not"));
                     self.note(format!("{nobody} up and in service to take {dead}'s disks"));
-                    survey_timeout = (2 * survey_timeout).min(PATIENCE);
+                    roll_call_timeout = (2 * roll_call_timeout).min(PATIENCE);
                     sleep(POLL).await;
                     continue;
                 }
@@ -217,7 +217,7 @@ impl Operator {
     }
 
     /// Asks the other hosts what they have. Returns `None` if it is too early to say that `dead` is dead.
-    async fn survey_survivors(
+    async fn ask_survivors(
         &self,
         dead: HostId,
         fleet: &Fleet,
@@ -241,7 +241,7 @@ impl Operator {
         }
     }
 
-    /// The counts are from before the survey, and commands that keep coming would overtake every try.
+    /// The counts are from before the roll call, and commands that keep coming would overtake every try.
     async fn renew_counts(
         &self,
         dead: HostId,
@@ -280,7 +280,7 @@ impl Operator {
         })
     }
 
-    /// The hosts for [`Failover::unconfirmed`], from the `answers` to this run's survey if it made one. A host
+    /// The hosts for [`Failover::unconfirmed`], from the `answers` to this run's roll call if it made one. A host
     /// that is ready has compared etcd with its ledger, and a disk is in the ledgers of two fault domains.
     async fn silent_hosts(
         &self,

@@ -9,7 +9,7 @@ use tandem_protocol::Entry;
 use tandem_registry::HostRecord;
 use tokio::time::{Instant, sleep};
 
-use super::survey::{Answers, newest_claims};
+use super::roll_call::{Answers, newest_claims};
 use super::{Finding, Operator, POLL, Progress};
 use crate::Error;
 use crate::api::CallError;

@@ -1,6 +1,7 @@
 //! What an operator can do. Every operation can be repeated, and waits through any outage: the
 //! caller bounds it with [`Operator::within`].
 
+mod adoption;
 mod attachment;
 mod catalog;
 mod change;
@@ -9,6 +10,7 @@ mod detach;
 mod drives;
 mod excuse;
 mod failover;
+mod group_checkpoint;
 mod groups;
 mod keys;
 mod ledgers;
@@ -18,12 +20,13 @@ mod owner_routing;
 mod record;
 mod recovery;
 mod reload;
+mod removal;
 mod resumption;
+mod roll_call;
 mod serial;
 mod sessions;
 mod silence;
 mod start;
-mod survey;
 mod taking;
 mod upgrade;
 
@@ -31,6 +34,7 @@ use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
 
 pub use catalog::{AddRisks, ForgottenDisk, Limits, NewDisk};
+pub use checkpoint::Changed;
 pub use failover::{Failover, MovedDisk};
 pub use groups::GroupSockets;
 pub use keys::{Finding, Flaw, RotationStep};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use tandem_log::HostId;
 use tandem_protocol::Release;
-use tandem_registry::{Disk, FormatSurvey};
+use tandem_registry::{Disk, FormatState};
 
 use super::Operator;
 use crate::Error;
@@ -38,7 +38,7 @@ impl ReleaseInUse {
 }
 
 impl UpgradeView {
-    fn new(FormatSurvey { format, fleet, .. }: &FormatSurvey) -> Self {
+    fn new(FormatState { format, fleet, .. }: &FormatState) -> Self {
         let mut by_release = BTreeMap::<_, Vec<_>>::new();
         for (host, member) in fleet.iter().filter(|(_, it)| !it.record.is_retired()) {
             by_release.entry(member.record.release.clone()).or_default().push(*host);
@@ -63,14 +63,14 @@ impl Operator {
     /// The cluster's format, and which release each host runs.
     pub async fn upgrade_status(&self) -> Result<UpgradeView> {
         self.with_retries(|| self.registry.cluster()).await?.era()?;
-        Ok(UpgradeView::new(&self.with_retries(|| self.registry.survey_format()).await?))
+        Ok(UpgradeView::new(&self.with_retries(|| self.registry.format_state()).await?))
     }
 
     /// Lets hosts write the newest format, if every one of them can read it. From then on no host can
     /// go back to a release that can't.
     pub async fn commit_upgrade(&self) -> Result<UpgradeView> {
         loop {
-            let seen = self.with_retries(|| self.registry.survey_format()).await?;
+            let seen = self.with_retries(|| self.registry.format_state()).await?;
             let view = UpgradeView::new(&seen);
             let (to, laggards) = (view.readable_by_all, view.laggards());
             if !laggards.is_empty() {

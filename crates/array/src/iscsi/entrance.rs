@@ -1,17 +1,17 @@
 //! A host's login, with the two places at which it may have to wait for the registry's word.
 //!
 //! The keys alone keep a stale owner out only while the LUN has had an owner's key without a break.
-//! A target that restarts may forget them, and `disk remove` takes them away. The mark can refuse a
+//! A target that restarts may forget them, and `disk remove` takes them away. The fence copy can refuse a
 //! login, but it admits none: after a resize or a removal, its place is somebody else's.
 //!
-//! So a host that finds no owner's key, or no mark, asks the registry before it registers. It goes
+//! So a host that finds no owner's key, or no fence copy, asks the registry before it registers. It goes
 //! on in the same session, which a restart of the target would have ended. It may have been paused
-//! while the disk was removed, so if it then preempts no owner or finds no mark, it asks again, under
+//! while the disk was removed, so if it then preempts no owner or finds no fence copy, it asks again, under
 //! its reservation, before it writes.
 //!
 //! A registry that has been restored may not know of a resize. The guest then has the places of the
-//! mark and the superblock, and may have imitated both. So a host that finds no owner's key first looks for
-//! its disk's journal further on. One that finds no mark may also read the superblock before it writes one.
+//! fence copy and the superblock, and may have imitated both. So a host that finds no owner's key first looks for
+//! its disk's journal further on. One that finds no fence copy may also read the superblock before it writes one.
 
 use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
@@ -25,7 +25,7 @@ use super::reservation::Key;
 use super::scsi::Fault;
 use super::tenure::Tenure;
 use super::uri::Lun;
-use super::{layout, mark};
+use super::{fence_copy, layout};
 use crate::wire;
 
 pub(crate) struct Entrance {
@@ -39,12 +39,12 @@ impl Entrance {
     /// Goes as far as it can without the registry.
     pub(super) async fn begin(caller: Rc<Caller>, lun: &Lun, key: Key) -> Result<Self, Fault> {
         let look = Look::at(caller, lun, key).await?;
-        mark::check(look.mark, key)?;
+        fence_copy::check(look.fence_copy, key)?;
         let has_owner = look.keys.iter().any(|key| key.is_an_owners());
         if !has_owner && layout::has_journal_further_on(&look.channel, lun).await? {
             return Err(Fault::Fenced);
         }
-        let is_fenced = has_owner && look.mark.is_some() == lun.mark_sector.is_some();
+        let is_fenced = has_owner && look.fence_copy.is_some() == lun.fence_copy_sector.is_some();
         let entrance = Self { key, look: Some(look).into(), tenure: OnceCell::new() };
         if is_fenced {
             entrance.advance(lun).await?;
@@ -52,7 +52,7 @@ impl Entrance {
         Ok(entrance)
     }
 
-    /// Takes the reservation, or else writes the mark.
+    /// Takes the reservation, or else writes the fence copy.
     async fn advance(&self, lun: &Lun) -> Result<(), Fault> {
         let Some(look) = self.look.take() else {
             let failed = || Fault::Lost("its login has failed".into());
@@ -71,8 +71,9 @@ impl Entrance {
         if self.complete().is_none() && matches!(request, ArrayOp::Probe) {
             self.advance(lun).await.map_err(|fault| fault.to_array_error(lun))?;
         }
-        let without_mark = self.tenure.get().filter(|tenure| tenure.found_no_mark.get());
-        let tenure = match (self.complete(), without_mark, &request) {
+        let without_fence_copy =
+            self.tenure.get().filter(|tenure| tenure.found_no_fence_copy.get());
+        let tenure = match (self.complete(), without_fence_copy, &request) {
             (Some(tenure), ..) | (None, Some(tenure), ArrayOp::Read { .. }) => tenure,
             (None, Some(_), ArrayOp::Fence | ArrayOp::Probe) => return Err(ArrayError::FirstCopy),
             (None, None, ArrayOp::Fence | ArrayOp::Probe) => return Err(ArrayError::FirstFence),

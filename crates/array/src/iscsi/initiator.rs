@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use super::caller::Caller;
 use super::channel::{Channel, LOOK_EVERY};
-use super::mark;
+use super::fence_copy;
 use super::pair::Side;
 use super::reservation::{self, Key, Registrar, Reservations};
 use super::scsi::Fault;
@@ -20,7 +20,7 @@ pub(super) async fn login(lun: &Lun) -> Result<Channel, Fault> {
     Ok(Caller::of_command(lun, 0).open(lun).await?.1)
 }
 
-/// Takes the reservation for a command's `key`, whatever the mark says.
+/// Takes the reservation for a command's `key`, whatever the fence copy says.
 pub(super) async fn login_and_take(lun: &Lun, key: Key) -> Result<Taken, Fault> {
     Look::for_command(lun, key).await?.take(lun, key).await
 }
@@ -44,7 +44,7 @@ pub(super) struct Look {
     caller: Rc<Caller>,
     side: Side,
     pub channel: Channel,
-    pub mark: Option<Key>,
+    pub fence_copy: Option<Key>,
     pub keys: Vec<Key>,
 }
 
@@ -59,18 +59,18 @@ impl Look {
     pub(super) async fn at(caller: Rc<Caller>, lun: &Lun, key: Key) -> Result<Self, Fault> {
         let (side, channel) = caller.open(lun).await?;
         let registrar = Registrar { channel: &channel, abort: false };
-        let mark = unless_fenced(&registrar, key, mark::of(&channel, lun)).await?;
+        let fence_copy = unless_fenced(&registrar, key, fence_copy::of(&channel, lun)).await?;
         let keys = reservation::keys_up_to(&registrar, key).await?;
         if keys.contains(&key) {
             return Err(Fault::TokenUsed);
         }
-        Ok(Self { caller, side, channel, mark, keys })
+        Ok(Self { caller, side, channel, fence_copy, keys })
     }
 
     /// Takes the reservation for `key`.
     pub(super) async fn take(self, lun: &Lun, key: Key) -> Result<Taken, Fault> {
-        let Self { caller, mut side, mut channel, mark, .. } = self;
-        let (settled, displaced) = (Cell::new(mark), Cell::new(None));
+        let Self { caller, mut side, mut channel, fence_copy, .. } = self;
+        let (settled, displaced) = (Cell::new(fence_copy), Cell::new(None));
         // The channel on the other side, and whether the key is registered through each.
         let (mut spare, mut registered) = (None, [false; 2]);
         for _ in 0..MAX_TURNS {

@@ -10,11 +10,11 @@ use tandem_protocol::recovery::{JournalSuperblock, VolumeFacts};
 use tandem_protocol::{Token, Volume};
 
 use super::channel::Channel;
+use super::fence_copy::is_fence_copy;
 use super::initiator::login;
-use super::mark::is_mark;
 use super::probe::{
-    READS_AT_ONCE, confirm_unused, mark_offset, on_own_thread, place_mark, places_for_mark,
-    read_unless_bad, run_until_disturbed, searched_places,
+    READS_AT_ONCE, confirm_unused, fence_copy_offset, on_own_thread, place_fence_copy,
+    places_for_fence_copy, read_unless_bad, run_until_disturbed, searched_places,
 };
 use super::scsi::{Command, Fault};
 use super::tenure::Limits;
@@ -25,24 +25,24 @@ use crate::recheck::Recheck;
 /// Returns the volume with a shorter `journal`, if searches do not read the place where that ends.
 /// Version 0.2.0 laid disks out so.
 pub(super) fn with_findable_journal(lun: &Lun, mut journal: Range<u64>) -> Option<Volume> {
-    let has_mark = lun.mark_sector == Some(journal.end / SECTOR_BYTES);
-    if has_mark && places_for_mark(journal.end).contains(&journal.end) {
+    let has_fence_copy = lun.fence_copy_sector == Some(journal.end / SECTOR_BYTES);
+    if has_fence_copy && places_for_fence_copy(journal.end).contains(&journal.end) {
         return None;
     }
     let mut lun = lun.clone();
-    place_mark(&mut lun, &mut journal, u64::MAX);
+    place_fence_copy(&mut lun, &mut journal, u64::MAX);
     let journal_bytes = journal.end.saturating_sub(journal.start);
     Some(Volume { uri: lun.to_stored(), identity: lun.identity, journal_bytes })
 }
 
-/// Whether the disk has had its journal further on than `lun` has it. Only a mark that follows this disk's
+/// Whether the disk has had its journal further on than `lun` has it. Only a fence copy that follows this disk's
 /// own superblock counts: its guest has never reached that, and an earlier disk's guest did not know its id.
 pub(super) async fn has_journal_further_on(channel: &Channel, lun: &Lun) -> Result<bool, Fault> {
-    let (Some(disk), Some(_)) = (lun.disk, lun.mark_sector) else { return Ok(false) };
-    let (own_end, lun_bytes) = (mark_offset(lun), Limits::read(channel).await?.size_bytes);
+    let (Some(disk), Some(_)) = (lun.disk, lun.fence_copy_sector) else { return Ok(false) };
+    let (own_end, lun_bytes) = (fence_copy_offset(lun), Limits::read(channel).await?.size_bytes);
     let shows_move = async |place| {
         let sector = read_unless_bad(channel, place, SECTOR_BYTES).await?;
-        if !sector.is_some_and(|it| is_mark(&it)) {
+        if !sector.is_some_and(|it| is_fence_copy(&it)) {
             return Ok(false);
         }
         let (start, len) = (place - JournalSuperblock::BYTES, JournalSuperblock::BYTES / 2);

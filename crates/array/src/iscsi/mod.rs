@@ -9,13 +9,13 @@ mod channel;
 mod context;
 mod ending;
 mod entrance;
+mod fence_copy;
 mod history;
 mod host;
 mod identity;
 mod initiator;
 mod layout;
 mod library;
-mod mark;
 mod names;
 mod pair;
 mod path;
@@ -30,6 +30,7 @@ mod thin;
 mod traffic;
 mod unmapping;
 mod uri;
+mod writers;
 
 use std::fmt;
 use std::ops::Range;
@@ -45,8 +46,8 @@ use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, Growth, SessionsOf, Tok
 use self::caller::Caller;
 use self::ending::Endings;
 use self::entrance::Entrance;
+pub(crate) use self::fence_copy::is_fence_copy;
 pub(crate) use self::host::OwnSessions;
-pub(crate) use self::mark::is_mark;
 pub use self::names::initiator_name;
 use self::reservation::Key;
 pub(crate) use self::uri::Lun;
@@ -79,8 +80,8 @@ impl Backend for Lun {
     }
 
     fn with_journal_end(&self, offset: u64) -> String {
-        let mark_sector = Some(offset / tandem_log::SECTOR_BYTES);
-        Self { mark_sector, old_mark_sector: None, ..self.clone() }.to_stored()
+        let fence_copy_sector = Some(offset / tandem_log::SECTOR_BYTES);
+        Self { fence_copy_sector, old_fence_copy_sector: None, ..self.clone() }.to_stored()
     }
 
     async fn check_paths(&self, known: &[String], epoch: Epoch) -> Result<(), AdminError> {
@@ -132,6 +133,18 @@ impl Backend for Lun {
         probe::adopt(self.clone(), journal, allow_no_abort).await
     }
 
+    async fn check_sole_user(&self) -> Result<(), AdminError> {
+        probe::check_keys(self.clone()).await
+    }
+
+    async fn refuse_if_written(&self, disk_bytes: u64) -> Result<(), AdminError> {
+        writers::refuse_if_written(self.clone(), disk_bytes).await
+    }
+
+    async fn end_trial(&self) -> Result<(), AdminError> {
+        probe::end_trial(self.clone()).await
+    }
+
     async fn lay_out_if_reserved(&self, journal: Range<u64>) -> Result<Option<Volume>, AdminError> {
         probe::lay_out_if_reserved(self.clone(), journal).await
     }
@@ -140,7 +153,7 @@ impl Backend for Lun {
         &self,
         only_further_on: Option<Duration>,
     ) -> Result<Vec<Token>, AdminError> {
-        probe::search_for_marks(self.clone(), only_further_on).await
+        probe::search_for_fence_copies(self.clone(), only_further_on).await
     }
 
     async fn try_unmapping(
@@ -169,12 +182,12 @@ impl Backend for Lun {
     }
 
     fn forged_fence_copy(&self, epoch: Epoch) -> Option<u64> {
-        let sector = self.mark_sector.filter(|_| epoch.0 >= Key::EPOCHS / 2)?;
+        let sector = self.fence_copy_sector.filter(|_| epoch.0 >= Key::EPOCHS / 2)?;
         Some(sector * SECTOR_BYTES)
     }
 
     async fn erase_fence_copy(&self) -> Result<(), AdminError> {
-        probe::erase_mark(self.clone()).await
+        probe::erase_fence_copy(self.clone()).await
     }
 
     async fn grow(&self, from: &Volume, size_bytes: u64) -> Result<Growth, AdminError> {

@@ -21,24 +21,24 @@ use super::reservation::{Key, Registrar, Reservations};
 use super::scsi::{Command, Fault};
 use super::tenure::{Limits, Tenure};
 use super::uri::Lun;
-use super::{identity, mark, path, unmapping};
+use super::{fence_copy, identity, path, unmapping};
 use crate::admin::LONGEST_SILENCE;
 use crate::journal_area::is_zeros;
 use crate::recheck::Recheck;
 use crate::{AdminError, Adopted, VolumeInfo};
 
-/// Taken from the journal for the mark, when the LUN has not a sector to spare.
-const MARK_ROOM_BYTES: u64 = 1 << 20;
+/// Taken from the journal for the fence copy, when the LUN has not a sector to spare.
+const FENCE_COPY_ROOM_BYTES: u64 = 1 << 20;
 
 /// A size is round if it is up to [`MOST_UNITS`] of one of these.
 const UNITS: [u64; 4] = [1 << 20, 1_000_000_000, 1 << 30, 1 << 40];
 const MOST_UNITS: u64 = 2048;
-/// The journal of a disk of any other size is shortened, so that its mark is at a multiple of this.
-const MARK_STRIDE_BYTES: u64 = JOURNAL_BYTES / 2;
+/// The journal of a disk of any other size is shortened, so that its fence copy is at a multiple of this.
+const FENCE_COPY_STRIDE_BYTES: u64 = JOURNAL_BYTES / 2;
 pub(super) const READS_AT_ONCE: usize = 64;
 /// How long a recovery's search waits for an answer that needs no sector. Every other disk waits with it.
 const SHORT_SILENCE: Duration = Duration::from_secs(10);
-/// Version 0.2.0 could leave a mark in any sector. All are read this near to where one is most likely.
+/// Version 0.2.0 could leave a fence copy in any sector. All are read this near to where one is most likely.
 const NEAR_BYTES: u64 = 2 * JOURNAL_BYTES;
 
 const NO_ABORT_RISK: &str = "a write that an old owner had already sent when it was fenced may \
@@ -63,7 +63,7 @@ pub(super) async fn inspect(lun: Lun) -> Result<VolumeInfo, AdminError> {
 }
 
 /// That two portals show no reservation proves nothing. One that shows this disk's own is under its
-/// fence, even if no `known` portal answers. A key below the mark has lost the LUN, so a portal that
+/// fence, even if no `known` portal answers. A key below the fence copy has lost the LUN, so a portal that
 /// shows one has reservations of its own.
 pub(super) async fn check_paths(
     lun: Lun,
@@ -76,12 +76,12 @@ pub(super) async fn check_paths(
             return Ok(());
         }
         let mut holder = path::check_all(lun, &known).await?;
-        let mark = mark::of(&login(lun).await?, lun).await?;
+        let fence_copy = fence_copy::of(&login(lun).await?, lun).await?;
         // A login may have come in between.
-        if holder < mark {
+        if holder < fence_copy {
             holder = path::check_all(lun, &known).await?;
         }
-        let holder = holder.filter(|key| key.is_an_owners() && Some(*key) >= mark);
+        let holder = holder.filter(|key| key.is_an_owners() && Some(*key) >= fence_copy);
         match holder.map(Key::token).transpose()? {
             Some(token) if token.epoch <= epoch => Ok(()),
             _ => Err(Fault::Unusable(format!(
@@ -103,6 +103,22 @@ pub(super) async fn adopt(
     on_own_thread(lun, async move |lun| examine(lun.clone(), journal, allow_no_abort).await).await
 }
 
+pub(super) async fn check_keys(lun: Lun) -> Result<(), AdminError> {
+    on_own_thread(lun, async move |lun| first_key_of_trial(lun).await.map(drop)).await
+}
+
+pub(super) async fn end_trial(lun: Lun) -> Result<(), AdminError> {
+    on_own_thread(Lun { abort: false, ..lun }, async move |lun| {
+        let keys = Registrar { channel: &login(lun).await?, abort: false }.keys().await?;
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let taken = login_and_take(lun, next_key(&keys, Epoch(0))?).await?;
+        Registrar { channel: &taken.channel, abort: false }.register(Key::NONE).await
+    })
+    .await
+}
+
 pub(super) async fn lay_out_if_reserved(
     lun: Lun,
     mut journal: Range<u64>,
@@ -110,7 +126,7 @@ pub(super) async fn lay_out_if_reserved(
     on_own_thread(lun, async move |lun| {
         let (channel, mut lun) = (login(lun).await?, lun.clone());
         let keys = Registrar { channel: &channel, abort: false }.keys().await?;
-        find_or_place_mark(&channel, &mut lun, &mut journal).await?;
+        find_or_place_fence_copy(&channel, &mut lun, &mut journal).await?;
         let (uri, journal_bytes) = (lun.to_stored(), journal.end - journal.start);
         let volume = Volume { uri, identity: lun.identity.clone(), journal_bytes };
         Ok((last_epoch(&keys)? > Epoch(0)).then_some(volume))
@@ -130,10 +146,10 @@ pub(super) async fn end_reservation(lun: Lun) -> Result<(), AdminError> {
     .await
 }
 
-/// Reads each place where [`place_mark`] can have put a mark, and all where a disk of about this one's
+/// Reads each place where [`place_fence copy`] can have put a fence copy, and all where a disk of about this one's
 /// size has it, or one that about fills the LUN. With `only_further_on`, it reads only those of the first
 /// kind that are past this disk's own, and gives up once no read has ended for that long.
-pub(super) async fn search_for_marks(
+pub(super) async fn search_for_fence_copies(
     lun: Lun,
     only_further_on: Option<Duration>,
 ) -> Result<Vec<Token>, AdminError> {
@@ -142,11 +158,12 @@ pub(super) async fn search_for_marks(
         let channel = unless_silent(short, login(lun)).await?;
         let Limits { size_bytes: lun_bytes, transfer_bytes, .. } =
             unless_silent(short, Limits::read(&channel)).await?;
-        let within = if only_further_on.is_some() { mark_offset(lun) + 1 } else { 0 }..lun_bytes;
+        let within =
+            if only_further_on.is_some() { fence_copy_offset(lun) + 1 } else { 0 }..lun_bytes;
         let sectors = searched_places(within).into_iter().map(|place| (place, SECTOR_BYTES));
         let read = async |(offset, len)| {
             let bytes = read_unless_bad(&channel, offset, len).await?;
-            Ok::<_, Fault>(mark::tokens_in(&bytes.unwrap_or_default()))
+            Ok::<_, Fault>(fence_copy::tokens_in(&bytes.unwrap_or_default()))
         };
         let mut reads = stream::iter(sectors).map(&read).buffer_unordered(READS_AT_ONCE);
         let mut tokens = Vec::new();
@@ -157,10 +174,12 @@ pub(super) async fn search_for_marks(
             return Ok(tokens);
         }
 
-        // No mark is before the end of the shortest journal.
-        let before =
-            |place: u64| place.saturating_sub(NEAR_BYTES).max(JOURNAL_BYTES - MARK_ROOM_BYTES);
-        let near = before(mark_offset(lun))..lun_bytes.min(mark_offset(lun) + NEAR_BYTES);
+        // No fence copy is before the end of the shortest journal.
+        let before = |place: u64| {
+            place.saturating_sub(NEAR_BYTES).max(JOURNAL_BYTES - FENCE_COPY_ROOM_BYTES)
+        };
+        let near =
+            before(fence_copy_offset(lun))..lun_bytes.min(fence_copy_offset(lun) + NEAR_BYTES);
         let last = before(lun_bytes).max(near.end)..lun_bytes;
         for Range { start, end } in [near, last] {
             for offset in (start..end).step_by(transfer_bytes as usize) {
@@ -172,10 +191,10 @@ pub(super) async fn search_for_marks(
     .await
 }
 
-/// Every place `within` a part of a LUN where [`place_mark`] can have put a mark.
+/// Every place `within` a part of a LUN where [`place_fence copy`] can have put a fence copy.
 pub(super) fn searched_places(within: Range<u64>) -> BTreeSet<u64> {
     let end = within.end.min(MAX_DISK_BYTES + JOURNAL_BYTES + 1);
-    let strides = (0..end).step_by(MARK_STRIDE_BYTES as usize).skip(1);
+    let strides = (0..end).step_by(FENCE_COPY_STRIDE_BYTES as usize).skip(1);
     round_places().chain(strides).filter(|place| within.contains(place)).collect()
 }
 
@@ -252,9 +271,9 @@ pub(super) async fn run_until_disturbed(
 }
 
 /// It registers no key, so any reservation stops it.
-pub(super) async fn erase_mark(lun: Lun) -> Result<(), AdminError> {
+pub(super) async fn erase_fence_copy(lun: Lun) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
-        let Some(sector) = lun.mark_sector else { return Ok(()) };
+        let Some(sector) = lun.fence_copy_sector else { return Ok(()) };
         let (channel, zeros) = (login(lun).await?, vec![0; SECTOR_BYTES as usize]);
         channel.retry(&Command::write(sector * SECTOR_BYTES, zeros.into())).await?;
         channel.retry(&Command::synchronize_cache()).await.map(drop)
@@ -267,7 +286,7 @@ fn last_epoch(keys: &[Key]) -> Result<Epoch, Fault> {
     keys.iter().try_fold(Epoch(0), |last, key| Ok(last.max(key.token()?.epoch)))
 }
 
-/// Reads the journal's place. It also returns the offset of the mark's, if that holds other data. A recovery
+/// Reads the journal's place. It also returns the offset of the fence copy's, if that holds other data. A recovery
 /// searches with this, so it gives up if the LUN stops answering.
 pub(super) async fn read_spare(
     lun: Lun,
@@ -285,12 +304,12 @@ pub(super) async fn read_spare(
         if ring.len() as u64 != journal.end - journal.start {
             return Err(Fault::Short);
         }
-        let Some(offset) = lun.mark_sector.map(|sector| sector * SECTOR_BYTES) else {
+        let Some(offset) = lun.fence_copy_sector.map(|sector| sector * SECTOR_BYTES) else {
             return Ok((ring, None));
         };
         let is_free = async {
             Ok(is_zeros(&channel.retry(&Command::read(offset, SECTOR_BYTES)).await?)
-                || mark::read(&channel, offset).await?.is_some())
+                || fence_copy::read(&channel, offset).await?.is_some())
         };
         let is_free = unless_silent(LONGEST_SILENCE, is_free).await?;
         Ok((ring, (!is_free).then_some(offset)))
@@ -314,8 +333,8 @@ pub(super) async fn peek(
             };
         }
         let mut keys = Registrar { channel: &channel, abort: false }.keys().await?;
-        if let Some(sector) = lun.mark_sector {
-            keys.extend(mark::read(&channel, sector.saturating_mul(SECTOR_BYTES)).await?);
+        if let Some(sector) = lun.fence_copy_sector {
+            keys.extend(fence_copy::read(&channel, sector.saturating_mul(SECTOR_BYTES)).await?);
         }
         let fence = keys.into_iter().max().map(Key::token).transpose()?.unwrap_or_default();
         Ok((fence, bytes))
@@ -323,20 +342,20 @@ pub(super) async fn peek(
     .await
 }
 
-/// LIO does not say that a sector is bad. One is, if it fails again between two reads of the mark that work.
+/// LIO does not say that a sector is bad. One is, if it fails again between two reads of the fence copy that work.
 async fn read_finding_bad_sectors(
     channel: &Channel,
     lun: &Lun,
     read: &Command,
 ) -> Result<Bytes, Fault> {
     let first = match channel.retry(read).await {
-        Err(fault) if fault.is_vague() && lun.mark_sector.is_some() => fault,
+        Err(fault) if fault.is_vague() && lun.fence_copy_sector.is_some() => fault,
         result => return result,
     };
-    mark::of(channel, lun).await?;
+    fence_copy::of(channel, lun).await?;
     match channel.retry(read).await {
         Err(again @ Fault::Failed { code, .. }) if again == first => {
-            mark::of(channel, lun).await.and(Err(Fault::Medium(code)))
+            fence_copy::of(channel, lun).await.and(Err(Fault::Medium(code)))
         }
         result => result,
     }
@@ -348,15 +367,16 @@ pub(super) async fn fence(lun: Lun, token: Token) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
         let (own, channel) = (Key::of(token)?, login(lun).await?);
         let registrar = Registrar { channel: &channel, abort: false };
-        let (mark, keys) = (mark::of(&channel, lun).await?, registrar.keys().await?);
+        let (fence_copy, keys) = (fence_copy::of(&channel, lun).await?, registrar.keys().await?);
         let holder = registrar.holder().await?;
-        // A later owner's mark may have moved with its journal.
+        // A later owner's fence copy may have moved with its journal.
         let has_later_owner =
             holder.map(Key::token).transpose()?.unwrap_or_default().epoch > token.epoch;
-        if has_later_owner || (mark >= Some(own) && holder.is_none_or(|holder| holder >= own)) {
+        if has_later_owner || (fence_copy >= Some(own) && holder.is_none_or(|holder| holder >= own))
+        {
             return Ok(());
         }
-        let keys: Vec<_> = keys.into_iter().chain(mark).collect();
+        let keys: Vec<_> = keys.into_iter().chain(fence_copy).collect();
         if keys.iter().any(|key| key.token().is_ok_and(|it| it.epoch > token.epoch)) {
             return Err(Fault::Unusable(
                 "a later owner has begun to fence it, and has not finished: run the command again"
@@ -377,13 +397,13 @@ pub(super) async fn give_back(lun: Lun, epoch: Epoch) -> Result<(), AdminError> 
     on_own_thread(lun, async move |lun| {
         let channel = login(lun).await?;
         let mut keys = Registrar { channel: &channel, abort: false }.keys().await?;
-        if let Some(sector) = lun.mark_sector {
-            keys.extend(mark::read(&channel, sector.saturating_mul(SECTOR_BYTES)).await?);
+        if let Some(sector) = lun.fence_copy_sector {
+            keys.extend(fence_copy::read(&channel, sector.saturating_mul(SECTOR_BYTES)).await?);
         }
         let key = next_key(&keys, epoch)?.max(Key::of(Token::giving_back(epoch))?);
         let tenure = Tenure::begin(lun, key).await?;
         // The LUN's next disk tries unmapping afresh.
-        tenure.rewrite_mark(Some(false)).await?;
+        tenure.rewrite_fence_copy(Some(false)).await?;
         Registrar { channel: &tenure.channel, abort: false }.register(Key::NONE).await
     })
     .await
@@ -404,23 +424,24 @@ pub(super) async fn grow(
             journal.end
         )));
     }
-    let (old_end, last) = (mark_offset(&lun), last_place(journal.end, lun_bytes));
-    // A disk that now fills its LUN needs no room for a mark that is there already.
-    if [last, journal.end].into_iter().flat_map(places_for_mark).any(|place| place == old_end) {
+    let (old_end, last) = (fence_copy_offset(&lun), last_place(journal.end, lun_bytes));
+    // A disk that now fills its LUN needs no room for a fence copy that is there already.
+    if [last, journal.end].into_iter().flat_map(places_for_fence_copy).any(|place| place == old_end)
+    {
         let volume = Volume { journal_bytes: old_end - size_bytes, ..from.clone() };
         let moves_journal_until = Some(old_end + SECTOR_BYTES);
         return Ok(Growth { size_bytes, from, volume, moves_journal_until });
     }
-    lun.old_mark_sector = lun.mark_sector;
+    lun.old_fence_copy_sector = lun.fence_copy_sector;
     // Version 0.2.0 may have ended the journal in any sector, from which it must move even if it
     // reaches no place that is searched. Its next move may reach one.
-    if place_mark(&mut lun, &mut journal, lun_bytes)
+    if place_fence_copy(&mut lun, &mut journal, lun_bytes)
         < old_end.saturating_add(JournalSuperblock::BYTES)
     {
-        (journal.end, lun.mark_sector) = (last, Some(last / SECTOR_BYTES));
+        (journal.end, lun.fence_copy_sector) = (last, Some(last / SECTOR_BYTES));
     }
     let moves_journal_until = Some(journal.end + SECTOR_BYTES);
-    // The least growth puts the new superblock on the old mark, so no later login can read that. Until
+    // The least growth puts the new superblock on the old fence copy, so no later login can read that. Until
     // then, the owner may yet note there that the LUN ignores unmaps.
     lun.unmap &= old_end != journal.end - JournalSuperblock::BYTES;
     let (uri, journal_bytes) = (lun.to_stored(), journal.end - journal.start);
@@ -428,55 +449,57 @@ pub(super) async fn grow(
     Ok(Growth { size_bytes, from, volume, moves_journal_until })
 }
 
-pub(super) fn mark_offset(lun: &Lun) -> u64 {
-    lun.mark_sector.unwrap_or(0).saturating_mul(SECTOR_BYTES)
+pub(super) fn fence_copy_offset(lun: &Lun) -> u64 {
+    lun.fence_copy_sector.unwrap_or(0).saturating_mul(SECTOR_BYTES)
 }
 
-/// Where the disks of round sizes have their marks.
+/// Where the disks of round sizes have their fence copies.
 fn round_places() -> impl Iterator<Item = u64> {
     let sizes = UNITS.iter().flat_map(|unit| (1..=MOST_UNITS).map(move |count| count * unit));
-    sizes.map(|size| size + JOURNAL_BYTES).flat_map(|end| [end, end - MARK_ROOM_BYTES])
+    sizes.map(|size| size + JOURNAL_BYTES).flat_map(|end| [end, end - FENCE_COPY_ROOM_BYTES])
 }
 
-/// The last place for a mark that a journal which may reach `end` leaves on the LUN.
+/// The last place for a fence copy that a journal which may reach `end` leaves on the LUN.
 fn last_place(end: u64, lun_bytes: u64) -> u64 {
-    if end >= lun_bytes { end - MARK_ROOM_BYTES } else { end }
+    if end >= lun_bytes { end - FENCE_COPY_ROOM_BYTES } else { end }
 }
 
-/// Where a journal that may reach `last` can end, in order: at the last place that [`search_for_marks`]
+/// Where a journal that may reach `last` can end, in order: at the last place that [`search_for_fence copies`]
 /// reads, or at one so near before it that a resize could not move a superblock from there.
-pub(super) fn places_for_mark(last: u64) -> Vec<u64> {
-    let stride = last - last % MARK_STRIDE_BYTES;
+pub(super) fn places_for_fence_copy(last: u64) -> Vec<u64> {
+    let stride = last - last % FENCE_COPY_STRIDE_BYTES;
     let places: BTreeSet<_> = round_places().chain([stride]).filter(|it| *it <= last).collect();
     let best = places.last().copied().unwrap_or(stride);
     places.range(best.saturating_sub(JournalSuperblock::BYTES)..).copied().collect()
 }
 
-/// Ends the journal at a place that [`search_for_marks`] reads, puts the mark there, and returns its
+/// Ends the journal at a place that [`search_for_fence copies`] reads, puts the fence copy there, and returns its
 /// offset. Once the target has lost its reservation, nothing else shows that the LUN was used.
-pub(super) fn place_mark(lun: &mut Lun, journal: &mut Range<u64>, lun_bytes: u64) -> u64 {
-    journal.end = places_for_mark(last_place(journal.end, lun_bytes)).into_iter().fold(0, u64::max);
-    lun.mark_sector = Some(journal.end / SECTOR_BYTES);
+pub(super) fn place_fence_copy(lun: &mut Lun, journal: &mut Range<u64>, lun_bytes: u64) -> u64 {
+    journal.end =
+        places_for_fence_copy(last_place(journal.end, lun_bytes)).into_iter().fold(0, u64::max);
+    lun.fence_copy_sector = Some(journal.end / SECTOR_BYTES);
     journal.end
 }
 
-/// The same, unless a disk of this size has left its mark in another place that it can have, whether it
-/// filled its LUN then or not. Version 0.2.0 put every mark at the last. Of several, the latest counts.
-async fn find_or_place_mark(
+/// The same, unless a disk of this size has left its fence copy in another place that it can have, whether it
+/// filled its LUN then or not. Version 0.2.0 put every fence copy at the last. Of several, the latest counts.
+async fn find_or_place_fence_copy(
     channel: &Channel,
     lun: &mut Lun,
     journal: &mut Range<u64>,
 ) -> Result<u64, Fault> {
     let lun_bytes = Limits::read(channel).await?.size_bytes;
-    let lasts = [journal.end, journal.end - MARK_ROOM_BYTES];
-    let places: BTreeSet<_> = lasts.into_iter().flat_map(places_for_mark).chain(lasts).collect();
-    place_mark(lun, journal, lun_bytes);
-    let mut marks = Vec::new();
+    let lasts = [journal.end, journal.end - FENCE_COPY_ROOM_BYTES];
+    let places: BTreeSet<_> =
+        lasts.into_iter().flat_map(places_for_fence_copy).chain(lasts).collect();
+    place_fence_copy(lun, journal, lun_bytes);
+    let mut fence_copies = Vec::new();
     for &place in places.range(..lun_bytes) {
-        marks.extend(mark::read(channel, place).await?.map(|key| (key, place)));
+        fence_copies.extend(fence_copy::read(channel, place).await?.map(|key| (key, place)));
     }
-    if let Some((_, place)) = marks.into_iter().max() {
-        (journal.end, lun.mark_sector) = (place, Some(place / SECTOR_BYTES));
+    if let Some((_, place)) = fence_copies.into_iter().max() {
+        (journal.end, lun.fence_copy_sector) = (place, Some(place / SECTOR_BYTES));
     }
     Ok(journal.end)
 }
@@ -489,7 +512,7 @@ async fn examine(
     // Before anything is registered, in case a portal leads elsewhere.
     path::check_all(&lun, &[]).await?;
     let channel = login(&lun).await?;
-    let mark_offset = find_or_place_mark(&channel, &mut lun, &mut journal).await?;
+    let fence_copy_offset = find_or_place_fence_copy(&channel, &mut lun, &mut journal).await?;
 
     // Another `disk add` removes this one's keys, and then the trial proves nothing.
     let aborts = match try_fencing(&lun, allow_no_abort).await {
@@ -511,8 +534,8 @@ async fn examine(
         warnings.push(format!("fencing without PREEMPT AND ABORT has a risk: {NO_ABORT_RISK}"));
     }
 
-    let mark = mark::read(&channel, mark_offset).await?;
-    let fence_epoch = mark.map(Key::token).transpose()?.unwrap_or_default().epoch;
+    let fence_copy = fence_copy::read(&channel, fence_copy_offset).await?;
+    let fence_epoch = fence_copy.map(Key::token).transpose()?.unwrap_or_default().epoch;
     let volume = Volume {
         uri: lun.to_stored(),
         identity: lun.identity.clone(),
@@ -521,9 +544,8 @@ async fn examine(
     Ok(Adopted { volume, fence_epoch, warnings, objection: None })
 }
 
-/// Has one session fence another, through the next portal if there are several, and leaves the LUN as it was. Returns whether the target has
-/// PREEMPT AND ABORT, or `None` if the trial was disturbed.
-async fn try_fencing(lun: &Lun, allow_no_abort: bool) -> Result<Option<bool>, Fault> {
+/// It fails unless the LUN has reservations, and no keys but those of trials.
+async fn first_key_of_trial(lun: &Lun) -> Result<Key, Fault> {
     let keys = Registrar { channel: &login(lun).await?, abort: false }.keys().await;
     let keys = keys.map_err(|fault| match fault {
         Fault::Unsupported(_) => Fault::Unusable(
@@ -533,7 +555,13 @@ async fn try_fencing(lun: &Lun, allow_no_abort: bool) -> Result<Option<bool>, Fa
         ),
         fault => fault,
     })?;
-    let first = next_key(&keys, Epoch(0))?.0;
+    next_key(&keys, Epoch(0))
+}
+
+/// Has one session fence another, through the next portal if there are several, and leaves the LUN as it was. Returns whether the target has
+/// PREEMPT AND ABORT, or `None` if the trial was disturbed.
+async fn try_fencing(lun: &Lun, allow_no_abort: bool) -> Result<Option<bool>, Fault> {
+    let first = first_key_of_trial(lun).await?.0;
     let take =
         async |step, abort| login_and_take(&Lun { abort, ..lun.clone() }, Key(first + step)).await;
 

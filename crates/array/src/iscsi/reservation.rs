@@ -26,7 +26,7 @@ impl Key {
     /// The upper half of the keys of epoch 0, whose first byte is a `T`.
     const FIRST: u64 = (b'T' as u64) << 24;
     /// Version 0.2.0 stopped at 2^24, where the first byte changes. Every other value of the upper
-    /// half marks a key as another program's.
+    /// half shows a key to be another program's.
     pub(super) const EPOCHS: u64 = 1 << 28;
 
     pub(super) fn of(token: Token) -> Result<Self, Fault> {

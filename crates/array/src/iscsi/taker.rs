@@ -2,8 +2,8 @@
 //!
 //! The holder's own may still be running. That command makes its sender the holder at once, and then waits for the loser's writes. A second
 //! one names only the new holder, so it need not wait for those writes. Linux's LIO does wait, by
-//! spinning in the kernel, and can lock up for good. A holder writes the mark once its PREEMPT has
-//! been answered, so one whose key is above the mark is in doubt. A reset ends that doubt.
+//! spinning in the kernel, and can lock up for good. A holder writes the fence copy once its PREEMPT has
+//! been answered, so one whose key is above the fence copy is in doubt. A reset ends that doubt.
 //!
 //! LIO also answers nothing on a session while its PREEMPT AND ABORT waits for a stalled write, not even for
 //! other LUNs. A reset waits for the same write, and leaves the session free.
@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::caller::Caller;
 use super::channel::LOOK_EVERY;
-use super::mark;
+use super::fence_copy;
 use super::reservation::{self, Key, Registrar, Reservations};
 use super::scsi::Fault;
 use super::uri::Lun;
@@ -65,11 +65,11 @@ impl<'a> Taker<'a> {
     }
 
     async fn is_in_doubt(&self, key: Key) -> Result<bool, Fault> {
-        let can_tell = self.lun.abort && self.lun.mark_sector.is_some() && key.is_an_owners();
+        let can_tell = self.lun.abort && self.lun.fence_copy_sector.is_some() && key.is_an_owners();
         if !can_tell || Some(key) <= self.settled.get() || self.holder().await? != Some(key) {
             return Ok(false);
         }
-        Ok(Some(key) > mark::of(self.registrar.channel, self.lun).await?)
+        Ok(Some(key) > fence_copy::of(self.registrar.channel, self.lun).await?)
     }
 }
 

@@ -39,9 +39,9 @@ pub(crate) struct Lun {
     /// `unmap=tried`: `disk add` has seen an unmap turn data into zeros.
     pub(super) has_unmapped_data: bool,
     /// `mark=SECTOR`: where the fence is copied to. `disk add` sets it.
-    pub(super) mark_sector: Option<u64>,
+    pub(super) fence_copy_sector: Option<u64>,
     /// `old-mark=SECTOR`: where that copy was before the last resize.
-    pub(super) old_mark_sector: Option<u64>,
+    pub(super) old_fence_copy_sector: Option<u64>,
     /// What every login must find there. It is kept beside the URI, and not in it.
     pub(super) identity: Option<VolumeId>,
     /// The disk for which a host logs in, or `None` for a command.
@@ -103,8 +103,8 @@ impl Lun {
             abort: true,
             unmap: true,
             has_unmapped_data: false,
-            mark_sector: None,
-            old_mark_sector: None,
+            fence_copy_sector: None,
+            old_fence_copy_sector: None,
             identity,
             disk: None,
         };
@@ -115,8 +115,8 @@ impl Lun {
                 Some(("unmap", "no", _)) => lun.unmap = false,
                 Some(("unmap", "tried", _)) => lun.has_unmapped_data = true,
                 Some(("portal", portal, _)) => lun.add_portal(portal)?,
-                Some(("mark", _, Ok(sector))) => lun.mark_sector = Some(sector),
-                Some(("old-mark", _, Ok(sector))) => lun.old_mark_sector = Some(sector),
+                Some(("mark", _, Ok(sector))) => lun.fence_copy_sector = Some(sector),
+                Some(("old-mark", _, Ok(sector))) => lun.old_fence_copy_sector = Some(sector),
                 _ => return Err(BadUri("has an unknown option")),
             }
         }
@@ -141,10 +141,15 @@ impl Lun {
         let abort = (!self.abort).then(|| "abort=no".to_owned());
         let unmap = (!self.unmap).then(|| "unmap=no".to_owned());
         let unmap = unmap.or(self.has_unmapped_data.then(|| "unmap=tried".to_owned()));
-        let mark = self.mark_sector.map(|sector| format!("mark={sector}"));
-        let mark = self.old_mark_sector.map(|it| format!("old-mark={it}")).into_iter().chain(mark);
+        let fence_copy = self.fence_copy_sector.map(|sector| format!("mark={sector}"));
+        let fence_copy = self
+            .old_fence_copy_sector
+            .map(|it| format!("old-mark={it}"))
+            .into_iter()
+            .chain(fence_copy);
         let portals = self.portals[1..].iter().map(|portal| format!("portal={portal}"));
-        let options: Vec<_> = abort.into_iter().chain(unmap).chain(portals).chain(mark).collect();
+        let options: Vec<_> =
+            abort.into_iter().chain(unmap).chain(portals).chain(fence_copy).collect();
         let (options, portal, Self { target, number, .. }) =
             (options.join("&"), &self.portals[0], self);
         let uri =

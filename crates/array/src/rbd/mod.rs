@@ -75,7 +75,20 @@ impl Backend for RbdImage {
     }
 
     async fn adopt(&self, journal: Range<u64>, _: bool) -> Result<Adopted, AdminError> {
-        self.administer(|uri| probe::adopt(uri, journal)).await
+        self.administer(|uri| probe::adopt(uri, journal, probe::check_unused)).await
+    }
+
+    async fn adopt_beside_reader(
+        &self,
+        journal: Range<u64>,
+        _: bool,
+    ) -> Result<Adopted, AdminError> {
+        self.administer(|uri| probe::adopt(uri, journal, probe::check_sole_user)).await
+    }
+
+    async fn check_sole_user(&self) -> Result<(), AdminError> {
+        self.administer(|uri| probe::check_sole_user(&connection::Connection::open(uri, false)?))
+            .await
     }
 
     /// The owner grows the image, under its fence.

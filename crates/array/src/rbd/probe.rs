@@ -1,6 +1,8 @@
 //! What the operator's commands do to an image. Each function blocks, and has clients of its own.
 
+use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_executor::block_on;
@@ -18,6 +20,9 @@ use crate::{Adopted, VolumeInfo};
 
 /// The client that the trial bans has ended long before.
 const TRIAL_BAN_SECONDS: u32 = 120;
+
+/// Ceph lists a client that has died for 30 s. A command that was killed can leave one.
+const DEAD_CLIENTS_GONE: Duration = Duration::from_secs(40);
 
 const NO_COLLECTION: &str = "this user may not remove entries from Ceph's blocklist, so one will stay for \
     years after each fail-over: docs/ceph.md has the capability that it lacks";
@@ -42,15 +47,52 @@ pub(super) fn read(uri: &RbdImage, extent: Range<u64>) -> Result<Vec<u8>, Fault>
     block_on(image.read(extent.start, len as usize))
 }
 
-pub(super) fn adopt(uri: &RbdImage, journal: Range<u64>) -> Result<Adopted, Fault> {
-    let connection = Connection::open(uri, false)?;
-    connection.image.check_settings()?;
+pub(super) fn check_unused(connection: &Connection) -> Result<(), Fault> {
     let watchers = connection.image.watchers()?.join(", ");
     if !watchers.is_empty() {
         return Err(Fault::Unusable(format!(
             "it is open at {watchers}: stop whatever uses it there. A client that has died is listed for 30 s"
         )));
     }
+    Ok(())
+}
+
+/// The image's one client must be on this machine. That also tells it from a namesake in another cluster.
+pub(super) fn check_sole_user(Connection { image, .. }: &Connection) -> Result<(), Fault> {
+    let is_here = |watcher: &str| {
+        let address = watcher.split('/').next().and_then(|it| it.parse::<SocketAddr>().ok());
+        address.is_some_and(|it| UdpSocket::bind((it.ip(), 0)).is_ok())
+    };
+    let start = Instant::now();
+    while image.watchers()?.len() > 1 && start.elapsed() < DEAD_CLIENTS_GONE {
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    let objection = match &image.watchers()?[..] {
+        _ if !image.has_lock_feature()? => NO_LOCK.into(),
+        _ if image.is_journaled()? => {
+            "with `journaling`, the guest could not read the image while Tandem \
+            holds its lock: disable that feature, or stop the guest and use `disk add`"
+                .into()
+        }
+        [only] if is_here(only) => return Ok(()),
+        [] => "nothing has it open, so it is not the guest's image: check --ceph-conf".into(),
+        all => format!(
+            "it is open at {}, and only the guest on this machine may have it: stop whatever else \
+             uses it. A client that has died is listed for 30 s",
+            all.join(", ")
+        ),
+    };
+    Err(Fault::Unusable(objection))
+}
+
+pub(super) fn adopt(
+    uri: &RbdImage,
+    journal: Range<u64>,
+    check_users: fn(&Connection) -> Result<(), Fault>,
+) -> Result<Adopted, Fault> {
+    let connection = Connection::open(uri, false)?;
+    connection.image.check_settings()?;
+    check_users(&connection)?;
     let fence_epoch = token_of(&connection)?.epoch;
     let (winner, loser) = (Client::connect(uri)?, connection.objects.client.address()?);
     try_fencing(&winner, &connection)?;
@@ -134,7 +176,7 @@ pub(super) fn peek(
     Ok((token_of(&connection)?, bytes))
 }
 
-/// The client may leave a mark, so its machine must be able to tell that it has not ended.
+/// The client may leave a notice, so its machine must be able to tell that it has not ended.
 fn take_for_nobody(uri: &RbdImage, token: Token) -> Result<(), Fault> {
     let connection = Connection::open(uri, true)?;
     let presence = Presence::of(&connection.objects.client)?;

@@ -17,8 +17,9 @@ use mio::net::UnixStream;
 use mio::unix::SourceFd;
 use mio::{Registry, Token};
 use slab::Slab;
-use tandem_protocol::{GuestError, GuestOp, ReadData};
+use tandem_protocol::{Extent, GuestError, GuestOp, ReadData, SMALL_REQUEST_BYTES};
 
+use super::contexts::{Context, StatusRequest};
 use super::inbox::{Inbox, Payload};
 use super::outbox::Outbox;
 use super::reply::{Asker, Reply};
@@ -82,6 +83,8 @@ pub struct Server {
     submitted: Slab<Asker>,
     /// Whether reads get structured replies.
     is_structured: bool,
+    /// The metadata contexts that the client has selected.
+    contexts: Vec<Context>,
     /// The client can hear no answer, so what it left unread in the socket is dropped. It may be
     /// sending the same again on a new connection.
     abandoned: bool,
@@ -111,6 +114,7 @@ impl Server {
             waiting: Default::default(),
             submitted: Slab::new(),
             is_structured: false,
+            contexts: Vec::new(),
             abandoned: false,
         })
     }
@@ -156,6 +160,7 @@ impl Server {
                 let Some((len, step)) = step else { return Ok(Progress::NeedsInput) };
                 self.inbox.consume(len);
                 self.is_structured = handshake.is_structured();
+                self.contexts = handshake.contexts().to_vec();
                 self.outbox.push_raw(reply.into());
                 match step {
                     Step::Negotiate => {}
@@ -193,6 +198,7 @@ impl Server {
             Ok(Command::Write { .. } | Command::Zero { .. }) if session.export.is_read_only() => {
                 Err(Errno::NotPermitted)
             }
+            Ok(Command::BlockStatus { .. }) if self.contexts.is_empty() => Err(Errno::Invalid),
             other => other,
         };
         let (class, data_bytes) = match command {
@@ -201,19 +207,30 @@ impl Server {
                 (Class::of_write(payload_bytes as u64), payload_bytes as u64)
             }
             Ok(Command::Zero { len, .. }) => (Class::of_write(len), 0),
+            Ok(Command::BlockStatus { .. }) => (Class::SmallRead, SMALL_REQUEST_BYTES),
             _ => (Class::SmallRead, 0),
         };
         let Some(permit) = session.budget.admit(class, data_bytes) else {
             return Ok(Progress::NeedsRoom);
         };
         self.inbox.consume(Request::HEADER_BYTES);
-        let asker = Asker { cookie, chunks_from: reads_from.filter(|_| self.is_structured) };
+        let asker =
+            Asker { cookie, chunks_from: reads_from.filter(|_| self.is_structured), status: None };
         match command {
             Ok(Command::Read { offset, len }) => {
                 self.enqueue(asker, permit, GuestOp::Read { offset, len });
             }
             Ok(Command::Zero { offset, len, unmap }) => {
                 self.enqueue(asker, permit, GuestOp::Zero { offset, len, unmap });
+            }
+            Ok(Command::BlockStatus { offset, len, wants_one }) => {
+                let status = StatusRequest { len: len as u32, wants_one };
+                if self.contexts.contains(&Context::DirtyBitmap) {
+                    let asker = Asker { status: Some(status), ..asker };
+                    self.enqueue(asker, permit, GuestOp::Compare { offset, len });
+                } else {
+                    self.outbox.push_framed(status.reply(cookie, &self.contexts, &[]), permit);
+                }
             }
             Ok(Command::Flush) => self.enqueue(asker, permit, GuestOp::Flush),
             Ok(Command::Write { offset }) => {
@@ -278,7 +295,14 @@ impl Connection for Server {
 
     fn answer(&mut self, tag: u64, result: Result<ReadData, GuestError>, permit: Permit) {
         let (to, result) = (self.submitted.remove(tag as usize), result.map_err(Errno::from));
-        self.outbox.push(Reply { to, result }, permit);
+        match (to.status, result) {
+            (Some(status), Ok(answer)) => {
+                let written = Extent::decode(&answer.into_bytes(), status.len.into());
+                let written = written.expect("the host has checked its answer");
+                self.outbox.push_framed(status.reply(to.cookie, &self.contexts, &written), permit);
+            }
+            (_, result) => self.outbox.push(Reply { to, result }, permit),
+        }
     }
 
     fn flush(&mut self) -> Result<bool, Hangup> {

@@ -27,7 +27,7 @@ use super::memory::Memory;
 const RING_HEADER_BYTES: u64 = 4;
 const AVAILABLE_ENTRY_BYTES: u64 = 2;
 const USED_ENTRY_BYTES: u64 = 8;
-/// The one flag of a used ring. The other bits may hold the relay's mark.
+/// The one flag of a used ring. The other bits may hold the relay's sentinel.
 pub const NO_KICK: u16 = VRING_USED_F_NO_NOTIFY as u16;
 /// A bit that no head has. The relay sets it in an idle available ring as a migration begins.
 pub const IDLE_TAG: u16 = 1 << 15;

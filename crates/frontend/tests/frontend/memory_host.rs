@@ -77,7 +77,7 @@ impl State {
                 disk[range(*offset, data.len() as u64)].copy_from_slice(data);
             }
             GuestOp::Zero { offset, len, .. } => disk[range(*offset, *len)].fill(0),
-            GuestOp::Flush => {}
+            GuestOp::Flush | GuestOp::Compare { .. } => {}
             GuestOp::Arrive => self.arrivals += 1,
         }
         Ok(Bytes::new())

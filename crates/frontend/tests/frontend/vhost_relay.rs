@@ -22,7 +22,7 @@ use crate::memory_host::{DISK_BYTES, MemoryHost, TIMEOUT, export, wait_until};
 use crate::raw_vhost::*;
 
 /// Where the relay marks a queue that does not use event indexes.
-fn marker(queue: usize) -> u64 {
+fn sentinel(queue: usize) -> u64 {
     used(queue) + 4 + 8 * u64::from(QUEUE_SIZE)
 }
 
@@ -80,10 +80,10 @@ fn a_migrating_guest_is_served_by_the_next_daemon_and_its_log_is_whole() {
     let host = MemoryHost::start(dir.path());
     assert_eq!(read_into(&guest, 2 * DATA), VIRTIO_BLK_S_OK);
     host.with(|_| ());
-    // The daemon might have died between a write to a ring and its mark, so all four are there.
+    // The daemon might have died between a write to a ring and its sentinel, so all four are there.
     let rings = [available(0), used(0), available(1), used(1)];
     assert_eq!(log.collect(), [&rings[..], &[header_address(0, 0), DATA, 2 * DATA]].concat());
-    assert_ne!(guest.peek_u16(marker(0)), 0, "the new relay may be killed too");
+    assert_ne!(guest.peek_u16(sentinel(0)), 0, "the new relay may be killed too");
 }
 
 #[test]
@@ -91,7 +91,7 @@ fn a_migration_can_be_cancelled_without_its_daemon() {
     let (dir, guest, vmm, log) = lose_daemon_in_migration();
     let unwanted = LOG_ALL | 1 << VIRTIO_RING_F_EVENT_IDX;
     vmm.set_features(vmm.get_features().unwrap() & !unwanted).unwrap();
-    assert_eq!([0, 1].map(|queue| guest.peek_u16(marker(queue))), [0, 0]);
+    assert_eq!([0, 1].map(|queue| guest.peek_u16(sentinel(queue))), [0, 0]);
     log.collect();
 
     let _host = MemoryHost::start(dir.path());
@@ -129,9 +129,9 @@ fn a_migration_can_end_without_its_daemon() {
     (0..QUEUES).for_each(|queue| vmm.set_vring_enable(queue, false).unwrap());
     assert!(log.collect().contains(&DATA));
     assert_eq!([0, 1].map(|queue| vmm.get_vring_base(queue).unwrap()), [1, 0]);
-    // The relay has cleared its markers, which must get to the destination too.
+    // The relay has cleared its sentinels, which must get to the destination too.
     assert_eq!(log.collect(), [used(0), used(1)]);
-    assert_eq!([0, 1].map(|queue| guest.peek_u16(marker(queue))), [0, 0]);
+    assert_eq!([0, 1].map(|queue| guest.peek_u16(sentinel(queue))), [0, 0]);
 
     // The next daemon leaves the stopped rings alone, until the migration fails after all.
     guest.submit(0, 0, VIRTIO_BLK_T_FLUSH, 0, &[]);
@@ -237,12 +237,12 @@ fn a_source_whose_migration_ended_without_a_relay_runs_on_unmarked() {
     let (mut guest, vmm) = Guest::boot(&host, "a");
     Guest::begin_migration(&vmm);
     drop(vmm);
-    assert_ne!(guest.peek_u16(marker(0)), 0);
+    assert_ne!(guest.peek_u16(sentinel(0)), 0);
 
     let mut vmm = guest.connect(&host, "a");
     guest.start_rings(&mut vmm);
     assert_eq!(guest.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), VIRTIO_BLK_S_OK);
-    assert_eq!([0, 1].map(|queue| guest.peek_u16(marker(queue))), [0, 0]);
+    assert_eq!([0, 1].map(|queue| guest.peek_u16(sentinel(queue))), [0, 0]);
 }
 
 #[test]
@@ -372,13 +372,13 @@ fn runs_after_unstopped_migration(at_source: [u32; 2]) -> bool {
 
     let mut arrival = Guest::new();
     arrival.poke(0, &guest.peek(0, DATA as usize));
-    assert_ne!(arrival.peek_u16(marker(0)), 0);
+    assert_ne!(arrival.peek_u16(sentinel(0)), 0);
     let mut vmm = arrival.connect(&destination, "a");
     wait_for_client(&destination);
     let start = thread::spawn(move || {
         arrival.start_rings(&mut vmm);
         assert_eq!(read_into(&arrival, DATA), VIRTIO_BLK_S_OK);
-        assert_eq!([0, 1].map(|queue| arrival.peek_u16(marker(queue))), [0, 0]);
+        assert_eq!([0, 1].map(|queue| arrival.peek_u16(sentinel(queue))), [0, 0]);
         vmm
     });
     // A relay that holds a guest hangs up on its daemon, and leaves the VMM waiting.
@@ -389,12 +389,12 @@ fn runs_after_unstopped_migration(at_source: [u32; 2]) -> bool {
 
 /// QEMU 10 starts a paused guest's rings when it reconnects, and then does not stop them.
 #[test]
-fn a_marked_guest_runs_if_it_has_made_no_request_since_its_migration_began() {
+fn a_guest_with_a_sentinel_runs_if_it_has_made_no_request_since_its_migration_began() {
     assert!([0, 1, 100].into_iter().all(|before| runs_after_unstopped_migration([before, 0])));
 }
 
 #[test]
-fn a_marked_guest_is_held_if_it_has_made_any_request_since_its_migration_began() {
+fn a_guest_with_a_sentinel_is_held_if_it_has_made_any_request_since_its_migration_began() {
     assert!(![1, 63, 64, 65].into_iter().any(|during| runs_after_unstopped_migration([1, during])));
 }
 
@@ -424,7 +424,7 @@ fn start_named_rings(guest: &Guest, vmm: &mut Frontend) {
 
 /// Before that it may have no size, or that of the ring that was stopped, or one that is corrected.
 #[test]
-fn a_ring_that_is_given_its_size_after_its_addresses_is_marked_in_the_right_place() {
+fn a_ring_that_is_given_its_size_after_its_addresses_has_its_sentinel_in_the_right_place() {
     for (old_size, is_stopped) in [(0, false), (8, false), (128, true)] {
         for is_migrating in [false, true] {
             let dir = tempdir().unwrap();
@@ -439,7 +439,7 @@ fn a_ring_that_is_given_its_size_after_its_addresses_is_marked_in_the_right_plac
             start_named_rings(&guest, &mut vmm);
             let _log = log.unwrap_or_else(|| Guest::begin_migration(&vmm));
 
-            assert_ne!(guest.peek_u16(marker(0)), 0);
+            assert_ne!(guest.peek_u16(sentinel(0)), 0);
             assert_eq!(guest.peek_u16(used(0) + 4 + 8 * u64::from(old_size)), 0);
             assert_eq!(guest.peek(available(0) + 4 + 2 * u64::from(QUEUE_SIZE), 256), [0; 256]);
             assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
@@ -450,9 +450,9 @@ fn a_ring_that_is_given_its_size_after_its_addresses_is_marked_in_the_right_plac
     }
 }
 
-/// With an event index the mark is in the ring's flags, whatever its size.
+/// With an event index the sentinel is in the ring's flags, whatever its size.
 #[test]
-fn a_ring_whose_size_is_corrected_in_mid_migration_is_not_held_for_the_relays_own_mark() {
+fn a_ring_whose_size_is_corrected_in_mid_migration_is_not_held_for_the_relays_own_sentinel() {
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());
     let mut guest = Guest::new();
@@ -482,11 +482,11 @@ fn a_ring_that_starts_again_without_being_given_its_size_is_marked() {
     give_addresses(&guest, &vmm);
     start_named_rings(&guest, &mut vmm);
     let _log = Guest::begin_migration(&vmm);
-    assert_ne!(guest.peek_u16(marker(0)), 0);
+    assert_ne!(guest.peek_u16(sentinel(0)), 0);
 }
 
 #[test]
-fn a_marked_guest_is_held_although_its_rings_are_given_their_sizes_last() {
+fn a_guest_with_a_sentinel_is_held_although_its_rings_are_given_their_sizes_last() {
     let dirs = [(); 2].map(|()| tempdir().unwrap());
     let [source, destination] = [0, 1].map(|it| MemoryHost::start(dirs[it].path()));
     let (guest, vmm) = Guest::boot(&source, "a");
@@ -522,7 +522,7 @@ fn a_ring_with_an_unfinished_request_is_not_tagged_as_idle() {
 
 /// The VMM starts one disk after another, and a later one may hold the guest. The source then goes on.
 #[test]
-fn an_idle_disk_of_a_marked_guest_moves_only_when_the_guest_uses_it() {
+fn an_idle_disk_of_a_guest_with_a_sentinel_moves_only_when_the_guest_uses_it() {
     let dirs = [(); 3].map(|()| tempdir().unwrap());
     let [source, destination, third] = [0, 1, 2].map(|it| MemoryHost::start(dirs[it].path()));
     let arrive = |from: &Guest, host: &MemoryHost| {
@@ -602,7 +602,7 @@ fn stop_rings(vmm: &Frontend) -> [u16; QUEUES] {
 }
 
 #[test]
-fn a_guest_that_was_resumed_in_its_migration_is_held_if_its_mark_was_lost_with_the_log() {
+fn a_guest_that_was_resumed_in_its_migration_is_held_if_its_sentinel_was_lost_with_the_log() {
     let dir = tempdir().unwrap();
     let source = MemoryHost::start(dir.path());
     let (guest, mut vmm) = Guest::boot(&source, "a");
@@ -693,14 +693,14 @@ fn a_migration_spares_what_a_driver_keeps_just_after_its_used_ring() {
     let dir = tempdir().unwrap();
     let source = MemoryHost::start(dir.path());
     let (guest, vmm) = Guest::boot(&source, "a");
-    guest.poke(marker(0), &QUEUE_SIZE.to_le_bytes());
+    guest.poke(sentinel(0), &QUEUE_SIZE.to_le_bytes());
     let _log = Guest::begin_migration(&vmm);
     assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
-    assert_eq!(guest.peek_u16(marker(0)), QUEUE_SIZE);
+    assert_eq!(guest.peek_u16(sentinel(0)), QUEUE_SIZE);
     assert!(!lets_start(&guest.peek(0, DATA as usize), [1, 0]));
 
     let bases = stop_rings(&vmm);
-    assert_eq!([marker(0), used(0)].map(|it| guest.peek_u16(it)), [QUEUE_SIZE, 0]);
+    assert_eq!([sentinel(0), used(0)].map(|it| guest.peek_u16(it)), [QUEUE_SIZE, 0]);
     assert!(lets_start(&guest.peek(0, DATA as usize), bases));
 }
 

@@ -37,7 +37,7 @@ pub struct Token {
 impl Token {
     /// The connection numbers of recoveries' fences, one for each era. Hosts' are all below them.
     const ENDINGS: Range<u64> = 2 << 30..3 << 30;
-    /// The bit of the connection number that [`Self::marked`] sets.
+    /// The bit of the connection number that [`Self::with_move_flag`] sets.
     const JOURNAL_HAS_MOVED: u64 = 1 << 29;
 
     /// The token with which a recovery of `era` shuts out every connection up to `epoch`. It begins no
@@ -52,20 +52,20 @@ impl Token {
         Self::ENDINGS.contains(&number).then(|| Era(number - Self::ENDINGS.start))
     }
 
-    /// This token, with a mark if the volume's journal has ever moved. The fence is all that a
+    /// This token, with a flag if the volume's journal has ever moved. The fence is all that a
     /// recovery can read of a volume without knowing the disk's size.
     #[must_use]
-    pub fn marked(self, journal_has_moved: bool) -> Self {
-        let mark = if journal_has_moved { Self::JOURNAL_HAS_MOVED } else { 0 };
-        Self { connection: self.connection | mark, ..self }
+    pub fn with_move_flag(self, journal_has_moved: bool) -> Self {
+        let flag = if journal_has_moved { Self::JOURNAL_HAS_MOVED } else { 0 };
+        Self { connection: self.connection | flag, ..self }
     }
 
-    /// The connection number without that mark.
+    /// The connection number without that flag.
     pub fn number(self) -> u64 {
         self.connection & !Self::JOURNAL_HAS_MOVED
     }
 
-    /// Whether this fence has the mark, or gave the volume back, which leaves no word either way.
+    /// Whether this fence has the flag, or gave the volume back, which leaves no word either way.
     pub fn may_follow_a_move(self) -> bool {
         self.connection & Self::JOURNAL_HAS_MOVED != 0 || self.connection >= Self::ENDINGS.end
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tandem_log::DiskId;
 
 use crate::rules::{Rule, holds};
-use crate::{Generation, QemuId, Time};
+use crate::{Generation, JobName, QemuId, Time};
 
 /// A read or a write of at most this much is *small*, and any other is *large*. A small request
 /// goes from the guest to the flash and the mirror, and back, on one thread and ahead of large ones.
@@ -39,6 +39,9 @@ pub struct Export {
     /// Whether the operator has made the disk read-only.
     #[serde(default)]
     pub refuses_writes: bool,
+    /// For a checkpoint that was made with `--since`: the earlier job.
+    #[serde(skip)]
+    pub since: Option<JobName>,
 }
 
 impl Export {
@@ -53,6 +56,7 @@ impl Export {
             serial: None,
             refuses_incoming: false,
             refuses_writes: false,
+            since: None,
         }
     }
 
@@ -122,6 +126,37 @@ pub enum GuestOp {
     Flush,
     /// The guest has started to run here. Finishes a migration to this host, as a write would.
     Arrive,
+    /// At a checkpoint's export: which parts of a range of any length have been written since the earlier job's
+    /// checkpoint? The answer is for [`Extent::decode`].
+    Compare { offset: u64, len: u64 },
+}
+
+/// A part of the answer to [`GuestOp::Compare`]. The extents follow one another from the start of the range,
+/// and may end before it does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Extent {
+    /// Its length.
+    pub bytes: u64,
+    /// Whether the two images may differ in it.
+    pub is_written: bool,
+}
+
+impl Extent {
+    /// The most in one answer, which is then a small one.
+    pub const MOST: usize = 1000;
+
+    pub(crate) fn encode(extents: impl IntoIterator<Item = Self>) -> Bytes {
+        let some = Vec::from_iter(extents.into_iter().take(Self::MOST));
+        postcard::to_extend(&some, Vec::new()).expect("a vector has room").into()
+    }
+
+    /// Returns `None` unless this can be the answer for a range of `len` bytes.
+    pub fn decode(answer: &[u8], len: u64) -> Option<Vec<Self>> {
+        let extents: Vec<Self> = postcard::from_bytes(answer).ok()?;
+        let take = |rest: u64, it: &Self| rest.checked_sub(it.bytes).filter(|_| it.bytes > 0);
+        extents.iter().try_fold(len, take)?;
+        (1..=Self::MOST).contains(&extents.len()).then_some(extents)
+    }
 }
 
 /// The only ways in which a request fails. Any other failure makes it wait.

@@ -65,7 +65,7 @@ impl Disk {
             Some(owner) => {
                 self.attached().is_none()
                     && owner.phase() < Phase::Serving
-                    && owner.blocked.borrow().is_none()
+                    && owner.obstacles.blocked().is_none()
             }
             None => self.is_orphan() && !self.is_stopped(),
         }
@@ -82,8 +82,7 @@ impl Disk {
 
     /// How often this host has given way since an epoch was last opened.
     fn times_given_way(&self) -> u32 {
-        let (opened, times) = self.gave_way.get();
-        if self.entry().is_some_and(|entry| entry.log.opened == opened) { times } else { 0 }
+        self.entry().map_or(0, |entry| self.candidacy.times_given_way(entry.log.opened))
     }
 
     /// Ends a caretaker's claim that gets no login, so that a host with a path to the volume can step in.
@@ -104,7 +103,7 @@ impl Disk {
             if entry.epoch != owner.epoch || !is_stuck() {
                 return Err(Refusal::NotOwner);
             }
-            self.gave_way.set((entry.log.opened, times + 1));
+            self.candidacy.set_times_given_way(entry.log.opened, times + 1);
             entry.taker = None;
             Ok(())
         });
@@ -141,10 +140,8 @@ impl Disk {
         let node = &self.node;
         loop {
             let epoch = self.entry().map(|entry| entry.epoch);
-            let since = self.orphan_since.get().filter(|(seen, _)| *seen == epoch);
-            let since = since.or(Some((epoch, node.now()))).filter(|_| self.is_orphan());
-            self.orphan_since.set(since);
-            if since.is_some_and(|(_, at)| node.now() - at >= TURN * (1 + self.place_in_line())) {
+            let waited = self.candidacy.observe(epoch, self.is_orphan(), node.now());
+            if waited.is_some_and(|it| it >= TURN * (1 + self.place_in_line())) {
                 return;
             }
             let attachment = self.entry().and_then(|entry| entry.attachment);
@@ -152,7 +149,7 @@ impl Disk {
                 node.clock.tick(TURN).await;
                 node.send(taker, Lane::Bulk, Body::Remind(self.id));
             } else if attachment.is_some_and(|it| node.fleet.borrow().is_live(it.host))
-                && since.is_none()
+                && waited.is_none()
             {
                 either(node.fleet_changed.next(), self.changed.next()).await;
             } else {

@@ -5,19 +5,12 @@ use std::rc::Rc;
 use super::Disk;
 use super::commands::owner;
 use crate::rules::{Rule, holds};
-use crate::task::OnDrop;
 use crate::{Change, Refusal, Revision, takeover};
 
 /// A disk that is not in use is opened for the change, as by a caretaker, and then closed again.
 pub async fn make(disk: &Rc<Disk>, change: Change, name: Option<Revision>) -> Result<(), Refusal> {
-    disk.changers.set(disk.changers.get() + 1);
-    let _leave = OnDrop(|| {
-        disk.changers.set(disk.changers.get() - 1);
-        disk.changed.notify();
-    });
-    let turn = disk.change_commands.take(1).await;
-    // A change whose caller has gone may have sent its swap, and may yet undo what the entry has now.
-    drop(disk.changes.take(1).await);
+    let _leave = disk.changes.enter(&disk.changed);
+    let turn = disk.changes.command_turn().await;
     let is_complete = || {
         let entry = disk.usable_entry()?;
         let is_overtaken = name.is_some_and(|name| !change.is_last_in(&entry, name))

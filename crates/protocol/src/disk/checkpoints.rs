@@ -14,7 +14,7 @@ use tandem_log::{SECTOR_BYTES, Sector, Span};
 use super::Disk;
 use super::commands::owner;
 use crate::message::{Reply, Request};
-use crate::owner::{Backoff, Phase, SLICE_SECTORS};
+use crate::owner::{Backoff, Order, Phase, SLICE_SECTORS};
 use crate::task::{either, unless};
 use crate::write::cut;
 use crate::*;
@@ -23,10 +23,18 @@ const SLICES_AT_ONCE: usize = 8;
 /// A read that another host has not answered in this time is repeated, in case it was lost.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// What is asked of a range of a checkpoint's image.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wanted {
+    Data,
+    /// The answer to [`GuestOp::Compare`].
+    Extents,
+}
+
 /// Returns the checkpoint's id. If the claim ends meanwhile, it goes on with the same checkpoint.
 pub async fn make(
     disk: &Rc<Disk>,
-    as_of: Option<Decisions>,
+    order: Order,
     seconds: u64,
     to_array: bool,
     job: JobName,
@@ -34,8 +42,13 @@ pub async fn make(
     let checkpoint = loop {
         disk.usable_entry()?.attachment.ok_or(Refusal::NotAttached)?;
         let owner = owner(disk).await?;
-        match unless(owner.ended(), owner.checkpoint(as_of, seconds, job)).await {
+        match unless(owner.ended(), owner.checkpoint(order, seconds, job)).await {
             Some(Err(Refusal::NotOwner)) if owner.phase() != Phase::Serving => {}
+            Some(Err(refusal @ (Refusal::NoCheckpoint(_) | Refusal::CheckpointOfOtherJob(_)))) => {
+                tracing::warn!(disk = owner.entry().spec.name, "refused a checkpoint: {refusal}");
+                disk.node.counters.borrow_mut().refused_checkpoints += 1;
+                return Err(refusal);
+            }
             Some(result) => break result?,
             None => {}
         }
@@ -84,7 +97,8 @@ impl Disk {
             let Checkpoint { id, size_bytes, host, .. } = entry.held_checkpoint()?;
             let name = entry.spec.name.clone();
             let is_here = host == me || entry.owner.is_some_and(|it| it.host == me);
-            is_here.then_some(Export::new(self.id, name, size_bytes, id))
+            let since = entry.comparison().map(|it| it.since);
+            is_here.then_some(Export { since, ..Export::new(self.id, name, size_bytes, id) })
         });
         self.exported_checkpoint.set(export.as_ref().map(|it| it.generation));
         export.into_iter().for_each(|export| self.node.act(Action::Export(export)));
@@ -103,8 +117,12 @@ impl Disk {
         let disk = self.clone();
         self.node.spawn(Urgency::Background, async move {
             let read = async {
+                if matches!(op, GuestOp::Compare { .. }) && !range.is_empty() {
+                    return disk.written_extents(generation, range).await.map(ReadData::from);
+                }
                 matches!(op, GuestOp::Read { .. }).then_some(()).ok_or(GuestError::Invalid)?;
-                let slices = cut(range, SLICE_SECTORS).map(|it| disk.read_slice(generation, it));
+                let slices = cut(range, SLICE_SECTORS)
+                    .map(|it| disk.ask_owner(generation, Wanted::Data, it));
                 let mut slices = stream::iter(slices).buffered(SLICES_AT_ONCE);
                 let mut data = ReadData::default();
                 while let Some(slice) = slices.try_next().await? {
@@ -117,10 +135,32 @@ impl Disk {
         });
     }
 
+    /// The owner is not asked if the entry says that everything is marked. It may run release 0.3.0 then.
+    async fn written_extents(
+        &self,
+        id: Generation,
+        range: Range<Sector>,
+    ) -> Result<Bytes, GuestError> {
+        self.check_held(id, &range)?;
+        match self.entry().and_then(|it| it.comparison()?.marked.ok()) {
+            Some(_) => self.ask_owner(id, Wanted::Extents, range).await,
+            None => Ok(Extent::encode([Extent { bytes: range.bytes(), is_written: true }])),
+        }
+    }
+
     /// Reads from whichever host owns the disk, for as long as the checkpoint is held.
-    async fn read_slice(&self, id: Generation, range: Range<Sector>) -> Result<Bytes, GuestError> {
+    async fn ask_owner(
+        &self,
+        id: Generation,
+        wanted: Wanted,
+        range: Range<Sector>,
+    ) -> Result<Bytes, GuestError> {
         let (node, mut backoff) = (&self.node, Backoff::default());
         let owner = || self.entry().and_then(|entry| entry.owner);
+        let is_whole = |answer: &Bytes| match wanted {
+            Wanted::Data => answer.len() as u64 == range.bytes(),
+            Wanted::Extents => Extent::decode(answer, range.bytes()).is_some(),
+        };
         // A repeat joins the read that is running, and must not start it again.
         let call = node.new_call_number();
         loop {
@@ -128,16 +168,21 @@ impl Disk {
             let (asked, began) = (owner(), node.now());
             let moved = self.changed.until(|| owner() != asked);
             let reply = match asked.map(|it| it.host).filter(|host| *host != node.me.host) {
-                None => unless(moved, self.read_checkpoint_here(id, range.clone())).await.flatten(),
+                None => unless(moved, self.read_checkpoint_here(id, wanted, range.clone()))
+                    .await
+                    .flatten(),
                 Some(host) => {
-                    let request = Request::Checkpoint(id, range.clone());
+                    let request = match wanted {
+                        Wanted::Data => Request::Checkpoint(id, range.clone()),
+                        Wanted::Extents => Request::Compare(id, range.clone()),
+                    };
                     let (urgency, limit) = (Urgency::Background, FORWARD_TIMEOUT);
                     let call = node.call_numbered(call, host, urgency, limit, self.id, request);
                     unless(moved, call).await.flatten().map(|answer| answer.reply)
                 }
             };
             match reply {
-                Some(Reply::Bytes(data)) if data.len() as u64 == range.bytes() => return Ok(data),
+                Some(Reply::Bytes(data)) if is_whole(&data) => return Ok(data),
                 Some(Reply::Damaged) => return Err(GuestError::Damaged),
                 _ => {
                     let is_over = || owner() != asked || self.check_held(id, &range).is_err();
@@ -155,14 +200,20 @@ impl Disk {
     pub async fn read_checkpoint_here(
         &self,
         id: Generation,
+        wanted: Wanted,
         range: Range<Sector>,
     ) -> Option<Reply> {
         let is_held = || self.check_held(id, &range).is_ok();
         let is_decided = self.changed.until(|| self.serving().is_some() || !is_held());
         self.node.clock.within(FORWARD_TIMEOUT, is_decided).await?;
-        let is_valid = is_held() && (1..=SLICE_SECTORS).contains(&range.sectors());
+        let most_sectors = if wanted == Wanted::Data { SLICE_SECTORS } else { u64::MAX };
+        let is_valid = is_held() && (1..=most_sectors).contains(&range.sectors());
         let owner = self.serving().filter(|_| is_valid)?;
-        match unless(owner.ended(), owner.read_image(id, range.clone())).await? {
+        let answer = match wanted {
+            Wanted::Data => unless(owner.ended(), owner.read_image(id, range)).await?,
+            Wanted::Extents => unless(owner.ended(), owner.compare_image(id, range)).await?,
+        };
+        match answer {
             Ok(data) => Some(Reply::Bytes(data)),
             Err(GuestError::Damaged) => Some(Reply::Damaged),
             Err(GuestError::Moved | GuestError::Invalid) => None,

@@ -114,6 +114,7 @@ fn let_go(entry: &mut Entry, host: HostId) {
     entry.claim(host);
     (entry.taker, entry.holders) = (None, Vec::new());
     entry.break_checkpoint(Breakage::Drain);
+    entry.forget_written(Gap::Detach);
 }
 
 /// Waits until the entry `is_done`. Fails if the disk is attached again first, if the drain passes to
@@ -142,7 +143,7 @@ pub async fn drain_and_close(owner: Rc<Owner>) {
     let disk = &owner.disk;
     // A resize or a `disk set` needs the epoch open, and may have opened it for that alone.
     let is_free =
-        || disk.changed.until(|| owner.phase() == Phase::Serving && disk.changers.get() == 0);
+        || disk.changed.until(|| owner.phase() == Phase::Serving && !disk.changes.has_commands());
     let drained = async {
         is_free().await;
         // A closing owner refuses commands, and cannot log an unwritable block again. So it drains first.

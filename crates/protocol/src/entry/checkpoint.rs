@@ -105,7 +105,7 @@ impl Checkpoint {
     }
 
     /// Refuses any job but the one that it was made for.
-    pub(crate) fn check_job(&self, job: Option<JobName>) -> Result<(), Refusal> {
+    pub fn check_job(&self, job: Option<JobName>) -> Result<(), Refusal> {
         let named = |name| format!("--job {}", String::from(name));
         let other = || Refusal::CheckpointOfOtherJob(self.job.map_or("no --job".into(), named));
         (self.job == job).then_some(()).ok_or_else(other)

@@ -1,6 +1,7 @@
 //! Opening and closing epochs, the write set, the watermark and the voids.
 
 use super::{Entry, Identity};
+use crate::Gap;
 use crate::limits::{SHORTEST_SKIP_SECTORS, SKIP_AFTER_LOSS_SECTORS, UNCOMMITTED_LIMIT_SECTORS};
 use crate::rules::{Rule, holds};
 use rangemap::RangeSet;
@@ -61,6 +62,9 @@ impl Entry {
         self.set_write_set(Vec::new());
         (self.owner_is_flashless, self.has_timed_lease) = (false, false);
         self.committed = end;
+        if self.attachment.is_none() {
+            self.forget_written(Gap::Detach);
+        }
         if holds(Rule::VoidPastEnd) {
             self.skip(UNCOMMITTED_LIMIT_SECTORS);
         }
@@ -102,6 +106,7 @@ impl Entry {
         (self.old_journal, self.old_size_bytes) = (None, None);
         self.owes_stamp = false;
         self.pass_on_checkpoint();
+        self.pass_on_written();
         self.owner = write_set.first().map(|owner| Tenure { host: owner.host, epoch: self.epoch });
         self.set_write_set(write_set);
     }

@@ -102,7 +102,7 @@ impl<W> Device<W> {
         self.recovered
     }
 
-    pub fn mark_recovered(&mut self) {
+    pub fn note_recovered(&mut self) {
         self.recovered = true;
     }
 
@@ -213,7 +213,7 @@ mod tests {
 
     fn working() -> Device<&'static str> {
         let mut device = Device::new(DriveIndex(3));
-        device.mark_recovered();
+        device.note_recovered();
         device
     }
 
@@ -308,7 +308,7 @@ mod tests {
         assert!((0..1000).all(|_| !device.heartbeat()));
         assert!(device.takes_operations() && !device.has_served_probation());
         assert_eq!(device.state(), FlashState::Failed(FlashFailure::ReadErrors));
-        device.mark_recovered();
+        device.note_recovered();
         assert_eq!(device.state(), FlashState::Suspect(FlashFailure::ReadErrors));
     }
 

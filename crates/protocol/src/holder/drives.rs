@@ -208,7 +208,7 @@ impl Node {
             for id in self.share_of_segments(drive.index) {
                 self.holder.store.borrow_mut().offer(id, super::cache::Class::Spare);
             }
-            self.change_device(drive.index, Device::mark_recovered);
+            self.change_device(drive.index, Device::note_recovered);
         }
     }
 }

@@ -72,9 +72,9 @@ impl DriveStatus {
         if let FlashState::Suspect(failure) | FlashState::Failed(failure) = state {
             self.failure = Some(failure);
         }
-        let survey =
-            self.findings.is_surveying().then_some(FlashState::Suspect(FlashFailure::LostRecords));
-        let states = self.shards.iter().map(|it| it.state).chain(survey);
+        let scan =
+            self.findings.is_scanning().then_some(FlashState::Suspect(FlashFailure::LostRecords));
+        let states = self.shards.iter().map(|it| it.state).chain(scan);
         let worst = states.max_by_key(|state| severity(*state));
         // A failure lets shards answer before they know what they hold. They must not pass for empty.
         let unread = self.failure.filter(|_| !self.is_read());

@@ -78,7 +78,7 @@ async fn next_changes(
 /// the intent is withdrawn.
 pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
     let node = &disk.node;
-    let arrived = || disk.arrived.get() == Some(intent);
+    let arrived = || disk.arrival.has_guest(intent);
     let (mut index, mut after) = (Index::default(), None);
     let (name, mut last_error) = (|| disk.entry().map(|entry| entry.spec.name.clone()), None);
     node.probe_unknown_peers();
@@ -96,7 +96,7 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
                     return open(disk, intent, source, closed, index, asked).await;
                 }
                 after = Some(step);
-                if disk.following.replace(Some(intent)) != Some(intent) {
+                if disk.arrival.note_following(intent) {
                     disk.changed.notify();
                 }
                 if has_more {
@@ -110,7 +110,7 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
             }
             Err(why) => {
                 if why == FollowError::Unwritable {
-                    disk.unwritable_for.set(Some(intent));
+                    disk.arrival.note_unwritable(intent);
                     disk.changed.notify();
                 }
                 if last_error.replace(why) != Some(why) {

@@ -9,9 +9,13 @@
 //! while it serves, and first of all what reads wait for. If the source cannot send the rest, the
 //! destination loads it from the log's summaries as a takeover does, and loses only clean data.
 
+mod arrival;
 mod destination;
+mod outgoing;
 mod source;
 mod volume;
 
+pub use self::arrival::Arrival;
 pub use self::destination::{forward, receive, seize};
-pub use self::source::{Follower, HandedOver, serve};
+pub use self::outgoing::Outgoing;
+pub use self::source::{HandedOver, serve};

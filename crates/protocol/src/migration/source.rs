@@ -17,33 +17,16 @@ use crate::message::{Changes, Closed, Patch, Reply, SourceRequest, Step};
 use crate::node::Node;
 use crate::owner::{Guest, Owner, OwnerIndex, discard_index};
 use crate::rules::{Rule, holds};
-use crate::task::{OnDrop, unless};
+use crate::task::unless;
 use crate::{Attachment, MAX_ARRAY_BYTES, Time, Urgency};
 
-/// Bounds the forwarded reads in progress, whatever the destination asks for.
-const FORWARDED_READS_AT_ONCE: u32 = 256;
-
-/// The source's record of how far the destination has followed the index.
-pub struct Follower {
-    /// The ranges whose index entries the destination has yet to be sent.
-    pub changed: RangeSet<Sector>,
-    /// Identifies the last reply, which the next request must name. `None` while a reply is being
-    /// made.
-    step: Option<Step>,
-    asked: Time,
-}
-
-impl Follower {
-    /// Whether to stop collecting changes, which would pile up for ever if the destination had
-    /// died. A destination that returns copies the whole index again.
-    pub fn has_gone_quiet(&self, now: Time) -> bool {
-        now - self.asked > FOLLOWER_TIMEOUT
-    }
-}
-
-/// The index of the last epoch that this host handed over, for as long as its successor copies it.
+/// What is left of the last epoch that this host handed over.
 #[derive(Default)]
-pub struct HandedOver(RefCell<Weak<LastIndex>>);
+pub struct HandedOver {
+    /// Its index, for as long as the destination copies it.
+    index: RefCell<Weak<LastIndex>>,
+    yields_until: Cell<Time>,
+}
 
 struct LastIndex {
     epoch: Epoch,
@@ -52,11 +35,16 @@ struct LastIndex {
 }
 
 impl HandedOver {
+    /// The destination has until then to open its epoch, before this host claims the disk again.
+    pub fn yields_until(&self) -> Time {
+        self.yields_until.get()
+    }
+
     /// Takes the index of a claim that has ended.
     fn keep(&self, owner: &Owner) {
         let (node, index) = (owner.node.clone(), owner.index.take());
         let last = Rc::new(LastIndex { epoch: owner.epoch, index, asked: node.now().into() });
-        self.0.replace(Rc::downgrade(&last));
+        self.index.replace(Rc::downgrade(&last));
         owner.node.spawn(Urgency::Background, async move {
             while node.now() < last.asked.get() + FOLLOWER_TIMEOUT {
                 node.clock.sleep_until(last.asked.get() + FOLLOWER_TIMEOUT).await;
@@ -66,7 +54,7 @@ impl HandedOver {
     }
 
     fn look_up(&self, node: &Node, epoch: Epoch, range: Range<Sector>) -> Option<Patch> {
-        let last = self.0.borrow().upgrade().filter(|last| last.epoch == epoch)?;
+        let last = self.index.borrow().upgrade().filter(|last| last.epoch == epoch)?;
         last.asked.set(node.now());
         let is_sound = !range.is_empty() && range.end <= SECTOR_LIMIT;
         Some(patch(last.index.whole().ok().filter(|_| is_sound)?, range, page_pieces(node)))
@@ -88,12 +76,7 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
             if range.is_empty() || !fits || range.bytes() > MAX_ARRAY_BYTES {
                 return None;
             }
-            let running = &owner.forwarded_reads;
-            if running.get() >= FORWARDED_READS_AT_ONCE {
-                return None;
-            }
-            running.set(running.get() + 1);
-            let _done = OnDrop(|| running.set(running.get() - 1));
+            let _running = owner.outgoing.begin_read()?;
             Some(
                 unless(owner.ended(), owner.read(range, Guest::AtDestination))
                     .await?
@@ -116,15 +99,13 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
 async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Option<Changes> {
     let node = &owner.node;
     if after.is_none() {
-        let changed = [Sector(0)..SECTOR_LIMIT].into_iter().collect();
-        let follower = Follower { changed, step: None, asked: node.now() };
         // From here on, the index calls clean only what a stamp in the entry covers.
-        if owner.follower.replace(Some(follower)).is_none() && holds(Rule::HandOverOnlyStamped) {
+        if owner.outgoing.start_copy(node.now()) && holds(Rule::HandOverOnlyStamped) {
             owner.doubt_unstamped();
             owner.stamp_recorded().await;
         }
     } else {
-        owner.follower.borrow_mut().as_mut()?.step.take_if(|step| Some(*step) == after)?;
+        owner.outgoing.continue_copy(after?).then_some(())?;
     }
     if hand_over {
         owner.spawn(Urgency::Guest, |owner| async move {
@@ -135,14 +116,9 @@ async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Opti
     }
 
     let step = Step(node.rng.borrow_mut().u64(..));
-    let (patches, unsent) = {
-        let mut follower = owner.follower.borrow_mut();
-        // While this waited, the destination may have started again and been sent a first step.
-        // Then this request is out of date.
-        let follower = follower.as_mut().filter(|follower| follower.step.is_none())?;
-        (follower.step, follower.asked) = (Some(step), node.now());
-        (take_patches(owner, &mut follower.changed), follower.changed.first().map(|it| it.start))
-    };
+    let (patches, unsent) = owner.outgoing.reply(step, node.now(), |changed| {
+        (take_patches(owner, changed), changed.first().map(|it| it.start))
+    })?;
     let has_more = unsent.is_some() && !patches.is_empty();
     let closed = hand_over.then(|| close(owner, unsent));
     Some(Changes { step, patches, has_more, closed })
@@ -178,7 +154,7 @@ fn take_patches(owner: &Owner, changed: &mut RangeSet<Sector>) -> Vec<Patch> {
 /// Stops serving for good, and describes the end of the epoch. This host answers no read after the
 /// destination has this reply, so the destination has no lease to wait out.
 fn close(owner: &Owner, unsent: Option<Sector>) -> Closed {
-    owner.disk.yielded_until.set(owner.node.now() + HANDOVER_TIMEOUT);
+    owner.disk.handed_over.yields_until.set(owner.node.now() + HANDOVER_TIMEOUT);
     owner.end("handed over");
     if unsent.is_some() {
         owner.disk.handed_over.keep(owner);

@@ -105,7 +105,7 @@ pub struct Connection {
 impl Connection {
     pub fn new(entry: &Entry, deadline: Duration) -> Self {
         let (fenced, checking, changed, fence_error, errors, timings) = Default::default();
-        let number = Token::default().marked(entry.journal_has_moved).connection.into();
+        let number = Token::default().with_move_flag(entry.journal_has_moved).connection.into();
         let volume = Arc::new(entry.spec.volume.clone()).into();
         let deadline = Deadline::new(deadline).into();
         let misses = Misses::default();

@@ -8,23 +8,26 @@
 //! Whoever must put anything newer on the volume first has the checkpoint marked as broken, in the
 //! entry and in the superblock.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tandem_log::{Sector, Seq};
+use futures_channel::oneshot;
+use tandem_log::{Sector, Seq, Span};
 
 use super::fetch::{Part, parts_in};
+use super::maps::Prepared;
 use super::{Owner, OwnerIndex, Phase};
 use crate::node::Node;
 use crate::rules::{Rule, holds};
 use crate::share::MissDemand;
 use crate::task::{Window, unless};
+use crate::volume::chunks::Chunks;
 use crate::{
-    Breakage, Checkpoint, Decisions, Entry, Generation, GuestError, JobName, Policy, Refusal,
-    Urgency,
+    Breakage, Checkpoint, Decisions, Entry, Extent, Gap, Generation, GuestError, JobName, Policy,
+    Refusal, Seat, Urgency,
 };
 
 /// How often the time that a checkpoint has left is written to the entry. Each change of owner may
@@ -33,6 +36,17 @@ const COUNTDOWN_SECONDS: u64 = 60;
 /// Reads of an image take at most half of the disk's window for misses, so a guest's never wait.
 const READS_AT_ONCE: u64 = 16;
 const RETRY: Duration = Duration::from_millis(100);
+
+/// What came with the request for a checkpoint, and matters when that is stored.
+#[derive(Clone, Copy, Default)]
+pub struct Order {
+    /// The count of commands that its sender had seen.
+    pub as_of: Option<Decisions>,
+    /// The earlier job that it is to be compared with.
+    pub since: Option<JobName>,
+    /// Its place among the checkpoints of a group.
+    pub seat: Option<Seat>,
+}
 
 /// What a claim keeps of a checkpoint. From when this is made until it is dropped from
 /// [`Disk::image`](crate::disk::Disk::image), nothing newer than `position` goes to the volume.
@@ -50,6 +64,8 @@ pub struct Image {
     reads: Window,
     /// Its own, so that a backup does not make its guest count as a disk that misses often.
     demand: MissDemand,
+    /// What has been written since the earlier job's checkpoint, once that has been read, and if it is known.
+    difference: OnceCell<Option<Chunks>>,
 }
 
 impl Drop for Image {
@@ -69,9 +85,8 @@ impl Owner {
         self.index.borrow().memory_bytes() + of_image
     }
 
-    /// Starts to obey a checkpoint, and stores it if the entry does not have it yet. `as_of` is the
-    /// count that came with the request for it.
-    pub(super) fn hold(self: &Rc<Self>, checkpoint: Checkpoint, as_of: Option<Decisions>) {
+    /// Starts to obey a checkpoint, and stores it if the entry does not have it yet.
+    pub(super) fn hold(self: &Rc<Self>, checkpoint: Checkpoint, order: Order) {
         let image = Rc::new(Image {
             node: self.node.clone(),
             id: checkpoint.id,
@@ -82,12 +97,13 @@ impl Owner {
             is_counting_down: Cell::default(),
             reads: Window::new(READS_AT_ONCE),
             demand: MissDemand::default(),
+            difference: OnceCell::new(),
         });
         self.disk.image.replace(Some(image.clone()));
         self.spawn(Urgency::Background, |owner| owner.load_image(image.clone()));
         self.spawn(Urgency::Guest, async move |owner| {
             // Otherwise the claim is over.
-            if owner.keep_checkpoint(checkpoint, as_of, &image).await.is_ok() {
+            if owner.keep_checkpoint(checkpoint, order, &image).await.is_ok() {
                 owner.disk.image.take();
                 owner.sweeps.borrow_mut().hurry();
                 owner.changed.notify();
@@ -98,7 +114,7 @@ impl Owner {
     /// Returns the checkpoint that is held, and makes one at the commit point if there is none.
     pub async fn checkpoint(
         self: &Rc<Self>,
-        as_of: Option<Decisions>,
+        order: Order,
         seconds: u64,
         job: JobName,
     ) -> Result<Checkpoint, Refusal> {
@@ -112,16 +128,26 @@ impl Owner {
         }
         let id = match self.image() {
             Some(image) => {
+                self.entry().check_since(order.since)?;
                 image.renewals.set(image.renewals.get() + 1);
                 self.changed.notify();
                 self.changed.until(|| !image.is_counting_down.get()).await;
                 image.id
             }
-            None => self.make_checkpoint(as_of, seconds, job)?,
+            None => {
+                let _held = match order.seat.filter(|_| holds(Rule::HoldGroupTogether)) {
+                    Some(seat) => Some(self.meet(seat).await.ok_or(Refusal::ChangedMeanwhile)?),
+                    None => None,
+                };
+                self.make_checkpoint(order, seconds, job)?
+            }
         };
+        let image = self.image();
         let is_stored = || self.entry().checkpoint.is_some_and(|it| it.id == id);
         self.changed.until(|| is_stored() || self.image().is_none_or(|it| it.id != id)).await;
-        is_stored().then_some(()).ok_or(Refusal::ChangedMeanwhile)?;
+        let threat = image.and_then(|it| it.in_the_way.get());
+        let refusal = threat.map_or(Refusal::ChangedMeanwhile, Refusal::NoCheckpoint);
+        is_stored().then_some(()).ok_or(refusal)?;
         self.change_entry(|entry| {
             let checkpoint = entry.checkpoint.as_mut().filter(|it| it.id == id && it.is_held());
             checkpoint.into_iter().for_each(|it| it.seconds_left = it.seconds_left.max(seconds));
@@ -132,7 +158,7 @@ impl Owner {
 
     fn make_checkpoint(
         self: &Rc<Self>,
-        as_of: Option<Decisions>,
+        order: Order,
         seconds_left: u64,
         job: JobName,
     ) -> Result<Generation, Refusal> {
@@ -143,6 +169,10 @@ impl Owner {
         if let Some(why) = entry.unreported_breakage() {
             return Err(Refusal::CheckpointBroken(why));
         }
+        // Another command may have made one during a meeting.
+        if self.image().is_some() {
+            return Err(Refusal::ChangedMeanwhile);
+        }
         // A write-through that has begun has no position in the log, and is still changing the volume.
         if entry.spec.policy == Policy::WriteThrough || !self.locks.borrow().is_quiet() {
             return Err(Refusal::NoCheckpoint(Breakage::WriteThrough));
@@ -150,7 +180,8 @@ impl Owner {
         if self.is_short_of_space() {
             return Err(Refusal::NoCheckpoint(Breakage::Space));
         }
-        let id = Generation::of_checkpoint(self.node.rng.borrow_mut().u64(..));
+        let random = || Generation::of_checkpoint(self.node.rng.borrow_mut().u64(..));
+        let id = order.seat.map_or_else(random, Seat::checkpoint);
         let checkpoint = Checkpoint {
             id,
             position: self.committed(),
@@ -163,7 +194,7 @@ impl Owner {
             job: Some(job),
             on_array: false,
         };
-        self.hold(checkpoint, as_of);
+        self.hold(checkpoint, order);
         Ok(id)
     }
 
@@ -240,34 +271,62 @@ impl Owner {
         self.disk.update(|entry| ours(entry).ok_or(Refusal::NotOwner)).await
     }
 
-    /// Returns when the checkpoint has ended, and no later owner can take it for held.
-    async fn keep_checkpoint(
-        &self,
+    fn threat_to(&self, image: &Image) -> Option<Breakage> {
+        image.in_the_way.get().or_else(|| self.is_short_of_space().then_some(Breakage::Space))
+    }
+
+    /// Puts a new checkpoint in the entry, and returns whether it has. The array may be slow to take the maps,
+    /// so a checkpoint that is in the guest's way meanwhile is dropped.
+    async fn store_checkpoint(
+        self: &Rc<Self>,
         checkpoint: Checkpoint,
-        as_of: Option<Decisions>,
+        Order { as_of, since, .. }: Order,
         image: &Image,
-    ) -> Result<(), Refusal> {
+    ) -> Result<bool, Refusal> {
+        // This has a task of its own, because a write that is dropped costs its connection.
+        let (done, prepared) = oneshot::channel();
+        self.spawn(Urgency::Guest, async move |owner| {
+            let _ = done.send(owner.prepare_maps(checkpoint.id, since).await);
+        });
+        let threatened = self.changed.until(|| self.threat_to(image).is_some());
+        let Some(Ok(Prepared { map, comparison })) = unless(threatened, prepared).await else {
+            image.in_the_way.set(self.threat_to(image));
+            return Ok(false);
+        };
         let mut is_stored = false;
         self.change_entry(|entry| {
             is_stored = entry.checkpoint.is_some_and(|it| it.id == checkpoint.id);
             // Its caller may have given up, and have been told since that there is nothing to release.
             if !is_stored && !entry.has_overtaken(as_of) {
                 is_stored = true;
-                entry.checkpoint = Some(checkpoint);
+                self.record_stamp(entry);
+                if self.has_running_map_failed() {
+                    entry.forget_written(Gap::Damaged);
+                }
+                entry.set_checkpoint(checkpoint, map, comparison);
                 entry.committed = entry.committed.max(checkpoint.position);
             }
         })
         .await?;
-        if !is_stored {
+        Ok(is_stored)
+    }
+
+    /// Returns when the checkpoint has ended, and no later owner can take it for held.
+    async fn keep_checkpoint(
+        self: &Rc<Self>,
+        checkpoint: Checkpoint,
+        order: Order,
+        image: &Image,
+    ) -> Result<(), Refusal> {
+        let is_inherited = self.entry().checkpoint.is_some_and(|it| it.id == checkpoint.id);
+        if !is_inherited && !self.store_checkpoint(checkpoint, order, image).await? {
             return Ok(());
         }
         // A takeover must not change the log before it has checked the entry against the volume.
         let is_open = || self.phase() > Phase::Opening;
         self.changed.until(|| is_open() || image.in_the_way.get().is_some()).await;
 
-        let threat = || {
-            image.in_the_way.get().or_else(|| self.is_short_of_space().then_some(Breakage::Space))
-        };
+        let threat = || self.threat_to(image);
         while let Ok(held) = self.held(image.id) {
             let step = held.seconds_left.min(COUNTDOWN_SECONDS);
             let renewals = image.renewals.get();
@@ -342,6 +401,26 @@ impl Owner {
         // This looks at the checkpoint whenever the read has got further, and so after its last step.
         let ended = self.changed.until(|| !is_held() && holds(Rule::CheckAfterReadingImage));
         unless(ended, self.read_held(&image, range)).await.ok_or(GuestError::Moved)?
+    }
+
+    /// Tells which parts of a range may differ from the image of the earlier job, as encoded [`Extent`]s.
+    pub async fn compare_image(
+        &self,
+        id: Generation,
+        range: Range<Sector>,
+    ) -> Result<Bytes, GuestError> {
+        let image = self.image().filter(|_| self.held(id).is_ok()).ok_or(GuestError::Moved)?;
+        if image.difference.get().is_none() {
+            let _room = image.reads.take(1).await;
+            self.held(id).map_err(|_| GuestError::Moved)?;
+            let _ = image.difference.set(self.read_difference().await);
+        }
+        let extent =
+            |(run, is_written): (Range<Sector>, _)| Extent { bytes: run.bytes(), is_written };
+        Ok(match image.difference.get().and_then(Option::as_ref) {
+            Some(written) => Extent::encode(written.runs(range).map(extent)),
+            None => Extent::encode([extent((range, true))]),
+        })
     }
 
     async fn read_held(&self, image: &Image, range: Range<Sector>) -> Result<Bytes, GuestError> {

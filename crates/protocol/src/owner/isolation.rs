@@ -45,7 +45,7 @@ impl Owner {
         let is_stranded = || {
             self.writes.borrow().timings.have_reads_been_stranded(self.node.now())
                 && self.node.has_second_format()
-                && self.takes_writes()
+                && self.lifecycle.takes_writes()
                 && self.disk.attached().is_some()
                 && self.entry().migration.is_none()
                 && self.entry().held_checkpoint().is_none()

@@ -74,7 +74,7 @@ pub struct Lock {
 
 impl Lock {
     /// Tells others not to queue for this lock, which is an exclusive one. Call it after each failure.
-    pub fn mark_stuck(&self) {
+    pub fn note_stuck(&self) {
         *self.owner.locks.borrow_mut().stuck.entry(self.ticket).or_default() += 1;
         self.owner.progress.notify();
     }

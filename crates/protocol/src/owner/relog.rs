@@ -37,7 +37,7 @@ impl Owner {
     /// Whether copies would commit promptly, on flash, and take nothing that a guest or a move needs.
     fn may_relog(&self) -> bool {
         let (entry, path) = (self.entry(), self.write_path());
-        self.takes_writes()
+        self.lifecycle.takes_writes()
             && entry.spec.policy == Policy::WriteBack
             && entry.migration.is_none()
             && self.disk.attached().is_some()

@@ -80,7 +80,7 @@ impl Owner {
         let (mut pause, mut logged) = (BACK_OFF.start, None);
         loop {
             self.replica_map.borrow_mut().trim(self.watermark());
-            let unasked: Vec<_> = self.survey(|holders| {
+            let unasked: Vec<_> = self.with_holders(|holders| {
                 let unasked =
                     holders.iter().filter(|(_, state)| matches!(state, ReplicaState::Partial(_)));
                 unasked.map(|(host, _)| *host).collect()
@@ -129,7 +129,7 @@ impl Owner {
             return RangeSet::new();
         }
         let mut log = self.log_outside_journal();
-        self.survey(|holders| {
+        self.with_holders(|holders| {
             let mine = holders.iter().filter(|(host, _)| *host == self.node.me.host);
             let mine = mine.filter_map(|(_, state)| state.have()).flat_map(RangeSet::iter);
             mine.for_each(|seqs| log.remove(seqs.clone()));
@@ -143,7 +143,7 @@ impl Owner {
         let fleet = self.node.fleet.borrow();
         let can_be_relieved = !fleet.in_service(self.node.me.host)
             && fleet.hosts().any(|info| fleet.takes_duty(info.host));
-        let is_wanted = self.disk.attached().is_some() || self.disk.changers.get() > 0;
+        let is_wanted = self.disk.attached().is_some() || self.disk.changes.has_commands();
         if can_be_relieved && !is_wanted && self.phase() == Phase::Serving {
             let owner = self.clone();
             self.node.spawn(Urgency::Background, async move { owner.step_down().await });
@@ -221,7 +221,7 @@ impl Owner {
     }
 
     fn holder_hosts(&self) -> Vec<HostId> {
-        self.survey(|holders| holders.iter().map(|(host, _)| *host).collect())
+        self.with_holders(|holders| holders.iter().map(|(host, _)| *host).collect())
     }
 
     /// The stretch at the start of `seqs`.
@@ -232,7 +232,7 @@ impl Owner {
             end = end.min(if run.start <= seqs.start { run.end } else { run.start });
             run.start <= seqs.start
         };
-        self.survey(|holders| {
+        self.with_holders(|holders| {
             for (host, state) in holders {
                 if state.have().is_some_and(&mut starts_in) {
                     sources.push(*host);

@@ -11,7 +11,7 @@ use crate::*;
 impl Owner {
     /// What is lost, if a takeover has found that waiting will not help.
     pub fn loss(&self) -> Option<String> {
-        let reason = self.blocked.borrow();
+        let reason = self.obstacles.blocked();
         reason.as_ref().filter(|it| it.waiting_for.is_empty()).map(|it| it.what.clone())
     }
 
@@ -24,7 +24,7 @@ impl Owner {
                 holders.push(host);
             }
         }
-        let reason = self.blocked.borrow().clone();
+        let reason = self.obstacles.blocked();
         let reason = reason.or_else(|| self.stalled_load()).or_else(|| self.unreachable_data());
         let (state, detail) = self.state(reason.as_ref());
         let waiting_for = reason.map(|it| it.waiting_for);
@@ -97,7 +97,7 @@ impl Owner {
                 Some(reason.advice()),
             );
         }
-        if let JournalDamage::NotZeroed(offset) = self.journal_damage.get() {
+        if let JournalDamage::NotZeroed(offset) = self.obstacles.journal_damage() {
             let why = format!(
                 "waiting for the array: it cannot zero byte {offset} of the volume, which was the \
                  journal's before the disk grew; `disk attach --force --accept-loss` opens the disk \
@@ -105,7 +105,7 @@ impl Owner {
             );
             return (DiskState::Waiting, Some(why));
         }
-        if let JournalDamage::Blocks(offset) = self.journal_damage.get() {
+        if let JournalDamage::Blocks(offset) = self.obstacles.journal_damage() {
             let why = format!(
                 "waiting for the array: it cannot read byte {offset} of the volume, where the \
                  journal may hold acknowledged writes; `disk attach --force --accept-loss` opens \

@@ -19,7 +19,7 @@ use crate::limits::{LAST_STAMP_LIMIT, ROOM_ENDS};
 use crate::rules::{Rule, holds};
 use crate::task::{OnDrop, Signal};
 use crate::volume::stamp::{Coverage, Haste, Round, Stamps};
-use crate::{Breakage, Entry, Refusal, Stamp, Time, Urgency};
+use crate::{Breakage, Entry, Gap, Refusal, Stamp, Time, Urgency};
 
 /// How long misses go on without a read of the stamp, when the last one could read neither slot.
 const UNREADABLE_STAMP_PAUSE: Duration = Duration::from_secs(30);
@@ -177,6 +177,7 @@ impl Owner {
             self.record_stamp(entry);
             self.record_counter(entry);
             entry.rolled_back_to = self.rolled_back_to();
+            entry.forget_written(Gap::Rollback);
             if entry.checkpoint.is_some_and(|it| it.on_array) {
                 entry.break_checkpoint(Breakage::Rollback);
             }
@@ -310,7 +311,7 @@ impl Owner {
         self.stamp_recorded().await;
     }
 
-    async fn stamp_written(&self) {
+    pub(super) async fn stamp_written(&self) {
         let stamps = &self.stamping.stamps;
         let writes = stamps.borrow_mut().hurry();
         self.changed.notify();
@@ -362,6 +363,9 @@ impl Owner {
     pub(super) fn record_stamp_and_watermark(&self, entry: &mut Entry) {
         self.record_stamp(entry);
         entry.rolled_back_to = self.rolled_back_to();
+        if self.has_running_map_failed() {
+            entry.forget_written(Gap::Damaged);
+        }
         entry.raise_watermark(match holds(Rule::StampBeforeWatermark) {
             true => self.stamped().swept(),
             false => self.sweeps.borrow().swept(),

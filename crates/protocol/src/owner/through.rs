@@ -119,7 +119,7 @@ impl Owner {
                 // It keeps its old place in the list until it has a new one, unless others need the room.
                 listed.take_if(|_| self.unfinished.is_crowded());
                 listed = self.list_write_through(&payload.range).await?;
-                self.fenced().await;
+                self.store_as_written(&payload.range).await?;
                 let round = self.stamping.round();
                 self.write_timed(write.clone(), priority).await?;
                 listed = None;
@@ -134,7 +134,7 @@ impl Owner {
                 continue;
             }
             // This comes first, since a record may have to wait for destage.
-            lock.mark_stuck();
+            lock.note_stuck();
             // The lock keeps destage from logging these blocks again, so this has the room for that.
             let has_room = self.can_commit()
                 || (self.is_logged(&payload.range)
@@ -171,8 +171,8 @@ impl Owner {
         if priority == Priority::AheadOfDestage {
             return work.await;
         }
-        let gate = self.write_through_gate.take(1).await;
-        let (share, turn) = (&self.node.share, &self.write_through_turn);
+        let (share, gate) = (&self.node.share, self.write_through_turn.enter().await);
+        let turn = gate.turn();
         let permit = if self.counter.join_batch(self.node.now()) {
             share.permit_at_once(turn, self.weight())
         } else {
@@ -224,12 +224,12 @@ impl Owner {
             let coming_bytes = self.journal_bytes_for(self.locks.borrow().writers() - 1);
             let has_room = self.journal.borrow().has_paced_room(coming_bytes)
                 || self.write_path().check_write_back().is_ok();
-            let may_go = self.takes_writes() && (has_room || !self.is_logged(range));
+            let may_go = self.lifecycle.takes_writes() && (has_room || !self.is_logged(range));
             if may_go && (self.image().is_none() || !holds(Rule::BreakBeforeWritingPast)) {
                 return lock;
             }
             drop(lock);
-            if self.takes_writes() {
+            if self.lifecycle.takes_writes() {
                 self.give_up_checkpoint(Breakage::WriteThrough);
             }
             self.sweeps.borrow_mut().hurry();

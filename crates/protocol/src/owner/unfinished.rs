@@ -97,7 +97,7 @@ impl Owner {
     pub(super) async fn rewrite_unfinished_writes(self: Rc<Self>) {
         while let Some(range) = self.first_in_doubt(&(Sector(0)..SECTOR_LIMIT)) {
             // Destage waits for work that is overdue on a permit, and an owner that closes must drain.
-            self.changed.until(|| self.takes_writes()).await;
+            self.changed.until(|| self.lifecycle.takes_writes()).await;
             let permit = self.array_turn().await;
             self.on_permit(permit, self.rewrite_while_taking_writes(&range)).await;
         }
@@ -115,7 +115,7 @@ impl Owner {
 
     async fn rewrite(self: &Rc<Self>, whole: Range<Sector>) {
         while self.unfinished.overlaps(&whole) {
-            self.changed.until(|| self.takes_writes()).await;
+            self.changed.until(|| self.lifecycle.takes_writes()).await;
             self.rewrite_while_taking_writes(&whole).await;
         }
     }
@@ -123,10 +123,11 @@ impl Owner {
     async fn rewrite_while_taking_writes(self: &Rc<Self>, whole: &Range<Sector>) {
         let mut backoff = Backoff::default();
         self.index_knows(whole).await;
-        while self.unfinished.overlaps(whole) && self.takes_writes() {
+        while self.unfinished.overlaps(whole) && self.lifecycle.takes_writes() {
             self.fenced().await;
             let lock = self.lock(whole.clone(), Mode::Exclusive).await;
-            let Some(range) = self.first_in_doubt(whole).filter(|_| self.takes_writes()) else {
+            let Some(range) = self.first_in_doubt(whole).filter(|_| self.lifecycle.takes_writes())
+            else {
                 continue;
             };
             let part = self.parts(&range).swap_remove(0);
@@ -175,10 +176,10 @@ impl Owner {
         // The copy must not follow a guest's newer write.
         let is_newest = !self.is_being_logged(&range)
             && self.parts(&range).iter().all(|it| it.version.is_none());
-        let may_append = self.takes_writes() && self.write_path().has_room_to_append();
+        let may_append = self.lifecycle.takes_writes() && self.write_path().has_room_to_append();
         (has_room && is_newest && may_append).then_some(())?;
         // The record may have to wait for destage.
-        lock.mark_stuck();
+        lock.note_stuck();
         self.log_and_commit(payload).await;
         Some(range)
     }

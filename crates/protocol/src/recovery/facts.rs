@@ -127,7 +127,7 @@ impl VolumeFacts {
         Some(entry)
     }
 
-    /// The latest era that has left a mark: a recovery's fence, or an owner's superblock.
+    /// The latest era that has left a trace: a recovery's fence, or an owner's superblock.
     pub(super) fn last_era(&self, spec: &DiskSpec) -> Option<Era> {
         self.fence.ended_in().max(self.superblock.entry(spec).map(|entry| entry.era))
     }

@@ -157,7 +157,10 @@ pub fn decide(facts: &Facts, options: &Options, era: Era) -> Result<Plan, Refuse
             {
                 let epoch = volume.fence.epoch.max(entry.log.opened);
                 let has_moved = entry.journal_has_moved || volume.fence.may_follow_a_move();
-                plan.fences.push((entry.spec.clone(), Token::ending(epoch, era).marked(has_moved)));
+                plan.fences.push((
+                    entry.spec.clone(),
+                    Token::ending(epoch, era).with_move_flag(has_moved),
+                ));
             }
             plan.doubts.extend(entry.doubt.as_deref().map(|doubt| (disk, doubt.clone())));
             let (replaces, old) = match survey.registry.entries.get(&disk) {

@@ -18,7 +18,7 @@ impl Entry {
     }
 
     /// Whether `fence` may have been left after a resize that this entry lacks. A resize skips epochs, and
-    /// marks every later fence. The entry's own epoch is no measure, because a recovery raises that too.
+    /// flags every later fence. The entry's own epoch is no measure, because a recovery raises that too.
     pub fn may_be_outgrown_at(&self, fence: Token) -> bool {
         let own_skip = if self.is_growing() { EPOCHS_SKIPPED_BY_GROWTH } else { 0 };
         // The takeover that follows the skip stamps the volume before it opens.
@@ -69,11 +69,11 @@ mod tests {
     /// The fence that the first owner after a resize of `entry` leaves.
     fn fence_after_resize(entry: &Entry) -> Token {
         let epoch = Epoch(entry.epoch.0 + EPOCHS_SKIPPED_BY_GROWTH + 2);
-        Token { epoch, connection: 0 }.marked(true)
+        Token { epoch, connection: 0 }.with_move_flag(true)
     }
 
     #[test]
-    fn only_a_marked_fence_from_after_the_last_known_opening_hints_at_growth() {
+    fn only_a_flagged_fence_from_after_the_last_known_opening_hints_at_growth() {
         let mut entry = attached_entry();
         let fence = fence_after_resize(&entry);
         assert!(entry.may_be_outgrown_at(fence));

@@ -35,7 +35,7 @@ use crate::limits::{LEASE_WAIT, PARTNER_GRACE, SKIP_AFTER_LOSS_SECTORS, TAIL_CHU
 use crate::owner::{JournalDamage, Owner, SealReply, discard_index};
 use crate::rules::{Rule, holds};
 use crate::task::{either, unless};
-use crate::{Breakage, Identity, Opening, Refusal, SavedCache, Urgency};
+use crate::{Breakage, Gap, Identity, Opening, Refusal, SavedCache, Urgency};
 
 const RETRY: Duration = Duration::from_millis(100);
 /// Once it has heard from enough holders, a takeover still waits this long for the rest. If the old
@@ -128,7 +128,7 @@ impl From<BlockedReason> for AttemptError {
 
 /// Shows the operator why the takeover waits. The reason stays in `status` during the next attempt.
 fn report(owner: &Owner, reason: BlockedReason) {
-    if owner.blocked.replace(Some(reason.clone())) != Some(reason.clone()) {
+    if owner.obstacles.block(&reason) {
         tracing::warn!(disk = owner.entry().spec.name, "{}", reason.advice());
         owner.disk.changed.notify();
     }
@@ -159,7 +159,7 @@ async fn attempt(
     let adoption = seal(owner, &mut evidence, &|| owner.disk.consent.accepts_loss()).await?;
     // An earlier attempt may have found data lost. That is no longer so, and leaving it on record
     // would make `disk attach` refuse.
-    owner.blocked.borrow_mut().take_if(|reason| reason.waiting_for.is_empty());
+    owner.obstacles.unblock_unless_waiting_for_hosts();
     let leases_end = node.now() + lease_wait(owner, &evidence);
 
     // Step 5. The tail may never have been acknowledged, and so may have only one copy. Guests can
@@ -197,7 +197,8 @@ async fn attempt(
         owner.flush_all_that_landed().await;
     }
 
-    let has_loss = adoption.lost.is_some() || owner.journal_damage.get() == JournalDamage::CutShort;
+    let has_loss =
+        adoption.lost.is_some() || owner.obstacles.journal_damage() == JournalDamage::CutShort;
     if has_loss && holds(Rule::FailWritesAcrossLoss) {
         // This comes before the swap, which may land although this claim never hears of it.
         owner.disk.fail_partly_committed_writes();
@@ -227,6 +228,7 @@ async fn attempt(
             if has_loss {
                 entry.skip(SKIP_AFTER_LOSS_SECTORS);
                 entry.break_checkpoint(Breakage::Loss);
+                entry.forget_written(Gap::Loss);
             }
             owner.record_stamp(entry);
             if !protected {

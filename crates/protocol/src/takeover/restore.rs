@@ -11,7 +11,7 @@ use super::verdict::Evidence;
 use super::{RETRY, lease_wait, seal};
 use crate::limits::SKIP_AFTER_LOSS_SECTORS;
 use crate::owner::Owner;
-use crate::{Breakage, Refusal, Stamp};
+use crate::{Breakage, Gap, Refusal, Stamp};
 
 /// Leaves the disk detached and at rest, unless the claim is superseded or the volume that the entry
 /// knows comes back first.
@@ -37,6 +37,7 @@ pub async fn give_up_log(owner: &Rc<Owner>) {
         (entry.stamp, entry.rolled_back_to) = (Stamp::default(), None);
         (entry.owes_stamp, entry.counter) = (false, None);
         entry.break_checkpoint(Breakage::Loss);
+        entry.forget_written(Gap::Loss);
         entry.claim(owner.node.me.host);
         entry.note_force();
         (entry.attachment, entry.migration) = (None, None);

@@ -166,18 +166,18 @@ impl<W> CommitQueue<W> {
     }
 
     /// Returns when the first of those records was appended, unless all have committed.
-    pub fn mark_local(&mut self, seqs: &Range<Seq>, local: LocalCopy) -> Option<Time> {
+    pub fn note_local(&mut self, seqs: &Range<Seq>, local: LocalCopy) -> Option<Time> {
         self.within(seqs).fold(None, |first, pending| {
             pending.local = local;
             first.or(Some(pending.appended_at))
         })
     }
 
-    pub fn mark_acknowledged(&mut self, seqs: &Range<Seq>, by: MemberSet) {
+    pub fn note_acknowledged(&mut self, seqs: &Range<Seq>, by: MemberSet) {
         self.within(seqs).for_each(|pending| pending.acknowledged = pending.acknowledged.with(by));
     }
 
-    pub fn mark_journaled(&mut self, seqs: &Range<Seq>) {
+    pub fn note_journaled(&mut self, seqs: &Range<Seq>) {
         self.within(seqs).for_each(|pending| pending.journaled = true);
     }
 
@@ -219,7 +219,7 @@ impl<W> CommitQueue<W> {
     }
 
     /// Takes every record that has not been acknowledged for lost, so that it is sent again.
-    pub fn mark_unsent(&mut self, now: Time) {
+    pub fn note_unsent(&mut self, now: Time) {
         self.resent_at = now;
         self.pending.iter_mut().for_each(|pending| pending.sent = pending.acknowledged);
     }
@@ -255,21 +255,21 @@ mod tests {
     #[test]
     fn a_safe_record_waits_for_every_earlier_one() {
         let mut queue = two_records();
-        queue.mark_local(&BOTH, LocalCopy::Durable);
-        queue.mark_acknowledged(&(Seq(11)..Seq(12)), A);
+        queue.note_local(&BOTH, LocalCopy::Durable);
+        queue.note_acknowledged(&(Seq(11)..Seq(12)), A);
         assert!(commit(&mut queue, TWO_COPIES).is_empty());
-        queue.mark_acknowledged(&FIRST, A);
+        queue.note_acknowledged(&FIRST, A);
         assert_eq!((commit(&mut queue, TWO_COPIES), queue.committed()), (vec![1, 2], Seq(12)));
     }
 
     #[test]
     fn a_repeated_acknowledgement_is_one_copy_and_a_dropped_members_is_none() {
         let mut queue = two_records();
-        queue.mark_acknowledged(&BOTH, A);
-        queue.mark_acknowledged(&BOTH, A);
+        queue.note_acknowledged(&BOTH, A);
+        queue.note_acknowledged(&BOTH, A);
         assert!(commit(&mut queue, TWO_COPIES).is_empty());
         queue.forget(A);
-        queue.mark_local(&BOTH, LocalCopy::Durable);
+        queue.note_local(&BOTH, LocalCopy::Durable);
         assert!(commit(&mut queue, TWO_COPIES).is_empty());
     }
 
@@ -277,19 +277,19 @@ mod tests {
     fn a_copy_on_flash_that_no_longer_counts_is_made_up_by_another_mirror() {
         let (mut queue, flashless) =
             (two_records(), Quorum { own_flash_counts: false, ..TWO_COPIES });
-        queue.mark_local(&BOTH, LocalCopy::Durable);
-        queue.mark_acknowledged(&BOTH, A);
-        queue.mark_acknowledged(&FIRST, B);
+        queue.note_local(&BOTH, LocalCopy::Durable);
+        queue.note_acknowledged(&BOTH, A);
+        queue.note_acknowledged(&FIRST, B);
         assert_eq!(commit(&mut queue, flashless), [1]);
     }
 
     #[test]
     fn the_journal_alone_commits_a_record_unless_the_queue_is_frozen() {
         let mut queue = two_records();
-        queue.mark_journaled(&FIRST);
+        queue.note_journaled(&FIRST);
         assert_eq!(commit(&mut queue, TWO_COPIES), [1]);
         queue.freeze();
-        queue.mark_journaled(&BOTH);
+        queue.note_journaled(&BOTH);
         assert!(commit(&mut queue, TWO_COPIES).is_empty());
     }
 }

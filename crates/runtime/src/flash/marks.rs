@@ -94,7 +94,7 @@ impl Stretches {
     ///
     /// Each segment is judged by itself. If a read that failed left all of a stretch without marks,
     /// that would pass for erased as soon as the read worked.
-    pub fn mark_erased(self, drive: &Access, progress: &Progress) -> io::Result<()> {
+    pub fn note_erased(self, drive: &Access, progress: &Progress) -> io::Result<()> {
         let (mut unmarked, mut failures) = (Vec::new(), 0);
         for ends in (0..self.count).flat_map(|stretch| self.ends(stretch)) {
             if failures < SLOW_FAILURES {
@@ -159,7 +159,7 @@ mod tests {
             let at = stretches.ends(1).flatten().nth(end).unwrap();
             let failing = |good| Failing { good, bad: Missing::default(), at };
             let drive = Access::blocking(&medium.file).wrapped(failing);
-            stretches.mark_erased(&drive, &Progress::UNWATCHED).unwrap();
+            stretches.note_erased(&drive, &Progress::UNWATCHED).unwrap();
             drop(drive);
             drop(medium);
             assert_eq!(scratch.open().unwrap().superblock, superblock);

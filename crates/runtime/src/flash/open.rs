@@ -80,7 +80,7 @@ impl Medium {
         progress.step()?;
         superblock.write_guards(&drive);
         if is_new {
-            Stretches::of(&superblock).mark_erased(&drive, progress)?;
+            Stretches::of(&superblock).note_erased(&drive, progress)?;
         }
         if !is_device {
             File::open(directory(&fs::canonicalize(path)?))?.sync_all()?;

@@ -22,14 +22,14 @@ pub const OPERATION: &str = "start-when-ready";
 /// Where `virsh managedsave` puts a guest's memory.
 const MANAGED_SAVES: &str = "/var/lib/libvirt/qemu/save";
 
-/// Where `virsh autostart` leaves its marks.
-fn marks() -> PathBuf {
+/// Where `virsh autostart` leaves its links.
+fn links() -> PathBuf {
     Path::new(DEFINITIONS).join("autostart")
 }
 
-/// Whether the guest has a mark.
+/// Whether the guest has a link.
 pub fn is_wanted(guest: &str) -> bool {
-    is_marked(&marks(), guest)
+    has_link(&links(), guest)
 }
 
 /// Whether `virsh start` would give the guest back its saved memory. A boot in place of `virsh restore`
@@ -70,8 +70,8 @@ impl PendingRestore {
     }
 }
 
-fn is_marked(marks: &Path, guest: &str) -> bool {
-    marks.join(format!("{guest}.xml")).exists()
+fn has_link(links: &Path, guest: &str) -> bool {
+    links.join(format!("{guest}.xml")).exists()
 }
 
 /// Whether a hook has given up waiting, and was not refused.
@@ -79,14 +79,14 @@ pub fn has_timed_out(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::TimedOut { .. }))
 }
 
-/// Repeats `attach` while it times out, once for each guest that is marked, and says whether to start.
+/// Repeats `attach` while it times out, once for each guest that has a link, and says whether to start.
 ///
 /// That is as long as the last of them would have, if each waited in its turn inside libvirt.
-fn wait(marks: &Path, guest: &str, mut attach: impl FnMut() -> Result<()>) -> Result<bool> {
-    for _ in 0..fs::read_dir(marks)?.count() {
-        match is_marked(marks, guest).then(&mut attach) {
+fn wait(links: &Path, guest: &str, mut attach: impl FnMut() -> Result<()>) -> Result<bool> {
+    for _ in 0..fs::read_dir(links)?.count() {
+        match has_link(links, guest).then(&mut attach) {
             Some(Err(error)) if has_timed_out(&error) => {}
-            Some(outcome) => return outcome.map(|()| is_marked(marks, guest)),
+            Some(outcome) => return outcome.map(|()| has_link(links, guest)),
             None => break,
         }
     }
@@ -102,14 +102,14 @@ pub fn leave_waiter(config: &Path, host: HostId, guest: &str, xml: &str) -> io::
     command.spawn()?.stdin.take().expect("it is piped").write_all(xml.as_bytes())
 }
 
-/// Asks libvirt to start the guest once `attach` succeeds, unless the mark has been taken off meanwhile, or
+/// Asks libvirt to start the guest once `attach` succeeds, unless the link has been taken off meanwhile, or
 /// a restore has been asked for.
 pub fn start_when_ready(
     guest: &str,
     restore: &PendingRestore,
     attach: impl FnMut() -> Result<()>,
 ) -> Result<()> {
-    if !wait(&marks(), guest, attach)? || !restore.allows_start(guest) {
+    if !wait(&links(), guest, attach)? || !restore.allows_start(guest) {
         return Ok(());
     }
     Err(Command::new("virsh")
@@ -124,12 +124,12 @@ mod tests {
 
     use super::*;
 
-    fn three_marks() -> tempfile::TempDir {
-        let marks = tempfile::tempdir().unwrap();
+    fn three_links() -> tempfile::TempDir {
+        let links = tempfile::tempdir().unwrap();
         for name in ["a.xml", "b.xml", "c.xml"] {
-            fs::write(marks.path().join(name), "").unwrap();
+            fs::write(links.path().join(name), "").unwrap();
         }
-        marks
+        links
     }
 
     fn timeout() -> Result<()> {
@@ -141,19 +141,19 @@ mod tests {
         for (timeouts, starts) in [(2, true), (3, false)] {
             let mut outcomes = (0..timeouts).map(|_| timeout());
             let attach = || outcomes.next().unwrap_or(Ok(()));
-            assert_eq!(wait(three_marks().path(), "a", attach).unwrap(), starts);
+            assert_eq!(wait(three_links().path(), "a", attach).unwrap(), starts);
         }
     }
 
     #[test]
-    fn a_refusal_or_the_loss_of_its_mark_ends_the_wait() {
-        let marks = three_marks();
+    fn a_refusal_or_the_loss_of_its_link_ends_the_wait() {
+        let links = three_links();
         let mut outcomes = [Err(anyhow::anyhow!("another host has it")), Ok(())].into_iter();
-        assert!(wait(marks.path(), "a", || outcomes.next().unwrap()).is_err());
-        let unmark = || {
-            fs::remove_file(marks.path().join("a.xml")).expect("it is tried only once");
+        assert!(wait(links.path(), "a", || outcomes.next().unwrap()).is_err());
+        let unlink = || {
+            fs::remove_file(links.path().join("a.xml")).expect("it is tried only once");
             timeout()
         };
-        assert!(!wait(marks.path(), "a", unmark).unwrap());
+        assert!(!wait(links.path(), "a", unlink).unwrap());
     }
 }

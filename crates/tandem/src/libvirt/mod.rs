@@ -8,10 +8,10 @@ mod disks;
 pub mod domain;
 mod forced;
 mod metadata;
-mod note;
+pub mod note;
 mod origin;
 mod snapshots;
-mod sockets;
+pub mod sockets;
 mod ticket;
 
 use std::collections::BTreeSet;
@@ -55,6 +55,9 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     }
     let xml = xml?;
     let domain = Domain::parse(&xml).context("cannot read the guest's XML")?;
+    if args.operation == "prepare" {
+        crate::guest::check_startable(&xml)?;
+    }
     // A guest that has nothing to do with Tandem starts even where Tandem is not set up.
     let follow_without_disks = || {
         prepare_for_hot_plug(global, &args, &domain).ok();

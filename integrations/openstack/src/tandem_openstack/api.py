@@ -21,6 +21,8 @@ Json = dict[str, Any]
 ANSWER_SECONDS = 4
 # How long each request waits for the operation's end.
 WAIT_SECONDS = 4
+# A host interrupts an operation if this long passes without a request about it.
+LEASE_SECONDS = WAIT_SECONDS + ANSWER_SECONDS
 # A command with no deadline gives up once no host has answered for this long.
 SILENCE_SECONDS = 600
 PAUSE_SECONDS = 0.5
@@ -58,6 +60,10 @@ class _Unavailable(Exception):
 _NO_ANSWER = (OSError, http.client.HTTPException, _Unavailable)
 
 
+def _is_rejected_key(cause: Exception) -> bool:
+    return isinstance(cause, ssl.SSLError) and cause.errno == ssl.SSL_ERROR_SSL
+
+
 @dataclass
 class _Operation:
     """One attempt at a command, on one host."""
@@ -65,17 +71,21 @@ class _Operation:
     address: str
     tls: ssl.SSLContext
     id: uuid.UUID
-    was_sent: bool = False
+    # By then its host has interrupted it. It is None until a request has been sent.
+    lease: Deadline | None = None
 
     def ask(self, method: str, body: Json | None = None) -> Json:
         connection = http.client.HTTPSConnection(
             self.address, context=self.tls, timeout=ANSWER_SECONDS
         )
         query = "" if method == "DELETE" else f"?wait={WAIT_SECONDS}s"
+        if method == "PUT":
+            query += f"&lease={LEASE_SECONDS}s"
         with contextlib.closing(connection):
             connection.connect()
             connection.sock.settimeout(WAIT_SECONDS + ANSWER_SECONDS)
-            self.was_sent = True
+            if method != "DELETE":
+                self.lease = Deadline(LEASE_SECONDS + ANSWER_SECONDS)
             content = json.dumps(body) if body else None
             connection.request(method, f"/v1/operations/{self.id}{query}", content)
             answer: Json = json.load(connection.getresponse())
@@ -88,9 +98,15 @@ class _Operation:
 
     def cancel(self) -> None:
         """An operation that was given up on must not act after the disk's next command."""
-        if self.was_sent:
-            with contextlib.suppress(TandemError, *_NO_ANSWER):
-                self.ask("DELETE")
+        if not self.lease:
+            return
+        try:
+            self.ask("DELETE")
+        except (TandemError, _Unavailable, ConnectionRefusedError):
+            pass  # It has ended, or its daemon has.
+        except _NO_ANSWER as cause:
+            if not _is_rejected_key(cause):
+                time.sleep(max(0, self.lease.seconds_left))
 
 
 class Api:
@@ -120,7 +136,7 @@ class Api:
                 LOG.warning(why)
                 operation.cancel()
                 self.pass_over(operation.address)
-                if isinstance(cause, ssl.SSLError) and cause.errno == ssl.SSL_ERROR_SSL:
+                if _is_rejected_key(cause):
                     rejected.add(operation.address)
                 if rejected == set(self._addresses):
                     raise TandemError("tls", f"{why}. Check the keys in {self._certs}") from cause

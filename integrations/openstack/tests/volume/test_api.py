@@ -26,6 +26,29 @@ def test_a_long_command_goes_on_at_another_host_when_its_own_dies(
     assert not cluster.alive("h3") and cloud.driver.first_block(volume).startswith(b"a")
 
 
+def test_a_host_that_was_passed_over_does_not_detach_the_next_guest(
+    cloud, cluster, addresses, certs, monkeypatch
+):
+    def stall_its_host(operation, method, body=None, ask=api._Operation.ask):
+        if method == "GET" and not stalled:
+            stalled.append(operation)
+            cluster.pause("h3")
+            cluster.start("etcd")
+        return ask(operation, method, body)
+
+    (volume, _), stalled = cloud.dirty_volume(), []
+    cluster.kill("etcd")
+    monkeypatch.setattr(api._Operation, "ask", stall_its_host)
+    caller = Api(addresses[::-1], certs)
+    caller.run("disk detach", Deadline(3600), name=volume.id, force=True)
+    caller.run("disk attach", Deadline(), name=volume.id, host="h2")
+    cluster.resume("h3")
+    with pytest.raises(api._Unavailable, match="its lease has ended"):
+        while stalled[0].ask("GET")["state"] == "running":
+            pass
+    assert cloud.place(volume) == ("h2", None)
+
+
 def test_a_refusal_keeps_its_code(addresses, certs):
     for command, code in ("host reload", "forbidden"), ("disk explode", "bad-request"):
         with pytest.raises(TandemError) as refusal:

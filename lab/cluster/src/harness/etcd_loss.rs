@@ -59,7 +59,7 @@ impl Cluster {
         runtime.block_on(async {
             let registry = config.registry(config.credentials(Role::Admin)?);
             let is_set =
-                registry.raise_format(FIRST_FORMAT, &registry.survey_format().await?).await?;
+                registry.raise_format(FIRST_FORMAT, &registry.format_state().await?).await?;
             ensure!(is_set, "a host's record changed meanwhile");
             Ok(())
         })?;

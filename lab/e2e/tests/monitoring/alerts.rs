@@ -104,6 +104,15 @@ fn the_counters_sector_cannot_be_written_and_is_then_mended() -> Result<()> {
 }
 
 #[test]
+fn a_checkpoint_is_refused() -> Result<()> {
+    let (cluster, prometheus, _) = watched(hosts(2), "8M")?;
+    cluster.run(&["disk", "checkpoint", "vm", "--job", "monday"])?;
+    prometheus.wait_for("count(tandem_host_refused_checkpoints_total == 0) == 2")?;
+    cluster.refusal(&["disk", "checkpoint", "vm", "--job", "tuesday"])?;
+    prometheus.fires("TandemCheckpointRefused", r#"host="h1""#)
+}
+
+#[test]
 fn a_checkpoint_expires_and_is_then_released() -> Result<()> {
     let (cluster, prometheus, _) = watched(hosts(2), "8M")?;
     let checkpoint = ["disk", "checkpoint", "vm", "--job", "nightly"];

@@ -44,6 +44,8 @@ impl Connection {
 /// What a guest asks for, in sectors.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Ask {
+    /// At a checkpoint's export: tell what has been written since the earlier job's checkpoint.
+    Compare(Range<u64>),
     /// Read.
     Read(Range<u64>),
     /// Write data that no other request writes.
@@ -175,6 +177,7 @@ impl World {
             Ask::Zero(at) => {
                 GuestOp::Zero { offset: offset(&at), len: len(&at), unmap: !id.0.is_multiple_of(3) }
             }
+            Ask::Compare(at) => GuestOp::Compare { offset: offset(&at), len: len(&at) },
             Ask::Flush => GuestOp::Flush,
             Ask::Arrive => GuestOp::Arrive,
         };
@@ -276,7 +279,12 @@ impl World {
         let (mut ask, pause) = workload.next(disk, vm.disk_sectors, &mut self.agenda.rng);
         if self.agenda.now < vm.writes_from || connection.generation.is_checkpoint() {
             ask = match ask {
-                Ask::Read(at) | Ask::Write(at) | Ask::Zero(at) => Ask::Read(at),
+                Ask::Write(at)
+                    if connection.generation.is_checkpoint() && at.start.is_multiple_of(3) =>
+                {
+                    Ask::Compare(at.start..vm.disk_sectors)
+                }
+                Ask::Read(at) | Ask::Write(at) | Ask::Zero(at) | Ask::Compare(at) => Ask::Read(at),
                 Ask::Flush | Ask::Arrive => Ask::Flush,
             };
         }
@@ -293,6 +301,9 @@ impl World {
         self.totals.image_reads += u64::from(is_of_image && result.is_ok());
         self.guests.answered.iter_mut().for_each(|all| all.push((id, self.agenda.now)));
         self.promises.answered(id, &result, self.agenda.now)?;
+        if is_of_image {
+            self.totals.change_maps = self.promises.images.comparisons();
+        }
         let Some(index) = self.guests.askers.remove(&id) else { return Ok(()) };
         let vm = &mut self.guests.vms[index];
         vm.in_flight -= 1;

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tandem_log::escape::MARK;
+use tandem_log::escape::MAGIC_PREFIX;
 use tandem_log::segment::UNUSED_MARK;
 use tandem_log::{Geometry, SECTOR_BYTES};
 
@@ -17,7 +17,7 @@ type Page = [Packed; PAGE_SECTORS as usize];
 #[derive(Clone, PartialEq)]
 enum Packed {
     Repeated([u8; STAMP_BYTES]),
-    /// The same, with zeros for the mark at its start.
+    /// The same, with zeros for the prefix at its start.
     Escaped([u8; STAMP_BYTES]),
     ThenZeros(Rc<[u8]>),
     /// The end of a segment that has not been used.
@@ -46,7 +46,7 @@ impl Packed {
             Self::Repeated(part) => bytes.as_chunks_mut().0.fill(*part),
             Self::Escaped(part) => {
                 bytes.as_chunks_mut().0.fill(*part);
-                bytes[..MARK.len()].fill(0);
+                bytes[..MAGIC_PREFIX.len()].fill(0);
             }
             Self::ThenZeros(start) => bytes[..start.len()].copy_from_slice(start),
             Self::Unused => bytes = UNUSED_MARK,

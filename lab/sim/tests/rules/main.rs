@@ -3,6 +3,7 @@
 //! Each test takes one rule away and plays seeds until a promise is broken. The same seed must then
 //! pass with the rule back. Where chance seldom needs a rule, a story sets the scene.
 
+mod backups;
 mod damaged_flash;
 mod drives;
 mod erased_segments;
@@ -22,6 +23,7 @@ mod timed_lease;
 mod unfinished_writes;
 mod witnesses;
 
+use backups::*;
 use damaged_flash::*;
 use drives::*;
 use erased_segments::*;
@@ -65,6 +67,13 @@ fn is_caught(rule: Rule, story: fn(u64) -> Verdict, promise: Promise) {
 fn the_ordinary_seeds_find_a_mirror_that_counts_before_it_is_named() {
     let split_cluster = |number| random_run(8 * number + 5);
     is_caught(Rule::NameBeforeCounting, split_cluster, Promise::LatestRead);
+}
+
+#[test]
+fn the_ordinary_seeds_find_a_backup_that_misses_a_write() {
+    for rule in [Rule::MapBeforeStamp, Rule::MapBeforeCheckpoint] {
+        is_caught(rule, random_run, Promise::Checkpoint);
+    }
 }
 
 #[test]
@@ -165,6 +174,7 @@ needed! {
     a_drive_that_was_given_up_is_not_missed:
         GivenUpDriveIsLost, a_running_mirror_gives_up_the_last_copy => LatestRead;
     a_drive_leaves_with_the_last_copy: MoveBeforeRemoving, the_drive_with_the_last_copy_is_removed => LatestRead;
+    the_last_good_drive_is_removed: TestAnotherDriveFirst, a_drive_is_removed_just_after_the_other_has_died => Drain;
     a_missing_drive_is_forgotten_too_soon: RepairBeforeRemoving, the_last_copy_is_on_a_missing_drive => LatestRead;
     a_log_cut_short_loses_writes: ReachCommitted, owner_dies_replacing_a_mirror => LatestRead;
     an_unprotected_tail_strands_the_disk: ProtectTail, a_taker_dies_as_it_opens => Drain;
@@ -297,6 +307,19 @@ needed! {
         SuperblockBeforeWritingPast, a_released_checkpoint_is_restored => Checkpoint;
     a_slow_read_of_a_checkpoint_sees_what_came_after_its_end:
         CheckAfterReadingImage, random_run => Checkpoint;
+    a_backup_misses_what_was_destaged:
+        MapBeforeStamp, an_owner_dies_between_a_drain_and_a_backup => Checkpoint;
+    a_backup_misses_what_the_last_owner_left_dirty:
+        MarkInheritedLog, a_dirty_disk_moves_between_two_backups => Checkpoint;
+    a_backup_misses_what_is_dirty: MapBeforeCheckpoint, a_dirty_disk_is_backed_up => Checkpoint;
+    a_groups_images_are_of_two_instants:
+        HoldGroupTogether, two_disks_of_a_busy_guest_are_backed_up_together => Checkpoint;
+    a_backup_misses_what_an_old_map_lacked:
+        ReadMapAgain, a_map_is_read_from_an_old_copy_of_the_volume => Checkpoint;
+    a_map_cuts_the_journal_that_a_recovery_replays:
+        SuperblockBeforeMaps, all_but_the_volume_is_lost_during_a_first_checkpoint => Protection;
+    a_backup_misses_a_write_through:
+        MapBeforeWriteThrough, an_owner_dies_between_a_write_through_and_a_backup => Checkpoint;
     a_journal_that_moves_loses_its_records:
         EmptyJournalFirst, an_owner_without_mirrors_dies_as_its_disk_grows => Protection;
     a_guest_reads_the_old_journal: ZeroOldJournal, a_disk_without_mirrors_grows => LatestRead;

@@ -172,8 +172,13 @@ pub fn a_checkpoint_and_a_drain_begin_among_copies(seed: u64) -> Verdict {
     let mut scene = Scene::new(seed)?;
     scene.write_until_relogging()?;
     if seed % 2 == 1 {
-        let make =
-            Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array: true, job: JOB };
+        let make = Command::Checkpoint {
+            disk: DISK,
+            keep_for_seconds: 3600,
+            to_array: true,
+            job: JOB,
+            since: None,
+        };
         // Flash may be too full to keep one.
         if scene.world.order(OWNER, make)?.is_ok() {
             scene.world.check_checkpoint_on_array(DISK)?;
@@ -192,4 +197,30 @@ fn every_story_of_copies_keeps_the_promises() -> Verdict {
         a_checkpoint_and_a_drain_begin_among_copies,
     ];
     stories.into_iter().try_for_each(|story| (0..2).try_for_each(story))
+}
+
+#[test]
+fn a_block_that_is_only_logged_again_is_left_out_of_the_next_backup() -> Verdict {
+    let make = |since| Command::Checkpoint {
+        disk: DISK,
+        keep_for_seconds: 60,
+        to_array: false,
+        job: JOB,
+        since,
+    };
+    let mut scene = Scene::new(0)?;
+    scene.world.retune(OWNER, Tuning { hold: secs(3600), ..Tuning::default() });
+    scene.world.write(OWNER, DISK, LONE_SECTOR..LONE_SECTOR + 8)?;
+    scene.world.require(OWNER, make(None))?;
+    scene.world.require(OWNER, Command::ReleaseCheckpoint(DISK, Some(JOB)))?;
+    scene.write_until_relogging()?;
+    scene.write(400)?;
+    assert!(scene.relogged_bytes()? > 0);
+    scene.world.run_for(secs(60))?;
+    scene.world.require(OWNER, Command::Drain(DISK))?;
+    scene.world.run_for(secs(1))?;
+    scene.world.require(OWNER, make(Some(JOB)))?;
+    scene.world.back_up(OWNER, DISK)?;
+    assert!(scene.world.marked_sectors(DISK).iter().all(|(_, end)| *end <= LONE_SECTOR));
+    Ok(())
 }

@@ -433,7 +433,13 @@ pub fn a_checkpoint_is_made_during_a_sweep(seed: u64) -> Verdict {
     world.run_for(ms(20))?;
     world.require(
         OWNER,
-        Command::Checkpoint { disk: DISK, keep_for_seconds: 60, to_array: false, job: JOB },
+        Command::Checkpoint {
+            disk: DISK,
+            keep_for_seconds: 60,
+            to_array: false,
+            job: JOB,
+            since: None,
+        },
     )?;
     world.write(OWNER, DISK, 1792..1808)?;
     world.run_for(secs(1))?;
@@ -494,7 +500,13 @@ pub fn a_write_reaches_ceph_after_a_checkpoint(seed: u64) -> Verdict {
     let write_back = Change::Protection { copies: None, policy: Some(Policy::WriteBack) };
     world.require(heir, Command::Change(DISK, write_back.into(), None))?;
     world.run_for(secs(1))?;
-    let make = Command::Checkpoint { disk: DISK, keep_for_seconds: 60, to_array: true, job: JOB };
+    let make = Command::Checkpoint {
+        disk: DISK,
+        keep_for_seconds: 60,
+        to_array: true,
+        job: JOB,
+        since: None,
+    };
     world.require(heir, make)?;
     world.check_checkpoint_on_array(DISK)?;
     world.lift(Fault::ArrayStalls(OWNER));

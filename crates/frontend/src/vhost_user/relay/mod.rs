@@ -10,13 +10,13 @@
 //! and then hands the connection to its [`successor`]. Requests never pass through the relay: the
 //! daemon gets the guest's memory and eventfds, and uses them itself.
 //!
-//! If the relay is itself killed in a migration, the destination's relay can tell by a [`marker`],
+//! If the relay is itself killed in a migration, the destination's relay can tell by a [`sentinel`],
 //! and does not let the guest run.
 
 mod address_space;
 mod connection;
-mod marker;
 mod message;
+mod sentinel;
 mod setup;
 mod successor;
 mod vmm_state;

@@ -14,8 +14,8 @@ use vm_memory::ByteValued;
 
 use super::Attachment;
 use super::address_space::Share;
-use super::marker::Marker;
 use super::message::{FIRST_REGION_AT, Message, announce_new_config, malformed};
+use super::sentinel::Sentinel;
 use super::setup::Setup;
 use crate::connection::SECTOR_BYTES;
 use crate::vhost_user::Fault;
@@ -26,7 +26,7 @@ use crate::vhost_user::outstanding::{HOLD_TAG, Rings};
 
 /// The relay offers these features itself, and the daemon never hears of them. The channel for the
 /// back end's requests tells the VMM that the disk has grown. The other two serve the
-/// [`Marker`]. With a status, QEMU 7.2 waits for a reply between naming its rings and running the
+/// [`Sentinel`]. With a status, QEMU 7.2 waits for a reply between naming its rings and running the
 /// guest. The in-flight region stays blank, but QEMU asks for one only if it has not run the device
 /// before, which tells a migration's destination from its source.
 pub const RELAY_FEATURES: u64 = VhostUserProtocolFeatures::STATUS
@@ -45,7 +45,7 @@ struct Queue {
     /// Where the ring stands while it is stopped.
     base: u32,
     /// Until the ring is reported stopped. After that its memory may be anything. While its size is
-    /// not known it is 0, and the ring has no place for a mark.
+    /// not known it is 0, and the ring has no place for a sentinel.
     rings: Option<Rings>,
 }
 
@@ -139,7 +139,7 @@ impl<'a> VmmState<'a> {
                 self.memory.logging = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
                 self.event_index = features & 1 << VIRTIO_RING_F_EVENT_IDX != 0;
                 self.is_legacy = features & 1 << VIRTIO_F_VERSION_1 == 0;
-                self.put_markers()?;
+                self.put_sentinels()?;
             }
             SET_BACKEND_REQ_FD => self.channel = Some(message.file()?),
             // No guest writes the capacity. An earlier relay does, to say what the VMM has.
@@ -166,10 +166,10 @@ impl<'a> VmmState<'a> {
                     self.memory.mark_all_dirty().map_err(io::Error::other)?;
                     // The guest may have reset its device since. New rings prove nothing of the old.
                     for rings in self.rings().filter(|_| self.is_first_start) {
-                        self.marker(rings).write(&self.memory, true).map_err(io::Error::other)?;
+                        self.sentinel(rings).write(&self.memory, true).map_err(io::Error::other)?;
                     }
                 }
-                self.put_markers()?;
+                self.put_sentinels()?;
             }
             SET_MEM_TABLE => {
                 self.memory.clear();
@@ -201,7 +201,7 @@ impl<'a> VmmState<'a> {
                 let rings = addresses.map(|(available, used)| Rings { available, used, size });
                 let is_new = std::mem::replace(&mut self.queue(index).rings, rings).is_none();
                 let rings = rings.filter(has_size);
-                rings.map_or(Ok(()), |rings| self.inspect_marker(rings, base, is_new))?;
+                rings.map_or(Ok(()), |rings| self.inspect_sentinel(rings, base, is_new))?;
             }
             RESET_OWNER => (0..MAX_QUEUES.into()).try_for_each(|index| self.stop(index))?,
             _ => {}
@@ -209,19 +209,19 @@ impl<'a> VmmState<'a> {
         self.setup.record(message)
     }
 
-    /// The places of the mark and the tags depend on a ring's size, which may follow its addresses.
+    /// The places of the sentinel and the tags depend on a ring's size, which may follow its addresses.
     fn set_size(&mut self, index: u32, size: u16) -> io::Result<()> {
         let queue = self.queue(index);
         (queue.size, queue.is_size_old) = (size, false);
         let Some(old) = queue.rings.filter(|it| it.size != size) else { return Ok(()) };
         let (rings, base) = (*queue.rings.insert(Rings { size, ..old }), queue.base);
-        // A ring that had a size has been judged, so any mark that it has is this relay's own.
+        // A ring that had a size has been judged, so any sentinel that it has is this relay's own.
         if has_size(&old) {
-            self.marker(old).put(&self.memory, false).map_err(io::Error::other)?;
+            self.sentinel(old).put(&self.memory, false).map_err(io::Error::other)?;
         }
-        self.inspect_marker(rings, base, true)?;
+        self.inspect_sentinel(rings, base, true)?;
         if self.memory.logging && !self.has_stale_memory {
-            self.marker(rings).write(&self.memory, true).map_err(io::Error::other)?;
+            self.sentinel(rings).write(&self.memory, true).map_err(io::Error::other)?;
         }
         Ok(())
     }
@@ -257,7 +257,7 @@ impl<'a> VmmState<'a> {
         self.queue(index).is_size_old = true;
         let Some(rings) = self.queue(index).rings.take().filter(has_size) else { return Ok(()) };
         // The VMM collects the log as soon as its rings have stopped.
-        self.marker(rings).put(&self.memory, false).map_err(io::Error::other)
+        self.sentinel(rings).put(&self.memory, false).map_err(io::Error::other)
     }
 
     /// Whether the VMM can be told of a new size, and has yet to be. QEMU drops the notice while
@@ -279,39 +279,39 @@ impl<'a> VmmState<'a> {
         self.has_stale_memory
     }
 
-    /// A ring that runs is named again as a migration begins, and is marked by then.
-    fn inspect_marker(&mut self, rings: Rings, base: u32, is_new: bool) -> io::Result<()> {
-        let marker = self.marker(rings);
+    /// A ring that runs is named again as a migration begins, and has its sentinel by then.
+    fn inspect_sentinel(&mut self, rings: Rings, base: u32, is_new: bool) -> io::Result<()> {
+        let sentinel = self.sentinel(rings);
         if is_new {
             self.has_stale_memory |=
-                self.is_first_start && self.shows_loss(marker, base).map_err(io::Error::other)?;
+                self.is_first_start && self.shows_loss(sentinel, base).map_err(io::Error::other)?;
             if !self.has_stale_memory {
-                marker.sign(&self.memory).map_err(io::Error::other)?;
+                sentinel.sign(&self.memory).map_err(io::Error::other)?;
             }
         }
         if !self.has_stale_memory && !self.memory.logging {
             // The ring was idle, or this is a source whose migration ended while it had no relay.
-            marker.put(&self.memory, false).map_err(io::Error::other)?;
+            sentinel.put(&self.memory, false).map_err(io::Error::other)?;
         }
         Ok(())
     }
 
-    fn shows_loss(&self, marker: Marker, base: u32) -> Result<bool, Fault> {
+    fn shows_loss(&self, sentinel: Sentinel, base: u32) -> Result<bool, Fault> {
         // QEMU reads the size as it creates a device, and not when it reconnects. A guest that starts
         // such a device itself has made no request yet, so one that has comes from another VMM. But
         // virtio lets a driver offer a request before it starts the device, so that is only a sign.
         let is_new_device = self.told_bytes > 0 && !self.has_enabled_a_ring && !self.is_legacy;
-        Ok(is_new_device && !self.has_booted_here && marker.was_used_unseen(&self.memory)?
-            || marker.shows_loss(&self.memory, base)?)
+        Ok(is_new_device && !self.has_booted_here && sentinel.was_used_unseen(&self.memory)?
+            || sentinel.shows_loss(&self.memory, base)?)
     }
 
-    fn marker(&self, rings: Rings) -> Marker {
-        Marker::of(rings, self.event_index, &self.memory)
+    fn sentinel(&self, rings: Rings) -> Sentinel {
+        Sentinel::of(rings, self.event_index, &self.memory)
     }
 
-    /// Marks the rings if a migration is under way, and otherwise clears them.
-    fn put_markers(&self) -> io::Result<()> {
-        let put = |rings| self.marker(rings).put(&self.memory, self.memory.logging);
+    /// Sets the sentinels if a migration is under way, and otherwise clears them.
+    fn put_sentinels(&self) -> io::Result<()> {
+        let put = |rings| self.sentinel(rings).put(&self.memory, self.memory.logging);
         self.rings().try_for_each(put).map_err(io::Error::other)
     }
 
@@ -345,7 +345,7 @@ impl<'a> VmmState<'a> {
                 VhostUserConfig::new(0, capacity.len() as u32, VhostUserConfigFlags::empty());
             messages.push(Message::new(SET_CONFIG, &[field.as_slice(), &capacity].concat()));
         }
-        // This comes after the rings that have been named, whose markers have been inspected.
+        // This comes after the rings that have been named, whose sentinels have been inspected.
         if self.is_first_start {
             messages.push(Message::new(GET_INFLIGHT_FD, &[0; size_of::<VhostUserInflight>()]));
         }

@@ -32,7 +32,7 @@ impl Owner {
 impl WritePath<'_> {
     fn can_stage(&self) -> bool {
         self.state.admission.has_large()
-            && self.owner.takes_writes()
+            && self.owner.lifecycle.takes_writes()
             && self.entry.spec.policy == Policy::WriteBack
             && self.check_write_back().is_ok()
     }

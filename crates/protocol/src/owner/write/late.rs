@@ -55,7 +55,7 @@ impl WritePath<'_> {
             commits.last_sent_at().expect("a record is waiting") + resend_delay
         };
         if now >= resend_due(commits) {
-            commits.mark_unsent(now);
+            commits.note_unsent(now);
             let missing = commits.iter_mut().filter(|it| it.local == LocalCopy::Missing);
             missing.for_each(|pending| store_locally(owner, pending));
         }

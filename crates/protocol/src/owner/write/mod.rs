@@ -30,6 +30,7 @@ use super::Owner;
 use super::payload::Payload;
 use super::send_window::{SendWindow, Traffic};
 use super::through::Priority;
+use super::written::RunningMap;
 use crate::fullness::Fullness;
 use crate::holder::{Completion, Stream};
 use crate::message::{AppendContext, Body, DraftId, Health, StagedRecord};
@@ -56,6 +57,8 @@ pub struct WriteState {
     pub newcomers: Newcomers,
     pub commits: CommitQueue<Waiter>,
     pub timings: WriteTimings,
+    /// What has been written since the last checkpoint, if the entry asks for that.
+    pub running_map: Option<Rc<RunningMap>>,
     send_window: SendWindow,
     draft_window: SendWindow,
     /// Since when writes have found no way into the log.
@@ -72,6 +75,7 @@ impl WriteState {
             newcomers: Newcomers::default(),
             commits: CommitQueue::new(Seq(0)),
             timings: WriteTimings::default(),
+            running_map: None,
             send_window: SendWindow::new(node.shard.clone(), Traffic::Records),
             draft_window: SendWindow::new(node.shard.clone(), Traffic::Drafts),
             unmirrored_since: None,
@@ -146,7 +150,7 @@ impl WritePath<'_> {
     /// Admits one write, or one part of it, unless all must wait. Returns the bytes that it logged.
     fn admit_next(&mut self) -> Option<u64> {
         let key = self.state.admission.next(self.large_may_go());
-        let key = key.filter(|_| self.owner.takes_writes())?;
+        let key = key.filter(|_| self.owner.lifecycle.takes_writes())?;
         match self.route() {
             Route::Log => Some(self.admit_to_log(key)),
             Route::Through(priority) => {
@@ -230,7 +234,7 @@ impl WritePath<'_> {
     /// This host's flash has finished writing some records.
     pub fn stored_locally(&mut self, seqs: Range<Seq>, result: Result<(), FlashFailed>) {
         let local = if result.is_ok() { LocalCopy::Durable } else { LocalCopy::Missing };
-        let appended = self.state.commits.mark_local(&seqs, local);
+        let appended = self.state.commits.note_local(&seqs, local);
         if result.is_ok() {
             self.state.timings.stored_locally(self.node.now(), seqs.end, appended);
             self.probe(|| Probe::Durable(seqs.clone(), Place::OwnFlash));
@@ -262,7 +266,7 @@ impl WritePath<'_> {
             if !seqs.is_empty() && self.state.replicas.is_active(member) {
                 self.state.send_window.answered_after((now - asked.at).saturating_sub(took));
             }
-            self.state.commits.mark_acknowledged(&seqs, member);
+            self.state.commits.note_acknowledged(&seqs, member);
             self.commit();
             self.owner.member_answered(&self.state);
         }
@@ -271,7 +275,7 @@ impl WritePath<'_> {
     /// The array journal has these records.
     pub fn journaled(&mut self, seqs: Range<Seq>) {
         self.probe(|| Probe::Durable(seqs.clone(), Place::Journal));
-        self.state.commits.mark_journaled(&seqs);
+        self.state.commits.note_journaled(&seqs);
         self.commit();
     }
 
@@ -283,6 +287,11 @@ impl WritePath<'_> {
             let meta = done.record.meta();
             self.probe(|| Probe::Committed(meta.seqs.end));
             owner.change_index(&meta.range, |index| index.apply(meta));
+            if let Some(map) = &self.state.running_map
+                && !matches!(done.waiter, Waiter::Copy(_))
+            {
+                map.mark(&meta.range);
+            }
             let needed = done.acknowledgements_needed(quorum);
             self.state.replicas.keep_quickest(needed, done.sent, done.acknowledged);
             self.state.timings.committed(self.node.now(), &done, quorum);

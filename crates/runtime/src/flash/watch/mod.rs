@@ -133,7 +133,7 @@ impl Watch {
                             report(verdict);
                         }
                         if !verdict {
-                            self.mark_if_erased(&mut run);
+                            self.note_if_erased(&mut run);
                         }
                         pause = if verdict || !met_errors { LOOK_EVERY } else { LOOK_AGAIN_EVERY };
                     }
@@ -263,7 +263,7 @@ impl Watch {
     /// intact. Where there is anything but zeros, it may well be somebody else's now.
     ///
     /// If the zeros were only a passing fault of the device, this changes nothing on it.
-    fn mark_if_erased(&self, run: &mut impl FnMut(FlashOp) -> Option<Bytes>) {
+    fn note_if_erased(&self, run: &mut impl FnMut(FlashOp) -> Option<Bytes>) {
         let is_zeros = |(offset, len)| {
             run(FlashOp::Read { offset, len }).is_some_and(|it| it.iter().all(|byte| *byte == 0))
         };

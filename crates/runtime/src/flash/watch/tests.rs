@@ -37,7 +37,7 @@ impl Rig {
         };
         let verdict = self.watch.look(&mut run);
         if verdict == Some(false) {
-            self.watch.mark_if_erased(&mut run);
+            self.watch.note_if_erased(&mut run);
         }
         verdict
     }
@@ -143,7 +143,7 @@ fn a_device_that_reads_as_zeros_for_a_moment_keeps_its_id() {
         request => rig.access.run(request).ok(),
     };
     assert_eq!(rig.watch.look(&mut run), Some(false));
-    rig.watch.mark_if_erased(&mut run);
+    rig.watch.note_if_erased(&mut run);
     assert_eq!(rig.look(&[]), Some(true));
     assert!(rig.restart().unwrap());
 }

@@ -26,14 +26,14 @@ const MAGIC: &[u8; 8] = b"TNDMFNC1";
 const IGNORES_UNMAP_AT: usize = 20;
 
 #[derive(Clone, Copy)]
-pub(super) struct Mark {
+pub(super) struct FenceCopy {
     pub key: Key,
     pub ignores_unmap: bool,
 }
 
-/// The key in the LUN's mark, if it has one.
+/// The key in the LUN's fence copy, if it has one.
 pub(super) async fn of(channel: &Channel, lun: &Lun) -> Result<Option<Key>, Fault> {
-    match lun.mark_sector {
+    match lun.fence_copy_sector {
         Some(sector) => read(channel, sector.saturating_mul(SECTOR_BYTES)).await,
         None => Ok(None),
     }
@@ -41,10 +41,10 @@ pub(super) async fn of(channel: &Channel, lun: &Lun) -> Result<Option<Key>, Faul
 
 /// The key in the sector at `offset`, or `None` if it holds anything else.
 pub(super) async fn read(channel: &Channel, offset: u64) -> Result<Option<Key>, Fault> {
-    Ok(read_whole(channel, offset).await?.map(|mark| mark.key))
+    Ok(read_whole(channel, offset).await?.map(|fence_copy| fence_copy.key))
 }
 
-pub(super) async fn read_whole(channel: &Channel, offset: u64) -> Result<Option<Mark>, Fault> {
+pub(super) async fn read_whole(channel: &Channel, offset: u64) -> Result<Option<FenceCopy>, Fault> {
     let sector = match channel.retry(&Command::read(offset, SECTOR_BYTES)).await {
         // Overwriting it would heal it, and might let an old owner in.
         Err(Fault::Medium(_)) => {
@@ -57,37 +57,37 @@ pub(super) async fn read_whole(channel: &Channel, offset: u64) -> Result<Option<
     decode(&sector)
 }
 
-fn decode(sector: &[u8]) -> Result<Option<Mark>, Fault> {
+fn decode(sector: &[u8]) -> Result<Option<FenceCopy>, Fault> {
     let key = Key(field(sector, MAGIC.len(), 8)?);
-    let mark = Mark { key, ignores_unmap: field(sector, IGNORES_UNMAP_AT, 1)? == 1 };
-    Ok((sector == encode(mark) && key.token().is_ok()).then_some(mark))
+    let fence_copy = FenceCopy { key, ignores_unmap: field(sector, IGNORES_UNMAP_AT, 1)? == 1 };
+    Ok((sector == encode(fence_copy) && key.token().is_ok()).then_some(fence_copy))
 }
 
-/// Whether a sector looks like a mark.
-pub(crate) fn is_mark(sector: &[u8]) -> bool {
+/// Whether a sector looks like a fence copy.
+pub(crate) fn is_fence_copy(sector: &[u8]) -> bool {
     sector.starts_with(MAGIC)
 }
 
-/// The fences of all the marks among whole sectors.
+/// The fences of all the fence copies among whole sectors.
 pub(super) fn tokens_in(sectors: &[u8]) -> Vec<Token> {
-    let likely = sectors.chunks(SECTOR_BYTES as usize).filter(|it| is_mark(it));
+    let likely = sectors.chunks(SECTOR_BYTES as usize).filter(|it| is_fence_copy(it));
     likely.filter_map(|sector| decode(sector).ok()??.key.token().ok()).collect()
 }
 
-/// Whether the mark in `sector` says that the LUN ignores unmaps, or may.
+/// Whether the fence copy in `sector` says that the LUN ignores unmaps, or may.
 pub(super) async fn may_ignore_unmap(channel: &Channel, sector: u64) -> Result<bool, Fault> {
     match read_whole(channel, sector.saturating_mul(SECTOR_BYTES)).await {
         Err(Fault::Unusable(_) | Fault::Failed { .. }) => Ok(true),
-        found => Ok(found?.is_some_and(|mark| mark.ignores_unmap)),
+        found => Ok(found?.is_some_and(|fence_copy| fence_copy.ignores_unmap)),
     }
 }
 
-/// Whether a resize that was given up has left its superblock on the mark, whatever that said.
+/// Whether a resize that was given up has left its superblock on the fence copy, whatever that said.
 pub(super) async fn is_covered(channel: &Channel, offset: u64) -> Result<bool, Fault> {
     Ok(JournalSuperblock::starts_slot(&channel.retry(&Command::read(offset, SECTOR_BYTES)).await?))
 }
 
-/// Fails if the mark that was `found` rules `own` out.
+/// Fails if the fence copy that was `found` rules `own` out.
 pub(super) fn check(found: Option<Key>, own: Key) -> Result<(), Fault> {
     match found {
         Some(key) if key > own => Err(Fault::Fenced),
@@ -96,12 +96,12 @@ pub(super) fn check(found: Option<Key>, own: Key) -> Result<(), Fault> {
     }
 }
 
-/// The commands that write the mark durably.
-pub(super) fn write(offset: u64, own: Mark) -> Vec<Command> {
+/// The commands that write the fence copy durably.
+pub(super) fn write(offset: u64, own: FenceCopy) -> Vec<Command> {
     vec![Command::write(offset, encode(own).into()), Command::synchronize_cache()]
 }
 
-fn encode(Mark { key, ignores_unmap }: Mark) -> Vec<u8> {
+fn encode(FenceCopy { key, ignores_unmap }: FenceCopy) -> Vec<u8> {
     let mut sector = [*MAGIC, key.0.to_be_bytes()].concat();
     sector.extend((crc_fast::checksum(Crc32Iscsi, &sector) as u32).to_be_bytes());
     sector.resize(SECTOR_BYTES as usize, 0);

@@ -1,11 +1,11 @@
-//! A mark in guest memory that says: a migration's dirty log may hold pages that were never sent.
+//! A sentinel in guest memory that says: a migration's dirty log may hold pages that were never sent.
 //!
 //! The relay sets it as logging begins, so the migration carries it to the destination. It clears it
-//! only when the VMM is sure to collect the log. A guest that arrives with the mark has therefore
+//! only when the VMM is sure to collect the log. A guest that arrives with the sentinel has therefore
 //! lost its relay on the way, and some of its pages are stale.
 //!
 //! That is unless the back end has written nothing. QEMU 10 starts a paused guest's rings when it
-//! reconnects, and never stops them, so the mark stays although nothing is lost. So as the relay marks
+//! reconnects, and never stops them, so the sentinel stays although nothing is lost. So as the relay sets it in
 //! a ring with no unfinished request, it also tags the available ring's last entry. Any later request
 //! has a last entry of its own, which the guest writes, and the VMM tracks the guest's writes itself.
 //! A tag that arrives therefore proves that the ring has had no request in the whole migration.
@@ -13,10 +13,10 @@
 //! It proves nothing of the guest's other disks, which the VMM may start later. If one of those holds
 //! the guest, the source must still have this disk. So a second tag makes the disk wait for a request.
 //!
-//! A ring that starts in mid-migration may have been sent already, so its mark can be lost with the
+//! A ring that starts in mid-migration may have been sent already, so its sentinel can be lost with the
 //! log. Its used index is then stale too, and differs from the base that the VMM has migrated.
 //!
-//! A guest that resets its device throws the mark away with its rings. So a relay also signs each ring
+//! A guest that resets its device throws the sentinel away with its rings. So a relay also signs each ring
 //! that it is told of. One that arrives with a request and no signature was made while the source had
 //! no relay, and says nothing of the rings before it.
 
@@ -29,22 +29,22 @@ use crate::vhost_user::memory::Memory;
 use crate::vhost_user::outstanding::{HOLD_TAG, IDLE_TAG, NO_KICK, Rings};
 
 /// The lowest bit is clear, because in a used ring's flags it would mean "do not kick".
-const MARK: u16 = 0x7a9e;
+const SENTINEL: u16 = 0x7a9e;
 
 #[derive(Clone, Copy, Debug)]
-pub struct Marker {
+pub struct Sentinel {
     address: GuestAddress,
     rings: Rings,
 }
 
-impl Marker {
+impl Sentinel {
     /// A used ring has two fields for suppressing kicks. The driver must ignore one of them.
     ///
-    /// SeaBIOS leaves no room for the second, and may keep its own data there. The mark then shares
+    /// SeaBIOS leaves no room for the second, and may keep its own data there. The sentinel then shares
     /// the flags, of which a driver reads only the lowest bit.
     pub fn of(rings: Rings, event_index: bool, memory: &Memory) -> Self {
         let event = rings.available_event();
-        let is_spare = !event_index && matches!(memory.load(event), Ok(0 | MARK));
+        let is_spare = !event_index && matches!(memory.load(event), Ok(0 | SENTINEL));
         Self { address: if is_spare { event } else { rings.used }, rings }
     }
 
@@ -88,11 +88,11 @@ impl Marker {
     }
 
     fn is_set(self, memory: &Memory) -> Result<bool, Fault> {
-        Ok(memory.load(self.address)? & !NO_KICK == MARK)
+        Ok(memory.load(self.address)? & !NO_KICK == SENTINEL)
     }
 
     pub fn put(self, memory: &Memory, set: bool) -> Result<(), Fault> {
-        // A ring that is marked already may have lost pages, so it gets no tag.
+        // A ring that has a sentinel already may have lost pages, so it gets no tag.
         if self.is_set(memory)? == set {
             return Ok(());
         }
@@ -102,11 +102,11 @@ impl Marker {
         self.write(memory, set)
     }
 
-    /// Changes the mark alone, and gives no tag.
+    /// Changes the sentinel alone, and gives no tag.
     pub fn write(self, memory: &Memory, set: bool) -> Result<(), Fault> {
         // A ring that starts in mid-migration is signed before there is a log.
         memory.mark_dirty(self.signature(), 4)?;
-        memory.store_bits(self.address, !NO_KICK, if set { MARK } else { 0 })
+        memory.store_bits(self.address, !NO_KICK, if set { SENTINEL } else { 0 })
     }
 
     /// This is not logged. All pages have yet to be sent, or else the VMM will stop the ring.
