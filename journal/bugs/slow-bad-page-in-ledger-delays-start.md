@@ -14,12 +14,13 @@ and tried each read twice.
 ## Fix
 
 The daemon asks for the eight sectors of a page at once. The sectors that have failed in both of its passes are then failed at once for the host, until they are written. That leaves four waits.
+Later the daemon came to hand the host the ledger that it has read, which replaced the list of failed sectors.
 
 The host does not simply ask for all sectors at once too. A drive may take them in turn, and eight failures of 4 s would outlast a read's deadline and cost the device. In the daemon's own reading each answer starts the deadline anew.
 
 ## Test
 
-`the_sectors_of_a_bad_page_are_waited_for_together` in `crates/runtime/src/flash/ledger.rs`, and `a_sector_that_is_known_to_be_bad_is_not_asked_for_until_it_has_been_written` in `crates/runtime/src/flash/tests.rs`.
+`the_sectors_of_a_bad_page_are_waited_for_together` in `crates/runtime/src/flash/ledger.rs`, and `a_host_does_not_wait_again_for_a_bad_page_of_the_ledger_that_its_daemon_has_read` in `lab/sim/tests/worn_flash.rs`.
 In the test that a slow page does not pass for a hang, the device now takes its reads in turn, so that they still outlast the deadline together.
 
 On real processes, the first read after such a start was answered within 19 s.

@@ -39,6 +39,13 @@ pub struct RosterEntry {
     sent: u64,
 }
 
+impl RosterEntry {
+    /// Whether it is known to have the ledger frame with this serial number, or a later one.
+    pub(crate) fn has_frame(&self, serial: u64) -> bool {
+        self.has >= serial
+    }
+}
+
 /// What a drive that has been found is to its host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {

@@ -93,6 +93,8 @@ pub enum Rule {
     MoveBeforeRemoving,
     /// A failed or missing drive is removed only once no takeover and no read could need it.
     RepairBeforeRemoving,
+    /// A drive is removed or given up only after another has taken a write.
+    TestAnotherDriveFirst,
     /// The adopted log reaches every known commit point.
     ReachCommitted,
     /// The adopted tail gets its copies before it is served.

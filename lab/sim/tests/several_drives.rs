@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tandem_log::DiskId;
-use tandem_protocol::{Command, DiskState};
+use tandem_protocol::{Command, DiskState, Refusal};
 use tandem_sim::DriveFault::{self, *};
 use tandem_sim::{DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs, us};
 
@@ -198,4 +198,96 @@ fn a_removal_without_room_waits_for_destage() -> Verdict {
     world.heal();
     assert!(world.run_until(TIMEOUT, |world| Ok(world.result(id).is_some_and(Result::is_ok)))?);
     world.read_back(OWNER, DISK)
+}
+
+#[test]
+fn a_world_is_not_at_rest_until_a_host_that_began_without_flash_has_restarted() -> Verdict {
+    let mut world = dirty_disk(16, 1)?;
+    world.heal();
+    world.require(OWNER, Command::Drain(DISK))?;
+    (0..3).for_each(|bay| world.inject(Fault::Drive(IsAbsent, OWNER, bay)));
+    world.run_for(ms(10_100))?;
+    world.heal();
+    world.check_drain()?;
+    assert!(world.has_all_drives(OWNER));
+    world.read_back(OWNER, DISK)
+}
+
+/// The first drive's segments all look erased, so none may take the write that would end its probation.
+#[test]
+fn a_missing_drive_can_be_given_up_while_the_only_other_stays_suspect() -> Verdict {
+    let mut world = dirty_disk(1024, 1)?;
+    let missing = [1, 2].map(|bay| world.drive_id(MIRROR, bay));
+    [OWNER, MIRROR].into_iter().for_each(|it| world.inject_for(Fault::Down(it), ms(1)));
+    (1..3).for_each(|bay| world.inject(Fault::Drive(Dies, MIRROR, bay)));
+    for offset in (0..4 << 20).step_by(512) {
+        world.alter_flash(MIRROR, offset, |sector| sector.fill(0));
+    }
+    world.lift(Fault::ArrayCut(OWNER));
+    world.run_for(secs(1))?;
+    world.inject_for(Fault::Drive(Stalls, MIRROR, 0), secs(5));
+    world.run_for(secs(60))?;
+    assert!(world.report(MIRROR)?.expect("it runs").flash_failing);
+    assert_eq!(world.state(DISK)?, Some(DiskState::Waiting));
+    for drive in missing {
+        world.require(MIRROR, Command::RemoveDrive { drive, force: true })?;
+    }
+    world.read_back(OWNER, DISK)?;
+    world.heal();
+    world.check_drives()
+}
+
+#[test]
+fn a_host_that_has_lost_every_drive_says_so_and_comes_back_after_a_restart() -> Verdict {
+    let mut world = dirty_disk(1024, 1)?;
+    let drive = world.drive_id(MIRROR, 0);
+    (0..3).for_each(|bay| world.inject(Fault::Drive(Dies, MIRROR, bay)));
+    world.heal();
+    world.run_for(secs(10))?;
+    let id = world.command(MIRROR, Command::RemoveDrive { drive, force: true });
+    world.run_for(secs(1))?;
+    assert!(matches!(id.and_then(|id| world.result(id)), Some(Err(Refusal::LastDrive))));
+    world.restart_hosts_without_drives();
+    world.check_drives()?;
+    world.read_back(OWNER, DISK)
+}
+
+#[test]
+fn of_removals_of_all_drives_at_once_the_last_is_refused_without_delay() -> Verdict {
+    for step in 0..30 {
+        let mut world = dirty_disk(16, step)?;
+        world.heal();
+        world.require(OWNER, Command::Drain(DISK))?;
+        let mut removals = Vec::new();
+        for bay in 0..3 {
+            let drive = world.drive_id(MIRROR, bay);
+            removals.extend(world.command(MIRROR, Command::RemoveDrive { drive, force: false }));
+            world.run_for(us(5 * step))?;
+        }
+        world.run_for(ms(100))?;
+        let mut results = Vec::from_iter(removals.iter().map(|id| world.result(*id)));
+        results.retain(|result| !matches!(result, Some(Ok(_))));
+        assert!(matches!(results[..], [Some(Err(Refusal::LastDrive))]), "{step}: {results:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_missing_drive_is_let_go_although_a_late_ledger_lists_a_disk_that_has_left() -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.hosts[OWNER.0].drives = 2;
+    let mut world = World::new(layout, 1);
+    // A record on the flash would make the host follow the disk anyway, so nothing is written.
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.inject(Fault::Down(OWNER));
+    world.inject(Fault::Drive(Dies, OWNER, 0));
+    world.inject(Fault::FlashStalls(OWNER));
+    world.lift(Fault::Down(OWNER));
+    world.run_for(secs(5))?;
+    world.attach(MIRROR, DISK)?;
+    world.require(MIRROR, Command::Detach { disk: DISK, force: true })?;
+    world.run_for(secs(10))?;
+    world.heal();
+    world.check_drives()
 }

@@ -165,6 +165,19 @@ fn a_sector_that_is_slow_to_fail_does_not_keep_a_host_from_reading_its_flash() -
 }
 
 #[test]
+fn a_host_does_not_wait_again_for_a_bad_page_of_the_ledger_that_its_daemon_has_read() -> Verdict {
+    let mut world = world(|_| {})?;
+    world.write(OWNER, DISK, 0..8)?;
+    let end = Layout::plain(2).hosts[OWNER.0].geometry.ledger().end;
+    world.spoil_flash(OWNER, end - 4096..end, Defect::SlowToFail);
+    let began = world.now();
+    world.restart_with_ledgers_read(OWNER);
+    world.write(OWNER, DISK, 8..16)?;
+    assert!(world.now() - began < secs(4), "one read of the page takes that long to fail");
+    world.read_back(OWNER, DISK)
+}
+
+#[test]
 fn a_sector_that_is_slow_to_fail_costs_its_record_and_not_the_device() -> Verdict {
     // The probes read a segment's first header, so they all wait too if that is the one.
     for sector in [0, 2] {

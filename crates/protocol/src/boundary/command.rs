@@ -305,7 +305,9 @@ pub enum Refusal {
     )]
     ForcedSinceBoot(String, u32),
     /// No other drive could record that this one has left.
-    #[error("no other drive of this host works: add one first, or evacuate the host")]
+    #[error(
+        "no other drive of this host works: add one first, or if this one does not work either, replace them and restart the daemon"
+    )]
     LastDrive,
 }
 

@@ -8,7 +8,8 @@ use tandem_log::DriveId;
 
 use super::DriveLedger;
 use crate::node::Node;
-use crate::task::unless;
+use crate::rules::{Rule, holds};
+use crate::task::{either, unless};
 use crate::{Action, DriveIndex, DriveStage, Refusal, Roster, Urgency};
 
 /// While records are being stored, the drives tell one another this often how far each has got. An
@@ -18,6 +19,8 @@ const DATE_DRIVES_EVERY: Duration = Duration::from_secs(1);
 const FAILED_DRIVE_GRACE: Duration = Duration::from_secs(120);
 /// A removal is refused once no drive that could record it has worked for this long.
 const OTHER_DRIVES_GRACE: Duration = Duration::from_secs(30);
+/// How often a removal sends the other drives a frame, until one of them has taken it.
+const TEST_EVERY: Duration = Duration::from_secs(1);
 
 /// Tells the holder and the driver of a roster that is durable, if it has news.
 pub(super) fn announce(node: &Rc<Node>, roster: Roster) {
@@ -41,13 +44,14 @@ pub fn hear_of_drives(node: &Rc<Node>, stages: Vec<(DriveId, DriveStage)>) {
     node.ledger.changed.notify();
 }
 
-/// Waits until a member has the roster as it is now.
-async fn write_roster(node: &Node) {
+/// Waits until a member has the roster as it is now. Returns the serial number of that frame.
+async fn write_roster(node: &Node) -> u64 {
     let ledger = &node.ledger;
     ledger.changed.until(|| ledger.state().table.is_some()).await;
     let serial = ledger.state().table.as_mut().expect("it has been read").ask_for_frame();
     ledger.changed.notify();
     ledger.changed.until(|| ledger.look(|it| Some(it.has_written(serial))) == Some(true)).await;
+    serial
 }
 
 /// Makes a drive that no roster lists a member.
@@ -80,13 +84,36 @@ fn another_works(node: &Node, id: DriveId) -> bool {
     node.drives().iter().any(|other| other.id != id && works(node, other.id))
 }
 
+/// Waits until a member other than `id` has taken a write. An idle drive that has died passes for
+/// working until its next probe, and a stage that has been raised cannot be lowered again.
+async fn test_another_drive(node: &Node, id: DriveId) {
+    if !holds(Rule::TestAnotherDriveFirst) {
+        return;
+    }
+    let serial = write_roster(node).await;
+    let has_taken_it = || {
+        node.ledger.copies.borrow().roster().members().any(|it| it.id != id && it.has_frame(serial))
+    };
+    while node.clock.within(TEST_EVERY, node.ledger.changed.until(has_taken_it)).await.is_none() {
+        write_roster(node).await;
+    }
+}
+
+/// Whether a member other than `id` has not failed, although it may be suspect. A drive stays suspect
+/// while all of its free segments are kept for a takeover, and that takeover may be waiting for `id`.
+fn another_may_take_writes(node: &Node, id: DriveId) -> bool {
+    let has_ledger = |id| is_member(node, id) && node.ledger.copies.borrow().has_read(id);
+    node.drives().iter().any(|it| it.id != id && has_ledger(it.id) && it.state.is_readable())
+}
+
 /// Carries out [`Command::RemoveDrive`](crate::Command::RemoveDrive).
 pub async fn remove_drive(node: &Rc<Node>, id: DriveId, force: bool) -> Result<(), Refusal> {
     if node.shard.index() > 0 {
         return Ok(());
     }
     node.ledger.first_read().await;
-    if !another_works(node, id) {
+    let may_give_up = force && !works(node, id) && another_may_take_writes(node, id);
+    if !another_works(node, id) && !may_give_up {
         return Err(Refusal::LastDrive);
     }
     let others_have_failed = async {
@@ -98,10 +125,14 @@ pub async fn remove_drive(node: &Rc<Node>, id: DriveId, force: bool) -> Result<(
             }
         }
     };
-    unless(others_have_failed, dismiss(node, id, force)).await.unwrap_or(Err(Refusal::LastDrive))
+    // The others may be leaving too, and this one takes no record while it waits for them.
+    let is_alone = || node.ledger.copies.borrow().roster().members().all(|it| it.id == id);
+    let is_last = either(others_have_failed, node.changed.until(is_alone));
+    unless(is_last, dismiss(node, id, force)).await.unwrap_or(Err(Refusal::LastDrive))
 }
 
 async fn dismiss(node: &Rc<Node>, id: DriveId, force: bool) -> Result<(), Refusal> {
+    test_another_drive(node, id).await;
     let is_given_up = force && !works(node, id);
     if is_given_up {
         node.ledger.copies.borrow_mut().edit_roster(|it| it.raise(id, DriveStage::GivenUp));
@@ -126,7 +157,12 @@ async fn release(node: &Rc<Node>, id: DriveId) -> Result<(), Refusal> {
         }
     };
     // The drive takes no record while this future or its result lives.
-    let mut vacating = std::pin::pin!(node.vacate_drive(id));
+    let mut vacating = std::pin::pin!(async {
+        let vacancy = node.vacate_drive(id).await;
+        // The move may have waited hours for destage.
+        test_another_drive(node, id).await;
+        vacancy
+    });
     let has_left = node.changed.until(|| !is_member(node, id));
     let Some(_vacancy) = unless(has_left, unless(repaired, &mut vacating)).await else {
         return Ok(());
@@ -180,6 +216,7 @@ async fn release_if_absent(node: Rc<Node>, id: DriveId) {
             if node.ledger.copies.borrow().has_read(id) {
                 node.clock.sleep(FAILED_DRIVE_GRACE).await;
             }
+            test_another_drive(node, id).await;
             release(node, id).await
         };
         unless(node.changed.until(|| !is_absent()), release).await;

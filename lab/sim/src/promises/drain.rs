@@ -35,6 +35,9 @@ impl World {
         if let Some((id, node, command)) = self.unfinished_commands().next() {
             return Ok(Some(format!("command {} to {node:?} is not done: {command:?}", id.0)));
         }
+        if let Some(node) = self.layout.nodes().find(|node| self.will_restart_for_flash(*node)) {
+            return Ok(Some(format!("{node:?} has yet to restart with its flash")));
+        }
         for disk in self.disks() {
             if self.entry(disk).held_checkpoint().is_some() {
                 return Ok(Some(format!("d{}'s checkpoint has not expired", disk.0)));

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tandem_log::{ClusterId, DiskId, FlashId};
 use tandem_protocol::{
-    Action, DiskOnVolume, DriveIndex, Event, Export, FlashOp, Generation, HostConfig, Identity,
-    Incarnation, OpId, ReadData, RegistryOp, Time, Urgency,
+    Action, DiskOnVolume, DriveIndex, DriveLedger, Event, Export, FlashOp, Generation, HostConfig,
+    Identity, Incarnation, OpId, ReadData, RegistryOp, Time, Urgency,
 };
 use tracing::info;
 
@@ -110,6 +110,17 @@ impl Clock {
 
 impl World {
     pub(super) fn start(&mut self, node: Node) {
+        self.start_with(node, Vec::new());
+    }
+
+    /// Restarts a host and hands it its drives' ledgers, as a daemon does that was able to read them.
+    pub fn restart_with_ledgers_read(&mut self, node: Node) {
+        self.stop(node);
+        let flash = &self.machines[node.0].flash;
+        self.start_with(node, flash.bays().map(|bay| flash.ledger(bay)).collect());
+    }
+
+    fn start_with(&mut self, node: Node, ledgers: Vec<DriveLedger>) {
         self.machines[node.0].runs += 1;
         let process = Process { node, run: self.machines[node.0].runs };
         let drives = self.open_members(process);
@@ -137,7 +148,7 @@ impl World {
             exports: BTreeMap::new(),
             checkpoints: BTreeMap::new(),
             listening: BTreeSet::new(),
-            host: Shards::new(&config, layout.shards, clock.read(self.agenda.now)),
+            host: Shards::new(&config, layout.shards, ledgers, clock.read(self.agenda.now)),
             clock,
             inbox: former
                 .into_iter()

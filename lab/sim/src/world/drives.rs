@@ -89,14 +89,21 @@ impl World {
         members.into_iter().map(|bay| flash.open(bay).1).collect()
     }
 
+    /// Whether a daemon that began without flash could have it now. A run keeps its identity, so it must start again.
+    pub(crate) fn will_restart_for_flash(&self, node: Node) -> bool {
+        let flash = &self.machines[node.0].flash;
+        let all_are_there = || flash.bays().all(|bay| self.can_open(node, bay));
+        flash.bays().len() > 1
+            && self.daemon(node).is_some_and(|it| it.identity.flash != flash.id)
+            && (all_are_there() || !self.member_bays(node).is_empty())
+    }
+
     /// Offers a running host the drives that it does not have open.
     pub(super) fn look_at_drives(&mut self, process: Process) {
         let (node, flash) = (process.node, &self.machines[process.node.0].flash);
         let Some(daemon) = self.daemon(node).filter(|it| it.process == process) else { return };
         if daemon.identity.flash != flash.id {
-            // A run keeps its identity, so one that began without flash must start again.
-            let all_are_there = flash.bays().all(|bay| self.can_open(node, bay));
-            if all_are_there || !self.member_bays(node).is_empty() {
+            if self.will_restart_for_flash(node) {
                 return self.reboot(node);
             }
         } else if self.layout.format == FORMATS.newest
@@ -183,15 +190,53 @@ impl World {
             || !self.lost_drives(node).is_empty()
     }
 
+    /// Whether a member has died, and each of the others has died too, or has gone back in time and
+    /// taken no frame since. No drive is then left that could record a new one, or the loss of an old one.
+    fn has_lost_every_drive(&self, node: Node) -> bool {
+        let flash = &self.machines[node.0].flash;
+        let is_sound =
+            |bay| flash.roster.is_member(flash.drive_id(bay)) && !flash.has_gone_back(bay);
+        !flash.bays().any(is_sound)
+            && flash.roster.is_stored()
+            && !self.lost_drives(node).is_empty()
+    }
+
+    /// Restarts the daemons that have lost all of their drives, as `host drive add` and `remove` advise.
+    pub fn restart_hosts_without_drives(&mut self) {
+        for node in self.layout.nodes() {
+            if self.has_lost_every_drive(node) && !self.has_lost_flash(node) {
+                info!("operator: restarts {node:?}, which has no drive left");
+                self.reboot(node);
+            }
+        }
+    }
+
+    /// Whether a host uses all of its drives, but rot has left one looking like an older copy. Only a
+    /// start reads the ledger, so the host cannot know before then.
+    fn has_unseen_rot_in_a_ledger(&self, node: Node) -> bool {
+        use Fault::*;
+        let rots = [Rot, BadFlashSectors, FlashMetadataRots, FlashMetadataIsUnreadable];
+        self.has_all_drives(node)
+            && !self.lost_drives(node).is_empty()
+            && rots.iter().any(|fault| self.suffered.contains(&fault(node)))
+    }
+
     /// Checks that in a calm world every host comes to use all of its drives, and to miss none.
-    pub(crate) fn check_drives(&mut self) -> Verdict {
+    pub fn check_drives(&mut self) -> Verdict {
         for node in self.layout.nodes() {
             let is_whole =
                 |world: &mut Self| Ok(world.has_all_drives(node) && !world.misses_a_drive(node));
             let can_be = self.layout.hosts[node.0].drives > 1
                 && self.layout.format == FORMATS.newest
                 && !self.has_lost_flash(node);
-            if can_be && !self.run_until(TIMEOUT, is_whole)? {
+            if !can_be || self.run_until(TIMEOUT, is_whole)? {
+                continue;
+            }
+            if self.has_unseen_rot_in_a_ledger(node) {
+                self.reboot(node);
+                self.run_until(TIMEOUT, is_whole)?;
+            }
+            if !is_whole(self)? {
                 let what =
                     format!("{node:?} does not get its drives back: {:?}", self.roster(node));
                 return Err(self.stuck(Promise::Drain, &what));

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use tandem_protocol::{
-    Action, CommandId, Event, Host, HostConfig, OpId, Outcome, Recipient, Refusal, Shard, Time,
+    Action, CommandId, DriveLedger, Event, Host, HostConfig, OpId, Outcome, Recipient, Refusal,
+    Shard, Time,
 };
 
 /// It has the face of one [`Host`].
@@ -18,10 +19,12 @@ pub(super) struct Shards {
 }
 
 impl Shards {
-    pub fn new(config: &HostConfig, count: usize, now: Time) -> Self {
+    pub fn new(config: &HostConfig, count: usize, ledgers: Vec<DriveLedger>, now: Time) -> Self {
+        let shards = Shard::split(count);
+        shards[0].give_ledgers(ledgers);
         let start = |shard| Host::new(config.clone(), shard, now);
         Self {
-            hosts: Shard::split(count).into_iter().map(start).collect(),
+            hosts: shards.into_iter().map(start).collect(),
             busy: vec![true; count],
             merging: BTreeMap::new(),
             rng: Rng::with_seed(config.identity.incarnation.0),

@@ -1,7 +1,7 @@
 //! Scenes in which a host with several drives answers, while one of them has let it down.
 
 use tandem_log::DiskId;
-use tandem_protocol::{Command, DiskState};
+use tandem_protocol::{Command, DiskState, Refusal};
 use tandem_sim::{DriveFault, Fault, Layout, Node, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
@@ -115,5 +115,18 @@ pub fn the_drive_with_the_last_copy_is_removed(seed: u64) -> Verdict {
     world.inject_for(Fault::Wiped(OWNER), secs(2));
     world.require(mirror, Command::RemoveDrive { drive, force: false })?;
     world.inject_for(Fault::Down(mirror), ms(1));
+    world.read_back(OWNER, DISK)
+}
+
+pub fn a_drive_is_removed_just_after_the_other_has_died(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(2, 0, seed)?;
+    let death = at_the_write(&world, DriveFault::Dies, mirror);
+    let drive = world.drive_id(mirror, 1 - world.record_bays(mirror, DISK)[0]);
+    world.inject(death);
+    let id = world.command(mirror, Command::RemoveDrive { drive, force: seed % 2 == 1 });
+    world.run_for(secs(40))?;
+    assert!(matches!(id.and_then(|id| world.result(id)), Some(Err(Refusal::LastDrive))));
+    world.lift(death);
+    world.check_drives()?;
     world.read_back(OWNER, DISK)
 }

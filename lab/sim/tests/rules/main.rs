@@ -165,6 +165,7 @@ needed! {
     a_drive_that_was_given_up_is_not_missed:
         GivenUpDriveIsLost, a_running_mirror_gives_up_the_last_copy => LatestRead;
     a_drive_leaves_with_the_last_copy: MoveBeforeRemoving, the_drive_with_the_last_copy_is_removed => LatestRead;
+    the_last_good_drive_is_removed: TestAnotherDriveFirst, a_drive_is_removed_just_after_the_other_has_died => Drain;
     a_missing_drive_is_forgotten_too_soon: RepairBeforeRemoving, the_last_copy_is_on_a_missing_drive => LatestRead;
     a_log_cut_short_loses_writes: ReachCommitted, owner_dies_replacing_a_mirror => LatestRead;
     an_unprotected_tail_strands_the_disk: ProtectTail, a_taker_dies_as_it_opens => Drain;

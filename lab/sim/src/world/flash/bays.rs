@@ -10,16 +10,19 @@ use tandem_protocol::{DriveConfig, DriveIndex, DriveLedger, DriveStage, Roster};
 use super::Flash;
 use crate::world::medium::{Medium, bay_bytes};
 
-/// What a drive's superblock says.
+/// What a drive's superblock says, and what the simulator knows of its past.
 #[derive(Clone, Copy)]
 pub(super) struct Drive {
     id: DriveId,
     pub is_marked: bool,
+    /// It was erased or replaced with an older copy, and its ledger has not been written since.
+    pub has_gone_back: bool,
 }
 
 /// The first has the number of the flash id, as a real one does.
 pub(super) fn new_drives(flash: FlashId, count: usize, is_marked: bool) -> Vec<Drive> {
-    (0..count as u64).map(|bay| Drive { id: DriveId(flash.0 ^ bay), is_marked }).collect()
+    let drive = |bay| Drive { id: DriveId(flash.0 ^ bay as u64), is_marked, has_gone_back: false };
+    (0..count).map(drive).collect()
 }
 
 impl Flash {
@@ -43,12 +46,23 @@ impl Flash {
         offset % bay_bytes(self.geometry) >= self.geometry.ledger().start
     }
 
+    /// Notes a write that has succeeded. One to the skip map, which lies past the ledger, does not count.
+    pub(super) fn note_written(&mut self, offset: u64) {
+        let is_a_frame = self.geometry.ledger().contains(&(offset % bay_bytes(self.geometry)));
+        let bay = self.bay_at(offset);
+        self.drives[bay].has_gone_back &= !is_a_frame;
+    }
+
     pub fn drive_id(&self, bay: usize) -> DriveId {
         self.drives[bay].id
     }
 
+    pub fn has_gone_back(&self, bay: usize) -> bool {
+        self.drives[bay].has_gone_back
+    }
+
     fn config(&self, bay: usize) -> DriveConfig {
-        let Drive { id, is_marked } = self.drives[bay];
+        let Drive { id, is_marked, .. } = self.drives[bay];
         DriveConfig { id, geometry: self.geometry, is_marked }
     }
 
@@ -65,6 +79,12 @@ impl Flash {
     }
 
     pub fn open(&mut self, bay: usize) -> (DriveIndex, DriveConfig) {
+        // A real drive gets a new id when it stops being marked, and no page of its map verifies under that.
+        if self.geometry.has_skip_map && !self.drives[bay].is_marked {
+            let Range { start, end } = self.geometry.skip_map();
+            let first = (self.start_of(bay) + start) / SECTOR_BYTES;
+            self.medium.write(first, &vec![0; (end - start) as usize]);
+        }
         self.opened.push(Some(bay));
         (DriveIndex(self.opened.len() as u8 - 1), self.config(bay))
     }
@@ -106,14 +126,15 @@ impl Flash {
 
     pub fn replace_drive(&mut self, bay: usize, rng: &mut Rng) {
         self.close(bay);
-        self.drives[bay] = Drive { id: DriveId(rng.u64(..)), is_marked: true };
+        self.drives[bay] =
+            Drive { id: DriveId(rng.u64(..)), is_marked: true, has_gone_back: false };
         self.put_in_bay(bay, &Medium::formatted(self.geometry));
     }
 
     /// Does nothing without a snapshot of this flash.
     pub fn roll_drive_back(&mut self, bay: usize) {
         if let Some((_, drives, medium)) = self.snapshot.clone().filter(|it| it.0 == self.id) {
-            self.drives[bay] = drives[bay];
+            self.drives[bay] = Drive { has_gone_back: true, ..drives[bay] };
             self.put_in_bay(bay, &medium);
         }
     }
