@@ -91,6 +91,10 @@ pub enum Rule {
     GivenUpDriveIsLost,
     /// A drive that works is removed only after its needed records have been moved to the others.
     MoveBeforeRemoving,
+    /// A record counts as moved only once its copy on a drive that stays has been read and verified.
+    VerifyOtherCopy,
+    /// A drive on which a needed record is damaged is removed only once that has been repaired.
+    DamagedIsNotMoved,
     /// A failed or missing drive is removed only once no takeover and no read could need it.
     RepairBeforeRemoving,
     /// A drive is removed or given up only after another has taken a write.

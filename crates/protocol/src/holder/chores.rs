@@ -12,6 +12,7 @@ pub(super) enum Chore {
     Vacate(DriveIndex),
     OutliveEarlierRuns,
     AwaitRepairs,
+    AwaitRepairOfDamage(DriveIndex),
 }
 
 #[derive(Default)]
@@ -62,6 +63,7 @@ async fn do_chore(node: Rc<Node>, number: u64, chore: Chore) {
             Chore::Vacate(drive) => node.move_records_off(drive).await,
             Chore::OutliveEarlierRuns => super::recovery::outlive_earlier_runs(&node).await,
             Chore::AwaitRepairs => node.await_repairs().await,
+            Chore::AwaitRepairOfDamage(drive) => node.await_repair_of_damage(drive).await,
         }
     };
     unless(node.changed.until(is_dropped), work).await;

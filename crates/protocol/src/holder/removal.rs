@@ -1,13 +1,16 @@
 //! What must be so before a drive leaves a host's roster, and is no longer missed.
 //!
 //! A drive that can be read is emptied into the others, and no other host takes part. One that cannot
-//! is left to the owners' repair, and they say when that is done.
+//! is left to the owners' repair, and they say when that is done. So are a drive's damaged records.
 
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use rangemap::RangeSet;
+use tandem_log::record::Record;
 use tandem_log::{DiskId, DriveId, Seq, Span};
 
 use super::cache::Class;
@@ -27,6 +30,14 @@ const ASK_OWNER_EVERY: Duration = Duration::from_secs(1);
 const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
 const DISKS_AT_ONCE: usize = 8;
 
+/// What some records of a drive that is leaving need next.
+enum Step {
+    /// No drive that stays has them.
+    Copy(Range<Seq>),
+    /// One has, but that copy may be damaged: damage is the usual reason for a second copy.
+    Verify(Range<Seq>),
+}
+
 impl Node {
     /// Moves a drive's needed records to the other drives. It takes no new ones while this runs, or
     /// while the result lives. Without room or a way to read them, this waits for destage.
@@ -40,6 +51,15 @@ impl Node {
             self.in_every_shard(Chore::Vacate(drive)).await;
         }
         leaving
+    }
+
+    /// Returns once the needed records that were damaged on a vacated drive have all their copies
+    /// again. Until then, only that drive would tell a later start that this host lacks them.
+    pub async fn until_damage_is_repaired(&self, id: DriveId) {
+        let drive = self.drives().into_iter().find(|it| it.id == id && it.is_read);
+        if let Some(drive) = drive.filter(|_| holds(Rule::DamagedIsNotMoved)) {
+            self.in_every_shard(Chore::AwaitRepairOfDamage(drive.index)).await;
+        }
     }
 
     /// Returns once no takeover can depend on what an earlier run of this host acknowledged.
@@ -77,26 +97,54 @@ impl Node {
     /// Each record stays readable here until it is durable elsewhere, so the inventory never shrinks.
     async fn move_segment(self: &Rc<Self>, disk: DiskId, id: SegmentId) {
         self.close_segment(id);
+        let mut verified = RangeSet::new();
         while self.holder.store.borrow().is_held(disk, id) {
-            let unmoved = self.holder.store.borrow().first_unmoved(id);
-            let has_moved = match unmoved {
-                Some(seqs) => self.store_again(disk, seqs).await.is_some(),
-                None => self.holder.store.borrow_mut().free_moved(id),
+            let step = self.holder.store.borrow().next_step(id, &verified);
+            let progress = match step {
+                Some(Step::Copy(seqs)) => self.store_again(disk, seqs).await,
+                Some(Step::Verify(seqs)) => (self.read_chunk(disk, seqs).await)
+                    .map(|(records, _)| verified.extend(records.iter().map(Record::seqs))),
+                None if self.holder.store.borrow_mut().finish_move(id) => return,
+                None => None,
             };
-            if !has_moved {
+            if progress.is_none() {
                 self.clock.sleep(HEARTBEAT).await;
             }
         }
     }
 
+    /// A read that meets damage has it mapped, which brings out any other copy on this host.
+    async fn read_chunk(
+        self: &Rc<Self>,
+        disk: DiskId,
+        seqs: Range<Seq>,
+    ) -> Option<(Vec<Record>, Bytes)> {
+        let chunk = seqs.start..seqs.end.min(seqs.start + COPY_CHUNK_SECTORS);
+        self.read_records(disk, chunk, Urgency::Background).await
+    }
+
     /// Copies the first records of `seqs` to a drive that stays, within the room and the rate of a repair.
     async fn store_again(self: &Rc<Self>, disk: DiskId, seqs: Range<Seq>) -> Option<()> {
         (self.holder.store.borrow().fullness_of_writable() < Fullness::REPAIR).then_some(())?;
-        let chunk = seqs.start..seqs.end.min(seqs.start + COPY_CHUNK_SECTORS);
-        let (records, bytes) = self.read_records(disk, chunk, Urgency::Background).await?;
+        let (records, bytes) = self.read_chunk(disk, seqs).await?;
         self.put(disk, &records).await.then_some(())?;
         self.clock.sleep_until(self.pace_copy(bytes.len() as u64, true)).await;
         Some(())
+    }
+
+    pub(super) async fn await_repair_of_damage(self: &Rc<Self>, drive: DriveIndex) {
+        let store = &self.holder.store;
+        let disks = store.borrow().disks();
+        let await_repair = async |id| {
+            let has_lost_records = || {
+                let segments = store.borrow_mut().held_on(drive, id);
+                segments.into_iter().any(|it| store.borrow().has_lost_records(it))
+            };
+            while has_lost_records() && !Disk::follow(self, id).does_without_absent_drives().await {
+                self.clock.sleep(ASK_OWNER_EVERY).await;
+            }
+        };
+        stream::iter(disks).for_each_concurrent(DISKS_AT_ONCE, await_repair).await;
     }
 
     pub(super) async fn await_repairs(self: &Rc<Self>) {
@@ -151,24 +199,37 @@ impl Store {
         self.extents[&disk].held.range(key..).next() == Some(&key)
     }
 
-    /// The first needed records in a segment that no drive which stays has too.
-    fn first_unmoved(&self, id: SegmentId) -> Option<Range<Seq>> {
+    /// What is left to do for a segment's needed records, of which `verified` were read elsewhere.
+    fn next_step(&self, id: SegmentId, verified: &RangeSet<Seq>) -> Option<Step> {
         let segment = self.segments.get(id)?;
         let extents = &self.extents[&segment.disk];
+        let is_needed = |seqs: &Range<Seq>| seqs.end > extents.watermark;
         segment.intact_runs().find_map(|run| {
-            let copies = extents.runs.overlapping(&run.seqs);
-            let leaving = copies.filter(|(_, at)| !self.view.writable.has(at.segment.drive()));
-            leaving
-                .filter_map(|(seqs, _)| seqs.overlap(&run.seqs))
-                .find(|it| it.end > extents.watermark)
+            extents.runs.overlapping(&run.seqs).find_map(|(seqs, at)| {
+                let seqs = seqs.overlap(&run.seqs).filter(is_needed)?;
+                if !self.view.writable.has(at.segment.drive()) {
+                    return Some(Step::Copy(seqs));
+                }
+                let unread = verified.gaps(&seqs).find(is_needed);
+                unread.filter(|_| holds(Rule::VerifyOtherCopy)).map(Step::Verify)
+            })
         })
     }
 
-    /// Empties a segment whose records have all been moved, unless more may be on their way to it.
-    fn free_moved(&mut self, id: SegmentId) -> bool {
+    /// Whether a segment has lost a needed record of which this host has no other copy.
+    fn has_lost_records(&self, id: SegmentId) -> bool {
+        self.segments.get(id).is_some_and(|segment| {
+            let extents = &self.extents[&segment.disk];
+            let mut gaps = segment.runs.iter().flat_map(|run| extents.runs.gaps(&run.seqs));
+            !segment.holes.is_empty() && gaps.any(|gap| gap.end > extents.watermark)
+        })
+    }
+
+    /// Empties a segment whose intact records have all been moved, unless it is the evidence of a
+    /// lost one. Returns false if more records may be on their way to it.
+    fn finish_move(&mut self, id: SegmentId) -> bool {
         let is_closed = self.segment(id).writer.is_none();
-        if is_closed {
-            assert!(self.first_unmoved(id).is_none());
+        if is_closed && !self.has_lost_records(id) {
             self.stop_holding(id, Class::Spare);
             self.leave_cache(id);
             self.clear(id);

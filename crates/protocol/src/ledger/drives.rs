@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::join;
 use tandem_log::DriveId;
 
@@ -21,6 +22,8 @@ const FAILED_DRIVE_GRACE: Duration = Duration::from_secs(120);
 const OTHER_DRIVES_GRACE: Duration = Duration::from_secs(30);
 /// How often a removal sends the other drives a frame, until one of them has taken it.
 const TEST_EVERY: Duration = Duration::from_secs(1);
+/// How long a forced removal waits for the repair of damaged records.
+const FORCED_REPAIR_GRACE: Duration = Duration::from_secs(5);
 
 /// Tells the holder and the driver of a roster that is durable, if it has news.
 pub(super) fn announce(node: &Rc<Node>, roster: Roster) {
@@ -135,9 +138,9 @@ async fn dismiss(node: &Rc<Node>, id: DriveId, force: bool) -> Result<(), Refusa
     test_another_drive(node, id).await;
     let is_given_up = force && !works(node, id);
     if is_given_up {
-        node.ledger.copies.borrow_mut().edit_roster(|it| it.raise(id, DriveStage::GivenUp));
+        give_up(node, id);
     } else {
-        release(node, id).await?;
+        release(node, id, force).await?;
     }
     node.ledger.copies.borrow_mut().edit_roster(|roster| roster.dismiss(id));
     write_roster(node).await;
@@ -145,8 +148,9 @@ async fn dismiss(node: &Rc<Node>, id: DriveId, force: bool) -> Result<(), Refusa
 }
 
 /// Removes a member once nothing depends on it. Its needed records are moved to the other drives if
-/// it can be read. Otherwise their owners must have copied them from other hosts.
-async fn release(node: &Rc<Node>, id: DriveId) -> Result<(), Refusal> {
+/// it can be read. Otherwise their owners must have copied them from other hosts. With `force`, a
+/// drive whose damaged records are not soon repaired is given up instead.
+async fn release(node: &Rc<Node>, id: DriveId, force: bool) -> Result<(), Refusal> {
     let repaired = async {
         loop {
             node.changed.until(|| !works(node, id)).await;
@@ -159,19 +163,31 @@ async fn release(node: &Rc<Node>, id: DriveId) -> Result<(), Refusal> {
     // The drive takes no record while this future or its result lives.
     let mut vacating = std::pin::pin!(async {
         let vacancy = node.vacate_drive(id).await;
+        let repair = node.until_damage_is_repaired(id);
+        let repaired = match force {
+            true => node.clock.within(FORCED_REPAIR_GRACE, repair).await,
+            false => repair.map(Some).await,
+        };
         // The move may have waited hours for destage.
         test_another_drive(node, id).await;
-        vacancy
+        (vacancy, repaired)
     });
     let has_left = node.changed.until(|| !is_member(node, id));
-    let Some(_vacancy) = unless(has_left, unless(repaired, &mut vacating)).await else {
+    let Some(vacated) = unless(has_left, unless(repaired, &mut vacating)).await else {
         return Ok(());
     };
     if !another_works(node, id) {
         return Err(Refusal::LastDrive);
     }
-    mark_removed(node, id);
+    match vacated {
+        Some((_, None)) => give_up(node, id),
+        _ => mark_removed(node, id),
+    }
     Ok(())
+}
+
+fn give_up(node: &Node, id: DriveId) {
+    node.ledger.copies.borrow_mut().edit_roster(|it| it.raise(id, DriveStage::GivenUp));
 }
 
 fn mark_removed(node: &Node, id: DriveId) {
@@ -217,7 +233,7 @@ async fn release_if_absent(node: Rc<Node>, id: DriveId) {
                 node.clock.sleep(FAILED_DRIVE_GRACE).await;
             }
             test_another_drive(node, id).await;
-            release(node, id).await
+            release(node, id, false).await
         };
         unless(node.changed.until(|| !is_absent()), release).await;
     }

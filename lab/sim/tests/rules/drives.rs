@@ -130,3 +130,54 @@ pub fn a_drive_is_removed_just_after_the_other_has_died(seed: u64) -> Verdict {
     world.check_drives()?;
     world.read_back(OWNER, DISK)
 }
+
+/// Spoils the data of one of a host's copies of the write. Probes read only its header.
+fn rot(world: &mut World, node: Node, copy: usize) {
+    let offset = world.record_offsets(node, DISK)[copy];
+    world.alter_flash(node, offset + 1024, |sector| sector.fill(7));
+}
+
+pub fn a_drive_is_removed_beside_a_rotten_copy(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(2, 0, seed)?;
+    world.inject(Fault::ArrayCut(OWNER));
+    // Repair gives the mirror's other drive a copy too.
+    world.inject_for(at_the_write(&world, DriveFault::Fails, mirror), secs(5));
+    world.run_for(secs(20))?;
+    let drive = world.drive_id(mirror, world.record_bays(mirror, DISK)[1]);
+    rot(&mut world, mirror, 0);
+    world.inject_for(Fault::Wiped(OWNER), secs(2));
+    world.require(mirror, Command::RemoveDrive { drive, force: false })?;
+    world.lift(Fault::ArrayCut(OWNER));
+    world.read_back(OWNER, DISK)
+}
+
+/// Returns whether the removal ended.
+fn remove_a_rotten_last_copy(force: bool, seed: u64) -> Verdict<bool> {
+    let (mut world, mirror) = scene(2, 0, seed)?;
+    let drive = world.drive_id(mirror, world.record_bays(mirror, DISK)[0]);
+    world.allow_loss();
+    rot(&mut world, mirror, 0);
+    world.inject_for(Fault::Wiped(OWNER), secs(20));
+    let removal = world.command(mirror, Command::RemoveDrive { drive, force }).expect("it runs");
+    world.run_for(secs(10))?;
+    let has_ended = world.result(removal).is_some_and(Result::is_ok);
+    world.abandon(removal);
+    world.inject_for(Fault::Down(mirror), ms(1));
+    world.run_for(secs(20))?;
+    if world.state(DISK)? != Some(DiskState::Lost) {
+        world.read_back(OWNER, DISK)?;
+    }
+    Ok(has_ended)
+}
+
+pub fn a_drive_is_removed_with_a_rotten_last_copy(seed: u64) -> Verdict {
+    remove_a_rotten_last_copy(false, seed).map(drop)
+}
+
+#[test]
+fn only_force_removes_a_drive_with_a_rotten_last_copy_and_the_loss_is_reported() -> Verdict {
+    for force in [false, true] {
+        assert_eq!(remove_a_rotten_last_copy(force, 1)?, force);
+    }
+    Ok(())
+}

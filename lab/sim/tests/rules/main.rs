@@ -165,6 +165,8 @@ needed! {
     a_drive_that_was_given_up_is_not_missed:
         GivenUpDriveIsLost, a_running_mirror_gives_up_the_last_copy => LatestRead;
     a_drive_leaves_with_the_last_copy: MoveBeforeRemoving, the_drive_with_the_last_copy_is_removed => LatestRead;
+    a_drive_leaves_with_the_good_copy: VerifyOtherCopy, a_drive_is_removed_beside_a_rotten_copy => Protection;
+    a_drive_leaves_with_the_trace_of_a_loss: DamagedIsNotMoved, a_drive_is_removed_with_a_rotten_last_copy => LatestRead;
     the_last_good_drive_is_removed: TestAnotherDriveFirst, a_drive_is_removed_just_after_the_other_has_died => Drain;
     a_missing_drive_is_forgotten_too_soon: RepairBeforeRemoving, the_last_copy_is_on_a_missing_drive => LatestRead;
     a_log_cut_short_loses_writes: ReachCommitted, owner_dies_replacing_a_mirror => LatestRead;
