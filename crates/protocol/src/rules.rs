@@ -91,6 +91,8 @@ pub enum Rule {
     GivenUpDriveIsLost,
     /// A drive that works is removed only after its needed records have been moved to the others.
     MoveBeforeRemoving,
+    /// A record that an earlier run found damaged is no copy until it has been verified.
+    RememberDamage,
     /// A record counts as moved only once its copy on a drive that stays has been read and verified.
     VerifyOtherCopy,
     /// A drive on which a needed record is damaged is removed only once that has been repaired.

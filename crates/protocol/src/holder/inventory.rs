@@ -37,7 +37,8 @@ impl Store {
             let drive = location.segment.drive();
             if view.readable.has(drive) {
                 have.insert(run.clone());
-                suspect.extend((!view.vouched_for.has(drive)).then(|| run.clone()));
+                let counts = view.vouched_for.has(drive) && !self.is_suspect(location.segment);
+                suspect.extend((!counts).then(|| run.clone()));
             } else if !view.gone.has(drive) {
                 caveats.away_until = run.end;
             } else if tells_of_loss {

@@ -96,6 +96,19 @@ pub(super) struct Segment {
     pub writer: Option<Box<Writer>>,
     pub hits: u16,
     pub verifying: bool,
+    pub trust: Trust,
+}
+
+/// How far a segment's `runs` and `holes` can be believed.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Trust {
+    /// This run has written it, or read it through.
+    #[default]
+    Known,
+    /// An earlier run wrote it, and this one has read only its summary.
+    Inherited,
+    /// An earlier run may also have found it damaged. It is no copy until it has been read through.
+    Suspect,
 }
 
 /// Where a run is. The origin is the same for all its records, so that they coalesce in a map.
@@ -257,12 +270,26 @@ impl Store {
         let keepers = self.view.writable.or(self.view.vouched_for);
         self.extents.get(&disk).is_some_and(|extents| {
             let is_kept = |(_, at): (_, &Location)| {
-                keepers.has(at.segment.drive()) || !holds(Rule::CountOnlyWorkingDrives)
+                (keepers.has(at.segment.drive()) || !holds(Rule::CountOnlyWorkingDrives))
+                    && !self.is_suspect(at.segment)
             };
             seqs.end <= extents.watermark
                 || (extents.runs.gaps(seqs).next().is_none()
                     && extents.runs.overlapping(seqs).all(is_kept))
         })
+    }
+
+    pub(super) fn is_suspect(&self, id: SegmentId) -> bool {
+        self.segments.get(id).is_some_and(|it| it.trust == Trust::Suspect)
+    }
+
+    /// The needed segments to which any of `seqs` is mapped, and that are believed unread.
+    pub(super) fn inherited_segments(&self, disk: DiskId, seqs: &Range<Seq>) -> Vec<SegmentId> {
+        let runs = self.extents.get(&disk).into_iter().flat_map(|it| it.runs.overlapping(seqs));
+        let is_inherited =
+            |it: &Segment| it.trust == Trust::Inherited && it.cache_position.is_none();
+        let ids = runs.map(|(_, at)| at.segment);
+        ids.filter(|id| self.segments.get(*id).is_some_and(is_inherited)).collect()
     }
 
     /// Keeps a segment from reuse until the watermark reaches `end`.
@@ -357,6 +384,14 @@ impl Store {
 }
 
 impl Segment {
+    /// The log positions of the records that have failed verification.
+    pub fn damaged_log(&self) -> Vec<Range<Seq>> {
+        let log = self.runs.iter().map(|run| run.seqs.clone()).filter(|it| !it.start.is_fill());
+        let mut damaged = RangeSet::from_iter(log);
+        self.intact_runs().for_each(|run| damaged.remove(run.seqs));
+        Vec::from_iter(damaged)
+    }
+
     /// Its runs, without the records that have failed verification.
     pub fn intact_runs(&self) -> impl Iterator<Item = Run> {
         self.runs.iter().flat_map(|run| {

@@ -7,6 +7,7 @@
 
 mod copies;
 mod cursor;
+mod damage;
 mod drives;
 mod frame;
 mod keeper;
@@ -15,11 +16,12 @@ mod table;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::{Arc, MutexGuard};
 
 use serde::{Deserialize, Serialize};
-use tandem_log::{ClusterId, DiskId, DriveId, Epoch, HostId};
+use tandem_log::{ClusterId, DiskId, DriveId, Epoch, HostId, Seq};
 
 pub(crate) use self::copies::Copies;
 pub use self::drives::{hear_of_drives, remove_drive};
@@ -290,6 +292,16 @@ impl Ledger {
         let Some(serial) = self.change(raise) else { return };
         let is_durable = || self.look(|table| Some(table.has_written(serial))) == Some(true);
         self.changed.until(|| is_durable() || self.state().failing).await;
+    }
+
+    /// The parts of a disk's log in which this host has found its records damaged, in any run.
+    pub fn damage(&self, disk: DiskId) -> Vec<Range<Seq>> {
+        self.look(|table| Some(table.damage(disk)?.ranges().to_vec())).unwrap_or_default()
+    }
+
+    /// Starts to make such a finding durable.
+    pub fn add_damage(&self, disk: DiskId, found: &[Range<Seq>]) {
+        self.change(|state| state.table.iter_mut().for_each(|it| it.add_damage(disk, found)));
     }
 
     /// Waits until a record that has been offered is durable, or will not be soon.

@@ -9,16 +9,20 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{ClusterId, DiskId, FlashId};
 
 use super::LedgerRecord;
+use super::damage::Damage;
 use super::frame::Frame;
 use crate::{DriveConfig, Era, Revision, Roster, Stamp, Standing};
 
-/// A record as it is stored, with the last counter that this host has raised on the disk's volume.
+/// A record as it is stored, with the last counter that this host has raised on the disk's volume,
+/// and the damage that it has found in its copy of the log.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct WithCounter<R> {
+pub(super) struct StoredRow<R> {
     #[serde(flatten)]
     pub record: R,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counter: Option<Stamp>,
+    #[serde(default, skip_serializing_if = "Damage::is_empty")]
+    pub damage: Damage,
 }
 
 /// Follows the records in every frame, once a recovery has frozen the ledger.
@@ -54,7 +58,7 @@ pub struct DriveLedger {
     /// Empty unless it lists this drive. Any other roster is from before the drive got its id.
     pub(super) roster: Roster,
     /// Each record with its bytes, and the serial number of its frame.
-    pub(super) rows: BTreeMap<DiskId, (WithCounter<LedgerRecord>, Bytes, u64)>,
+    pub(super) rows: BTreeMap<DiskId, (StoredRow<LedgerRecord>, Bytes, u64)>,
 }
 
 impl DriveLedger {
@@ -98,7 +102,7 @@ impl DriveLedger {
     }
 
     fn apply(&mut self, encoded: &Bytes, serial: u64) {
-        if let Ok(it) = serde_json::from_slice::<WithCounter<LedgerRecord>>(encoded) {
+        if let Ok(it) = serde_json::from_slice::<StoredRow<LedgerRecord>>(encoded) {
             self.rows.insert(it.record.entry.spec.id, (it, encoded.clone(), serial));
         } else if let Ok(roster) = serde_json::from_slice::<Roster>(encoded) {
             self.roster =

@@ -2,14 +2,16 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry, HostId};
+use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry, HostId, Seq};
 
 use super::cursor::NextFrame;
+use super::damage::Damage;
 use super::frame::Frame;
-use super::stored::{Departures, Freeze, WithCounter, encode};
+use super::stored::{Departures, Freeze, StoredRow, encode};
 use super::{DriveLedger, LedgerRecord};
 use crate::{Doubt, Entry, Era, Roster, Stamp};
 
@@ -50,6 +52,7 @@ struct Row {
     /// The serial of the last frame before it changed, which orders evictions.
     changed_at: u64,
     counter: Option<Counted>,
+    damage: Damage,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +67,7 @@ impl Row {
     /// back in time between them, and the earlier is kept because it is the evidence of that.
     fn merged(self, other: Self) -> Self {
         let counter = self.counter.into_iter().chain(other.counter).max_by_key(|it| it.counter);
+        let damage = self.damage.with(other.damage.ranges());
         let is_other_later = other.latest.position() > self.latest.position();
         let (earlier, later) = if is_other_later { (self, other) } else { (other, self) };
         let follows = earlier.latest.is_followed_by(&later.latest.entry, later.latest.revision);
@@ -72,12 +76,18 @@ impl Row {
             Arc::make_mut(&mut kept.latest).note(doubt);
         }
         let durable = kept.durable.or(dropped.durable);
-        Self { encoded: encode_row(&kept.latest, counter), counter, durable, ..kept }
+        Self {
+            encoded: encode_row(&kept.latest, counter, &damage),
+            counter,
+            damage,
+            durable,
+            ..kept
+        }
     }
 }
 
-fn encode_row(record: &LedgerRecord, counted: Option<Counted>) -> Bytes {
-    encode(&WithCounter { record, counter: counted.map(|it| it.counter) })
+fn encode_row(record: &LedgerRecord, counted: Option<Counted>, damage: &Damage) -> Bytes {
+    encode(&StoredRow { record, counter: counted.map(|it| it.counter), damage: damage.clone() })
 }
 
 impl Table {
@@ -113,10 +123,13 @@ impl Table {
             return;
         }
         self.frozen_until = self.frozen_until.max(ledger.frozen_until);
-        for (disk, (WithCounter { record, counter }, encoded, changed_at)) in ledger.rows.clone() {
+        for (disk, (StoredRow { record, counter, damage }, encoded, changed_at)) in
+            ledger.rows.clone()
+        {
             let (latest, counter) =
                 (Arc::new(record), counter.map(|counter| Counted { counter, serial: 0 }));
-            let row = Row { durable: Some(latest.clone()), latest, encoded, changed_at, counter };
+            let row =
+                Row { durable: Some(latest.clone()), latest, encoded, changed_at, counter, damage };
             let merged = match self.rows.remove(&disk) {
                 Some(known) => known.merged(row),
                 None => row,
@@ -154,7 +167,7 @@ impl Table {
         self.serial += 1 << 32;
         for row in self.rows.values_mut() {
             Arc::make_mut(&mut row.latest).owned = Epoch(0);
-            row.encoded = encode_row(&row.latest, row.counter);
+            row.encoded = encode_row(&row.latest, row.counter, &row.damage);
         }
         self.used_bytes = self.rows.values().map(|row| row.encoded.len() as u64).sum();
     }
@@ -263,7 +276,9 @@ impl Table {
             Arc::make_mut(&mut record).note(doubt);
         }
         let counter = self.rows.get(&disk).and_then(|row| row.counter);
-        let encoded = encode_row(&record, counter);
+        let damage =
+            self.damage(disk).map(|it| it.above(record.entry.watermark)).unwrap_or_default();
+        let encoded = encode_row(&record, counter, &damage);
         let old_bytes = self.rows.get(&disk).map_or(0, |row| row.encoded.len() as u64);
         // A half has room for three copies of a snapshot, so that one bad sector cannot spoil every
         // place for it. Disks that are here already may grow further than new ones are let in, since
@@ -283,7 +298,8 @@ impl Table {
         }
         self.used_bytes = self.used_bytes - old_bytes + encoded.len() as u64;
         let durable = self.rows.remove(&disk).and_then(|row| row.durable);
-        let row = Row { latest: record, encoded, durable, changed_at: self.serial, counter };
+        let row =
+            Row { latest: record, encoded, durable, changed_at: self.serial, counter, damage };
         self.rows.insert(disk, row);
         self.unwritten.insert(disk);
         Ok(())
@@ -299,11 +315,30 @@ impl Table {
         let row = self.rows.get_mut(&disk)?;
         if counter > row.counter.map(|it| it.counter).unwrap_or_default() {
             row.counter = Some(Counted { counter, serial: self.serial + 1 });
-            let old = std::mem::replace(&mut row.encoded, encode_row(&row.latest, row.counter));
-            self.used_bytes = self.used_bytes - old.len() as u64 + row.encoded.len() as u64;
-            self.unwritten.insert(disk);
+            self.encode_again(disk);
         }
-        Some(row.counter?.serial)
+        Some(self.rows[&disk].counter?.serial)
+    }
+
+    pub fn damage(&self, disk: DiskId) -> Option<&Damage> {
+        Some(&self.rows.get(&disk)?.damage)
+    }
+
+    /// Does nothing if the disk has no record here.
+    pub fn add_damage(&mut self, disk: DiskId, found: &[Range<Seq>]) {
+        let Some(row) = self.rows.get_mut(&disk) else { return };
+        let damage = row.damage.with(found);
+        if std::mem::replace(&mut row.damage, damage) != row.damage {
+            self.encode_again(disk);
+        }
+    }
+
+    fn encode_again(&mut self, disk: DiskId) {
+        let row = self.rows.get_mut(&disk).expect("it has just changed");
+        self.used_bytes -= row.encoded.len() as u64;
+        row.encoded = encode_row(&row.latest, row.counter, &row.damage);
+        self.used_bytes += row.encoded.len() as u64;
+        self.unwritten.insert(disk);
     }
 
     /// A doubt goes last. Before it goes a disk that is detached or has no mirror, since fewer than

@@ -149,3 +149,35 @@ fn once_the_loss_is_accepted_the_segment_is_mended_and_one_copy_is_enough_again(
     }
     Ok(())
 }
+
+/// The scrub finds the rot while the owner is away. After the restart it is too slow to matter.
+pub fn a_mirror_restarts_with_known_rot(seed: u64) -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.format = 1 + seed as u16 % 2;
+    let mut tuning = layout.hosts[MIRROR.0].tuning;
+    let mut world = scene(layout, seed)?;
+    let cuts = [OWNER, MIRROR].map(Fault::ArrayCut);
+    cuts.into_iter().for_each(|cut| world.inject(cut));
+    // The first segment gets its summary.
+    (0..512).step_by(8).try_for_each(|first| world.write(OWNER, DISK, first..first + 8))?;
+    let record = world.record_offsets(MIRROR, DISK)[1];
+    world.inject(Fault::Down(OWNER));
+    world.alter_flash(MIRROR, record + 1024, |sector| sector.fill(7));
+    world.run_for(secs(10))?;
+    (tuning.hold, tuning.scrub_bytes_per_second) = (secs(3600), 0);
+    world.retune(MIRROR, tuning);
+    world.inject_for(Fault::Down(MIRROR), ms(1));
+    world.lift(Fault::Down(OWNER));
+    world.lift(cuts[0]);
+    world.write(OWNER, DISK, 512..520)?;
+    world.inject(cuts[0]);
+    world.run_for(secs(10))?;
+    world.inject_for(Fault::Wiped(OWNER), ms(1));
+    cuts.into_iter().for_each(|cut| world.lift(cut));
+    world.read_back(OWNER, DISK)
+}
+
+#[test]
+fn known_rot_is_repaired_after_a_restart_in_either_format() -> Verdict {
+    (0..6).try_for_each(a_mirror_restarts_with_known_rot)
+}
