@@ -506,6 +506,28 @@ fn inherit_an_unwritable_frame() -> Verdict<World> {
     Ok(world)
 }
 
+#[test]
+fn a_takeover_that_waits_for_a_second_copy_outlives_the_loss_of_its_inherited_frame() -> Verdict {
+    let mut world = attached(|layout| {
+        layout.disks[0].spec.policy = Policy::WriteThrough;
+        never_sweep_unasked(layout);
+    })?;
+    world.inject(Fault::ReportsToAnyCommand(DISK));
+    [DISK_SECTORS, 0].into_iter().for_each(|it| world.spoil_sector(DISK, it, UNWRITABLE));
+    world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(0..8));
+    world.run_for(ms(200))?;
+    world.inject(Fault::Wiped(OWNER));
+    [HEIR, Node(2)].into_iter().for_each(|it| world.inject(Fault::FlashFails(it)));
+    world.run_for(secs(1))?;
+    world.command(HEIR, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(5))?;
+    world.inject_for(Fault::ArrayPowerLoss, ms(10));
+    world.run_for(secs(5))?;
+    world.heal();
+    world.check_drain()?;
+    world.read_back(HEIR, DISK)
+}
+
 /// The write needs a frame, which needs destage to pass the lost one, which needs the write's range.
 #[test]
 fn a_write_through_does_not_keep_destage_from_passing_a_frame_that_the_array_has_lost() -> Verdict {

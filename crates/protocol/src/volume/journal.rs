@@ -88,8 +88,9 @@ impl Journal {
         self.tail
     }
 
+    /// So many of the ring's first bytes may be other than zeros.
     pub fn note_data_until(&mut self, data_bytes: u64) {
-        self.data_bytes = data_bytes;
+        self.data_bytes = self.data_bytes.max(data_bytes);
     }
 
     /// Where the journal starts in its new place. The old ring has only zeros after so many bytes.
