@@ -152,4 +152,8 @@ Five loads of uniform 4 KiB writes from fio ran once each at fcf7da4b, on a busy
 | 3,000 | 800 | levelled off | Two of 11 readings gave a lower bound of about eight minutes. |
 | 2,000, and 500 on another host | 400 | slowed after 113 s | Only lower bounds, and **two of 22 were late**: over 51 s with 22 left, and over 27 s with 17 left. |
 
-In the last run the flash rose and fell by an eighth every half minute, and the late readings came in a trough. Starting the unlucky run from the highest recent level has not been tried.
+In the last run the flash rose and fell by an eighth every half minute, and the late readings came in a trough.
+
+So the unlucky run now counts nothing as freed until it has made up the dip since the last minute's highest level. Starting it at that level was not tried, since it would say "now" after every wave that had touched the limit.
+The same load then ran again, with the same waves, and the busy disk's 22 ranges all held the truth. So did the 23 of a new load: 2,100 and 400 writes a second on an array of 450. A third levelled off, and showed no time.
+Near balance the lower bound is often several times too early.

@@ -15,6 +15,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const FEWEST_SAMPLES: usize = 10;
 /// On large flash the limit is hours away, but a change of load must show sooner.
 const MOST_SAMPLES: usize = 600;
+/// A flash that has emptied within so many samples may only be between two waves.
+const WAVE_SAMPLES: usize = 60;
 
 /// The part of a disk's log that has been destaged, and that the watermark has yet to pass.
 #[derive(Default)]
@@ -77,6 +79,12 @@ impl FillRate {
         (now.at > then.at).then(|| bytes as f64 / (now.at - then.at).as_secs_f64())
     }
 
+    /// How much less is held now than at the last minute's highest.
+    pub fn dip_bytes(&self) -> u64 {
+        let mut held = self.samples.iter().take(WAVE_SAMPLES).map(|it| it.held_bytes);
+        held.next().map_or(0, |now| held.fold(now, u64::max) - now)
+    }
+
     /// How long it would take to use up `room_bytes`, if the flash is filling.
     pub fn seconds_for(&self, room_bytes: u64) -> Option<f64> {
         let (now, earlier) = (self.samples.front()?, self.samples.iter().skip(1));
@@ -119,6 +127,17 @@ mod tests {
             let seconds = forecast((0..now).map(sawtooth), 3000).unwrap();
             assert!((200..450).contains(&seconds), "{seconds} at {now}");
         }
+    }
+
+    #[test]
+    fn a_dip_counts_for_a_minute() {
+        let mut rate = FillRate::default();
+        let dips = Vec::from_iter((0..=60).map(|second| {
+            let held_bytes = if second == 0 { 76 } else { 57 };
+            rate.sample(Time(0) + Duration::from_secs(second), held_bytes, 0, 0);
+            rate.dip_bytes()
+        }));
+        assert_eq!([0, 1, 59, 60].map(|second| dips[second]), [0, 19, 19, 0]);
     }
 
     #[test]

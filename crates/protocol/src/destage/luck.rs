@@ -52,10 +52,10 @@ impl Luck {
     }
 
     /// The part of the flash that is held, once the model has freed the part `freed`. Real space comes back
-    /// in lumps and waves, which may be ahead of the model's or behind them.
-    pub fn held(self, modelled: f64, freed: f64) -> f64 {
+    /// in lumps and waves, which may be ahead of the model's or behind them. The last has left the flash lower by `dip`.
+    pub fn held(self, modelled: f64, freed: f64, dip: f64) -> f64 {
         match self {
-            Self::Bad => modelled + freed.clamp(0.0, 0.06),
+            Self::Bad => modelled + freed.clamp(0.0, 0.06 + dip),
             Self::Good => modelled - 0.03 - freed.clamp(0.0, 0.08),
         }
     }

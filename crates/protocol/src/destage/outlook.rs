@@ -43,6 +43,9 @@ pub struct Outlook {
     pub relog_age_limit_seconds: f64,
     /// How full the fullest thing is that its writes use up, from 0 to 1.
     pub pressure: f64,
+    /// How much fuller its host's flash has been in the last minute, as a part of that flash.
+    #[serde(default)]
+    pub dip: f64,
 }
 
 /// Replaces the trends in the report of a host that is filling with the earliest and latest times that the
@@ -138,10 +141,12 @@ impl Growth {
         if held >= Fullness::NEARLY_SLOW.fraction() && model.logged() >= HORIZON {
             return None;
         }
-        Some(Self::ahead_of(model, luck, held))
+        // Short sweeps free flash in waves that the model lacks, and the next crest may be as high as the last.
+        let is_in_waves = held >= Fullness::SHORT.fraction();
+        Some(Self::ahead_of(model, luck, held, if is_in_waves { largest.dip } else { 0.0 }))
     }
 
-    fn ahead_of(mut model: Model, luck: Luck, held: f64) -> Self {
+    fn ahead_of(mut model: Model, luck: Luck, held: f64, dip: f64) -> Self {
         let (start, logged, freed) = (model.seconds(), model.logged(), model.freed());
         // The model is as dirty as the host, but may not be as full. Luck decides which of them counts.
         let gap = held - model.held();
@@ -153,7 +158,7 @@ impl Growth {
             if luck == Luck::Good && more_freed > more_logged.max(1.0) * NEARLY_ALL {
                 return Self { peaks, then_per_second: None };
             }
-            let level = luck.held(model.held() + gap, more_freed);
+            let level = luck.held(model.held() + gap, more_freed, dip);
             if level > highest {
                 highest = level;
                 peaks.push((highest / held, luck.seconds(model.seconds() - start)));

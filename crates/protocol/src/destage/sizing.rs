@@ -128,7 +128,7 @@ fn run(model: &mut Model, pace: f64, seconds: f64) -> f64 {
             break;
         }
         model.step(pace);
-        fullest = fullest.max(Luck::Bad.held(model.held(), model.freed()));
+        fullest = fullest.max(Luck::Bad.held(model.held(), model.freed(), 0.0));
     }
     fullest
 }

@@ -90,6 +90,8 @@ impl Owner {
             relog_age_limit_seconds: tuning.relog_age_limit.as_secs_f64(),
             hold_seconds: tuning.hold.as_secs_f64(),
             pressure: pressure.fraction(),
+            dip: self.node.fill_rate.borrow().dip_bytes() as f64
+                / self.node.flash_bytes().max(1) as f64,
         }
     }
 
