@@ -63,7 +63,6 @@ pub struct Trial<'a> {
     pub report: Report,
     servers: Servers,
     layout: Layout,
-    hosts_confine_themselves: bool,
     started: Instant,
     /// What the array had done before the guests' first write.
     earlier_array_ops: u64,
@@ -86,15 +85,13 @@ impl<'a> Trial<'a> {
         ensure!(can_be_busy, "--busy needs hosts with cores of their own: pass --cores");
         let mut report = Report::new(subject, &plan);
         report.conditions.set("cores_per_host", layout.cores_per_host());
-        let mut hosts_confine_themselves = false;
         let mut earlier_array_ops = 0;
         let (servers, clients, expect) = match subject {
             Subject::Floor(_) => bail!("this scenario has no floor: leave it out"),
             Subject::Tandem { .. } if plan.args.build.on_ceph => {
                 let mut peers = Peers::new(&plan)?;
                 let ceph = Ceph::start(&mut peers, &plan, &seats, |_| ceph::OSDS.into())?;
-                let cluster;
-                (cluster, hosts_confine_themselves) = cluster::start(&plan, &layout)?;
+                let cluster = cluster::start(&plan, &layout)?;
                 let add = |seat: &Seat| {
                     ceph.enable_lock(&seat.name)?;
                     cluster
@@ -105,8 +102,7 @@ impl<'a> Trial<'a> {
                 (Servers::OnCeph(Box::new((cluster, peers, ceph))), clients, Expect::Everything)
             }
             Subject::Tandem { .. } => {
-                let (cluster, has_cores) = cluster::start(&plan, &layout)?;
-                hosts_confine_themselves = has_cores;
+                let cluster = cluster::start(&plan, &layout)?;
                 let create =
                     |seat: &Seat| cluster.create_disk(&seat.name, &seat.size_bytes.to_string());
                 let clients =
@@ -149,7 +145,6 @@ impl<'a> Trial<'a> {
             report,
             servers,
             layout,
-            hosts_confine_themselves,
             started,
             earlier_array_ops,
             unmeasured_turns: None,
@@ -165,9 +160,11 @@ impl<'a> Trial<'a> {
 
     /// Puts each server on its cores. One that has been restarted needs this again.
     pub fn confine_servers(&self) -> Result<()> {
+        let hosts_confine_themselves = self.layout.cores_per_host() > 0
+            && matches!(self.servers, Servers::Cluster(_) | Servers::OnCeph(_));
         for server in self.servers()? {
             let cores = match server.host() {
-                Some(_) if self.hosts_confine_themselves => continue,
+                Some(_) if hosts_confine_themselves => continue,
                 Some(host) => self.layout.hosts.get(host).unwrap_or(&self.layout.services),
                 None if server.name == ceph::OSDS && !self.layout.unused.is_empty() => {
                     &self.layout.unused
@@ -213,10 +210,6 @@ impl<'a> Trial<'a> {
     /// Measures the array by itself. Nothing may have been written yet.
     pub fn measure_bare_array(&mut self) -> Result<()> {
         let cluster = self.cluster()?;
-        if !array::is_current(&cluster)? {
-            eprintln!("  the bare array is not measured: it is of an older release");
-            return Ok(());
-        }
         self.report.add_bare_array(array::measure(&cluster)?);
         self.earlier_array_ops = array::stats(&cluster)?.writes.ops;
         Ok(())

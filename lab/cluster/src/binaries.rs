@@ -3,11 +3,8 @@
 //! The two programs of one build are in one directory, and their names differ only by `-lab`.
 
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
-use anyhow::{Context, Result};
-
-use crate::harness::run_tool;
+use anyhow::{Context, Result, ensure};
 
 /// The environment variable that names a `tandem` to use in place of the one beside `tandem-lab`.
 pub const OVERRIDE_VARIABLE: &str = "TANDEM_BINARY";
@@ -30,15 +27,10 @@ pub fn tandem() -> Result<PathBuf> {
 }
 
 /// The program that can start a local cluster of `tandem`: the `tandem-lab` of the same build.
-/// Releases up to 0.2.0 were one program, which starts its own.
 pub(crate) fn lab_for(tandem: &Path) -> Result<PathBuf> {
     let mut beside = tandem.as_os_str().to_owned();
     beside.push(LAB_SUFFIX);
     let beside = PathBuf::from(beside);
-    if beside.is_file() {
-        return Ok(beside);
-    }
-    run_tool(Command::new(tandem).args(["local", "--help"]))
-        .with_context(|| format!("put the tandem-lab of the same build at {}", beside.display()))?;
-    Ok(tandem.to_owned())
+    ensure!(beside.is_file(), "put the tandem-lab of the same build at {}", beside.display());
+    Ok(beside)
 }

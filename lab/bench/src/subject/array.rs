@@ -12,7 +12,6 @@ use tandem_protocol::{ArrayOp, OpId, Token, Volume};
 use tandem_tls::{Credentials, Role};
 
 use super::cluster::{block_on, credentials};
-use super::old_array;
 use crate::report::Summary;
 
 pub const LATENCY: Duration = Duration::from_millis(4);
@@ -81,18 +80,7 @@ pub fn measure(cluster: &Cluster) -> Result<Bare> {
 /// Counters since the array last started.
 pub fn stats(cluster: &Cluster) -> Result<ArrayStats> {
     let config = Config::load(&cluster.config_path())?;
-    let (address, credentials) = (&config.array()?.address, credentials(&config)?);
-    present_stats(&config)
-        .or_else(|error| block_on(old_array::stats(address, credentials))?.map_err(|_| error))
-}
-
-/// Whether this program's client can talk to it. It cannot if the array is of an older release.
-pub fn is_current(cluster: &Cluster) -> Result<bool> {
-    Ok(present_stats(&Config::load(&cluster.config_path())?).is_ok())
-}
-
-fn present_stats(config: &Config) -> Result<ArrayStats> {
-    Ok(block_on(admin(config)?.stats(&config.array()?.address))??)
+    Ok(block_on(admin(&config)?.stats(&config.array()?.address))??)
 }
 
 /// Waits a while for destage to use the array. A disk that has just been swept rests before its

@@ -18,8 +18,7 @@ use crate::args::FrontEnd;
 use crate::layout::Layout;
 use crate::plan::Plan;
 
-/// Also returns whether the hosts keep to their own cores. An older release has to be confined.
-pub fn start(plan: &Plan, layout: &Layout) -> Result<(Cluster, bool)> {
+pub fn start(plan: &Plan, layout: &Layout) -> Result<Cluster> {
     let (args, build) = (plan.args, &plan.args.build);
     let binary = build.binary.clone().map_or_else(tandem_cluster::binaries::tandem, Ok)?;
     let mut builder = Cluster::builder(std::path::absolute(binary)?)
@@ -51,7 +50,7 @@ pub fn start(plan: &Plan, layout: &Layout) -> Result<(Cluster, bool)> {
         builder = builder.env(name, value);
     }
     // `local up` allots cores just as the layout does.
-    let has_cores = layout.cores_per_host() > 0 && builder.knows_flag("--cores")?;
+    let has_cores = layout.cores_per_host() > 0;
     builder = builder.args(has_cores.then(|| format!("--cores={}", layout.cores_per_host())));
     let cluster = builder.up()?;
     if let Some(bytes) = plan.doomed_flash_bytes() {
@@ -61,7 +60,7 @@ pub fn start(plan: &Plan, layout: &Layout) -> Result<(Cluster, bool)> {
     if let Some(gigabits) = build.link {
         cluster.limit_links((gigabits * 1e9) as u64)?;
     }
-    Ok((cluster, has_cores))
+    Ok(cluster)
 }
 
 /// How the first host reaches its flash, as `/proc` shows it.

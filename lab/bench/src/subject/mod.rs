@@ -4,7 +4,6 @@ pub mod array;
 pub mod ceph;
 pub mod cluster;
 pub mod floor;
-mod old_array;
 pub mod peers;
 pub mod usage;
 
