@@ -165,10 +165,18 @@ def drives_take_turns(r: Round, disk: Disk) -> None:
             r.strike()
             with r.rng.choice([rig.killed, rig.shut_down])(host):
                 absent.close()
+                earlier = rig.log(host)
                 for bay in r.rng.sample(rig.bays[host], r.rng.randint(1, len(rig.bays[host]) - 1)):
                     absent.enter_context(rig.drive_missing(bay))
             r.served("F34", despite_faults=True)
             rig.sleep(0, r.rng.choice([0, 4]))
+        # A daemon that found only drives that it had let go runs without flash. It exits when the
+        # others are back, for systemd to start it again.
+        is_flashless = "starting without flash" in rig.log(host).removeprefix(earlier)
+        if is_flashless and "a drive has left" in earlier:
+            rig.count("restarts for late flash")
+            with rig.shut_down(host):
+                absent.close()
     r.settle()
     _outlive_the_other_copy(r, disk, host)
 

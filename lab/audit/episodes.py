@@ -246,7 +246,7 @@ def one_host_boots_much_later(r, disk):
         r.rig.sleep(8, 14)
 
 
-@episode("B1 B6 F14")
+@episode("B1 B6 F14 F36")
 def one_host_is_excused(r, disk):
     """All flash is as it was, and the operator says so. Every disk is then served without that host, and is right after its return."""
     if r.rig.previous:
