@@ -214,6 +214,10 @@ pub enum Rule {
     /// If that write is refused, the epoch serves only once every host that the superblock names has its
     /// opening in its ledger.
     TellEveryWitness,
+    /// An owner does not forget a witness because it cannot read the place that names it.
+    KeepUnseenWitnesses,
+    /// A slot lists the versions that it may be hiding, and the next owner tells their witnesses too.
+    ListHiddenVersions,
     /// A takeover goes on only once one of the hosts that the superblock names has answered.
     HearAWitness,
     /// A new member, or the owner's returning flash, counts only once the superblock has an entry that lists

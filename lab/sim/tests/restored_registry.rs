@@ -2,6 +2,7 @@
 
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
+use tandem_protocol::rules::{Rule, waive};
 use tandem_protocol::{Command, Unproved};
 use tandem_sim::{Ask, Fault, Layout, Node, Verdict, Weather, World, ms, secs, us};
 
@@ -191,7 +192,10 @@ fn a_disk_that_has_never_grown_is_not_stopped_as_resized() -> Verdict {
     }
     world.inject(Fault::RegistryRestored);
     assert_eq!(world.recover(false)?, []);
+    // Release 0.4.0 could attach a disk whose superblock had taken only the version's sector.
+    waive(Some(Rule::ListHiddenVersions));
     world.attach(OWNER, DISK)?;
+    waive(None);
     // A try at a stamp that is still on its way would land once the sectors are mended.
     world.run_for(secs(1))?;
 

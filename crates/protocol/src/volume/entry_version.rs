@@ -35,9 +35,20 @@ impl EntryVersion {
         }
     }
 
+    /// Stands for versions that nobody can list. No attachment has its generation, so no witness can stand in for it.
+    pub fn unknown(disk: DiskId) -> Self {
+        let (log, write_set, owner_is_flashless) = Default::default();
+        Self { disk, log, attachment: Some(Generation::NONE), write_set, owner_is_flashless }
+    }
+
     /// Whether both are of one epoch, and name the same hosts.
     pub fn has_members_of(&self, other: &Self) -> bool {
         self.log.opened == other.log.opened && self.witnesses() == other.witnesses()
+    }
+
+    /// Whether they are of one attachment too, and so ask the same of an owner and of a takeover.
+    pub fn binds_like(&self, other: &Self) -> bool {
+        self.has_members_of(other) && self.attachment == other.attachment
     }
 
     /// The members whose flash works, and so has a ledger.

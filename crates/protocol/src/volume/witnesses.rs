@@ -3,9 +3,20 @@
 //! The write set in the superblock names the *witnesses*. An owner that cannot write there goes on once
 //! every witness has recorded its entry, and a takeover goes on only once one of them has answered. So a
 //! takeover from a restored entry meets either a later superblock or a later ledger.
+//!
+//! An array's cache can show a write that it has refused, and later show the old data again. So a read does
+//! not tell which versions a takeover may find. Each slot therefore lists the versions that it may be hiding,
+//! and only a write that two places have taken ends the need to tell their witnesses.
 
+use std::collections::BTreeSet;
+
+use crate::rules::{Rule, holds};
 use crate::volume::entry_version::EntryVersion;
-use crate::{Entry, Identity};
+use crate::volume::superblock::JournalSuperblock;
+use crate::{DiskSpec, Entry, Identity};
+
+/// The longest list of hidden versions that a slot gets.
+const MOST_HIDDEN: usize = 16;
 
 /// The versions that a takeover may find to be the superblock's newest.
 #[derive(Debug, Default)]
@@ -20,12 +31,55 @@ impl Witnesses {
         Self(versions)
     }
 
-    /// A write is about to be sent. Even one that the array refuses may land.
-    pub fn add(&mut self, version: EntryVersion) {
-        self.0.push(version);
+    /// What a claim's first read of the superblock says.
+    pub fn read(superblock: &JournalSuperblock, spec: &DiskSpec) -> Self {
+        let mut all = Self::found(superblock.versions(spec));
+        if holds(Rule::ListHiddenVersions) {
+            let unknown = [EntryVersion::unknown(spec.id)];
+            let hidden = superblock.hidden_versions(spec).unwrap_or(&unknown);
+            hidden.iter().cloned().for_each(|version| all.add(version));
+        }
+        all
     }
 
-    pub fn newest(&self) -> Option<&EntryVersion> {
+    /// Takes in a later read. Only one without damage can show that a refused write has not landed.
+    pub fn read_again(&mut self, superblock: &JournalSuperblock, spec: &DiskSpec) {
+        let shown = Self::found(superblock.versions(spec));
+        if !holds(Rule::KeepUnseenWitnesses) {
+            *self = shown;
+        } else if superblock.hidden_versions(spec).is_some() && !superblock.is_harmed() {
+            *self = Self::read(superblock, spec);
+        } else {
+            shown.0.into_iter().for_each(|version| self.add(version));
+        }
+    }
+
+    /// A write is about to be sent. Even one that the array refuses may land.
+    pub fn add(&mut self, version: EntryVersion) {
+        match self.0.iter_mut().find(|it| it.binds_like(&version)) {
+            Some(known) => known.log = known.log.max(version.log),
+            None => self.0.push(version),
+        }
+    }
+
+    /// The versions that a write of `version` would hide, if the array's cache alone took it. One is left out
+    /// if it asks nothing more of an owner than those before it.
+    pub fn hidden_by(&self, version: &EntryVersion) -> Vec<EntryVersion> {
+        let mut others = Vec::from_iter(self.0.iter().filter(|it| !it.binds_like(version)));
+        others.sort_by_key(|it| it.log);
+        let (mut hosts, mut kinds) = (BTreeSet::new(), BTreeSet::new());
+        others.retain(|it| {
+            let known = hosts.len();
+            hosts.extend(it.witnesses().iter().map(|it| (it.host, it.flash)));
+            kinds.insert((it.attachment, it.witnesses().len())) || hosts.len() > known
+        });
+        match others.len() <= MOST_HIDDEN {
+            true => others.into_iter().cloned().collect(),
+            false => vec![EntryVersion::unknown(version.disk)],
+        }
+    }
+
+    fn newest(&self) -> Option<&EntryVersion> {
         self.0.iter().max_by_key(|it| it.log)
     }
 
@@ -110,6 +164,20 @@ mod tests {
         assert_eq!(found(&[&mirrored]).to_tell(&mirrored), Some(hosts(&[2])));
         assert_eq!(found(&[&alone]).to_tell(&mirrored), None);
         assert_eq!(found(&[]).to_tell(&alone), None);
+    }
+
+    #[test]
+    fn a_slot_lists_every_witness_that_it_may_hide_or_else_rules_all_out() {
+        let hidden_after = |write_sets: Vec<Vec<u64>>| {
+            let mut sent = Witnesses::default();
+            write_sets.iter().for_each(|it| sent.add(EntryVersion::of(&entry(1, it))));
+            let last = entry(2, &[1, 99]);
+            Witnesses(sent.hidden_by(&EntryVersion::of(&last))).to_tell(&last)
+        };
+        let pairs = (2..9).flat_map(|one| (one + 1..9).map(move |other| vec![1, one, other]));
+        assert_eq!(hidden_after(pairs.collect()), Some(hosts(&[2, 3, 4, 5, 6, 7, 8])));
+        assert_eq!(hidden_after(vec![vec![1, 2], vec![1]]), None);
+        assert_eq!(hidden_after((2..40).map(|other| vec![1, other]).collect()), None);
     }
 
     #[test]

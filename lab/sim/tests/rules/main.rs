@@ -250,6 +250,10 @@ needed! {
         SuperblockBeforeServing, a_destination_cannot_reach_the_array => OneOwner;
     a_witness_that_was_not_told_opens_a_restored_entry:
         TellEveryWitness, a_witness_misses_a_refused_opening => LatestRead;
+    a_newcomer_is_its_own_witness:
+        KeepUnseenWitnesses, a_mirror_is_replaced_while_the_superblock_fails => LatestRead;
+    a_restart_believes_a_refused_superblock:
+        ListHiddenVersions, the_array_shows_an_opening_that_it_has_refused => LatestRead;
     a_stranger_that_asks_nobody_opens_a_restored_entry:
         HearAWitness, every_witness_of_a_refused_opening_is_down => LatestRead;
     a_dropped_mirror_opens_a_restored_entry:

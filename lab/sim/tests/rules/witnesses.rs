@@ -57,6 +57,32 @@ pub fn a_mirror_is_replaced_while_the_array_is_away(seed: u64) -> Verdict {
     go_on_without(&mut world, &[OWNER, Node(3 - mirror.0)], mirror)
 }
 
+/// The owner replaces a mirror that is cut off, while the array fails every write of the superblock. Reads
+/// fail too, or else they show those writes until the array loses power.
+pub fn a_mirror_is_replaced_while_the_superblock_fails(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(seed, 3)?;
+    let faults = [Fault::UnwritableSectors(DISK), Fault::UnreadableJournal(DISK)];
+    spoil_places(&mut world, &[0, 1, 2], faults[0]);
+    match seed % 2 {
+        0 => spoil_places(&mut world, &[0, 1, 2], faults[1]),
+        _ => world.cache_failed_writes(DISK),
+    }
+    set_apart(&mut world, mirror);
+    world.run_for(secs(20))?;
+    let newcomer = Node(3 - mirror.0);
+    assert_eq!(world.entry(DISK).write_set[1].host, newcomer.id());
+    try_at(&mut world, OWNER, Ask::Write(8..16))?;
+    [OWNER, newcomer].into_iter().for_each(|node| world.inject(Fault::Down(node)));
+    faults.into_iter().for_each(|it| world.lift(it));
+    world.inject_for(Fault::ArrayPowerLoss, ms(10));
+    go_on_without(&mut world, &[], mirror)
+}
+
+#[test]
+fn neither_a_failed_read_nor_a_cached_write_makes_an_owner_forget_a_witness() -> Verdict {
+    (0..4).try_for_each(a_mirror_is_replaced_while_the_superblock_fails)
+}
+
 /// A takeover's skip is of a limited length, so no host may have records of any length past the end that
 /// it finds. Whatever the guest asks, the owner logs nothing with the new mirror.
 #[test]
@@ -118,12 +144,18 @@ fn an_owners_returning_flash_does_not_count_behind_a_mirrors_back() -> Verdict {
 
 /// One write of the superblock names a mirror for a disk that had none. Then some of its places go bad.
 fn the_superblock_goes_bad(seed: u64, unreadable: &[usize]) -> Verdict {
+    let other = (0..3).find(|place| !unreadable.contains(place));
+    [None, other].iter().try_for_each(|it| a_write_misses_a_place(seed, it.as_slice(), unreadable))
+}
+
+fn a_write_misses_a_place(seed: u64, unwritable: &[usize], unreadable: &[usize]) -> Verdict {
     let (mut world, mirror) = scene(seed, 3)?;
     let third = Node(3 - mirror.0);
     world.inject(Fault::Down(third));
     set_apart(&mut world, mirror);
     world.run_for(secs(30))?;
     world.snapshot_registry();
+    spoil_places(&mut world, unwritable, Fault::UnwritableSectors(DISK));
     world.lift(Fault::Down(third));
     assert!(world.run_until(secs(30), |world| Ok(world.entry(DISK).write_set.len() == 2))?);
     world.run_for(ms(100))?;
@@ -142,8 +174,11 @@ pub fn two_places_of_the_superblock_go_bad(seed: u64) -> Verdict {
 
 /// The snapshot has a drained disk whose owner has shut down. That starts again while the superblock cannot be
 /// written, which is mended before the restore. The heir has no part in the disk, and needs no record of it.
-fn a_refused_opening(seed: u64, is_mirror_apart: bool) -> Verdict {
+fn a_refused_opening(seed: u64, is_mirror_apart: bool, is_cached: bool) -> Verdict {
     let (mut world, mirror) = scene(seed, 4)?;
+    if is_cached {
+        world.cache_failed_writes(DISK);
+    }
     let [heir, spare] = strangers(mirror);
     world.require(OWNER, Command::Drain(DISK))?;
     world.inject(Fault::ShutDown(OWNER));
@@ -160,6 +195,9 @@ fn a_refused_opening(seed: u64, is_mirror_apart: bool) -> Verdict {
     try_at(&mut world, OWNER, Ask::Write(8..16))?;
     [OWNER, spare].into_iter().for_each(|node| world.inject(Fault::Down(node)));
     world.lift(Fault::UnwritableSectors(DISK));
+    if is_cached {
+        world.inject_for(Fault::ArrayPowerLoss, ms(10));
+    }
     if is_mirror_apart {
         [Fault::RegistryCut, Fault::Isolated].into_iter().for_each(|it| world.lift(it(heir)));
         return go_on_without(&mut world, &[], mirror);
@@ -168,11 +206,15 @@ fn a_refused_opening(seed: u64, is_mirror_apart: bool) -> Verdict {
 }
 
 pub fn a_witness_misses_a_refused_opening(seed: u64) -> Verdict {
-    a_refused_opening(seed, true)
+    a_refused_opening(seed, true, false)
+}
+
+pub fn the_array_shows_an_opening_that_it_has_refused(seed: u64) -> Verdict {
+    a_refused_opening(seed, true, true)
 }
 
 pub fn every_witness_of_a_refused_opening_is_down(seed: u64) -> Verdict {
-    a_refused_opening(seed, false)
+    a_refused_opening(seed, false, false)
 }
 
 /// A recovery skips only what the fence shows of takeovers that it cannot see. None of them can have served.
