@@ -167,3 +167,34 @@ fn one_copy_has_several_chunks_on_their_way_and_keeps_to_the_rate() -> Verdict {
     assert!((ms(1800)..ms(2800)).contains(&limited), "{limited:?}");
     Ok(())
 }
+
+/// Destage overtakes the repair, and the registry has yet to hear of that.
+#[test]
+fn the_owner_may_die_at_the_instant_that_nothing_is_underprotected() -> Verdict {
+    for seed in 0..8 {
+        let mut layout = Layout::plain(3);
+        for host in &mut layout.hosts {
+            (host.tuning.standbys, host.tuning.repair_bytes_per_second) = (0, 10_000);
+        }
+        layout.speeds.registry = ms(20);
+        let mut world = World::new(layout, seed);
+        world.attach(OWNER, DISK)?;
+        world.run_for(secs(1))?;
+        world.write(OWNER, DISK, 0..2048)?;
+        let mirror = mirrors(&world)[0];
+        world.inject_for(Fault::Wiped(mirror), ms(100));
+        let is_protected = |world: &mut World| -> Verdict<bool> {
+            let figures = world.disk_report(DISK)?.and_then(|report| report.figures);
+            Ok(figures.expect("it is served").underprotected_bytes == 0)
+        };
+        for awaited in [false, true] {
+            while is_protected(&mut world)? != awaited {
+                world.run_for(ms(1))?;
+            }
+        }
+        world.inject(Fault::RegistryStalls(OWNER));
+        assert!(world.census(DISK).values().all(|holders| holders.len() >= 2));
+        destroy_and_read_elsewhere(&mut world, &[OWNER])?;
+    }
+    Ok(())
+}

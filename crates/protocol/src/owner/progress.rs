@@ -111,6 +111,8 @@ impl Owner {
             || known.stamp < reporting.wanted_stamp
             || self.phase() != Phase::Serving
             || self.exposed.get()
+            || self.frees_a_holder(next)
+            || self.underprotected().first().is_some_and(|seqs| seqs.start < watermark)
             || self.write_path().check_write_back().is_err()
             || self.node.index_fullness() >= Fullness::SHORT;
         let freed_bytes = self.log_bytes_between(known.watermark, watermark);
@@ -123,6 +125,14 @@ impl Owner {
             false if frees_much => Leeway::NextBatch,
             false => Leeway::Long,
         }
+    }
+
+    /// Whether the watermark of `next` is past all records of some holder outside the write set.
+    fn frees_a_holder(&self, next: &Entry) -> bool {
+        next.holders.iter().any(|holder| {
+            next.write_set.iter().all(|member| member.host != holder.host)
+                && !self.replica_map.borrow().may_have_above(holder.host, next.watermark)
+        })
     }
 }
 

@@ -1,6 +1,6 @@
 //! What an owner tells the operator.
 
-use tandem_log::{SECTOR_BYTES, Seq, Span};
+use tandem_log::{SECTOR_BYTES, Span};
 
 use super::{JournalDamage, Owner, Phase};
 use crate::fullness::Fullness;
@@ -175,10 +175,6 @@ impl Owner {
         let overdue = |host| fleet.up(host).is_some() && !fleet.is_prompt(host);
         let headroom = (Fullness::SLOW.fraction() - pressure.fraction()).max(0.0);
         let headroom_bytes = (headroom * self.node.flash_bytes() as f64) as u64;
-        // What has been swept and stamped is on the array. Its holders are forgotten a moment before
-        // the registry says so.
-        let (short, unswept) = (self.underprotected(), self.stamped().swept()..Seq::LIMIT);
-        let exposed = short.iter().filter_map(|seqs| seqs.overlap(&unswept));
         let (writes_to_drain, seconds_to_drain) = self.forecast_drain();
         let age = self.sweeps.borrow().ages.oldest(self.node.now(), entry.watermark);
         DiskFigures {
@@ -188,7 +184,8 @@ impl Owner {
             log_bytes,
             stamps_refused: self.are_stamps_refused(),
             guest_writes: self.writes.borrow().admission.completed(),
-            underprotected_bytes: exposed.map(|seqs| seqs.bytes()).sum(),
+            // A takeover needs the log from the registry's watermark on, even what has been destaged.
+            underprotected_bytes: self.underprotected().iter().map(Span::bytes).sum(),
             write_set_sound: entry.write_set.iter().skip(1).all(sound)
                 && !entry.holders.iter().any(|holder| overdue(holder.host)),
             seconds_to_full: self.node.fill_rate.borrow().seconds_for(headroom_bytes),
