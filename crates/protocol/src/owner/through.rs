@@ -76,7 +76,7 @@ impl Owner {
                 if stored == Stored::InPlace {
                     self.supersede(&step).await;
                 }
-                self.write_path().finish(&whole.piece(step));
+                self.write_path().finish(&whole.piece(step), None);
                 if !rest.is_empty() {
                     yield_now().await;
                 }

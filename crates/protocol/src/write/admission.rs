@@ -11,7 +11,7 @@ use slab::Slab;
 use tandem_log::digest::Key;
 use tandem_log::draft::{Draft, MAX_DRAFT_SECTORS};
 use tandem_log::record::{Kind, MAX_DATA_SECTORS};
-use tandem_log::{Sector, Span};
+use tandem_log::{Sector, Seq, Span};
 
 use super::cut;
 use crate::rules::{Rule, holds};
@@ -34,6 +34,7 @@ pub struct InDoubt {
     range: Range<Sector>,
     /// Whether any of the write lies before that range.
     pub has_committed_parts: bool,
+    first_record: Option<Seq>,
 }
 
 /// An admitted part of a write. It comes back to [`Admission::finish`] once it is safe.
@@ -80,6 +81,8 @@ struct Write {
     finished: Sector,
     /// Where the part that earlier claims tried ends.
     tried: Sector,
+    /// The position of its first part that has committed in the log.
+    first_record: Option<Seq>,
     /// It has been failed, and stays only until the parts that were admitted have finished.
     is_abandoned: bool,
 }
@@ -110,6 +113,7 @@ impl Admission {
         doubt: Option<InDoubt>,
     ) -> Size {
         self.arrivals += 1;
+        let first_record = doubt.as_ref().and_then(|it| it.first_record);
         let doubt = doubt.map_or(range.start..range.start, |it| it.range);
         let finished = if holds(Rule::KeepFinishedParts) { doubt.start } else { range.start };
         let (arrival, tried) = (self.arrivals, doubt.end);
@@ -118,8 +122,17 @@ impl Admission {
         }
         let (drafted, admitted) = (finished, finished);
         let is_abandoned = false;
-        let write =
-            Write { request, arrival, range, drafted, admitted, finished, tried, is_abandoned };
+        let write = Write {
+            request,
+            arrival,
+            range,
+            drafted,
+            admitted,
+            finished,
+            tried,
+            first_record,
+            is_abandoned,
+        };
         let (size, queue) = match write.is_large() {
             true => (Size::Large, &mut self.large),
             false => (Size::Small, &mut self.small),
@@ -227,6 +240,12 @@ impl Admission {
         self.writes[part.key.0].finished == part.range.start
     }
 
+    /// Notes the record that a part has committed as, if any. Returns the first of its write's earlier parts.
+    pub fn note_record(&mut self, part: &WritePart, record: Option<Seq>) -> Option<Seq> {
+        let first = &mut self.writes[part.key.0].first_record;
+        std::mem::replace(first, first.or(record))
+    }
+
     /// Notes that a part is safe. Returns the request to answer if it was the last.
     pub fn finish(&mut self, part: &WritePart) -> Option<GuestId> {
         self.large_uncommitted_bytes -= part.window_bytes;
@@ -283,7 +302,8 @@ impl Admission {
         writes.sort_by_key(|write| write.arrival);
         writes.into_iter().map(|it| {
             let range = it.finished..it.admitted.max(it.tried);
-            (it.request, InDoubt { range, has_committed_parts: it.finished > it.range.start })
+            let has_committed_parts = it.finished > it.range.start;
+            (it.request, InDoubt { range, has_committed_parts, first_record: it.first_record })
         })
     }
 }

@@ -115,6 +115,30 @@ pub fn a_large_write_spans_a_loss(seed: u64) -> Verdict {
     world.read_back(OWNER, DISK)
 }
 
+/// The same loss, but the owner keeps its epoch, and the array returns and takes the rest of the write.
+pub fn a_large_write_ends_after_a_loss(seed: u64) -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.speeds.link_bytes_per_second = 100_000_000;
+    let mut world = scene(layout, seed)?;
+    let connection = world.connect(OWNER, DISK).expect("the owner exports the disk");
+    let large = world.ask(connection, Ask::Write(8..2048));
+    world.run_for(ms(3))?;
+    world.allow_loss();
+    world.inject_for(Fault::ArrayDown, secs(20));
+    world.inject(Fault::FlashErased(OWNER));
+    world.inject(Fault::Destroyed(MIRROR));
+    world.run_for(secs(5))?;
+    world.retire(MIRROR);
+    world.run_for(secs(10))?;
+    assert_eq!((world.state(DISK)?, world.answer(large)), (Some(DiskState::Lost), None));
+    if world.succeeds(large, secs(60))? {
+        let detail = "a write was acknowledged after the loss of its first parts".into();
+        return Err(Violation { promise: Promise::Protection, detail });
+    }
+    assert!(matches!(world.answer(large), Some((Err(GuestError::Damaged), _))));
+    Ok(())
+}
+
 pub fn the_last_copy_has_bad_sectors(seed: u64) -> Verdict {
     let mut world = lose_and_restart(seed, Damage::OnlyRecord)?;
     if world.state(DISK)? == Some(DiskState::Lost) {

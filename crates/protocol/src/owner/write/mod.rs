@@ -287,7 +287,7 @@ impl WritePath<'_> {
             self.state.replicas.keep_quickest(needed, done.sent, done.acknowledged);
             self.state.timings.committed(self.node.now(), &done, quorum);
             match done.waiter {
-                Waiter::Guest(part) => self.finish(&part),
+                Waiter::Guest(part) => self.finish(&part, Some(meta.seqs.start)),
                 Waiter::Task(sender) | Waiter::Copy(sender) => drop(sender.send(())),
             }
         }
@@ -305,11 +305,20 @@ impl WritePath<'_> {
         self.node.probe(self.owner.disk.id, probe);
     }
 
-    /// Answers the guest once the last part of its write is safe.
-    pub fn finish(&mut self, part: &WritePart) {
-        if let Some(id) = self.state.admission.finish(part) {
-            self.node.act(Action::Answer { id, result: Ok(crate::ReadData::default()) });
-        }
+    /// Answers the guest once the last part of its write is safe. `record` is where the log has this part.
+    pub fn finish(&mut self, part: &WritePart, record: Option<Seq>) {
+        let earlier = self.state.admission.note_record(part, record);
+        let Some(id) = self.state.admission.finish(part) else { return };
+        let is_lost = |first| self.owner.has_holes_in(first..self.state.commits.committed());
+        let result = match earlier.is_some_and(is_lost) && holds(Rule::FailWritesWithLostParts) {
+            true => Err(GuestError::Damaged),
+            false => Ok(ReadData::default()),
+        };
+        self.node.act(Action::Answer { id, result });
+    }
+
+    pub fn has_unfinished_writes(&self) -> bool {
+        !self.state.admission.is_empty()
     }
 
     /// Fails every unanswered write, because the disk has been detached. What has begun may still take effect.
