@@ -74,6 +74,15 @@ impl Limiter {
         self.waiting[classify(&request.op).0].push_back((self.arrivals, request));
     }
 
+    pub fn has_writes(&self) -> bool {
+        !self.waiting[WRITES].is_empty()
+    }
+
+    /// Takes the oldest write, whatever the limits say.
+    pub fn take_write(&mut self) -> Option<GuestRequest> {
+        self.waiting[WRITES].pop_front().map(|(_, request)| request)
+    }
+
     /// Takes the oldest request that may go now, and charges for it.
     pub fn next(&mut self, now: Time, rates: Rates) -> Next {
         let paid_at = self.fill(now, rates);

@@ -32,6 +32,7 @@ struct Pair {
     stored: Stored,
     now: Time,
     writes: u64,
+    refused: u64,
 }
 
 fn identity(index: usize) -> Identity {
@@ -88,6 +89,7 @@ impl Pair {
             stored: Stored { disk: DISK, revision: Revision(1), entry: Some(entry) },
             now: Time(0),
             writes: 0,
+            refused: 0,
         };
         for _ in 0..201 {
             pair.now = pair.now + Duration::from_millis(10);
@@ -143,6 +145,7 @@ impl Pair {
     fn carry_out(&mut self, index: usize, action: Action) {
         let tally = &mut self.tallies[index];
         let event = match action {
+            Action::Answer { result: Err(GuestError::ReadOnly), .. } => return self.refused += 1,
             Action::Answer { result, .. } => {
                 assert!(result.is_ok());
                 return tally.answers += 1;
@@ -269,6 +272,19 @@ fn a_mirror_that_is_sealed_while_it_writes_a_batch_acknowledges_none_of_it() {
     }
     pair.turn(OWNER);
     assert_eq!(pair.tallies[OWNER].answers, 0);
+}
+
+#[test]
+fn a_write_that_passed_its_front_end_before_the_disk_became_read_only_is_refused() {
+    let mut pair = Pair::new();
+    let mut changed = pair.stored.clone();
+    changed.revision.0 += 1;
+    changed.entry.iter_mut().for_each(|entry| entry.spec.is_read_only = true);
+    pair.inboxes[OWNER].push_back(Event::Entry(changed.into()));
+    pair.settle();
+    pair.write(&data(BLOCK));
+    pair.settle();
+    assert_eq!((pair.refused, pair.tallies[OWNER].answers), (1, 0));
 }
 
 #[test]

@@ -25,6 +25,7 @@ impl From<GuestError> for Errno {
         match error {
             GuestError::Invalid => Self::Invalid,
             GuestError::Moved | GuestError::Damaged => Self::Io,
+            GuestError::ReadOnly => Self::NotPermitted,
         }
     }
 }

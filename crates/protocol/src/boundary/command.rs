@@ -57,7 +57,8 @@ pub enum Command {
     AsOf(crate::Decisions, Box<Command>),
     /// The disk has been removed: take its tombstone into the ledger, if that has the disk.
     NoteRemoval(DiskId),
-    /// For any host: done when its ledger has the disk's present entry.
+    /// For any host: done when its ledger has the disk's present entry, and it has finished all writes if that
+    /// says that the disk is read-only.
     Record(DiskId),
     /// Done when each peer has answered or is overdue, which takes two heartbeats at most. A report
     /// that follows does not vouch for a peer that fell silent a moment ago.

@@ -124,6 +124,12 @@ pub enum GuestOp {
     Arrive,
 }
 
+impl GuestOp {
+    pub(crate) fn is_write(&self) -> bool {
+        matches!(self, Self::Write { .. } | Self::Zero { .. })
+    }
+}
+
 /// The only ways in which a request fails. Any other failure makes it wait.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize,
@@ -138,4 +144,7 @@ pub enum GuestError {
     /// Every copy of the data is damaged.
     #[error("every copy of the data is damaged")]
     Damaged,
+    /// It would change a disk that is read-only.
+    #[error("the disk is read-only")]
+    ReadOnly,
 }

@@ -165,7 +165,7 @@ impl Disk {
         match unless(owner.ended(), owner.read_image(id, range.clone())).await? {
             Ok(data) => Some(Reply::Bytes(data)),
             Err(GuestError::Damaged) => Some(Reply::Damaged),
-            Err(GuestError::Moved | GuestError::Invalid) => None,
+            Err(GuestError::Moved | GuestError::Invalid | GuestError::ReadOnly) => None,
         }
     }
 }

@@ -26,6 +26,10 @@ impl LimitGate {
 impl Disk {
     /// Takes a request from a front end. One that starts over has paid already, and goes to [`Self::submit`].
     pub fn admit(self: &Rc<Self>, request: GuestRequest) {
+        if request.op.is_write() && self.is_read_only() {
+            let result = Err(GuestError::ReadOnly);
+            return self.node.act(Action::Answer { id: request.id, result });
+        }
         match self.rates() {
             Some(rates) if self.is_limited(&request) => self.admit_within(rates, request),
             _ => self.submit(request),
@@ -70,7 +74,11 @@ impl Disk {
             let changed = either(self.changed.next(), gate.arrived.next());
             // Once the disk has moved away, its requests only have errors to wait for.
             let rates = self.attached().or(self.incoming()).and(self.rates()).unwrap_or_default();
-            let next = gate.limiter.borrow_mut().next(self.node.now(), rates);
+            // The command that has made the disk read-only waits for its last writes.
+            let write = self.is_read_only().then(|| gate.limiter.borrow_mut().take_write());
+            let next = write.flatten().map(Next::Request);
+            let next =
+                next.unwrap_or_else(|| gate.limiter.borrow_mut().next(self.node.now(), rates));
             match next {
                 Next::Request(request) => {
                     self.submit_late(request);

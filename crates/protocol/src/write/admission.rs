@@ -286,6 +286,10 @@ impl Admission {
         resumed.any(|write| write.finished.max(range.start) < write.tried.min(range.end))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
     pub fn has_queued(&self) -> bool {
         !(self.small.is_empty() && self.large.is_empty())
     }

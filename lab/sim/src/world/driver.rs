@@ -357,7 +357,9 @@ impl World {
             }
             Action::Watch(disk) => self.registry.watch(by, disk, agenda),
             Action::Unwatch(disk) => self.registry.unwatch(by, disk),
-            Action::Export(export) if export.is_read_only() => self.export_checkpoint(by, export),
+            Action::Export(export) if export.generation.is_checkpoint() => {
+                self.export_checkpoint(by, export)
+            }
             Action::WithdrawCheckpoint(disk) => drop(daemon.checkpoints.remove(&disk)),
             Action::Export(export) => {
                 info!("{by:?} exports {} as g{}", export.name, export.generation.0);

@@ -81,3 +81,17 @@ fn reads_that_wait_for_their_limit_hold_up_no_write_and_no_neighbour_and_fail_on
     assert!(world.answer(reads[99]).is_some() && !world.succeeds(reads[99], TIMEOUT)?);
     Ok(())
 }
+
+#[test]
+fn a_disk_has_finished_its_writes_by_the_time_that_it_is_read_only() -> Verdict {
+    let mut world = attached(|spec| {
+        (spec.write_limit, spec.policy) = (Some(1), tandem_protocol::Policy::WriteThrough);
+    })?;
+    let writes = ask(&mut world, LIMITED, 1000, small_write);
+    world.run_for(secs(2))?;
+    assert!(world.answer(writes[10]).is_none());
+    world.edit_entry(LIMITED, |entry| entry.spec.is_read_only = true);
+    world.require(OWNER, Command::Record(LIMITED))?;
+    assert!(writes.iter().all(|id| matches!(world.answer(*id), Some((Ok(()), _)))));
+    Ok(())
+}
