@@ -11,11 +11,12 @@ use std::time::{Duration, Instant};
 
 use tandem_log::{ClusterId, DriveId};
 use tandem_protocol::{
-    DriveIndex, DriveStage, Event, FIRST_FORMAT, MAX_DRIVES, Roster, SECOND_FORMAT, Standing,
+    DriveIndex, DriveStage, Event, FIRST_FORMAT, MAX_DRIVES, Roster, RosterEntry, SECOND_FORMAT,
+    Standing,
 };
 use tokio::sync::{oneshot, watch};
 
-use super::note::Noted;
+use super::note::{Noted, is_dismissed};
 use super::start::standing;
 use super::{Found, OpenDrive, Opener, config_of, node_at, text_of};
 use crate::Handle;
@@ -61,6 +62,8 @@ pub(super) struct Bay {
     set: Option<Set>,
     pub shards: Handle,
     pub roster: watch::Sender<Roster>,
+    /// The drives that the operator removed from earlier sets.
+    dismissed: Vec<RosterEntry>,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -114,7 +117,7 @@ impl State {
 impl Bay {
     /// Starts to watch the members.
     pub fn new(opener: Opener, found: Found, shards: Handle) -> io::Result<Self> {
-        let Found { flash, geometry, members, roster, mut errors } = found;
+        let Found { flash, geometry, members, roster, dismissed, mut errors } = found;
         let set = (!members.is_empty()).then_some(Set { flash, geometry });
         let format = members.iter().map(|it| it.superblock.format).fold(FIRST_FORMAT, u16::max);
         let is_new = |path: &PathBuf, error: &mut FlashError| {
@@ -125,7 +128,7 @@ impl Bay {
             errors.into_iter().map(|(path, it)| (path, (it.into(), Instant::now()))).collect();
         let state = State { format, blank_at_start, errors, ..State::default() }.into();
         let roster = watch::Sender::new(roster);
-        let bay = Self { opener, set, shards, roster, state, changed: Condvar::new() };
+        let bay = Self { opener, set, shards, roster, dismissed, state, changed: Condvar::new() };
         members.into_iter().try_for_each(|member| bay.watch(&mut bay.state(), member))?;
         Ok(bay)
     }
@@ -174,7 +177,7 @@ impl Bay {
     /// The paths that should have a drive, and have none that is in use.
     fn vacant_paths(&self, state: &State, roster: &Roster) -> BTreeSet<PathBuf> {
         let configured =
-            self.opener.configured_paths().filter(|it| !roster.is_dismissed(&text_of(it)));
+            self.opener.configured_paths().filter(|it| !is_dismissed(roster, &self.dismissed, it));
         let wanted = roster.wanted_paths().into_iter().map(Path::new).chain(configured);
         wanted
             .filter(|path| state.in_use().all(|it| it.path != *path))
@@ -213,7 +216,7 @@ impl Bay {
             let is_noted = state.noted.as_ref().is_some_and(|(noted, _)| *noted == roster);
             if !closed.is_empty() || (roster.is_stored() && !is_noted) {
                 drop((state, closed));
-                let noted = Noted { flash, roster };
+                let noted = Noted { flash, roster, dismissed: self.dismissed.clone() };
                 let written = self.opener.note.write(&noted).inspect_err(|error| {
                     tracing::warn!(%error, "cannot note the drives' paths: list all in the config");
                 });

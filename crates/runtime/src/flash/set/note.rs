@@ -1,7 +1,7 @@
-//! A copy of the roster in the daemon's state directory.
+//! What the daemon's state directory says of the set of drives that the host last ran with.
 //!
-//! It lets a start find the drives that `host drive add` brought in, even if no drive in the config is
-//! left to name them. Nothing else depends on it.
+//! It tells a start what the drives that are there cannot: which set to wait for, where the drives
+//! are that `host drive add` brought in, and which drives the operator removed from earlier sets.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tandem_log::FlashId;
-use tandem_protocol::Roster;
+use tandem_protocol::{Roster, RosterEntry};
+
+use super::text_of;
 
 #[derive(Clone)]
 pub struct RosterNote(Option<PathBuf>);
@@ -18,6 +20,32 @@ pub struct RosterNote(Option<PathBuf>);
 pub struct Noted {
     pub flash: FlashId,
     pub roster: Roster,
+    /// The drives that the operator removed from earlier sets.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dismissed: Vec<RosterEntry>,
+}
+
+impl Noted {
+    /// The note for a host that goes on with another set.
+    pub fn for_new_set(&self, flash: FlashId) -> Self {
+        let all = self.dismissed.iter().chain(self.roster.entries());
+        let mut dismissed = Vec::from_iter(all.filter(|it| it.is_dismissed).cloned());
+        for entry in &mut dismissed {
+            entry.path.take_if(|it| !is_dismissed(&self.roster, &self.dismissed, Path::new(it)));
+        }
+        Self { flash, roster: Roster::default(), dismissed }
+    }
+
+    pub fn is_dismissed(&self, path: &Path) -> bool {
+        is_dismissed(&self.roster, &self.dismissed, path)
+    }
+}
+
+/// Whether the operator removed the last drive at a path, from this set or from an `earlier` one.
+pub fn is_dismissed(roster: &Roster, earlier: &[RosterEntry], path: &Path) -> bool {
+    let path = text_of(path);
+    let has_path = |drives: &[RosterEntry]| drives.iter().any(|it| it.path.as_ref() == Some(&path));
+    roster.is_dismissed(&path) || (has_path(earlier) && !has_path(roster.entries()))
 }
 
 impl RosterNote {
@@ -25,9 +53,13 @@ impl RosterNote {
         Self(state_dir.map(|dir| dir.join("drives.json")))
     }
 
-    pub fn read(&self) -> Noted {
-        let text = self.0.as_ref().and_then(|path| fs::read(path).ok());
-        text.and_then(|it| serde_json::from_slice(&it).ok()).unwrap_or_default()
+    /// `None` if there is no note.
+    pub fn read(&self) -> io::Result<Option<Noted>> {
+        let Some(path) = &self.0 else { return Ok(None) };
+        match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            text => Ok(Some(serde_json::from_slice(&text?)?)),
+        }
     }
 
     pub fn write(&self, noted: &Noted) -> io::Result<()> {
@@ -41,8 +73,13 @@ impl RosterNote {
         File::open(dir)?.sync_all()
     }
 
-    /// The host has founded another set.
-    pub fn remove(&self) {
-        self.0.iter().for_each(|path| drop(fs::remove_file(path)));
+    /// The host goes on with another set. No note is better than one that names the last.
+    pub fn replace(&self, noted: &Noted) {
+        if let Some(path) = &self.0
+            && let Err(error) = self.write(noted)
+        {
+            tracing::warn!(path = %path.display(), %error, "cannot note which drives the host has");
+            fs::remove_file(path).ok();
+        }
     }
 }

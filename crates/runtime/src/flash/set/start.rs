@@ -5,10 +5,10 @@ use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 
 use tandem_log::{FlashId, Geometry};
-use tandem_protocol::{DriveConfig, DriveLedger, Roster, Standing};
+use tandem_protocol::{DriveConfig, DriveLedger, Roster, RosterEntry, Standing};
 
 use super::note::Noted;
-use super::{OpenDrive, Opener, config_of, node_at, text_of};
+use super::{OpenDrive, Opener, config_of, node_at};
 use crate::flash::purpose::Purpose;
 use crate::flash::{FlashError, Superblock};
 use crate::{Error, FlashSettings};
@@ -24,6 +24,8 @@ pub struct Found {
     pub geometry: Geometry,
     pub(super) members: Vec<OpenDrive>,
     pub(super) roster: Roster,
+    /// The drives that the operator removed from earlier sets.
+    pub(super) dismissed: Vec<RosterEntry>,
     /// Why each other path gave no drive.
     pub(super) errors: BTreeMap<PathBuf, FlashError>,
 }
@@ -54,6 +56,8 @@ impl Found {
 struct Search<'a> {
     opener: &'a Opener,
     noted: Noted,
+    /// If the note cannot be read, `noted` is empty, and any set may be an earlier one.
+    has_note: bool,
     intact: Vec<OpenDrive>,
     errors: BTreeMap<PathBuf, FlashError>,
 }
@@ -62,7 +66,12 @@ impl Opener {
     /// Opens the members of this host's set. If there are none, it founds a set on the first drive.
     pub fn find_members(&self) -> Result<Found, Error> {
         let (intact, errors) = Default::default();
-        let mut search = Search { opener: self, noted: self.note.read(), intact, errors };
+        let noted = self.note.read().unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot read drives.json in the state directory");
+            Some(Noted::default())
+        });
+        let (has_note, noted) = (noted.is_some(), noted.unwrap_or_default());
+        let mut search = Search { opener: self, noted, has_note, intact, errors };
         let mut paths = Vec::from_iter(self.configured_paths().map(Path::to_owned));
         while !paths.is_empty() {
             search.open_all(paths);
@@ -75,7 +84,7 @@ impl Opener {
     }
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
     fn open_all(&mut self, paths: Vec<PathBuf>) {
         let opener = self.opener;
         let open = |path: PathBuf| {
@@ -124,13 +133,32 @@ impl Search<'_> {
         Vec::from_iter(paths)
     }
 
-    /// The set that has a member here. If a host has had several, this takes the one whose ledger is
-    /// newest. Any would be safe, because other hosts tell them apart by their ids.
+    /// The configured paths that should have a drive.
+    fn wanted_paths(&self) -> Vec<&'a Path> {
+        self.opener.configured_paths().filter(|it| !self.noted.is_dismissed(it)).collect()
+    }
+
+    /// Whether the host may change its flash id, which other hosts take to mean that its records are
+    /// lost. A path that cannot be read may have them.
+    fn may_change_sets(&self) -> bool {
+        self.wanted_paths().into_iter().all(|path| {
+            matches!(self.errors.get(path), None | Some(FlashError::Blank | FlashError::Damaged))
+        })
+    }
+
+    /// The set to run with, of those that have a member here. That is the one which the host last ran
+    /// with, or else the one whose ledger is newest.
     fn newest_set(&self) -> Result<Option<FlashId>, Error> {
-        let members =
-            self.intact.iter().filter(|it| is_member(&self.roster(it.superblock.flash), it));
-        let newest = members.clone().max_by_key(|it| it.ledger.as_ref().map(DriveLedger::position));
-        let Some(newest) = newest else { return Ok(None) };
+        let members = self.intact.iter().filter(|it| {
+            is_member(&self.roster(it.superblock.flash), it)
+                && self.noted.dismissed.iter().all(|gone| gone.id != it.superblock.drive)
+        });
+        let is_noted = |drive: &OpenDrive| drive.superblock.flash == self.noted.flash;
+        let rank = |it: &&OpenDrive| (is_noted(it), it.ledger.as_ref().map(DriveLedger::position));
+        let may_run = |it: &&OpenDrive| is_noted(it) || !self.has_note || self.may_change_sets();
+        let Some(newest) = members.clone().max_by_key(rank).filter(may_run) else {
+            return Ok(None);
+        };
         let cluster = |drive: &OpenDrive| drive.ledger.as_ref()?.bound_to();
         for other in members.filter(|it| it.superblock.flash != newest.superblock.flash) {
             if cluster(other).is_some_and(|it| Some(it) != cluster(newest)) {
@@ -143,7 +171,8 @@ impl Search<'_> {
 
     /// Closes the drives that are not members. They are looked at again once the host runs.
     fn into_set(self, flash: FlashId) -> Result<Found, Error> {
-        let (roster, Self { intact: mut members, errors, .. }) = (self.roster(flash), self);
+        let (roster, Self { opener, mut noted, intact: mut members, errors, .. }) =
+            (self.roster(flash), self);
         members.retain(|it| it.superblock.flash == flash && is_member(&roster, it));
         let mut paths = BTreeMap::new();
         for OpenDrive { path, superblock, .. } in &members {
@@ -153,26 +182,24 @@ impl Search<'_> {
         }
         let geometries = members.iter().map(|it| it.superblock.geometry);
         let geometry = geometries.min_by_key(Geometry::ledger_bytes).expect("the set has a member");
-        Ok(Found { flash, geometry, members, roster, errors })
+        if noted.flash != flash {
+            noted = noted.for_new_set(flash);
+            opener.note.replace(&noted);
+        }
+        Ok(Found { flash, geometry, members, roster, dismissed: noted.dismissed, errors })
     }
 
-    /// Makes a new flash id, unless some configured drive cannot be read. That may be a member, and
-    /// other hosts would take a new id to mean that its records are lost.
+    /// Makes a new flash id, if the host may.
     fn found_set(mut self) -> Result<Found, Error> {
-        let is_dismissed = |path: &&Path| self.noted.roster.is_dismissed(&text_of(path));
-        let paths = Vec::from_iter(self.opener.configured_paths().filter(|it| !is_dismissed(it)));
+        let paths = self.wanted_paths();
         let is_blank = |path: &&Path| matches!(self.errors.get(*path), Some(FlashError::Blank));
-        let is_readable = |path: &&Path| {
-            matches!(self.errors.get(*path), None | Some(FlashError::Blank | FlashError::Damaged))
-        };
         // A drive that has records goes first, since it may be the only one until the upgrade is committed.
         let founder = paths.iter().copied().min_by_key(is_blank);
         self.intact.clear();
-        if let Some(path) = founder.filter(|_| paths.iter().all(is_readable)) {
+        if let Some(path) = founder.filter(|_| self.may_change_sets()) {
             match self.opener.open(&self.opener.settings_for(path), Purpose::Found) {
                 Ok(founder) => {
                     let flash = founder.superblock.flash;
-                    self.opener.note.remove();
                     self.errors.remove(path);
                     self.intact.push(founder);
                     return self.into_set(flash);
@@ -202,7 +229,8 @@ impl Search<'_> {
         }
         let (flash, sector_bytes) = (FlashId(crate::random()?), opener.configured[0].sector_bytes);
         let geometry = Superblock::new(flash, opener.host, NOMINAL_BYTES, sector_bytes).geometry;
-        Ok(Found { flash, geometry, members: Vec::new(), roster: Roster::default(), errors })
+        let (members, roster, dismissed) = Default::default();
+        Ok(Found { flash, geometry, members, roster, dismissed, errors })
     }
 }
 

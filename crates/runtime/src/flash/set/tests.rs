@@ -97,3 +97,43 @@ fn a_further_drive_has_the_segments_of_its_set_and_no_smaller_ledger() {
         assert!(set.suits(other) && other.ledger().end <= Superblock::room_in(size_bytes));
     }
 }
+
+/// The members of a start that has a state directory.
+fn members_with_note(state: &Path, paths: &[&Path]) -> Vec<PathBuf> {
+    let opener = Opener { note: RosterNote::new(Some(state)), ..opener(paths) };
+    opener.find_members().unwrap().members.into_iter().map(|it| it.path).collect()
+}
+
+#[test]
+fn an_earlier_set_is_not_used_while_a_path_that_may_have_the_last_one_cannot_be_read() {
+    let ([old, new], state) = ([(); 2].map(|()| Scratch::new()), tempfile::tempdir().unwrap());
+    let (old, new) = (path(&old), path(&new));
+    let members = |paths: &[&Path]| members_with_note(state.path(), paths);
+    assert_eq!([members(&[old]), members(&[new])], [[old], [new]]);
+    assert!(members(&[ABSENT.as_ref(), old]).is_empty());
+    assert_eq!(members(&[new, old, ABSENT.as_ref()]), [new]);
+
+    fs::write(state.path().join("drives.json"), "torn").unwrap();
+    assert!(members(&[ABSENT.as_ref(), old]).is_empty());
+    assert_eq!(members(&[old]), [old]);
+}
+
+#[test]
+fn a_drive_that_was_removed_stays_out_of_every_later_set_erased_or_not() {
+    let ([removed, other], state) =
+        ([(); 2].map(|()| Scratch::new()), tempfile::tempdir().unwrap());
+    let Superblock { flash, drive, .. } = removed.open().unwrap().superblock;
+    let (removed, other) = (path(&removed), path(&other));
+    let noted = serde_json::json!({ "flash": flash, "roster": { "drives": [
+        { "id": drive, "stage": "removed", "path": removed, "is_dismissed": true, "has": 0, "sent": 0 }
+    ] } });
+    fs::write(state.path().join("drives.json"), noted.to_string()).unwrap();
+    for is_erased in [false, false, true] {
+        if is_erased {
+            fs::write(removed, "").unwrap();
+        }
+        assert_eq!(members_with_note(state.path(), &[removed, other]), [other]);
+        assert_eq!(members_with_note(state.path(), &[other, removed]), [other]);
+        fs::remove_file(other).unwrap();
+    }
+}
