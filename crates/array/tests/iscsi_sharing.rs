@@ -351,6 +351,20 @@ fn luns_with_no_portal_in_common_neither_share_sessions_nor_end_each_others() {
     assert!(is_broken(&host.at(&luns[2]).run(token(1, 0), ArrayOp::Probe)), "it was only fenced");
 }
 
+#[test]
+fn a_taker_ends_the_sessions_of_a_lun_whose_neighbour_has_its_portals_in_another_order() {
+    let mut san = San::tgt(LUN_BYTES).unwrap();
+    let mut luns = luns(&mut san, 3);
+    let cables = [(); 2].map(|()| Cable::new(san.portal()).unwrap());
+    let [first, second] = cables.each_ref().map(Cable::address);
+    luns[1] = through(&luns, &san, &[first, second]).swap_remove(1);
+    luns[2] = through(&luns[2..], &san, &[second, first]).swap_remove(0);
+    let mut host = owner("h1", &luns, 1);
+
+    owner("h2", &luns[2..], 2).end_sessions(sessions_of("h1")).unwrap();
+    assert!(is_broken(&host.at(&luns[2]).run(token(1, 0), ArrayOp::Probe)), "it was only fenced");
+}
+
 /// Several takers of one host's disks do this, and `disk remove` may do it beside them.
 #[test]
 fn hosts_and_commands_that_end_the_same_sessions_at_once_all_succeed() {

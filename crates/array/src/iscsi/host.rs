@@ -48,16 +48,21 @@ impl OwnSessions {
         Caller::of_host(self.pair(lun), history, lun, token.number())
     }
 
-    /// Two arrays can have one target name, so only LUNs with a portal in common share a pair.
+    /// Two arrays can have one target name, so only LUNs with a portal in common share a pair. Other hosts end
+    /// only the names that follow from a LUN's own URI, so it joins no pair that has others.
     fn pair(&mut self, lun: &Lun) -> Rc<Pair> {
         let pairs = self.pairs.entry(lun.target.to_lowercase()).or_default();
         pairs.retain(|pair| pair.strong_count() > 0);
         let live = || pairs.iter().filter_map(Weak::upgrade);
-        if let Some(pair) = live().find(|pair| lun.portals.contains(&pair.common_portal)) {
+        let own = self.host.map(|host| names::of_host(host, names::initiator_name(), lun));
+        let fits = |pair: &Rc<Pair>| {
+            lun.portals.contains(&pair.common_portal)
+                && own.as_ref().is_none_or(|names| names.contains(&pair.names))
+        };
+        if let Some(pair) = live().find(fits) {
             return pair;
         }
-        let names = self.host.map_or_else(names::of_command, |host| {
-            let [usual, by_portal] = names::of_host(host, names::initiator_name(), lun);
+        let names = own.map_or_else(names::of_command, |[usual, by_portal]| {
             if live().any(|pair| pair.names == usual) { by_portal } else { usual }
         });
         let pair = Pair::new(lun, names, self.endings.clone());
