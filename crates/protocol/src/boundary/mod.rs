@@ -114,6 +114,8 @@ pub enum Event {
     DriveStages(Vec<(DriveId, DriveStage)>),
     /// Completes [`Action::Array`]. Only a read returns bytes.
     ArrayDone { op: OpId, result: Result<Bytes, ArrayError> },
+    /// A hint that this token's connection to its volume should be replaced, although it may be idle.
+    LoginOutdated { disk: DiskId, token: Token },
     /// Completes [`Action::Compute`].
     Computed { op: OpId },
     /// Completes [`Action::Registry`].
@@ -163,6 +165,7 @@ impl Event {
             Self::Guest(GuestRequest { disk, .. })
             | Self::Clients(Clients { disk, .. })
             | Self::ClientRefused { disk, .. }
+            | Self::LoginOutdated { disk, .. }
             | Self::FormerExport { disk, .. } => with(*disk),
             Self::Entry(stored) => with(stored.disk),
             Self::Message { message, .. } => {

@@ -317,6 +317,13 @@ impl Owner {
         if self.array.fenced.get() { self.log_in_again() } else { self.release_volume() }
     }
 
+    /// Has the connection replaced, if it is `token`'s and is in use.
+    pub fn replace_login(&self, token: Token) {
+        if token == self.token() && self.array.fenced.get() {
+            self.log_in_again();
+        }
+    }
+
     /// Has the connection replaced, under a new fence.
     pub(super) fn log_in_again(&self) {
         self.array.fenced.set(false);
