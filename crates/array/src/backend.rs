@@ -18,7 +18,7 @@ use tandem_protocol::{
 use crate::rbd::{Clients, RbdImage, Standbys};
 use crate::recheck::Recheck;
 use crate::test_array::{Links, TestVolume};
-use crate::{AdminError, Adopted, BadUri, ClientOptions, VolumeInfo, iscsi};
+use crate::{AdminError, Adopted, BadUri, ClientOptions, OutdatedLogins, VolumeInfo, iscsi};
 
 /// Where completions go.
 pub(crate) type Complete = Arc<dyn Fn(OpId, Result<Bytes, ArrayError>) + Send + Sync>;
@@ -218,6 +218,7 @@ pub(crate) trait Session {
 /// What all of a host's sessions share.
 pub(crate) struct HostResources {
     pub complete: Complete,
+    pub outdated: Option<OutdatedLogins>,
     pub keep_alive: KeepAlive,
     pub iscsi: iscsi::OwnSessions,
     pub test_arrays: Links,

@@ -64,6 +64,7 @@ impl ArrayClient {
             let host = HostResources {
                 iscsi,
                 complete,
+                outdated: options.outdated.clone(),
                 keep_alive,
                 test_arrays,
                 ceph_clients,

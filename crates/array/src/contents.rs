@@ -1,5 +1,7 @@
 //! Whether a new disk would be smaller than what its volume holds.
 
+use std::ops::Range;
+
 use tandem_log::SECTOR_BYTES;
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{DiskSpec, JOURNAL_BYTES};
@@ -35,6 +37,7 @@ impl std::fmt::Display for CutOff {
 
 /// Contents that do not state their size, such as an encrypted volume, can be anywhere. For those it reads
 /// all that lies past the journal. The journal's own place has a [check of its own](crate::journal_area).
+/// An RBD image has no such place, and all that lies past its disk is read.
 pub(crate) async fn find_cut_off(
     backend: &dyn Backend,
     spec: &DiskSpec,
@@ -44,10 +47,25 @@ pub(crate) async fn find_cut_off(
     if let Some(label) = label.filter(|label| label.end > spec.size_bytes) {
         return Ok(Some(CutOff::Label(label)));
     }
-    let mut end = backend.inspect().await?.size_bytes / SECTOR_BYTES * SECTOR_BYTES;
+    let end = backend.inspect().await?.size_bytes / SECTOR_BYTES * SECTOR_BYTES;
+    if backend.keeps_journal_apart() {
+        // A size that is far too small is refused without a long search.
+        let near = end.min(spec.size_bytes + TAIL_BYTES);
+        return match find_data(backend, spec.size_bytes..near).await? {
+            None => find_data(backend, near..end).await,
+            found => Ok(found),
+        };
+    }
     let is_bounded = label.is_some() || is_zeros(&head);
-    let past = if backend.keeps_journal_apart() { spec.size_bytes } else { spec.journal_end() };
-    let first = past.max(if is_bounded { end.saturating_sub(TAIL_BYTES) } else { 0 });
+    let first = spec.journal_end().max(if is_bounded { end.saturating_sub(TAIL_BYTES) } else { 0 });
+    find_data(backend, first..end).await
+}
+
+async fn find_data(
+    backend: &dyn Backend,
+    within: Range<u64>,
+) -> Result<Option<CutOff>, AdminError> {
+    let Range { start: first, mut end } = within;
     let mut search = BackwardSearch::default();
     while end > first && !search.is_over(end) {
         let start = end.saturating_sub(SEARCH_BYTES).max(first);

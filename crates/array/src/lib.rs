@@ -32,6 +32,10 @@ pub use rbd::fence as rbd_fence;
 pub use uri::{BadUri, VolumeUri, is_volume_name};
 pub use wire::{ArrayStats, BudgetStats, VolumeFault, VolumeInfo};
 
+/// Takes the disk and the token of each login that its host should replace, although no request may have failed.
+pub type OutdatedLogins =
+    tokio::sync::mpsc::UnboundedSender<(tandem_log::DiskId, tandem_protocol::Token)>;
+
 /// How to reach arrays.
 #[derive(Clone, Debug, Default)]
 pub struct ClientOptions {
@@ -41,4 +45,6 @@ pub struct ClientOptions {
     pub source: Option<IpAddr>,
     /// The host that this client serves. It fixes the ISIDs of its iSCSI sessions, which are otherwise random.
     pub host: Option<tandem_log::HostId>,
+    /// Without this, nothing watches over an idle login.
+    pub outdated: Option<OutdatedLogins>,
 }

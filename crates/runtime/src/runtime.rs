@@ -179,17 +179,25 @@ impl Runtime {
         let (count, credentials) = (inboxes.len(), settings.credentials.clone());
 
         let source = Some(settings.listen.ip()).filter(|ip| !ip.is_unspecified());
+        let (outdated, mut outdated_logins) = tokio::sync::mpsc::unbounded_channel();
         let (options, shards) = (
             ClientOptions {
                 credentials: credentials.clone(),
                 source,
                 host: Some(config.identity.host),
+                outdated: Some(outdated),
             },
             handle.clone(),
         );
         let array = ArrayClient::start(options, move |op, result| {
             shards.deliver(Event::ArrayDone { op, result });
         })?;
+        let shards = handle.clone();
+        array.share_thread(async move {
+            while let Some((disk, token)) = outdated_logins.recv().await {
+                shards.deliver(Event::LoginOutdated { disk, token });
+            }
+        });
         let services = Services {
             array: Arc::new(array),
             registry: Arc::new(registry),

@@ -9,6 +9,8 @@ use std::ptr::null_mut;
 use std::sync::mpsc;
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, TryFutureExt};
 use tokio::sync::oneshot;
 
 use super::client::{Client, Image};
@@ -16,6 +18,9 @@ use super::fault::{Fault, unless_missing};
 use super::library::{self, Callback, Handle, Librbd};
 
 const MAX_ATTRIBUTE_BYTES: usize = 512;
+
+/// A write to an image that has been started, and goes on whether or not this is polled.
+pub(super) type Change = BoxFuture<'static, Result<(), Fault>>;
 
 struct Request {
     api: &'static Librbd,
@@ -65,14 +70,31 @@ unsafe extern "C" fn on_image(handle: Handle, request: *mut c_void) {
     unsafe { Completion::Image.finish(handle, request, None) }
 }
 
-/// Runs one request, and returns its count and its buffer of `incoming_bytes`. `start` is given the
-/// completion, that buffer and `outgoing`.
+/// Ceph's result for a request that has been started, with the request's buffer.
+type Answer = oneshot::Receiver<(i64, Vec<u8>)>;
+
+/// Runs one request, and returns its count and its buffer.
 async fn run(
     client: &Client,
     (kind, what): (Completion, &'static str),
-    (incoming_bytes, outgoing): (usize, Bytes),
+    buffers: (usize, Bytes),
     start: impl FnOnce(Handle, *mut u8, *const u8) -> c_int,
 ) -> Result<(usize, Vec<u8>), Fault> {
+    outcome(what, begin(client, kind, buffers, start)).await
+}
+
+async fn outcome(what: &'static str, answer: Answer) -> Result<(usize, Vec<u8>), Fault> {
+    let (code, incoming) = answer.await.expect("a request is freed only by finishing");
+    Ok((Fault::check(what, code)?, incoming))
+}
+
+/// Starts one request. `start` is given the completion, a buffer of `incoming_bytes`, and `outgoing`.
+fn begin(
+    client: &Client,
+    kind: Completion,
+    (incoming_bytes, outgoing): (usize, Bytes),
+    start: impl FnOnce(Handle, *mut u8, *const u8) -> c_int,
+) -> Answer {
     let (api, _in_use) = (client.api, client.in_use.clone());
     let (done, result) = oneshot::channel();
     let request = Box::into_raw(Box::new(Request {
@@ -97,8 +119,7 @@ async fn run(
             kind.finish(handle, request.cast(), Some(refusal));
         }
     }
-    let (code, incoming) = result.await.expect("a request is freed only by finishing");
-    Ok((Fault::check(what, code)?, incoming))
+    result
 }
 
 impl Client {
@@ -166,23 +187,24 @@ impl Image {
         }
     }
 
-    pub(super) async fn write(&self, offset: u64, data: Bytes) -> Result<(), Fault> {
+    pub(super) fn write(&self, offset: u64, data: Bytes) -> Change {
         let (api, len) = (self.client.api, data.len());
         // SAFETY: the handle is live, and the data has that size.
         let start =
             |done, _, from| unsafe { (api.rbd_aio_write)(self.handle, offset, len, from, done) };
-        run(&self.client, (Completion::Image, "write"), (0, data), start).await.map(drop)
+        outcome("write", begin(&self.client, Completion::Image, (0, data), start))
+            .map_ok(drop)
+            .boxed()
     }
 
     /// Unlike a discard, this zeroes every sector, however small a part of an object it is.
-    pub(super) async fn zero(&self, offset: u64, len: usize, unmap: bool) -> Result<(), Fault> {
+    pub(super) fn zero(&self, offset: u64, len: usize, unmap: bool) -> Change {
         let (api, flags) = (self.client.api, if unmap { 0 } else { library::THICK_PROVISION });
         // SAFETY: the handle is live.
         let start = |done, _, _| unsafe {
             (api.rbd_aio_write_zeroes)(self.handle, offset, len, done, flags, 0)
         };
-        run(&self.client, (Completion::Image, "write zeros"), (0, Bytes::new()), start)
-            .await
-            .map(drop)
+        let answer = begin(&self.client, Completion::Image, (0, Bytes::new()), start);
+        outcome("write zeros", answer).map_ok(drop).boxed()
     }
 }

@@ -133,7 +133,8 @@ pub(super) fn ban(client: &Client, fence: &CStr, banned: &ClientId) -> Result<()
     }
 }
 
-fn lasts_for_years(client: &Client, address: &str) -> Result<bool, Fault> {
+/// Whether a client has an entry in the blocklist such as [`ban`] leaves.
+pub(super) fn lasts_for_years(client: &Client, address: &str) -> Result<bool, Fault> {
     let year = 1970 + UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / u64::from(YEAR_SECONDS);
     Ok(client.blocklisted_until(address)?.is_some_and(|until| until > year + 1))
 }

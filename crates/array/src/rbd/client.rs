@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use rustix::io::Errno;
 
 use super::fault::{Fault, unless_missing};
+use super::full::{FullPools, WhenFull};
 use super::groups::Visits;
 use super::library::{self, Handle, Librbd, Setting, Watcher};
 use super::uri::RbdImage;
@@ -24,8 +25,8 @@ const SETTINGS: [(&CStr, &CStr); 9] = [
     // A throttle would block the thread that all volumes share. The host's windows are the bound.
     (c"objecter_inflight_ops", c"0"),
     (c"objecter_inflight_op_bytes", c"0"),
-    // The fence bans a dead owner itself. librbd would do so for only an hour.
-    (c"rbd_blocklist_on_break_lock", c"false"),
+    // librbd breaks a lock only if its holder came just after `image_lock::take` had looked.
+    (c"rbd_blocklist_on_break_lock", c"true"),
     (c"log_to_stderr", c"false"),
     (c"err_to_stderr", c"false"),
     (c"admin_socket", c""),
@@ -44,19 +45,24 @@ const IMAGE_SETTINGS: [(&CStr, &CStr); 4] = [
 pub(super) struct Client {
     pub api: &'static Librbd,
     pub cluster: Handle,
+    /// A full pool fails the requests through this that need space, and serves the rest.
     pub pool: Handle,
+    /// The same pool. When it is full, it holds back every change through this, in order.
+    waiting_pool: Handle,
     /// Each request has a copy until it ends. librados does not wait for those before it frees the pool.
     pub in_use: Option<mpsc::Sender<Infallible>>,
     unused: Mutex<mpsc::Receiver<Infallible>>,
     /// Held while it prolongs a ban, so that its images do not remove one another's entries.
     pub prolonging: Mutex<()>,
     pub visits: Visits,
+    pub full_pools: FullPools,
 }
 
 /// Dropping it closes it.
 pub(super) struct Image {
     pub client: Arc<Client>,
     pub handle: Handle,
+    pub when_full: WhenFull,
 }
 
 // SAFETY: any number of threads may use librados's handles at once.
@@ -99,9 +105,18 @@ impl Client {
         let (pool, namespace) = (c_string(&uri.pool), c_string(&uri.namespace));
         let (in_use, unused) = mpsc::channel();
         let (in_use, unused) = (Some(in_use), unused.into());
-        let (prolonging, visits) = Default::default();
-        let mut this =
-            Self { api, cluster: null_mut(), pool: null_mut(), in_use, unused, prolonging, visits };
+        let (prolonging, visits, full_pools) = Default::default();
+        let mut this = Self {
+            api,
+            cluster: null_mut(),
+            pool: null_mut(),
+            waiting_pool: null_mut(),
+            in_use,
+            unused,
+            prolonging,
+            visits,
+            full_pools,
+        };
         // SAFETY: each call copies its strings, and each handle is used only once it has been made.
         unsafe {
             Fault::check(
@@ -120,12 +135,11 @@ impl Client {
             unless_missing(connected)?.ok_or_else(|| {
                 Fault::Unusable("Ceph's configuration leads to no monitor, or to no key for this user that can be read".into())
             })?;
-            Fault::check(
-                "open the pool",
-                (api.rados_ioctx_create)(this.cluster, pool.as_ptr(), &mut this.pool),
-            )?;
-            (api.rados_ioctx_set_namespace)(this.pool, namespace.as_ptr());
-            // Otherwise a full pool holds every write back in silence, trims and fences too.
+            for handle in [&mut this.pool, &mut this.waiting_pool] {
+                let code = (api.rados_ioctx_create)(this.cluster, pool.as_ptr(), handle);
+                Fault::check("open the pool", code)?;
+                (api.rados_ioctx_set_namespace)(*handle, namespace.as_ptr());
+            }
             (api.rados_set_pool_full_try)(this.pool);
         }
         Ok(Arc::new(this))
@@ -186,17 +200,6 @@ impl Client {
         let list = self.ask_monitors("read the blocklist", r#"{"prefix": "osd blocklist ls"}"#)?;
         let until = list.lines().find_map(|line| line.strip_prefix(address)?.strip_prefix(' '));
         Ok(until.and_then(|until| until.split('-').next()?.parse().ok()))
-    }
-
-    /// Whether the monitors say that the pool is full, or at its quota.
-    pub(super) fn is_pool_full(&self) -> Result<bool, Fault> {
-        let json = r#"{"prefix": "osd pool ls", "detail": "detail"}"#;
-        let list = self.ask_monitors("list the pools", json)?;
-        // SAFETY: the handle is live.
-        let start = format!("pool {} ", unsafe { (self.api.rados_ioctx_get_id)(self.pool) });
-        let pool = list.lines().find(|line| line.starts_with(&start));
-        let flags = pool.and_then(|line| line.split_once(" flags ")?.1.split(' ').next());
-        Ok(flags.is_some_and(|flags| flags.split(',').any(|flag| flag == "full")))
     }
 
     /// Runs a command, and returns its output.
@@ -316,13 +319,31 @@ impl Client {
 
     /// Opening an image for writing writes nothing to it, and takes no lock.
     pub(super) fn open(self: &Arc<Self>, name: &str, for_writing: bool) -> Result<Image, Fault> {
-        let open = if for_writing { self.api.rbd_open } else { self.api.rbd_open_read_only };
+        if !for_writing {
+            return self.open_with(self.api.rbd_open_read_only, name, WhenFull::Fails);
+        }
+        let mut image = self.open_with(self.api.rbd_open, name, WhenFull::Fails)?;
+        image.when_full = WhenFull::choose(&image)?;
+        if image.when_full != WhenFull::Waits {
+            return Ok(image);
+        }
+        drop(image);
+        self.open_with(self.api.rbd_open, name, WhenFull::Waits)
+    }
+
+    fn open_with(
+        self: &Arc<Self>,
+        open: unsafe extern "C" fn(Handle, *const c_char, *mut Handle, *const c_char) -> c_int,
+        name: &str,
+        when_full: WhenFull,
+    ) -> Result<Image, Fault> {
+        let pool = if when_full == WhenFull::Waits { self.waiting_pool } else { self.pool };
         let mut handle = null_mut();
         // SAFETY: the handle is live, and it copies the name.
         Fault::check("open the image", unsafe {
-            open(self.pool, c_string(name).as_ptr(), &mut handle, null())
+            open(pool, c_string(name).as_ptr(), &mut handle, null())
         })?;
-        Ok(Image { client: self.clone(), handle })
+        Ok(Image { client: self.clone(), handle, when_full })
     }
 }
 
@@ -332,8 +353,8 @@ impl Drop for Client {
         let _ = self.unused.get_mut().map(|requests| requests.recv());
         // SAFETY: no request is left. Each image keeps its client alive, so none is open.
         unsafe {
-            if !self.pool.is_null() {
-                (self.api.rados_ioctx_destroy)(self.pool);
+            for pool in [self.pool, self.waiting_pool].into_iter().filter(|it| !it.is_null()) {
+                (self.api.rados_ioctx_destroy)(pool);
             }
             if !self.cluster.is_null() {
                 (self.api.rados_shutdown)(self.cluster);
@@ -362,6 +383,32 @@ impl Image {
     /// Whether librbd keeps a journal of it, as for rbd-mirror.
     pub(super) fn is_journaled(&self) -> Result<bool, Fault> {
         self.has_feature(library::FEATURE_JOURNALING)
+    }
+
+    /// Whether `rbd migration` has yet to bring all of its data from its source.
+    pub(super) fn is_migrating(&self) -> Result<bool, Fault> {
+        self.has_feature(library::FEATURE_MIGRATING)
+    }
+
+    /// Whether it is a clone that has not been flattened.
+    pub(super) fn has_parent(&self) -> Result<bool, Fault> {
+        let mut shared_bytes = 0;
+        // SAFETY: the handle is live.
+        Fault::check("look for the image's parent", unsafe {
+            (self.client.api.rbd_get_overlap)(self.handle, &mut shared_bytes)
+        })?;
+        Ok(shared_bytes > 0)
+    }
+
+    /// The id of its pool, and that of its data pool if it has one.
+    pub(super) fn pool_ids(&self) -> Vec<i64> {
+        let Client { api, pool, .. } = &*self.client;
+        // SAFETY: the handles are live.
+        let mut ids = unsafe {
+            vec![(api.rados_ioctx_get_id)(*pool), (api.rbd_get_data_pool_id)(self.handle)]
+        };
+        ids.dedup();
+        ids
     }
 
     pub(super) fn has_lock_feature(&self) -> Result<bool, Fault> {
@@ -425,32 +472,6 @@ impl Image {
             (api.rbd_watchers_list_cleanup)(all.as_mut_ptr(), count);
             Ok(addresses)
         }
-    }
-
-    /// Takes librbd's own exclusive lock, if the image has one, and keeps it until the image is closed. No other
-    /// client can then write to the image or roll it back. Snapshots still work, because librbd has the holder make them.
-    pub(super) fn hold_lock(&self) -> Result<(), Fault> {
-        if !self.has_lock_feature()? {
-            return Ok(());
-        }
-        // SAFETY: the handle is live.
-        let code =
-            unsafe { (self.client.api.rbd_lock_acquire)(self.handle, library::LOCK_EXCLUSIVE) };
-        match Fault::check("take the image's exclusive lock", code) {
-            Err(fault) if fault.is(Errno::ROFS) => Err(Fault::Unusable(
-                "another client keeps its exclusive lock, or it is a mirror that is not primary: `rbd status` and `rbd info` show which".into(),
-            )),
-            result => result.map(drop),
-        }
-    }
-
-    /// Takes librbd's own exclusive lock away from a client. It fails unless that client has it.
-    pub(super) fn break_lock(&self, address: &str) -> Result<(), Fault> {
-        let (api, address) = (self.client.api, c_string(address));
-        // SAFETY: the handle is live, and it copies the string.
-        let code =
-            unsafe { (api.rbd_lock_break)(self.handle, library::LOCK_EXCLUSIVE, address.as_ptr()) };
-        Fault::check("break the image's lock", code).map(drop)
     }
 
     /// Gives it at least this size. That shrinks an image which has become larger without this handle's

@@ -15,7 +15,7 @@ use super::fault::Fault;
 use super::fence::{self, ClientId, Cluster, Record};
 use super::spare::RECORD_OFFSET;
 use super::uri::RbdImage;
-use super::{bans, groups};
+use super::{bans, groups, image_lock};
 use crate::journal_area::is_zeros;
 
 const FENCE_ATTRIBUTE: &CStr = c"tandem.fence";
@@ -104,6 +104,14 @@ impl SideObjects {
         text.map(|text| parse(text).ok_or_else(damaged)).transpose()
     }
 
+    /// Blocks. Whether the fence names a client that is on the blocklist.
+    pub(super) fn is_holder_banned(&self) -> Result<bool, Fault> {
+        let Some(holder) = block_on(self.read_fence())?.and_then(|it| it.holder) else {
+            return Ok(false);
+        };
+        Ok(self.client.blocklisted_until(&holder.address)?.is_some())
+    }
+
     /// Blocks. It is a write that can change nothing, so it shows only whether this client may write.
     pub(super) fn try_writing(&self) -> Result<(), Fault> {
         self.client.replace_attribute(&self.fence, FENCE_ATTRIBUTE, Some("never"), "").map(drop)
@@ -190,8 +198,8 @@ impl Cluster for Blocking<'_> {
 
     async fn blocklist(&self, banned: &ClientId) -> Result<(), Fault> {
         bans::ban(&self.objects.client, &self.objects.fence, banned)?;
-        // Otherwise the first write would wait until librbd had given that client up.
-        let _ = self.image.map(|image| image.break_lock(&banned.address));
+        // Otherwise other programs would wait until Ceph had given that client up. An owner tries again.
+        let _ = image_lock::take_from(self.objects, banned);
         Ok(())
     }
 

@@ -34,6 +34,14 @@ pub(super) enum Fault {
         "it has been made smaller than its disk, whose end is lost: restore it, or run `tandem disk resize` with --size {0} to go on with zeros there"
     )]
     Shrunk(u64),
+    /// Nothing has been sent.
+    #[error("its pool is out of space")]
+    PoolFull,
+    /// With that client's address.
+    #[error(
+        "the client {0} has its exclusive lock, as for `rbd snap rollback` or `rbd flatten`: let that finish, or stop whatever uses the image there. A client that has died counts for 30 s"
+    )]
+    LockInUse(String),
     /// It works, but not in a way that we can use.
     #[error("{0}")]
     Unusable(String),
@@ -54,7 +62,7 @@ impl Fault {
     }
 
     pub(super) fn is_no_space(&self) -> bool {
-        self.is(Errno::NOSPC) || self.is(Errno::DQUOT)
+        *self == Self::PoolFull || self.is(Errno::NOSPC) || self.is(Errno::DQUOT)
     }
 
     pub(super) fn is_denial(&self) -> bool {

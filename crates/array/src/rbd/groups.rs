@@ -25,13 +25,8 @@ pub(super) type Visits = Mutex<HashMap<i64, Arc<Mutex<Option<Instant>>>>>;
 
 /// Returns when every group of the image's pool, and of its data pool, has this client's map or a later one.
 pub(super) fn spread_map(image: &Image) -> Result<(), Fault> {
-    let Client { api, pool, .. } = &*image.client;
-    // SAFETY: the handles are live.
-    let mut ids =
-        unsafe { vec![(api.rados_ioctx_get_id)(*pool), (api.rbd_get_data_pool_id)(image.handle)] };
-    ids.dedup();
     let asked_at = Some(Instant::now());
-    for id in ids {
+    for id in image.pool_ids() {
         let last = lock(&image.client.visits).entry(id).or_default().clone();
         // A client's map only gets newer, so one visit serves all the images that had asked before it began.
         let (mut last, now) = (lock(&last), Instant::now());

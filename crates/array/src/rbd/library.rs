@@ -9,6 +9,7 @@ pub(super) const COMPARE_EQUAL: u8 = 1;
 pub(super) const CREATE_EXCLUSIVE: c_int = 1;
 pub(super) const FEATURE_EXCLUSIVE_LOCK: u64 = 1 << 2;
 pub(super) const FEATURE_JOURNALING: u64 = 1 << 6;
+pub(super) const FEATURE_MIGRATING: u64 = 1 << 9;
 pub(super) const LOCK_EXCLUSIVE: c_int = 0;
 pub(super) const THICK_PROVISION: c_int = 1;
 
@@ -66,6 +67,8 @@ library! {
     rados_getxattrs(Handle, *const c_char, *mut Handle) -> c_int;
     rados_getxattrs_next(Handle, *mut *const c_char, *mut *const c_char, *mut usize) -> c_int;
     rados_getxattrs_end(Handle);
+    rados_list_lockers(Handle, *const c_char, *const c_char, *mut c_int, *mut u8, *mut usize, *mut u8, *mut usize, *mut u8, *mut usize, *mut u8, *mut usize) -> isize;
+    rados_break_lock(Handle, *const c_char, *const c_char, *const c_char, *const c_char) -> c_int;
     rados_object_list_begin(Handle) -> Handle;
     rados_object_list_end(Handle) -> Handle;
     rados_object_list_cursor_free(Handle, Handle);
@@ -90,13 +93,13 @@ library! {
     rbd_get_id(Handle, *mut c_char, usize) -> c_int;
     rbd_get_data_pool_id(Handle) -> i64;
     rbd_get_features(Handle, *mut u64) -> c_int;
+    rbd_get_overlap(Handle, *mut u64) -> c_int;
     rbd_get_size(Handle, *mut u64) -> c_int;
     rbd_config_image_list(Handle, *mut Setting, *mut c_int) -> c_int;
     rbd_config_image_list_cleanup(*mut Setting, c_int);
     rbd_watchers_list(Handle, *mut Watcher, *mut usize) -> c_int;
     rbd_watchers_list_cleanup(*mut Watcher, usize);
     rbd_lock_acquire(Handle, c_int) -> c_int;
-    rbd_lock_break(Handle, c_int, *const c_char) -> c_int;
     rbd_resize2(Handle, u64, bool, Progress, *mut c_void) -> c_int;
     rbd_aio_create_completion(*mut c_void, Callback, *mut Handle) -> c_int;
     rbd_aio_get_return_value(Handle) -> isize;
@@ -120,6 +123,7 @@ mod tests {
             ("LIBRADOS_CREATE_EXCLUSIVE", CREATE_EXCLUSIVE as usize),
             ("RBD_FEATURE_EXCLUSIVE_LOCK", FEATURE_EXCLUSIVE_LOCK as usize),
             ("RBD_FEATURE_JOURNALING", FEATURE_JOURNALING as usize),
+            ("RBD_FEATURE_MIGRATING", FEATURE_MIGRATING as usize),
             ("RBD_LOCK_MODE_EXCLUSIVE", LOCK_EXCLUSIVE as usize),
             ("RBD_WRITE_ZEROES_FLAG_THICK_PROVISION", THICK_PROVISION as usize),
             ("sizeof(rbd_config_option_t)", size_of::<Setting>()),

@@ -9,7 +9,9 @@ mod client;
 mod connection;
 mod fault;
 pub mod fence;
+mod full;
 mod groups;
+mod image_lock;
 mod library;
 mod open_image;
 mod probe;
@@ -32,6 +34,7 @@ use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, Growth, Token, Volume};
+use tokio::task::JoinSet;
 
 use self::fault::Fault;
 use self::open_image::Opener;
@@ -43,7 +46,10 @@ use self::threads::on_own_thread;
 pub(crate) use self::uri::RbdImage;
 use crate::backend::{Backend, HostResources, Session};
 use crate::login::{self, Login};
-use crate::{AdminError, Adopted, VolumeInfo, wire};
+use crate::{AdminError, Adopted, OutdatedLogins, VolumeInfo, wire};
+
+/// A host that is still checking a login does not replace it, so it is told again.
+const REMIND_EVERY: Duration = Duration::from_secs(1);
 
 #[async_trait]
 impl Backend for RbdImage {
@@ -66,7 +72,7 @@ impl Backend for RbdImage {
         host: &mut HostResources,
     ) -> Rc<dyn Session> {
         let (opener, standby) = (Opener::new(self, disk, host), host.ceph_standbys.take(self));
-        let login = ImageLogin { opener, disk_bytes: disk.size_bytes, standby };
+        let login = ImageLogin { opener, disk, standby, outdated: host.outdated.clone() };
         login::session(login, token, host.complete.clone())
     }
 
@@ -146,7 +152,8 @@ impl RbdImage {
 
 struct ImageLogin {
     opener: Opener,
-    disk_bytes: u64,
+    disk: DiskOnVolume,
+    outdated: Option<OutdatedLogins>,
     /// Only a migration's destination has one.
     standby: Option<Standby>,
 }
@@ -158,9 +165,10 @@ impl fmt::Display for ImageLogin {
 }
 
 impl Login for ImageLogin {
-    type Tenure = Tenure;
+    /// With the task that watches over it, which ends when this is dropped.
+    type Tenure = (Rc<Tenure>, JoinSet<()>);
 
-    async fn begin(&self, token: Token) -> Result<Tenure, ArrayError> {
+    async fn begin(&self, token: Token) -> Result<Self::Tenure, ArrayError> {
         let begin = async {
             let prepared = match &self.standby {
                 Some(standby) => standby.lock().await.take(),
@@ -172,12 +180,26 @@ impl Login for ImageLogin {
             };
             let is_handover = self.standby.is_some() || token.number() > 0;
             let grace = if is_handover { fence::HANDOVER_GRACE } else { fence::GRACE };
-            Tenure::begin(open, self.disk_bytes, self.opener.uri.has_spare, token, grace).await
+            Tenure::begin(open, self.disk.size_bytes, self.opener.uri.has_spare, token, grace).await
         };
-        begin.await.map_err(|fault| fault.to_array_error(self))
+        let tenure = Rc::new(begin.await.map_err(|fault| fault.to_array_error(self))?);
+        let (watched, disk, mut task) = (tenure.clone(), self.disk.id, JoinSet::new());
+        if let Some(host) = self.outdated.clone() {
+            task.spawn_local(async move {
+                watched.until_outdated().await;
+                while host.send((disk, token)).is_ok() {
+                    tokio::time::sleep(REMIND_EVERY).await;
+                }
+            });
+        }
+        Ok((tenure, task))
     }
 
-    async fn apply(&self, tenure: &Tenure, request: ArrayOp) -> Result<Bytes, ArrayError> {
+    async fn apply(
+        &self,
+        (tenure, _): &Self::Tenure,
+        request: ArrayOp,
+    ) -> Result<Bytes, ArrayError> {
         wire::check_range(&request, tenure.size_bytes())?;
         tenure.apply(request).await.map_err(|fault| fault.to_array_error(self))
     }

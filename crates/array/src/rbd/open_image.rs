@@ -11,6 +11,7 @@ use super::client::Image;
 use super::connection::{Connection, SideObjects};
 use super::fault::Fault;
 use super::fence::{ClientId, Record};
+use super::full::ASK_EVERY;
 use super::sharing::{Clients, Seat};
 use super::threads;
 use super::uri::RbdImage;
@@ -31,6 +32,8 @@ pub(super) struct OpenImage {
     held: Option<Arc<Held>>,
     /// The image makes one call at a time, so if it hangs, it keeps only one thread.
     calling: Arc<Mutex<()>>,
+    /// The same for its questions to the monitors, which must not hold up its reads.
+    asking: Arc<Mutex<()>>,
 }
 
 /// Dropping it blocks. The image is closed before the status is dropped.
@@ -90,7 +93,8 @@ impl Opener {
             seat,
             _keep_alive: self.keep_alive.clone(),
         };
-        Ok(OpenImage { held: Some(Held { connection, status }.into()), calling: Arc::default() })
+        let (calling, asking) = Default::default();
+        Ok(OpenImage { held: Some(Held { connection, status }.into()), calling, asking })
     }
 }
 
@@ -103,6 +107,15 @@ impl OpenImage {
         let turn = self.calling.clone().lock_owned().await;
         let held = self.held.clone().expect("it has not been dropped");
         threads::quickly(move || (work(&held.connection.image), turn).0).await
+    }
+
+    /// Whether the monitors have just said that its pool or its data pool is full.
+    pub(super) async fn is_pool_full(&self) -> Result<bool, Fault> {
+        let turn = self.asking.clone().lock_owned().await;
+        let pools = self.connection.image.pool_ids();
+        let (client, seat) = (self.connection.objects.client.clone(), self.status.seat.clone());
+        let ask = move || (client.is_any_full(&pools, ASK_EVERY), drop(client), seat, turn).0;
+        threads::on_own_thread(ask).await
     }
 }
 

@@ -12,6 +12,8 @@ use super::client::Client;
 use super::connection::Connection;
 use super::fault::Fault;
 use super::fence::{GRACE, Record};
+use super::full::WhenFull;
+use super::image_lock;
 use super::removal::erase_under;
 use super::uri::RbdImage;
 use crate::{Adopted, VolumeInfo};
@@ -110,13 +112,18 @@ pub(super) fn check_size(uri: &RbdImage, disk_bytes: u64, may_restore: bool) -> 
     let presence = Presence::of(&connection.objects.client)?;
     let own = connection.borrow(&presence.id)?;
     // A handle keeps the size that it last heard of, so this one is opened under the fence.
-    let Connection { objects, .. } = { connection };
+    let Connection { objects, identity, .. } = { connection };
     let image = objects.client.open(&uri.name, true)?;
     if image.id()? != objects.image_id {
         return Err(Fault::Unusable("another image has just taken its name".into()));
     }
-    image.grow(disk_bytes)?;
-    drop(image);
+    if image.when_full == WhenFull::IsNotSent {
+        return Err(Fault::PoolFull);
+    }
+    let connection = Connection { image, objects, identity };
+    image_lock::take(&connection)?;
+    connection.image.grow(disk_bytes)?;
+    let Connection { objects, .. } = { connection };
     let result = objects.let_go(&own, true);
     drop((objects, presence));
     result

@@ -8,6 +8,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
+use tokio::sync::SetOnce;
+
 use super::bans::Presence;
 use super::client::Client;
 use super::fault::Fault;
@@ -29,6 +31,9 @@ struct SharedClient {
     images: Mutex<Vec<String>>,
     /// It gets no more images.
     is_retired: AtomicBool,
+    banned: SetOnce<()>,
+    /// Held by the one image that looks for a ban on behalf of all.
+    looking: tokio::sync::Mutex<()>,
 }
 
 /// One image's place on a client. Dropping it may block.
@@ -95,6 +100,23 @@ impl Seat {
     pub(super) fn note(&self, fault: &Fault) {
         if *fault == Fault::Blocklisted || fault.is_denial() {
             self.retire();
+        }
+        if *fault == Fault::Blocklisted {
+            let _ = self.shared.banned.set(());
+        }
+    }
+
+    /// Returns once any of the client's images has found it banned. One of them repeats its `look` meanwhile.
+    pub(super) async fn until_banned(&self, look: impl AsyncFn() -> Result<(), Fault>) {
+        let keep_looking = async {
+            let _for_all = self.shared.looking.lock().await;
+            loop {
+                look().await.unwrap_or_else(|fault| self.note(&fault));
+            }
+        };
+        tokio::select! {
+            _ = self.shared.banned.wait() => {}
+            _ = keep_looking => {}
         }
     }
 

@@ -3,7 +3,9 @@
 //! The journal's superblock is in an object of Tandem's own, which a roll-back leaves as it is. So if the image is
 //! larger than its disk, each write of a slot or the counter first raises a count in a sector past the disk. librbd
 //! writes that sector, so it goes back with the data. The count and its place are then recorded beside the journal.
-//! While the image has a lower count, the superblock reads as blank, like that of any volume which has gone back.
+//! While the image has another count, the superblock reads as blank, like that of any volume which has gone back.
+//!
+//! A snapshot can hold an earlier disk's stamp, so each disk begins to count at a random number.
 
 use bytes::Bytes;
 use futures_executor::block_on;
@@ -12,6 +14,7 @@ use tandem_protocol::JOURNAL_BYTES;
 
 use super::connection::Connection;
 use super::fault::Fault;
+use super::image_lock;
 use crate::journal_area::SPARE_STAMP_MAGIC;
 
 /// How far past its disk an image with such a stamp is grown. Other programs expect round sizes.
@@ -45,43 +48,58 @@ impl SpareStamp {
         Ok(Self::decode(&connection.objects.read_journal(record).await?))
     }
 
-    /// Whether an image of `image_bytes` is from before this stamp was written.
+    /// Whether an image of `image_bytes` lacks this stamp. It may have the next one, which is written before its record.
     pub(super) async fn is_missing(
         self,
         connection: &Connection,
         image_bytes: u64,
     ) -> Result<bool, Fault> {
-        let mut found = None;
-        if self.offset + SECTOR_BYTES <= image_bytes {
-            found = Self::decode(&connection.image.read(self.offset, SECTOR_BYTES as usize).await?);
-        }
-        Ok(found.map_or(0, |it| it.count) < self.count)
+        let is_own = |found: Self| [self.count, self.count + 1].contains(&found.count);
+        Ok(self.count > 0 && !self.in_its_place(connection, image_bytes).await?.is_some_and(is_own))
     }
 
-    /// Writes the next count at `offset`, for which the image must have room, and then records it.
-    pub(super) async fn raise(
-        &mut self,
+    async fn in_its_place(
+        self,
         connection: &Connection,
-        offset: u64,
-    ) -> Result<(), Fault> {
-        let next = Self { offset, count: self.count + 1 };
-        connection.image.write(offset, next.encode()).await?;
-        connection.objects.write_journal(RECORD_OFFSET, next.encode()).await?;
-        *self = next;
-        Ok(())
+        image_bytes: u64,
+    ) -> Result<Option<Self>, Fault> {
+        if self.offset + SECTOR_BYTES > image_bytes {
+            return Ok(None);
+        }
+        Ok(Self::decode(&connection.image.read(self.offset, SECTOR_BYTES as usize).await?))
     }
 
-    /// Blocks. Zeroes the sector, if it still holds a stamp.
+    /// The stamp to write at `offset` after this one.
+    pub(super) fn next(self, offset: u64) -> Self {
+        let count = if self.count == 0 { fastrand::u64(1 << 40..1 << 61) } else { self.count + 1 };
+        Self { offset, count }
+    }
+
+    /// Notes that the image must have this stamp from now on.
+    pub(super) async fn record(self, connection: &Connection) -> Result<(), Fault> {
+        connection.objects.write_journal(RECORD_OFFSET, self.encode()).await
+    }
+
+    /// Blocks. Has an image with a stamp count as rolled back, by recording a count that it has never had.
+    pub(super) fn disown(connection: &Connection) -> Result<(), Fault> {
+        let Some(recorded) = block_on(Self::recorded(connection))? else { return Ok(()) };
+        block_on(Self { count: recorded.count + 2, ..recorded }.record(connection))
+    }
+
+    /// Blocks. Zeroes the sector, if it still holds a stamp and no other program is at work on the image.
     pub(super) fn erase(connection: &Connection) -> Result<(), Fault> {
         let Some(recorded) = block_on(Self::recorded(connection))? else { return Ok(()) };
-        let any = Self { count: 1, ..recorded };
-        if block_on(any.is_missing(connection, connection.image.size_bytes()?))? {
+        match image_lock::take(connection) {
+            Err(Fault::LockInUse(_)) => return Ok(()),
+            taken => taken?,
+        }
+        if block_on(recorded.in_its_place(connection, connection.image.size_bytes()?))?.is_none() {
             return Ok(());
         }
         block_on(connection.image.zero(recorded.offset, SECTOR_BYTES as usize, true))
     }
 
-    fn encode(self) -> Bytes {
+    pub(super) fn encode(self) -> Bytes {
         let mut sector =
             [*SPARE_STAMP_MAGIC, self.offset.to_le_bytes(), self.count.to_le_bytes()].concat();
         sector.resize(SECTOR_BYTES as usize, 0);

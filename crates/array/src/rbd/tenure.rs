@@ -13,21 +13,20 @@ use tandem_protocol::{ArrayOp, JOURNAL_BYTES, Token};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use super::bans;
 use super::client::Image;
 use super::connection::Connection;
 use super::fault::Fault;
 use super::fence::{self, Record};
+use super::full::{WhenFull, Writer};
 use super::open_image::OpenImage;
 use super::spare::{SPARE_BYTES, SpareStamp};
 use super::threads::{self, on_own_thread};
+use super::{bans, image_lock};
 
 /// librbd may hold a blocklisted client's requests for ever, so one that waits looks at the fence this often.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A host that wakes from a longer pause looks before it writes, in case its entry in the blocklist has gone.
 const TRUSTED_FOR: Duration = Duration::from_secs(60);
-/// While writes find no space, this is how often the client is suspected. It bounds the logins that follow.
-const SUSPECT_EVERY: Duration = Duration::from_secs(10);
 
 /// Where the superblock is among the journal's bytes.
 const SUPERBLOCK_START: u64 = JOURNAL_BYTES - JournalSuperblock::BYTES;
@@ -43,8 +42,9 @@ pub(crate) struct Tenure {
     /// When the fence was last seen to be ours.
     confirmed_at: Cell<Instant>,
     looking: Mutex<()>,
-    /// When the client began, or was last suspected of keeping an old error.
-    suspected_at: Cell<Instant>,
+    writer: Writer,
+    /// Its pool was full at the login, so it lacks the image's lock, or sends no writes.
+    waits_for_room: bool,
 }
 
 impl Tenure {
@@ -58,15 +58,20 @@ impl Tenure {
     ) -> Result<Self, Fault> {
         let own = Record { token, holder: Some(open.status.id.clone()) };
         let own = open.status.record.get_or_init(|| own).clone();
-        let (open, own) = on_own_thread(move || {
+        let (open, own, waits_for_room) = on_own_thread(move || {
             open.connection.image.check_size(journal_offset)?;
+            // An owner's last client will never let go if it was banned for another image's sake.
+            let is_banned = token.number() > 0 && open.connection.objects.is_holder_banned()?;
+            let grace = if is_banned { Duration::ZERO } else { grace };
             open.connection.take(&own, grace).inspect_err(|fault| open.status.seat.note(fault))?;
-            match open.connection.image.hold_lock() {
+            let waits_for_room = match image_lock::take(&open.connection)
+                .inspect_err(|fault| open.status.seat.note(fault))
+            {
                 // A full pool must not stop reads. No roll-back can be written to it either.
-                Err(fault) if fault.is_no_space() => {}
-                result => result?,
-            }
-            Ok((open, own))
+                Err(fault @ Fault::Failed(..)) if fault.is_no_space() => true,
+                taken => taken.map(|()| open.connection.image.when_full == WhenFull::IsNotSent)?,
+            };
+            Ok((open, own, waits_for_room))
         })
         .await?;
         let spare = SpareStamp::load(&open.connection, journal_offset, has_spare).await?.into();
@@ -86,7 +91,8 @@ impl Tenure {
             is_stamp_owed: false.into(),
             confirmed_at: Instant::now().into(),
             looking: Mutex::default(),
-            suspected_at: Instant::now().into(),
+            writer: Writer::default(),
+            waits_for_room,
         })
     }
 
@@ -139,6 +145,7 @@ impl Tenure {
             ArrayOp::Read { offset, len } => {
                 let (in_image, in_journal) = self.split(offset, len);
                 if in_image > 0 {
+                    self.writer.check_read(offset..offset + len)?;
                     read = image.read(offset, in_image).await?;
                 }
                 let is_superblock = in_journal.start >= SUPERBLOCK_START;
@@ -150,11 +157,11 @@ impl Tenure {
                     }
                 }
             }
-            ArrayOp::Write { offset, mut data, .. } => {
+            ArrayOp::Write { offset, mut data, durable } => {
                 let (in_image, in_journal) = self.split(offset, data.len() as u64);
                 self.change(async {
                     if in_image > 0 {
-                        image.write(offset, data.split_to(in_image)).await?;
+                        self.write(offset, data.split_to(in_image), durable).await?;
                         self.is_stamp_owed.set(true);
                     }
                     if in_journal.start >= SUPERBLOCK_START
@@ -179,17 +186,17 @@ impl Tenure {
             ArrayOp::Grow { size_bytes, offset, len } => {
                 self.change(async {
                     self.move_stamp_past(size_bytes).await?;
-                    self.open.call(move |image| image.grow(size_bytes)).await?;
-                    image.zero(offset, len as usize, true).await?;
+                    self.grow(size_bytes).await?;
+                    self.zero(offset, len as usize, true, false).await?;
                     self.open.call(move |image| image.check_size(size_bytes)).await
                 })
                 .await?;
             }
-            ArrayOp::Zero { offset, len, unmap, .. } => {
+            ArrayOp::Zero { offset, len, unmap, durable } => {
                 let (in_image, Range { start, end }) = self.split(offset, len);
                 self.change(async {
                     if in_image > 0 {
-                        image.zero(offset, in_image, unmap).await?;
+                        self.zero(offset, in_image, unmap, durable).await?;
                         self.is_stamp_owed.set(true);
                     }
                     objects.write_journal(start, vec![0; (end - start) as usize].into()).await
@@ -200,6 +207,33 @@ impl Tenure {
         Ok(read)
     }
 
+    /// A guest reads what a durable write covers from the image, and must not see that change once the write
+    /// has failed. It reads what destage writes from flash.
+    async fn write(&self, offset: u64, data: Bytes, is_durable: bool) -> Result<(), Fault> {
+        let hidden = offset..offset + if is_durable { data.len() as u64 } else { 0 };
+        self.writer.send(&self.open, (false, hidden), |image| image.write(offset, data)).await
+    }
+
+    async fn zero(
+        &self,
+        offset: u64,
+        len: usize,
+        unmap: bool,
+        is_durable: bool,
+    ) -> Result<(), Fault> {
+        let hidden = offset..offset + if is_durable { len as u64 } else { 0 };
+        self.writer.send(&self.open, (unmap, hidden), |image| image.zero(offset, len, unmap)).await
+    }
+
+    /// A call that a full pool held back would hold up the image's reads.
+    async fn grow(&self, size_bytes: u64) -> Result<(), Fault> {
+        match self.open.connection.image.when_full {
+            WhenFull::IsNotSent => Err(Fault::PoolFull),
+            WhenFull::Waits if self.open.is_pool_full().await? => Err(Fault::PoolFull),
+            _ => self.open.call(move |image| image.grow(size_bytes)).await,
+        }
+    }
+
     async fn is_rolled_back(&self, spare: Option<SpareStamp>) -> Result<bool, Fault> {
         let Some(stamp) = spare else { return Ok(false) };
         stamp.is_missing(&self.open.connection, self.open.call(Image::size_bytes).await?).await
@@ -208,9 +242,11 @@ impl Tenure {
     /// Writes the next stamp at `offset`. A roll-back or a resize can have left the image without room for it.
     async fn raise(&self, stamp: &mut SpareStamp, offset: u64) -> Result<(), Fault> {
         if self.open.call(Image::size_bytes).await? < offset + SECTOR_BYTES {
-            self.open.call(move |image| image.grow(offset + SPARE_BYTES)).await?;
+            self.grow(offset + SPARE_BYTES).await?;
         }
-        stamp.raise(&self.open.connection, offset).await
+        let next = stamp.next(offset);
+        self.write(offset, next.encode(), false).await?;
+        next.record(&self.open.connection).await.map(|()| *stamp = next)
     }
 
     /// A full pool must not keep a disk from opening, so a write that vouches for no new data can do without.
@@ -222,7 +258,7 @@ impl Tenure {
             return Err(fault);
         }
         // The refused write may still land.
-        self.open.status.unsettled.fetch_add(1, SeqCst);
+        self.open.status.unsettled.fetch_add((fault != Fault::PoolFull).into(), SeqCst);
         Ok(())
     }
 
@@ -247,35 +283,28 @@ impl Tenure {
     async fn change(&self, write: impl Future<Output = Result<(), Fault>>) -> Result<(), Fault> {
         self.confirm_if_older(TRUSTED_FOR).await?;
         self.open.status.unsettled.fetch_add(1, SeqCst);
-        if let Err(fault) = write.await {
-            if fault.is_no_space() {
-                self.check_for_stale_refusal().await?;
-            }
-            return Err(fault);
+        let result = write.await;
+        if matches!(result, Ok(()) | Err(Fault::PoolFull)) {
+            self.open.status.unsettled.fetch_sub(1, SeqCst);
         }
-        self.open.status.unsettled.fetch_sub(1, SeqCst);
-        Ok(())
+        result
     }
 
-    /// Once librbd has failed to append to an image's journal, it gives every later write that error.
-    /// So such a client fails here, and is replaced, when its pool has room again. Until then it
-    /// still reads, which a new client might not.
-    async fn check_for_stale_refusal(&self) -> Result<(), Fault> {
-        if self.suspected_at.get().elapsed() < SUSPECT_EVERY {
-            return Ok(());
-        }
-        self.suspected_at.set(Instant::now());
-        if !self.open.call(Image::is_journaled).await? {
-            return Ok(());
-        }
-        let (client, seat) =
-            (self.open.connection.objects.client.clone(), self.open.status.seat.clone());
-        let is_full = on_own_thread(move || (client.is_pool_full(), drop(client), seat).0).await;
-        match is_full {
-            Ok(true) => Ok(()),
-            Ok(false) | Err(_) => Err(Fault::Unusable(
-                "librbd's journal says that there is no space, so a new client will try".into(),
-            )),
+    /// Returns once the host should log in again although no request may have failed. An idle image would
+    /// otherwise stay without its lock, or unable to take a write.
+    pub(super) async fn until_outdated(&self) {
+        let room = async {
+            while self.open.is_pool_full().await != Ok(false) {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        let look = async || {
+            sleep(LOOK_EVERY).await;
+            self.confirm_if_older(LOOK_EVERY).await
+        };
+        tokio::select! {
+            () = room, if self.waits_for_room => {}
+            () = self.open.status.seat.until_banned(look) => {}
         }
     }
 

@@ -2,6 +2,7 @@
 #![allow(dead_code, clippy::unwrap_used)]
 
 pub mod contract;
+pub mod images;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;

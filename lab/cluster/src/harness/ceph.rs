@@ -249,17 +249,36 @@ impl Ceph {
 
     /// Holds in the network whatever is sent to it from these ports. Only root can.
     pub fn hold(&self, ports: &BTreeSet<u16>) -> Result<Hold> {
-        let hold = Hold { table: format!("tandem-hold-{:x}", fastrand::u64(..)) };
         let ports: Vec<_> = ports.iter().map(u16::to_string).collect();
         let matches = format!("ip daddr {} tcp sport {{ {} }}", self.address, ports.join(", "));
-        let chain = format!(
-            "type filter hook input priority 0; {matches} ip length > 4096 counter; {matches} drop;"
+        Hold::new(&format!("{matches} ip length > 4096 counter; {matches} drop"))
+    }
+
+    /// Lets about this many bytes of writes' data reach it, and holds the rest. Only root can.
+    pub fn hold_data_after(&self, bytes: u64) -> Result<Hold> {
+        let data = format!(
+            "ip daddr {} tcp sport != 3300 tcp dport != 3300 ip length > 16384",
+            self.address
         );
-        run_tool(
-            Command::new("nft")
-                .arg(format!("table ip {} {{ chain input {{ {chain} }}; }}", hold.table)),
-        )?;
-        Ok(hold)
+        Hold::new(&format!("{data} quota over {bytes} bytes counter drop"))
+    }
+
+    /// Makes its pools full or gives them room, and waits until the monitor says so.
+    pub fn set_full(&self, is_full: bool) -> Result<()> {
+        let ratio = if is_full { 0.0001 } else { 0.97 };
+        for level in ["nearfull", "backfillfull", "full"] {
+            self.run(&format!("ceph osd set-{level}-ratio {ratio}"))?;
+        }
+        wait_for("the pools' flags", || {
+            let pools = self.run("ceph osd pool ls detail")?;
+            ensure!(pools.contains(",full") == is_full, "{pools}");
+            Ok(())
+        })
+    }
+
+    /// The address of the client that has an image's exclusive lock.
+    pub fn lock_holder(&self, image: &str) -> Result<Option<String>> {
+        Ok(self.json(&format!("rbd lock ls {image}"))?[0]["address"].as_str().map(Into::into))
     }
 }
 
@@ -269,6 +288,13 @@ pub struct Hold {
 }
 
 impl Hold {
+    fn new(rules: &str) -> Result<Self> {
+        let hold = Self { table: format!("tandem-hold-{:x}", fastrand::u64(..)) };
+        let chain = format!("chain input {{ type filter hook input priority 0; {rules}; }}");
+        run_tool(Command::new("nft").arg(format!("table ip {} {{ {chain}; }}", hold.table)))?;
+        Ok(hold)
+    }
+
     /// Whether it has caught a packet that is large enough to be a write's data.
     pub fn has_data(&self) -> bool {
         let listed = run_tool(Command::new("nft").args(["list", "table", "ip", &self.table]));

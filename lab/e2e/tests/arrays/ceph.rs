@@ -1,5 +1,6 @@
 //! Disks on RBD images.
 
+use std::os::unix::fs::FileExt;
 use std::sync::Barrier;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -292,6 +293,21 @@ fn no_size_is_accepted_that_leaves_an_images_data_past_the_disk() -> Result<()> 
 }
 
 #[test]
+fn data_past_the_disk_is_found_far_from_the_end_of_an_image_that_begins_with_zeros() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().hosts(2).flash_size("64M").up()?);
+    for (name, offset) in [("under-the-stamp", 8 << 20), ("further-on", 150 << 20)] {
+        let path = cluster.dir().join(name);
+        let file = fs::File::create(&path)?;
+        file.set_len(300 << 20).and_then(|()| file.write_all_at(b"data", offset))?;
+        ceph.run(&format!("rbd import --no-progress {} {name}", path.display()))?;
+        let refusal =
+            cluster.refusal(&["disk", "add", name, "--volume", &ceph.uri(name), "--size", "8M"])?;
+        assert!(refusal.contains("would cut that short"), "{refusal}");
+    }
+    Ok(())
+}
+
+#[test]
 fn an_image_without_an_exclusive_lock_gets_no_new_disk_but_its_old_one_goes_on() -> Result<()> {
     let (ceph, cluster) = (Ceph::start()?, crate::cluster().hosts(2).flash_size("128M").up()?);
     ceph.run("rbd create vm --size 9M --image-feature layering")?;
@@ -322,6 +338,29 @@ fn fill_pool(ceph: &Ceph) -> Result<()> {
     wait_until("the pool to be full", || {
         ceph.run("ceph osd dump").is_ok_and(|map| map.contains("exists,full"))
     })
+}
+
+#[test]
+fn a_clone_that_fails_over_on_a_full_pool_drains_once_there_is_room() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
+    ceph.create_image("parent", DISK_BYTES)?;
+    for step in ["snap create parent@s", "snap protect parent@s", "clone parent@s vm"] {
+        ceph.run(&format!("rbd {step}"))?;
+    }
+    cluster.run(&["disk", "add", "vm", "--volume", &ceph.uri("vm")])?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    guest.write(0, &[1; 4096])?;
+    cluster.drain("vm")?;
+    guest.write(8 << 20, &[2; 4096])?;
+    ceph.set_full(true)?;
+
+    cluster.kill("h1")?;
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?;
+    assert!(guest.read(0, 4096)? == [1; 4096]);
+    ceph.set_full(false)?;
+    cluster.drain("vm")?;
+    assert!(fs::read(ceph.export("vm")?)?[8 << 20..].starts_with(&[2; 4096]));
+    Ok(())
 }
 
 /// An image with `journaling` takes no write at all then, not even that of its stamp.

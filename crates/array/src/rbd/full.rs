@@ -1,0 +1,157 @@
+//! Using an image while its pool is full.
+//!
+//! A client can ask a full pool to fail each request that needs space, where it would otherwise hold every change
+//! back. But librbd makes several requests of one write to a clone or a journaled image, and counts on their order.
+//! If the first fails and the next finds room, the clone loses its parent's data, or the journal gets a gap.
+//! So librbd never writes to such an image in that way.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use futures_util::future::Shared;
+use rustix::io::Errno;
+use tokio::time::sleep;
+
+use super::aio::Change;
+use super::client::{Client, Image};
+use super::fault::Fault;
+use super::lock;
+use super::open_image::OpenImage;
+
+/// How long a write waits before the monitors are asked whether its pool is full, and how old their answer may be.
+pub(super) const ASK_EVERY: Duration = Duration::from_secs(1);
+
+/// What becomes of a write to an open image while its pool is full.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum WhenFull {
+    /// Ceph fails it if it needs space. That does this image no harm.
+    Fails,
+    /// Ceph holds it back until there is room, as it does trims and the closing of the image.
+    Waits,
+    /// It should wait, but no image can be opened like that once its pool is full. So no write is sent,
+    /// and the image must be opened again when there is room.
+    IsNotSent,
+}
+
+impl WhenFull {
+    /// Blocks.
+    pub(super) fn choose(image: &Image) -> Result<Self, Fault> {
+        if !image.is_journaled()? && !copies_objects(image)? {
+            return Ok(Self::Fails);
+        }
+        let is_full = image.client.is_any_full(&image.pool_ids(), Duration::ZERO)?;
+        Ok(if is_full { Self::IsNotSent } else { Self::Waits })
+    }
+}
+
+/// Whether a first write to an object copies it from a parent, or from a migration's source.
+fn copies_objects(image: &Image) -> Result<bool, Fault> {
+    Ok(image.has_parent()? || image.is_migrating()?)
+}
+
+/// A trim of a clone may fail at any step, since its second request never creates the object.
+fn may_fail_a_trim(image: &Image) -> Result<bool, Fault> {
+    Ok(!image.is_journaled()? && !image.is_migrating()?)
+}
+
+/// Blocks. Whoever takes a journaled image's lock replays its journal, and repeats that until every write succeeds.
+pub(super) fn check_replay(image: &Image) -> Result<(), Fault> {
+    let is_unsafe =
+        image.when_full == WhenFull::IsNotSent && image.is_journaled()? && copies_objects(image)?;
+    if is_unsafe { Err(Fault::PoolFull) } else { Ok(()) }
+}
+
+/// When a client last asked the monitors, and the pools that were full or at their quota.
+pub(super) type FullPools = Mutex<Option<(Instant, Result<Vec<i64>, Fault>)>>;
+
+impl Client {
+    /// Blocks. One answer serves all of the client's images, if it is at most `age` older than this call.
+    pub(super) fn is_any_full(&self, pools: &[i64], age: Duration) -> Result<bool, Fault> {
+        let called_at = Instant::now();
+        let mut last = lock(&self.full_pools);
+        last.take_if(|(asked_at, _)| *asked_at + age < called_at);
+        let (_, full) = last.get_or_insert_with(|| (Instant::now(), self.list_full_pools()));
+        Ok(full.clone()?.iter().any(|id| pools.contains(id)))
+    }
+
+    fn list_full_pools(&self) -> Result<Vec<i64>, Fault> {
+        let id_if_full = |line: &str| {
+            let flags = line.split_once(" flags ")?.1.split(' ').next()?;
+            let id = line.strip_prefix("pool ")?.split(' ').next()?.parse().ok()?;
+            flags.split(',').any(|flag| flag == "full").then_some(id)
+        };
+        let json = r#"{"prefix": "osd pool ls", "detail": "detail"}"#;
+        Ok(self.ask_monitors("list the pools", json)?.lines().filter_map(id_if_full).collect())
+    }
+}
+
+/// Sends a host's writes to an image, and answers "out of space" in place of a pool that holds them back.
+///
+/// Such a write lands when there is room, after the host has been told that it failed. Nothing more is
+/// written until then, so it lands on nothing newer.
+#[derive(Default)]
+pub(super) struct Writer {
+    /// Each with the bytes that may not be read meanwhile.
+    held_back: RefCell<Vec<(Range<u64>, Shared<Change>)>>,
+}
+
+impl Writer {
+    /// Starts a write or a trim, and waits for it. If it is held back, reads of `hidden` fail until it lands.
+    pub(super) async fn send(
+        &self,
+        open: &OpenImage,
+        (is_trim, hidden): (bool, Range<u64>),
+        start: impl FnOnce(&Image) -> Change,
+    ) -> Result<(), Fault> {
+        let image = &open.connection.image;
+        let could_be_tried = async || Ok::<_, Fault>(is_trim && open.call(may_fail_a_trim).await?);
+        let no_space = match image.when_full {
+            WhenFull::Fails => return start(image).await,
+            WhenFull::IsNotSent if could_be_tried().await? => return start(image).await,
+            WhenFull::IsNotSent => return Err(Fault::PoolFull),
+            WhenFull::Waits if self.holds_back(|_| true)? => Fault::PoolFull,
+            WhenFull::Waits => {
+                let mut change = start(image);
+                tokio::select! {
+                    biased;
+                    result = &mut change => return result,
+                    () = until_full(open) => {}
+                }
+                self.held_back.borrow_mut().push((hidden, change.shared()));
+                Fault::Failed("write", Errno::NOSPC)
+            }
+        };
+        if could_be_tried().await? {
+            return Err(Fault::Unusable(
+                "its pool is out of space, so a trim needs a new client".into(),
+            ));
+        }
+        Err(no_space)
+    }
+
+    /// Fails if these bytes must not be read yet.
+    pub(super) fn check_read(&self, bytes: Range<u64>) -> Result<(), Fault> {
+        let overlaps = |it: &Range<u64>| it.start.max(bytes.start) < it.end.min(bytes.end);
+        if self.holds_back(overlaps)? { Err(Fault::PoolFull) } else { Ok(()) }
+    }
+
+    /// Once a write that was held back has failed, this always does, since librbd's order is lost.
+    fn holds_back(&self, is_wanted: impl Fn(&Range<u64>) -> bool) -> Result<bool, Fault> {
+        let mut all = self.held_back.borrow_mut();
+        all.retain(|(_, change)| change.clone().now_or_never() != Some(Ok(())));
+        all.iter().filter_map(|(_, change)| change.peek()).try_for_each(Clone::clone)?;
+        Ok(all.iter().any(|(hidden, _)| is_wanted(hidden)))
+    }
+}
+
+async fn until_full(open: &OpenImage) {
+    loop {
+        sleep(ASK_EVERY).await;
+        if open.is_pool_full().await == Ok(true) {
+            return;
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Clones and journaled images, whose requests a full pool must not fail one by one.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use common::images::{DISK_BYTES, add, host_on};
+use common::{Host, is_broken, token, write};
+use tandem_cluster::harness::{Ceph, wait_until};
+use tandem_protocol::{ArrayError, ArrayOp, Token, Volume};
+
+const OBJECT_BYTES: u64 = 4 << 20;
+const PARENTS_BYTE: u8 = 7;
+
+fn clone_of_a_parent(ceph: &Ceph) -> Volume {
+    let file = ceph.conf().with_file_name("parent");
+    std::fs::write(file, vec![PARENTS_BYTE; DISK_BYTES as usize]).unwrap();
+    for step in [
+        "import parent parent",
+        "snap create parent@s",
+        "snap protect parent@s",
+        "clone parent@s vm",
+    ] {
+        ceph.run(&format!("rbd {step}")).unwrap();
+    }
+    add(ceph, "vm")
+}
+
+/// Returns when the host's client knows that the pool is full. It writes only to Tandem's own journal.
+fn fill_pool(ceph: &Ceph, host: &mut Host, own: Token) {
+    ceph.set_full(true).unwrap();
+    let mut offsets = (DISK_BYTES..).step_by(512);
+    let is_refused =
+        || host.run(own, write(offsets.next().unwrap(), 1, 512)) == Err(ArrayError::NoSpace);
+    wait_until("a refusal", is_refused).unwrap();
+}
+
+#[test]
+fn a_clone_keeps_its_parents_data_if_its_pool_gets_room_in_the_middle_of_a_write() {
+    let ceph = Ceph::start().unwrap();
+    let ((mut host, _), own) = (host_on(&clone_of_a_parent(&ceph)), token(1, 0));
+    ceph.run("rbd snap create vm@backup").unwrap();
+    host.fence(own);
+    fill_pool(&ceph, &mut host, own);
+
+    // The copy of the parent's object would pass, and the write itself would not.
+    let hold = ceph.hold_data_after(OBJECT_BYTES + (512 << 10)).unwrap();
+    let request = || write(0, 2, 1 << 20);
+    let first = host.submit(own, request());
+    wait_until("the write", || hold.has_data() || host.completed() > 0).unwrap();
+    ceph.set_full(false).unwrap();
+    drop(hold);
+    assert_eq!(host.wait(first), Err(ArrayError::NoSpace));
+    wait_until("room", || host.run(own, request()).is_ok()).unwrap();
+    for (mib, byte) in [(0, 2), (1, PARENTS_BYTE), (3, PARENTS_BYTE)] {
+        assert!(host.read(own, mib << 20, 1 << 20) == vec![byte; 1 << 20], "at {mib} MiB");
+    }
+}
+
+#[test]
+fn a_clone_on_a_full_pool_is_read_and_trimmed_and_is_written_once_there_is_room() {
+    let ceph = Ceph::start().unwrap();
+    let (mut host, mut outdated) = host_on(&clone_of_a_parent(&ceph));
+    let [first, second, third] = [0, 1, 2].map(|connection| token(1, connection));
+    host.fence(first);
+    host.run(first, write(0, 1, 512)).unwrap();
+    fill_pool(&ceph, &mut host, first);
+
+    let through = ArrayOp::Write { offset: OBJECT_BYTES, data: vec![2; 512].into(), durable: true };
+    assert_eq!(host.run(first, through.clone()), Err(ArrayError::NoSpace));
+    let read = ArrayOp::Read { offset: OBJECT_BYTES, len: 512 };
+    assert_eq!(host.run(first, read), Err(ArrayError::NoSpace), "that write may yet land");
+    assert!(*host.read(first, 0, 512) == [1; 512]);
+
+    let trim = ArrayOp::Zero { offset: 0, len: OBJECT_BYTES, unmap: true, durable: false };
+    assert!(is_broken(&host.run(first, trim.clone())));
+    host.release(first);
+    host.fence(second);
+    host.run(second, trim).unwrap();
+    assert_eq!(ceph.allocated_bytes("vm").unwrap(), 0);
+    assert_eq!(host.run(second, through), Err(ArrayError::NoSpace));
+
+    ceph.set_full(false).unwrap();
+    outdated.wait_for(second);
+    host.release(second);
+    host.fence(third);
+    host.run(third, write(OBJECT_BYTES + 512, 3, 512)).unwrap();
+    assert!(
+        host.read(third, OBJECT_BYTES - 512, 1536)
+            == [[0; 512], [PARENTS_BYTE; 512], [3; 512]].concat()
+    );
+}
+
+#[test]
+fn a_full_pool_fails_no_append_to_an_images_journal() {
+    let ceph = Ceph::start().unwrap();
+    let features = "--image-feature exclusive-lock,journaling";
+    ceph.run(&format!("rbd create vm --size {DISK_BYTES}B {features}")).unwrap();
+    let volume = add(&ceph, "vm");
+    let ((mut host, _), own) = (host_on(&volume), token(1, 0));
+    host.fence(own);
+    fill_pool(&ceph, &mut host, own);
+    assert_eq!(host.run(own, write(0, 1, 512)), Err(ArrayError::NoSpace));
+
+    // After a failed append, librbd would fail every later write of this client.
+    ceph.set_full(false).unwrap();
+    let works = || match host.run(own, write(0, 2, 512)) {
+        Err(ArrayError::NoSpace) => false,
+        result => result.map(|_| true).unwrap(),
+    };
+    wait_until("room", works).unwrap();
+    let (mut taker, _) = host_on(&volume);
+    taker.fence(token(2, 0));
+    assert!(*taker.read(token(2, 0), 0, 512) == [2; 512]);
+}

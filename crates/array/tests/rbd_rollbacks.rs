@@ -1,0 +1,128 @@
+//! An image's exclusive lock and its stamp, beside other programs that roll it back.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::io::{self, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::Command;
+
+use common::images::{DISK_BYTES, add, host_on};
+use common::{Host, token};
+use tandem_cluster::harness::{Ceph, KillOnDrop, wait_for, wait_until};
+use tandem_protocol::recovery::JournalSuperblock;
+use tandem_protocol::{ArrayOp, JOURNAL_BYTES, Token};
+
+const SUPERBLOCK: u64 = DISK_BYTES + JOURNAL_BYTES - JournalSuperblock::BYTES;
+
+/// A host that has written this many superblocks, and so as many stamps, and has closed the image.
+fn stamp(ceph: &Ceph, image: &str, times: usize) -> Host {
+    let (mut host, _) = host_on(&add(ceph, image));
+    host.fence(token(1, 0));
+    (0..times).for_each(|_| write_superblock(&mut host, token(1, 0)));
+    host.release(token(1, 0));
+    wait_until("the lock to be free", || ceph.lock_holder(image).unwrap().is_none()).unwrap();
+    host
+}
+
+fn write_superblock(host: &mut Host, own: Token) {
+    let data = [&b"TDE1"[..], &[1; 508]].concat().into();
+    host.run(own, ArrayOp::Write { offset: SUPERBLOCK, data, durable: true }).unwrap();
+}
+
+fn has_gone_back(host: &mut Host, own: Token) -> bool {
+    *host.read(own, SUPERBLOCK, 512) == [0; 512]
+}
+
+/// Starts a roll-back that has the lock, and stands still until its report of progress is read.
+fn begin_rollback(ceph: &Ceph) -> (Host, KillOnDrop, UnixStream) {
+    ceph.create_image("vm", 2 * DISK_BYTES).unwrap();
+    ceph.run("rbd snap create vm@old").unwrap();
+    let host = stamp(ceph, "vm", 1);
+    let (report, mut stderr) = UnixStream::pair().unwrap();
+    stderr.set_nonblocking(true).unwrap();
+    while stderr.write(&[0; 512]).is_ok() {}
+    stderr.set_nonblocking(false).unwrap();
+    let mut command = Command::new("rbd");
+    command.arg("-c").arg(ceph.conf()).stderr(OwnedFd::from(stderr));
+    command.args(["--rbd-concurrent-management-ops", "1", "snap", "rollback", "vm@old"]);
+    let rollback = KillOnDrop(command.spawn().unwrap());
+    wait_until("its lock", || ceph.lock_holder("vm").unwrap().is_some()).unwrap();
+    (host, rollback, report)
+}
+
+/// Tries to log in until that works, as an owner does.
+fn log_in(host: &mut Host, epoch: u64) -> Token {
+    let mut tokens = (0..).map(|connection| token(epoch, connection));
+    let attempt = || {
+        let own = tokens.next().unwrap();
+        Ok(host.run(own, ArrayOp::Fence).inspect_err(|_| host.release(own)).map(|_| own)?)
+    };
+    wait_for("a login", attempt).unwrap()
+}
+
+#[test]
+fn a_login_waits_for_a_roll_back_and_then_notices_it() {
+    let ceph = Ceph::start().unwrap();
+    let (mut host, mut rollback, mut report) = begin_rollback(&ceph);
+    let other = ceph.lock_holder("vm").unwrap().unwrap();
+    let refusal = host.run(token(2, 0), ArrayOp::Fence).unwrap_err().to_string();
+    assert!(refusal.contains(&format!("{other} has its exclusive lock")), "{refusal}");
+    io::copy(&mut report, &mut io::sink()).unwrap();
+    assert!(rollback.wait().unwrap().success());
+    let own = log_in(&mut host, 3);
+    assert!(has_gone_back(&mut host, own));
+}
+
+#[test]
+fn a_program_that_falls_silent_with_the_lock_is_banned_and_counts_as_a_roll_back() {
+    let ceph = Ceph::start().unwrap();
+    let (mut host, rollback, _report) = begin_rollback(&ceph);
+    let other = ceph.lock_holder("vm").unwrap().unwrap();
+    drop(rollback);
+    let own = log_in(&mut host, 2);
+    assert!(ceph.blocklist().unwrap().contains_key(&other));
+    assert!(has_gone_back(&mut host, own));
+
+    // That is on record until it has been accepted. A lock that an owner leaves behind does not count.
+    let own = log_in(&mut host, 3);
+    assert!(has_gone_back(&mut host, own));
+    write_superblock(&mut host, own);
+    let own = log_in(&mut host, 4);
+    assert!(!has_gone_back(&mut host, own));
+}
+
+#[test]
+fn a_roll_back_to_an_earlier_disks_stamp_is_noticed() {
+    let ceph = Ceph::start().unwrap();
+    ceph.create_image("template", 2 * DISK_BYTES).unwrap();
+    stamp(&ceph, "template", 3);
+    ceph.run("rbd snap create template@s").unwrap();
+    ceph.run("rbd snap protect template@s").unwrap();
+    for (name, stamps) in [("fewer", 1), ("as-many", 3)] {
+        ceph.run(&format!("rbd clone template@s {name}")).unwrap();
+        ceph.run(&format!("rbd snap create {name}@new")).unwrap();
+        let mut host = stamp(&ceph, name, stamps);
+        ceph.run(&format!("rbd snap rollback {name}@new")).unwrap();
+        let own = log_in(&mut host, 2);
+        assert!(has_gone_back(&mut host, own), "{name}");
+    }
+}
+
+#[test]
+fn a_host_is_told_of_each_idle_image_whose_client_was_banned_for_anothers_sake() {
+    let ceph = Ceph::start().unwrap();
+    let volume = |n| {
+        let uri = ceph.create_image(&format!("vm{n}"), DISK_BYTES).unwrap();
+        tandem_protocol::Volume { uri, identity: None, journal_bytes: JOURNAL_BYTES }
+    };
+    let images: Vec<_> = (0..9).map(volume).collect();
+    let (mut host, mut outdated) = host_on(&images[0]);
+    // Every fourth is on the same client.
+    images.iter().zip(0..).for_each(|(image, n)| host.at(image).fence(token(1, n)));
+    host_on(&images[4]).0.fence(token(2, 0));
+    for n in [0, 8] {
+        outdated.wait_for(token(1, n));
+    }
+}

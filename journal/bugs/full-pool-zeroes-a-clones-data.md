@@ -1,0 +1,43 @@
+# A full pool zeroed a clone's data, and broke librbd's journal
+
+## How it showed
+
+A tester of the arrays filled a Ceph pool and gave it room again. Up to 4 MiB that a clone had from its parent then read as zeros for good, in 2 of 15 tries with six disks.
+On images with `journaling`, librbd's journal was left with a gap, and no host could log in again.
+
+## Cause
+
+Every request had `FULL_TRY`, so a full pool failed those that needed space, where it would have held all of them back in order. A first write to an object of a clone with a snapshot is two requests:
+a copy of the parent's object, and the write. If the first failed and the second found room, the object had only the write. Appends to the journal went the same way.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Drop `FULL_TRY` from all images | Opening an image is a write, so no disk could fail over on a full pool, and no trim could empty it. |
+| Ask whether the pool is full before each write | The pool can fill just after the answer. |
+| Force each copy first, with a compare-and-write that changes nothing | By reading, `rbd flatten` and `rbd migration execute` run in the owner's client and make the same requests. It does nothing for the journal. |
+| Drop `FULL_TRY` only from the images that need order | Chosen. |
+
+## Fix
+
+`rbd/full.rs` has it. A clone, a migrating image or a journaled one is opened without `FULL_TRY`. When a write has waited for a second and the monitors call the pool full, the host is told "out of space",
+and nothing more is sent until that write has landed. Leaving the write to its deadline would have banned a shared client, and a journaled image could not have logged in again.
+
+If the pool is full at the login, the image is opened with `FULL_TRY`, and gets no writes. The host logs in again when there is room. A clone's trims are sent in that state, since a trim's second request never creates an object.
+An image that had to go without its lock on a full pool now also logs in again. Nothing used to take that lock.
+
+This replaces the [earlier remedy](journaled-rbd-image-stays-full.md) for journaled images, whose appends no longer fail.
+
+## Test
+
+The three tests in `crates/array/tests/rbd_full.rs`.
+
+## Cost
+
+Such an image is opened twice at a login, with one question to the monitors. On a full pool its overwrites wait too, and a move bans its client, as does a clone's first trim.
+A journaled clone cannot log in on a full pool, because the replay of its journal would write.
+
+## What is left
+
+By reading, a flatten or a migration that another program asks of an owner which logged in on a full pool still runs with `FULL_TRY`. It would have to begin just as the pool gets room.
