@@ -174,11 +174,12 @@ impl ArrayAdmin {
     }
 
     /// Reads what a disk of `disk_bytes` on an adopted volume would overwrite, and returns what is
-    /// neither zeros nor left there by an earlier disk of that size.
+    /// neither zeros nor left there by an earlier disk of that size. If that disk `is_unfinished`, its frames may be torn.
     pub async fn find_foreign_data(
         &self,
         volume: &Volume,
         disk_bytes: u64,
+        is_unfinished: bool,
     ) -> Result<Option<ForeignData>, AdminError> {
         let journal = disk_bytes..disk_bytes + volume.journal_bytes;
         let backend = self.of(volume)?;
@@ -186,7 +187,7 @@ impl ArrayAdmin {
             return Ok(None);
         }
         let (ring, foreign_mark) = backend.read_spare(journal).await?;
-        let in_ring = foreign_sectors(&ring).map(|offset| disk_bytes + offset);
+        let in_ring = foreign_sectors(&ring, is_unfinished).map(|offset| disk_bytes + offset);
         Ok(ForeignData::at(in_ring.chain(foreign_mark)))
     }
 
@@ -361,7 +362,17 @@ impl ArrayAdmin {
 
     /// Fences a volume against every lower token. A later fence is left as it is.
     pub async fn fence(&self, volume: &Volume, token: Token) -> Result<(), AdminError> {
-        self.of(volume)?.fence(token).await
+        self.of(volume)?.fence(token, true).await
+    }
+
+    /// The same for an entry that may be from before a resize. A LUN gets no copy of its fence where it
+    /// has none, since that place may be the guest's by now.
+    pub async fn fence_without_new_copy(
+        &self,
+        volume: &Volume,
+        token: Token,
+    ) -> Result<(), AdminError> {
+        self.of(volume)?.fence(token, false).await
     }
 
     /// Ends every iSCSI session that `host` can have to a volume under this initiator name: at

@@ -193,8 +193,9 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         extents: [Range<u64>; 2],
     ) -> Result<(Token, [Option<Bytes>; 2]), AdminError>;
 
-    /// Raises the fence to `token`, unless it is there or higher already.
-    async fn fence(&self, token: Token) -> Result<(), AdminError>;
+    /// Raises the fence to `token`, unless it is there or higher already. Unless it `may_place_copy`, it
+    /// writes a copy of the fence only over an earlier one.
+    async fn fence(&self, token: Token, may_place_copy: bool) -> Result<(), AdminError>;
 
     /// Lets other programs write to the volume again. `epoch` is one that no host will ever use.
     async fn give_back(&self, epoch: Epoch) -> Result<(), AdminError>;

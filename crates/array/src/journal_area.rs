@@ -2,8 +2,11 @@
 //!
 //! A frame states its position, so a header in its right place shows that a journal of this size
 //! began at this very offset. It does not show that nothing else has been written since. So each
-//! sector that is not zeros must be close behind such a header.
+//! sector that is not zeros must be in a frame whose checksums hold, or be what a later lap has left of one.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use tandem_log::{SECTOR_BYTES, frame};
 use tandem_protocol::recovery::JournalSuperblock;
 
@@ -45,27 +48,56 @@ pub(crate) fn is_unused(sectors: &[u8]) -> bool {
     sectors.chunks(SECTOR_BYTES as usize).all(|sector| is_zeros(sector) || sector == TRIAL_SECTOR)
 }
 
-/// The offsets of the sectors in `ring` that neither are zeros nor belong to a journal.
-pub(crate) fn foreign_sectors(ring: &[u8]) -> impl Iterator<Item = u64> {
-    // The ring of version 0.2 had the superblock's place too.
-    let size = ring.len() as u64;
-    let ring_bytes = size.saturating_sub(JournalSuperblock::BYTES).max(1);
-    let sectors = || (0..).step_by(SECTOR_BYTES as usize).zip(ring.chunks(SECTOR_BYTES as usize));
-    let is_header = move |&(offset, sector): &(u64, &[u8])| {
-        let is_here = |position| [size, ring_bytes].iter().any(|size| position % size == offset);
-        frame::stated_position(sector).is_some_and(is_here)
-    };
-    // The last frame may wrap around to the start.
-    let last_reach = sectors().filter(is_header).last().map_or(0, |(at, _)| at + REACH_BYTES);
-    let mut reach = last_reach.saturating_sub(ring_bytes);
-    sectors().filter_map(move |(offset, sector)| {
-        if is_header(&(offset, sector)) {
-            reach = offset + REACH_BYTES;
-        } else if offset >= ring_bytes && JournalSuperblock::starts_slot(sector) {
-            reach = reach.max(offset + JournalSuperblock::BYTES / 2);
+/// The offsets of the sectors in `area` that neither are zeros nor belong to a journal. One whose disk
+/// `is_unfinished` has never been given to another user, and may have torn frames.
+pub(crate) fn foreign_sectors(area: &[u8], is_unfinished: bool) -> impl Iterator<Item = u64> {
+    let size = area.len() as u64;
+    let ring_bytes = size.saturating_sub(JournalSuperblock::BYTES);
+    let mut is_journals = vec![false; size.div_ceil(SECTOR_BYTES) as usize];
+    let mut excuse = |part: Range<u64>, wraps_at: u64| {
+        for offset in part.step_by(SECTOR_BYTES as usize) {
+            is_journals[(offset % wraps_at / SECTOR_BYTES) as usize] = true;
         }
-        (offset >= reach && !is_unused(sector)).then_some(offset)
-    })
+    };
+    // The ring of version 0.2 had the superblock's place too.
+    for wraps_at in [size, ring_bytes] {
+        for part in parts_of_frames(&area[..wraps_at as usize], is_unfinished) {
+            excuse(part, wraps_at);
+        }
+    }
+    for (offset, sector) in sectors(area) {
+        if offset >= ring_bytes && JournalSuperblock::starts_slot(sector) {
+            excuse(offset..size.min(offset + JournalSuperblock::BYTES / 2), size);
+        }
+    }
+    let judged = sectors(area).zip(is_journals);
+    judged
+        .filter_map(|((offset, sector), is_own)| (!is_own && !is_unused(sector)).then_some(offset))
+}
+
+fn sectors(bytes: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
+    (0..).step_by(SECTOR_BYTES as usize).zip(bytes.chunks(SECTOR_BYTES as usize))
+}
+
+/// The parts of a ring that its frames account for. They may go on past its end, which stands for its start.
+fn parts_of_frames(ring: &[u8], may_be_torn: bool) -> Vec<Range<u64>> {
+    let size = ring.len() as u64;
+    let headers = sectors(ring).filter_map(|(offset, sector)| {
+        frame::stated_position(sector).filter(|it| it % size == offset).map(|_| offset)
+    });
+    if may_be_torn {
+        return headers.map(|offset| offset..offset + REACH_BYTES).collect();
+    }
+    let unwrapped = Bytes::from([ring, &ring[..size.min(frame::MAX_BYTES) as usize]].concat());
+    let whole = |at: u64| Some(at..at + frame::whole_bytes(&unwrapped.slice(at as usize..))?);
+    let frames: Vec<_> = headers.map(whole).collect();
+    // Only the end of an older frame, whose header has been overwritten, lies closely between two whole ones.
+    let with_rest = |(own, next): (&Option<Range<u64>>, &Option<Range<u64>>)| {
+        let own = own.clone()?;
+        let gap = next.as_ref().map_or(0, |next| (next.start + 2 * size - own.end) % size);
+        Some(own.start..own.end + if gap < REACH_BYTES { gap } else { 0 })
+    };
+    frames.iter().zip(frames.iter().cycle().skip(1)).filter_map(with_rest).collect()
 }
 
 #[cfg(test)]
@@ -79,9 +111,13 @@ mod tests {
 
     /// A ring through which this many bytes of frames have gone.
     fn journal(used_bytes: usize) -> Vec<u8> {
-        let meta = RecordMeta::new(Seq(0), Kind::Data, Sector(0)..Sector(61), SECTOR_BYTES);
-        let header = Header { disk: DiskId(7), epoch: Epoch(1), committed: Seq(0), meta };
-        let records = vec![Record::new(header, &[9; 61 * 512]); 7];
+        let record = |n: u64| {
+            let meta =
+                RecordMeta::new(Seq(n * 62), Kind::Data, Sector(0)..Sector(61), SECTOR_BYTES);
+            let header = Header { disk: DiskId(7), epoch: Epoch(1), committed: Seq(0), meta };
+            Record::new(header, &[9; 61 * 512])
+        };
+        let records: Vec<_> = (0..7).map(record).collect();
         let (mut ring, mut position) = (vec![0; RING_BYTES], 0);
         while position < used_bytes {
             for byte in frame::encode(position as u64, &records) {
@@ -95,7 +131,7 @@ mod tests {
     #[test]
     fn an_old_journal_is_not_data_however_often_it_has_wrapped() {
         for used_bytes in [0, 1, RING_BYTES / 2, RING_BYTES, 5 * RING_BYTES / 2] {
-            assert_eq!(foreign_sectors(&journal(used_bytes)).next(), None, "{used_bytes}");
+            assert_eq!(foreign_sectors(&journal(used_bytes), false).next(), None, "{used_bytes}");
         }
     }
 
@@ -103,13 +139,24 @@ mod tests {
     fn data_beside_an_old_journal_is_found() {
         let mut ring = journal(1 << 20);
         (ring[3 << 20], ring[RING_BYTES - 1]) = (1, 1);
-        let found = ForeignData::at(foreign_sectors(&ring));
+        let found = ForeignData::at(foreign_sectors(&ring, false));
         assert_eq!(found, Some(ForeignData { first_offset: 3 << 20, bytes: 1024 }));
+    }
+
+    #[test]
+    fn data_within_or_just_behind_a_frame_is_found_unless_its_disk_is_unfinished() {
+        let end = journal(1 << 20).iter().rposition(|byte| *byte != 0).unwrap() + 1;
+        for offset in [300 << 10, end - 512, end, end + (96 << 10)] {
+            let mut ring = journal(1 << 20);
+            ring[offset..offset + 512].fill(1);
+            assert!(foreign_sectors(&ring, false).any(|it| it == offset as u64), "{offset}");
+            assert_eq!(foreign_sectors(&ring, true).next(), None);
+        }
     }
 
     #[test]
     fn the_journal_of_a_larger_disk_excuses_nothing() {
         let ring = [&[1; 512][..], &journal(RING_BYTES)[..RING_BYTES - 512]].concat();
-        assert_eq!(foreign_sectors(&ring).next(), Some(0));
+        assert_eq!(foreign_sectors(&ring, false).next(), Some(0));
     }
 }

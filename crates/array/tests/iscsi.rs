@@ -321,6 +321,23 @@ fn a_trial_whose_key_another_trial_removes_does_not_misjudge_the_target() {
 }
 
 #[test]
+fn a_discards_fence_leaves_a_guests_data_where_its_copy_once_was() {
+    let lun = Added::tgt();
+    let (mut owner, copy) = (lun.host(), DISK_BYTES + lun.volume.journal_bytes);
+    let sector = || std::fs::read(lun.raw_file()).unwrap()[copy as usize..][..512].to_vec();
+    owner.fence(token(1, 0));
+    let old = sector();
+    block_on(admin().fence_without_new_copy(&lun.volume, token(2, 0))).unwrap();
+    assert!(sector() != old && sector()[..8] == old[..8], "a copy that is there rises");
+
+    owner.fence(token(3, 0));
+    owner.run(token(3, 0), write(copy, 7, 512)).unwrap();
+    block_on(admin().fence_without_new_copy(&lun.volume, token(4, 0))).unwrap();
+    assert!(sector() == [7; 512]);
+    assert!(owner.run(token(3, 0), write(0, 1, 512)).is_err());
+}
+
+#[test]
 fn a_recoverys_fence_can_be_repeated_wherever_it_was_cut_short() {
     /// How many more commands the target gets to see. It rejects the rest.
     static COUNTDOWN: AtomicI32 = AtomicI32::new(0);

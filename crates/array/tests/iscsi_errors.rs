@@ -345,7 +345,7 @@ fn a_trial_of_unmapping_spares_a_journal_and_is_not_taken_for_data_if_it_is_cut_
         block_on(admin.try_unmapping(&scene.spec(), async { true })).unwrap(),
         (scene.volume.clone(), None)
     );
-    assert_eq!(block_on(admin.find_foreign_data(&scene.volume, DISK_BYTES)).unwrap(), None);
+    assert_eq!(block_on(admin.find_foreign_data(&scene.volume, DISK_BYTES, false)).unwrap(), None);
 }
 
 /// Its writes could land on an owner's superblock, or after a resize in the guest's data.

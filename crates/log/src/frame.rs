@@ -76,7 +76,13 @@ pub fn stated_position(bytes: &[u8]) -> Option<u64> {
     [MAGIC, packed::MAGIC].contains(&raw.magic).then_some(raw.position.get())
 }
 
-/// The records of that frame, if it was written whole.
+/// The size of the frame that starts `bytes`, whichever disk's it is, if its checksums show it to be whole.
+pub fn whole_bytes(bytes: &Bytes) -> Option<u64> {
+    let (raw, _) = RawHeader::ref_from_prefix(bytes).ok()?;
+    decode(DiskId(raw.disk.get()), raw.position.get(), bytes).map(|_| raw.bytes.get())
+}
+
+/// The records of `disk`'s frame at `position`, if it was written whole.
 pub fn decode(disk: DiskId, position: u64, bytes: &Bytes) -> Option<Vec<Record>> {
     let size = peek(disk, position, bytes).filter(|size| *size <= bytes.len() as u64)?;
     let (raw, _) = RawHeader::ref_from_prefix(bytes).ok()?;

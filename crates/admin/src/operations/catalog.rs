@@ -204,7 +204,9 @@ impl Operator {
             let adopted = self.ask_array(adopt).await?;
             let spec = DiskSpec { volume: adopted.volume.clone(), ..spec };
             let mut facts = self.ask_array(|| array.read_facts(&spec)).await?;
-            let look = || array.find_foreign_data(&adopted.volume, spec.size_bytes);
+            let is_unfinished =
+                accepted.forgotten_disk.is_some() && facts.unfinished_entry().is_some();
+            let look = || array.find_foreign_data(&adopted.volume, spec.size_bytes, is_unfinished);
             if !accepted.overwrite_data
                 && let Some(data) = self.ask_array(look).await?
             {
@@ -352,7 +354,7 @@ impl Operator {
         let mut facts = self.ask_array(|| array.read_facts(&laid_out)).await?;
         facts.forget_forged_slots(&laid_out);
         let found = self.bring_back(&laid_out, &facts, accepted).await?;
-        found.ok_or(Error::NothingToRecover)?;
+        self.end_forgotten_sessions(&found.ok_or(Error::NothingToRecover)?).await?;
         self.ask_array(|| array.end_reservation(&new.volume)).await
     }
 
@@ -501,7 +503,7 @@ impl Operator {
             if may_fence {
                 // If the volume is there after all, this shuts out an owner that is cut off from etcd.
                 self.note("the array has not answered");
-                let _ = timeout(ARRAY_LAST_CALL, array.fence(volume, fence)).await;
+                let _ = timeout(ARRAY_LAST_CALL, array.fence_without_new_copy(volume, fence)).await;
             }
             is_removed_now = self.with_retries(|| self.registry.remove(&disk)).await?;
             if is_removed_now {

@@ -1,7 +1,8 @@
 //! The iSCSI sessions of a disk's former owners, which must end before its LUN loses its reservation.
 
+use tandem_array::AdminError;
 use tandem_log::HostId;
-use tandem_protocol::{Entry, Login};
+use tandem_protocol::{Entry, Login, Volume};
 use tandem_registry::Disk;
 
 use super::Operator;
@@ -37,23 +38,37 @@ impl Operator {
     /// Ends the sessions of every host that the entry of a disk at rest still lists.
     pub(super) async fn end_listed_sessions(&self, entry: &Entry) -> Result<()> {
         let name = &entry.spec.name;
-        for login @ Login { host, initiator, lost_portal, .. } in entry.logins.iter() {
-            self.note(format!("the sessions of {host} have yet to end"));
-            let why = match initiator {
-                Some(initiator) => {
-                    let (volume, portal) = (&entry.spec.volume, lost_portal.as_deref());
-                    match self.array().end_sessions(volume, *host, initiator, portal).await {
-                        Ok(()) => continue,
-                        Err(error) => error.to_string(),
-                    }
-                }
-                None => "it ran 0.3.0, whose sessions no other machine can end".into(),
-            };
+        for login @ Login { host, .. } in entry.logins.iter() {
+            let Err(why) = self.end_login(&entry.spec.volume, login).await else { continue };
             // The host may have ended them itself meanwhile.
             if self.disk(name).await?.entry.logins.iter().any(|it| it == login) {
                 return Err(Error::SessionsRemain { name: name.clone(), host: *host, why });
             }
         }
         Ok(())
+    }
+
+    /// The same for an entry that only its LUN's superblock has, for which nobody can vouch.
+    pub(super) async fn end_forgotten_sessions(&self, entry: &Entry) -> Result<()> {
+        for login @ Login { host, .. } in entry.logins.iter() {
+            self.end_login(&entry.spec.volume, login).await.map_err(|why| {
+                Error::Volume(AdminError::Refused(format!(
+                    "the LUN keeps its reservation, because an old write of {host} may still be on its way, and its \
+                     sessions could not be ended: {why}. Repeat this when that is mended. Or, if the target lists no \
+                     session of the disk's former owners, first clear the LUN's reservations"
+                )))
+            })?;
+        }
+        Ok(())
+    }
+
+    async fn end_login(&self, volume: &Volume, login: &Login) -> std::result::Result<(), String> {
+        let Login { host, initiator, lost_portal, .. } = login;
+        self.note(format!("the sessions of {host} have yet to end"));
+        let initiator =
+            initiator.as_ref().ok_or("it ran 0.3.0, whose sessions no other machine can end")?;
+        let ended =
+            self.array().end_sessions(volume, *host, initiator, lost_portal.as_deref()).await;
+        ended.map_err(|error| error.to_string())
     }
 }

@@ -192,8 +192,8 @@ impl Backend for Lun {
         probe::peek(self.clone(), extents).await
     }
 
-    async fn fence(&self, token: Token) -> Result<(), AdminError> {
-        probe::fence(self.clone(), token).await
+    async fn fence(&self, token: Token, may_place_copy: bool) -> Result<(), AdminError> {
+        probe::fence(self.clone(), token, may_place_copy).await
     }
 
     async fn give_back(&self, epoch: Epoch) -> Result<(), AdminError> {

@@ -344,7 +344,7 @@ async fn read_finding_bad_sectors(
 
 /// Raises the fence to `token`, unless it is there or higher already. A key alone does not show that:
 /// a try that was cut short may have registered it, and preempted nobody.
-pub(super) async fn fence(lun: Lun, token: Token) -> Result<(), AdminError> {
+pub(super) async fn fence(lun: Lun, token: Token, may_place_copy: bool) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
         let (own, channel) = (Key::of(token)?, login(lun).await?);
         let registrar = Registrar { channel: &channel, abort: false };
@@ -363,7 +363,13 @@ pub(super) async fn fence(lun: Lun, token: Token) -> Result<(), AdminError> {
                     .into(),
             ));
         }
-        match Tenure::begin(lun, next_key(&keys, token.epoch)?.max(own)).await {
+        match Tenure::begin(
+            lun,
+            next_key(&keys, token.epoch)?.max(own),
+            may_place_copy || mark.is_some(),
+        )
+        .await
+        {
             Err(Fault::Fenced | Fault::TokenUsed) => {
                 Err(Fault::Lost("somebody else is fencing it".into()))
             }
@@ -381,7 +387,7 @@ pub(super) async fn give_back(lun: Lun, epoch: Epoch) -> Result<(), AdminError> 
             keys.extend(mark::read(&channel, sector.saturating_mul(SECTOR_BYTES)).await?);
         }
         let key = next_key(&keys, epoch)?.max(Key::of(Token::giving_back(epoch))?);
-        let tenure = Tenure::begin(lun, key).await?;
+        let tenure = Tenure::begin(lun, key, true).await?;
         // The LUN's next disk tries unmapping afresh.
         tenure.rewrite_mark(Some(false)).await?;
         Registrar { channel: &tenure.channel, abort: false }.register(Key::NONE).await

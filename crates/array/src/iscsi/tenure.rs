@@ -122,11 +122,14 @@ impl Limits {
 
 impl Tenure {
     /// Logs in, and raises the fence to `key`, for a caller that has just read the disk's entry.
-    pub(super) async fn begin(lun: &Lun, key: Key) -> Result<Self, Fault> {
+    pub(super) async fn begin(lun: &Lun, key: Key, writes_mark: bool) -> Result<Self, Fault> {
         let look = Look::for_command(lun, key).await?;
         mark::check(look.mark, key)?;
         let tenure = Self::take(look, lun, key).await?;
-        tenure.complete().await.map(|()| tenure)
+        if writes_mark {
+            tenure.complete().await?;
+        }
+        Ok(tenure)
     }
 
     /// Takes the reservation. It raises the mark too, unless the LUN has none or had no owner.

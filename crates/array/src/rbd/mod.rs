@@ -105,7 +105,7 @@ impl Backend for RbdImage {
         self.administer(|uri| probe::peek(uri, extents)).await
     }
 
-    async fn fence(&self, token: Token) -> Result<(), AdminError> {
+    async fn fence(&self, token: Token, _: bool) -> Result<(), AdminError> {
         self.administer(move |uri| probe::fence(uri, token)).await
     }
 

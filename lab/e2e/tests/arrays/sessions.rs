@@ -1,5 +1,6 @@
 //! A former owner's iSCSI sessions, which must not outlast its LUN's reservation.
 
+use std::io::Write;
 use std::net::SocketAddr;
 
 use anyhow::Result;
@@ -71,6 +72,28 @@ fn a_dead_owners_held_writes_do_not_land_on_the_lun_of_a_removed_disk() -> Resul
     let cluster = cluster_with_a_disk(&san.uri_at(valve.address()), &[])?;
     replace_an_owner_whose_writes_are_held(&cluster, &valve)?;
     cluster.run(&["disk", "remove", "vm"])?;
+    held_writes_do_not_land(&san, &valve)
+}
+
+#[test]
+fn a_dead_owners_held_writes_do_not_land_on_a_lun_whose_disk_is_added_again() -> Result<()> {
+    let san = San::tgt(LUN_BYTES)?;
+    let (valve, cable) = (Valve::new(san.portal())?, Cable::new(san.portal())?);
+    let (uri, second) = (san.uri_at(valve.address()), cable.address().to_string());
+    let cluster = cluster_with_a_disk(&uri, &[])?;
+    hold_destage(&cluster, &valve)?;
+    cluster.kill_together(&["h1", "h2", "h3", "etcd"])?;
+    valve.spare_new_connections();
+
+    let other = crate::cluster().hosts(2).flash_size("64M").up()?;
+    let add = ["disk", "add", "vm", "--size", "16M", "--allow-preempt-without-abort", "--recover"];
+    let add = [&add[..], &["--volume", &uri, "--portal", &second]].concat();
+    cable.fail(CableFault::Closed)?;
+    let refusal = other.refusal(&add)?;
+    assert!(refusal.contains("keeps its reservation") && refusal.contains(&second), "{refusal}");
+    cable.mend();
+    other.run(&add)?;
+    std::fs::File::options().write(true).open(san.lun_path())?.write_all(&[2; BYTES])?;
     held_writes_do_not_land(&san, &valve)
 }
 
