@@ -58,7 +58,7 @@ This machine's kernel has no device mapper, so LVM, LIO and tgt run on an emulat
 
 ## What the runs showed
 
-All were on a debug build, with up to three rigs on four cores of a machine whose load was 100 to 200. `lab/openstack/run`, which `make openstack` calls, has not yet been left to run to its end.
+These first runs were on a debug build, with up to three rigs on four cores of a machine whose load was 100 to 200. [The last section](#the-whole-target) has a later run.
 
 | type | the scenario |
 | --- | --- |
@@ -93,3 +93,28 @@ A second run over vhost-user was stopped after 28 had passed, 13 were skipped an
 | 3 | The rig has no serial console or stable rescue. |
 | 2 | They need LUKS 2, which Ceph's driver lacks. |
 | 2 | Tempest marks them as unstable. |
+
+## The whole target
+
+One suite after another would take over four hours, so each got its own rig, and `AT_ONCE` runs them side by side. `make openstack AT_ONCE=6` ran once, with a release build of b331cccc, on twelve shared cores of a machine whose load was about 100.
+Just before, the image had been built from an empty folder in 5 minutes.
+
+| type | suite | result | minutes |
+| --- | --- | --- | --- |
+| `vhost` | scenario | All 26 steps passed. | 29 |
+| `nbd` | scenario | All 26 steps passed. | 30 |
+| `vhost` | tempest | 74 passed, 19 were skipped and none failed. | 27 |
+| `nbd` | tempest | 75 passed, 23 were skipped and one failed. | 36 |
+| `tgt` | scenario | The first 11 of 20 steps passed. It was stopped at least five minutes into `extend_in_use`. | 46 |
+| `lio` | scenario | The first 8 of 20 steps passed. It was stopped at least five minutes into `upload_in_use`. | 46 |
+
+So the target has not yet passed as a whole. On LVM, no reboot, cold migration, shelve or evacuation has ever been run. Its steps took up to nine minutes each on the emulated node.
+
+`run-suite` leaves out the tests that the table of failures above shows to be impossible here. Over vhost-user it also leaves out the SCSI and encrypted ones. The skipped tests have the reasons in the table above.
+
+The failure was `test_encrypted_cinder_volumes_luks`. Tempest asked for the detach 14 s after the server was spawned. Nova then asked the guest eight times to release the device, got no event from libvirt, and logged "Guest refused to detach volume". A second detach, five minutes later, timed out too.
+Nova calls Cinder's driver only after that release. The first guess was an unplug that reached a guest that was still booting, since tempest cannot log in to wait for it.
+One control did not bear that out. A plain, unencrypted RBD volume was unplugged from a guest that was paused before it had printed anything. The guest booted and wrote to it, but released it within 45 s.
+So the cause is not known, and Tandem is not ruled out. The failed guest's console was not kept. The test was not run again, and it stays in the suite.
+
+Step 5 of the manual was followed on the rig with the `openstack` client and `--no-network`. The guest booted from a 20 GiB vhost-user volume and wrote to it.
