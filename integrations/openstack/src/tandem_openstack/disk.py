@@ -222,14 +222,17 @@ class Disk:
             why = f"disk {self.name} is still draining: try again once it is detached"
             self.deadline.pause_or_raise(TandemError("timed-out", why))
 
+    def check_not_in_use(self, is_in_use: bool) -> None:
+        if is_in_use:
+            why = f"a server is using disk {self.name}: detach the volume first"
+            raise TandemError("in-use", why)
+
     def remove(self, is_in_use: Callable[[], bool]) -> None:
         """Drains and forgets the disk, if there is one. That leaves a plain volume."""
         with self.copying():
             while True:
                 with self.attaching():
-                    if is_in_use():
-                        why = f"a server is using disk {self.name}: detach the volume first"
-                        raise TandemError("in-use", why)
+                    self.check_not_in_use(is_in_use())
                     view = self.show()
                     if not view:
                         return

@@ -44,7 +44,10 @@ def certs(cluster, tmp_path_factory):
 @pytest.fixture(scope="session")
 def cinder(tmp_path_factory):
     cfg.CONF([], project="cinder", default_config_files=[], default_config_dirs=[])
-    cfg.CONF.set_override("connection", "sqlite://", "database")
+    # A database in memory would be empty for a second thread.
+    file = tmp_path_factory.mktemp("database") / "cinder"
+    cfg.CONF.set_override("connection", f"sqlite:///{file}", "database")
+    cfg.CONF.set_override("sqlite_synchronous", False, "database")
     cfg.CONF.set_override("backend_url", tmp_path_factory.mktemp("locks").as_uri(), "coordination")
     models.BASE.metadata.create_all(database.get_engine())
     coordination.COORDINATOR.start()

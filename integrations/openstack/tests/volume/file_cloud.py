@@ -65,6 +65,20 @@ class Files(driver.VolumeDriver):
         with self.path(volume).open("r+b") as file:
             file.write(self.copies[snapshot.id])
 
+    def copy_image_to_volume(self, context, volume, image_service, image_id):
+        """This and the next take the RBD driver's steps. An image's id is its contents."""
+        self.meanwhile()
+        self.delete_volume(volume)
+        self.path(volume).write_bytes(image_id * BLOCK)
+        self.create_volume(volume)
+
+    def migrate_volume(self, context, volume, host):
+        self.copies["other pool"] = self.first_block(volume)
+        self.meanwhile()
+        if host != "same pool":
+            self.delete_volume(volume)
+        return True, None
+
     def initialize_connection(self, volume, connector):
         return {"driver_volume_type": "local", "data": {}}
 
@@ -75,6 +89,9 @@ class Files(driver.VolumeDriver):
 class Driver(Cached, Files):
     def _prepare_for_tandem(self, volume):
         return {"volume": self.path(volume).name, "size": volume.size * GIB}
+
+    def _size_past_tandem(self, volume):
+        return self.path(volume).stat().st_size // GIB
 
     def _make_room_for_tandem(self, volume, new_size):
         Files.extend_volume(self, volume, new_size)
@@ -120,7 +137,7 @@ class Cloud:
 
     def snapshot_record(self, volume):
         fields = {"volume_id": volume.id, "volume_type_id": volume.volume_type_id}
-        return self.create(objects.Snapshot, **fields)
+        return self.create(objects.Snapshot, volume_size=volume.size, **fields)
 
     def snapshot(self, volume):
         snapshot = self.snapshot_record(volume)

@@ -47,6 +47,16 @@ def test_a_copy_whose_checkpoint_broke_is_deleted(cloud, copy):
     assert (failure.value.code, copies(cloud)) == ("released-broken", [])
 
 
+@each_copy
+def test_a_copy_of_a_volume_that_was_extended_meanwhile_is_deleted(cloud, copy):
+    volume, guest = cloud.dirty_volume()
+    cloud.driver.meanwhile = lambda: cloud.driver.extend_volume(volume, 2)
+    with pytest.raises(TandemError, match="has grown to 2 GiB"):
+        copy(cloud, volume)
+    assert not copies(cloud) and not cloud.disk(volume)["checkpoint"]
+    assert Guest(guest.attachment).has(b"a")
+
+
 def test_a_snapshot_after_a_detach_waits_for_the_drain(cloud, cluster, monkeypatch):
     volume, guest = cloud.dirty_volume()
     cluster.pause("array")
@@ -127,7 +137,7 @@ def test_no_later_write_survives_a_revert(cloud):
 
 def test_the_array_moves_or_gives_up_a_volume_only_with_its_dirty_data(cloud):
     def migrate(volume):
-        return cloud.driver.migrate_volume(cloud.context, volume, {})
+        return cloud.driver.migrate_volume(cloud.context, volume, "same pool")
 
     for leave in migrate, cloud.driver.unmanage:
         volume, guest = cloud.dirty_volume()

@@ -5,12 +5,12 @@ import contextlib
 import functools
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 from cinder import context as contexts
-from cinder import coordination, exception, objects
+from cinder import exception
 from cinder.objects.snapshot import Snapshot
 from cinder.objects.volume import Volume
 from cinder.volume import configuration, driver, volume_types
@@ -18,7 +18,10 @@ from oslo_config import cfg
 
 from .. import CAPTURED, CONNECTION_TYPE, HOST_KEY, NBD, VHOST_USER
 from ..api import Api, Deadline, Json, TandemError
-from ..disk import Attachment, Disk
+from ..disk import Disk
+from . import records
+from .locks import lock
+from .records import is_awaited, users_of
 
 GIB = 1 << 30
 # A virtio disk's serial number has 20 bytes, so tenants look for that much of the volume's id.
@@ -59,50 +62,6 @@ OPTIONS = [
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 
 
-@contextlib.contextmanager
-def _lock(name: str, deadline: Deadline) -> Iterator[None]:
-    lock, seconds = coordination.COORDINATOR.get_lock(name), deadline.seconds_left
-    if not lock.acquire(blocking=True if math.isinf(seconds) else max(seconds, 0.1)):
-        raise TandemError("timed-out", f"another request holds {name}: try again when it has ended")
-    try:
-        yield
-    finally:
-        lock.release()
-
-
-def _attachments(volume: Volume) -> list[Any]:
-    """Read afresh, since the volume's own list is from before any lock was taken."""
-    admin = contexts.get_admin_context()
-    return list(objects.VolumeAttachmentList.get_all_by_volume_id(admin, volume.id))
-
-
-def _connection_type(attachment: Any) -> str | None:
-    return (attachment.connection_info or {}).get("driver_volume_type")
-
-
-def users_of(volume: Volume) -> list[Attachment]:
-    """The attachments that have been given one of Tandem's addresses."""
-    return [
-        Attachment(it.id, it.connector[HOST_KEY], it.connection_info[NBD])
-        for it in _attachments(volume)
-        if _connection_type(it) == CONNECTION_TYPE
-    ]
-
-
-def is_awaited(volume: Volume) -> bool:
-    """Whether a connection to the volume is for another service, which waits only for a minute."""
-    return volume.status not in ("downloading", "reverting")
-
-
-def _delete_failed_destination(volume: Volume) -> None:
-    """Nova never learns the id of an attachment that it failed to make, so it cannot delete it."""
-    attachments = _attachments(volume)
-    servers = {it.instance_uuid for it in attachments if _connection_type(it)}
-    for it in attachments:
-        if it.attach_status == "reserved" and it.instance_uuid in servers:
-            volume.finish_detach(it.id)
-
-
 class Cached(driver.BaseVD):
     """Put this before the array's own driver among a class's bases.
 
@@ -117,17 +76,23 @@ class Cached(driver.BaseVD):
         settings = self.configuration
         self._tandem_api = Api(settings.tandem_hosts, Path(settings.tandem_certs))
         self._tandem_front_end = NBD if settings.tandem_front_end == "nbd" else VHOST_USER
+        # The ids of the volumes that the array's driver is migrating.
+        self._tandem_moving: set[str] = set()
 
     @abc.abstractmethod
     def _prepare_for_tandem(self, volume: Volume) -> Json:
         """Makes the volume fit to become a disk, and returns the fields of `disk add`."""
+
+    @abc.abstractmethod
+    def _size_past_tandem(self, volume: Volume) -> int:
+        """The volume's size on the array, in whole GiB."""
 
     def _make_room_for_tandem(self, volume: Volume, new_size: int) -> None:
         """Grows a disk's volume before `disk resize`, on an array where Tandem cannot."""
 
     def _tandem_disk(self, volume: Volume, *, in_a_hurry: bool = False) -> Disk:
         seconds = self.configuration.tandem_attach_timeout if in_a_hurry else math.inf
-        return Disk(self._tandem_api, _lock, volume.name_id, Deadline(seconds))
+        return Disk(self._tandem_api, lock, records.disk_name(volume), Deadline(seconds))
 
     def _leave_tandem(self, volume: Volume, *, in_a_hurry: bool = False) -> None:
         self._tandem_disk(volume, in_a_hurry=in_a_hurry).remove(lambda: bool(users_of(volume)))
@@ -154,12 +119,12 @@ class Cached(driver.BaseVD):
         try:
             return self._connect_with_or_without_tandem(volume, connector)
         except Exception:
-            _delete_failed_destination(volume)
+            records.delete_failed_destination(volume)
             raise
 
     def _connect_with_or_without_tandem(self, volume: Volume, connector: Json) -> Any:
         host = connector.get(HOST_KEY)
-        types = {_connection_type(it) for it in _attachments(volume)}
+        types = {records.connection_type(it) for it in records.attachments_of(volume)}
         # A guest that already uses the array directly goes on doing so when it migrates.
         if not host or types - {None, CONNECTION_TYPE}:
             self._leave_tandem(volume, in_a_hurry=is_awaited(volume))
@@ -182,6 +147,9 @@ class Cached(driver.BaseVD):
             if users:
                 return disk.run("attach", host=host)
             if not disk.show():
+                if records.has_moved(volume):
+                    why = "it is moving to another back end: attach it once its migration has ended"
+                    raise exception.InvalidVolume(reason=why)
                 disk.run("add", **self._prepare_for_tandem(volume))
             qos = self._qos_for_tandem(volume)
             settings: Json = {limit: qos.get(spec, 0) for spec, limit in LIMITS.items()}
@@ -208,19 +176,57 @@ class Cached(driver.BaseVD):
                 own = next((it for it in users if it.host == host), None)
                 disk.disconnect(host, [it for it in users if it is not own])
 
+    def _copy_through_tandem(
+        self,
+        volume: Volume,
+        size: int,
+        make: Callable[[], Any],
+        undo: Callable[[], object],
+        on_capture: Callable[[], None] = lambda: None,
+    ) -> Any:
+        """Has the array make a copy that Cinder lists with `size` GiB. See `Disk.copy`.
+
+        An extend does not wait for this, since Cinder cannot evacuate a volume that is `extending`.
+        """
+
+        def make_unless_grown() -> Any:
+            result = make()
+            try:
+                self._check_size_past_tandem(volume, size)
+            except Exception:
+                undo()
+                raise
+            return result
+
+        self._check_size_past_tandem(volume, size)
+        return self._tandem_disk(volume).copy(make_unless_grown, undo, on_capture)
+
+    def _check_size_past_tandem(self, volume: Volume, size: int) -> None:
+        """A guest can write to all of a volume, but Cinder copies only the size that it lists."""
+        if (real := self._size_past_tandem(volume)) > size:
+            raise TandemError(
+                "wrong-size",
+                f"volume {volume.id} has grown to {real} GiB, and its copy was to have {size}: "
+                f"ask again, but first extend the volume if Cinder lists it with less than {real}",
+            )
+
     def create_snapshot(self, snapshot: Snapshot) -> Any:
         def note_capture() -> None:
             snapshot.progress = CAPTURED
             snapshot.save()
 
-        return self._tandem_disk(snapshot.volume).copy(
+        return self._copy_through_tandem(
+            snapshot.volume,
+            snapshot.volume_size,
             make=functools.partial(super().create_snapshot, snapshot),
             undo=lambda: self.delete_snapshot(snapshot),
             on_capture=note_capture,
         )
 
     def create_cloned_volume(self, volume: Volume, src_vref: Volume) -> Any:
-        return self._tandem_disk(src_vref).copy(
+        return self._copy_through_tandem(
+            src_vref,
+            min(src_vref.size, volume.size),
             make=functools.partial(super().create_cloned_volume, volume, src_vref),
             undo=lambda: self.delete_volume(volume),
         )
@@ -228,7 +234,9 @@ class Cached(driver.BaseVD):
     def copy_volume_to_image(
         self, context: Any, volume: Volume, image_service: Any, image_meta: Json
     ) -> None:
-        self._tandem_disk(volume).copy(
+        self._copy_through_tandem(
+            volume,
+            volume.size,
             make=lambda: self._upload_past_tandem(context, volume, image_service, image_meta),
             undo=lambda: image_service.delete(context, image_meta["id"]),
         )
@@ -263,27 +271,67 @@ class Cached(driver.BaseVD):
         self._leave_tandem(volume)
         super().revert_to_snapshot(context, volume, snapshot)
 
+    @contextlib.contextmanager
+    def _reimaging_past_tandem(self, volume: Volume) -> Iterator[None]:
+        """Cinder lets a volume be attached while it gets an image. Such an attach has to wait.
+
+        Nova does not wait for a drain here. So each array's driver must discard the disk, and only
+        once it has fetched the image, since a failed fetch must lose nothing. The RBD driver does
+        that by calling `delete_volume`.
+        """
+        disk = self._tandem_disk(volume)
+        with disk.copying(), disk.attaching():
+            disk.check_not_in_use(bool(users_of(volume)))
+            yield
+
     def copy_image_to_volume(self, context: Any, volume: Volume, *args: Any, **kwargs: Any) -> None:
-        self._leave_tandem(volume)
-        super().copy_image_to_volume(context, volume, *args, **kwargs)
+        with self._reimaging_past_tandem(volume):
+            super().copy_image_to_volume(context, volume, *args, **kwargs)
 
     def copy_image_to_encrypted_volume(
         self, context: Any, volume: Volume, *args: Any, **kwargs: Any
     ) -> None:
-        self._leave_tandem(volume)
-        super().copy_image_to_encrypted_volume(context, volume, *args, **kwargs)
+        with self._reimaging_past_tandem(volume):
+            super().copy_image_to_encrypted_volume(context, volume, *args, **kwargs)
+
+    @contextlib.contextmanager
+    def _unless_back_in_tandem(self, volume: Volume) -> Iterator[None]:
+        """Fails a migration whose volume has been attached since it began, and keeps guests out."""
+        disk = self._tandem_disk(volume)
+        with disk.attaching():
+            if disk.show():
+                why = f"volume {volume.id} was attached during its migration, and stays where it is"
+                raise TandemError("attached-again", why)
+            yield
 
     def migrate_volume(self, context: Any, volume: Volume, host: Json) -> Any:
         if users_of(volume):
             return False, None  # The array would move it without its dirty data, so Nova copies it.
-        self._leave_tandem(volume)
-        return super().migrate_volume(context, volume, host)
+        with self._tandem_disk(volume).copying():
+            self._leave_tandem(volume)
+            self._tandem_moving.add(volume.id)
+            try:
+                has_moved, changes = super().migrate_volume(context, volume, host)
+            finally:
+                self._tandem_moving.remove(volume.id)
+            if has_moved:
+                with self._unless_back_in_tandem(volume):
+                    records.note_move(volume)
+            return has_moved, changes
 
     def before_volume_copy(
         self, context: Any, src_vol: Volume, dest_vol: Volume, remote: str | None = None
     ) -> None:
+        self._check_size_past_tandem(src_vol, src_vol.size)
         self._leave_tandem(src_vol)
         super().before_volume_copy(context, src_vol, dest_vol, remote)
+
+    def after_volume_copy(
+        self, context: Any, src_vol: Volume, dest_vol: Volume, remote: str | None = None
+    ) -> None:
+        super().after_volume_copy(context, src_vol, dest_vol, remote)
+        with self._unless_back_in_tandem(src_vol):
+            records.note_move(src_vol)
 
     def update_migrated_volume(
         self, ctxt: Any, volume: Volume, new_volume: Volume, original_volume_status: str
@@ -301,6 +349,9 @@ class Cached(driver.BaseVD):
         super().unmanage(volume)
 
     def delete_volume(self, volume: Volume) -> Any:
+        if volume.id in self._tandem_moving:  # The array's driver has copied it to another pool.
+            with self._unless_back_in_tandem(volume):
+                return super().delete_volume(volume)
         if not self._tandem_disk(volume).discard():
             return super().delete_volume(volume)
         self.remove_export(contexts.get_admin_context(), volume)

@@ -4,6 +4,8 @@ A disk keeps its journal past the end of its LUN. A logical volume has that room
 as it is a disk, so that no backup, image or directly attached guest ever sees it.
 """
 
+import contextlib
+import math
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +20,8 @@ from cinder.volume.targets import lio, tgt
 
 from .. import HOST_KEY
 from ..api import Json, TandemError
-from .cached import Cached, is_awaited
+from .cached import Cached
+from .records import is_awaited
 
 # The journal and the fence take 65 MiB, and LVM's usual extent has 4.
 ROOM_MIB = 68
@@ -83,6 +86,11 @@ class Driver(Cached, lvm.LVMVolumeDriver):
             **self.target_driver.prepare_for_tandem(volume, lun["target_iqn"]),
         }
 
+    def _size_past_tandem(self, volume: Volume) -> int:
+        """This leaves out a disk's room, which takes a whole GiB if the extents are that large."""
+        size = float(self.vg.get_volume(volume.name)["size"])
+        return math.ceil(size) - 1 if self._tandem_disk(volume).show() else int(size)
+
     def _make_room_for_tandem(self, volume: Volume, new_size: int) -> None:
         if not self._has_tandems_room(volume, new_size):
             self.vg.extend_volume(volume.name, f"{new_size * 1024 + ROOM_MIB}m")
@@ -125,6 +133,27 @@ class Driver(Cached, lvm.LVMVolumeDriver):
         with disk.attaching():
             if not disk.show():
                 super().remove_export(context, volume)
+
+    def _delete_volume(self, volume: Any, is_snapshot: bool = False) -> None:
+        """The LVM driver ends a migration with this, and not with `delete_volume`."""
+        is_moving = volume["id"] in self._tandem_moving
+        with self._unless_back_in_tandem(volume) if is_moving else contextlib.nullcontext():
+            super()._delete_volume(volume, is_snapshot)
+
+    def copy_image_to_volume(self, context: Any, volume: Volume, *args: Any, **kwargs: Any) -> None:
+        """The LVM driver would fetch the image straight into the volume, under its disk."""
+        disk, block = self._tandem_disk(volume), self.configuration.volume_dd_blocksize
+        with self._reimaging_past_tandem(volume):
+            if not disk.show():
+                super().copy_image_to_volume(context, volume, *args, **kwargs)
+                return
+            with image_utils.temporary_file() as image:
+                image_utils.fetch_to_raw(context, *args, image, block, size=volume.size)
+                disk.discard()
+                self._leave_tandem(volume)
+                image_utils.convert_image(
+                    image, self.local_path(volume), "raw", src_format="raw", disable_sparse=True
+                )
 
     def create_cloned_volume(self, volume: Volume, src_vref: Volume) -> None:
         super().create_cloned_volume(volume, src_vref)

@@ -8,7 +8,8 @@ from cinder.volume.drivers import rbd
 from oslo_config import cfg
 
 from ..api import Json
-from .cached import Cached, users_of
+from .cached import GIB, Cached
+from .records import users_of
 
 OPTIONS = [
     cfg.StrOpt(
@@ -30,6 +31,10 @@ class Driver(Cached, rbd.RBDDriver):
         settings = self.configuration
         query = f"conf={settings.tandem_ceph_conf}&id={settings.tandem_ceph_user}"
         return {"volume": f"rbd://{settings.rbd_pool}/{volume.name}?{query}"}
+
+    def _size_past_tandem(self, volume: Volume) -> int:
+        with rbd.RBDVolumeProxy(self, volume.name, read_only=True) as image:
+            return int(image.size()) // GIB
 
     def get_backup_device(self, context: Any, backup: Any) -> Any:
         """Ceph's backup driver reads the volume itself, even if it is offered a clone. It is refused

@@ -1,0 +1,71 @@
+"""What Cinder's database says of a volume."""
+
+import contextlib
+from typing import Any
+
+from cinder import context as contexts
+from cinder import exception, objects
+from cinder.objects.volume import Volume
+
+from .. import CONNECTION_TYPE, HOST_KEY, NBD
+from ..disk import Attachment
+
+
+def disk_name(volume: Volume) -> str:
+    """The name that the volume's disk has, if there is one.
+
+    After a migration, Cinder may give the new copy the name of the old one, which it has yet to
+    delete. An array's names are for one pool, but a disk's is for the whole cluster. So the record
+    of the old copy gets a name that no disk has.
+    """
+    if volume.name_id != volume.id:
+        with contextlib.suppress(exception.VolumeNotFound):
+            namesake = Volume.get_by_id(contexts.get_admin_context(), volume.name_id)
+            if namesake.name_id == volume.name_id:
+                return f"{volume.id}-old-copy"
+    return str(volume.name_id)
+
+
+def has_moved(volume: Volume) -> bool:
+    """Whether a migration has made another copy of the volume the real one since it was read."""
+    now = Volume.get_by_id(contexts.get_admin_context(), volume.id)
+    return bool(now.host != volume.host) or now.migration_status == "completing"
+
+
+def note_move(volume: Volume) -> None:
+    """Makes `has_moved` true at once. Cinder records the new place only after the driver returns."""
+    volume.migration_status = "completing"
+    volume.save()
+
+
+def attachments_of(volume: Volume) -> list[Any]:
+    """Read afresh, since the volume's own list is from before any lock was taken."""
+    admin = contexts.get_admin_context()
+    return list(objects.VolumeAttachmentList.get_all_by_volume_id(admin, volume.id))
+
+
+def connection_type(attachment: Any) -> str | None:
+    return (attachment.connection_info or {}).get("driver_volume_type")
+
+
+def users_of(volume: Volume) -> list[Attachment]:
+    """The attachments that have been given one of Tandem's addresses."""
+    return [
+        Attachment(it.id, it.connector[HOST_KEY], it.connection_info[NBD])
+        for it in attachments_of(volume)
+        if connection_type(it) == CONNECTION_TYPE
+    ]
+
+
+def is_awaited(volume: Volume) -> bool:
+    """Whether a connection to the volume is for another service, which waits only for a minute."""
+    return volume.status not in ("downloading", "reverting")
+
+
+def delete_failed_destination(volume: Volume) -> None:
+    """Nova never learns the id of an attachment that it failed to make, so it cannot delete it."""
+    attachments = attachments_of(volume)
+    servers = {it.instance_uuid for it in attachments if connection_type(it)}
+    for it in attachments:
+        if it.attach_status == "reserved" and it.instance_uuid in servers:
+            volume.finish_detach(it.id)

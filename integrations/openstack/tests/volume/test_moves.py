@@ -1,0 +1,120 @@
+"""Migrations and reimages, which replace a volume on the array."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cinder import exception, objects
+from file_cloud import Files, Guest
+
+from tandem_openstack.api import Api, TandemError
+
+
+def to_another_pool(cloud, volume):
+    cloud.driver.migrate_volume(cloud.context, volume, "other pool")
+
+
+def within_its_pool(cloud, volume):
+    cloud.driver.migrate_volume(cloud.context, volume, "same pool")
+
+
+def by_cinders_own_copy(cloud, volume):
+    cloud.driver.before_volume_copy(cloud.context, volume, None)
+    cloud.driver.meanwhile()
+    cloud.driver.after_volume_copy(cloud.context, volume, None)
+
+
+each_way = pytest.mark.parametrize("move", [to_another_pool, within_its_pool, by_cinders_own_copy])
+
+
+@each_way
+@pytest.mark.parametrize("guest_stays", [True, False])
+def test_an_attach_fails_a_migration_and_loses_no_write(cloud, move, guest_stays):
+    def attach():
+        guests.append(Guest(cloud.attach(volume, "h1")))
+        assert guests[0].write(b"b")
+        if not guest_stays:
+            cloud.detach(volume, guests[0].attachment)
+
+    volume, guests = cloud.volume(), []
+    cloud.driver.meanwhile = attach
+    with pytest.raises(TandemError, match="attached during its migration"):
+        move(cloud, volume)
+    guest = guests[0] if guest_stays else Guest(cloud.attach(volume, "h2"))
+    assert guest.has(b"b") and guest.write(b"c")
+
+
+@each_way
+def test_the_old_back_end_refuses_an_attach_once_a_migration_cannot_fail(cloud, move):
+    volume = cloud.volume()
+    as_it_was = objects.Volume.get_by_id(cloud.context, volume.id)
+    move(cloud, volume)
+    for cinders_next_step in {}, {"host": "new", "migration_status": "success"}:
+        volume.update(cinders_next_step)
+        volume.save()
+        with pytest.raises(exception.InvalidVolume, match="another back end"):
+            cloud.attach(as_it_was, "h1")
+
+
+@pytest.mark.parametrize("was_renamed", [True, False])
+def test_deleting_a_migrated_volumes_old_copy_discards_only_that_copys_disk(
+    cloud, monkeypatch, was_renamed
+):
+    (volume, guest), old_copy = cloud.dirty_volume(), cloud.volume()
+    old_copy.name_id = volume.id
+    if not was_renamed:
+        volume.name_id = old_copy.id
+        volume.save()
+    monkeypatch.setattr(Files, "delete_volume", lambda *_: None)  # It is in another pool.
+    cloud.driver.delete_volume(old_copy)
+    assert guest.has(b"a") if was_renamed else not cloud.disk(old_copy)
+
+
+def test_cinder_may_not_copy_part_of_a_volume_that_is_larger_than_it_knows(cloud):
+    volume = cloud.volume()
+    Files.extend_volume(cloud.driver, volume, 2)
+    with pytest.raises(TandemError, match="first extend the volume"):
+        by_cinders_own_copy(cloud, volume)
+    volume.size = 2
+    by_cinders_own_copy(cloud, volume)
+
+
+def reimage(cloud, volume):
+    cloud.driver.copy_image_to_volume(cloud.context, volume, None, b"i")
+
+
+def test_no_guest_gets_a_volume_during_its_reimage(cloud, setting):
+    def attach():
+        setting("tandem_attach_timeout", 1)
+        with ThreadPoolExecutor() as other, pytest.raises(TandemError, match="another request"):
+            other.submit(cloud.attach, volume, "h1").result()
+        setting("tandem_attach_timeout", 600)
+
+    volume, cloud.driver.meanwhile = cloud.volume(), attach
+    reimage(cloud, volume)
+    assert Guest(cloud.attach(volume, "h1")).has(b"i")
+
+
+def test_a_reimage_waits_for_no_drain(cloud, monkeypatch):
+    def refuse_to_drain(api, command, deadline, run=Api.run, **fields):
+        assert command == "disk show" or fields.get("discard")
+        return run(api, command, deadline, **fields)
+
+    volume, guest = cloud.dirty_volume()
+    with pytest.raises(TandemError, match="a server is using"):
+        reimage(cloud, volume)
+    cloud.detach(volume, guest.attachment)
+    with monkeypatch.context() as patch:
+        patch.setattr(Api, "run", refuse_to_drain)
+        reimage(cloud, volume)
+    assert Guest(cloud.attach(volume, "h1")).has(b"i")
+
+
+def test_a_reimage_that_cannot_fetch_its_image_loses_nothing(cloud):
+    def fail():
+        raise OSError("Glance is down")
+
+    (volume, guest), cloud.driver.meanwhile = cloud.dirty_volume(), fail
+    cloud.forget(volume, guest.attachment)
+    with pytest.raises(OSError, match="Glance is down"):
+        reimage(cloud, volume)
+    assert Guest(cloud.attach(volume, "h1")).has(b"a")
