@@ -98,21 +98,35 @@ class Disk:
         return self.run("attach", host=host)
 
     def begin_migration(self, host: str, users: Sequence[Attachment]) -> Json:
-        """Returns the addresses at the destination, unless the guest has lost the disk."""
-        view = self.show()
-        source = next((it for it in users if view and it.host == view["attached_to"]), None)
-        if not source:
+        """Returns the addresses at the destination, unless the guest has lost the disk.
+
+        The guest may be at any of the `users`, so this never aborts a migration to one of those.
+        """
+        view, hosts = self.show(), {it.host: it for it in users}
+        if view and view["migrating_to"] != host and (earlier := hosts.get(view["migrating_to"])):
+            listed = ", ".join(f"{it.id} on {it.host}" for it in users)
+            raise TandemError(
+                "migrating",
+                f"disk {self.name} is still migrating from {view['attached_to']} to {earlier.host}: "
+                f"delete the attachment on the host where its server is not (it has {listed})",
+            )
+        sources = [it for it in users if it.host != host]
+        source = next((it for it in sources if view and it.host == view["attached_to"]), None)
+        if not (view and source):
             raise TandemError(
                 "stale-address",
-                f"attachment {users[0].id} has lost disk {self.name} on {users[0].host}: "
+                f"attachment {sources[0].id} has lost disk {self.name} on {sources[0].host}: "
                 "evacuate or cold-migrate its server, or delete the attachment if it is left over",
             )
+        if view["migrating_to"] not in (None, host):
+            self.run("migrate", abort=True)
         try:
             return self.run("migrate", **{"to": host, "from": source.address})
-        except TandemError:
-            with contextlib.suppress(TandemError):
-                deadline = Deadline(max(self.deadline.seconds_left, UNDO_SECONDS))
-                self.api.run("disk migrate", deadline, name=self.name, abort=True)
+        except TandemError as error:
+            if host not in hosts and error.code != "migrating":
+                with contextlib.suppress(TandemError):
+                    deadline = Deadline(max(self.deadline.seconds_left, UNDO_SECONDS))
+                    self.api.run("disk migrate", deadline, name=self.name, abort=True)
             raise
 
     def disconnect(self, host: str | None, others: Sequence[Attachment]) -> None:
@@ -122,9 +136,11 @@ class Disk:
             return
         if not others:
             self._end_attachment(view)
+        elif any(it.host == host for it in others):
+            return
         elif view["migrating_to"] == host:
             self.run("migrate", abort=True)
-        elif view["attached_to"] != host or any(it.host == host for it in others):
+        elif view["attached_to"] != host:
             return
         elif any(it.host == view["migrating_to"] for it in others):
             self.run("migrate", finish=True)

@@ -52,6 +52,55 @@ def test_a_migration_that_fails_to_begin_is_undone_in_tandem_and_in_cinder(cloud
     assert cloud.attachments(volume) == [source.attachment.id]
 
 
+def leftover(cloud, volume, host):
+    """An attachment whose answer came too late for cinder-api to store it."""
+    attachment = cloud.attach(volume, host)
+    attachment.connection_info, attachment.attach_status = {}, "attaching"
+    attachment.save()
+    return attachment
+
+
+@pytest.mark.parametrize("has_arrived", [True, False])
+@pytest.mark.parametrize("connectors_are_alike", [True, False])
+def test_deleting_a_leftover_attachment_spares_the_guest_on_its_host(
+    cloud, has_arrived, connectors_are_alike
+):
+    volume, source = cloud.dirty_volume()
+    old = leftover(cloud, volume, "h2")
+    guest = Guest(cloud.attach(volume, "h2"))
+    if connectors_are_alike:
+        old.connector = guest.attachment.connector
+        old.save()
+    if has_arrived:
+        cloud.detach(volume, source.attachment)
+    cloud.detach(volume, old)
+    assert guest.has(b"a") and guest.write(b"b")
+
+
+def test_a_detach_ends_access_although_an_attachment_is_left_over(cloud):
+    volume, guest = cloud.dirty_volume()
+    leftover(cloud, volume, "h1")
+    cloud.detach(volume, guest.attachment)
+    assert not guest.write(b"b")
+
+
+def test_a_migration_that_nova_never_heard_of_does_not_block_the_next(cloud):
+    volume, _ = cloud.dirty_volume()
+    leftover(cloud, volume, "h2")
+    assert Guest(cloud.attach(volume, "h3")).write(b"b")
+
+
+@pytest.mark.parametrize("host", ["h1", "h3"])
+def test_a_refused_migration_does_not_abort_the_one_before(cloud, host):
+    volume, source = cloud.dirty_volume()
+    guest = Guest(cloud.attach(volume, "h2"))
+    with pytest.raises(TandemError) as refusal:
+        cloud.attach(volume, host)
+    assert guest.has(b"a") and source.attachment.id in str(refusal.value)
+    cloud.detach(volume, source.attachment)
+    assert Guest(cloud.attach(volume, host)).write(b"b")
+
+
 @pytest.mark.parametrize("journey", [["h2"], ["h3"], ["h3", "h1"]])
 def test_a_guest_that_has_lost_its_disk_cannot_migrate(cloud, journey):
     volume, _ = cloud.dirty_volume()

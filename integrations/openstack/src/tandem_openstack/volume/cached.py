@@ -132,6 +132,7 @@ class Cached(driver.BaseVD):
         if volume.encryption_key_id and self._tandem_front_end == VHOST_USER:
             raise exception.InvalidVolume(reason="QEMU cannot decrypt a vhost-user disk: use NBD")
         addresses = self._connect_to_tandem(volume, host, connector)
+        records.make_unique(connector)
         data = {NBD: addresses[NBD], VHOST_USER: addresses[VHOST_USER], "discard": True}
         data |= {"front_end": self._tandem_front_end, "volume_id": volume.id}
         data["enforced_qos"] = list(self._qos_for_tandem(volume))
@@ -142,8 +143,8 @@ class Cached(driver.BaseVD):
         with disk.attaching():
             users = users_of(volume)
             # Nova deletes the old attachment before it connects the new, except in a live migration.
-            if sources := [it for it in users if it.host != host]:
-                return disk.begin_migration(host, sources)
+            if any(it.host != host for it in users):
+                return disk.begin_migration(host, users)
             if users:
                 return disk.run("attach", host=host)
             if not disk.show():
@@ -172,9 +173,8 @@ class Cached(driver.BaseVD):
             if not connector:  # an administrator's forced detach
                 disk.disconnect(None, [])
             elif host := connector.get(HOST_KEY):
-                users = users_of(volume)
-                own = next((it for it in users if it.host == host), None)
-                disk.disconnect(host, [it for it in users if it is not own])
+                ending = records.attachment_with(volume, connector)
+                disk.disconnect(host, [it for it in users_of(volume) if it.id != ending])
 
     def _copy_through_tandem(
         self,

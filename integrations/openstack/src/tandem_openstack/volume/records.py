@@ -1,6 +1,7 @@
 """What Cinder's database says of a volume."""
 
 import contextlib
+import uuid
 from typing import Any
 
 from cinder import context as contexts
@@ -8,6 +9,7 @@ from cinder import exception, objects
 from cinder.objects.volume import Volume
 
 from .. import CONNECTION_TYPE, HOST_KEY, NBD
+from ..api import Json
 from ..disk import Attachment
 
 
@@ -55,6 +57,23 @@ def users_of(volume: Volume) -> list[Attachment]:
         for it in attachments_of(volume)
         if connection_type(it) == CONNECTION_TYPE
     ]
+
+
+def make_unique(connector: Json) -> None:
+    """Cinder stores the connector after the driver's call, and a detach names nothing else."""
+    connector["tandem_attachment"] = str(uuid.uuid4())
+
+
+def attachment_with(volume: Volume, connector: Json) -> str | None:
+    """The id of the attachment that a detach with this connector ends.
+
+    Stored connectors need not be unique. A guess goes to an attachment that was never given an
+    address, so that a guest keeps its disk until the last attachment on its host is deleted.
+    """
+    host = connector[HOST_KEY]
+    on_host = [it for it in attachments_of(volume) if (it.connector or {}).get(HOST_KEY) == host]
+    on_host.sort(key=lambda it: (it.connector != connector, bool(connection_type(it))))
+    return on_host[0].id if on_host else None
 
 
 def is_awaited(volume: Volume) -> bool:
