@@ -23,15 +23,18 @@ ANSWER_SECONDS = 4
 WAIT_SECONDS = 4
 # A command with no deadline gives up once no host has answered for this long.
 SILENCE_SECONDS = 600
+# How long the first host has for a command that it cannot do without reaching the array itself.
+ARRAY_SECONDS = 15
 PAUSE_SECONDS = 0.5
 
 
 class TandemError(Exception):
     """A command has failed. `code` is one of those in docs/scripting.md."""
 
-    def __init__(self, code: str, message: str) -> None:
+    def __init__(self, code: str, message: str, address: str | None = None) -> None:
         super().__init__(message)
         self.code = code
+        self.address = address  # of the host that answered so, if one did
 
 
 class Deadline:
@@ -84,7 +87,7 @@ class _Operation:
             return answer
         if problem["code"] in ("unavailable", "no-such-operation"):
             raise _Unavailable(problem["message"])
-        raise TandemError(problem["code"], problem["message"])
+        raise TandemError(problem["code"], problem["message"], self.address)
 
     def cancel(self) -> None:
         """An operation that was given up on must not act after the disk's next command."""
@@ -126,6 +129,27 @@ class Api:
                     raise TandemError("tls", f"{why}. Check the keys in {self._certs}") from cause
                 sooner = min(deadline, silence, key=lambda it: it.seconds_left)
                 sooner.pause_or_raise(TandemError("silent", why))
+
+    def run_at_array(self, command: str, deadline: Deadline, **fields: object) -> Json:
+        """Like `run`, for a command whose host must reach the array. It finds a host that does.
+
+        Each timeout doubles the next, in case the command is only slow.
+        """
+        seconds, refused = ARRAY_SECONDS, set()
+        while True:
+            timeout = max(1, int(min(seconds, deadline.seconds_left)))
+            try:
+                return self.run(command, deadline, timeout=timeout, **fields)
+            except TandemError as error:
+                if error.code == "timed-out":
+                    seconds *= 2
+                elif error.code == "volume" and error.address not in refused:
+                    refused.add(error.address)
+                else:
+                    raise
+                LOG.warning("Tandem's host at %s failed `%s`: %s", error.address, command, error)
+                self.pass_over(error.address)
+                deadline.pause_or_raise(error)
 
     def pass_over(self, address: str | None = None) -> None:
         """Asks this host last from now on. The default is the one that is asked first."""

@@ -63,7 +63,9 @@ class Disk:
             # A volume's URI may have a password.
             shown = {key: value for key, value in fields.items() if key != "volume"}
             LOG.info("tandem disk %s %s %s", verb, self.name, shown)
-        return self.api.run(f"disk {verb}", self.deadline, name=self.name, **fields)
+        needs_array = verb in ("add", "remove", "resize") or (verb == "detach" and not fields)
+        run = self.api.run_at_array if needs_array else self.api.run
+        return run(f"disk {verb}", self.deadline, name=self.name, **fields)
 
     def attaching(self) -> contextlib.AbstractContextManager[None]:
         return self.lock(f"tandem-attaching-{self.name}", self.deadline)

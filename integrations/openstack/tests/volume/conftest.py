@@ -20,9 +20,15 @@ from tandem_openstack.volume.cached import OPTIONS  # noqa: E402
 
 
 @pytest.fixture
-def cluster():
+def netns():
+    """A test that cuts links makes this true."""
+    return False
+
+
+@pytest.fixture
+def cluster(netns):
     """The hold keeps every write dirty until something drains it."""
-    with Cluster(flash_size="64M", polling="never", set="hold=1h") as cluster:
+    with Cluster(netns=netns, flash_size="64M", polling="never", set="hold=1h") as cluster:
         yield cluster
 
 

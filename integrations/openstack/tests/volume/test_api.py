@@ -1,4 +1,7 @@
+import os
+
 import pytest
+from file_cloud import Guest
 
 from tandem_openstack import api
 from tandem_openstack.api import Api, Deadline, TandemError
@@ -24,6 +27,25 @@ def test_a_long_command_goes_on_at_another_host_when_its_own_dies(
     monkeypatch.setattr(api._Operation, "ask", kill_its_host)
     Api(addresses[::-1], certs).run("disk drain", Deadline(), name=volume.id)
     assert not cluster.alive("h3") and cloud.driver.first_block(volume).startswith(b"a")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+@pytest.mark.parametrize("netns", [True])
+def test_a_host_that_cannot_reach_the_array_is_passed_over(make_cloud, cluster, monkeypatch):
+    monkeypatch.setattr(api, "ARRAY_SECONDS", 2)
+    cluster.cut("h1", ["array"])
+    # Each new driver asks h1 first.
+    cloud = make_cloud()
+    volume = cloud.volume()
+    guest = Guest(cloud.attach(volume, "h2"))
+    assert guest.write(b"a")
+    make_cloud().driver.extend_volume(volume, 2)
+    volume.size = 2
+    cloud.detach(volume, guest.attachment)
+    cloud = make_cloud()
+    assert cloud.driver.copies[cloud.snapshot(volume).id].startswith(b"a")
+    make_cloud().driver.unmanage(volume)
+    assert not cloud.disk(volume)
 
 
 def test_a_refusal_keeps_its_code(addresses, certs):
