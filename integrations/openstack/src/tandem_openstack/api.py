@@ -6,6 +6,7 @@ import json
 import logging
 import math
 import ssl
+import threading
 import time
 import uuid
 from collections.abc import Sequence
@@ -26,6 +27,8 @@ SILENCE_SECONDS = 600
 # How long the first host has for a command that it cannot do without reaching the array itself.
 ARRAY_SECONDS = 15
 PAUSE_SECONDS = 0.5
+# How many of a host's 128 operations a back end's waits of one kind may take.
+WAITS_AT_ONCE = 8
 
 
 class TandemError(Exception):
@@ -102,6 +105,10 @@ class Api:
     def __init__(self, addresses: Sequence[str], certs: Path) -> None:
         self._addresses = list(addresses)
         self._certs = certs
+        # Any number of requests may wait for drains, and must leave the hosts free for attaches.
+        # A request holds one of these for an operation that may take hours, or for a short look.
+        self.long_waits = threading.Semaphore(WAITS_AT_ONCE)
+        self.short_waits = threading.Semaphore(WAITS_AT_ONCE)
 
     def run(self, command: str, deadline: Deadline, **fields: object) -> Json:
         """Returns the command's result. If its host falls silent, it is sent to the next."""

@@ -2,6 +2,8 @@
 
 import contextlib
 import logging
+import math
+import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -19,6 +21,9 @@ SHOW_SECONDS = 10
 UNDO_SECONDS = 5
 # A checkpoint expires after six hours, so a longer drain must renew it.
 RENEW_SECONDS = 3600
+# While other copies have all the long waits, a copy waits for this long, and then rests.
+SHORT_WAIT_SECONDS = 2
+REST_SECONDS = 5
 # How often a disk that is too full for a checkpoint is drained to make room.
 MOST_DRAINS = 3
 
@@ -207,16 +212,31 @@ class Disk:
             except TandemError as error:
                 if error.code == "no-checkpoint" and drains < MOST_DRAINS:
                     drains += 1
-                    self.run("drain")
+                    with self.api.long_waits:
+                        self.run("drain")
                 elif error.code != "nothing-to-checkpoint":
                     raise
         return view, None
 
     def _put_on_array(self, job: str) -> None:
+        """A short wait starts the drain and renews the checkpoint, just as a long one does."""
         while True:
-            with tolerating("timed-out"):
-                self.run("checkpoint", job=job, to_array=True, timeout=RENEW_SECONDS)
+            with tolerating("timed-out"), self._turn_to_wait() as seconds:
+                self.run("checkpoint", job=job, to_array=True, timeout=seconds)
                 return
+            time.sleep(REST_SECONDS)
+
+    @contextlib.contextmanager
+    def _turn_to_wait(self) -> Iterator[int]:
+        """Gives the seconds for which an operation may wait for a drain."""
+        if self.api.long_waits.acquire(blocking=False):
+            try:
+                yield RENEW_SECONDS
+            finally:
+                self.api.long_waits.release()
+        else:
+            with self.api.short_waits:
+                yield SHORT_WAIT_SECONDS
 
     def _check_unused_since(self, before: Json | None) -> None:
         now = self.show()
@@ -238,7 +258,10 @@ class Disk:
             if view["state"] in ("lost", "stopped"):
                 raise TandemError("stopped", f"disk {self.name} cannot drain: {view['detail']}")
             why = f"disk {self.name} is still draining: try again once it is detached"
-            self.deadline.pause_or_raise(TandemError("timed-out", why))
+            # Callers with no deadline pause in turns, which bounds how often they look.
+            is_patient = math.isinf(self.deadline.seconds_left)
+            with self.api.short_waits if is_patient else contextlib.nullcontext():
+                self.deadline.pause_or_raise(TandemError("timed-out", why))
 
     def check_not_in_use(self, is_in_use: bool) -> None:
         if is_in_use:

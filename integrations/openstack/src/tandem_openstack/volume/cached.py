@@ -22,6 +22,7 @@ from ..disk import Disk
 from . import records
 from .locks import lock
 from .records import is_awaited, users_of
+from .threads import Threads
 
 GIB = 1 << 30
 # A virtio disk's serial number has 20 bytes, so tenants look for that much of the volume's id.
@@ -76,6 +77,7 @@ class Cached(driver.BaseVD):
         settings = self.configuration
         self._tandem_api = Api(settings.tandem_hosts, Path(settings.tandem_certs))
         self._tandem_front_end = NBD if settings.tandem_front_end == "nbd" else VHOST_USER
+        self._tandem_threads = Threads()
         # The ids of the volumes that the array's driver is migrating.
         self._tandem_moving: set[str] = set()
 
@@ -198,8 +200,9 @@ class Cached(driver.BaseVD):
                 raise
             return result
 
-        self._check_size_past_tandem(volume, size)
-        return self._tandem_disk(volume).copy(make_unless_grown, undo, on_capture)
+        with self._tandem_threads.for_a_copy():
+            self._check_size_past_tandem(volume, size)
+            return self._tandem_disk(volume).copy(make_unless_grown, undo, on_capture)
 
     def _check_size_past_tandem(self, volume: Volume, size: int) -> None:
         """A guest can write to all of a volume, but Cinder copies only the size that it lists."""
