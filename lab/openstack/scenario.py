@@ -312,7 +312,24 @@ def evacuate_live_host(server: Server) -> None:
         assert "FAILED vda" in server.console(source)
 
 
-@step(IS_ON_CEPH)
+@step()
+def attach_during_a_reimage(server: Server) -> None:
+    """Cinder allows this, so the attach has to wait for the image."""
+    volume, _ = written_volume(server)
+    server.detach(volume)
+    volume.ask("os-reimage", image_id=guest_image())
+    since, request = len(server.console()), {"volumeAttachment": {"volumeId": volume.id}}
+    nova.post(f"{server.path}/os-volume_attachments", json=request)
+    disk, count = server.says(rf"FOUND (\w+) {volume.id[:20]} (\d+) ", since).groups()
+    assert count == "0"
+    server.writes(disk)
+    volume.settle("in-use")
+    written = server.count(disk)
+    server.detach(volume)
+    server.check_and_delete(volume, written)
+
+
+@step()
 def rebuild(server: Server) -> None:
     """Cinder replaces the root volume's contents, so none of its dirty data may come back."""
     server.ask("rebuild", {"imageRef": guest_image()})
