@@ -1,7 +1,7 @@
 //! A mirror that has filled up is replaced when that would help, and only then.
 
 use tandem_log::{DiskId, Seq};
-use tandem_sim::{DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, secs};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, secs};
 
 const DISK: DiskId = DiskId(1);
 const DISK_BYTES: u64 = 8 << 20;
@@ -91,4 +91,29 @@ fn a_full_mirror_is_not_swapped_for_a_host_that_is_nearly_full() -> Verdict {
     world.lift(Fault::ArrayStalls(OTHER));
     assert!(world.run_until(TIMEOUT, |world| Ok(write_set(world) == [OWNER, OTHER]))?);
     world.write(OWNER, DISK, 0..64)
+}
+
+#[test]
+fn a_write_that_found_no_room_and_no_volume_goes_on_once_a_neighbour_has_drained() -> Verdict {
+    let (mut layout, neighbour) = (Layout::plain(2), DiskId(2));
+    layout.disks = [DISK, neighbour].map(|disk| DiskLayout::new(disk.0, 32 << 20)).into();
+    let mut world = World::new(layout, 1);
+    for disk in [DISK, neighbour] {
+        world.attach(OWNER, disk)?;
+        world.run_for(secs(1))?;
+        world.inject(Fault::VolumeOffline(disk));
+    }
+    write_until(&mut world, OWNER, neighbour, OWNER, 79)?;
+    let guest = world.connect(OWNER, DISK).expect("it is attached");
+    let mut first = 0;
+    let held = loop {
+        let write = world.ask(guest, Ask::Write(first..first + 8));
+        if !world.succeeds(write, secs(120))? {
+            break write;
+        }
+        first += 8;
+    };
+    world.lift(Fault::VolumeOffline(neighbour));
+    assert!(world.succeeds(held, TIMEOUT)?);
+    Ok(())
 }

@@ -25,6 +25,8 @@ impl Owner {
     pub fn wake_tasks(&self) {
         if self.phase() > Phase::Opening {
             self.changed.notify();
+            // Nothing tells a waiting write that there is room again.
+            self.write_path().admit_soon();
         }
     }
 }

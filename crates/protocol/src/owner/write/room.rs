@@ -21,7 +21,7 @@ const OVERDUE_PACE_ENDS: Fullness = Fullness(880);
 pub(super) enum Route {
     Log,
     Through(Priority),
-    /// It waits until this time, or else until the next commit.
+    /// It waits until this time, or else until the next commit or heartbeat.
     Wait(Hold, Option<Time>),
 }
 
