@@ -180,3 +180,50 @@ fn detach_waits_for_a_disk_that_is_dirty_and_has_no_attachment() -> Verdict {
     assert!(entry.is_at_rest() && entry.taker.is_none() && entry.holders.is_empty());
     Ok(())
 }
+
+/// The disk's last hosts are switched off, and the only other one attaches it.
+fn assert_needs_none_of(world: &mut World, hosts: &[Node]) -> Verdict {
+    assert_comes_to_rest(world)?;
+    hosts.iter().for_each(|host| world.inject(Fault::Down(*host)));
+    let other = (0..4).map(Node).find(|it| !hosts.contains(it)).expect("there are four");
+    world.attach(other, DISK)?;
+    world.read(other, DISK, 0..8)
+}
+
+fn drained_disk() -> Verdict<(World, Vec<Node>)> {
+    let (mut world, _) = dirty_disk()?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    let hosts = world.entry(DISK).write_set.iter().map(|it| Node::of(it.host)).collect();
+    Ok((world, hosts))
+}
+
+#[test]
+fn a_detach_on_an_evacuated_host_lets_the_holders_go() -> Verdict {
+    let (mut world, hosts) = drained_disk()?;
+    world.set_evacuating(OWNER, true);
+    world.run_for(secs(2))?;
+    world.require(OWNER, DETACH)?;
+    assert_needs_none_of(&mut world, &hosts)
+}
+
+#[test]
+fn a_shutdown_just_after_a_detach_does_not_leave_the_holders_for_good() -> Verdict {
+    let (mut world, hosts) = drained_disk()?;
+    world.command(OWNER, NO_WAIT);
+    while world.entry(DISK).attachment.is_some() {
+        world.run_for(ms(1) / 10)?;
+    }
+    world.inject_for(Fault::ShutDown(OWNER), secs(10));
+    world.run_for(secs(20))?;
+    assert_needs_none_of(&mut world, &hosts)
+}
+
+#[test]
+fn a_change_of_a_detached_disk_leaves_it_without_holders() -> Verdict {
+    let (mut world, hosts) = drained_disk()?;
+    world.require(OWNER, DETACH)?;
+    let resize = world.grow_volume(DISK, 4 << 20);
+    world.require(OWNER, resize)?;
+    assert!(world.entry(DISK).is_at_rest());
+    assert_needs_none_of(&mut world, &hosts)
+}

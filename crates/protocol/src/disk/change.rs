@@ -11,7 +11,7 @@ use crate::{Change, Refusal, Revision, takeover};
 /// A disk that is not in use is opened for the change, as by a caretaker, and then closed again.
 pub async fn make(disk: &Rc<Disk>, change: Change, name: Option<Revision>) -> Result<(), Refusal> {
     disk.changers.set(disk.changers.get() + 1);
-    let _leave = OnDrop(|| {
+    let leave = OnDrop(|| {
         disk.changers.set(disk.changers.get() - 1);
         disk.changed.notify();
     });
@@ -45,7 +45,13 @@ pub async fn make(disk: &Rc<Disk>, change: Change, name: Option<Revision>) -> Re
     };
     drop(turn);
     if disk.attached().is_none() && owner.entry().log_until(owner.committed()).is_empty() {
-        owner.step_down().await;
+        if owner.entry().attachment.is_some() {
+            owner.step_down().await;
+        } else {
+            // The claim closes a detached disk by itself, and lets its holders go.
+            drop(leave);
+            owner.ended().await;
+        }
     }
     Ok(())
 }

@@ -143,7 +143,11 @@ impl Owner {
         let fleet = self.node.fleet.borrow();
         let can_be_relieved = !fleet.in_service(self.node.me.host)
             && fleet.hosts().any(|info| fleet.takes_duty(info.host));
-        let is_wanted = self.disk.attached().is_some() || self.disk.changers.get() > 0;
+        let entry = self.entry();
+        let ends_detach =
+            entry.attachment.is_none() && entry.log_until(self.committed()).is_empty();
+        let is_wanted =
+            self.disk.attached().is_some() || self.disk.changers.get() > 0 || ends_detach;
         if can_be_relieved && !is_wanted && self.phase() == Phase::Serving {
             let owner = self.clone();
             self.node.spawn(Urgency::Background, async move { owner.step_down().await });

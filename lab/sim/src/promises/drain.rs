@@ -45,6 +45,10 @@ impl World {
             if self.entry(disk).is_draining() {
                 return Ok(Some(format!("d{} has no attachment, and has not been closed", disk.0)));
             }
+            let entry = self.entry(disk);
+            if entry.attachment.is_none() && !entry.holders.is_empty() && !entry.rebuilt {
+                return Ok(Some(format!("d{} is detached, and still has holders", disk.0)));
+            }
             if !self.is_clean(disk)? {
                 return Ok(Some(format!("d{} is not clean", disk.0)));
             }
