@@ -195,3 +195,22 @@ fn a_host_drains_more_orphans_than_it_takes_over_at_once() -> Verdict {
     world.run_for(secs(120))?;
     disks.into_iter().try_for_each(|disk| world.check_on_array(disk, 0))
 }
+
+#[test]
+fn a_host_that_holds_nothing_leaves_a_disk_alone_while_its_mirrors_hear_the_owner() -> Verdict {
+    let (mut world, bystander) = (World::new(Layout::plain(4), 1), Node(1));
+    world.set_evacuating(bystander, true);
+    world.run_for(secs(1))?;
+    world.attach(SOURCE, DISK)?;
+    world.run_for(secs(1))?;
+    world.set_evacuating(bystander, false);
+    world.inject(Fault::RegistryCut(SOURCE));
+    world.inject(Fault::Cut(SOURCE, bystander));
+    world.inject(Fault::Cut(bystander, SOURCE));
+    for _ in 0..60 {
+        world.write(SOURCE, DISK, 0..8)?;
+        world.run_for(secs(1))?;
+    }
+    world.inject(Fault::Destroyed(SOURCE));
+    world.check_drain()
+}

@@ -136,6 +136,16 @@ impl Disk {
         place + self.times_given_way() * (line.len() as u32 + 6)
     }
 
+    /// The live members of the open epoch's write set, if this host is not one of them and nobody has claimed the
+    /// log. They have let their turns pass, so they hear the owner, and it is this host that is cut off.
+    fn members_to_defer_to(&self) -> Vec<HostId> {
+        let is_unclaimed = |it: &Rc<Entry>| it.owner.is_some_and(|tenure| tenure.epoch == it.epoch);
+        let Some(entry) = self.entry().filter(is_unclaimed) else { return Vec::new() };
+        let members = || entry.write_set.iter().map(|it| it.host);
+        let is_outsider = members().all(|it| it != self.node.me.host);
+        members().filter(|it| is_outsider && self.node.fleet.borrow().is_live(*it)).collect()
+    }
+
     /// Returns once the disk has been an orphan for so long that it is this host's turn to take it.
     pub(super) async fn orphaned(&self) {
         let node = &self.node;
@@ -145,7 +155,14 @@ impl Disk {
             let since = since.or(Some((epoch, node.now()))).filter(|_| self.is_orphan());
             self.orphan_since.set(since);
             if since.is_some_and(|(_, at)| node.now() - at >= TURN * (1 + self.place_in_line())) {
-                return;
+                let members = self.members_to_defer_to();
+                if members.is_empty() {
+                    return;
+                }
+                // A standby may never have heard of the disk.
+                members.into_iter().for_each(|it| node.send(it, Lane::Bulk, Body::Remind(self.id)));
+                node.clock.tick(TURN).await;
+                continue;
             }
             let attachment = self.entry().and_then(|entry| entry.attachment);
             if let Some(taker) = self.stalled_taker() {
