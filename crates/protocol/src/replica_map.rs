@@ -58,10 +58,14 @@ impl ReplicaMap {
         self.0.get(&host).is_some_and(|holding| holding.until > watermark)
     }
 
-    /// How much of the log a holder last said that it has.
+    /// What a holder last said that it has, whether or not it answers now.
+    pub fn last_said(&self, host: HostId) -> impl Iterator<Item = &Range<Seq>> {
+        self.0.get(&host).into_iter().flat_map(|holding| holding.have.iter())
+    }
+
+    /// How much of the log that is.
     pub fn bytes_at(&self, host: HostId) -> u64 {
-        let have = self.0.get(&host).into_iter().flat_map(|holding| holding.have.iter());
-        have.map(Span::sectors).sum::<u64>().saturating_mul(SECTOR_BYTES)
+        self.last_said(host).map(Span::sectors).sum::<u64>().saturating_mul(SECTOR_BYTES)
     }
 
     fn current(&mut self, from: Identity, health: Health) -> Option<&mut Holding> {

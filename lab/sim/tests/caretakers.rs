@@ -214,3 +214,47 @@ fn a_host_that_holds_nothing_leaves_a_disk_alone_while_its_mirrors_hear_the_owne
     world.inject(Fault::Destroyed(SOURCE));
     world.check_drain()
 }
+
+/// A disk's older data is on the first three hosts, and its newer data on the other three. Its owner is the
+/// fourth, and a read of the older data waits because `cut_off` cannot reach the first three.
+fn read_across_a_cut(cut_off: &[usize]) -> Verdict<(World, tandem_protocol::GuestId)> {
+    let (mut layout, owner) = (Layout::plain(6), Node(3));
+    (layout.disks[0].spec.size_bytes, layout.speeds.array_ops_per_second) = (64 << 20, 20);
+    for host in &mut layout.hosts {
+        (host.tuning.hold, host.tuning.repair_bytes_per_second) = (secs(3600), 100_000);
+    }
+    let mut world = World::new(layout, 1);
+    let evacuate = |world: &mut World, hosts: std::ops::Range<usize>| {
+        (0..6).for_each(|it| world.set_evacuating(Node(it), hosts.contains(&it)));
+        world.run_for(ms(500))
+    };
+    evacuate(&mut world, 3..6)?;
+    world.attach(SOURCE, DISK)?;
+    (0..200).try_for_each(|at| world.write(SOURCE, DISK, at * 512..at * 512 + 64))?;
+    evacuate(&mut world, 0..3)?;
+    world.require(owner, Command::PrepareMigration(DISK))?;
+    world.write(owner, DISK, 100..108)?;
+    for (near, far) in cut_off.iter().flat_map(|near| (0..3).map(|far| (Node(*near), Node(far)))) {
+        [Fault::Cut(near, far), Fault::Cut(far, near)].into_iter().for_each(|it| world.inject(it));
+    }
+    evacuate(&mut world, 0..0)?;
+    world.write(owner, DISK, 200..208)?;
+    let guest = world.connect(owner, DISK).expect("it has moved");
+    let read = world.ask(guest, Ask::Read(199 * 512..199 * 512 + 8));
+    assert!(!world.succeeds(read, secs(2))?);
+    Ok((world, read))
+}
+
+#[test]
+fn an_owner_does_not_make_way_for_holders_that_could_not_open_its_log() -> Verdict {
+    let (mut world, read) = read_across_a_cut(&[3, 4, 5])?;
+    assert!(!world.succeeds(read, secs(60))?);
+    world.write(Node(3), DISK, 300..308)
+}
+
+#[test]
+fn an_owner_makes_way_if_its_mirrors_reach_the_holders_that_it_cannot() -> Verdict {
+    let (mut world, read) = read_across_a_cut(&[3])?;
+    assert!(world.succeeds(read, TIMEOUT)?);
+    Ok(())
+}

@@ -1,13 +1,18 @@
 //! What an owner can tell of its own isolation.
 
 use std::rc::Rc;
+use std::time::Duration;
 
+use futures_util::future::join_all;
 use tandem_log::HostId;
 
 use super::{Owner, Phase};
 use crate::node::Node;
 use crate::task::{OnDrop, unless};
 use crate::{Cause, Entry};
+
+/// How often an owner whose reads wait asks again whether a holder could drain its disk.
+const LOOK_AGAIN: Duration = Duration::from_secs(5);
 
 impl Node {
     /// Whether it is the caretaker of a disk whose own host is alive. It then takes no mirrors, because that
@@ -52,7 +57,37 @@ impl Owner {
                 && self.array.is_fenced()
                 && !self.cut_off_holders().is_empty()
         };
-        self.changed.until(is_stranded).await;
+        loop {
+            self.changed.until(is_stranded).await;
+            let can_drain = self.is_log_beyond_the_cut() || self.holder_reaches_across().await;
+            if can_drain && is_stranded() {
+                return;
+            }
+            self.node.clock.sleep(LOOK_AGAIN).await;
+        }
+    }
+
+    /// Whether the holders that are cut off could open the log without those that answer.
+    fn is_log_beyond_the_cut(&self) -> bool {
+        let ((missing, _), mut here) = (self.out_of_reach(), self.log_outside_journal());
+        missing.into_iter().for_each(|seqs| here.remove(seqs));
+        for host in self.cut_off_holders() {
+            self.replica_map.borrow().last_said(host).for_each(|seqs| here.remove(seqs.clone()));
+        }
+        here.is_empty()
+    }
+
+    /// Whether a holder that answers can fetch missing records from one that is cut off.
+    async fn holder_reaches_across(&self) -> bool {
+        let Some(seqs) = self.out_of_reach().0.first().cloned() else { return false };
+        let (entry, lenders) = (self.entry(), self.cut_off_holders());
+        let answers =
+            |host: &HostId| *host != self.node.me.host && self.node.standing_of(*host).is_some();
+        let targets = entry.holders.iter().map(|it| it.host).filter(answers);
+        let pairs = targets.flat_map(|target| lenders.iter().map(move |lender| (*lender, target)));
+        let copies =
+            pairs.map(|(lender, target)| self.copy_some(lender, target, seqs.clone(), true));
+        join_all(copies).await.iter().any(Option::is_some)
     }
 
     /// Closes its epoch without waiting for writes in flight, and leaves the disk to whichever host wants it.

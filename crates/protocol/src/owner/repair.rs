@@ -207,7 +207,7 @@ impl Owner {
 
     /// Tells `target` to copy from `lender`. Returns the position that it reached, if it made
     /// progress.
-    async fn copy_some(
+    pub(super) async fn copy_some(
         &self,
         lender: HostId,
         target: HostId,
