@@ -261,3 +261,25 @@ fn vouching_for_an_unreadable_superblock_gives_up_no_write() -> Verdict {
     assert!(matches!(answer, Err(Refusal::DataLost(_))), "{answer:?}");
     world.require(heir, accept())
 }
+
+#[test]
+fn a_mirrors_evacuation_does_not_end_while_a_takeover_could_need_it() -> Verdict {
+    for standbys in [0, 1] {
+        let mut world = dirty_disk(layout(4, standbys), SEEDS.start)?;
+        let mirror = member(&world, 1);
+        world.inject_for(Fault::ArrayDown, secs(30));
+        world.set_evacuating(mirror, true);
+        let has_ended = |world: &mut World| {
+            let figures = report(world)?.figures.expect("it is served");
+            Ok(figures.underprotected_bytes == 0 && figures.write_set_sound)
+        };
+        world.run_for(secs(20))?;
+        assert_eq!(has_ended(&mut world)?, standbys == 1);
+        assert!(world.run_until(TIMEOUT, has_ended)?);
+        let heir = member(&world, 1);
+        [mirror, OWNER].into_iter().for_each(|it| world.inject(Fault::Destroyed(it)));
+        world.attach(heir, DISK)?;
+        world.read_back(heir, DISK)?;
+    }
+    Ok(())
+}

@@ -564,8 +564,8 @@ pub struct DiskFigures {
     pub log_bytes: u64,
     /// The part of that log with too few copies on hosts that answer and are in service.
     pub underprotected_bytes: u64,
-    /// Whether the write set, as the registry has it, is made of such hosts, and no other holder
-    /// has begun to fall silent.
+    /// Whether the write set, as the registry has it, is made of such hosts, no other holder
+    /// has begun to fall silent, and no takeover would need a former member that is down or evacuated.
     pub write_set_sound: bool,
     /// The array refuses to write the volume's stamp or counter, so a roll-back might not be noticed.
     #[serde(default)]

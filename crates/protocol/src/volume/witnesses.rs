@@ -93,6 +93,14 @@ impl Witnesses {
         if is_binding { newest } else { &[] }
     }
 
+    /// Whether a takeover would have one of them to hear, after as many deaths as `copies` allows for.
+    pub fn outlast_deaths(&self, copies: usize, is_there: impl Fn(&Identity) -> bool) -> bool {
+        let mut all = self.0.iter().map(EntryVersion::witnesses);
+        all.all(|named| {
+            named.len() < copies || named.iter().filter(|it| is_there(it)).count() >= copies
+        })
+    }
+
     /// The hosts that must all record `entry`, or `None` if a takeover might ask none of them.
     ///
     /// Another attachment may follow a detach. A write set of the owner alone acknowledges nothing without

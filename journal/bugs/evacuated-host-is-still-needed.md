@@ -1,0 +1,24 @@
+# A takeover waited for a host that had been evacuated
+
+A tester who followed up the manual's limits found this.
+
+## How it showed
+
+With two fault domains, a disk's mirror was evacuated while the array was away. The command succeeded, and the host was switched off. The owner then died, and the disk waited for the evacuated host.
+
+## Cause
+
+A takeover must hear one host that the superblock names, and the superblock still named the old mirror. The entry had dropped it, and the command goes by the entry.
+
+## Fix
+
+An owner does not call its write set sound while fewer than `copies` of its witnesses are in service. `underprotected_bytes` is then withheld, so the command waits, and so does an operator who goes by that figure.
+The first try kept the witness among the entry's holders, which the command turned out not to look at. A disk with a standby still lets its mirror go while the array is away.
+
+## Test
+
+`a_mirrors_evacuation_does_not_end_while_a_takeover_could_need_it` in `lab/sim/tests/newcomers.rs`.
+
+## Cost
+
+Without a standby, an evacuation waits until the array takes a write.
