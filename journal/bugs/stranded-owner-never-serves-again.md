@@ -19,6 +19,7 @@ Letting the owner reopen its epoch with holes was the alternative. Its index wou
 ## Tests
 
 `an_owner_does_not_make_way_for_holders_that_could_not_open_its_log` in `lab/sim/tests/caretakers.rs`, and the one after it for the case that must go on working.
+That one showed that the caretaker waited for `hold` before it began to drain, while the guest waited for it. It now begins at once.
 
 ## Cost
 
