@@ -56,9 +56,13 @@ impl ForcedOut {
         }
     }
 
-    /// Lists the hosts of both. One that has reported already is simply asked again.
-    pub(super) fn merge(&mut self, other: &Self) {
-        other.hosts.iter().rev().for_each(|host| self.add(*host, other.after));
+    /// Lists the hosts of both. One that has reported already is simply asked again. If there are too many,
+    /// those of the later copy stay.
+    pub(super) fn merge(&mut self, other: &Self, is_other_later: bool) {
+        let own = self.clone();
+        for copy in if is_other_later { [&own, other] } else { [other, &own] } {
+            copy.hosts.iter().rev().for_each(|host| self.add(*host, copy.after));
+        }
         self.checked.extend(&other.checked);
         self.checked.sort();
         self.checked.dedup();
@@ -93,6 +97,25 @@ mod tests {
         assert!(entry.forced_out.refuses_incoming(later.generation));
         entry.forced_out.remove(&[intent.host]);
         assert!(!entry.forced_out.refuses_incoming(later.generation));
+    }
+
+    #[test]
+    fn a_recovery_does_not_let_an_older_copys_hosts_crowd_out_the_latest() {
+        let (mut entry, mut copies) = (attached_entry(), Vec::new());
+        for next in 3..8 {
+            if next == 7 {
+                let reported = entry.forced_out.hosts().to_vec();
+                entry.forced_out.remove(&reported);
+            }
+            entry.note_force();
+            let right = entry.new_attachment(host(next));
+            entry.reattach(right);
+            copies.push(entry.clone());
+        }
+        for (mut one, other) in [(copies[3].clone(), &copies[4]), (copies[4].clone(), &copies[3])] {
+            one.keep_latest_attachment(other);
+            assert_eq!(one.forced_out.hosts()[0], host(6));
+        }
     }
 
     #[test]
