@@ -145,13 +145,13 @@ impl Owner {
         if self.disk.attached().is_none() {
             (DiskState::Caretaker, detail)
         } else if self.entry().spec.policy == Policy::WriteThrough {
-            (DiskState::WriteThrough, detail)
+            (DiskState::WriteThrough, detail.or_else(|| self.unfinished.detail()))
         } else if let Err(why) = write_back {
             (DiskState::WriteThrough, detail.or(Some(why.to_string())))
         } else if self.write_path().is_slowed() {
             (DiskState::Throttled, detail)
         } else {
-            (DiskState::WriteBack, detail)
+            (DiskState::WriteBack, detail.or_else(|| self.unfinished.detail()))
         }
     }
 

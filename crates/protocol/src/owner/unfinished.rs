@@ -24,7 +24,7 @@ use crate::task::{OnDrop, Signal};
 use crate::volume::superblock::JournalSuperblock;
 use crate::volume::unfinished::Unfinished;
 use crate::write::cut;
-use crate::{ArrayOp, Urgency};
+use crate::{ArrayOp, MAX_ARRAY_BYTES, Urgency};
 
 /// One claim's list of unfinished write-throughs.
 #[derive(Default)]
@@ -45,6 +45,15 @@ impl UnfinishedWrites {
     /// Whether the array may show, somewhere in a range, a write that it has failed.
     pub fn overlaps(&self, range: &Range<Sector>) -> bool {
         self.list.borrow().in_doubt(range).next().is_some()
+    }
+
+    /// What a resize or a checkpoint would wait for, if anything.
+    pub fn detail(&self) -> Option<String> {
+        let bytes: u64 =
+            self.list.borrow().in_doubt(&(Sector(0)..SECTOR_LIMIT)).map(|it| it.bytes()).sum();
+        (bytes > 0).then(|| {
+            format!("resizes and checkpoints wait while {bytes} bytes of writes that its last owner left unfinished are written again")
+        })
     }
 
     /// Waits until all that the claim has inherited is rewritten.
@@ -90,7 +99,7 @@ impl Owner {
 
     fn first_in_doubt(&self, range: &Range<Sector>) -> Option<Range<Sector>> {
         let first = self.unfinished.list.borrow().in_doubt(range).next()?;
-        cut(first, MAX_DATA_SECTORS).next()
+        cut(first, MAX_ARRAY_BYTES / SECTOR_BYTES).next()
     }
 
     /// Rewrites all that the claim has inherited, in turn with destage.
@@ -161,9 +170,15 @@ impl Owner {
             }
         };
         // Zeros may be an unfinished trim's, which must not be allocated.
-        let payload = match data.iter().all(|byte| *byte == 0) {
+        let is_zeros = |piece: &[u8]| piece.iter().all(|byte| *byte == 0);
+        let pieces = || data.chunks((MAX_DATA_SECTORS * SECTOR_BYTES) as usize);
+        let has_zeros = pieces().take(1).all(is_zeros);
+        let bytes: usize =
+            pieces().take_while(|it| is_zeros(it) == has_zeros).map(<[u8]>::len).sum();
+        range.end = range.start + bytes as u64 / SECTOR_BYTES;
+        let payload = match has_zeros {
             true => Payload { range: range.clone(), kind: Kind::Zero, data: Default::default() },
-            false => Payload { range: range.clone(), kind: Kind::Data, data },
+            false => Payload { range: range.clone(), kind: Kind::Data, data: data.slice(..bytes) },
         };
         let has_room = match self.attempt(payload.to_request(true)).await {
             Ok(_) => return self.count_write(round).await.ok().map(|()| range),
@@ -179,7 +194,8 @@ impl Owner {
         (has_room && is_newest && may_append).then_some(())?;
         // The record may have to wait for destage.
         lock.mark_stuck();
-        self.log_and_commit(payload).await;
-        Some(range)
+        let record = cut(range, MAX_DATA_SECTORS).next()?;
+        self.log_and_commit(payload.slice(record.clone())).await;
+        Some(record)
     }
 }

@@ -2,7 +2,7 @@
 //! cache goes on showing that write.
 
 use tandem_log::DiskId;
-use tandem_protocol::{Command, Policy};
+use tandem_protocol::{Change, Command, Policy};
 use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
@@ -112,4 +112,39 @@ fn a_write_through_to_a_lun_takes_three_round_trips_and_more_than_fit_in_the_lis
         assert!(world.succeeds(write, TIMEOUT)?);
     }
     Ok(())
+}
+
+/// The owner dies after it has listed a trim, and before it has sent it.
+fn inherit_a_trim(sectors: std::ops::Range<u64>) -> Verdict<World> {
+    let mut world = on_lun(1)?;
+    world.inject(Fault::VolumeIsSlow(DISK, 1000));
+    world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Zero(sectors));
+    world.run_for(ms(500))?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.lift(Fault::VolumeIsSlow(DISK, 1000));
+    world.attach(HEIR, DISK).map(|()| world)
+}
+
+fn rewrite_left(world: &mut World) -> Verdict<Option<String>> {
+    Ok(world.disk_report(DISK)?.and_then(|it| it.detail).filter(|it| it.contains("unfinished")))
+}
+
+#[test]
+fn an_unfinished_trim_is_reported_and_rewritten_in_large_steps() -> Verdict {
+    let (mut world, mut steps) = (inherit_a_trim(0..8192)?, std::collections::BTreeSet::new());
+    while let Some(left) = rewrite_left(&mut world)? {
+        steps.insert(left);
+        world.run_for(ms(1))?;
+    }
+    assert!((1..=4).contains(&steps.len()), "{steps:?}");
+    world.read_back(HEIR, DISK)
+}
+
+#[test]
+fn a_change_of_policy_leaves_an_unfinished_trim_to_the_next_epoch() -> Verdict {
+    let mut world = inherit_a_trim(0..8192)?;
+    let change = Change::Protection { copies: None, policy: Some(Policy::WriteBack) };
+    world.require(HEIR, Command::Change(DISK, change.into(), None))?;
+    assert!(rewrite_left(&mut world)?.is_some());
+    world.read_back(HEIR, DISK)
 }
