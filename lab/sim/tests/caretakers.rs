@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tandem_log::DiskId;
-use tandem_protocol::{Command, Policy, TAKEOVER_GRACE};
+use tandem_protocol::{Command, GuestId, Policy, Refusal, TAKEOVER_GRACE, Tuning};
 use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
@@ -217,7 +217,7 @@ fn a_host_that_holds_nothing_leaves_a_disk_alone_while_its_mirrors_hear_the_owne
 
 /// A disk's older data is on the first three hosts, and its newer data on the other three. Its owner is the
 /// fourth, and a read of the older data waits because `cut_off` cannot reach the first three.
-fn read_across_a_cut(cut_off: &[usize]) -> Verdict<(World, tandem_protocol::GuestId)> {
+fn read_across_a_cut(cut_off: &[usize]) -> Verdict<(World, GuestId)> {
     let (mut layout, owner) = (Layout::plain(6), Node(3));
     (layout.disks[0].spec.size_bytes, layout.speeds.array_ops_per_second) = (64 << 20, 20);
     for host in &mut layout.hosts {
@@ -257,4 +257,27 @@ fn an_owner_makes_way_if_its_mirrors_reach_the_holders_that_it_cannot() -> Verdi
     let (mut world, read) = read_across_a_cut(&[3])?;
     assert!(world.succeeds(read, TIMEOUT)?);
     Ok(())
+}
+
+#[test]
+fn a_change_is_refused_while_no_takeover_could_follow_it() -> Verdict {
+    let (mut world, _) = read_across_a_cut(&[3, 4, 5])?;
+    let resize = world.grow_volume(DISK, 4 << 20);
+    assert!(matches!(world.order(Node(3), resize)?, Err(Refusal::NotChanged(_))));
+    world.write(Node(3), DISK, 300..308)
+}
+
+#[test]
+fn an_owner_makes_way_although_its_reads_wait_for_the_index() -> Verdict {
+    let (mut world, members) = dirty_disk(3, 0)?;
+    let heir = Node(3 - members[1].0);
+    world.retune(
+        heir,
+        Tuning { index_load_pause: secs(2), repair_bytes_per_second: 1, ..Tuning::default() },
+    );
+    world.write(SOURCE, DISK, 0..2048)?;
+    world.attach(heir, DISK)?;
+    world.inject(Fault::Isolated(heir));
+    assert_eq!(world.disk_report(DISK)?.and_then(|it| it.figures?.dirty_bytes), None);
+    world.read(heir, DISK, 1024..1032)
 }

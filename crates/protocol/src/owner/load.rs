@@ -250,6 +250,9 @@ impl Owner {
             let is_known = index.look_up(range).is_ok();
             if !is_known && !range.is_empty() {
                 index.want(range.clone());
+                if index.stalled_at().is_some() {
+                    self.writes.borrow_mut().timings.read_is_stranded(self.node.now());
+                }
             }
             is_known
         };
