@@ -7,6 +7,7 @@ use tandem_log::digest::Key;
 use tandem_log::record::MAX_DATA_SECTORS;
 
 use super::{Owner, WritePath, WriteState};
+use crate::fullness::Fullness;
 use crate::limits::{DRAFT_TRUSTED_FOR, STAGING_WINDOW_BYTES};
 use crate::message::{AppendContext, Body, DraftId};
 use crate::write::replica_set::MemberSet;
@@ -71,12 +72,23 @@ impl WritePath<'_> {
         seen.is_some_and(|seen| self.node.now() - seen >= OVERDUE_AFTER)
     }
 
-    /// A disk that is being slowed stages only what it will admit long before the drafts expire.
+    /// A disk that is being slowed, or is about to be, stages only what it will admit long before the drafts expire.
     fn staging_window_bytes(&self) -> u64 {
         // Its drafts may spend most of that time on the link, and then limit it more than space does.
         let soon = if self.is_overdue() { DRAFT_TRUSTED_FOR } else { DRAFT_TRUSTED_FOR / 4 };
         let admitted_soon = |rate: f64| (rate * soon.as_secs_f64()) as u64;
-        let most_bytes = self.allowed_large_bytes_per_second().map_or(u64::MAX, admitted_soon);
+        let until_slowed = || {
+            let room = Fullness((Fullness::SLOW.0 + 1).saturating_sub(self.pressure().0));
+            let is_near =
+                self.pressure() >= Fullness::NEARLY_SLOW && self.usage().is_nearly_slowed();
+            if is_near && room.0 > 0 {
+                (room.fraction() * self.node.flash_bytes() as f64) as u64
+            } else {
+                u64::MAX
+            }
+        };
+        let most_bytes =
+            self.allowed_large_bytes_per_second().map_or_else(until_slowed, admitted_soon);
         (STAGING_WINDOW_BYTES + self.bytes_on_their_way()).min(most_bytes.max(1))
     }
 
