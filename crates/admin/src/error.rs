@@ -30,6 +30,14 @@ pub enum Error {
         "there is no disk {0}: `tandem disk list` lists them, and `tandem disk create` makes one"
     )]
     NoSuchDisk(String),
+    #[error(
+        "while this command waited, another has replaced disk {0} or its attachment, and this one leaves that alone: look at `tandem disk show {0}` before you repeat it"
+    )]
+    Superseded(String),
+    #[error(
+        "{0} has been out of touch with etcd, and has stopped this operation in case another host was asked instead. What it had done stands: if the command is still wanted, send it again with a new id"
+    )]
+    Unavailable(HostId),
     #[error("there is no host {0}: `tandem host list` lists them")]
     NoSuchHost(HostId),
     #[error(

@@ -38,6 +38,7 @@ pub use hosts::{DriveRecord, Fleet, HostRecord, Member};
 pub use index::Label;
 pub use join::{BoundPort, Run};
 pub use link::{Registry, Settings};
+pub use liveness::HostLease;
 pub use revocations::PublishedList;
 
 /// Why the registry could not do as it was asked.

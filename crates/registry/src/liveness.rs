@@ -1,7 +1,8 @@
 //! Staying live in the fleet.
 //!
 //! Liveness says when a caretaker should look in, and when another daemon may take the host's name.
-//! No promise rests on it, so a lease that lapses by mistake costs a little work and nothing more.
+//! It also ends the operations that the host was carrying out for callers of its API. A lease that lapses by
+//! mistake costs a little work and nothing more.
 
 use std::time::Duration;
 
@@ -20,7 +21,26 @@ const RENEWAL_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Keys can be deleted under a connection and a lease that both live on.
 const REGISTRATION_CHECK_PERIOD: Duration = Duration::from_secs(10);
 
+/// One unbroken stretch of a host's being live. A host whose lease has lapsed takes another.
+#[derive(Clone, Copy, Debug)]
+pub struct HostLease {
+    /// The host.
+    pub host: tandem_log::HostId,
+    id: i64,
+}
+
 impl Registry {
+    /// The lease that this client took last, which may have lapsed. It has none until it has joined.
+    pub fn own_lease(&self) -> Option<HostLease> {
+        self.registration().as_ref().map(|it| HostLease { host: it.host, id: it.lease })
+    }
+
+    /// Whether anybody can have found the host down since it took this lease.
+    pub async fn has_lapsed(&self, lease: HostLease) -> Result<bool> {
+        let live = self.read(self.keys().live(lease.host), None).await?;
+        Ok(live.kvs().first().is_none_or(|it| it.lease() != lease.id))
+    }
+
     /// Keeps the host that this client has [joined](Self::join) as live, for as long as this is
     /// polled, and joins again whenever etcd has forgotten it. Returns only if that is refused. The
     /// renewals are also what finds out a silent connection, on behalf of the watches that share it.

@@ -187,6 +187,55 @@ fn a_late_repeat_of_a_forced_detach_leaves_the_next_guest_alone() -> Result<()> 
 }
 
 #[test]
+fn a_host_that_was_down_does_not_carry_out_what_it_was_asked_before() -> Result<()> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(4).flash_size("64M").netns().up()?;
+    let api = Api::new(&cluster, "h4", "control")?;
+    cluster.create_disk("vm", "16M")?;
+    cluster.cut(&["h4"], &["etcd"])?;
+    let requests = [
+        json!({ "command": "disk remove", "name": "vm", "discard": true }),
+        json!({ "command": "disk detach", "name": "vm", "force": true }),
+        json!({ "command": "disk attach", "name": "vm", "host": "h3", "force": true }),
+        json!({ "command": "host evacuate", "name": "h2" }),
+    ];
+    for (id, request) in requests.iter().enumerate() {
+        assert_eq!(api.put(&format!("{id}?wait=0"), request)?.0, 202);
+    }
+    wait_for("h4's lease to lapse", || {
+        ensure!(cluster.status()?["hosts"][3]["registered"] == false);
+        Ok(())
+    })?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    cluster.heal()?;
+    for id in 0..requests.len() {
+        let (_, ended) = api.call("GET", &format!("/v1/operations/{id}?wait=1h"), &[])?;
+        assert_eq!(ended["error"]["code"], "unavailable", "{ended}");
+    }
+    guest.write(0, &[1; 512])?;
+    wait_for("h4 to take commands again", || api.run(requests[1].clone())).map(drop)
+}
+
+#[test]
+fn an_attach_that_has_waited_leaves_a_later_attachment_alone() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h4", "control")?;
+    api.dirty_disk()?;
+    cluster.kill("h3")?;
+    let force = json!({ "command": "disk attach", "name": "vm", "host": "h3", "force": true });
+    wait_for("the force to wait for h3", || {
+        let (status, operation) = api.put("late?wait=0", &force)?;
+        ensure!(status != 202 || operation["progress"].to_string().contains("h3"), "{operation}");
+        Ok(())
+    })?;
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?;
+    cluster.start("h3")?;
+    let (_, ended) = api.put("late?wait=1h", &force)?;
+    assert_eq!(ended["error"]["code"], "superseded", "{ended}");
+    Ok(guest.write(0, &[1; 512])?)
+}
+
+#[test]
 fn each_key_is_held_to_its_own_commands() -> Result<()> {
     let cluster = cluster()?;
     let [admin, control, monitor, host] =

@@ -68,3 +68,17 @@ fn a_miss_notices_a_volume_that_has_gone_back_under_its_session() -> Result<()> 
     assert!(read.join().expect("the guest does not panic")? == [2; 4096]);
     Ok(())
 }
+
+#[test]
+fn a_disk_whose_volume_has_gone_back_is_not_removed_unless_it_is_discarded() -> Result<()> {
+    let cluster = cluster("1h")?;
+    cluster.create_disk("vm", "8M")?;
+    let [old, _] = write_twice(&cluster, true)?;
+    cluster.force_detach("vm")?;
+    put_on_the_array(&cluster, &old)?;
+    for flags in [&[][..], &["--keep-fence"]] {
+        let refusal = cluster.refusal(&[&["disk", "remove", "vm"], flags].concat())?;
+        assert!(refusal.contains("gone back in time"), "{refusal}");
+    }
+    cluster.run(&["disk", "remove", "vm", "--discard"]).map(drop)
+}

@@ -4,13 +4,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::{Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
 use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use tandem_registry::{HostLease, Registry};
 use tandem_tls::{Certificate, Credentials, Role, Stream, prepare_socket};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -29,7 +33,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// Serves a host's admin API for as long as this is polled. Without TLS, everyone is an operator.
 pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, daemon: Arc<Daemon>) {
-    let router = router(daemon);
+    let (registry, router) = (daemon.registry.clone(), router(daemon));
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     let readers = Arc::new(Semaphore::new(MAX_READERS));
     // A control plane's callers wait for operations, which need the hosts' places to end.
@@ -46,11 +50,14 @@ pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, dae
             handshakes.pop_front().inspect(JoinHandle::abort);
         }
         let (credentials, router) = (credentials.cloned(), router.clone());
+        let (registry, lease) = (registry.clone(), registry.own_lease());
         let (places, readers, controllers) = (places.clone(), readers.clone(), controllers.clone());
         handshakes.push_back(tokio::spawn(timeout(INPUT_TIMEOUT, async move {
             let (stream, certificate) = authenticate(socket, credentials.as_ref()).await?;
             let role = certificate.as_ref().map_or(Some(Role::Admin), Certificate::role)?;
             let router = router.layer(Extension(role)).layer(Extension(address));
+            let router = router
+                .layer(from_fn_with_state((registry, Arc::new(Mutex::new(lease))), add_lease));
             let (place, is_trusted) = match role {
                 Role::Admin | Role::Host(_) => (places.acquire_owned().await.ok()?, true),
                 Role::Control => (controllers.acquire_owned().await.ok()?, true),
@@ -67,6 +74,20 @@ pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, dae
             Some(())
         })));
     }
+}
+
+/// Gives a request the lease that this host had before the request can have been sent: when the connection was
+/// accepted, or last answered. A request may have lain in a socket for all the time that the host was down.
+async fn add_lease(
+    State((registry, lease)): State<(Registry, Arc<Mutex<Option<HostLease>>>)>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let mut lease = lease.lock().await;
+    request.extensions_mut().insert(*lease);
+    let response = next.run(request).await;
+    *lease = registry.own_lease();
+    response
 }
 
 async fn authenticate(

@@ -8,6 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use serde_json::value::{RawValue, to_raw_value};
+use tandem_registry::HostLease;
 use tandem_tls::Role;
 use tokio::time::timeout;
 use tracing::Instrument;
@@ -72,14 +73,14 @@ impl utoipa::ToSchema for Command {}
         (status = FORBIDDEN, description = "The caller's certificate does not allow that command.", body = Problem),
         (status = CONFLICT, description = "Another request has that id.", body = Problem),
         (status = PAYLOAD_TOO_LARGE, description = "The body has over 64 KiB.", body = Problem),
-        (status = SERVICE_UNAVAILABLE, description = "The host is running too many operations.", body = Problem),
+        (status = SERVICE_UNAVAILABLE, description = "The host is running too many operations, or has not joined etcd.", body = Problem),
     ),
 )]
 pub(super) async fn begin_as(
     State(daemon): State<Arc<Daemon>>,
     Extension(table): Extension<Arc<OperationTable>>,
     Extension(errands): Extension<Errands>,
-    Extension(caller): Extension<Role>,
+    (Extension(caller), Extension(lease)): (Extension<Role>, Extension<Option<HostLease>>),
     Path(id): Path<String>,
     Query(wait): Query<Wait>,
     body: Bytes,
@@ -101,12 +102,18 @@ pub(super) async fn begin_as(
         }
         _ => {}
     }
+    let not_joined = || Problem::unavailable("this host has not joined etcd: ask another");
+    let lease = (!request.command.is_harmless_if_late())
+        .then(|| lease.ok_or_else(not_joined))
+        .transpose()?;
     let (operation, is_new) = table.enter(&id, caller, &fields)?;
     if is_new {
         // A volume's URI may have a password.
         let shown = serde_json::Value::from_iter(fields.into_iter().filter(|it| it.0 != "volume"));
         tracing::info!(id, command = %shown, "an operation begins");
-        tokio::spawn(supervise(errands, caller, request, operation.clone()).in_current_span());
+        tokio::spawn(
+            supervise(errands, caller, lease, request, operation.clone()).in_current_span(),
+        );
     }
     Ok(report(&operation, wait).await)
 }
@@ -132,7 +139,7 @@ pub(super) async fn begin(
     daemon: State<Arc<Daemon>>,
     table: Extension<Arc<OperationTable>>,
     errands: Extension<Errands>,
-    caller: Extension<Role>,
+    caller: (Extension<Role>, Extension<Option<HostLease>>),
     wait: Query<Wait>,
     body: Bytes,
 ) -> Answer<Report> {
@@ -217,10 +224,18 @@ async fn ended(operation: &Shared) {
     operation.subscribe().wait_for(Operation::has_ended).await.ok();
 }
 
-async fn supervise(errands: Errands, caller: Role, request: Request, operation: Shared) {
+async fn supervise(
+    errands: Errands,
+    caller: Role,
+    lease: Option<HostLease>,
+    request: Request,
+    operation: Shared,
+) {
     let followed = operation.clone();
-    let work =
-        errands.run(caller, async move |it: &Operator| carry_out(it, request, &followed).await);
+    let work = errands.run(caller, async move |operator: &Operator| {
+        lease.inspect(|it| operator.stop_with(*it));
+        carry_out(operator, request, &followed).await
+    });
     let (result, error) = tokio::select! {
         outcome = work => outcome.unwrap_or_else(|Problem { code, reason, message }| {
             (None, Some(Failure { code: reason.unwrap_or(<&str>::from(code).into()), message }))

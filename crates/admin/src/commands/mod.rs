@@ -57,6 +57,16 @@ impl Command {
         }
     }
 
+    /// Whether it can undo nothing that a later command has done.
+    pub(crate) fn is_harmless_if_late(&self) -> bool {
+        self.kind() == Kind::Looks
+            || matches!(
+                self,
+                Self::Disk(DiskCommand::Drain { .. })
+                    | Self::Host(HostCommand::Trace { .. } | HostCommand::Reload { .. })
+            )
+    }
+
     /// When it gives up, unless its caller says otherwise.
     pub fn time_limit(&self) -> Duration {
         match self {

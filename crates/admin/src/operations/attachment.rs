@@ -98,8 +98,22 @@ impl Operator {
             if overrides.force {
                 return self.force_once(host, name, verb, overrides).await;
             }
+            let found = self.entry(name).await?;
             self.unlist_departed_guests(name, host).await?;
-            self.insist(host, name, verb, overrides).await
+            // In every other case the host finds its work done, or refuses and says where the disk is.
+            let is_superseded = |now: &Entry| {
+                let would_give_a_right = match (verb, now.attachment) {
+                    (Verb::PrepareMigration, Some(it)) => {
+                        it.host != host && now.migration.is_none()
+                    }
+                    (Verb::PrepareMigration, None) => false,
+                    (_, attachment) => attachment.is_none(),
+                };
+                let was_here =
+                    found.attachment.iter().chain(&found.migration).any(|it| it.host == host);
+                would_give_a_right && (was_here || now.generation != found.generation)
+            };
+            self.insist_unless(is_superseded, host, name, verb, overrides).await
         };
         tokio::select! {
             answer = export => answer,
@@ -118,10 +132,14 @@ impl Operator {
     ) -> Result<Sockets> {
         let rights = |entry: &Entry| (entry.attachment, entry.migration);
         let mut entry = self.entry(name).await?;
-        let found = rights(&entry);
+        let found = entry.clone();
         loop {
             let is_here = entry.attachment.is_some_and(|right| right.host == host);
-            let has_taken_effect = is_here && entry.migration.is_none() && rights(&entry) != found;
+            let has_taken_effect =
+                is_here && entry.migration.is_none() && rights(&entry) != rights(&found);
+            if !has_taken_effect && has_changed_hands(&found, &entry) {
+                return Err(Error::Superseded(name.to_owned()));
+            }
             let how = Overrides { force: !has_taken_effect, ..overrides };
             match self.retry(host, name, verb, how, Some(entry.decisions)).await {
                 Err(Error::Refused { problem, .. }) if problem.is_overtaken() => {}
@@ -139,8 +157,29 @@ impl Operator {
         verb: Verb,
         overrides: Overrides,
     ) -> Result<T> {
-        let ask = async |as_of| self.retry(host, name, verb, overrides, Some(as_of)).await;
-        self.until_not_overtaken(name, ask).await
+        self.insist_unless(|_| false, host, name, verb, overrides).await
+    }
+
+    /// Like [`Self::insist`], but fails once `is_superseded`. That is asked of the very entry whose count of
+    /// decisions is sent, so the host acts on no other.
+    pub(super) async fn insist_unless<T: DeserializeOwned>(
+        &self,
+        is_superseded: impl Fn(&Entry) -> bool,
+        host: HostId,
+        name: &str,
+        verb: Verb,
+        overrides: Overrides,
+    ) -> Result<T> {
+        loop {
+            let entry = self.entry(name).await?;
+            if is_superseded(&entry) {
+                return Err(Error::Superseded(name.to_owned()));
+            }
+            match self.retry(host, name, verb, overrides, Some(entry.decisions)).await {
+                Err(Error::Refused { problem, .. }) if problem.is_overtaken() => {}
+                answer => return answer,
+            }
+        }
     }
 
     /// Asks with the entry's present count of decisions, and again whenever another command overtakes it.
@@ -175,6 +214,11 @@ impl Operator {
             }
         }
     }
+}
+
+/// Whether the disk has had an attachment that was neither the attachment nor the intent in `found`.
+pub(super) fn has_changed_hands(found: &Entry, now: &Entry) -> bool {
+    now.attachment.map_or(now.generation, |right| right.generation) > found.generation
 }
 
 /// Whether a volume that has been fenced shows no fence, and so bears nothing out. A LUN that has forgotten

@@ -8,7 +8,8 @@ use tandem_array::{AdminError, ArrayAdmin, ClientOptions, ForeignData, VolumeInf
 use tandem_log::{DiskId, Epoch, SECTOR_BYTES};
 use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{
-    DiskSpec, Entry, JOURNAL_BYTES, LAST_EPOCH, MAX_DISK_BYTES, Policy, Token, Unproved, Volume,
+    Decisions, DiskSpec, Entry, JOURNAL_BYTES, LAST_EPOCH, MAX_DISK_BYTES, Policy, Token, Unproved,
+    Volume,
 };
 use tandem_registry::{Disk, Insertion, Label};
 use tokio::time::{sleep, timeout};
@@ -141,8 +142,14 @@ impl NewDisk {
             unknown: Default::default(),
         };
         // An earlier disk on this volume has left its fence there, and a fence never moves back.
-        Ok(Entry::above_fence(spec, volume.fence.epoch))
+        Ok(first_entry(spec, volume.fence.epoch))
     }
+}
+
+/// A request to a host has a disk's name and its count of decisions. The count starts at random, so that a
+/// late request for an earlier disk of that name is refused.
+fn first_entry(spec: DiskSpec, fence: Epoch) -> Entry {
+    Entry { decisions: Decisions(spec.id.0 as u32), ..Entry::above_fence(spec, fence) }
 }
 
 pub(super) fn check_copies(copies: usize) -> Result<()> {
@@ -278,7 +285,7 @@ impl Operator {
             }
             let volume = array.with_findable_journal(&spec)?.unwrap_or(spec.volume);
             let spec = DiskSpec { volume, ..spec };
-            Ok(prepared.insert(Entry::above_fence(spec, epoch)).clone())
+            Ok(prepared.insert(first_entry(spec, epoch)).clone())
         });
         let spec = spec.await?;
         if let Some(entry) = prepared {
@@ -438,6 +445,11 @@ impl Operator {
                     },
                 };
                 let Some(facts) = confirmed? else { continue };
+                // Only the entry shows that the volume lacks acknowledged writes.
+                facts
+                    .superblock
+                    .check_stamp(&disk.entry, disk.entry.stamp)
+                    .map_err(Error::Unusable)?;
                 if has_lost_its_fence(&facts, &disk.entry) {
                     self.confirm_by_ledgers().await?;
                     // There is no reservation to end, and a copy of the fence might land in data.
@@ -523,10 +535,13 @@ impl Operator {
         if is_removed_now {
             return Ok(());
         }
-        let namesakes = self.entries_with(Label::Name(name)).await?;
-        let is_removed = namesakes.iter().any(|it| it.entry.removed);
+        let is_removed = self.times_removed(name).await? > 0;
         is_removed.then_some(()).ok_or_else(|| Error::NoSuchDisk(name.to_owned()))?;
         self.confirm_by_ledgers().await
+    }
+
+    async fn times_removed(&self, name: &str) -> Result<usize> {
+        Ok(self.entries_with(Label::Name(name)).await?.iter().filter(|it| it.entry.removed).count())
     }
 
     /// Puts the tombstone in the ledgers, so that no recovery brings the disk back. A host that does not
@@ -596,13 +611,20 @@ impl Operator {
     ) -> Result<DiskSpec> {
         // Nothing is done to a volume on the word of an etcd that has lost data.
         self.with_retries(|| self.registry.cluster()).await?.era()?;
+        let removed_before = self.times_removed(&new.name).await?;
         loop {
             if let Some(existing) = self.find(&new.name).await? {
                 return new.accept(existing.entry.spec, uri, size_bytes);
             }
             let entry = prepare().await?;
+            if self.times_removed(&new.name).await? > removed_before {
+                return Err(Error::Superseded(new.name.clone()));
+            }
             match self.with_retries(|| self.registry.insert(&entry)).await? {
-                Insertion::Made => return Ok(entry.spec),
+                Insertion::Made => {
+                    self.meant.borrow_mut().insert(new.name.clone(), entry.spec.id);
+                    return Ok(entry.spec);
+                }
                 Insertion::NameTaken => {}
                 Insertion::VolumeTaken(user) => return Err(Error::VolumeInUse(user)),
                 Insertion::IdentityTaken(user) => {

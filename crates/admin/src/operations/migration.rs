@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::de::IgnoredAny;
 use tandem_log::HostId;
+use tandem_protocol::{Attachment, Entry};
 use tandem_registry::Disk;
 use tokio::time::{sleep, timeout};
 
@@ -31,8 +32,16 @@ impl Operator {
     /// Moves ownership to the destination, unless it has moved already.
     pub async fn finish_migration(&self, name: &str) -> Result<()> {
         self.advise(FINISH_ADVICE);
+        self.finish_migration_in(&self.entry(name).await?).await
+    }
+
+    /// Finishes the migration that `found` shows, and no later one.
+    pub(super) async fn finish_migration_in(&self, found: &Entry) -> Result<()> {
+        let name = &found.spec.name;
+        let is_later = |now: &Entry| now.migration.is_some() && now.migration != found.migration;
         self.overtake_late_swaps(name).await?;
         let route = async |Disk { entry, .. }: &Disk| match (entry.migration, entry.attachment) {
+            _ if is_later(entry) => Err(Error::Superseded(name.to_owned())),
             (Some(destination), _) => Ok(Step::Ask(destination.host)),
             // The caller may go on to quit the source's guest, so no intent is not enough.
             (None, Some(right)) if entry.has_arrived() => {
@@ -42,7 +51,8 @@ impl Operator {
             _ => Err(Error::NotMigrating(name.to_owned())),
         };
         let (verb, how) = (Verb::FinishMigration, Overrides::default());
-        let ask = async |host| self.insist::<IgnoredAny>(host, name, verb, how).await;
+        let ask =
+            async |host| self.insist_unless::<IgnoredAny>(is_later, host, name, verb, how).await;
         self.route(name, route, ask).await.map(drop)
     }
 
@@ -51,10 +61,19 @@ impl Operator {
     /// The destination is asked if it is up, so that it answers with errors once this returns.
     pub async fn abort_migration(&self, name: &str) -> Result<Option<HostId>> {
         self.advise(ABORT_ADVICE);
+        self.abort_intent(name, self.entry(name).await?.migration).await
+    }
+
+    /// Forgets the intent `meant`, and no other.
+    pub async fn abort_intent(
+        &self,
+        name: &str,
+        meant: Option<Attachment>,
+    ) -> Result<Option<HostId>> {
         self.overtake_late_swaps(name).await?;
         let mut entry = self.disk(name).await?.entry;
         let mut tried = BTreeSet::new();
-        while let Some(intent) = entry.migration {
+        while meant.is_some() && entry.migration == meant {
             match self.any_live_host(&entry, &tried).await? {
                 Some(host) => {
                     tried.insert(host);
@@ -76,10 +95,12 @@ impl Operator {
                 }
             }
             entry = self.disk(name).await?.entry;
-            if entry.attachment.is_some_and(|right| right.host == intent.host) {
-                return Err(Error::AlreadyMoved(intent.host));
-            }
         }
-        Ok(entry.attachment.map(|right| right.host))
+        match (entry.attachment, meant) {
+            (Some(right), Some(intent)) if right.host == intent.host => {
+                Err(Error::AlreadyMoved(intent.host))
+            }
+            (attachment, _) => Ok(attachment.map(|right| right.host)),
+        }
     }
 }

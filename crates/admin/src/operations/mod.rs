@@ -1,5 +1,8 @@
 //! What an operator can do. Every operation can be repeated, and waits through any outage: the
 //! caller bounds it with [`Operator::within`].
+//!
+//! While one waits, others can replace what it is about. So an operation keeps to the disk, the attachment and
+//! the intent that it found first, and fails with [`Error::Superseded`] where it would change a later one.
 
 mod attachment;
 mod catalog;
@@ -28,6 +31,7 @@ mod taking;
 mod upgrade;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 pub use catalog::{AddRisks, ForgottenDisk, Limits, NewDisk};
@@ -37,9 +41,9 @@ pub use keys::{Finding, Flaw, RotationStep};
 pub use reload::HostReload;
 pub use start::{Purpose, Start};
 pub(crate) use taking::{Attempt, Taking, attempt_all};
-use tandem_log::HostId;
-use tandem_protocol::{Era, SECOND_FORMAT};
-use tandem_registry::{Disk, Label, Registry};
+use tandem_log::{DiskId, HostId};
+use tandem_protocol::{Entry, Era, SECOND_FORMAT};
+use tandem_registry::{Disk, HostLease, Label, Registry};
 use tandem_tls::{Credentials, Role};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -72,6 +76,10 @@ pub struct Operator {
     advice: Cell<&'static str>,
     /// What the present operation has done that stands even if it goes on to fail.
     done: RefCell<Option<String>>,
+    /// The disk that the present operation first found under each name.
+    meant: RefCell<BTreeMap<String, DiskId>>,
+    /// See [`Self::stop_with`].
+    lease: Cell<Option<HostLease>>,
 }
 
 /// What the present operation is waiting for.
@@ -104,6 +112,8 @@ impl Operator {
             deadline: Cell::default(),
             advice: Cell::default(),
             done: RefCell::default(),
+            meant: RefCell::default(),
+            lease: Cell::default(),
         })
     }
 
@@ -120,6 +130,7 @@ impl Operator {
     ) -> Result<T> {
         self.time_limit.set(TIMEOUT.min(limit / 2));
         self.deadline.set(Instant::now().checked_add(limit));
+        self.meant.take();
         self.note(FIRST_WAIT);
         self.advise(USUAL_ADVICE);
         let outcome = timeout(limit, operation).await.unwrap_or_else(|_| {
@@ -131,6 +142,12 @@ impl Operator {
             Some(done) => Error::Partly { done, cause: cause.into() },
             None => cause,
         })
+    }
+
+    /// Makes every call to etcd fail once `lease` has lapsed. A caller that finds a host down sends its command
+    /// to another, and goes on to the next.
+    pub(crate) fn stop_with(&self, lease: HostLease) {
+        self.lease.set(Some(lease));
     }
 
     /// Has any error of the present operation begin with `done`.
@@ -175,10 +192,18 @@ impl Operator {
     where
         F: Future<Output = std::result::Result<T, tandem_registry::Error>>,
     {
+        let attempt = async || match self.lease.get() {
+            Some(lease) if Box::pin(self.registry.has_lapsed(lease)).await? => {
+                Err(Error::Unavailable(lease.host))
+            }
+            _ => Ok(call().await?),
+        };
         loop {
-            match call().await {
-                Err(error @ tandem_registry::Error::Unavailable(_)) => self.note(error),
-                answer => return Ok(answer?),
+            match attempt().await {
+                Err(Error::Registry(error @ tandem_registry::Error::Unavailable(_))) => {
+                    self.note(error)
+                }
+                answer => return answer,
             }
             sleep(POLL).await;
         }
@@ -190,7 +215,8 @@ impl Operator {
     }
 
     /// Reads entries in order to act on them. They are believed only if etcd was open before and
-    /// after: one that has lost data cannot even say that there is no such disk.
+    /// after: one that has lost data cannot even say that there is no such disk. The second look also shows that
+    /// they were read before any [lease](Self::stop_with) lapsed.
     async fn believe<T, F>(&self, read: impl Fn() -> F) -> Result<T>
     where
         F: Future<Output = std::result::Result<T, tandem_registry::Error>>,
@@ -204,8 +230,14 @@ impl Operator {
         }
     }
 
+    /// Returns `None` once the disk that the present operation means is gone, even if another has its name.
     async fn find(&self, name: &str) -> Result<Option<Disk>> {
-        self.believe(|| self.registry.find(name)).await
+        Ok(self.believe(|| self.registry.find(name)).await?.filter(|it| self.is_meant(&it.entry)))
+    }
+
+    /// Whether this is the first disk of its name that the present operation has met.
+    fn is_meant(&self, Entry { spec, .. }: &Entry) -> bool {
+        *self.meant.borrow_mut().entry(spec.name.clone()).or_insert(spec.id) == spec.id
     }
 
     async fn entries_with(&self, label: Label<'_>) -> Result<Vec<Disk>> {
@@ -234,6 +266,10 @@ impl Operator {
     }
 
     async fn disk(&self, name: &str) -> Result<Disk> {
-        self.find(name).await?.ok_or_else(|| Error::NoSuchDisk(name.to_owned()))
+        match self.believe(|| self.registry.find(name)).await? {
+            Some(disk) if self.is_meant(&disk.entry) => Ok(disk),
+            Some(_) => Err(Error::Superseded(name.to_owned())),
+            None => Err(Error::NoSuchDisk(name.to_owned())),
+        }
     }
 }

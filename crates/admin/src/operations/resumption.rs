@@ -23,8 +23,11 @@ impl Operator {
         let from = present_attachment(&self.entry(name).await?, from)?;
         let sockets = self.prepare_migration(name, to).await?;
         // A force may have come first, and the intent would take the disk from its new guest.
-        if self.entry(name).await?.attachment.map(|right| right.generation) != Some(from) {
-            self.abort_migration(name).await?;
+        let Entry { spec, attachment, migration, .. } = self.entry(name).await?;
+        if attachment.map(|right| right.generation) != Some(from) {
+            let own =
+                migration.filter(|it| is_address_of(&sockets.nbd, name, spec.id, it.generation));
+            self.abort_intent(name, own).await?;
             return Err(Error::StaleAddress(name.to_owned()));
         }
         self.decide_resumption(name, to, Resumption::Vouch { from: Some(from) }).await?;

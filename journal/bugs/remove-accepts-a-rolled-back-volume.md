@@ -1,0 +1,8 @@
+# `disk remove` called a volume that had lost writes a plain image
+
+A tester of the operator's commands put an older copy in place of a detached disk's volume. `disk drain` and `disk detach` said that it had gone back in time. `disk remove` exited with 0, and deleted the only record of the stamp.
+
+The command read the volume, but did not compare its stamp with the entry's. It now does, and fails with `volume-rolled-back`. That goes for `--keep-fence` too if the array answers, since that flag accepts no loss.
+`--discard` still removes the disk, and `disk attach --accept-restore` accepts the volume as it is.
+
+The test is `a_disk_whose_volume_has_gone_back_is_not_removed…` in `lab/e2e/tests/rollbacks.rs`. The check needs no further I/O.

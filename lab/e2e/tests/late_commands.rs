@@ -1,0 +1,75 @@
+//! A command that stalls leaves alone whatever has replaced its disk or its migration meanwhile.
+
+use anyhow::{Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use tandem_admin::{Config, Operator};
+use tandem_cluster::harness::{Cluster, KillOnDrop, TIMEOUT, wait_for};
+use tandem_guest::Client;
+use tandem_protocol::Entry;
+
+fn attached_disk() -> Result<Cluster> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(3).flash_size("64M").up()?;
+    cluster.create_disk("vm", "16M")?;
+    cluster.attach("vm", "h1")?;
+    Ok(cluster)
+}
+
+fn entry(cluster: &Cluster) -> Result<Entry> {
+    let operator = Operator::new(Config::load(&cluster.config_path())?)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    Ok(runtime.block_on(operator.entry("vm"))?)
+}
+
+/// Runs a command, and stops it from its first change to the entry until `meanwhile` is done.
+fn stall<T>(cluster: &Cluster, args: &[&str], meanwhile: impl FnOnce() -> Result<T>) -> Result<T> {
+    let before = entry(cluster)?.decisions;
+    let mut command = KillOnDrop(cluster.command(args).spawn()?);
+    wait_for("the command to begin", || {
+        ensure!(!entry(cluster).is_ok_and(|it| it.decisions == before && it.stopped.is_none()));
+        Ok(())
+    })?;
+    kill_process(Pid::from_child(&command), Signal::STOP)?;
+    let made = meanwhile()?;
+    kill_process(Pid::from_child(&command), Signal::CONT)?;
+    command.wait()?;
+    Ok(made)
+}
+
+#[test]
+fn a_discard_spares_the_next_disk_of_that_name() -> Result<()> {
+    let cluster = attached_disk()?;
+    let old_count = entry(&cluster)?.decisions;
+    cluster.pause("array")?;
+    let discard = ["disk", "remove", "vm", "--discard"];
+    let mut guest = stall(&cluster, &discard, || {
+        cluster.resume("array")?;
+        cluster.run(&discard)?;
+        cluster.create_disk("other", "16M")?;
+        cluster.run(&["disk", "remove", "other"])?;
+        cluster.run(&["disk", "add", "vm", "--volume", "other.raw", "--size", "16M"])?;
+        let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+        guest.write(0, &[7; 4096])?;
+        Ok(guest)
+    })?;
+    assert_ne!(entry(&cluster)?.decisions, old_count, "a request for the old disk would pass");
+    assert!(guest.read(0, 4096)? == [7; 4096]);
+    Ok(())
+}
+
+#[test]
+fn a_finish_or_an_abort_spares_the_next_migration() -> Result<()> {
+    let cluster = attached_disk()?;
+    cluster.migrate("vm", "h2")?;
+    for stage in ["--abort", "--finish"] {
+        cluster.pause("h2")?;
+        let intent = stall(&cluster, &["disk", "migrate", "vm", stage], || {
+            cluster.run(&["disk", "migrate", "vm", "--abort"])?;
+            cluster.resume("h2")?;
+            wait_for("h2 to be back", || cluster.migrate("vm", "h2"))?;
+            Ok(entry(&cluster)?.migration)
+        })?;
+        assert!(intent.is_some() && entry(&cluster)?.migration == intent, "{stage}");
+    }
+    Ok(())
+}
