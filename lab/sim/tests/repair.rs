@@ -198,3 +198,18 @@ fn the_owner_may_die_at_the_instant_that_nothing_is_underprotected() -> Verdict 
     }
     Ok(())
 }
+
+#[test]
+fn a_member_that_turns_out_to_share_a_fault_domain_is_replaced() -> Verdict {
+    for (moved, other) in [(1, 0), (2, 1)] {
+        let mut world = dirty_disk(0, 2)?;
+        let members = |world: &World| {
+            Vec::from_iter(world.entry(DISK).write_set.iter().map(|it| Node::of(it.host)))
+        };
+        let before = members(&world);
+        world.move_to_domain_of(before[moved], before[other]);
+        world.run_for(secs(2))?;
+        assert!(members(&world).len() == 3 && !members(&world).contains(&before[moved]));
+    }
+    Ok(())
+}
