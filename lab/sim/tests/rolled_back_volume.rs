@@ -520,3 +520,23 @@ fn a_read_that_waited_for_a_claim_to_end_sees_no_write_that_is_yet_to_be_repeate
     assert!(writes.iter().step_by(10).all(|id| world.answer(*id).is_some()), "the read went first");
     Ok(())
 }
+
+#[test]
+fn a_restore_is_accepted_without_the_hosts_that_the_snapshot_names() -> Verdict {
+    let (mut world, heir) = (World::new(Layout::plain(6), 1), Node(3));
+    let evacuate = |world: &mut World, hosts: std::ops::Range<usize>| {
+        (0..6).for_each(|it| world.set_evacuating(Node(it), hosts.contains(&it)));
+        world.run_for(secs(1))
+    };
+    for (owner, others) in [(OWNER, 3..6), (heir, 0..3)] {
+        world.snapshot_volume(DISK);
+        evacuate(&mut world, others)?;
+        world.attach(owner, DISK)?;
+        world.write(owner, DISK, 0..16)?;
+        world.require(owner, Command::Drain(DISK))?;
+    }
+    (0..3).for_each(|it| world.inject(Fault::Down(Node(it))));
+    world.inject(ROLLED_BACK);
+    world.wait_for_rollback_alarm(DISK)?;
+    world.accept_restore(heir, DISK)
+}

@@ -40,6 +40,8 @@ pub async fn give_up_log(owner: &Rc<Owner>) {
         entry.claim(owner.node.me.host);
         entry.note_force();
         (entry.attachment, entry.migration) = (None, None);
+        // The restored superblock names the hosts of its own time, and no takeover should wait for those.
+        entry.holders.clear();
         Ok(())
     });
     let _ = given_up.await;
