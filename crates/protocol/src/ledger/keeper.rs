@@ -41,14 +41,15 @@ pub async fn keep(node: Rc<Node>, at_start: Vec<DriveConfig>) {
 
 /// Reads one drive's ledger, however long the device takes to allow that.
 async fn read_later(node: Rc<Node>, index: DriveIndex, drive: DriveConfig) {
-    let standing = |serial| node.ledger.copies.borrow().roster().standing_at(drive.id, serial);
-    while standing(0) != Standing::Left {
+    let copies = &node.ledger.copies;
+    while copies.borrow().roster().standing_at(drive.id, 0) != Standing::Left {
         let Some(ledger) = try_to_read(&node, index, drive).await else {
             node.clock.sleep(RETRY).await;
             continue;
         };
         take_in(&node, std::slice::from_ref(&ledger));
-        match standing(ledger.serial) {
+        let standing = copies.borrow().roster().standing(&ledger);
+        match standing {
             Standing::New => drives::add(&node, index, &ledger).await,
             Standing::Old => {
                 tracing::error!(drive = %drive.id, "a drive is an older copy of itself")
@@ -64,7 +65,7 @@ fn take_in(node: &Rc<Node>, ledgers: &[DriveLedger]) {
     if ledgers.is_empty() {
         return;
     }
-    for ledger in ledgers.iter().filter(|it| it.may_lack_frames) {
+    for ledger in ledgers.iter().filter(|it| it.unread_frames > 0) {
         tracing::warn!(drive = %ledger.drive.id, "part of the ledger cannot be read");
     }
     let is_first = node.ledger.change(|state| merge(node, state, ledgers));

@@ -13,6 +13,9 @@ use super::damage::Damage;
 use super::frame::Frame;
 use crate::{DriveConfig, Era, Revision, Roster, Stamp, Standing};
 
+/// As many as two pages of 4 KiB can hold. A drive that lacks more is old, however bad its ledger.
+const MOST_EXCUSED_FRAMES: u64 = 8;
+
 /// A record as it is stored, with the last counter that this host has raised on the disk's volume,
 /// and the damage that it has found in its copy of the log.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,8 +53,8 @@ pub struct DriveLedger {
     pub(super) serial: u64,
     /// The bytes from its newest snapshot to its last frame.
     pub(super) needed: Range<u64>,
-    /// Both copies of some frame may have been unreadable.
-    pub(super) may_lack_frames: bool,
+    /// Both copies of so many frames may have been unreadable.
+    pub(super) unread_frames: u64,
     pub(super) cluster: Option<ClusterId>,
     pub(super) former_clusters: Vec<ClusterId>,
     pub(super) frozen_until: Era,
@@ -77,7 +80,7 @@ impl DriveLedger {
             drive,
             serial: frames.keys().last().copied().unwrap_or(0),
             needed: start as u64..end as u64,
-            may_lack_frames: bad_sectors > 1,
+            unread_frames: bad_sectors as u64 / 2,
             cluster: None,
             former_clusters: Vec::new(),
             frozen_until: Era(0),
@@ -132,8 +135,11 @@ impl Roster {
         roster
     }
 
-    /// What the drive that has this ledger is to its host.
+    /// What the drive that has this ledger is to its host. Its last frames may be in its bad sectors.
     pub fn standing(&self, ledger: &DriveLedger) -> Standing {
-        self.standing_at(ledger.drive.id, ledger.serial)
+        self.standing_at(
+            ledger.drive.id,
+            ledger.serial + ledger.unread_frames.min(MOST_EXCUSED_FRAMES),
+        )
     }
 }

@@ -138,7 +138,7 @@ impl Table {
         }
         self.used_bytes = self.rows.values().map(|row| row.encoded.len() as u64).sum();
         self.needs_snapshot = true;
-        if ledger.may_lack_frames {
+        if ledger.unread_frames > 0 {
             self.number_past(ledger.serial);
             self.allow_for_lost_frames();
         }

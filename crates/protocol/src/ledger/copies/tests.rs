@@ -169,6 +169,20 @@ fn a_drive_that_has_missed_frames_brings_back_no_dropped_record_and_then_catches
 }
 
 #[test]
+fn a_drive_is_not_old_for_lacking_only_the_frames_that_its_bad_sectors_may_hold() {
+    let mut shelf = Shelf::pair();
+    let (before, drive) = (shelf.0[1].clone(), shelf.read(1).drive);
+    let mut run = shelf.start(&[0, 1]);
+    let mut standings = |frames, bad_sectors: [usize; 2]| {
+        assert!((0..frames).all(|_| run.write(&[0, 1])));
+        bad_sectors
+            .map(|bad| run.copies.roster().standing(&DriveLedger::read(FLASH, drive, &before, bad)))
+    };
+    assert_eq!(standings(4, [7, 8]), [Standing::Old, Standing::Member]);
+    assert_eq!(standings(5, [8, 1000]), [Standing::Old; 2]);
+}
+
+#[test]
 fn an_older_copy_of_a_drive_stays_unread() {
     for drive in [0, 1] {
         let mut shelf = Shelf::pair();
