@@ -96,7 +96,7 @@ impl Copies {
                 if has_news || self.cursors.is_empty() {
                     table.merge(ledger);
                 }
-                self.number_past(table, ledger);
+                self.allow_for(table, ledger);
                 self.start_writing(ledger);
             }
         }
@@ -110,12 +110,13 @@ impl Copies {
         self.edit_roster(|roster| roster.raise(ledger.drive.id, DriveStage::Member));
         self.roster.forget_oldest_removed();
         self.joining.insert(ledger.drive.id);
-        self.number_past(table, ledger);
+        self.allow_for(table, ledger);
     }
 
-    /// Makes the next frames outrank all that a drive has.
-    fn number_past(&mut self, table: &mut Table, ledger: &DriveLedger) {
+    /// Makes the next frames outrank all that a drive has, and fit in its ledger.
+    fn allow_for(&mut self, table: &mut Table, ledger: &DriveLedger) {
         table.number_past(ledger.serial);
+        table.fit_into(ledger.drive.geometry);
         self.roster.note_sent(ledger.drive.id, ledger.serial);
     }
 

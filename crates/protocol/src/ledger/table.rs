@@ -148,6 +148,11 @@ impl Table {
         self.may_grow = may_grow;
     }
 
+    /// Keeps to the room that another drive's ledger has, if that is less.
+    pub fn fit_into(&mut self, geometry: Geometry) {
+        self.geometry = std::cmp::min_by_key(self.geometry, geometry, Geometry::ledger_bytes);
+    }
+
     pub fn flash(&self) -> FlashId {
         self.flash
     }
