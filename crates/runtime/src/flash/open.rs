@@ -311,7 +311,7 @@ impl Opening<'_, '_> {
     /// Any of its records may be gone without a trace, so no takeover must count on it. The others
     /// stay, because one may be the last copy.
     fn rename(&self, found: Superblock, purpose: Purpose) -> Result<Superblock, FlashError> {
-        if matches!(purpose, Purpose::Join(set, _) if !set.suits(found.geometry)) {
+        if matches!(purpose, Purpose::Join(set, _) if !set.takes(&found)) {
             return Err(FlashError::OtherGeometry);
         }
         let superblock =

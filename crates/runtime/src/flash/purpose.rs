@@ -72,6 +72,12 @@ impl Set {
         SEGMENTS.contains(&geometry.segments).then_some(geometry).ok_or(unlike)
     }
 
+    /// Whether a formatted drive can join. One that has been in the set may have its smallest ledger.
+    pub fn takes(&self, drive: &Superblock) -> bool {
+        let has_our_segments = drive.geometry.segment_bytes == self.geometry.segment_bytes;
+        self.suits(drive.geometry) || (drive.flash == self.flash && has_our_segments)
+    }
+
     pub fn suits(&self, geometry: Geometry) -> bool {
         geometry.segment_bytes == self.geometry.segment_bytes
             && geometry.ledger_bytes() >= self.geometry.ledger_bytes()

@@ -137,3 +137,15 @@ fn a_drive_that_was_removed_stays_out_of_every_later_set_erased_or_not() {
         fs::remove_file(other).unwrap();
     }
 }
+
+#[test]
+fn a_drive_with_a_smaller_ledger_joins_only_the_set_that_it_has_been_in() {
+    let small = Scratch::new();
+    let Superblock { flash, geometry, .. } = small.open().unwrap().superblock;
+    let join = |flash| {
+        let set = Set { flash, geometry: geometry.for_another_drive(16 * SIZE) };
+        opener(&[path(&small)]).open(&small.settings, Purpose::Join(set, Formatting::Never)).err()
+    };
+    assert!(matches!(join(Default::default()), Some(FlashError::OtherGeometry)));
+    assert!(join(flash).is_none());
+}
