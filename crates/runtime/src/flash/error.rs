@@ -22,6 +22,10 @@ pub enum FlashError {
     #[error("an earlier daemon has exited, but its last write to it has not finished")]
     StillClaimed,
     #[error(
+        "it has turned read-only: mend its file system or replace the drive, and restart the daemon"
+    )]
+    ReadOnly,
+    #[error(
         "it holds data but no intact Tandem superblock: check the path; to discard the data, \
          delete the file or zero the device's first and last MiB"
     )]
@@ -154,7 +158,7 @@ impl FlashError {
         ];
         const FULL: [i32; 2] = [libc::ENOSPC, libc::EDQUOT];
         match self {
-            Self::Absent | Self::StillClaimed | Self::Hung(_) => true,
+            Self::Absent | Self::StillClaimed | Self::Hung(_) | Self::ReadOnly => true,
             // A drive that returns noise looks the same.
             Self::TakenOver { .. } => true,
             Self::Io(error) | Self::NoRoom { error, .. } => {

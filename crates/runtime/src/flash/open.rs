@@ -52,6 +52,24 @@ impl Medium {
         purpose: Purpose,
         progress: &Progress,
     ) -> Result<Self, FlashError> {
+        Self::claim_and_prepare(host, settings, purpose, progress).map_err(|error| match error {
+            // A path that has never been written is more likely a mistake than a worn drive.
+            FlashError::Io(error)
+                if matches!(error.raw_os_error(), Some(libc::EROFS | libc::EPERM))
+                    && refuse_unless_flash_of(host, &settings.path).is_ok() =>
+            {
+                FlashError::ReadOnly
+            }
+            other => other,
+        })
+    }
+
+    fn claim_and_prepare(
+        host: HostId,
+        settings: &FlashSettings,
+        purpose: Purpose,
+        progress: &Progress,
+    ) -> Result<Self, FlashError> {
         if !matches!(settings.sector_bytes, 512 | 4096) {
             return Err(FlashError::BadSectorSize(settings.sector_bytes));
         }

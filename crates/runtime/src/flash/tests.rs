@@ -301,6 +301,25 @@ fn a_4kn_device_is_left_blank_until_the_sector_size_fits_it() {
 }
 
 #[test]
+fn a_read_only_path_is_a_failed_device_only_if_it_has_been_flash() {
+    for is_formatted in [false, true] {
+        let scratch = Scratch::new();
+        let path = &scratch.settings.path;
+        fs::write(path, "").unwrap();
+        if is_formatted {
+            scratch.open().unwrap();
+        }
+        let mount = Command::new("mount").args(["-o", "bind,ro"]).args([path, path]).output();
+        if !mount.is_ok_and(|it| it.status.success()) {
+            return skip("root");
+        }
+        let error = scratch.open().err();
+        Command::new("umount").arg("--lazy").arg(path).status().unwrap();
+        assert_eq!(error.unwrap().is_device_failure(), is_formatted);
+    }
+}
+
+#[test]
 fn writes_to_a_block_device_sync_themselves_although_it_needs_flushes() {
     let mut scratch = Scratch::new();
     fs::write(&scratch.settings.path, vec![0; SIZE as usize]).unwrap();
