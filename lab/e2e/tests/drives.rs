@@ -3,7 +3,7 @@
 mod busy_guests;
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, symlink};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -340,6 +340,26 @@ fn a_removed_drive_that_a_start_finds_alone_takes_no_records() -> Result<()> {
     Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(8 * MIB, &[9; 4096])?;
     ensure!(cluster.find_in_flash("h1", &[9; 512])?.is_empty());
     check(&cluster, 2, 1)
+}
+
+#[test]
+fn a_late_drive_is_taken_in_at_a_path_where_another_was_once_removed() -> Result<()> {
+    let cluster = cluster(2, 2)?;
+    let (paths, away) = (paths(&cluster, "h1")?, spare_path(&cluster, "away"));
+    wait_for_drive(&cluster, "h1", &paths[1], Working)?;
+    cluster.run(&["host", "drive", "remove", "h1", &paths[0]])?;
+    fs::remove_file(&paths[0])?;
+    cluster.run(&["host", "drive", "add", "h1", &paths[0]])?;
+    write(&cluster, 4, 1)?;
+    leave_h1_the_only_copy(&cluster, || {
+        fs::rename(&paths[1], &away)?;
+        fs::rename(&paths[0], &paths[1])?;
+        Ok(symlink("/dev/tandem-no-such-drive", &paths[0])?)
+    })?;
+    cluster.wait_for_disk("vm", "to wait", |it| it.state == "waiting")?;
+    fs::rename(&away, &paths[0])?;
+    wait_for_drive(&cluster, "h1", &paths[0], Working)?;
+    check(&cluster, 4, 1)
 }
 
 /// Returns a cluster whose etcd is empty, with the paths from and to which a drive of h1 has been moved.

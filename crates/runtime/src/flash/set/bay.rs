@@ -185,6 +185,15 @@ impl Bay {
             .collect()
     }
 
+    /// Those, and the configured paths whose drives have yet to appear. Paths change, so one of the
+    /// host's drives may turn up where another was removed.
+    fn paths_to_try(&self, state: &State, roster: &Roster) -> BTreeSet<PathBuf> {
+        let is_late = |path: &&Path| state.errors.get(*path).is_some_and(|(it, _)| it.may_pass());
+        let mut paths = self.vacant_paths(state, roster);
+        paths.extend(self.opener.configured_paths().filter(is_late).map(Path::to_owned));
+        paths
+    }
+
     /// The open drives, the members that are missing, and the other paths that should have a drive.
     pub fn slots(&self) -> Vec<DriveSlot> {
         let (roster, state) = (self.roster_now(), self.state());
@@ -250,7 +259,7 @@ impl Bay {
     /// Starts the attempts that are due, and returns how long it is until the next.
     fn try_vacant_paths(self: &Arc<Self>, state: &mut State, roster: &Roster) -> Option<Duration> {
         let mut waits = Vec::new();
-        for path in self.vacant_paths(state, roster) {
+        for path in self.paths_to_try(state, roster) {
             let turns = || state.opened.iter().filter(|it| it.path == path);
             if turns().any(|it| it.drive.is_some()) || state.busy.contains(&path) {
                 continue;
@@ -358,6 +367,11 @@ impl Bay {
                     self.shards.deliver(Event::DrivePath(id, text_of(path)));
                 }
             },
+            Err(FlashError::Damaged)
+                if asked.is_none() && is_dismissed(roster, &self.dismissed, path) =>
+            {
+                return Err(FlashError::Removed);
+            }
             Err(FlashError::Damaged) => {}
             Err(FlashError::Blank) if formatting != Formatting::Never => {}
             Err(error) => return Err(error),
