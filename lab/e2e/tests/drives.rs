@@ -362,6 +362,23 @@ fn a_late_drive_is_taken_in_at_a_path_where_another_was_once_removed() -> Result
     check(&cluster, 4, 1)
 }
 
+#[test]
+fn an_addition_is_refused_if_the_only_other_drive_dies_meanwhile_and_ends_if_that_returns()
+-> Result<()> {
+    let cluster = cluster(2, 1)?;
+    let (first, added) = (&paths(&cluster, "h1")?[0], &spare_path(&cluster, "added"));
+    cluster.stop("h1")?;
+    let old = FaultyFile::interpose(Path::new(first), FileMode::Working, || cluster.start("h1"))?;
+    wait_for_drive(&cluster, "h1", first, Working)?;
+    // An idle host only reads, so its first write is the one that lists the new drive.
+    old.set(FileMode::WritesHung);
+    let refusal = cluster.refusal(&["host", "drive", "add", "h1", added, "--timeout", "50s"])?;
+    ensure!(!refusal.contains("gave up after"), "{refusal}");
+    wait_for_drive(&cluster, "h1", added, Unused)?;
+    old.set(FileMode::Working);
+    wait_for_drive(&cluster, "h1", added, Working).map(drop)
+}
+
 /// Returns a cluster whose etcd is empty, with the paths from and to which a drive of h1 has been moved.
 fn a_recovery_waits_for_a_host_that_lacks_a_drive() -> Result<(Cluster, [String; 2])> {
     let cluster = cluster(2, 1)?;

@@ -10,10 +10,11 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tandem_log::DriveId;
 use tandem_protocol::{
-    Command, DriveReport, FlashState, HostReport, MAX_DRIVE_PATH_BYTES, Outcome, SECOND_FORMAT,
+    Command, DriveReport, DriveStage, FlashState, HostReport, MAX_DRIVE_PATH_BYTES, Outcome,
+    SECOND_FORMAT,
 };
 use tandem_runtime::{AddOptions, DriveSlot, FlashError};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use super::input::{from_json, malformed};
@@ -22,6 +23,9 @@ use super::{Daemon, Problem};
 use crate::Error;
 
 const JOIN_POLL: Duration = Duration::from_millis(20);
+/// How long a new drive waits for another to work again and list it.
+const OTHER_DRIVES_GRACE: Duration = Duration::from_secs(10);
+const CANNOT_JOIN: &str = "it cannot join until another drive works: if none will, list only working drives in `flash`, and restart the daemon";
 
 /// A drive that a host has, or should have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -73,6 +77,8 @@ impl DriveState {
 impl DriveStatus {
     fn new(slot: DriveSlot, reports: &[DriveReport]) -> Self {
         let report = reports.iter().find(|it| slot.is_open && Some(it.id) == slot.id);
+        let can_list =
+            |it: &DriveReport| it.stage == Some(DriveStage::Member) && it.state.is_working();
         let (state, detail) = match (report, slot.error.as_deref()) {
             (Some(report), _) => match report.state {
                 FlashState::Suspect(why) | FlashState::Failed(why) => {
@@ -80,6 +86,9 @@ impl DriveStatus {
                 }
                 FlashState::Working if report.is_leaving => (DriveState::Leaving, None),
                 FlashState::Working if report.is_read => (DriveState::Working, None),
+                FlashState::Working if report.stage.is_none() && !reports.iter().any(can_list) => {
+                    (DriveState::Unused, Some(CANNOT_JOIN.into()))
+                }
                 FlashState::Working => (DriveState::Starting, None),
             },
             (None, Some(old @ FlashError::Old(_))) => (DriveState::Old, Some(old.to_string())),
@@ -162,10 +171,16 @@ pub(super) async fn add(
     }
     let added = daemon.flash.add(Path::new(&path), AddOptions { size_bytes, erase }).await;
     let id = added.map_err(|error| unusable(error.to_string()))?.to_string();
+    let mut could_join = Instant::now();
     loop {
         let mut drives = daemon.drives(&daemon.report().await?).into_iter();
         match drives.find(|it| it.id.as_ref() == Some(&id)) {
-            Some(drive) if drive.state == DriveState::Starting => sleep(JOIN_POLL).await,
+            Some(drive) if drive.state == DriveState::Starting => could_join = Instant::now(),
+            Some(drive) if drive.state == DriveState::Unused => {
+                if could_join.elapsed() > OTHER_DRIVES_GRACE {
+                    return Err(Error::NoWorkingDrive(daemon.host).into());
+                }
+            }
             Some(drive) if drive.state == DriveState::Working => return Ok(Json(drive)),
             Some(DriveStatus { detail: Some(why), .. }) => {
                 let remedy = "remove it with `tandem host drive remove`";
@@ -175,6 +190,7 @@ pub(super) async fn add(
                 return Err(unusable("it is being removed: repeat this command afterwards".into()));
             }
         }
+        sleep(JOIN_POLL).await;
     }
 }
 
