@@ -5,6 +5,7 @@ mod busy_guests;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, symlink};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use busy_guests::under_load;
@@ -377,6 +378,50 @@ fn an_addition_is_refused_if_the_only_other_drive_dies_meanwhile_and_ends_if_tha
     wait_for_drive(&cluster, "h1", added, Unused)?;
     old.set(FileMode::Working);
     wait_for_drive(&cluster, "h1", added, Working).map(drop)
+}
+
+#[test]
+fn a_daemon_can_die_while_one_of_its_block_devices_hangs_under_load() -> Result<()> {
+    let cluster = cluster(3, 2)?;
+    let paths = paths(&cluster, "h1")?;
+    wait_for_drive(&cluster, "h1", &paths[1], Working)?;
+    cluster.stop("h1")?;
+    let start = || cluster.start("h1");
+    let device = FaultyFile::interpose_device(Path::new(&paths[1]), FileMode::Working, start)?;
+    write(&cluster, 1, 1)?;
+    device.set(FileMode::Hung);
+    write(&cluster, 8, 2)?;
+    wait_for_drive(&cluster, "h1", &paths[1], Failing)?;
+    wait_for_drive(&cluster, "h1", &paths[0], Working)?;
+    cluster.kill("h1")
+}
+
+#[test]
+fn a_daemon_that_started_beside_a_hung_block_device_exits() -> Result<()> {
+    let cluster = cluster(2, 2)?;
+    let paths = paths(&cluster, "h1")?;
+    wait_for_drive(&cluster, "h1", &paths[1], Working)?;
+    cluster.stop("h1")?;
+    let start = || cluster.start("h1");
+    let _device = FaultyFile::interpose_device(Path::new(&paths[1]), FileMode::Hung, start)?;
+    wait_for_drive(&cluster, "h1", &paths[0], Working)?;
+    cluster.stop("h1")
+}
+
+#[test]
+fn a_hung_drive_is_still_reported_after_it_has_been_let_go() -> Result<()> {
+    let cluster = cluster(2, 2)?;
+    let path = &paths(&cluster, "h1")?[1];
+    wait_for_drive(&cluster, "h1", path, Working)?;
+    cluster.stop("h1")?;
+    let drive = FaultyFile::interpose(Path::new(path), FileMode::Working, || cluster.start("h1"))?;
+    drive.set(FileMode::Hung);
+    wait_for_drive(&cluster, "h1", path, Failing)?;
+    // A failed drive keeps its place for this long.
+    std::thread::sleep(Duration::from_secs(120));
+    wait_for_drive(&cluster, "h1", path, Unused)?;
+    drive.set(FileMode::Working);
+    wait_for_drive(&cluster, "h1", path, Working).map(drop)
 }
 
 /// Returns a cluster whose etcd is empty, with the paths from and to which a drive of h1 has been moved.

@@ -17,6 +17,8 @@ pub enum FlashError {
     Absent,
     #[error("it has not answered for {0:?}")]
     Hung(Duration),
+    #[error("it hangs: its earlier operations have not finished")]
+    Unfinished,
     #[error("another process is using it, or it is mounted: stop that first")]
     InUse,
     #[error("an earlier daemon has exited, but its last write to it has not finished")]
@@ -158,7 +160,11 @@ impl FlashError {
         ];
         const FULL: [i32; 2] = [libc::ENOSPC, libc::EDQUOT];
         match self {
-            Self::Absent | Self::StillClaimed | Self::Hung(_) | Self::ReadOnly => true,
+            Self::Absent
+            | Self::StillClaimed
+            | Self::Hung(_)
+            | Self::Unfinished
+            | Self::ReadOnly => true,
             // A drive that returns noise looks the same.
             Self::TakenOver { .. } => true,
             Self::Io(error) | Self::NoRoom { error, .. } => {

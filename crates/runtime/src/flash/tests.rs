@@ -611,7 +611,7 @@ fn a_write_that_syncs_itself_fails_if_one_fails_on_another_ring_meanwhile() {
     {
         return skip("io_uring");
     }
-    let drive = Drive::File { file, sector_bytes: 512, syncs: Syncs::Own, failed };
+    let drive = Drive::File { file, sector_bytes: 512, syncs: Syncs::Own, failed, room: None };
     let (mut one, mut other) = (Rig::on(&drive), Rig::on(&drive));
     let write = |offset| FlashOp::Write { offset, data: vec![7; 512].into() };
     one.flash.enqueue(OpId(0), Urgency::Guest, write(0));

@@ -8,6 +8,7 @@ mod buffer;
 mod inline;
 mod memory_file;
 mod missing;
+mod queue_room;
 mod ring;
 mod shared_sync;
 mod threads;
@@ -35,6 +36,7 @@ use tandem_protocol::{FlashOp, OpId, Time};
 pub use threads::Threads;
 
 use self::buffer::DIRECT_ALIGN;
+use self::queue_room::QueueRoom;
 use super::{Class, FlashError, Medium, SEGMENTS_OFFSET};
 use crate::StandIn;
 use crate::bulk::HandOut;
@@ -97,6 +99,7 @@ pub enum Drive {
         syncs: Syncs,
         /// Writes that sync themselves need this too, since they share the drive's cache.
         failed: FailedSyncs,
+        room: Option<Arc<QueueRoom>>,
     },
 }
 
@@ -120,7 +123,12 @@ impl Drive {
             io::ErrorKind::InvalidInput => FlashError::NoDirectIo(sector_bytes),
             _ => error.into(),
         })?;
-        Ok(Self::File { file: Arc::new(file), sector_bytes, syncs, failed: FailedSyncs::default() })
+        Ok(Self::direct(file, sector_bytes, syncs))
+    }
+
+    fn direct(file: File, sector_bytes: u64, syncs: Syncs) -> Self {
+        let (room, failed) = (QueueRoom::of(&file), FailedSyncs::default());
+        Self::File { file: Arc::new(file), sector_bytes, syncs, failed, room }
     }
 
     /// Reaches `medium`, which must be a file in memory, as if it were a drive. The first such
@@ -165,7 +173,7 @@ impl Drive {
             Self::StandIn { file, sector_bytes, poller } => {
                 Box::new(poller.ring(file.clone(), *sector_bytes, registry, token)?)
             }
-            Self::File { file, sector_bytes, syncs, failed } => {
+            Self::File { file, sector_bytes, syncs, failed, room } => {
                 match Ring::new(
                     file.clone(),
                     *sector_bytes,
@@ -174,7 +182,7 @@ impl Drive {
                     registry,
                     token,
                 ) {
-                    Ok(ring) => Box::new(ring),
+                    Ok(ring) => Box::new(ring.within(room.clone())),
                     Err(error) => {
                         tracing::warn!(%error, "no io_uring: flash will be slower");
                         Box::new(Threads::new(file.clone(), failed, bell)?)
@@ -200,9 +208,9 @@ impl Drive {
 /// Whether the device under `path` can be read now. It asks for a place that holds nothing.
 pub fn answers(path: &Path) -> bool {
     let file = File::options().read(true).custom_flags(libc::O_DIRECT).open(path);
-    file.is_ok_and(|it| {
-        Access::blocking(&it).read(SEGMENTS_OFFSET / 2, DIRECT_ALIGN as u64).is_ok()
-    })
+    let len = DIRECT_ALIGN as u64;
+    let access = file.and_then(|file| Access::queued(&Drive::direct(file, len, Syncs::Own)));
+    access.is_ok_and(|it| it.read(SEGMENTS_OFFSET / 2, len).is_ok())
 }
 
 /// The alignment that a regular file needs for direct I/O, or 0 if the kernel does not say.

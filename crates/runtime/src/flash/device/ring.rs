@@ -17,6 +17,7 @@ use slab::Slab;
 use tandem_protocol::FlashOp;
 
 use super::buffer::{Buffer, DIRECT_ALIGN, whole};
+use super::queue_room::QueueRoom;
 use super::shared_sync::{FailedSyncs, Failures, SharedSync};
 use super::wake::WakeSource;
 use super::{Completion, Device, MAX_IN_FLIGHT, Ticket};
@@ -56,6 +57,9 @@ pub struct Ring {
     in_flight: Slab<InFlight>,
     /// How many of those are writes.
     writing: usize,
+    /// The keys of those that wait for `room`, oldest first.
+    held_back: VecDeque<usize>,
+    room: Option<Arc<QueueRoom>>,
     syncs: Syncs,
     entry_flags: squeue::Flags,
     shared: SharedSync,
@@ -183,11 +187,33 @@ impl Ring {
             sector_bytes: sector_bytes as usize,
             in_flight: Slab::new(),
             writing: 0,
+            held_back: VecDeque::new(),
+            room: None,
             syncs,
             shared: SharedSync::new(failed),
             done: VecDeque::new(),
             pool: Vec::new(),
         })
+    }
+
+    /// Has it give the kernel no more at once than a device's queue has room for.
+    pub fn within(mut self, room: Option<Arc<QueueRoom>>) -> Self {
+        self.room = room;
+        self
+    }
+
+    fn push_what_fits(&mut self) {
+        while let Some(&key) = self.held_back.front() {
+            let InFlight { ticket, entry, .. } = &self.in_flight[key];
+            let is_only_one = self.held_back.len() == self.in_flight.len();
+            if self.room.as_ref().is_some_and(|room| !room.take(ticket.len, is_only_one)) {
+                return;
+            }
+            let entry = entry.clone();
+            self.held_back.pop_front();
+            // SAFETY: `in_flight` keeps the memory, and `drop` waits for its completion or leaks it.
+            unsafe { self.push(&entry) };
+        }
     }
 
     /// Writes straight from the request's buffers if the kernel takes them, and else from a copy.
@@ -253,6 +279,7 @@ impl Ring {
             return unsafe { self.push(&entry) };
         }
         let InFlight { ticket, kind, memory, .. } = self.in_flight.remove(key);
+        self.room.iter().for_each(|room| room.give_back(ticket.len));
         let len = ticket.len as usize;
         let result = moved.map_err(io::Error::from_raw_os_error).and_then(|it| whole(it, len));
         match (kind, result) {
@@ -301,9 +328,9 @@ impl Device for Ring {
             }
         };
         let entry = entry.user_data(self.in_flight.vacant_key() as u64).flags(self.entry_flags);
-        self.in_flight.insert(InFlight { ticket, kind, memory, entry: entry.clone(), repeats: 0 });
-        // SAFETY: `in_flight` keeps the memory, and `drop` waits for its completion or leaks it.
-        unsafe { self.push(&entry) };
+        let key = self.in_flight.insert(InFlight { ticket, kind, memory, entry, repeats: 0 });
+        self.held_back.push_back(key);
+        self.push_what_fits();
     }
 
     fn submit(&mut self) -> bool {
@@ -335,6 +362,7 @@ impl Device for Ring {
                 key => self.finish(key as usize, result),
             }
         }
+        self.push_what_fits();
         if self.shared.begin() {
             let sync = opcode::Fsync::new(Fd(self.file.as_raw_fd())).flags(FsyncFlags::DATASYNC);
             // SAFETY: a sync points to no memory.
@@ -386,6 +414,32 @@ mod tests {
             ring.finish(0, answer);
             assert!(ring.done.pop_front().is_some_and(|(_, result)| result.is_err()));
         }
+    }
+
+    #[test]
+    fn rings_share_a_queues_places_and_each_finishes_without_the_others() {
+        let (file, poll) = (Arc::new(tempfile::tempfile().unwrap()), mio::Poll::new().unwrap());
+        file.set_len(8192).unwrap();
+        let (room, mut rings) = (QueueRoom::new(6, 4096), Vec::new());
+        for given_to_the_kernel in [3, 1] {
+            let failed = FailedSyncs::default();
+            let Ok(ring) =
+                Ring::new(file.clone(), 512, Syncs::Own, failed, poll.registry(), Token(0))
+            else {
+                return crate::flash::tests::skip("io_uring");
+            };
+            let mut ring = ring.within(Some(room.clone()));
+            let (op, class) = (tandem_protocol::OpId(1), crate::flash::Class::GuestRead);
+            let ticket = Ticket { op, class, len: 8192, due: Default::default() };
+            (0..10).for_each(|_| ring.start(ticket, FlashOp::Read { offset: 0, len: 8192 }));
+            assert_eq!(ring.ring.submission().len(), given_to_the_kernel);
+            rings.push(ring);
+        }
+        for ring in rings.iter_mut().rev() {
+            let turns = std::iter::repeat_with(|| (ring.submit(), ring.reap()).1);
+            assert!(turns.flatten().take(10).all(|(_, result)| result.is_ok()));
+        }
+        assert!(room.take(6 * 4096, false));
     }
 
     /// Recent kernels take such a list, so no test on a device can be sure to notice.

@@ -199,7 +199,12 @@ impl Bay {
         let (roster, state) = (self.roster_now(), self.state());
         let absent = |id, path: Option<PathBuf>| {
             let error = path.as_ref().and_then(|it| state.errors.get(it)).map(|it| it.0.clone());
-            DriveSlot { id, path, is_open: false, error }
+            // A drive that has left is closed, and its path tried again, once it has finished its operations.
+            let is_stuck = |it: &Opened| {
+                Some(&it.path) == path.as_ref() && it.requests.is_none() && it.drive.is_some()
+            };
+            let stuck = state.opened.iter().any(is_stuck).then(|| FlashError::Unfinished.into());
+            DriveSlot { id, path, is_open: false, error: error.or(stuck) }
         };
         let mut slots = Vec::from_iter(state.in_use().map(|it| DriveSlot {
             id: Some(it.id),

@@ -5,6 +5,7 @@
 //! the rest of the daemon sees. The protocol's roster says who is a member.
 
 mod bay;
+mod hung;
 mod keeper;
 mod note;
 mod start;
@@ -23,6 +24,7 @@ pub use start::Found;
 use tandem_log::HostId;
 use tandem_protocol::{DriveConfig, DriveLedger};
 
+use self::hung::{Attempt, HungDevices};
 use self::note::RosterNote;
 use super::device::{Drive, Poller, answers};
 use super::purpose::Purpose;
@@ -40,6 +42,7 @@ pub struct Opener {
     /// The drives in the config. Any other is opened with the first one's settings.
     configured: Vec<FlashSettings>,
     note: RosterNote,
+    hung: HungDevices,
     /// One thread plays all of a host's stand-ins.
     poller: Arc<OnceLock<Arc<Poller>>>,
 }
@@ -63,6 +66,7 @@ impl Opener {
             configured: settings.flash.clone(),
             note,
             poller: Arc::default(),
+            hung: HungDevices::default(),
         }
     }
 
@@ -79,11 +83,19 @@ impl Opener {
     }
 
     fn open(&self, settings: &FlashSettings, purpose: Purpose) -> Result<OpenDrive, FlashError> {
-        let (Self { host, poller, .. }, settings) = (self.clone(), settings.clone());
+        let (Self { host, poller, hung, .. }, settings) = (self.clone(), settings.clone());
         let path = settings.path.clone();
-        let probe = move || answers(&path);
+        let attempt = Attempt::default();
+        let (probing, working) = (attempt.clone(), attempt.clone());
+        let probe = move || {
+            let _until_the_thread_ends = &probing;
+            answers(&path)
+        };
         let notify = |state: sd_notify::NotifyState<'_>| drop(sd_notify::notify(&[state]));
         deadline::run_with_probe(OPEN_STEP_LIMIT, probe, notify, move |progress| {
+            if node_at(&settings.path).is_some_and(|it| hung.has(*working.get_or_init(|| it))) {
+                return Err(FlashError::Unfinished);
+            }
             let medium = Medium::open(host, &settings, purpose, progress)?;
             let (watch, superblock) = (Watch::new(&medium, &settings.path)?, medium.superblock);
             let drive = match settings.stand_in {
@@ -103,6 +115,11 @@ impl Opener {
             });
             let (node, path) = (node_at(&settings.path), settings.path);
             Ok(OpenDrive { path, node, superblock, ledger, drive: drive.into(), watch })
+        })
+        .inspect_err(|error| {
+            if matches!(error, FlashError::Hung(_)) {
+                self.hung.add(&attempt);
+            }
         })
     }
 }

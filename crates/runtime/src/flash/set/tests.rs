@@ -12,7 +12,13 @@ const ABSENT: &str = "/dev/disk/by-id/no-such-drive";
 fn opener(paths: &[&Path]) -> Opener {
     let settings = |path: &&Path| FlashSettings { path: path.into(), ..Scratch::new().settings };
     let (host, configured) = ("h1".parse().unwrap(), paths.iter().map(settings).collect());
-    Opener { host, configured, note: RosterNote::new(None), poller: Arc::default() }
+    Opener {
+        host,
+        configured,
+        note: RosterNote::new(None),
+        hung: HungDevices::default(),
+        poller: Arc::default(),
+    }
 }
 
 fn path(scratch: &Scratch) -> &Path {
