@@ -369,6 +369,9 @@ pub struct HostReport {
     /// The drives that this run has opened. The driver knows the rest, and reports all of them.
     #[serde(skip)]
     pub drives: Vec<crate::DriveReport>,
+    /// Its roster, with the frames that each drive has had.
+    #[serde(skip)]
+    pub roster: crate::Roster,
     /// Flash that holds records still needed, its own and other hosts'.
     pub held_bytes: u64,
     /// Flash that holds clean data.

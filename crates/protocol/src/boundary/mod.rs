@@ -105,6 +105,8 @@ pub enum Event {
     /// Whether a start would still find this drive, under the id that it has in this run. A driver
     /// says so whenever that changes.
     FlashRecognisable(DriveIndex, bool),
+    /// A drive that fails all reads has come back as another device, which the driver is about to use.
+    DriveReopened(DriveIndex),
     /// The driver has opened another drive, under the next index. It is a new one, or a member that
     /// was missing at the start.
     DriveOpened(DriveIndex, DriveConfig),
@@ -179,6 +181,7 @@ impl Event {
             Self::DrivePath(..) | Self::DriveStages(_) => Recipient::Shard(0),
             Self::Unreachable(_)
             | Self::FlashRecognisable(..)
+            | Self::DriveReopened(_)
             | Self::DriveOpened(..)
             | Self::Fleet(_)
             | Self::HostsChanged(_)

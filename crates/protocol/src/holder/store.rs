@@ -107,7 +107,7 @@ pub(super) enum Trust {
     Known,
     /// An earlier run wrote it, and this one has read only its summary.
     Inherited,
-    /// An earlier run may also have found it damaged. It is no copy until it has been read through.
+    /// It may well be damaged, and is no copy until it has been read through.
     Suspect,
 }
 

@@ -32,7 +32,7 @@ use crate::node::Node;
 use crate::recovery::LedgerHealth;
 use crate::rules::{Rule, holds};
 use crate::task::{OnDrop, Signal};
-use crate::{Doubt, Entry, Era, Revision, Shard, Stamp, Time};
+use crate::{Doubt, Entry, Era, Revision, Roster, Shard, Stamp, Time};
 
 /// What a ledger has on one disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,6 +166,11 @@ impl Ledger {
     pub fn set_drive_path(&self, id: DriveId, path: String) {
         self.copies.borrow_mut().set_path(id, path);
         self.changed.notify();
+    }
+
+    /// Only the first shard has it.
+    pub fn roster(&self) -> Roster {
+        self.copies.borrow().roster().clone()
     }
 
     /// The cluster that the ledger belongs to, or `None` if it cannot be read or belongs to none.
