@@ -57,6 +57,10 @@ fn wait_until_sound(cluster: &Cluster) -> Result<()> {
     wait_for("a sound cluster", || cluster.run(&["status", "--check"])).map(drop)
 }
 
+fn wait_for_log(cluster: &Cluster, words: &str) -> Result<()> {
+    wait_until(words, || cluster.log("h1").is_ok_and(|log| log.contains(words)))
+}
+
 fn mebibyte(number: u64, version: u64) -> Vec<u8> {
     Stamp { run: 1, disk: 0, sector: number * 2048, version }.sectors(2048)
 }
@@ -422,6 +426,36 @@ fn a_hung_drive_is_still_reported_after_it_has_been_let_go() -> Result<()> {
     wait_for_drive(&cluster, "h1", path, Unused)?;
     drive.set(FileMode::Working);
     wait_for_drive(&cluster, "h1", path, Working).map(drop)
+}
+
+#[test]
+fn a_drive_that_comes_back_as_another_device_is_taken_back_without_a_restart() -> Result<()> {
+    let cluster = cluster(2, 1)?;
+    let path = &paths(&cluster, "h1")?[0];
+    cluster.stop("h1")?;
+    let drive = FaultyFile::interpose(Path::new(path), FileMode::Working, || cluster.start("h1"))?;
+    write(&cluster, 4, 1)?;
+    drive.come_back_as_another_device();
+    wait_for_log(&cluster, "a drive is back as another device")?;
+    wait_for_drive(&cluster, "h1", path, Working)?;
+    cluster.wait_for_disk("vm", "all copies", |it| it.underprotected_bytes == Some(0))?;
+    ensure!(File::open(path)?.try_lock().is_err(), "the new device is not claimed");
+    cluster.kill("h2")?;
+    check(&cluster, 4, 1)
+}
+
+#[test]
+fn an_older_copy_does_not_take_the_place_of_a_drive_that_has_failed() -> Result<()> {
+    let cluster = cluster(2, 1)?;
+    let path = &paths(&cluster, "h1")?[0];
+    cluster.stop("h1")?;
+    let older = fs::read(path)?;
+    let drive = FaultyFile::interpose(Path::new(path), FileMode::Working, || cluster.start("h1"))?;
+    write(&cluster, 1, 1)?;
+    fs::remove_file(path).and_then(|()| fs::write(path, older))?;
+    drive.set(FileMode::Failing);
+    wait_for_log(&cluster, "or an older copy")?;
+    wait_for_drive(&cluster, "h1", path, Failing).map(drop)
 }
 
 /// Returns a cluster whose etcd is empty, with the paths from and to which a drive of h1 has been moved.

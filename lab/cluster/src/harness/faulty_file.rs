@@ -88,7 +88,8 @@ impl FaultyFile {
         let file = read_write(path).with_context(|| format!("cannot open {}", path.display()))?;
         let medium = Medium { file, cache: Mutex::default(), lost_sectors: AtomicU64::new(0) };
         let (mode, held) = (RwLock::new(Some(mode)), Mutex::default());
-        let this = Self(Arc::new(Device { medium, queue_depth, mode, held }));
+        let this =
+            Self(Arc::new(Device { medium, queue_depth, mode, held, is_served: true.into() }));
 
         let fuse = read_write("/dev/fuse".as_ref()).context("faulty flash needs /dev/fuse")?;
         let options = format!("fd={},rootmode=100000,user_id=0,group_id=0", fuse.as_raw_fd());
@@ -126,6 +127,23 @@ impl FaultyFile {
     /// Changes the mode, unless the power is cut. When it returns, whatever was hung has been treated
     /// by the new mode.
     pub fn set(&self, new: FileMode) {
+        // A daemon would take the real file for its drive, come back as another device.
+        let is_served = self.0.is_served.lock();
+        if new == FileMode::Failing && *is_served {
+            self.0.medium.file.try_lock().ok();
+        }
+        self.switch(new);
+        if new != FileMode::Failing {
+            self.0.medium.file.unlock().ok();
+        }
+    }
+
+    /// Fails every operation, as after a controller's reset, and lets the daemon open the real file.
+    pub fn come_back_as_another_device(&self) {
+        self.switch(FileMode::Failing);
+    }
+
+    fn switch(&self, new: FileMode) {
         let Some(mode) = &mut *self.0.mode.write() else { return };
         *mode = new;
         if !matches!(
@@ -149,7 +167,7 @@ impl FaultyFile {
         let mut mode = self.0.mode.write();
         *mode = None;
         self.0.held.lock().drain(..).for_each(|operation| operation(&self.0.medium, None));
-        self.0.medium.lose_cache()
+        self.0.medium.lose_cache().and(self.0.medium.file.unlock())
     }
 
     /// How many written sectors have been lost from the cache.
@@ -180,6 +198,8 @@ impl Drop for FaultyFile {
 type Operation = Box<dyn FnOnce(&Medium, Option<FileMode>) + Send>;
 
 struct Device {
+    /// Whether a process may still reach it through FUSE.
+    is_served: Mutex<bool>,
     queue_depth: u16,
     medium: Medium,
     /// `None` once the power is cut.
@@ -241,6 +261,13 @@ impl Server {
             }
             mode => operation(&self.0.medium, mode.or(Some(FileMode::Failing))),
         }
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        *self.0.is_served.lock() = false;
+        self.0.medium.file.unlock().ok();
     }
 }
 

@@ -16,6 +16,7 @@ mod wake;
 
 use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -195,6 +196,21 @@ impl Drive {
     /// Reads whole sectors on the calling thread. The page cache would fail a page for one of them.
     pub fn read_now(&self, offset: u64, len: u64) -> io::Result<Bytes> {
         Access::blocking(self.file()).read(offset, len)
+    }
+
+    /// Sends the later operations of all of this drive's devices to the file of `other`.
+    #[allow(unsafe_code)]
+    pub fn redirect_to(&self, other: &Self) -> io::Result<()> {
+        let Self::File { file, failed, .. } = self else {
+            return Err(io::ErrorKind::Unsupported.into());
+        };
+        // No sync of the new device may vouch for a write to the old.
+        failed.add();
+        // SAFETY: both descriptors are open, and stay so under the same owners.
+        match unsafe { libc::dup3(other.file().as_raw_fd(), file.as_raw_fd(), libc::O_CLOEXEC) } {
+            -1 => Err(io::Error::last_os_error()),
+            _ => Ok(()),
+        }
     }
 
     fn file(&self) -> &File {

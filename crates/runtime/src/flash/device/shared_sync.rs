@@ -38,10 +38,14 @@ impl FailedSyncs {
         Failures(self.0.load(Ordering::SeqCst))
     }
 
+    pub fn add(&self) {
+        self.0.fetch_add(1, Ordering::SeqCst);
+    }
+
     /// The outcome of a write that synced itself. If it failed, that may have been its sync.
     pub fn synced_alone(&self, before: Failures, result: io::Result<()>) -> io::Result<Bytes> {
         if result.is_err() {
-            self.0.fetch_add(1, Ordering::SeqCst);
+            self.add();
         }
         result.and_then(|()| self.outcome(before))
     }
@@ -89,7 +93,7 @@ impl SharedSync {
     /// The running sync has ended. An error is the kernel's number for it.
     pub fn end(&mut self, result: Result<(), i32>, done: &mut VecDeque<Completion>) {
         if result.is_err() {
-            self.failed.0.fetch_add(1, Ordering::SeqCst);
+            self.failed.add();
             self.covered.append(&mut self.waiting);
         }
         let result = || result.map_err(io::Error::from_raw_os_error);

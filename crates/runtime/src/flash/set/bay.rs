@@ -17,6 +17,7 @@ use tandem_protocol::{
 use tokio::sync::{oneshot, watch};
 
 use super::note::{Noted, is_dismissed};
+use super::reopen::{OpenNode, Reopener};
 use super::start::standing;
 use super::{Found, OpenDrive, Opener, config_of, node_at, text_of};
 use crate::Handle;
@@ -91,7 +92,7 @@ pub(super) struct State {
 pub(super) struct Opened {
     pub id: DriveId,
     pub path: PathBuf,
-    pub node: Option<(u64, u64)>,
+    pub node: OpenNode,
     /// The way to the thread that watches it, until it leaves.
     pub requests: Option<mpsc::Sender<(Request, oneshot::Sender<()>)>>,
     /// The last reference is dropped here, because closing a drive can take long.
@@ -162,7 +163,18 @@ impl Bay {
             let _until_the_thread_ends = &in_use;
             shards.deliver(Event::FlashRecognisable(index, is_recognisable));
         };
-        let started = watch.start(Drive::clone(&drive), received, report);
+        let node = OpenNode::new(node);
+        let mut reopener = Reopener {
+            opener: self.opener.clone(),
+            shards: self.shards.clone(),
+            index,
+            id,
+            path: path.clone(),
+            node: node.clone(),
+            next_try: Instant::now(),
+        };
+        let reopen = move |failed: &Drive| reopener.try_again(failed);
+        let started = watch.start(Drive::clone(&drive), received, report, reopen);
         state.opened.push(Opened {
             id,
             path,
@@ -338,7 +350,7 @@ impl Bay {
     ) -> Result<DriveId, FlashError> {
         let (set, node) = (self.set.ok_or(FlashError::RunWithoutFlash)?, node_at(path));
         let state = self.state();
-        match state.in_use().find(|it| node.is_some() && it.node == node) {
+        match state.in_use().find(|it| it.node.is(node)) {
             Some(same) if asked.is_some() => return Ok(same.id),
             Some(same) => return Err(FlashError::SameAs(same.path.clone())),
             None if state.opened.len() >= MAX_DRIVES => return Err(FlashError::TooManyDrives),

@@ -136,7 +136,7 @@ impl FlashKeeper {
     pub fn named(&self, name: &str) -> Option<DriveId> {
         let (node, roster) = (node_at(Path::new(name)), self.0.roster_now());
         let state = self.0.state();
-        let open = state.in_use().find(|it| node.is_some() && it.node == node);
+        let open = state.in_use().find(|it| it.node.is(node));
         let open = open.or_else(|| state.in_use().filter(|it| text_of(&it.path) == name).last());
         let listed = roster.entries().iter();
         let listed =

@@ -8,6 +8,7 @@ mod bay;
 mod hung;
 mod keeper;
 mod note;
+mod reopen;
 mod start;
 #[cfg(test)]
 mod tests;

@@ -98,12 +98,13 @@ impl Watch {
     }
 
     /// Tells `report` whenever it changes whether the flash may be written and counted, for as long
-    /// as anybody can send `requests`.
+    /// as anybody can send `requests`. While all reads fail, `reopen` may find the drive on another device.
     pub fn start(
         mut self,
         drive: Drive,
         requests: Requests,
         report: impl Fn(bool) + Send + 'static,
+        mut reopen: impl FnMut(&Drive) -> Option<Self> + Send + 'static,
     ) -> io::Result<()> {
         let (tell, started) = mpsc::channel();
         let run = move || {
@@ -128,7 +129,13 @@ impl Watch {
                         }
                     }
                     Err(RecvTimeoutError::Timeout) => {
-                        let Some(verdict) = self.look(&mut run) else { continue };
+                        let Some(verdict) = self.look(&mut run) else {
+                            if let Some(new) = reopen(&drive) {
+                                self.lacks_format = new.superblock.format < self.superblock.format;
+                                (self.offsets, self.file) = (new.offsets, new.file);
+                            }
+                            continue;
+                        };
                         if std::mem::replace(&mut counts, verdict) != verdict {
                             report(verdict);
                         }
