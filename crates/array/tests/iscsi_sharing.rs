@@ -3,8 +3,11 @@
 
 mod common;
 
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
@@ -272,6 +275,25 @@ fn a_lun_that_moves_to_and_fro_does_not_disturb_its_neighbours() {
 }
 
 #[test]
+fn the_reset_of_a_lun_that_arrives_breaks_no_large_write_of_its_neighbour() {
+    let mut san = San::tgt(LUN_BYTES).unwrap();
+    let luns = luns(&mut san, 2);
+    let (mut host, mut other) = (owner("h1", &luns[..1], 1), owner("h2", &luns[1..], 1));
+    let large_write = |host: &mut Host| host.at(&luns[0]).submit(token(1, 0), write(0, 1, 1 << 20));
+    let mut writes: VecDeque<_> = (0..32).map(|_| large_write(&mut host)).collect();
+    for epoch in (2..22).step_by(2) {
+        let fence = host.at(&luns[1]).submit(token(epoch, 0), ArrayOp::Fence);
+        while !host.has_completed(fence) {
+            host.wait(writes.pop_front().unwrap()).unwrap();
+            writes.push_back(large_write(&mut host));
+        }
+        host.wait(fence).unwrap();
+        host.at(&luns[1]).release(token(epoch, 0));
+        other.fence(token(epoch + 1, 0));
+    }
+}
+
+#[test]
 fn a_restarted_host_gives_a_lun_up_without_ending_its_new_sessions() {
     let mut san = San::tgt(LUN_BYTES).unwrap();
     let luns = luns(&mut san, 3);
@@ -363,6 +385,33 @@ fn a_taker_ends_the_sessions_of_a_lun_whose_neighbour_has_its_portals_in_another
 
     owner("h2", &luns[2..], 2).end_sessions(sessions_of("h1")).unwrap();
     assert!(is_broken(&host.at(&luns[2]).run(token(1, 0), ArrayOp::Probe)), "it was only fenced");
+}
+
+/// The first portal behaves as LIO's does while it ends a session that has a stalled command.
+#[test]
+fn an_ending_that_silences_one_portal_leaves_the_other_alone_until_that_answers_again() {
+    static IS_STALLED: AtomicBool = AtomicBool::new(true);
+    static ENDINGS: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let portals = [0, 1].map(|n| {
+        relay(san.portal(), move |pdu, _| {
+            // A login under the first ISID of the host below.
+            let is_ending = pdu[0] & 0x3f == 3 && pdu[9..14] == [0x06, 0x92, 0x83, 0, 0];
+            ENDINGS[n].fetch_or(is_ending, SeqCst);
+            if n == 0 && ENDINGS[0].load(SeqCst) && IS_STALLED.load(SeqCst) {
+                pdu.clear();
+            }
+        })
+    });
+    let lun = through(&adopt(&san, Vec::new()), &san, &portals).remove(0);
+    let mut taker = Host::on(lun, ClientOptions::default());
+    for _ in 0..2 {
+        taker.end_sessions(sessions_of("123456789")).unwrap_err();
+        assert!(!ENDINGS[1].load(SeqCst));
+    }
+    IS_STALLED.store(false, SeqCst);
+    wait_until("the ending", || taker.end_sessions(sessions_of("123456789")).is_ok()).unwrap();
+    assert!(ENDINGS[1].load(SeqCst));
 }
 
 /// Several takers of one host's disks do this, and `disk remove` may do it beside them.

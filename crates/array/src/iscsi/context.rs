@@ -3,7 +3,7 @@
 #![allow(clippy::disallowed_methods, reason = "no shard runs on the array client's thread")]
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::ffi::{CStr, CString, c_int, c_void};
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
@@ -35,6 +35,8 @@ pub(super) struct Context {
     running: HashMap<Tag, Buffers>,
     /// A target may fail a write early, while libiscsi still has its data queued to send.
     failed: Vec<Buffers>,
+    /// The resets that libiscsi has yet to be given, each with its LUN's address.
+    resets: VecDeque<(Tag, u16)>,
 }
 
 /// A task and the memory that it points to.
@@ -85,7 +87,14 @@ impl Context {
         if handle.is_null() {
             return Err(Fault::Lost("libiscsi cannot make a context".into()));
         }
-        let this = Self { api, handle, numbered: 0, running: HashMap::new(), failed: Vec::new() };
+        let this = Self {
+            api,
+            handle,
+            numbered: 0,
+            running: HashMap::new(),
+            failed: Vec::new(),
+            resets: VecDeque::new(),
+        };
         // SAFETY: the handle is live, and these copy their strings.
         unsafe {
             // A new connection would resend writes, and hide that the target may have restarted.
@@ -142,8 +151,24 @@ impl Context {
         self.check(unsafe { send(self.handle, on_answer, null_mut(), 0, tag) })
     }
 
-    /// Sends LOGICAL UNIT RESET.
-    pub(super) fn reset(&mut self, tag: Tag, address: u16) -> Result<(), Fault> {
+    /// Puts LOGICAL UNIT RESET in line for [`Self::send_resets`].
+    pub(super) fn queue_reset(&mut self, tag: Tag, address: u16) {
+        self.resets.push_back((tag, address));
+    }
+
+    /// Returns whether none is left. libiscsi gives a reset the number of whatever it is about to send. If that
+    /// is a write's data, it then finds the number too old, and ends the connection. So a reset waits for a pause.
+    pub(super) fn send_resets(&mut self) -> Result<bool, Fault> {
+        if !self.resets.is_empty()
+            && !self.interest().contains(PollFlags::OUT)
+            && let Some((tag, address)) = self.resets.pop_front()
+        {
+            self.reset(tag, address)?;
+        }
+        Ok(self.resets.is_empty())
+    }
+
+    fn reset(&mut self, tag: Tag, address: u16) -> Result<(), Fault> {
         const NO_TASK: u32 = u32::MAX;
         let (send, lun, tag) = (self.api.iscsi_task_mgmt_async, address.into(), private_data(tag));
         // SAFETY: the handle is live.

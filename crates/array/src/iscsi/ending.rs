@@ -4,7 +4,7 @@
 //! serves every LUN that had asked before it began.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -24,7 +24,12 @@ const FIRST_PAUSE: Duration = Duration::from_millis(10);
 
 /// What one program has done to end sessions, by the target's name.
 #[derive(Default)]
-pub(super) struct Endings(RefCell<HashMap<(String, Step), Rc<Progress>>>);
+pub(super) struct Endings {
+    steps: RefCell<HashMap<(String, Step), Rc<Progress>>>,
+    /// The portals at which an ending's login has met silence, and no trial has worked since. LIO takes no login
+    /// at a portal while it ends a session there that has a stalled command, and the next portal may go the same way.
+    clogged: RefCell<HashSet<String>>,
+}
 
 #[derive(PartialEq, Eq, Hash)]
 enum Step {
@@ -65,7 +70,7 @@ pub(super) fn all_of(
 
 impl Endings {
     fn progress(&self, lun: &Lun, step: Step) -> Rc<Progress> {
-        self.0.borrow_mut().entry((lun.target.clone(), step)).or_default().clone()
+        self.steps.borrow_mut().entry((lun.target.clone(), step)).or_default().clone()
     }
 
     /// A host's ordinary login has ended the earlier session of its nexus too.
@@ -75,7 +80,7 @@ impl Endings {
     }
 
     /// Sees that each nexus has had a login since its time. It fails if any portal does, and tries the
-    /// others all the same.
+    /// others all the same, unless it is an ending that has silenced one.
     pub(super) async fn end(&self, lun: &Lun, sessions: &[(Nexus, Instant)]) -> Result<(), Fault> {
         let (asked_at, mut failures) = (Instant::now(), Vec::new());
         for (nexus @ Nexus { name, portal }, since) in sessions {
@@ -87,7 +92,7 @@ impl Endings {
                 [trial, Step::Login(nexus.clone())].map(|it| self.progress(lun, it));
             let end = async {
                 trial.once(lun, *since, asked_at, try_ending(nexus, lun)).await?;
-                login.once(lun, *since, asked_at, log_in_and_out(nexus, lun)).await
+                login.once(lun, *since, asked_at, self.end_one(nexus, lun)).await
             };
             failures.extend(end.await.err().map(|fault| (portal, fault)));
         }
@@ -95,6 +100,21 @@ impl Endings {
             Some((portal, fault)) => Err(Fault::Lost(format!("through {portal}, {fault}"))),
             None => Ok(()),
         }
+    }
+
+    async fn end_one(&self, nexus: &Nexus, lun: &Lun) -> Result<(), Fault> {
+        for portal in lun.portals.iter().filter(|it| self.clogged.borrow().contains(*it)) {
+            let trial = Nexus { portal: portal.clone(), ..harmless(nexus) };
+            let is_busy = |_| Fault::Lost(format!("{portal} has not finished ending a session"));
+            Session::log_in(&trial, lun, true).await.map_err(is_busy)?;
+            self.clogged.borrow_mut().remove(portal);
+        }
+        let began_at = Instant::now();
+        let ended = log_in_and_out(nexus, lun).await;
+        if matches!(ended, Err(Fault::Lost(_))) && began_at.elapsed() >= PATIENCE {
+            self.clogged.borrow_mut().insert(nexus.portal.clone());
+        }
+        ended
     }
 }
 

@@ -165,7 +165,10 @@ impl Session {
     /// Sends LOGICAL UNIT RESET, which needs no place in the window.
     pub(super) fn reset(&self, channel: ChannelId) -> Result<Completion, Fault> {
         let (tag, address, completion) = self.traffic().reset(channel)?;
-        self.state.with(|context| context.reset(tag, address)).map(|()| completion)
+        self.state.with(|context| {
+            context.queue_reset(tag, address);
+            Ok(completion)
+        })
     }
 
     /// Whether a write's first sector travels with its command. Otherwise later commands can overtake it.
@@ -246,6 +249,9 @@ impl SessionState {
     }
 
     fn send_queued(&self, context: &mut Context) -> Result<(), Fault> {
+        if !context.send_resets()? {
+            return Ok(());
+        }
         let mut traffic = self.traffic.borrow_mut();
         while let Some((tag, address, command)) =
             traffic.next(self.terms.free_places(context.numbered))

@@ -183,6 +183,10 @@ impl Host {
         self.done.len()
     }
 
+    pub fn has_completed(&mut self, op: OpId) -> bool {
+        self.completed() > 0 && self.done.contains_key(&op)
+    }
+
     pub fn run(&mut self, token: Token, request: ArrayOp) -> Outcome {
         let op = self.submit(token, request);
         self.wait(op)
