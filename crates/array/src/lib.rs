@@ -28,7 +28,7 @@ pub use contents::CutOff;
 pub use iscsi::initiator_name;
 pub use journal_area::ForeignData;
 pub use labels::Label;
-pub use rbd::fence as rbd_fence;
+pub use rbd::{fence as rbd_fence, run_ceph_trial, try_ceph_with};
 pub use uri::{BadUri, VolumeUri, is_volume_name};
 pub use wire::{ArrayStats, BudgetStats, VolumeFault, VolumeInfo};
 

@@ -152,6 +152,15 @@ fn an_image_that_cannot_be_fenced_is_refused_and_nothing_changes() {
 }
 
 #[test]
+fn an_image_whose_data_pool_the_user_cannot_write_is_refused() {
+    let ceph = Ceph::start().unwrap();
+    ceph.run("ceph osd pool create data 8").unwrap();
+    ceph.run(&format!("rbd create vm --size {DISK_BYTES}B --data-pool data")).unwrap();
+    let refusal = add(&ceph.uri("vm")).unwrap_err().to_string();
+    assert!(refusal.contains("cannot write to its data pool"), "{refusal}");
+}
+
+#[test]
 fn only_a_client_that_has_not_let_go_is_blocklisted_and_only_until_an_hour_after_its_end() {
     let ceph = Ceph::start().unwrap();
     let image = Added::new(&ceph, "vm");

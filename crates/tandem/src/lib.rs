@@ -4,6 +4,7 @@
 //! have Cargo build it for them.
 
 mod bundle;
+mod ceph_trial;
 mod certs;
 mod daemon;
 mod doctor;
@@ -76,6 +77,12 @@ enum Command {
     /// Hold guests' vhost-user connections for a daemon, which starts this itself
     #[command(hide = true)]
     VhostRelay,
+    /// Try a Ceph configuration for a daemon or a command, which starts this itself
+    #[command(hide = true)]
+    CephTrial {
+        /// An image that has this configuration
+        uri: String,
+    },
     #[command(flatten)]
     Manual(manual::Command),
 }
@@ -95,6 +102,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<u8> {
         Command::Inspect(args) => inspect::run(&global, &args),
         Command::LibvirtHook(args) => libvirt::run(&global, args),
         Command::VhostRelay => daemon::relay::run(&global),
+        Command::CephTrial { uri } => ceph_trial::run(&uri),
         Command::Config => global.print(&global.load_config()?, |config| {
             toml::to_string(config).unwrap_or_else(|error| error.to_string())
         }),
@@ -104,6 +112,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<u8> {
 
 /// Runs the command that the process's arguments name.
 pub fn main() -> ! {
+    tandem_array::try_ceph_with(ceph_trial::command);
     let cli = Cli::try_parse().unwrap_or_else(|error| {
         if error.use_stderr() && std::env::args_os().any(|word| word == "--json") {
             failure::print_json(failure::USAGE, error.to_string().trim_end());

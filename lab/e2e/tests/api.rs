@@ -142,6 +142,22 @@ fn a_host_adds_and_removes_real_volumes_while_it_serves_them_too() -> Result<()>
 }
 
 #[test]
+fn a_ceph_configuration_that_crashes_librados_is_refused_and_the_daemon_goes_on() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h1", "control")?;
+    let (mut guest, conf) = (api.dirty_disk()?, cluster.dir().join("ceph.conf"));
+    let plain = "[global]\nmon_host = 127.0.0.1:1\n";
+    for text in [format!("\u{feff}{plain}"), format!("{plain}ms_type = asnyc\n")] {
+        std::fs::write(&conf, text)?;
+        let volume = format!("rbd://pool/image?conf={}", conf.display());
+        let (status, answer) =
+            api.post(json!({ "command": "disk add", "name": "new", "volume": volume }))?;
+        assert!(status >= 400 && answer.to_string().contains("librados crashes"), "{answer}");
+    }
+    Ok(guest.write(0, &[8; 4096])?)
+}
+
+#[test]
 fn a_long_operation_outlives_its_caller_and_can_be_followed_or_cancelled() -> Result<()> {
     let cluster = cluster()?;
     let api = Api::new(&cluster, "h2", "control")?;

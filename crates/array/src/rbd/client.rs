@@ -14,6 +14,7 @@ use super::fault::{Fault, unless_missing};
 use super::full::{FullPools, WhenFull};
 use super::groups::Visits;
 use super::library::{self, Handle, Librbd, Setting, Watcher};
+use super::trial;
 use super::uri::RbdImage;
 
 /// What the client runs with, whatever its configuration says.
@@ -99,6 +100,12 @@ pub(super) fn short_string(
 
 impl Client {
     pub(super) fn connect(uri: &RbdImage) -> Result<Arc<Self>, Fault> {
+        trial::check(uri)?;
+        Self::connect_untried(uri)
+    }
+
+    /// A bad configuration can make this abort the process.
+    pub(super) fn connect_untried(uri: &RbdImage) -> Result<Arc<Self>, Fault> {
         let api = library::load().ok_or(Fault::NoLibrary)?;
         let [user, conf] = [&uri.user, &uri.conf].map(|text| text.as_deref().map(c_string));
         let or_null = |text: &Option<CString>| text.as_deref().map_or(null(), CStr::as_ptr);

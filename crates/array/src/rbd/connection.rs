@@ -11,7 +11,7 @@ use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{JOURNAL_BYTES, VolumeId};
 
 use super::client::{Client, Image, c_string};
-use super::fault::Fault;
+use super::fault::{Fault, unless_missing};
 use super::fence::{self, ClientId, Cluster, Record};
 use super::spare::RECORD_OFFSET;
 use super::uri::RbdImage;
@@ -104,6 +104,12 @@ impl SideObjects {
         text.map(|text| parse(text).ok_or_else(damaged)).transpose()
     }
 
+    /// Blocks. Gives an image that has never been fenced the lowest fence.
+    pub(super) fn create_fence(&self) -> Result<(), Fault> {
+        let lowest = Record { token: Default::default(), holder: None }.to_string();
+        self.client.replace_attribute(&self.fence, FENCE_ATTRIBUTE, None, &lowest).map(drop)
+    }
+
     /// Blocks. Whether the fence names a client that is on the blocklist.
     pub(super) fn is_holder_banned(&self) -> Result<bool, Fault> {
         let Some(holder) = block_on(self.read_fence())?.and_then(|it| it.holder) else {
@@ -119,6 +125,10 @@ impl SideObjects {
 
     /// Blocks. The image has been closed.
     pub(super) fn let_go(&self, own: &Record, is_quiet: bool) -> Result<(), Fault> {
+        // A close that timed out on a full pool has left its lock, which would pass for another program's.
+        if let Some(client) = own.holder.as_ref().filter(|_| is_quiet) {
+            unless_missing(image_lock::take_from(self, client))?;
+        }
         block_on(fence::let_go(
             &Blocking { objects: self, image: None, grace_ends: Instant::now() },
             own,

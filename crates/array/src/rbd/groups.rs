@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Instant;
 
 use super::client::{Client, Image, c_string, short_string};
-use super::fault::Fault;
+use super::fault::{Fault, unless_missing};
 use super::library::{Handle, Listed};
 use super::lock;
 
@@ -36,6 +36,20 @@ pub(super) fn spread_map(image: &Image) -> Result<(), Fault> {
         }
     }
     Ok(())
+}
+
+/// Fails unless the user may write to each of the image's pools. It changes nothing.
+pub(super) fn try_writing(image: &Image) -> Result<(), Fault> {
+    image.pool_ids().into_iter().try_for_each(|id| {
+        let (pool, none) = (Pool::open(&image.client, id)?, c"tandem_none".as_ptr());
+        // SAFETY: the handle is live, and it copies the names.
+        let code = unsafe {
+            (image.client.api.rados_set_pool_full_try)(pool.handle);
+            (image.client.api.rados_rmxattr)(pool.handle, none, none)
+        };
+        unless_missing(Fault::check("write to its data pool, which `rbd info` names", code))
+            .map(drop)
+    })
 }
 
 struct Pool<'a> {

@@ -78,7 +78,7 @@ fn evict(connection: &Connection, other: &Holder) -> Result<(), Fault> {
     remove(objects, other)
 }
 
-/// Takes the lock from a client that a fence has banned, if that has it.
+/// Takes the lock from a client that a fence has banned, or that has closed the image, if that has it.
 pub(super) fn take_from(objects: &SideObjects, banned: &ClientId) -> Result<(), Fault> {
     let holder = holder(objects)?.filter(|it| it.address == banned.address);
     holder.map_or(Ok(()), |it| remove(objects, &it))

@@ -21,6 +21,7 @@ mod spare;
 mod standby;
 mod tenure;
 mod threads;
+mod trial;
 mod uri;
 
 use std::fmt;
@@ -36,6 +37,7 @@ use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, Growth, Token, Volume};
 use tokio::task::JoinSet;
 
+use self::connection::Connection;
 use self::fault::Fault;
 use self::open_image::Opener;
 pub(crate) use self::sharing::Clients;
@@ -43,9 +45,11 @@ use self::standby::Standby;
 pub(crate) use self::standby::Standbys;
 use self::tenure::Tenure;
 use self::threads::on_own_thread;
+pub use self::trial::{run_ceph_trial, try_ceph_with};
 pub(crate) use self::uri::RbdImage;
 use crate::backend::{Backend, HostResources, Session};
 use crate::login::{self, Login};
+use crate::recheck::Recheck;
 use crate::{AdminError, Adopted, OutdatedLogins, VolumeInfo, wire};
 
 /// A host that is still checking a login does not replace it, so it is told again.
@@ -82,6 +86,18 @@ impl Backend for RbdImage {
 
     async fn adopt(&self, journal: Range<u64>, _: bool) -> Result<Adopted, AdminError> {
         self.administer(|uri| probe::adopt(uri, journal)).await
+    }
+
+    /// An image needs no superblock. It gets its fence's object now, since a full pool could not make that.
+    async fn write_first_superblock(
+        &self,
+        _: [u64; 2],
+        _: Bytes,
+        _: Recheck,
+    ) -> Result<bool, AdminError> {
+        self.administer(|uri| Connection::open(uri, false)?.objects.create_fence())
+            .await
+            .map(|()| false)
     }
 
     /// The owner grows the image, under its fence.

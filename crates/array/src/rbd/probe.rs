@@ -13,9 +13,9 @@ use super::connection::Connection;
 use super::fault::Fault;
 use super::fence::{GRACE, Record};
 use super::full::WhenFull;
-use super::image_lock;
 use super::removal::erase_under;
 use super::uri::RbdImage;
+use super::{groups, image_lock};
 use crate::{Adopted, VolumeInfo};
 
 /// The client that the trial bans has ended long before.
@@ -55,6 +55,8 @@ pub(super) fn adopt(uri: &RbdImage, journal: Range<u64>) -> Result<Adopted, Faul
     }
     let fence_epoch = token_of(&connection)?.epoch;
     let (winner, loser) = (Client::connect(uri)?, connection.objects.client.address()?);
+    connection.objects.try_writing()?;
+    groups::try_writing(&connection.image)?;
     try_fencing(&winner, &connection)?;
     let identity = Some(connection.identity.clone());
     let has_spare = connection.image.size_bytes()? >= journal.start + SECTOR_BYTES;
@@ -72,7 +74,6 @@ pub(super) fn adopt(uri: &RbdImage, journal: Range<u64>) -> Result<Adopted, Faul
 
 /// Has one client blocklist another, and checks that the loser cannot write.
 fn try_fencing(winner: &Client, loser: &Connection) -> Result<(), Fault> {
-    loser.objects.try_writing()?;
     match winner.blocklist(&loser.objects.client.address()?, TRIAL_BAN_SECONDS) {
         Err(fault) if fault.is_denial() => {
             return Err(Fault::Unusable(

@@ -341,6 +341,14 @@ fn fill_pool(ceph: &Ceph) -> Result<()> {
 }
 
 #[test]
+fn a_disk_that_has_never_been_opened_is_removed_on_a_full_pool() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().hosts(2).flash_size("64M").up()?);
+    cluster.run(&["disk", "add", "vm", "--volume", &ceph.create_image("vm", DISK_BYTES)?])?;
+    ceph.set_full(true)?;
+    cluster.run(&["disk", "remove", "vm"]).map(drop)
+}
+
+#[test]
 fn a_clone_that_fails_over_on_a_full_pool_drains_once_there_is_room() -> Result<()> {
     let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
     ceph.create_image("parent", DISK_BYTES)?;
