@@ -23,7 +23,8 @@ A reimage cannot yield, since it has destroyed the old contents. It holds the `a
 
 ## What is left
 
-The RBD driver leaves its unused copy in the other pool, as it does without Tandem. LVM's own migration between volume groups was not run.
+The RBD driver leaves its unused copy in the other pool, as it does without Tandem. On the rig, an attach in the middle of Cinder's own copy was refused by `disk add`, because the image was open.
+LVM's own migration between volume groups was not run.
 
 ## Test
 

@@ -21,7 +21,8 @@ Reverts, retypes and backups that wait for a drain are not counted, so over a th
 
 ## Test
 
-`integrations/openstack/tests/volume/test_waits.py`. On the rig, a live migration succeeded beside 64 waiting snapshots. Thousands were not tried.
+`integrations/openstack/tests/volume/test_waits.py`. On the rig, a live migration succeeded beside 64 waiting snapshots.
+On a local cluster with one API host and a paused array, a detach took 0.4 s beside waiting copies of 135 disks. All ended within 7 s of the array's return. Thousands were not tried.
 
 ## Cost
 

@@ -11,7 +11,8 @@ A reimage first drained the dirty data that it was about to replace.
 ## Fix
 
 A reimage discards the disk. Doing that first would lose acknowledged writes whenever the image cannot be fetched, so it comes after the fetch.
-The RBD driver calls `delete_volume` at just that point. On LVM, Tandem's driver fetches the image into a file, discards the disk, and then writes the image.
+The RBD driver calls `delete_volume` at just that point. On LVM, Tandem's driver fetches the image into a file, discards the disk, makes the logical volume anew, and writes the image.
+The first try kept the logical volume. The rig's `rebuild` step then found the old guest's count past the image's end.
 
 ## What is left
 

@@ -141,16 +141,23 @@ class Driver(Cached, lvm.LVMVolumeDriver):
             super()._delete_volume(volume, is_snapshot)
 
     def copy_image_to_volume(self, context: Any, volume: Volume, *args: Any, **kwargs: Any) -> None:
-        """The LVM driver would fetch the image straight into the volume, under its disk."""
+        """The LVM driver would fetch the image straight into the volume, under its disk.
+
+        The logical volume is made anew, or it would have outdated data past the image's end.
+        """
         disk, block = self._tandem_disk(volume), self.configuration.volume_dd_blocksize
         with self._reimaging_past_tandem(volume):
-            if not disk.show():
+            exists = not self._volume_not_present(volume.name)  # An earlier try may have died.
+            if exists and not disk.show():
                 super().copy_image_to_volume(context, volume, *args, **kwargs)
                 return
             with image_utils.temporary_file() as image:
                 image_utils.fetch_to_raw(context, *args, image, block, size=volume.size)
                 disk.discard()
-                self._leave_tandem(volume)
+                self.remove_export(contexts.get_admin_context(), volume)
+                if exists:
+                    self._delete_volume(volume)
+                self.create_volume(volume)
                 image_utils.convert_image(
                     image, self.local_path(volume), "raw", src_format="raw", disable_sparse=True
                 )
