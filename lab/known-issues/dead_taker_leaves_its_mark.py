@@ -4,6 +4,7 @@ Nothing is lost. It needs Ceph.
 
 Cause: Ceph can prolong an entry only by removing it, the monitors take that command from any client at any time, and no other machine can tell a dead host from a paused one.
 Remedy: None is known that is safe: see journal/bugs/dead-taker-leaves-its-mark.md."""
+# needs: cores=1 gib=1
 from arrays import *
 
 with Ceph() as ceph, Cluster(hosts=3, flash_size="128M") as c:

@@ -3,6 +3,7 @@ but cannot be attached until a loss is accepted, although nothing is missing.
 
 Cause: The entry that is left names an open epoch, and nobody who could say where that epoch's log ended.
 Remedy: None is known that is safe. The same evidence is left if one more write was acknowledged just before the loss."""
+# needs: cores=1 gib=1
 from etcd_tools import *
 
 with Cluster(hosts=3, flash_size="64M", set="standbys=0") as c:

@@ -3,6 +3,7 @@ This shows the pause itself, in a guest that has no disk of Tandem's. It does no
 
 Cause: The tests give their guests an odd size of memory, to avoid a fault in QEMU 7.2's emulator. QEMU then sets its dirty bitmap up page by page (journal/relay-replay.md).
 Remedy: QEMU mended that fault in 9.0, so the tests could give a newer one a round size. That changes their workload, and has not been tried."""
+# needs: cores=2 gib=1
 from shell_guest import *
 
 def set_up_ms(guest):

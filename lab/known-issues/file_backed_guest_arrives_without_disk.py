@@ -3,6 +3,7 @@ runs there, but its disk does not answer.
 
 Cause: QEMU shares memory only as it starts the guest, and starts the guest even if the relay then hangs up (crates/frontend/src/vhost_user/relay/message.rs).
 Remedy: Have `tandem disk migrate` refuse, which needs the source to report what memory its guest has. Until then, give all hosts that a guest can move between the same setting."""
+# needs: cores=1 gib=1
 from shell_guest import *
 import tempfile
 

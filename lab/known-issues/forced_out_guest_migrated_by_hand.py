@@ -4,6 +4,7 @@ there, and sends it the old guest instead. The old guest takes the disk, and ove
 Cause: no daemon sees where a migrating guest comes from, so it must believe `--from`. Only libvirt has a definition that travels with the guest
 (crates/protocol/src/entry/ticket.rs).
 Remedy: none is known. See journal/bugs/forced-out-guest-migrates-back.md."""
+# needs: cores=1 gib=1
 from shell_guest import *
 
 def writes(guest, word): return "1+0 records out" in (guest.sh(f"yes {word} | dd of=/dev/vda bs=4k count=1 iflag=fullblock oflag=direct") or "")

@@ -4,6 +4,7 @@ The source can go on, unless somebody has quit it on that word.
 Cause: QEMU forgets which pages the back end has written when its socket closes, so the destination's memory may be wrong. The destination sees that by a mark
 in the ring, and holds the guest (crates/frontend/src/vhost_user/relay, journal/vhost-migration.md).
 Remedy: It lies in QEMU, which from 10.1 gives such a migration up by itself."""
+# needs: cores=1 gib=1
 from shell_guest import *
 from vmm import relays
 

@@ -2,6 +2,7 @@
 
 Cause: The destination's QEMU has read the new size as it started. It passes a notice on to the guest only if the size differs from that.
 Remedy: It lies in QEMU, which from 9.0 passes every notice on. With QEMU=backports the bug does not show."""
+# needs: cores=1 gib=1
 from shell_guest import *
 
 with Cluster(hosts=3, flash_size="64M") as c:

@@ -3,6 +3,7 @@ The error says that a start will follow, and how to prevent it.
 
 Cause: libvirt gives the hook the same arguments, environment and definition for every start (crates/tandem/src/libvirt). The control shows that.
 Remedy: none is known that keeps autostart. See journal/bugs/paused-start-is-followed-by-a-boot.md."""
+# needs: cores=1 gib=1
 from libvirt_hosts import *
 
 with Cluster(hosts=2, flash_size="64M") as c:

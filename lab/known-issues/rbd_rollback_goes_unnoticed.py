@@ -2,6 +2,7 @@
 
 Cause: All of the image is the guest's, so the stamp is in an object of Tandem's own, which a roll-back leaves as it is. Only a live owner's lock keeps a roll-back out.
 Remedy: None is known, except to add the disk with a --size that leaves room for a stamp. See journal/bugs/rbd-rollback-goes-unnoticed.md."""
+# needs: cores=1 gib=1
 from arrays import *
 
 with Ceph() as ceph, Cluster(hosts=3, flash_size="64M") as c:

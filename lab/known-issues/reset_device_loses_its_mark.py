@@ -6,7 +6,7 @@ With `refuse` or `stall` the destination knows of the kill at once, and hangs up
 Cause: The mark is in the rings, and the guest has thrown those away (crates/frontend/src/vhost_user/relay/marker.rs). The destination's QEMU runs a guest
 whose device is stopped without a word to its back end.
 Remedy: It lies in QEMU, which should give a migration up when it loses a part of the dirty log."""
-# needs: seconds=300
+# needs: seconds=300 cores=2 gib=1
 from shell_guest import *
 from vmm import relays
 from vhost_tap import Tap

@@ -3,6 +3,7 @@ later start refuses it. The host's guests wait, even when etcd is back. Nothing 
 
 Only etcd says which flash is retired, and a host that has not joined must take late flash, since a recovery may need its ledger. Erase the device, and start the daemon.
 """
+# needs: cores=1 gib=1
 from etcd_tools import *
 
 def guest_is_served(comes_back):

@@ -3,6 +3,7 @@ and takes its proposals. `host retire` and `certs check` fail and name that memb
 
 Cause: etcd 3.4 lets any client with a key change its members, and calls each member itself.
 Remedy: None in Tandem, which cannot tell the thief's member from one of the operator's that the config lacks. Removing a voter can cost the quorum."""
+# needs: cores=1 gib=1
 import http.server, json
 from locks_and_keys import *
 

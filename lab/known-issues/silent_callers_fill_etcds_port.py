@@ -3,6 +3,7 @@ descriptors it takes no new connection. Those that are open go on, but no comman
 
 Cause: etcd 3.4 has no time limit on a handshake at that port, and no setting for one. Tandem's own ports have one, and a short queue.
 Remedy: None in Tandem, short of standing between etcd and its clients. A firewall can limit who reaches the port, and how often."""
+# needs: cores=1 gib=1
 import resource
 from locks_and_keys import *
 

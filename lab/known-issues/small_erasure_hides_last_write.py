@@ -5,6 +5,7 @@ Cause: The mirror's flash is then just as it would be if the write had never com
 ends of some segment (crates/protocol/src/holder/marks.rs).
 
 Remedy: None, short of a second write elsewhere before each acknowledgement. See journal/bugs/erasure-in-the-middle-passes-for-intact.md."""
+# needs: cores=1 gib=1
 from common import *
 SEGMENT = 128 * K
 

@@ -3,7 +3,7 @@ On QEMU before 9.1 the guest's disk hangs although the daemon is back.
 
 Cause: That QEMU takes its handlers off a socket that closes, and puts them back only if the device was running. It connects again, and sends nothing.
 Remedy: It lies in QEMU. With QEMU=backports the bug does not show."""
-# needs: seconds=240
+# needs: seconds=240 cores=1 gib=1
 from shell_guest import *
 from vmm import relays
 

@@ -2,6 +2,7 @@
 
 Cause: The limit is for each process, and nothing tells the relay that several are one tenant's (crates/frontend/src/vhost_user/relay/address_space.rs).
 Remedy: Count by control group, where every VM has one of its own. Until then, QEMU's `-sandbox on,spawn=deny` keeps a VMM to one process."""
+# needs: cores=1 gib=1
 import multiprocessing
 from vmm import *
 G = 1024 * M

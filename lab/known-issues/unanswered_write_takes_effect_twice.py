@@ -3,6 +3,7 @@ sends its unanswered write again, as QEMU does. The block goes back to what the 
 
 Cause: Over NBD, a write that is sent again looks like a new write of the same bytes, which must take effect.
 Remedy: Use vhost-user, where every client's reads wait for such a write. See journal/bugs/unanswered-write-takes-effect-twice.md."""
+# needs: cores=1 gib=1
 from common import *
 
 

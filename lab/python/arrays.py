@@ -72,8 +72,8 @@ class Valve:
         with contextlib.suppress(OSError): b.shutdown(socket.SHUT_RDWR)
 
 class WornFile(FaultyFile):
-    """A FaultyFile for a LUN. set('badwrite', at) fails writes that touch byte `at`."""
-    MODES = ["ok", "badwrite"]
+    """A FaultyFile for a LUN. set('badwrite', at) fails writes that touch byte `at`, and set('full') all writes, for want of space."""
+    MODES = ["ok", "badwrite", "full"]
     def serve(self, dev, back):
         while True:
             try: req = os.read(dev, M + 8192)
@@ -84,6 +84,7 @@ class WornFile(FaultyFile):
                 _, off, size = struct.unpack_from("QQI", req, 40)
                 if op == 15: out = os.pread(back, size, off)
                 elif mode == 1 and off <= at < off + size: err = errno.EIO
+                elif mode == 2: err = errno.ENOSPC
                 else: out = struct.pack("II", os.pwrite(back, req[80:], off), 0)
             elif op == 26: out = struct.pack("IIIIHHIIHH32x", 7, 31, 0, 1 | 1 << 5 | 1 << 15 | 1 << 22, 1024, 1024, M, 1, 256, 0)
             elif op in (3, 4):
