@@ -27,6 +27,8 @@ pub enum Rule {
     OwnAddresses,
     /// Nobody writes in a guest's absence until the entry no longer has that guest's ticket.
     VoidTicketFirst,
+    /// Once a migration's destination has been silent, libvirt's guest does not take the disk by arriving there.
+    DoubtLateArrival,
     /// A record commits only with all its copies, or in the journal.
     CommitWithCopies,
     /// Only committed records are shown to reads or destaged.

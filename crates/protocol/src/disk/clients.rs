@@ -82,6 +82,11 @@ impl Disk {
     pub(super) fn clients_at(&self, generation: Generation) -> Option<Clients> {
         self.clients.reported.get().filter(|it| it.generation == generation)
     }
+
+    /// Whether a QEMU has this host's attachment.
+    pub fn has_qemu(&self) -> bool {
+        self.attached().and_then(|right| self.clients_at(right.generation)?.qemu).is_some()
+    }
 }
 
 /// Withdraws an earlier run's export if its attachment has ended, so that its guests get errors

@@ -165,7 +165,7 @@ impl Disk {
 
     /// The guest is here now, so ownership should follow.
     pub(super) fn arrive(&self, intent: Attachment) {
-        if self.arrived.replace(Some(intent)) != Some(intent) {
+        if self.switch_over.note_arrival(intent, self.node.now()) {
             self.changed.notify();
         }
     }

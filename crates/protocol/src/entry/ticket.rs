@@ -92,6 +92,11 @@ impl Tickets {
         self.vouched == Some(generation)
     }
 
+    /// Whether the hook has admitted a guest under this intent.
+    pub(crate) fn awaits_run_under(&self, generation: Generation) -> bool {
+        self.next.is_some_and(|run| run.generation == generation)
+    }
+
     pub(super) fn descends_from(&self, earlier: &Self) -> bool {
         self.changes > earlier.changes || self == earlier
     }

@@ -78,7 +78,7 @@ async fn next_changes(
 /// the intent is withdrawn.
 pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
     let node = &disk.node;
-    let arrived = || disk.arrived.get() == Some(intent);
+    let arrived = || disk.switch_over.has_arrived(intent);
     let (mut index, mut after) = (Index::default(), None);
     let (name, mut last_error) = (|| disk.entry().map(|entry| entry.spec.name.clone()), None);
     node.probe_unknown_peers();
@@ -99,12 +99,17 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
                 if disk.following.replace(Some(intent)) != Some(intent) {
                     disk.changed.notify();
                 }
-                if has_more {
+                if hand_over {
+                    // The source doubts that its guest has left.
+                    if disk.switch_over.is_finished(intent) {
+                        return seize(disk, intent).await;
+                    }
+                } else if has_more {
                     either(pause_between_steps(node), disk.changed.until(arrived)).await;
                     continue;
                 }
             }
-            Err(why) if arrived() => {
+            Err(why) if arrived() && disk.switch_over.may_seize(disk, intent) => {
                 tracing::warn!(disk = name(), %why, "the handover failed: taking the disk over");
                 return seize(disk, intent).await;
             }
@@ -120,7 +125,7 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
                 after = None;
             }
         }
-        node.clock.within(FOLLOW_INTERVAL, disk.changed.until(arrived)).await;
+        node.clock.within(FOLLOW_INTERVAL, disk.changed.until(|| arrived() && !hand_over)).await;
     }
 }
 
@@ -291,15 +296,18 @@ fn move_attachment(disk: &Disk, entry: &mut Entry, intent: Attachment, from: Opt
     entry.reattach(intent);
 }
 
-/// Moves the attachment without the source's help. A takeover follows.
+/// Moves the attachment without the source's help, unless the guest may be stale. A takeover follows.
 pub async fn seize(disk: &Rc<Disk>, intent: Attachment) {
     let seized = disk.update(|entry| {
         if entry.migration == Some(intent) {
+            disk.switch_over.may_seize(disk, intent).then_some(()).ok_or(Refusal::NotOwner)?;
             move_attachment(disk, entry, intent, None);
         }
         Ok(())
     });
-    let _ = seized.await;
+    if seized.await.is_err() {
+        disk.node.clock.sleep(SOURCE_TIMEOUT).await;
+    }
 }
 
 /// Forwards a read to the owner, because a hypervisor reads at the destination before its guest has

@@ -11,7 +11,9 @@
 
 mod destination;
 mod source;
+mod switch_over;
 mod volume;
 
 pub use self::destination::{forward, receive, seize};
 pub use self::source::{Follower, HandedOver, serve};
+pub use self::switch_over::SwitchOver;

@@ -108,6 +108,8 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
             if after.is_none() && !hand_over && unless(owner.ended(), trial).await? {
                 return Some(Reply::Full);
             }
+            disk.switch_over.note_follow(from, disk.node.now());
+            let hand_over = hand_over && !disk.switch_over.is_in_doubt(disk);
             unless(owner.ended(), follow(&owner, after, hand_over)).await?.map(Reply::Changes)
         }
     }

@@ -23,7 +23,7 @@ impl Preparation {
         }
         let prepared = node.prepare_volume(&entry.spec);
         if self.0.replace(node.now()).is_none() {
-            let arrival = disk.changed.until(|| disk.arrived.get() == Some(intent));
+            let arrival = disk.changed.until(|| disk.switch_over.has_arrived(intent));
             unless(arrival, node.clock.within(LONGEST_WAIT, prepared)).await;
         }
     }

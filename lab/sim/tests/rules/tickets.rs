@@ -58,6 +58,53 @@ pub fn a_tool_writes_while_a_guest_is_saved(seed: u64) -> Verdict {
     }
 }
 
+/// A migration's destination is cut off for 30 s. Its guest's first write comes at the start of that, or after it.
+fn cut_at_the_switch_over(seed: u64) -> Verdict<(World, tandem_protocol::GuestId)> {
+    let mut world = booted(seed)?;
+    world.require(AWAY, Command::PrepareMigration(DISK))?;
+    assert!(start(&mut world, AWAY, 2, 1)?);
+    let guest = world.connect(AWAY, DISK).expect("it is prepared");
+    let etcd = [Fault::RegistryCut, Fault::RegistryStalls][seed as usize % 2];
+    [etcd, Fault::Isolated].iter().for_each(|fault| world.inject_for(fault(AWAY), secs(30)));
+    let early = (seed % 4 < 2).then(|| world.ask(guest, Ask::Write(0..8)));
+    world.run_for(secs(20))?;
+    world.write(HOME, DISK, 0..8)?;
+    world.run_for(secs(20))?;
+    let write = early.unwrap_or_else(|| world.ask(guest, Ask::Write(0..8)));
+    Ok((world, write))
+}
+
+/// The guest goes on at the source, and is later shut down there.
+pub fn the_source_resumes_after_a_cut_at_the_switch_over(seed: u64) -> Verdict {
+    let (mut world, write) = cut_at_the_switch_over(seed)?;
+    if world.succeeds(write, secs(60))? {
+        let detail =
+            "a guest with memory from the switch-over has overwritten a later write".into();
+        return Err(Violation { promise: Promise::OneOwner, detail });
+    }
+    world.write(HOME, DISK, 0..8)?;
+    set_qemu(&mut world, HOME, None)?;
+    world.run_for(secs(2))?;
+    world.require(HOME, Command::Resumption(DISK, Resumption::End(Ticket(1))))?;
+    assert!(!world.succeeds(write, secs(60))?);
+    Ok(())
+}
+
+#[test]
+fn after_a_silence_only_a_guest_that_has_left_its_source_gets_the_disk() -> Verdict {
+    for seed in 0..8 {
+        the_source_resumes_after_a_cut_at_the_switch_over(seed)?;
+        let (mut world, write) = cut_at_the_switch_over(seed)?;
+        set_qemu(&mut world, HOME, None)?;
+        let has_hook = seed < 4;
+        if has_hook {
+            world.require(AWAY, Command::FinishMigration(DISK))?;
+        }
+        assert!(world.succeeds(write, if has_hook { secs(1) } else { TIMEOUT })?);
+    }
+    Ok(())
+}
+
 #[test]
 fn without_etcd_a_guest_with_the_ticket_writes_and_its_successor_waits() -> Verdict {
     let mut world = booted(1)?;
