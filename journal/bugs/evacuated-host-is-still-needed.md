@@ -13,7 +13,7 @@ A takeover must hear one host that the superblock names, and the superblock stil
 ## Fix
 
 An owner does not call its write set sound while fewer than `copies` of its witnesses are in service. `underprotected_bytes` is then withheld, so the command waits, and so does an operator who goes by that figure.
-The first try kept the witness among the entry's holders, which the command turned out not to look at. A disk with a standby still lets its mirror go while the array is away.
+Such a witness also stays among the entry's holders, because the command looks only at entries that list the host. We tried each half alone first. A tester of the fix showed that the figure alone overlooked a clean disk. A disk with a standby still lets its mirror go while the array is away.
 
 ## Test
 

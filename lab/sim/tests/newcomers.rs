@@ -264,14 +264,18 @@ fn vouching_for_an_unreadable_superblock_gives_up_no_write() -> Verdict {
 
 #[test]
 fn a_mirrors_evacuation_does_not_end_while_a_takeover_could_need_it() -> Verdict {
-    for standbys in [0, 1] {
+    for (standbys, is_drained) in [(0, false), (0, true), (1, false)] {
         let mut world = dirty_disk(layout(4, standbys), SEEDS.start)?;
+        if is_drained {
+            world.require(OWNER, Command::Drain(DISK))?;
+        }
         let mirror = member(&world, 1);
         world.inject_for(Fault::ArrayDown, secs(30));
         world.set_evacuating(mirror, true);
         let has_ended = |world: &mut World| {
             let figures = report(world)?.figures.expect("it is served");
-            Ok(figures.underprotected_bytes == 0 && figures.write_set_sound)
+            let is_protected = figures.underprotected_bytes == 0 && figures.write_set_sound;
+            Ok(is_protected || !world.entry(DISK).concerns(mirror.id()))
         };
         world.run_for(secs(20))?;
         assert_eq!(has_ended(&mut world)?, standbys == 1);

@@ -69,6 +69,16 @@ impl Owner {
         Some(witnesses.iter().filter(may_return).map(|it| it.host).collect())
     }
 
+    /// The witnesses that are down or evacuated, and that a takeover from `write_set` might wait for.
+    pub(super) fn needed_witnesses(&self, write_set: &[Identity]) -> Vec<HostId> {
+        let fleet = self.node.fleet.borrow();
+        self.witnesses().still_needed(self.copies(), |it| {
+            write_set.iter().any(|member| member.host == it.host)
+                || fleet.takes_duty(it.host)
+                || fleet.is_retired(it.host, it.flash)
+        })
+    }
+
     /// Waits until the ledger of every witness has the entry as it is now, or a later one. Returns a
     /// version that they all have.
     pub(super) async fn recorded_by_witnesses(&self) -> LogVersion {

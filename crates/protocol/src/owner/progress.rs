@@ -130,8 +130,10 @@ impl Owner {
     /// Whether the watermark of `next` is past all records of some holder outside the write set.
     fn frees_a_holder(&self, next: &Entry) -> bool {
         next.holders.iter().any(|holder| {
+            let has_above = |at| self.replica_map.borrow().may_have_above(holder.host, at);
             next.write_set.iter().all(|member| member.host != holder.host)
-                && !self.replica_map.borrow().may_have_above(holder.host, next.watermark)
+                && has_above(self.watermark())
+                && !has_above(next.watermark)
         })
     }
 }

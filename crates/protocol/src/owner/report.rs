@@ -178,12 +178,6 @@ impl Owner {
         };
         // Its copies count until it is found to be down.
         let overdue = |host| fleet.up(host).is_some() && !fleet.is_prompt(host);
-        // No takeover waits for a witness that is retired.
-        let is_there = |it: &Identity| {
-            entry.write_set.iter().any(|member| member.host == it.host)
-                || fleet.takes_duty(it.host)
-                || fleet.is_retired(it.host, it.flash)
-        };
         let headroom = (Fullness::SLOW.fraction() - pressure.fraction()).max(0.0);
         let headroom_bytes = (headroom * self.node.flash_bytes() as f64) as u64;
         let (writes_to_drain, seconds_to_drain) = self.forecast_drain();
@@ -199,7 +193,7 @@ impl Owner {
             underprotected_bytes: self.underprotected().iter().map(Span::bytes).sum(),
             write_set_sound: entry.write_set.iter().skip(1).all(sound)
                 && !entry.holders.iter().any(|holder| overdue(holder.host))
-                && self.witnesses().outlast_deaths(entry.spec.copies, is_there),
+                && self.needed_witnesses(&entry.write_set).is_empty(),
             seconds_to_full: self.node.fill_rate.borrow().seconds_for(headroom_bytes),
             seconds_to_full_at_most: None,
             seconds_to_drain: if dirty_bytes == Some(0) { Some(0.0) } else { seconds_to_drain },

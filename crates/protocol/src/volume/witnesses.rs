@@ -10,6 +10,8 @@
 
 use std::collections::BTreeSet;
 
+use tandem_log::HostId;
+
 use crate::rules::{Rule, holds};
 use crate::volume::entry_version::EntryVersion;
 use crate::volume::superblock::JournalSuperblock;
@@ -93,12 +95,13 @@ impl Witnesses {
         if is_binding { newest } else { &[] }
     }
 
-    /// Whether a takeover would have one of them to hear, after as many deaths as `copies` allows for.
-    pub fn outlast_deaths(&self, copies: usize, is_there: impl Fn(&Identity) -> bool) -> bool {
-        let mut all = self.0.iter().map(EntryVersion::witnesses);
-        all.all(|named| {
-            named.len() < copies || named.iter().filter(|it| is_there(it)).count() >= copies
-        })
+    /// Those that have left, and that a takeover might wait for after as many deaths as `copies` allows for.
+    pub fn still_needed(&self, copies: usize, is_there: impl Fn(&Identity) -> bool) -> Vec<HostId> {
+        let is_short = |named: &&[Identity]| {
+            named.len() >= copies && named.iter().filter(|it| is_there(it)).count() < copies
+        };
+        let named = self.0.iter().map(EntryVersion::witnesses).filter(is_short).flatten();
+        named.filter(|it| !is_there(it)).map(|it| it.host).collect()
     }
 
     /// The hosts that must all record `entry`, or `None` if a takeover might ask none of them.
