@@ -148,6 +148,8 @@ fn hot_plug_and_migrate(has_root_disk: bool) -> Result<()> {
         let (start, end) =
             (xml.find("<disk ").context("no disk")?, xml.find("</disk>").context("no end")?);
         xml.replace_range(start..end + "</disk>".len(), "");
+        // Its job would take the hot-plugged disk for its own, and write over the bytes that are checked here.
+        xml = xml.replace("job=count", "job=idle");
     }
     fs::write(&domain, xml.replace(">example<", &format!(">{guest}<")))?;
     h1.virsh(&format!("create {domain}"))?;
