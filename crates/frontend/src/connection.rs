@@ -118,6 +118,34 @@ pub struct Session {
     pub key: usize,
     pub export: Export,
     pub budget: Budget,
+    pub access: Access,
+}
+
+/// How an NBD connection's right to write differs from what the disk's setting says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Usual,
+    /// It may be a guest's, and another guest has the disk.
+    ReadOnly,
+}
+
+impl Session {
+    pub fn new(key: usize, export: Export, budget: Budget) -> Self {
+        Self { key, export, budget, access: Access::Usual }
+    }
+
+    pub fn may_write(&self) -> bool {
+        !self.export.is_read_only() && self.access != Access::ReadOnly
+    }
+
+    /// What NBD's handshake describes.
+    pub fn export_as_told(&self) -> Export {
+        let refuses_writes = match self.access {
+            Access::Usual => self.export.refuses_writes,
+            Access::ReadOnly => true,
+        };
+        Export { refuses_writes, ..self.export.clone() }
+    }
 }
 
 /// A request that the host has yet to answer. Its place in the table is its [`GuestId`].
@@ -139,6 +167,8 @@ pub struct Intake<'a> {
     pub has_device_changed: bool,
     /// What [`Connection::watch_rings`] gives may have changed in this turn.
     pub may_have_other_rings: bool,
+    /// The client is setting the connection up as QEMU does, whichever process has made it.
+    pub speaks_like_qemu: bool,
 }
 
 impl Intake<'_> {

@@ -11,6 +11,34 @@ use crate::process::Process;
 /// libvirt names every guest like this, whatever its emulator is called.
 const BY_LIBVIRT: &[u8] = b"\0-name\0guest=";
 
+/// These can set a connection up as QEMU does, and serve no guest. `qemu-nbd` and `qemu-storage-daemon` may serve one.
+const TOOLS: [&[u8]; 6] = [b"qemu-img", b"qemu-io", b"nbdcopy", b"nbddump", b"nbdinfo", b"fio"];
+
+/// What a process's command line shows it to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Program {
+    Qemu(Qemu),
+    Tool,
+    /// It may be a tool too, or may connect for a QEMU.
+    Unknown,
+}
+
+impl Program {
+    /// It waits as [`Qemu::recognise`] does.
+    pub fn of(process: Process) -> Self {
+        let command_line = fs::read(format!("/proc/{}/cmdline", process.pid)).unwrap_or_default();
+        match Qemu::from_command_line(process, &command_line) {
+            Some(qemu) => Self::Qemu(qemu),
+            None if TOOLS.contains(&program_name(&command_line)) => Self::Tool,
+            None => Self::Unknown,
+        }
+    }
+
+    pub fn qemu(self) -> Option<Qemu> {
+        if let Self::Qemu(qemu) = self { Some(qemu) } else { None }
+    }
+}
+
 /// A process that runs a guest. Tools such as `qemu-img` and `qemu-storage-daemon` do not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Qemu {
@@ -25,7 +53,7 @@ impl Qemu {
     /// `None` for any other program, and for a process that the daemon cannot see. It waits for as
     /// long as the process holds its memory-map lock, so a data thread must not call it.
     pub fn recognise(process: Process) -> Option<Self> {
-        Self::from_command_line(process, &fs::read(format!("/proc/{}/cmdline", process.pid)).ok()?)
+        Program::of(process).qemu()
     }
 
     /// Every QEMU whose `-name` is `guest`. It can wait as [`Self::recognise`] does.
@@ -47,8 +75,8 @@ impl Qemu {
     }
 
     fn from_command_line(process: Process, command_line: &[u8]) -> Option<Self> {
-        let mut arguments = command_line.split(|&byte| byte == 0);
-        let program = arguments.next()?.rsplit(|&byte| byte == b'/').next()?;
+        let mut arguments = command_line.split(|&byte| byte == 0).skip(1);
+        let program = program_name(command_line);
         // Red Hat installs it as `qemu-kvm`, and Debian and Proxmox also as `kvm`.
         let has_its_name = program.starts_with(b"qemu-system-")
             || matches!(program, b"qemu-kvm" | b"kvm" | b"qemu");
@@ -62,6 +90,11 @@ impl Qemu {
             .any(|it| matches!(it, b"-incoming" | b"--incoming" | b"-loadvm" | b"--loadvm"));
         is_qemu.then_some(Self { process, is_incoming })
     }
+}
+
+fn program_name(command_line: &[u8]) -> &[u8] {
+    let path = command_line.split(|&byte| byte == 0).next().unwrap_or_default();
+    path.rsplit(|&byte| byte == b'/').next().unwrap_or_default()
 }
 
 /// Reads `-name NAME` or `-name guest=NAME`. Options follow a comma, and a comma in the name is doubled.

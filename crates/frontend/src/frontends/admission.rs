@@ -11,12 +11,13 @@ use tandem_log::DiskId;
 use tandem_protocol::{Export, Generation};
 
 use super::gate::{Admitted, Refusal};
+use super::hidden_guests::Behind;
 use super::lobby::Caller;
 use super::recogniser::Recognised;
 use super::{Client, Frontends, Role};
 use crate::connection::{Connection, Hangup, Session};
 use crate::listener::{Protocol, Scope};
-use crate::qemu::Qemu;
+use crate::qemu::{Program, Qemu};
 use crate::{nbd, process, vhost_user};
 
 /// Connections that a disk may have even when the process is short of descriptors.
@@ -49,7 +50,13 @@ impl Frontends {
         }
         // After an error the listener stays queued, because its backlog causes no second event.
         let progressed = accepted.is_ok();
-        let caller = accepted.map(|socket| Caller { socket, disk, scope, protocol, qemu: None });
+        let caller = accepted.map(|socket| Caller {
+            socket,
+            disk,
+            scope,
+            protocol,
+            program: Program::Unknown,
+        });
         if let Err(error) = caller.and_then(|caller| self.receive(caller)) {
             self.complain(disk, &error);
         }
@@ -70,16 +77,19 @@ impl Frontends {
                 self.lobby.push_stranger(stranger, caller);
                 Ok(())
             }
-            None => self.admit(Caller { qemu, ..caller }, self.lobby.has_room(disk)),
+            None => {
+                let program = qemu.map_or(Program::Unknown, Program::Qemu);
+                self.admit(Caller { program, ..caller }, self.lobby.has_room(disk))
+            }
         }
     }
 
     /// Judges the connections whose wait is over.
     pub(super) fn admit_from_lobby(&mut self) {
-        while let Some(Recognised { disk, process, qemu }) = self.recogniser.pop_finished() {
-            qemu.into_iter().for_each(|it| self.client_recognised(disk, it));
+        while let Some(Recognised { disk, process, program }) = self.recogniser.pop_finished() {
+            self.client_recognised(disk, process, program);
             for caller in self.lobby.take_strangers(disk, process) {
-                self.end_wait(Caller { qemu, ..caller }, self.lobby.has_room(disk));
+                self.end_wait(Caller { program, ..caller }, self.lobby.has_room(disk));
             }
         }
         while let Some(caller) = self.lobby.pop_due() {
@@ -105,11 +115,12 @@ impl Frontends {
     }
 
     fn admit(&mut self, caller: Caller, may_wait: bool) -> io::Result<()> {
-        let Caller { mut socket, disk, scope, protocol, qemu } = caller;
+        let Caller { mut socket, disk, scope, protocol, program } = caller;
+        let qemu = program.qemu();
         let Admitted { generation, process } = match self.judge(&socket, disk, scope, qemu) {
             Ok(admitted) => admitted,
             Err(Refusal::InUse { .. } | Refusal::Reserved { .. }) if may_wait => {
-                self.lobby.push(Caller { socket, disk, scope, protocol, qemu });
+                self.lobby.push(Caller { socket, disk, scope, protocol, program });
                 return Ok(());
             }
             Err(refusal) => {
@@ -159,9 +170,10 @@ impl Frontends {
         };
         let offer = self.offers.get_mut(&disk).expect("a listener has an offer");
         let budget = offer.open_budget(generation);
-        let session = Session { key, export, budget };
+        let session = Session::new(key, export, budget);
         offer.clients.push(key);
-        self.insert(Role::Client(Client { relayed, ..Client::new(protocol, connection, session) }));
+        let client = Client::new(protocol, connection, session);
+        self.insert(Role::Client(Client { relayed, behind: Behind::of(program), ..client }));
         self.identify(key, process, qemu.filter(|_| process.is_some()));
         Ok(())
     }

@@ -4,12 +4,13 @@ use mio::net::UnixStream;
 use tandem_log::DiskId;
 use tandem_protocol::{Clients, ConnectedQemu, Generation};
 
+use super::hidden_guests::Behind;
 use super::{Client, Frontends};
 use crate::connection::{Hangup, RingState};
 use crate::listener::Protocol;
 use crate::offer_log::Attendance;
 use crate::process::{self, Process};
-use crate::qemu::Qemu;
+use crate::qemu::{Program, Qemu};
 
 impl Client {
     fn may_repeat_writes(&self) -> bool {
@@ -134,12 +135,16 @@ impl Frontends {
         }
     }
 
-    /// Takes note that a process which may be connected already has turned out to be a QEMU.
-    pub(super) fn client_recognised(&mut self, disk: DiskId, qemu: Qemu) {
+    /// Takes note of what a process which may be connected already has turned out to be.
+    pub(super) fn client_recognised(&mut self, disk: DiskId, process: Process, program: Program) {
+        if program == Program::Unknown {
+            return;
+        }
         let keys = self.offers.get(&disk).map(|it| it.clients.clone());
         for key in keys.into_iter().flatten() {
-            if self.client(key).is_some_and(|it| it.process == Some(qemu.process)) {
-                self.identify(key, Some(qemu.process), Some(qemu));
+            if let Some(client) = self.client(key).filter(|it| it.process == Some(process)) {
+                client.behind = Behind::of(program);
+                self.identify(key, Some(process), program.qemu());
             }
         }
     }
@@ -169,11 +174,13 @@ impl Frontends {
             (Some(vmm), Some(relayed)) => {
                 let process = process::client_behind(&vmm);
                 *relayed = relayed.closer().guard(UnixStream::from_std(vmm));
+                // Its set-up is long past, so it keeps a guest's place unless its program is known.
+                client.behind = Behind::Guest;
                 let qemu = process.and_then(|it| self.known_qemu(disk, it, Protocol::VhostUser));
                 if let (Some(stranger), None) = (process, qemu)
                     && let Err(error) = self.recogniser.begin(disk, stranger)
                 {
-                    tracing::warn!(pid = stranger.pid, %error, "a VMM counts as a tool");
+                    tracing::warn!(pid = stranger.pid, %error, "a VMM cannot be recognised");
                 }
                 self.identify(key, process, qemu);
             }

@@ -72,8 +72,7 @@ impl Frontends {
         let (key, offer) = (self.endpoints.vacant_key(), &self.checkpoints[&disk]);
         let server =
             crate::nbd::Server::accept(socket, Rc::clone(&self.registry), self.token(key))?;
-        let session =
-            Session { key, export: offer.export.clone(), budget: offer.budget.open_connection() };
+        let session = Session::new(key, offer.export.clone(), offer.budget.open_connection());
         let (protocol, connection) = (Protocol::Nbd, Box::new(server));
         self.insert(Role::Client(Client::new(protocol, connection, session)));
         Ok(())

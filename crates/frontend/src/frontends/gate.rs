@@ -1,17 +1,35 @@
 //! The one place that decides whether a connecting process is admitted, and under which attachment.
 
-use std::io;
+use std::{fmt, io};
 
 use mio::net::UnixStream;
 use tandem_log::DiskId;
 use tandem_protocol::{Generation, QemuId};
 
-use super::Frontends;
+use super::{Client, Frontends};
 use crate::connection::Hangup;
 use crate::listener::Scope;
 use crate::offer_log::Standing;
 use crate::process::{self, Process};
 use crate::qemu::Qemu;
+
+/// One that has a disk, or wants it.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Guest {
+    Known(Qemu),
+    /// A [hidden](super::hidden_guests) one, with the process that has connected for it.
+    Behind(Option<Process>),
+}
+
+impl fmt::Display for Guest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Known(qemu) => qemu.fmt(f),
+            Self::Behind(Some(it)) if it.is_seen() => write!(f, "a QEMU behind process {}", it.pid),
+            Self::Behind(_) => f.write_str("a QEMU that the daemon cannot see in /proc"),
+        }
+    }
+}
 
 /// Why a process is hung up on. A QEMU that is starting then exits, and a running one tries again.
 #[derive(Debug, thiserror::Error)]
@@ -27,12 +45,12 @@ pub(super) enum Refusal {
         "{newcomer} was refused, because {holder} has the disk; stop that one first. \
          If both guests are meant to share the disk, run `tandem disk set {name} --shared`"
     )]
-    InUse { name: String, newcomer: Qemu, holder: Qemu },
+    InUse { name: String, newcomer: Guest, holder: Guest },
     #[error(
         "{newcomer} was refused, because {holder} has the disk, and has yet to reconnect after a restart; stop that one first. \
          If it has unplugged the disk, run `tandem disk detach {name} --force` and attach the disk again"
     )]
-    Reserved { name: String, newcomer: Qemu, holder: Qemu },
+    Reserved { name: String, newcomer: Guest, holder: Guest },
     #[error(
         "incoming QEMU process {0} was refused, because a guest that was forced out may still run, and this could be it. \
          Give the guest's printed address to `tandem disk migrate --to HOST --from ADDRESS`, or for saved memory run `tandem disk attach --resume`"
@@ -116,18 +134,25 @@ impl Frontends {
         if export.refuses_incoming && is_incoming && is_new {
             return Err(Refusal::UncheckedGuest(process.pid));
         }
-        self.require_sole_guest(disk, qemu)
+        self.require_sole_guest(disk, Guest::Known(qemu))
     }
 
     /// Refuses a QEMU while another has the attachment, unless the disk is shared.
-    fn require_sole_guest(&mut self, disk: DiskId, newcomer: Qemu) -> Result<(), Refusal> {
+    pub(super) fn require_sole_guest(
+        &mut self,
+        disk: DiskId,
+        newcomer: Guest,
+    ) -> Result<(), Refusal> {
         let export = &self.offers[&disk].export;
         if export.is_shared {
             return Ok(());
         }
-        if let Some(holder) = self.qemus(disk).find(|it| !it.process.is_dying()) {
-            let name = export.name.clone();
-            return Err(match self.present_clients(disk).any(|it| it.qemu == Some(holder)) {
+        if let Some(holder) = self.present_clients(disk).find_map(Client::hidden_guest) {
+            return Err(Refusal::InUse { name: export.name.clone(), newcomer, holder });
+        }
+        if let Some(qemu) = self.qemus(disk).find(|it| !it.process.is_dying()) {
+            let (name, holder) = (export.name.clone(), Guest::Known(qemu));
+            return Err(match self.present_clients(disk).any(|it| it.qemu == Some(qemu)) {
                 true => Refusal::InUse { name, newcomer, holder },
                 false => Refusal::Reserved { name, newcomer, holder },
             });

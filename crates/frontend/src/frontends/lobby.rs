@@ -21,7 +21,7 @@ use tandem_log::DiskId;
 use crate::closer::Guarded;
 use crate::listener::{Protocol, Scope};
 use crate::process::Process;
-use crate::qemu::Qemu;
+use crate::qemu::Program;
 
 /// QEMU tries a vhost-user socket four times before it gives up, and each try takes this long.
 const GRACE: Duration = Duration::from_secs(1);
@@ -35,8 +35,7 @@ pub(super) struct Caller {
     pub disk: DiskId,
     pub scope: Scope,
     pub protocol: Protocol,
-    /// `None` for a tool, and until it has been recognised.
-    pub qemu: Option<Qemu>,
+    pub program: Program,
 }
 
 pub(super) struct Lobby {

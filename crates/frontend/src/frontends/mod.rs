@@ -7,6 +7,7 @@ mod checkpoints;
 mod exports;
 mod gate;
 mod held_reads;
+mod hidden_guests;
 mod lobby;
 mod lookout;
 mod recogniser;
@@ -22,6 +23,7 @@ use checkpoints::CheckpointOffer;
 use exports::{Listener, Offer};
 pub use gate::NotAdmitted;
 use held_reads::HeldReads;
+use hidden_guests::Behind;
 use lobby::Lobby;
 use lookout::Lookout;
 use mio::net::UnixStream;
@@ -91,6 +93,7 @@ struct Client {
     /// Who is behind it, if that can be known.
     process: Option<Process>,
     qemu: Option<Qemu>,
+    behind: Behind,
     /// It has come back, and has yet to repeat the writes that it had in flight.
     is_awaited: bool,
     /// A vhost-user client's own socket, which the relay serves. With this copy, the relay's is not
@@ -102,8 +105,18 @@ struct Client {
 
 impl Client {
     fn new(protocol: Protocol, connection: Box<dyn Connection>, session: Session) -> Self {
-        let (process, qemu, is_awaited, relayed, is_evicted) = Default::default();
-        Self { protocol, connection, session, process, qemu, is_awaited, relayed, is_evicted }
+        let (process, qemu, behind, is_awaited, relayed, is_evicted) = Default::default();
+        Self {
+            protocol,
+            connection,
+            session,
+            process,
+            qemu,
+            behind,
+            is_awaited,
+            relayed,
+            is_evicted,
+        }
     }
 
     fn generation(&self) -> Generation {
@@ -213,17 +226,27 @@ impl Frontends {
             return;
         };
         let (unanswered, jobs) = (&mut self.unanswered, &mut self.jobs);
-        let (has_device_changed, may_have_other_rings) = (false, false);
-        let mut intake =
-            Intake { unanswered, requests, jobs, has_device_changed, may_have_other_rings };
+        let (has_device_changed, may_have_other_rings, speaks_like_qemu) = Default::default();
+        let mut intake = Intake {
+            unanswered,
+            requests,
+            jobs,
+            has_device_changed,
+            may_have_other_rings,
+            speaks_like_qemu,
+        };
         let outcome = client.connection.poll(&client.session, &mut intake);
         if intake.may_have_other_rings {
             self.lookout.watch(key, client.connection.watch_rings());
         }
-        if intake.has_device_changed {
+        let Intake { has_device_changed, speaks_like_qemu, .. } = intake;
+        if has_device_changed {
             self.device_changed(key);
         }
         self.conclude(key, outcome);
+        if speaks_like_qemu {
+            self.judge_hidden_guest(key);
+        }
         // A write whose next part cannot be copied ends without an answer.
         self.review_held_reads(key);
     }

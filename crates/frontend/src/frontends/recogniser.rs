@@ -13,14 +13,13 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use tandem_log::DiskId;
 
 use crate::process::Process;
-use crate::qemu::Qemu;
+use crate::qemu::Program;
 
 /// What a process that has come to a disk has turned out to be.
 pub(super) struct Recognised {
     pub disk: DiskId,
     pub process: Process,
-    /// `None` for a tool.
-    pub qemu: Option<Qemu>,
+    pub program: Program,
 }
 
 pub(super) struct Recogniser {
@@ -51,7 +50,7 @@ impl Recogniser {
                 let _ = sched_setaffinity(None, cores);
             }
             // These fail only if the front ends have gone.
-            let _ = sender.send(Recognised { disk, process, qemu: Qemu::recognise(process) });
+            let _ = sender.send(Recognised { disk, process, program: Program::of(process) });
             let _ = rustix::io::write(&waker, &1u64.to_ne_bytes());
         })?;
         self.begun.insert((disk, process));

@@ -5,8 +5,9 @@ use tandem_nbd::{
     FLAG_CAN_MULTI_CONN, FLAG_FIXED_NEWSTYLE, FLAG_HAS_FLAGS, FLAG_NO_ZEROES, FLAG_READ_ONLY,
     FLAG_SEND_FAST_ZERO, FLAG_SEND_FLUSH, FLAG_SEND_FUA, FLAG_SEND_TRIM, FLAG_SEND_WRITE_ZEROES,
     INFO_BLOCK_SIZE, INFO_EXPORT, OPT_ABORT, OPT_EXPORT_NAME, OPT_GO, OPT_INFO, OPT_LIST,
-    OPT_STRUCTURED_REPLY, OPTION_HEADER_BYTES, OPTION_MAGIC, OPTION_REPLY_MAGIC, REP_ACK,
-    REP_ERR_INVALID, REP_ERR_UNKNOWN, REP_ERR_UNSUP, REP_INFO, REP_SERVER,
+    OPT_SET_META_CONTEXT, OPT_STRUCTURED_REPLY, OPTION_HEADER_BYTES, OPTION_MAGIC,
+    OPTION_REPLY_MAGIC, REP_ACK, REP_ERR_INVALID, REP_ERR_UNKNOWN, REP_ERR_UNSUP, REP_INFO,
+    REP_SERVER,
 };
 use tandem_protocol::{Export, MAX_REQUEST_BYTES};
 
@@ -43,6 +44,7 @@ pub enum Step {
 pub struct Handshake {
     client_flags: Option<u32>,
     is_structured: bool,
+    wants_block_status: bool,
 }
 
 impl Handshake {
@@ -52,6 +54,11 @@ impl Handshake {
     /// Whether the client has asked for structured replies.
     pub fn is_structured(&self) -> bool {
         self.is_structured
+    }
+
+    /// Whether the client has asked for a metadata context, which this server does not have.
+    pub fn wants_block_status(&self) -> bool {
+        self.wants_block_status
     }
 
     /// Handles the message at the start of `input` and appends its answer to `reply`. Returns the
@@ -81,6 +88,7 @@ impl Handshake {
             return Err(Violation::OptionTooLong(len));
         }
         let Some(data) = input.get(..len as usize) else { return Ok(None) };
+        self.wants_block_status |= option == OPT_SET_META_CONTEXT;
         let step = Answer { option, export, reply, is_structured: &mut self.is_structured }
             .to(data, client_flags)?;
         Ok(Some((OPTION_HEADER_BYTES + data.len(), step)))

@@ -152,7 +152,8 @@ impl Server {
             Expect::Option(_) if !self.outbox.is_empty() => Ok(Progress::NeedsRoom),
             Expect::Option(handshake) => {
                 let mut reply = Vec::new();
-                let step = handshake.step(self.inbox.unread(), &session.export, &mut reply)?;
+                let step =
+                    handshake.step(self.inbox.unread(), &session.export_as_told(), &mut reply)?;
                 let Some((len, step)) = step else { return Ok(Progress::NeedsInput) };
                 self.inbox.consume(len);
                 self.is_structured = handshake.is_structured();
@@ -190,7 +191,7 @@ impl Server {
             return Ok(Progress::NeedsInput);
         };
         let command = match command {
-            Ok(Command::Write { .. } | Command::Zero { .. }) if session.export.is_read_only() => {
+            Ok(Command::Write { .. } | Command::Zero { .. }) if !session.may_write() => {
                 Err(Errno::NotPermitted)
             }
             other => other,
@@ -273,6 +274,9 @@ impl Connection for Server {
                 Progress::NeedsInput | Progress::NeedsRoom => break,
             }
         }
+        // An option's answer ends the turn, so this is known before the client is told of the export.
+        intake.speaks_like_qemu =
+            matches!(&self.expect, Expect::Option(it) if it.wants_block_status());
         Ok(self.submit(session, intake) || progressed)
     }
 

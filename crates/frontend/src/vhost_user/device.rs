@@ -55,6 +55,8 @@ pub struct Device {
     /// The first ring has started, and the host has not been told. QEMU connects, negotiates and
     /// shares memory at a migration's destination long before, but starts rings only as the VM runs.
     pub arrived: bool,
+    /// The VMM has just offered an eventfd for a ring's errors, as QEMU does when it creates a device.
+    pub was_offered_error_event: bool,
     /// Its rings have started, but only a request will prove that the guest runs.
     awaits_guest: bool,
     /// The guest has made a mistake, so nothing more is taken until every ring has been stopped.
@@ -78,6 +80,7 @@ impl Device {
             memory: Memory::reaped_by(reaper),
             slots: Vec::new(),
             arrived: false,
+            was_offered_error_event: false,
             awaits_guest: false,
             broken: false,
             lacks_memory: false,

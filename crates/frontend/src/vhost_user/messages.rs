@@ -160,6 +160,7 @@ impl VhostUserBackendReqHandlerMut for Device {
 
     /// QEMU would only log the signal, and the daemon's own log says more.
     fn set_vring_err(&mut self, _: u8, _: Option<File>) -> Result<()> {
+        self.was_offered_error_event = true;
         Ok(())
     }
 

@@ -74,6 +74,7 @@ impl Connection for Server {
         let is_empty = traffic.is_drained() && !traffic.has_waiting();
         let had_message = control.poll(device, is_empty)?;
         intake.may_have_other_rings = had_message;
+        intake.speaks_like_qemu = std::mem::take(&mut device.was_offered_error_event);
         let mut progressed = had_message;
         if device.arrived
             && let Some(permit) = session.budget.admit(Class::SmallRead, 0)

@@ -3,6 +3,7 @@
 mod anywhere;
 mod daemon_lost_in_migration;
 mod early_request;
+mod hidden;
 mod image;
 mod libvirt;
 mod long_migrations;
@@ -18,6 +19,7 @@ mod vm;
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use hidden::*;
 use image::Image;
 use sharing::*;
 use stale::*;
@@ -56,6 +58,7 @@ over_each_front_end! {
     a_forced_out_guest_gets_errors_at_its_printed_address_when_the_disk_returns,
     a_forced_out_guest_gets_errors_at_the_fixed_address_when_the_disk_returns,
     a_second_qemu_is_refused_at_every_address_unless_the_disk_is_shared,
+    a_qemu_that_another_process_connects_for_is_one_guest_like_any_other,
     a_qemu_that_has_yet_to_reconnect_keeps_its_place,
     a_guest_can_be_started_again_as_soon_as_it_is_killed,
     a_qemu_that_closes_the_disk_gives_up_its_place,

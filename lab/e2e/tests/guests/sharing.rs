@@ -11,7 +11,7 @@ use crate::vm::{FrontEnd, Machine, Vm};
 use crate::{DISK, Site};
 
 impl Site {
-    fn wait_for_note(&self, words: &str) -> Result<()> {
+    pub fn wait_for_note(&self, words: &str) -> Result<()> {
         let has_note = |detail: &String| detail.contains(words);
         self.cluster.wait_for_disk(DISK, words, |it| it.detail.iter().any(has_note)).map(drop)
     }
@@ -30,7 +30,7 @@ impl Site {
         self.cluster.start("h1")
     }
 
-    fn reader(&self) -> Command {
+    pub fn reader(&self) -> Command {
         let mut tool = Command::new("qemu-io");
         tool.args(["-f", "raw", "-c", "read 0 512", &self.at_h1.nbd]).stdout(Stdio::null());
         tool
@@ -129,7 +129,9 @@ fn a_daemon_that_cannot_see_its_clients_still_serves_one_vhost_user_guest() -> R
         first.expect_work()?;
         assert!(site.machine("churn").boot_paused(&site.at_h1).is_err(), "two were served");
         site.wait_for_note("because a vhost-user client that the daemon cannot see")?;
-        run_tool(&mut site.reader())?;
+        let over_nbd = Machine { front_end: FrontEnd::Nbd, ..site.machine("churn") };
+        assert!(over_nbd.boot_paused(&site.at_h1).is_err(), "a second was served over NBD");
+        run_tool(site.reader().arg("-r"))?;
         first.kill()?;
         site.machine("churn").boot_paused(&site.at_h1).map(drop)
     })

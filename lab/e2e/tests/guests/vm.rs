@@ -1,6 +1,7 @@
 //! A QEMU process, set up as `docs/front-ends.md` tells operators to.
 
 use std::fs::{self, File};
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -48,6 +49,19 @@ impl Machine<'_> {
         vm.call("query-status", json!({})).map(|_| vm)
     }
 
+    /// Like [`Self::boot_paused`], for a QEMU that is handed a connected socket.
+    pub fn boot_paused_on(&self, socket: OwnedFd) -> Result<Vm> {
+        let options = match self.front_end {
+            FrontEnd::Nbd => {
+                "-S -blockdev driver=nbd,node-name=disk,server.type=fd,server.str=0 \
+                 -device virtio-blk-pci,drive=disk,write-cache=off"
+            }
+            _ => "-S -chardev socket,id=disk,fd=0 -device vhost-user-blk-pci,chardev=disk",
+        };
+        let mut vm = self.spawn(options, socket.into())?;
+        vm.call("query-status", json!({})).map(|_| vm)
+    }
+
     /// Starts the destination of a live migration.
     pub fn await_migration(&self, disk: &Attachment) -> Result<Vm> {
         let mut vm = self.launch(disk, "-incoming defer")?;
@@ -56,6 +70,10 @@ impl Machine<'_> {
     }
 
     fn launch(&self, disk: &Attachment, extra: &str) -> Result<Vm> {
+        self.spawn(&format!("{} {extra}", self.disk_options(disk)?), Stdio::null())
+    }
+
+    fn spawn(&self, extra: &str, input: Stdio) -> Result<Vm> {
         let dir = TempDir::with_prefix_in("vm-", &self.image.dir)?;
         // 256 MiB and 8 KiB. For a multiple of 256 KiB, QEMU 7.2 syncs its dirty bitmap by a fast path
         // that does not reset TCG's TLB, and can then miss a page that the guest writes in mid-move.
@@ -63,8 +81,7 @@ impl Machine<'_> {
             "-accel tcg -smp 2 -nodefaults -display none -no-reboot \
              -machine q35,memory-backend=ram -m 262152K \
              -object memory-backend-memfd,id=ram,size=262152K,share=on \
-             -serial file:console -qmp unix:qmp,server=on,wait=off {} {extra}",
-            self.disk_options(disk)?
+             -serial file:console -qmp unix:qmp,server=on,wait=off {extra}"
         );
         let process = Command::new("setpriv")
             .args(["--pdeathsig", "KILL"])
@@ -76,7 +93,7 @@ impl Machine<'_> {
             .arg(&self.image.initrd)
             .args(["-append", &format!("console=ttyS0 quiet no_timer_check job={}", self.job)])
             .current_dir(&dir)
-            .stdin(Stdio::null())
+            .stdin(input)
             .stderr(File::create(dir.path().join("errors"))?)
             .spawn()?;
         let mut process = Process { child: KillOnDrop(process), dir };

@@ -1,0 +1,67 @@
+//! Guests whose QEMU is not the process that has connected: it uses a proxy, or was handed its socket.
+//!
+//! Only the way in which QEMU sets a connection up shows such a guest. One process may connect for
+//! several, so each connection counts as a guest of its own, for as long as it is open.
+
+use std::io;
+
+use super::gate::Guest;
+use super::{Client, Frontends};
+use crate::connection::{Access, Hangup};
+use crate::listener::Protocol;
+use crate::qemu::Program;
+
+/// Whom the process that has made a connection stands in for.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Behind {
+    #[default]
+    Nobody,
+    Unknown,
+    Guest,
+}
+
+impl Behind {
+    pub fn of(program: Program) -> Self {
+        if program == Program::Unknown { Self::Unknown } else { Self::Nobody }
+    }
+}
+
+impl Client {
+    pub(super) fn hidden_guest(&self) -> Option<Guest> {
+        let is_one = self.behind == Behind::Guest && self.qemu.is_none() && !self.is_evicted;
+        is_one.then_some(Guest::Behind(self.process))
+    }
+}
+
+impl Frontends {
+    /// Judges a connection that is being set up as QEMU does it, and has yet to make a request.
+    #[cold]
+    pub(super) fn judge_hidden_guest(&mut self, key: usize) {
+        let Some(client) = self.client(key).filter(|it| it.behind == Behind::Unknown) else {
+            return;
+        };
+        client.behind = Behind::Nobody;
+        let (disk, generation) = (client.session.export.disk, client.generation());
+        let newcomer = Guest::Behind(client.process);
+        if generation != self.offers[&disk].export.generation {
+            return;
+        }
+        let verdict = self.require_sole_guest(disk, newcomer);
+        let client = self.client(key).expect("only a killed QEMU gives way");
+        match verdict {
+            Ok(()) => client.behind = Behind::Guest,
+            // It may be a backup. A QEMU that wants to write gives up on a read-only export.
+            Err(refusal) if client.protocol == Protocol::Nbd => {
+                client.session.access = Access::ReadOnly;
+                let offer = self.offers.get_mut(&disk).expect("a client has an offer");
+                if offer.complaints.worth_logging() {
+                    tracing::warn!(disk = offer.export.name, %refusal, "a client may only read");
+                }
+            }
+            Err(refusal) => {
+                self.refusals.insert(disk, refusal.to_string());
+                self.evict(key, &Hangup::Io(io::Error::other(refusal)));
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Guests whose QEMU is not the process that connects to the disk's socket.
+
+use std::io;
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::thread;
+
+use anyhow::{Context, Result};
+use tandem_cluster::harness::{TIMEOUT, run_tool, wait_for};
+use tandem_guest::Client;
+
+use crate::vm::{FrontEnd, Vm};
+use crate::{DISK, Site};
+
+impl Site {
+    /// This one process connects for every QEMU. Over NBD it is a proxy, and over vhost-user it passes the socket on.
+    fn boot_hidden(&self) -> Result<Vm> {
+        let path = self.at_h1.vhost_user.as_ref().context("there is no socket")?;
+        let socket = match self.front_end {
+            FrontEnd::Nbd => proxy(UnixStream::connect(path.with_extension("nbd"))?)?,
+            _ => UnixStream::connect(path)?,
+        };
+        self.machine("churn").boot_paused_on(OwnedFd::from(socket))
+    }
+}
+
+fn proxy(server: UnixStream) -> io::Result<UnixStream> {
+    let (near, far) = UnixStream::pair()?;
+    for (mut from, mut to) in [(near.try_clone()?, server.try_clone()?), (server, near)] {
+        thread::spawn(move || {
+            io::copy(&mut from, &mut to).ok();
+            to.shutdown(Shutdown::Both)
+        });
+    }
+    Ok(far)
+}
+
+pub fn a_qemu_that_another_process_connects_for_is_one_guest_like_any_other(
+    site: &Site,
+) -> Result<()> {
+    let boot_plainly = || site.machine("churn").boot_paused(&site.at_h1);
+    let plain = boot_plainly()?;
+    assert!(site.boot_hidden().is_err(), "it was served beside a QEMU");
+    plain.kill()?;
+
+    let mut first = wait_for("the disk to be free", || site.boot_hidden())?;
+    first.resume()?;
+    first.expect_work()?;
+    assert!(site.boot_hidden().is_err(), "two of its kind were served");
+    if let FrontEnd::VhostUser = site.front_end {
+        let relay = site.cluster.relay_of("h1")?;
+        site.crash_under(&first, "h1")?;
+        relay.wait_for_exit()?;
+    }
+    assert!(boot_plainly().is_err(), "a QEMU was served beside it");
+    site.wait_for_note("because a QEMU behind process")?;
+    run_tool(&mut site.reader())?;
+    Client::connect(&site.at_h1.nbd, TIMEOUT)?.write(100 << 20, &[1; 512])?;
+    first.expect_work()?;
+    first.kill()?;
+
+    let _next = wait_for("the disk to be free", || site.boot_hidden())?;
+    site.cluster.run(&["disk", "set", DISK, "--shared"])?;
+    wait_for("a second QEMU", || site.boot_hidden()).map(drop)
+}
