@@ -127,6 +127,9 @@ pub enum Access {
     Usual,
     /// It may be a guest's, and another guest has the disk.
     ReadOnly,
+    /// Its client is reconnecting, and is not told that the disk has become read-only. QEMU would hang
+    /// up on that, and never read again. Its writes still fail.
+    Resumed,
 }
 
 impl Session {
@@ -143,6 +146,7 @@ impl Session {
         let refuses_writes = match self.access {
             Access::Usual => self.export.refuses_writes,
             Access::ReadOnly => true,
+            Access::Resumed => false,
         };
         Export { refuses_writes, ..self.export.clone() }
     }

@@ -91,6 +91,15 @@ impl Absentees {
         self.iter().filter(|it| it.protocol == Protocol::Nbd).count()
     }
 
+    /// How many of them will be back. A tool that uses vhost-user may never reconnect.
+    pub fn count_expected(&self) -> usize {
+        self.iter().filter(|it| it.protocol == Protocol::Nbd || it.qemu.is_some()).count()
+    }
+
+    pub fn includes(&self, process: Process) -> bool {
+        self.iter().any(|it| it.process.returns_as(process))
+    }
+
     /// Returns whether it was absent, and may repeat writes.
     pub fn has_returned(&mut self, process: Process, protocol: Protocol) -> bool {
         let is_it = |it: &mut Absentee| it.protocol == protocol && it.process.returns_as(process);

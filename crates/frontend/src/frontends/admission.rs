@@ -15,7 +15,7 @@ use super::hidden_guests::Behind;
 use super::lobby::Caller;
 use super::recogniser::Recognised;
 use super::{Client, Frontends, Role};
-use crate::connection::{Connection, Hangup, Session};
+use crate::connection::{Access, Connection, Hangup, Session};
 use crate::listener::{Protocol, Scope};
 use crate::qemu::{Program, Qemu};
 use crate::{nbd, process, vhost_user};
@@ -170,7 +170,10 @@ impl Frontends {
         };
         let offer = self.offers.get_mut(&disk).expect("a listener has an offer");
         let budget = offer.open_budget(generation);
-        let session = Session::new(key, export, budget);
+        let mut session = Session::new(key, export, budget);
+        if process.is_some_and(|it| offer.absentees.includes(it)) {
+            session.access = Access::Resumed;
+        }
         offer.clients.push(key);
         let client = Client::new(protocol, connection, session);
         self.insert(Role::Client(Client { relayed, behind: Behind::of(program), ..client }));

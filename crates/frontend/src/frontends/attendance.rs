@@ -39,6 +39,8 @@ impl Frontends {
                 tracing::debug!(disk = export.name, %error, "cannot note the disk's clients");
             }
             let count = self.present_clients(disk).count() + offer.absentees.count_nbd();
+            // An absent VMM is not added to that, since a relay may have connected to hand it over.
+            let count = count.max(offer.absentees.count_expected());
             let awaited_pid = self.awaited(disk, None).map(|it| it.pid).min();
             return Some(Clients {
                 disk,

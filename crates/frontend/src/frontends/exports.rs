@@ -138,8 +138,9 @@ impl Frontends {
         // An attachment that a namesake has ended may be an earlier run's, whose guest is on its way.
         let is_unused = |offer: &Offer| {
             offer.clients.is_empty()
-                && offer.absentees.count_nbd() == 0
+                && offer.absentees.count_expected() == 0
                 && !offer.ended.contains_key(&offer.export.generation)
+                && dir.log.with_live_qemu(disk).all(|it| it == offer.export.generation)
         };
         if self.offers.get(&disk).is_some_and(is_unused) {
             self.close(dir, disk);
@@ -190,7 +191,8 @@ impl Frontends {
                 continue;
             }
             if generation == offer.export.generation {
-                if offer.clients.is_empty() {
+                // The records of all earlier attachments go with the last.
+                if offer.clients.is_empty() && dir.log.with_live_qemu(disk).next().is_none() {
                     self.close(dir, disk);
                 }
             } else if self.clients(disk).all(|client| client.generation() != generation) {
@@ -251,7 +253,7 @@ impl Frontends {
         Some(last)
     }
 
-    /// Removes all trace of a disk that has no clients.
+    /// Removes all trace of a disk that has no clients, and whose former guests have all gone.
     fn close(&mut self, dir: &mut Directory, disk: DiskId) {
         self.stop_listening(dir, disk, Scope::Fixed);
         for generation in generations(dir, disk) {

@@ -39,9 +39,12 @@ struct Record {
     /// Its clients when this was last written.
     #[serde(flatten)]
     attendance: Attendance,
-    /// The one older process that the operator has let in at the fixed address.
+    /// The older process that the operator has last let in at the fixed address.
     #[serde(default)]
     admitted: Option<Process>,
+    /// Those that were let in before it, and share the disk with it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    admitted_before: Vec<Process>,
     /// 0.3.0 did not note which of the clients are QEMUs.
     #[serde(default)]
     lists_qemus: bool,
@@ -136,13 +139,9 @@ impl OfferLog {
     /// Notes that an attachment is on offer, unless it was before. After an error the note holds
     /// for this run only.
     pub fn note(&mut self, export: &Export, now: Tick) -> io::Result<()> {
-        let earlier = |other: &Export| match other.disk == export.disk {
-            true => other.generation < export.generation,
-            false => other.name == export.name,
-        };
         let path = self.path(export);
         // A file that is there and yet not on record was unreadable.
-        let exact = self.records.values().any(|it| !it.is_restored && earlier(&it.export))
+        let exact = self.records.values().any(|it| !it.is_restored && it.precedes(export))
             && !path.exists();
         let record =
             self.records.entry((export.disk, export.generation)).or_insert_with(|| Record {
@@ -152,6 +151,7 @@ impl OfferLog {
                 exact,
                 attendance: Attendance::default(),
                 admitted: None,
+                admitted_before: Vec::new(),
                 lists_qemus: true,
                 pid_namespace: pid_namespace(),
                 is_restored: false,
@@ -179,24 +179,25 @@ impl OfferLog {
         replace(&path, &serde_json::to_vec(record)?).map(drop)
     }
 
-    /// Lets `process` use the fixed address under an attachment that has been noted, in place of any
-    /// that was admitted before.
+    /// Lets `process` use the fixed address under an attachment that has been noted. Unless the disk is
+    /// shared, it takes the place of any that was admitted before.
     pub fn admit(&mut self, export: &Export, process: Process) -> io::Result<()> {
         let record = self.records.get_mut(&(export.disk, export.generation));
-        record.expect("it is on offer").admitted = Some(process);
+        let Record { admitted, admitted_before, .. } = record.expect("it is on offer");
+        admitted_before.extend(admitted.replace(process));
+        admitted_before.retain(|it| export.is_shared && *it != process && !it.is_dying());
         self.note(export, Tick::now())
     }
 
     pub fn has_admitted(&self, export: &Export, process: Process) -> bool {
         let record = &self.records[&(export.disk, export.generation)];
-        record.admitted.is_some_and(|it| it.returns_as(process))
+        record.admitted.iter().chain(&record.admitted_before).any(|it| it.returns_as(process))
     }
 
-    /// Whether `process` still had the disk when an attachment before this one ended.
+    /// Whether `process` still had the disk, or a namesake of it, when an attachment before this one ended.
     pub fn has_lost_disk(&self, export: &Export, process: Process) -> bool {
-        let earlier = (export.disk, Generation::NONE)..(export.disk, export.generation);
-        let mut qemus = self.records.range(earlier).flat_map(|(_, it)| &it.attendance.qemus);
-        qemus.any(|it| it.process.returns_as(process))
+        let earlier = self.records.values().filter(|it| it.precedes(export));
+        earlier.flat_map(|it| &it.attendance.qemus).any(|it| it.process.returns_as(process))
     }
 
     /// Whether a client that was last noted for an attachment may still run.
@@ -216,7 +217,8 @@ impl OfferLog {
     pub fn with_live_qemu(&self, disk: DiskId) -> impl Iterator<Item = Generation> {
         let records = self.records.range((disk, Generation::NONE)..=(disk, Generation(u64::MAX)));
         records.filter_map(move |(&(_, generation), Record { attendance, .. })| {
-            attendance.qemus.iter().any(|it| it.process.watch().is_some()).then_some(generation)
+            let runs = |it: &Qemu| it.process.is_seen() && !it.process.is_dying();
+            attendance.qemus.iter().any(runs).then_some(generation)
         })
     }
 
@@ -286,12 +288,20 @@ fn replace(path: &Path, text: &[u8]) -> io::Result<File> {
 }
 
 impl Record {
+    /// Whether this is an earlier attachment of the same disk, or one of a disk that had its name.
+    fn precedes(&self, later: &Export) -> bool {
+        match self.export.disk == later.disk {
+            true => self.export.generation < later.generation,
+            false => self.export.name == later.name,
+        }
+    }
+
     /// Restates the time of the first offer on this run's clock, and its clients as this run sees them.
     fn rebase(&mut self, origin: &Origin, now: Tick) {
         let former_namespace = std::mem::replace(&mut self.pid_namespace, pid_namespace());
         if former_namespace != self.pid_namespace || self.origin != *origin {
             self.attendance = self.attendance.unseen();
-            self.admitted = None;
+            (self.admitted, self.admitted_before) = (None, Vec::new());
         }
         if self.origin.boot_id != origin.boot_id {
             // Every process has started since.

@@ -11,6 +11,7 @@ mod nbd_wire;
 mod raw_nbd;
 mod raw_vhost;
 mod recognition;
+mod returning;
 mod scheduling;
 mod sockets;
 mod systemd;

@@ -114,6 +114,7 @@ fn a_vhost_user_guest_keeps_its_place_when_only_its_relay_dies() -> Result<()> {
         first.signal(Signal::STOP)?;
         site.cluster.relay_of("h1")?.kill()?;
         site.expect_refusal(FrontEnd::Nbd, &site.at_h1, &first)?;
+        assert!(site.cluster.refusal(&["disk", "detach", DISK])?.contains("1 open connection"));
         first.signal(Signal::CONT)?;
         first.expect_work()
     })
