@@ -63,7 +63,7 @@ impl Disk {
     /// another disk has given it a ticket.
     fn tickets_for_running_guest(&self, entry: &Entry) -> Option<Tickets> {
         let mut tickets = self.tickets_for_writing(entry);
-        if tickets.has_same_runs(&entry.tickets) && !tickets.is_void() {
+        if tickets.has_same_runs(&entry.tickets) && tickets.present().is_some() {
             return None;
         }
         let (generation, qemu) = self.writer(entry)?;

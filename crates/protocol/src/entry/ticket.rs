@@ -143,9 +143,9 @@ impl Tickets {
         self.change(|it| it.present = Present::Void);
     }
 
-    /// Gives a void disk the ticket of the running guest that has hot-plugged it.
+    /// Gives a disk that has no ticket that of the running guest which has hot-plugged it.
     pub(crate) fn join(&mut self, run: Run) {
-        if self.is_void() {
+        if self.present().is_none() {
             self.change(|it| it.present = Present::Valid(run));
         }
     }

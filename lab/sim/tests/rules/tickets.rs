@@ -205,3 +205,24 @@ fn a_hot_plugged_disk_takes_the_ticket_that_its_guest_has_on_another_disk() -> V
     }
     Ok(())
 }
+
+#[test]
+fn a_hot_plugged_disk_that_has_never_had_a_ticket_takes_its_guests() -> Verdict {
+    const ROOT: DiskId = DiskId(2);
+    let mut layout = Layout::plain(3);
+    layout.disks.push(DiskLayout::new(2, 1 << 20));
+    let mut world = World::new(layout, 1);
+    world.attach(HOME, ROOT)?;
+    let qemu = ConnectedQemu { id: QemuId(1), is_incoming: false };
+    world.report_qemu(world.connect(HOME, ROOT).expect("it is exported"), Some(qemu));
+    let boot = Resumption::Start { ticket: Ticket(1), last: LastRun::default() };
+    world.require(HOME, Command::Resumption(ROOT, boot))?;
+
+    world.attach(HOME, DISK)?;
+    set_qemu(&mut world, HOME, Some(1))?;
+    assert!(writes_without_etcd(&mut world, HOME)?);
+    set_qemu(&mut world, HOME, None)?;
+    world.write(HOME, DISK, 0..8)?;
+    assert!(!start(&mut world, HOME, 2, 1)?);
+    Ok(())
+}
