@@ -1,13 +1,13 @@
 //! Finding Tandem's disks in libvirt's description of a guest.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use roxmltree::{Document, Node};
 use tandem_log::HostId;
 use tandem_protocol::Ticket;
 
 use super::forced::{self, Counts};
-use super::{origin, sockets, ticket};
+use super::{arguments, origin, sockets, ticket};
 
 const QEMU_NAMESPACE: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
 
@@ -30,7 +30,7 @@ pub struct Domain {
 }
 
 pub struct GuestDisk {
-    socket: String,
+    socket: PathBuf,
     pub form: Form,
     /// Whether QEMU holds its requests while the socket is gone.
     pub reconnects: bool,
@@ -75,7 +75,7 @@ impl Domain {
     /// The disks at fixed sockets in `socket_dir`, with their names. An attachment's own socket
     /// cannot follow a guest.
     pub fn disks_in(&self, socket_dir: &Path) -> impl Iterator<Item = (String, &GuestDisk)> {
-        let name = |disk: &GuestDisk| sockets::disk_at(Path::new(&disk.socket), socket_dir);
+        let name = |disk: &GuestDisk| sockets::disk_at(&disk.socket, socket_dir);
         self.disks.iter().filter_map(move |disk| Some((name(disk)?, disk)))
     }
 }
@@ -126,20 +126,9 @@ fn in_element(disk: Node<'_, '_>) -> Vec<GuestDisk> {
     sockets.map(|(socket, form)| GuestDisk { socket: socket.into(), form, reconnects }).collect()
 }
 
-/// QEMU takes a block device or a character device as `key=value` pairs, as JSON, or with a URI. In
-/// each, these characters set a path or a value apart.
-fn in_argument(argument: &str) -> Vec<GuestDisk> {
-    let words =
-        argument.split([',', '=', ':', '"', ' ', '{', '}', '&']).filter(|it| !it.is_empty());
-    let is_delay = |word: &str| {
-        ["reconnect-delay", "reconnect", "reconnect-ms"].iter().any(|it| word.ends_with(it))
-    };
-    let delay = words.clone().skip_while(|word| !is_delay(word)).nth(1);
-    let reconnects = delay.is_some_and(|it| it != "0");
-    let paths = words.filter(|word| word.starts_with('/'));
-    paths
-        .map(|path| GuestDisk { socket: path.into(), form: Form::QemuArguments, reconnects })
-        .collect()
+fn in_argument(argument: &str) -> impl Iterator<Item = GuestDisk> {
+    let (form, reconnects) = (Form::QemuArguments, arguments::reconnects(argument));
+    arguments::paths(argument).into_iter().map(move |socket| GuestDisk { socket, form, reconnects })
 }
 
 #[cfg(test)]
@@ -177,12 +166,18 @@ mod tests {
             ("file=nbd+unix:///db?socket=/run/tandem/db.nbd,file.reconnect-delay=60", true),
             ("driver=nbd,server.path=/run/tandem/db.nbd,reconnect-delay=0", false),
             ("driver=nbd,server.path=/run/tandem/db.nbd", false),
+            ("{'server':{'path':'/run/tandem/db.nbd'},'reconnect-delay':60}", true),
+            (r#"{"server":{"path":"\/run\/tandem\/\u0064b.nbd"}}"#, false),
+            ("file=nbd+unix:///db?socket=%2Frun%2Ftandem%2Fdb.nbd", false),
+            ("file=nbd:unix:/run/tandem/db.nbd:exportname=db", false),
+            ("driver=nbd,server.path=run/tandem/db.nbd", false),
             ("socket,id=d,path=/run/tandem/db.vhost,reconnect=1", true),
             ("socket,id=d,reconnect-ms=100,path=/run/tandem/db.vhost", true),
             ("socket,id=d,path=/run/tandem/db.vhost", false),
         ] {
+            let value = argument.replace('\'', "&apos;");
             let xml =
-                format!("<domain xmlns:q='{QEMU_NAMESPACE}'><q:arg value='{argument}'/></domain>");
+                format!("<domain xmlns:q='{QEMU_NAMESPACE}'><q:arg value='{value}'/></domain>");
             assert_eq!(disks(&xml), [("db".into(), Form::QemuArguments, reconnects)], "{argument}");
         }
     }

@@ -3,6 +3,7 @@
 //! libvirt runs no hook at the switch-over, and none is needed: the destination takes ownership by
 //! itself when the guest first uses the disk there. The hook prepares that, and tidies up after.
 
+mod arguments;
 mod autostart;
 mod disks;
 pub mod domain;
