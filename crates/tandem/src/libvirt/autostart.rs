@@ -35,7 +35,11 @@ pub fn is_wanted(guest: &str) -> bool {
 /// Whether `virsh start` would give the guest back its saved memory. A boot in place of `virsh restore`
 /// would change the disks under the saved guest, which would ruin them once it was restored after all.
 pub fn would_be_resumed(guest: &str) -> bool {
-    Path::new(MANAGED_SAVES).join(format!("{guest}.save")).exists()
+    managed_save(guest).exists()
+}
+
+pub fn managed_save(guest: &str) -> PathBuf {
+    Path::new(MANAGED_SAVES).join(format!("{guest}.save"))
 }
 
 /// A file that says that the guest has been asked to restore its saved memory, and has not been let start

@@ -5,31 +5,53 @@
 //! save, so a ticket is not believed either while libvirt lists a snapshot that has it.
 
 use std::fs;
-use std::path::Path;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 
 use roxmltree::Document;
 use tandem_protocol::Ticket;
 
-use super::autostart::would_be_resumed;
+use super::autostart::managed_save;
 
 /// Where libvirt describes each guest's snapshots.
 const SNAPSHOTS: &str = "/var/lib/libvirt/qemu/snapshot";
 /// Where libvirt says why each run of a guest has ended. It does not tell a hook.
 const LOGS: &str = "/var/log/libvirt/qemu";
 
-/// Whether the memory that comes with `ticket` could be a snapshot's. A managed save is libvirt's own
-/// choice at a start, and is always the end of its run.
+/// Whether the memory that comes with `ticket` could be a snapshot's. A managed save is always the end of its run.
 pub fn may_be_snapshot(guest: &str, ticket: Ticket) -> bool {
-    let files = fs::read_dir(Path::new(SNAPSHOTS).join(guest)).into_iter().flatten().flatten();
-    let mut snapshots = files.filter_map(|file| fs::read_to_string(file.path()).ok());
-    !would_be_resumed(guest) && snapshots.any(|xml| has_memory_of(&xml, ticket))
+    may_be_listed(&Path::new(SNAPSHOTS).join(guest), ticket) && !is_being_read(&managed_save(guest))
+}
+
+/// A description that cannot be read may be of that run.
+fn may_be_listed(folder: &Path, ticket: Ticket) -> bool {
+    let is_there = |error: io::Error| error.kind() != ErrorKind::NotFound;
+    let may_have_it = |file: io::Result<fs::DirEntry>| {
+        let xml = file.and_then(|it| fs::read_to_string(it.path()));
+        xml.map_or_else(is_there, |xml| has_memory_of(&xml, ticket))
+    };
+    fs::read_dir(folder).map_or_else(is_there, |mut files| files.any(may_have_it))
+}
+
+/// libvirt does not say which file it restores, and `virsh restore` passes a managed save by. But it opens
+/// the file before it calls the hook, and leaves it to a helper if the page cache is to be bypassed.
+fn is_being_read(file: &Path) -> bool {
+    let Ok(file) = file.canonicalize() else { return false };
+    let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+    let is_libvirt = |process: &PathBuf| {
+        let name = fs::read_to_string(process.join("comm")).unwrap_or_default();
+        ["libvirtd", "virtqemud", "libvirt_iohelpe"].contains(&name.trim())
+    };
+    let mut open = list("/proc".into()).filter(is_libvirt).flat_map(|it| list(it.join("fd")));
+    open.any(|descriptor| fs::read_link(descriptor).is_ok_and(|it| it == file))
 }
 
 fn has_memory_of(snapshot: &str, ticket: Ticket) -> bool {
-    let Ok(document) = Document::parse(snapshot) else { return false };
-    let memory = document.root_element().children().find(|it| it.has_tag_name("memory"));
-    memory.is_some_and(|it| it.attribute("snapshot") != Some("no"))
-        && snapshot.contains(&ticket.to_string())
+    let has_memory = |document: Document<'_>| {
+        let memory = document.root_element().children().find(|it| it.has_tag_name("memory"));
+        memory.is_some_and(|it| it.attribute("snapshot") != Some("no"))
+    };
+    snapshot.contains(&ticket.to_string()) && Document::parse(snapshot).map_or(true, has_memory)
 }
 
 /// Whether the guest's last run is known to have ended in neither a save nor a migration.
@@ -57,6 +79,15 @@ mod tests {
         };
         assert!(counts("external", 1) && counts("internal", 1));
         assert!(!counts("no", 1) && !counts("external", 2));
+    }
+
+    #[test]
+    fn a_list_that_cannot_be_read_is_not_an_empty_one() {
+        let dir = tempfile::tempdir().unwrap();
+        assert!(!may_be_listed(&dir.path().join("none"), Ticket(1)));
+        assert!(!may_be_listed(dir.path(), Ticket(1)));
+        fs::write(dir.path().join("garbled.xml"), [0xff]).unwrap();
+        assert!(may_be_listed(dir.path(), Ticket(1)));
     }
 
     #[test]

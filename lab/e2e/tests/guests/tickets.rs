@@ -221,6 +221,20 @@ fn a_snapshot_of_memory_does_not_pass_for_a_later_save_nor_hinder_a_managed_one(
 }
 
 #[test]
+fn a_snapshot_of_memory_does_not_pass_for_the_managed_save_of_its_run() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    scene.h1.virsh("start example")?;
+    scene.h1.expect_work()?;
+    let go_back = snapshot_memory(&scene, "listed", "")?;
+    scene.h1.expect_work()?;
+    scene.h1.virsh("managedsave example")?;
+    expect_refusal(scene.h1.virsh(&go_back))?;
+    // With this option it is a helper of libvirt's that reads the file.
+    scene.h1.virsh("start example --bypass-cache")?;
+    scene.h1.expect_work()
+}
+
+#[test]
 fn still_open_an_unlisted_snapshot_of_memory_passes_for_a_later_save() -> Result<()> {
     let scene = Scene::new(VHOST_USER_EXAMPLE)?;
     scene.h1.virsh("start example")?;
