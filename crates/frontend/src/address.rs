@@ -81,17 +81,22 @@ pub fn shortcut(socket_dir: &Path) -> PathBuf {
 
 /// `NAME@GENERATION-TAG`. No [`stem`] has an `@`, so this is never another disk's fixed address.
 ///
-/// The tag tells a disk from an earlier one of the same name. It is a one-way hash, because the
-/// disk's id must stay secret from guests. A checkpoint's id is random, and needs no tag.
+/// A checkpoint's id is random, and needs no tag.
 pub(crate) fn attachment_stem(name: &str, disk: DiskId, generation: Generation) -> String {
     let mut label = stem(name);
     label.truncate(LABEL_BYTES);
-    let hash = aws_lc_rs::digest::digest(&SHA256, &disk.0.to_le_bytes());
-    let tag: String = hash.as_ref()[..8].iter().map(|byte| format!("{byte:02x}")).collect();
+    let tag = disk_tag(disk);
     match generation.is_checkpoint() {
         true => format!("{label}@{:x}{CHECKPOINT_SUFFIX}", generation.0),
         false => format!("{label}@{}-{tag}", generation.0),
     }
+}
+
+/// Tells a disk from any other of the same name. It is a one-way hash, because the disk's id must stay
+/// secret from guests.
+pub fn disk_tag(disk: DiskId) -> String {
+    let hash = aws_lc_rs::digest::digest(&SHA256, &disk.0.to_le_bytes());
+    hash.as_ref()[..8].iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 /// Whether a file in the socket directory is a checkpoint's socket.

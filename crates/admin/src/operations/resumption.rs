@@ -34,6 +34,17 @@ impl Operator {
         Ok(sockets)
     }
 
+    /// The disk that has this printed address on `host`, unless that attachment or intent has ended.
+    pub async fn disk_at_address(&self, address: &str, host: HostId) -> Result<Option<String>> {
+        let has_it = |Entry { spec, attachment, migration, .. }: &Entry| {
+            let mut rights = attachment.iter().chain(migration).filter(|it| it.host == host);
+            rights.any(|it| is_address_of(address, &spec.name, spec.id, it.generation))
+        };
+        let hosts = [host];
+        let disks = self.believe(|| self.registry.scan(&hosts)).await?;
+        Ok(disks.into_iter().map(|it| it.entry).find(has_it).map(|it| it.spec.name))
+    }
+
     /// Has the host with the attachment or the intent take a step. Until an upgrade from 0.3.0 is
     /// committed there are no tickets, and this does nothing.
     pub async fn decide_resumption(

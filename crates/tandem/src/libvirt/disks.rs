@@ -8,9 +8,9 @@ use tandem_admin::api::Overrides;
 use tandem_admin::operations::{Purpose, Start};
 use tandem_admin::{Error, Operator};
 use tandem_log::HostId;
-use tandem_protocol::{Entry, LastRun, Resumption, Ticket};
+use tandem_protocol::{Attachment, Entry, LastRun, Refusal, Resumption, Ticket};
 
-use super::forced::Counts;
+use super::domain::Domain;
 use super::origin;
 use crate::global::Global;
 use crate::operate::{CHANGE_LIMIT, act_as_host};
@@ -20,9 +20,11 @@ pub struct Guest<'a> {
     pub global: &'a Global,
     pub name: &'a str,
     pub here: HostId,
+    /// The names of those at fixed addresses, which follow it.
     pub disks: BTreeSet<String>,
-    /// The counts of forces in its definition.
-    pub forced: &'a Counts,
+    /// The printed addresses of the others. The hook checks those disks, and the operator attaches and moves them.
+    pub printed: BTreeSet<String>,
+    pub domain: &'a Domain,
 }
 
 #[derive(Clone, Copy)]
@@ -65,6 +67,9 @@ impl Guest<'_> {
 
     /// Has this host's daemon do what concerns all of the disks together.
     pub fn gather(&self, purpose: Purpose, ticket: Option<Ticket>) -> Result<()> {
+        if self.disks.is_empty() {
+            return Ok(());
+        }
         let start = Start { guest: self.name.into(), ticket, disks: self.disks.clone(), purpose };
         let ask = async |it: &Operator| it.ask_to_start(self.here, &start).await;
         act_as_host(self.global, self.here, Moment::Booting.time_limit(), ask)
@@ -72,18 +77,26 @@ impl Guest<'_> {
     }
 
     /// All at once, so that one disk's wait or failure does not leave the others half moved. Returns the
-    /// disks' counts of forces, which only a boot reads.
-    pub fn follow(&self, now: Moment) -> Result<Counts> {
-        let follow_one = |disk: &str| {
-            let act = async |it: &Operator| self.follow_disk(it, disk, now).await;
+    /// disks' entries, for a boot.
+    pub fn follow(&self, now: Moment) -> Result<Vec<Entry>> {
+        let follow_one = |disk: &String| {
+            let act = async |it: &Operator| match self.disks.contains(disk) {
+                true => self.follow_disk(it, disk, now).await,
+                false => match it.disk_at_address(disk, self.here).await? {
+                    Some(name) => self.follow_disk(it, &name, now).await,
+                    // The guest can get only errors there.
+                    None => Ok(None),
+                },
+            };
             act_as_host(self.global, self.here, now.time_limit(), act)
-                .map(|count| (disk.to_owned(), count))
                 .with_context(|| format!("disk {disk} of guest {}", self.name))
         };
         std::thread::scope(|scope| {
             let spawn = |disk| scope.spawn(move || follow_one(disk));
-            let threads: Vec<_> = self.disks.iter().map(String::as_str).map(spawn).collect();
-            threads.into_iter().map(|it| it.join().expect("the hook does not panic")).collect()
+            let threads: Vec<_> = self.disks.iter().chain(&self.printed).map(spawn).collect();
+            let outcomes =
+                threads.into_iter().map(|it| it.join().expect("the hook does not panic"));
+            outcomes.filter_map(Result::transpose).collect()
         })
     }
 
@@ -92,22 +105,28 @@ impl Guest<'_> {
         operator: &Operator,
         disk: &str,
         now: Moment,
-    ) -> Result<u32, Error> {
-        let (here, times_forced) = (self.here, self.forced.of(disk));
-        let last_run = |ticket| LastRun { ticket, times_forced };
+    ) -> Result<Option<Entry>, Error> {
+        let (here, is_fixed) = (self.here, self.disks.contains(disk));
+        let last_run = |ticket| LastRun { ticket, times_forced: self.domain.forced.of(disk) };
         let decide = async |step| operator.decide_resumption(disk, here, step).await;
         match now {
             Moment::Arriving { last, from } => {
-                may_arrive(&operator.entry(disk).await?, last_run(last), from, here)?;
-                operator.prepare_migration(disk, here).await?;
+                let check = async || {
+                    let entry = operator.entry(disk).await?;
+                    may_arrive(&entry, last_run(last), from, here)?;
+                    self.check_identity(operator, &entry, false).await.map(|()| entry)
+                };
+                if is_fixed {
+                    check().await?;
+                    operator.prepare_migration(disk, here).await?;
+                }
                 // The disk may have been taken meanwhile, and the intent would take it from its new guest.
-                let entry = operator.entry(disk).await?;
-                may_arrive(&entry, last_run(last), from, here)?;
-                admit_incoming(operator, &entry, here).await?;
+                admit_incoming(operator, &check().await?, here).await?;
             }
             Moment::Restoring { last } => {
                 let entry = operator.entry(disk).await?;
                 entry.may_be_restored(last_run(last)).map_err(Error::Unusable)?;
+                self.check_identity(operator, &entry, true).await?;
             }
             Moment::Booting | Moment::BeforeBooting => {
                 // A boot gets the count from before its attach, because any later force may have been against it.
@@ -115,27 +134,56 @@ impl Guest<'_> {
                 let is_elsewhere = entry.attachment.is_some_and(|right| right.host != here);
                 if is_elsewhere && matches!(now, Moment::BeforeBooting) {
                     // The start that follows finds out whether it may be taken.
-                    return Ok(times_forced);
+                    return Ok(None);
                 }
-                // Never by force: the attachment is what keeps one guest from running on two hosts.
-                operator.attach(disk, here, Overrides::default()).await?;
+                if is_fixed {
+                    // Never by force: the attachment is what keeps one guest from running on two hosts.
+                    operator.attach(disk, here, Overrides::default()).await?;
+                }
                 // This may be a restore.
                 admit_incoming(operator, &entry, here).await?;
-                return Ok(entry.times_forced);
+                return Ok(Some(entry));
             }
             Moment::Started { ticket, last } => {
                 decide(Resumption::Start { ticket, last: last_run(last) }).await?;
             }
             Moment::Admitted(ticket) => decide(Resumption::Confirm(ticket)).await?,
             Moment::Gone { spent } => {
-                let is_attached_here = settle(operator, disk, here).await?;
-                if let Some(ticket) = spent.filter(|_| is_attached_here) {
+                let may_have_ticket = !is_fixed || settle(operator, disk, here).await?;
+                if let Some(ticket) = spent.filter(|_| may_have_ticket) {
                     decide(Resumption::End(ticket)).await?;
                 }
             }
         }
-        Ok(times_forced)
+        Ok(None)
     }
+
+    /// Refuses a disk that has no ticket, and may not be the guest's own.
+    async fn check_identity(
+        &self,
+        operator: &Operator,
+        entry: &Entry,
+        is_restore: bool,
+    ) -> Result<(), Error> {
+        let right = if is_restore { entry.attachment } else { right_of(self.here, entry) };
+        let listed = self.domain.identities.as_ref();
+        let is_doubtful = !is_settled(entry, right)
+            && listed.is_some_and(|it| !it.include(&entry.spec, is_restore));
+        // Until an upgrade from 0.3.0 is committed, nobody could vouch for the guest.
+        match is_doubtful && operator.has_second_format().await? {
+            true => Err(Error::Unusable(Refusal::NotPresentGuest)),
+            false => Ok(()),
+        }
+    }
+}
+
+fn right_of(host: HostId, entry: &Entry) -> Option<Attachment> {
+    entry.attachment.into_iter().chain(entry.migration).find(|right| right.host == host)
+}
+
+/// Whether a ticket or the operator decides who may resume under `right`.
+fn is_settled(entry: &Entry, right: Option<Attachment>) -> bool {
+    entry.needs_ticket() || right.is_some_and(|it| entry.tickets.is_vouched_for(it.generation))
 }
 
 /// Refuses a stale guest before it has been given a way to the disk. `started` checks once more.
@@ -145,11 +193,9 @@ fn may_arrive(
     from: Option<HostId>,
     here: HostId,
 ) -> Result<(), Error> {
-    let mut rights = entry.attachment.iter().chain(&entry.migration);
-    let own = rights.find(|right| right.host == here).map(|right| right.generation);
-    entry.may_resume(last, own).map_err(Error::Unusable)?;
-    let is_settled = entry.needs_ticket() || own.is_some_and(|it| entry.tickets.is_vouched_for(it));
-    from.filter(|_| !is_settled).map_or(Ok(()), |from| origin::check(from, entry))
+    let own = right_of(here, entry);
+    entry.may_resume(last, own.map(|it| it.generation)).map_err(Error::Unusable)?;
+    from.filter(|_| !is_settled(entry, own)).map_or(Ok(()), |from| origin::check(from, entry))
 }
 
 /// After a force, the daemon takes an incoming QEMU only if somebody checks its guest. The hook does.

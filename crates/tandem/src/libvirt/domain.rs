@@ -1,5 +1,6 @@
 //! Finding Tandem's disks in libvirt's description of a guest.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use roxmltree::{Document, Node};
@@ -7,9 +8,12 @@ use tandem_log::HostId;
 use tandem_protocol::Ticket;
 
 use super::forced::{self, Counts};
+use super::identities::{self, Identities};
 use super::{arguments, origin, sockets, ticket};
 
 const QEMU_NAMESPACE: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
+/// A version follows this.
+const NOVA_NAMESPACE: &str = "http://openstack.org/xmlns/libvirt/nova/";
 
 pub struct Domain {
     pub name: String,
@@ -27,6 +31,10 @@ pub struct Domain {
     pub forced: Counts,
     /// Where it has last been started or received.
     pub host: Option<HostId>,
+    /// Which disks it had when it last booted or was restored. An earlier release did not say.
+    pub identities: Option<Identities>,
+    /// Whether Nova runs it. Cinder then decides who has its disks, which are at printed addresses.
+    pub is_novas: bool,
 }
 
 pub struct GuestDisk {
@@ -65,6 +73,11 @@ impl Domain {
             id: document.root_element().attribute("id").and_then(|it| it.parse().ok()),
             forced: Counts::parse(text_of(forced::ELEMENT).unwrap_or_default()),
             host: text_of(origin::ELEMENT).and_then(|it| it.trim().parse().ok()),
+            identities: in_metadata(&document, identities::ELEMENT)
+                .map(|it| Identities::parse(it.text().unwrap_or_default())),
+            is_novas: document.descendants().any(|it| {
+                it.tag_name().namespace().is_some_and(|it| it.starts_with(NOVA_NAMESPACE))
+            }),
             disks: elements.flat_map(in_element).chain(in_arguments).collect(),
             shares_memory,
             is_in_ram,
@@ -77,6 +90,12 @@ impl Domain {
     pub fn disks_in(&self, socket_dir: &Path) -> impl Iterator<Item = (String, &GuestDisk)> {
         let name = |disk: &GuestDisk| sockets::disk_at(&disk.socket, socket_dir);
         self.disks.iter().filter_map(move |disk| Some((name(disk)?, disk)))
+    }
+
+    /// The file names of those attachments' own sockets that are the hook's to check.
+    pub fn printed_in(&self, socket_dir: &Path) -> BTreeSet<String> {
+        let disks = self.disks.iter().filter(|_| !self.is_novas);
+        disks.filter_map(|disk| sockets::printed_at(&disk.socket, socket_dir)).collect()
     }
 }
 
@@ -195,6 +214,17 @@ mod tests {
             assert_eq!((xml.matches("<metadata").count(), xml.matches("f1").count()), (1, 0));
             assert_eq!(xml.contains(theirs), metadata.contains(theirs));
         }
+    }
+
+    #[test]
+    fn a_printed_address_is_checked_unless_nova_runs_the_guest() {
+        let printed = |metadata: &str| {
+            let disk = "<disk><source path='/run/tandem/db@1-ab.vhost'/></disk>";
+            let xml = format!("<domain><metadata>{metadata}</metadata>{disk}</domain>");
+            Vec::from_iter(Domain::parse(&xml).unwrap().printed_in(Path::new("/run/tandem")))
+        };
+        assert_eq!(printed(""), ["db@1-ab.vhost"]);
+        assert!(printed(&format!("<nova:instance xmlns:nova='{NOVA_NAMESPACE}1.1'/>")).is_empty());
     }
 
     #[test]

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use tandem_protocol::Entry;
 
 use super::domain::Domain;
 use super::metadata;
@@ -37,10 +38,11 @@ impl FromIterator<(String, u32)> for Counts {
     }
 }
 
-/// Puts `counts` into the definition of a guest that is about to boot, unless it has them.
+/// Puts the counts of `disks` into the definition of a guest that is about to boot, unless it has them.
 /// If that fails, the guest cannot migrate.
-pub fn hand_to_guest(counts: &Counts, domain: &Domain) -> Result<()> {
-    if *counts == domain.forced {
+pub fn hand_to_guest(disks: &[Entry], domain: &Domain) -> Result<()> {
+    let counts = Counts::from_iter(disks.iter().map(|it| (it.spec.name.clone(), it.times_forced)));
+    if counts == domain.forced {
         return Ok(());
     }
     let words: Vec<_> = counts.0.iter().map(|(disk, count)| format!("{disk}={count}")).collect();

@@ -8,6 +8,7 @@ mod autostart;
 mod disks;
 pub mod domain;
 mod forced;
+mod identities;
 mod metadata;
 mod note;
 mod origin;
@@ -68,11 +69,12 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let config = global.load_config()?;
     let (guest, socket_dir) = (args.guest.as_str(), &config.host(host)?.socket_dir);
     let disks: BTreeSet<_> = domain.disks_in(socket_dir).map(|(name, _)| name).collect();
-    if disks.is_empty() {
+    let printed = domain.printed_in(socket_dir);
+    if disks.is_empty() && printed.is_empty() {
         return follow_without_disks();
     }
 
-    let followed = Guest { global, name: guest, here: host, disks, forced: &domain.forced };
+    let followed = Guest { global, name: guest, here: host, disks, printed, domain: &domain };
     let follow = |moment| followed.follow(moment);
     let restore = PendingRestore::of(socket_dir, guest);
     if args.operation == autostart::OPERATION {
@@ -139,10 +141,11 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             let prepared = followed.await_daemon().and_then(|()| {
                 note_run(ticket)?;
                 followed.gather(Purpose::Boot, Some(ticket))?;
-                let counts = follow(Moment::Booting)?;
+                let entries = follow(Moment::Booting)?;
                 leave(Note::Prepared { ticket, last, is_arrival: false })?;
                 ticket::hand_to_guest(ticket, &domain)?;
-                forced::hand_to_guest(&counts, &domain)?;
+                forced::hand_to_guest(&entries, &domain)?;
+                identities::hand_to_guest(&entries, &domain)?;
                 origin::hand_to_guest(host, &domain)
             });
             prepared.map_err(|error| {
@@ -182,6 +185,7 @@ fn prepare_for_hot_plug(global: &Global, args: &Args, domain: &Domain) -> anyhow
         "prepare" => {
             GuestRun::note(socket_dir, &args.guest, ticket, BTreeSet::new())?;
             ticket::hand_to_guest(ticket, domain)?;
+            identities::hand_to_guest(&[], domain)?;
         }
         "release" => GuestRun::forget(socket_dir, &args.guest),
         _ => {}

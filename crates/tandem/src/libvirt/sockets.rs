@@ -5,7 +5,7 @@ use std::iter::successors;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use tandem_frontend::Addresses;
+use tandem_frontend::{Addresses, shortcut};
 
 /// Linux follows no more symbolic links than this in one path.
 const MOST_LINKS: usize = 40;
@@ -25,6 +25,18 @@ pub fn disk_at(socket: &Path, socket_dir: &Path) -> Option<String> {
         };
         [nbd_socket, vhost_user].iter().any(leads_to).then(|| name.to_owned())
     })
+}
+
+/// The file name of the printed address in `socket_dir` that `socket` leads to, unless it gets there by a fixed one.
+pub fn printed_at(socket: &Path, socket_dir: &Path) -> Option<String> {
+    let mut paths = successors(Some(socket.to_owned()), |it| link_target(it)).take(MOST_LINKS);
+    let printed = paths.find_map(|path| {
+        let (folder, file) = (path.parent()?, path.file_name()?.to_str()?);
+        let is_printed = file.contains('@')
+            && (folder == shortcut(socket_dir) || locate(folder) == locate(socket_dir));
+        is_printed.then(|| file.to_owned())
+    });
+    printed.filter(|_| disk_at(socket, socket_dir).is_none())
 }
 
 fn link_target(path: &Path) -> Option<PathBuf> {

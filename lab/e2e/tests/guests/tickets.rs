@@ -235,6 +235,72 @@ fn a_snapshot_of_memory_does_not_pass_for_the_managed_save_of_its_run() -> Resul
 }
 
 #[test]
+fn saved_memory_is_not_restored_on_another_disk_of_the_same_name() -> Result<()> {
+    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    h1.virsh("start example")?;
+    h1.expect_work()?;
+    h1.virsh("managedsave example --paused")?;
+    cluster.force_detach(DISK)?;
+    cluster.run(&["disk", "remove", DISK])?;
+    fs::remove_file(cluster.array_path(DISK))?;
+    cluster.create_disk(DISK, "128M")?;
+    write_at(&cluster.attach(DISK, "h1")?)?;
+    for setting in ["--shared", "--shared=false"] {
+        cluster.run(&["disk", "set", DISK, setting])?;
+        expect_refusal(h1.virsh("start example"))?;
+    }
+    cluster.run(&["disk", "attach", DISK, "--host", "h1", "--resume"])?;
+    h1.virsh("start example").map(drop)
+}
+
+/// Attaches a new disk to h1, and returns its printed socket. The name is too long to be all in that.
+fn printed_socket_of_new_disk(cluster: &Cluster) -> Result<(Attachment, String)> {
+    let name = "a-disk-whose-name-has-more-than-32-bytes";
+    cluster.create_disk(name, "128M")?;
+    let address = cluster.attach(name, "h1")?;
+    let file = address.vhost_user.as_ref().and_then(|it| it.file_name()).context("no socket")?;
+    let socket = format!("/run/tandem/{}", file.display());
+    Ok((address, socket))
+}
+
+/// The running guest can be saved and restored, until a tool writes at `address` in between.
+fn expect_restores_until_a_write(h1: &Libvirtd, address: &Attachment) -> Result<()> {
+    h1.expect_work()?;
+    h1.virsh("save example /run/saved")?;
+    h1.virsh("restore /run/saved")?;
+    h1.expect_work()?;
+    h1.virsh("save example /run/saved")?;
+    write_at(address)?;
+    expect_refusal(h1.virsh("restore /run/saved"))
+}
+
+#[test]
+fn a_disk_at_its_printed_address_is_checked_when_its_guest_is_restored() -> Result<()> {
+    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    let (address, socket) = printed_socket_of_new_disk(cluster)?;
+    let (domain, fixed) = (cluster.dir().join("printed.xml"), format!("/run/tandem/{DISK}.vhost"));
+    fs::write(&domain, h1.virsh("dumpxml example")?.replace(&fixed, &socket))?;
+    h1.virsh(&format!("create {}", domain.display()))?;
+    expect_restores_until_a_write(h1, &address)
+}
+
+#[test]
+fn a_new_disk_that_is_hot_plugged_at_its_printed_address_is_checked_too() -> Result<()> {
+    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    h1.virsh("start example")?;
+    h1.expect_work()?;
+    let (address, socket) = printed_socket_of_new_disk(cluster)?;
+    let device = cluster.dir().join("device.xml");
+    let disk = format!(
+        "<disk type='vhostuser' device='disk'><driver name='qemu' type='raw' queues='2'/>
+           <source type='unix' path='{socket}'/><target dev='vdb' bus='virtio'/></disk>"
+    );
+    fs::write(&device, disk)?;
+    h1.virsh(&format!("attach-device example {}", device.display()))?;
+    expect_restores_until_a_write(h1, &address)
+}
+
+#[test]
 fn still_open_an_unlisted_snapshot_of_memory_passes_for_a_later_save() -> Result<()> {
     let scene = Scene::new(VHOST_USER_EXAMPLE)?;
     scene.h1.virsh("start example")?;

@@ -1,0 +1,24 @@
+# A guest was restored unchecked if its disk was at a printed address
+
+## How it showed
+
+A tester of the hook saved a guest whose disk was at the address that `disk attach` prints. A tool wrote to the disk, `virsh restore` succeeded, and the guest overwrote that write.
+
+## Cause
+
+The hook looked only for fixed addresses. A second hole was behind that: a hot-plugged disk took its guest's ticket only if it had had one before, so no write could void a new disk's.
+
+## Fix
+
+The hook looks a printed address up among its host's attachments, since the address has only 32 bytes of the name. It gives that disk tickets and checks them, and still neither attaches nor moves it.
+A hot-plugged disk takes its guest's ticket whether or not it has had one. Refusing every such restore would have broken the manual's hot-plug for guests that are saved when their host shuts down.
+
+## Test
+
+`a_disk_at_its_printed_address_is_checked_when_its_guest_is_restored` and `a_new_disk_that_is_hot_plugged_at_its_printed_address_is_checked_too` in `lab/e2e/tests/guests/tickets.rs`.
+The simulator has `a_hot_plugged_disk_that_has_never_had_a_ticket_takes_its_guests`.
+
+## Cost
+
+Such a guest now needs etcd to start. One that started with no disk of Tandem's, and was given one without `--guest`, needs `disk attach --resume` to be restored.
+Nova's guests are still not checked. Nova hot-plugs every volume in that way, and Cinder keeps a suspended instance's volumes from other users.

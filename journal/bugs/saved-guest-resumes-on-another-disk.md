@@ -1,0 +1,23 @@
+# A saved guest resumed on another disk of the same name
+
+## How it showed
+
+A tester of the hook removed the disk of a guest that had a managed save, made another of that name, and wrote to it. `virsh start` gave the guest its old memory, and it overwrote that write.
+
+## Cause
+
+A new disk has never had a ticket, so it admitted any guest whose count of forces was 0. Nothing but its name tied a disk to the guest's memory.
+
+## Fix
+
+A guest that boots or is restored gets a one-way tag of each disk's id in its definition. A disk without a ticket must match its tag. A hot-plugged disk has none, and must have a ticket or be shared.
+Starting each new disk with a void ticket was considered. That misses a new disk that is shared, and one that the previous release makes. It also refuses the guests of a disk that was shared from its start and no longer is.
+
+## Test
+
+`saved_memory_is_not_restored_on_another_disk_of_the_same_name` in `lab/e2e/tests/guests/tickets.rs`.
+
+## Cost
+
+One more call of `virsh` at a start. A volume that is removed and added again is a new disk, so its guest's saved memory needs `disk attach --resume`.
+A guest that an earlier release started has no tags until it next boots or is restored. A shared disk that was hot-plugged has none either.
