@@ -15,7 +15,7 @@ Not known. An emulated guest on QEMU 10 has also been seen to hang with QEMU's o
 
 ## Fix
 
-None.
+None of its own. A later guest [lost its second CPU's timer](guest-lost-its-second-cpus-timer.md) and showed the same symptom, and guests now boot on one CPU.
 
 ## Test
 

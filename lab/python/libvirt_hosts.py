@@ -16,7 +16,7 @@ class Libvirtd:
         return done.returncode == 0, " ".join((done.stdout + done.stderr).split())[-220:]
 def domain(c, example="domain.xml", edit=lambda xml: xml):
     """The example, changed only to run the tests' kernel under emulation."""
-    boot = f"<kernel>{TOOLS}/guest/vmlinuz</kernel><initrd>{initrd()}</initrd><cmdline>console=ttyS0 quiet no_timer_check job=churn</cmdline></os>"
+    boot = f"<kernel>{TOOLS}/guest/vmlinuz</kernel><initrd>{initrd()}</initrd><cmdline>console=ttyS0 quiet no_timer_check maxcpus=1 job=churn</cmdline></os>"
     console = f"<serial type='file'><source path='/run/console'/></serial><emulator>{QEMU}</emulator>"
     xml = open("packaging/libvirt/" + example).read().replace("type='kvm'", "type='qemu'").replace(">1024<", ">256<").replace("</os>", boot)
     (c.dir / example).write_text(edit(xml.replace("<console type='pty'/>", console))); return c.dir / example

@@ -112,7 +112,7 @@ pub fn write_domain(image: &Image, example: &str) -> Result<String> {
     let [qemu, kernel, initrd] = [&image.qemu, &image.kernel, &image.initrd].map(|it| it.display());
     let boot = format!(
         "<kernel>{kernel}</kernel><initrd>{initrd}</initrd>
-         <cmdline>console=ttyS0 quiet no_timer_check job=churn</cmdline></os>"
+         <cmdline>console=ttyS0 quiet no_timer_check maxcpus=1 job=churn</cmdline></os>"
     );
     let console = "<serial type='file'><source path='/run/console'/></serial>";
     let domain = example

@@ -91,7 +91,10 @@ impl Machine<'_> {
             .arg(&self.image.kernel)
             .arg("-initrd")
             .arg(&self.image.initrd)
-            .args(["-append", &format!("console=ttyS0 quiet no_timer_check job={}", self.job)])
+            .args([
+                "-append",
+                &format!("console=ttyS0 quiet no_timer_check maxcpus=1 job={}", self.job),
+            ])
             .current_dir(&dir)
             .stdin(input)
             .stderr(File::create(dir.path().join("errors"))?)
