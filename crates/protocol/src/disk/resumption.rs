@@ -139,6 +139,20 @@ impl Disk {
     }
 }
 
+/// The operator says that the volume was restored, which no stamp need show. Memory that was saved
+/// under an earlier attachment no longer matches it.
+pub(super) async fn note_restore(disk: &Rc<Disk>) -> Result<(), Refusal> {
+    let Some(right) = disk.attached() else { return Ok(()) };
+    if disk.entry().is_some_and(|it| it.tickets.present().is_none()) {
+        return Ok(());
+    }
+    disk.update(|entry| {
+        entry.tickets.end_run_before(right.generation);
+        Ok(())
+    })
+    .await
+}
+
 pub(super) async fn execute(
     disk: &Rc<Disk>,
     as_of: Option<Decisions>,

@@ -143,6 +143,13 @@ impl Tickets {
         self.change(|it| it.present = Present::Void);
     }
 
+    /// The volume was restored before the attachment `generation` began, so no earlier run may resume.
+    pub(crate) fn end_run_before(&mut self, generation: Generation) {
+        if self.valid().is_some_and(|run| run.generation < generation) {
+            self.end_run();
+        }
+    }
+
     /// Gives a disk that has no ticket that of the running guest which has hot-plugged it.
     pub(crate) fn join(&mut self, run: Run) {
         if self.present().is_none() {

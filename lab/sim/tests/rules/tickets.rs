@@ -226,3 +226,18 @@ fn a_hot_plugged_disk_that_has_never_had_a_ticket_takes_its_guests() -> Verdict 
     assert!(!start(&mut world, HOME, 2, 1)?);
     Ok(())
 }
+
+#[test]
+fn a_restore_that_no_stamp_shows_ends_a_saved_guests_ticket_and_not_its_successors() -> Verdict {
+    let accept = || Command::AttachRestored { disk: DISK, force: false };
+    let mut world = booted(1)?;
+    set_qemu(&mut world, HOME, None)?;
+    world.require(HOME, Command::Detach { disk: DISK, force: false })?;
+    world.require(HOME, accept())?;
+    assert!(!start(&mut world, HOME, 2, 1)?);
+
+    assert!(start(&mut world, HOME, 1, 0)?);
+    world.require(HOME, accept())?;
+    assert!(start(&mut world, HOME, 3, 1)?);
+    Ok(())
+}
