@@ -31,8 +31,9 @@ The probe goes through io_uring, and a device is not tried again while an earlie
 
 ## Test
 
-`rings_share_a_queues_places_and_each_finishes_without_the_others` in `crates/runtime/src/flash/device/ring.rs`. In `lab/e2e/tests/drives.rs`: `a_daemon_can_die_while_one_of_its_block_devices_hangs_under_load`,
+`rings_share_a_queues_places_and_each_finishes_without_the_others` in `crates/runtime/src/flash/device/ring.rs`. In `lab/e2e/tests/drives.rs`: `a_daemon_can_die_while_its_block_device_hangs_under_load`,
 `a_daemon_that_started_beside_a_hung_block_device_exits` and `a_hung_drive_is_still_reported_after_it_has_been_let_go`.
+The first of those passed without the fix while it used two drives and writes of 16 KiB, so it now has one drive and smaller writes.
 
 ## Cost
 

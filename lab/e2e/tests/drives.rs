@@ -385,18 +385,18 @@ fn an_addition_is_refused_if_the_only_other_drive_dies_meanwhile_and_ends_if_tha
 }
 
 #[test]
-fn a_daemon_can_die_while_one_of_its_block_devices_hangs_under_load() -> Result<()> {
-    let cluster = cluster(3, 2)?;
-    let paths = paths(&cluster, "h1")?;
-    wait_for_drive(&cluster, "h1", &paths[1], Working)?;
+fn a_daemon_can_die_while_its_block_device_hangs_under_load() -> Result<()> {
+    let cluster = cluster(3, 1)?;
+    let path = &paths(&cluster, "h1")?[0];
     cluster.stop("h1")?;
     let start = || cluster.start("h1");
-    let device = FaultyFile::interpose_device(Path::new(&paths[1]), FileMode::Working, start)?;
+    let device = FaultyFile::interpose_device(Path::new(path), FileMode::Working, start)?;
     write(&cluster, 1, 1)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     device.set(FileMode::Hung);
-    write(&cluster, 8, 2)?;
-    wait_for_drive(&cluster, "h1", &paths[1], Failing)?;
-    wait_for_drive(&cluster, "h1", &paths[0], Working)?;
+    // The device's queue has 128 places.
+    (0..1000).try_for_each(|block| guest.write(block * 8192, &[7; 4096]))?;
+    wait_for_drive(&cluster, "h1", path, Failing)?;
     cluster.kill("h1")
 }
 
