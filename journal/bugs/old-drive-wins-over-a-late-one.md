@@ -15,13 +15,16 @@ Refusing any set while a path cannot be read would let one dead drive cost its h
 
 ## Fix
 
-Every host notes the flash id of its run in `drives.json`, before it serves. A start prefers that set, and takes another only if every wanted path can be read. Otherwise it runs without flash, and starts afresh when the drive appears.
+Every host notes the flash id of its run in `drives.json`, before it serves. A start takes another set only if every wanted path can be read. Otherwise it runs without flash, and starts afresh when the drive appears.
 A note that cannot be read names no set, so then every path must be read.
+
+The first version always preferred the noted set. A tester of the fix went back to 0.3.0, replaced the flash there, and upgraded again with both drives listed. The stale note then chose the old one.
+So the newest ledger wins, as before, and the note decides only between equals, or if its set's ledger cannot be read.
 
 ## Test
 
-`an_earlier_set_is_not_used_while_a_path_that_may_have_the_last_one_cannot_be_read` in `crates/runtime/src/flash/set/tests.rs`.
+`an_earlier_set_is_not_used_while_a_path_that_may_have_the_last_one_cannot_be_read` in `crates/runtime/src/flash/set/tests.rs`, and `a_stale_note_does_not_make_a_start_prefer_the_flash_that_was_replaced` in `lab/e2e/tests/drives.rs`.
 
 ## Cost
 
-One small file is written when the set changes. A host without the note still takes the newest set that it can read: that is one which has lost its state directory, or one with a single drive at its first start with this release.
+One small file is written when the set changes. A host without the note still takes the newest set that it can read: that is one which has lost its state directory, or one with a single drive at its first start after an upgrade.

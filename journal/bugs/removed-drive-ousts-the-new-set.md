@@ -11,7 +11,7 @@ Founding a set deleted `drives.json`, which had the only record of the removal. 
 
 ## Fix
 
-The note carries the removed drives from set to set. Their ids are never members, and their paths are left alone until `host drive add`. A start also [prefers the set of the last run](old-drive-wins-over-a-late-one.md).
+The note carries the removed drives from set to set. Their ids are never members, and their paths are left alone until `host drive add`.
 
 ## Test
 

@@ -458,6 +458,21 @@ fn an_older_copy_does_not_take_the_place_of_a_drive_that_has_failed() -> Result<
     wait_for_drive(&cluster, "h1", path, Failing).map(drop)
 }
 
+#[test]
+fn a_stale_note_does_not_make_a_start_prefer_the_flash_that_was_replaced() -> Result<()> {
+    let cluster = cluster(2, 1)?;
+    let (old, new) = (paths(&cluster, "h1")?.remove(0), spare_path(&cluster, "new"));
+    let note = cluster.dir().join("state/h1/drives.json");
+    let stale = fs::read(&note)?;
+    cluster.restart_with("h1", "flash", &new)?;
+    write(&cluster, 1, 1)?;
+    cluster.stop("h1")?;
+    fs::write(note, stale)?;
+    cluster.edit_config(|config| config["hosts"]["h1"]["flash"] = vec![&*new, &*old].into())?;
+    cluster.start("h1")?;
+    wait_for_drive(&cluster, "h1", &new, Working).map(drop)
+}
+
 /// Returns a cluster whose etcd is empty, with the paths from and to which a drive of h1 has been moved.
 fn a_recovery_waits_for_a_host_that_lacks_a_drive() -> Result<(Cluster, [String; 2])> {
     let cluster = cluster(2, 1)?;

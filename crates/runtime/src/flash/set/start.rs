@@ -146,15 +146,18 @@ impl<'a> Search<'a> {
         })
     }
 
-    /// The set to run with, of those that have a member here. That is the one which the host last ran
-    /// with, or else the one whose ledger is newest.
+    /// The set to run with, of those that have a member here. That is the one whose ledger is newest,
+    /// since release 0.3.0 changes sets without a note. The note decides where the ledgers cannot.
     fn newest_set(&self) -> Result<Option<FlashId>, Error> {
         let members = self.intact.iter().filter(|it| {
             is_member(&self.roster(it.superblock.flash), it)
                 && self.noted.dismissed.iter().all(|gone| gone.id != it.superblock.drive)
         });
         let is_noted = |drive: &OpenDrive| drive.superblock.flash == self.noted.flash;
-        let rank = |it: &&OpenDrive| (is_noted(it), it.ledger.as_ref().map(DriveLedger::position));
+        let rank = |it: &&OpenDrive| {
+            let position = it.ledger.as_ref().map(DriveLedger::position);
+            (is_noted(it) && position.is_none(), position, is_noted(it))
+        };
         let may_run = |it: &&OpenDrive| is_noted(it) || !self.has_note || self.may_change_sets();
         let Some(newest) = members.clone().max_by_key(rank).filter(may_run) else {
             return Ok(None);
