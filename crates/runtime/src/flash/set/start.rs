@@ -164,7 +164,7 @@ impl<'a> Search<'a> {
         };
         let cluster = |drive: &OpenDrive| drive.ledger.as_ref()?.bound_to();
         for other in members.filter(|it| it.superblock.flash != newest.superblock.flash) {
-            if cluster(other).is_some_and(|it| Some(it) != cluster(newest)) {
+            if cluster(other).zip(cluster(newest)).is_some_and(|(theirs, ours)| theirs != ours) {
                 let error = FlashError::TwoClusters(newest.path.clone());
                 return Err(Error::Flash { path: other.path.clone(), error });
             }
