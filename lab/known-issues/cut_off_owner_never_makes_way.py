@@ -1,5 +1,5 @@
-"""An owner is cut off from every holder of its dirty data. In two cases it never lets a holder
-drain the disk, so reads wait for as long as the cut lasts:
+"""An owner is cut off from every holder of its dirty data. In the second of these cases it never
+lets a holder drain the disk, so reads wait for as long as the cut lasts. The first is fixed.
 
 - `loading`: the cut comes while the index is loading, after a fail-over or a migration.
 
@@ -10,13 +10,10 @@ Promise: DAT8: "If an owner is cut off from every holder of its dirty data, a ho
 after reads have waited 4 s, and the guest then goes on with no error." Neither case is among its
 exceptions.
 
-Cause: only `read_slice` (crates/protocol/src/owner/read.rs) calls `read_is_stranded`, and a read
-that waits in `index_knows` (owner/load.rs) never gets there. And `Owner::stranded`
-(owner/isolation.rs) requires `migration.is_none()`, even if the destination has never reached the
-source.
+Cause: `Owner::stranded` (crates/protocol/src/owner/isolation.rs) requires that no migration is on
+record, even if the destination has never reached the source.
 
-Remedy: count reads that wait for a stalled load, and do not let an intent that nobody follows
-prevent the drain.
+Remedy: do not let an intent that nobody follows prevent the drain.
 """
 # needs: seconds=400 cores=1 gib=1
 

@@ -11,7 +11,7 @@ back every change.
 Remedy: Log such an image in again once its pool is full, as its first trim does. Or say in
 docs/ceph.md that the disk must be moved first.
 """
-# needs: seconds=240 cores=2 gib=2
+# needs: seconds=240 cores=1 gib=1
 
 import time
 

@@ -12,7 +12,7 @@ clone, even if its journal has nothing to replay.
 Remedy: Let that login go on without the lock, as for other images, or refuse only if the journal
 has entries. Or keep such images on clients of their own.
 """
-# needs: seconds=240 cores=2 gib=2
+# needs: seconds=240 cores=1 gib=2
 
 import time
 

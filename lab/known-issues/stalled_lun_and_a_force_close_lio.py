@@ -1,21 +1,11 @@
-"""On LIO, one LUN's drive stalls, and its host's other disks go on. The operator then takes a
-healthy disk from that host with `attach --force`. From then on neither portal takes any login, from
-any host, for as long as the stall lasts. The host's other healthy disks lose their sessions, so
-their misses wait, and a third host cannot open a disk that has nothing to do with either. It needs
-the guest tools. A clean restart of the first host's daemon has the same effect, since its logins
-end both old sessions. In the control the disk is migrated instead.
+"""On LIO, one LUN's drive stalls, and its host's other disks go on. That host's daemon is then
+restarted. From then on neither portal takes a login from any host, for as long as the stall lasts.
+The host's healthy disks wait, and a third host cannot open another. A force no longer does this.
 
-That breaks SAN2 and A14 ("A LUN that stalls ... holds up no other"), DAT15, and SAN7 ("no guest
-waits" for the ending of sessions). docs/promises.md excepts only `fileio` and seven stalled LUNs.
-This is `iblock`, and one.
+Cause: the new daemon logs in under its two fixed names, and LIO holds each portal until the old
+session's stalled command has ended. See journal/bugs/stalled-lun-and-a-force-close-lio.md.
 
-Cause: LIO takes no login at a portal while it ends a session there that has a stalled command, as
-`Pair::keep_ready` knows. After one `array_deadline` the stalled LUN has such a command in both of
-its host's sessions. `Endings::end` (crates/array/src/iscsi/ending.rs) gives up on the first portal
-when that falls silent, "and tries the others all the same", which closes the second too.
-
-Remedy: After an ending has met silence at one portal, end nothing at the last one that works until
-the first takes logins again. Leave a host that is alive to end its own sessions.
+Remedy: log in under further ISIDs, once every taker knows to end those.
 """
 # needs: seconds=700 cores=1 gib=1
 
@@ -44,9 +34,7 @@ def do_the_others_work(step):
         cli(c, "disk", "drain", "stalled", timeout=20)
         assert within(20, read, guests["neighbour"], 2 * M) == (0, bytes(4 * K))
 
-        if step == "force":
-            attach(c, "h2", "--force", disk="moved")
-        elif step == "restart":
+        if step == "restart":
             stop(c, "h1")
             c.start("h1")
         else:
@@ -66,6 +54,6 @@ def do_the_others_work(step):
 
 assert do_the_others_work("migration"), "the control failed"
 finish(
-    not all([do_the_others_work("force"), do_the_others_work("restart")]),
-    "with one LUN stalled, a force or a restart closed the target to every host's logins, and stopped healthy disks",
+    not do_the_others_work("restart"),
+    "with one LUN stalled, a restart closed the target to every host's logins, and stopped healthy disks",
 )

@@ -16,13 +16,19 @@ owner.
 """
 # needs: cores=1 gib=1
 
+import os
 import time
 
 from cluster import Cluster
 from common import K, brief, finish, say, show, wait, within, write
 from etcd_tools import new_disk
 
-BLOCK = b"Q" * 4 * K
+
+def find_standby(c, guest):
+    """The host that a write does not reach, or None if it was hedged."""
+    block = os.urandom(4 * K)
+    assert guest.request("write", 0, len(block), block)[0] == 0
+    return next((it for it in ("h2", "h3") if block not in c.flash(it).read_bytes()), None)
 
 
 def guest_freezes(standby_too):
@@ -30,8 +36,9 @@ def guest_freezes(standby_too):
         hosts=3, netns=True, flash_size="32M", polling="never", set="hedge_after=100ms"
     ) as c:
         guest = new_disk(c, "d", "h1")
-        assert wait(10, lambda: len(show(c)["holders"]) == 3) and write(guest, 0, b"Q") == 0
-        standby = next(it for it in ("h2", "h3") if BLOCK not in c.flash(it).read_bytes())
+        assert wait(10, lambda: len(show(c)["holders"]) == 3)
+        standby = wait(30, lambda: find_standby(c, guest))
+        assert standby
         c.cut("h1", out_of_reach := ["etcd"] + [standby] * standby_too)
         began = answered = time.time()
         while answered < began + 30 and (error := within(25, write, guest, 0, b"A")) == 0:

@@ -83,7 +83,7 @@ class WornFile(FaultyFile):
             if op in (15, 16):
                 _, off, size = struct.unpack_from("QQI", req, 40)
                 if op == 15: out = os.pread(back, size, off)
-                elif mode == 1 and off <= at < off + size: err = errno.EIO
+                elif mode == 1 and off - self.BAD_BYTES < at < off + size: err = errno.EIO
                 elif mode == 2: err = errno.ENOSPC
                 else: out = struct.pack("II", os.pwrite(back, req[80:], off), 0)
             elif op == 26: out = struct.pack("IIIIHHIIHH32x", 7, 31, 0, 1 | 1 << 5 | 1 << 15 | 1 << 22, 1024, 1024, M, 1, 256, 0)

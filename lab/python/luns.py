@@ -1,4 +1,5 @@
 """iSCSI targets with several LUNs."""
+# mypy: allow-untyped-calls
 
 import contextlib
 import os
