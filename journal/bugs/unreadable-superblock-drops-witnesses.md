@@ -34,6 +34,7 @@ The first version listed every refused epoch, and four restarts on a full pool o
 
 Two older tests changed. `the_superblock_goes_bad` now also makes one place unwritable, because a new write set otherwise reaches all three.
 `a_disk_that_has_never_grown_is_not_stopped_as_resized` set its scene through this bug, by attaching a disk whose slots could not be written. It now waives the rule for that one attach.
+A second reader found the first stricter, and the second weaker, since nothing then judged that attach. `an_attachment_that_only_the_versions_sector…` in `lab/sim/tests/newcomers.rs` now requires it to wait, and to say why.
 
 ## Cost
 

@@ -267,8 +267,8 @@ fn a_change_is_refused_while_no_takeover_could_follow_it() -> Verdict {
     world.write(Node(3), DISK, 300..308)
 }
 
-#[test]
-fn an_owner_makes_way_although_its_reads_wait_for_the_index() -> Verdict {
+/// The new owner has neither copied the log nor loaded the index.
+fn cut_off_after_a_takeover() -> Verdict<(World, Node)> {
     let (mut world, members) = dirty_disk(3, 0)?;
     let heir = Node(3 - members[1].0);
     world.retune(
@@ -278,6 +278,20 @@ fn an_owner_makes_way_although_its_reads_wait_for_the_index() -> Verdict {
     world.write(SOURCE, DISK, 0..2048)?;
     world.attach(heir, DISK)?;
     world.inject(Fault::Isolated(heir));
+    Ok((world, heir))
+}
+
+#[test]
+fn an_owner_makes_way_although_its_reads_wait_for_the_index() -> Verdict {
+    let (mut world, heir) = cut_off_after_a_takeover()?;
     assert_eq!(world.disk_report(DISK)?.and_then(|it| it.figures?.dirty_bytes), None);
     world.read(heir, DISK, 1024..1032)
+}
+
+#[test]
+fn a_change_is_refused_just_after_a_cut_too() -> Verdict {
+    let (mut world, heir) = cut_off_after_a_takeover()?;
+    let resize = world.grow_volume(DISK, 4 << 20);
+    assert!(matches!(world.order(heir, resize)?, Err(Refusal::NotChanged(_))));
+    world.write(heir, DISK, 0..8)
 }

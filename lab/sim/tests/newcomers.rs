@@ -287,3 +287,17 @@ fn a_mirrors_evacuation_does_not_end_while_a_takeover_could_need_it() -> Verdict
     }
     Ok(())
 }
+
+#[test]
+fn an_attachment_that_only_the_versions_sector_has_taken_does_not_vouch_for_itself() -> Verdict {
+    let mut world = World::new(layout(2, 0), SEEDS.start);
+    for slot in JournalSuperblock::slots(&world.entry(DISK).spec) {
+        world.spoil_sector(DISK, slot.start / SECTOR_BYTES, Fault::UnwritableSectors(DISK));
+    }
+    let attach = world.command(OWNER, FORCE).expect("it is up");
+    world.run_for(secs(60))?;
+    assert!(world.result(attach).is_none() && says(&mut world, "repair its sectors")?);
+    world.heal();
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)
+}
