@@ -250,6 +250,30 @@ fn a_second_guest_that_is_refused_at_either_end_leaves_a_migration_alone() -> Re
 }
 
 #[test]
+fn a_guest_that_stops_leaves_the_migration_of_another_guest_of_its_shared_disks_alone() -> Result<()>
+{
+    let cluster = running_guest()?;
+    cluster.run(&["disk", "set", "root", "data", "--shared"])?;
+    let other = |operation| call(&cluster, "h1", ["other", operation], &definition(&cluster, "h1"));
+    assert!(other("prepare")?.is_ok() && other("started")?.is_ok());
+    receive_on_h2(&cluster)?;
+    assert!(other("release")?.is_ok());
+    assert_disks(&cluster, "h1", Some("h2"))?;
+    assert!(hook(&cluster, "h1", &END)?);
+    assert_disks(&cluster, "h2", None)
+}
+
+#[test]
+fn without_etcd_a_guests_end_does_not_claim_to_have_settled_its_migration() -> Result<()> {
+    let cluster = running_guest()?;
+    receive_on_h2(&cluster)?;
+    cluster.kill("etcd")?;
+    let released = call(&cluster, "h1", ["guest", "release"], &definition(&cluster, "h1"))?;
+    assert!(released.as_ref().is_err_and(|it| it.contains("etcd")), "{released:?}");
+    Ok(())
+}
+
+#[test]
 fn a_guests_end_holds_libvirt_up_only_briefly_if_its_destination_is_down() -> Result<()> {
     let cluster = running_guest()?;
     receive_on_h2(&cluster)?;

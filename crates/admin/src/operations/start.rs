@@ -225,6 +225,20 @@ impl Operator {
         }
     }
 
+    /// Whether a guest or a tool uses a disk on `host`. It waits until that host can tell.
+    pub async fn is_in_use_at(&self, host: HostId, disk: &Entry) -> Result<bool> {
+        let mut times_in_use = 0;
+        while times_in_use < TIMES_ASKED {
+            match self.users_at(host, &[disk], None, SECOND_CALL).await {
+                Ok(users) if users == [None] => return Ok(false),
+                Ok(_) => times_in_use += 1,
+                Err(error) => self.note(error),
+            }
+            sleep(POLL).await;
+        }
+        Ok(true)
+    }
+
     /// What uses each of `disks` on `host`, apart from the run `except`.
     pub(super) async fn users_at(
         &self,

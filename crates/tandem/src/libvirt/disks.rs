@@ -11,6 +11,7 @@ use tandem_log::HostId;
 use tandem_protocol::{Attachment, Entry, LastRun, Refusal, Resumption, Ticket};
 
 use super::domain::Domain;
+use super::ending::Ending;
 use super::origin;
 use crate::global::Global;
 use crate::operate::{CHANGE_LIMIT, act_as_host};
@@ -42,7 +43,7 @@ pub enum Moment {
     /// Every disk has admitted the guest.
     Admitted(Ticket),
     /// After QEMU has gone, for whatever reason. `spent` is its ticket, if it left no saved memory.
-    Gone { spent: Option<Ticket> },
+    Gone { spent: Option<Ticket>, ending: Ending },
 }
 
 impl Moment {
@@ -148,8 +149,8 @@ impl Guest<'_> {
                 decide(Resumption::Start { ticket, last: last_run(last) }).await?;
             }
             Moment::Admitted(ticket) => decide(Resumption::Confirm(ticket)).await?,
-            Moment::Gone { spent } => {
-                let may_have_ticket = !is_fixed || settle(operator, disk, here).await?;
+            Moment::Gone { spent, ending } => {
+                let may_have_ticket = !is_fixed || settle(operator, disk, here, ending).await?;
                 if let Some(ticket) = spent.filter(|_| may_have_ticket) {
                     decide(Resumption::End(ticket)).await?;
                 }
@@ -207,14 +208,28 @@ async fn admit_incoming(operator: &Operator, entry: &Entry, here: HostId) -> Res
 }
 
 /// Ends a migration of which this host's QEMU was one end. Returns whether the disk is attached here.
-async fn settle(operator: &Operator, disk: &str, here: HostId) -> Result<bool, Error> {
-    let view = operator.show(disk).await?;
-    let is_attached_here = view.attached_to == Some(here);
-    match view.migrating_to {
-        Some(to) if to == here => operator.abort_migration(disk).await.map(|_| false),
-        // A guest that has only read since it moved has not yet taken the disk along.
-        Some(_) if is_attached_here => operator.finish_migration(disk).await.map(|()| false),
-        // The disk stays attached, because detaching would wait for a drain.
-        _ => Ok(is_attached_here),
+async fn settle(
+    operator: &Operator,
+    disk: &str,
+    here: HostId,
+    ending: Ending,
+) -> Result<bool, Error> {
+    let entry = operator.entry(disk).await?;
+    let (from, to) = (entry.attachment.map(|it| it.host), entry.migration.map(|it| it.host));
+    // The disk stays attached, because detaching would wait for a drain.
+    let Some((from, to)) = from.zip(to).filter(|(from, to)| here == *from || here == *to) else {
+        return Ok(from == Some(here));
+    };
+    // Any of a shared disk's guests may be the one that migrates.
+    let may_be_anothers = entry.spec.is_shared && ending != Ending::Migrated;
+    if may_be_anothers && operator.is_in_use_at(here, &entry).await? {
+        return Ok(false);
+    }
+    // A guest that has only read since it moved has not yet taken the disk along, and its ticket would end with the intent.
+    let has_arrived =
+        here != to || ending == Ending::Saved && !operator.is_in_use_at(from, &entry).await?;
+    match has_arrived {
+        true => operator.finish_migration(disk).await.map(|()| false),
+        false => operator.abort_migration(disk).await.map(|_| false),
     }
 }

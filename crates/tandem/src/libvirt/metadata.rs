@@ -26,7 +26,8 @@ pub fn set_later(domain: &Domain, (namespace, name): (&str, &str), text: &str) -
     command.args(["-c", KEEP_TRYING, &parent_id().to_string()]);
     command.env("PID_FILE", format!("/run/libvirt/qemu/{}.pid", domain.name)).env_remove("qemu");
     command.args(["virsh", "--connect", "qemu:///system", "metadata"]);
-    command.args([&id.to_string(), namespace, "--live", "--key", "tandem", "--set"]);
+    // virsh takes an id that no run has for a name. It skips a newline before a number, and no name has one.
+    command.args([&format!("\n{id}"), namespace, "--live", "--key", "tandem", "--set"]);
     command.arg(format!("<{name}>{text}</{name}>"));
     // libvirt waits for the end of a hook's output.
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);

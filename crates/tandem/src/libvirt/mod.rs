@@ -7,6 +7,7 @@ mod arguments;
 mod autostart;
 mod disks;
 pub mod domain;
+mod ending;
 mod forced;
 mod identities;
 mod metadata;
@@ -29,6 +30,7 @@ use tandem_log::HostId;
 use self::autostart::PendingRestore;
 use self::disks::{Guest, Moment};
 use self::domain::{Domain, Form};
+use self::ending::Ending;
 use self::note::Note;
 use crate::global::Global;
 use crate::host::machine_name;
@@ -169,10 +171,13 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         // Any migration of these disks is that of the guest which was in the way.
         (_, Some(Note::Refused)) => Ok(()),
         // A guest that never started still has the ticket of the memory that it was to be given.
-        (_, Some(Note::Prepared { .. })) => follow(Moment::Gone { spent: None }).map(drop),
+        (_, Some(Note::Prepared { .. })) => {
+            follow(Moment::Gone { spent: None, ending: Ending::Unknown }).map(drop)
+        }
         _ => {
-            let spent = domain.ticket.filter(|_| snapshots::has_stopped_unsaved(guest));
-            follow(Moment::Gone { spent }).map(drop)
+            let ending = Ending::of(guest);
+            let spent = domain.ticket.filter(|_| ending == Ending::Stopped);
+            follow(Moment::Gone { spent, ending }).map(drop)
         }
     }
 }

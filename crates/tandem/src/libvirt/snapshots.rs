@@ -15,8 +15,6 @@ use super::autostart::managed_save;
 
 /// Where libvirt describes each guest's snapshots.
 const SNAPSHOTS: &str = "/var/lib/libvirt/qemu/snapshot";
-/// Where libvirt says why each run of a guest has ended. It does not tell a hook.
-const LOGS: &str = "/var/log/libvirt/qemu";
 
 /// Whether the memory that comes with `ticket` could be a snapshot's. A managed save is always the end of its run.
 pub fn may_be_snapshot(guest: &str, ticket: Ticket) -> bool {
@@ -54,18 +52,6 @@ fn has_memory_of(snapshot: &str, ticket: Ticket) -> bool {
     snapshot.contains(&ticket.to_string()) && Document::parse(snapshot).map_or(true, has_memory)
 }
 
-/// Whether the guest's last run is known to have ended in neither a save nor a migration.
-pub fn has_stopped_unsaved(guest: &str) -> bool {
-    let log = fs::read(Path::new(LOGS).join(format!("{guest}.log"))).unwrap_or_default();
-    ends_unsaved(&String::from_utf8_lossy(&log))
-}
-
-fn ends_unsaved(log: &str) -> bool {
-    let last_run = log.rsplit(": starting up libvirt").next().unwrap_or_default();
-    let reason = last_run.lines().rev().find_map(|it| it.split_once(": shutting down, reason="));
-    matches!(reason, Some((_, "shutdown" | "destroyed" | "crashed" | "from-snapshot")))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -88,15 +74,5 @@ mod tests {
         assert!(!may_be_listed(dir.path(), Ticket(1)));
         fs::write(dir.path().join("garbled.xml"), [0xff]).unwrap();
         assert!(may_be_listed(dir.path(), Ticket(1)));
-    }
-
-    #[test]
-    fn only_the_end_of_the_last_run_counts() {
-        let (start, end) = ("1: starting up libvirt version: 9\n", "2: shutting down, reason=");
-        let earlier = format!("{start}{end}destroyed\n{start}");
-        assert!(!ends_unsaved(&earlier) && !ends_unsaved(""));
-        let ends = ["saved", "migrated", "failed", "shutdown", "crashed"];
-        let unsaved = ends.map(|reason| ends_unsaved(&format!("{earlier}{end}{reason}\n")));
-        assert_eq!(unsaved, [false, false, false, true, true]);
     }
 }

@@ -343,3 +343,29 @@ fn a_disk_that_another_guest_has_had_follows_the_guest_that_hot_plugs_it() -> Re
     h1.virsh("managedsave example")?;
     h1.virsh("start example").map(drop)
 }
+
+#[test]
+fn a_guest_that_is_saved_before_its_disk_has_followed_it_can_be_restored() -> Result<()> {
+    let Scene { h1, h2, cluster } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    h1.virsh("start example --paused")?;
+    // As if the source's hook had given up.
+    fs::write(h1.path_of("/etc/libvirt/hooks/qemu.d/tandem"), "#!/bin/sh\n")?;
+    h1.migrate_to(h2)?;
+    assert_eq!(cluster.show(DISK)?.owner.as_deref(), Some("h1"));
+    h2.virsh("save example /run/saved")?;
+    h2.virsh("restore /run/saved")?;
+    expect_settled_at(cluster, "h2")
+}
+
+#[test]
+fn a_failed_start_leaves_the_ticket_of_a_guest_that_is_named_like_its_id() -> Result<()> {
+    let Scene { h1, h2, cluster } = &Scene::new(&VHOST_USER_EXAMPLE.replace(">example<", ">2<"))?;
+    h1.virsh("start 2 --paused")?;
+    let mut image = Image::build(cluster.dir())?;
+    image.kernel = "/missing".into();
+    let broken = write_domain(&image, &NBD_EXAMPLE.replace("/run/tandem/", "/run/other/"))?;
+    assert!(h1.virsh(&format!("create {broken}")).is_err());
+    // The hook's process tries every 2 s to hand that run its ticket.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    h1.migrate_guest("2", "--live", h2).map(drop)
+}

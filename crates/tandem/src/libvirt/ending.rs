@@ -1,0 +1,48 @@
+//! Why a guest's last run has ended. libvirt writes that in its log, and does not tell a hook.
+
+use std::fs;
+use std::path::Path;
+
+const LOGS: &str = "/var/log/libvirt/qemu";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Saved,
+    Migrated,
+    /// Its memory is gone.
+    Stopped,
+    /// It may never have begun.
+    Unknown,
+}
+
+impl Ending {
+    pub fn of(guest: &str) -> Self {
+        let log = fs::read(Path::new(LOGS).join(format!("{guest}.log"))).unwrap_or_default();
+        Self::in_log(&String::from_utf8_lossy(&log))
+    }
+
+    fn in_log(log: &str) -> Self {
+        let last_run = log.rsplit(": starting up libvirt").next().unwrap_or_default();
+        match last_run.lines().rev().find_map(|it| it.split_once(": shutting down, reason=")) {
+            Some((_, "saved")) => Self::Saved,
+            Some((_, "migrated")) => Self::Migrated,
+            Some((_, "shutdown" | "destroyed" | "crashed" | "from-snapshot")) => Self::Stopped,
+            _ => Self::Unknown,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Ending::{self, *};
+
+    #[test]
+    fn only_the_end_of_the_last_run_counts() {
+        let (start, end) = ("1: starting up libvirt version: 9\n", "2: shutting down, reason=");
+        let earlier = format!("{start}{end}destroyed\n{start}");
+        assert_eq!([&earlier, ""].map(Ending::in_log), [Unknown; 2]);
+        let reasons = ["saved", "migrated", "failed", "shutdown", "crashed"];
+        let endings = reasons.map(|reason| Ending::in_log(&format!("{earlier}{end}{reason}\n")));
+        assert_eq!(endings, [Saved, Migrated, Unknown, Stopped, Stopped]);
+    }
+}
