@@ -103,6 +103,10 @@ pub trait Connection {
     fn take_handed_over(&mut self) -> Option<UnixStream> {
         None
     }
+    /// Whether that relay has said that the client's rings all stopped with no request unfinished.
+    fn was_handed_over_idle(&self) -> bool {
+        false
+    }
     /// It is about to be closed for good, which is not the same as the daemon's end.
     fn dismiss(&mut self) {}
     /// Makes sure that new requests cause an event. Returns false if some have come already.

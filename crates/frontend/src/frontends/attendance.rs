@@ -178,6 +178,7 @@ impl Frontends {
                 *relayed = relayed.closer().guard(UnixStream::from_std(vmm));
                 // Its set-up is long past, so it keeps a guest's place unless its program is known.
                 client.behind = Behind::Guest;
+                let is_idle = client.connection.was_handed_over_idle();
                 let qemu = process.and_then(|it| self.known_qemu(disk, it, Protocol::VhostUser));
                 if let (Some(stranger), None) = (process, qemu)
                     && let Err(error) = self.recogniser.begin(disk, stranger)
@@ -185,6 +186,10 @@ impl Frontends {
                     tracing::warn!(pid = stranger.pid, %error, "a VMM cannot be recognised");
                 }
                 self.identify(key, process, qemu);
+                if is_idle {
+                    self.client(key).expect("it was just identified").is_awaited = false;
+                    self.clients_changed(disk);
+                }
             }
             _ => self.clients_changed(disk),
         }

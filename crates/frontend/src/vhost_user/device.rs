@@ -57,6 +57,8 @@ pub struct Device {
     pub arrived: bool,
     /// The VMM has just offered an eventfd for a ring's errors, as QEMU does when it creates a device.
     pub was_offered_error_event: bool,
+    /// It has been sent `RESET_OWNER`.
+    pub was_reset: bool,
     /// Its rings have started, but only a request will prove that the guest runs.
     awaits_guest: bool,
     /// The guest has made a mistake, so nothing more is taken until every ring has been stopped.
@@ -81,6 +83,7 @@ impl Device {
             slots: Vec::new(),
             arrived: false,
             was_offered_error_event: false,
+            was_reset: false,
             awaits_guest: false,
             broken: false,
             lacks_memory: false,

@@ -46,6 +46,7 @@ impl VhostUserBackendReqHandlerMut for Device {
 
     fn reset_owner(&mut self) -> Result<()> {
         (0..self.slots.len()).for_each(|index| self.stop(index));
+        self.was_reset = true;
         Ok(())
     }
 

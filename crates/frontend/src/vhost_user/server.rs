@@ -161,6 +161,10 @@ impl Connection for Server {
         self.control.handed_over.take()
     }
 
+    fn was_handed_over_idle(&self) -> bool {
+        self.device.was_reset
+    }
+
     fn dismiss(&mut self) {
         self.control.dismiss();
     }

@@ -147,6 +147,31 @@ fn nobody_waits_after_a_restart_for_a_device_that_was_stopped() {
 }
 
 #[test]
+fn a_device_that_stops_while_no_daemon_runs_is_awaited_only_if_it_has_an_unfinished_request() {
+    for has_request in [true, false] {
+        let dir = tempdir().unwrap();
+        let mut host = MemoryHost::start(dir.path());
+        let (guest, vmm) = Guest::boot(&host, "a");
+        assert_eq!(guest.ask(0, OUT, 0, &[(DATA, 512, 0)]), 0);
+        if has_request {
+            begin_a_write(&host, &guest);
+        }
+        assert_eq!(awaited_pid(&host), None);
+        for queues_to_stop in [crate::raw_vhost::QUEUES, 0] {
+            drop(host);
+            for queue in 0..queues_to_stop {
+                vhost::VhostBackend::get_vring_base(&vmm, queue).unwrap();
+            }
+            host = MemoryHost::start(dir.path());
+            wait_until("the old relay has gone", || relays_in(dir.path()) == 1);
+            // The daemon answers this after it has taken the hand-over.
+            vhost::VhostBackend::get_features(&vmm).unwrap();
+            assert_eq!(awaited_pid(&host), has_request.then(std::process::id));
+        }
+    }
+}
+
+#[test]
 fn a_guest_does_not_wait_for_a_tool_that_may_never_reconnect() {
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());

@@ -47,6 +47,8 @@ struct Queue {
     /// Until the ring is reported stopped. After that its memory may be anything. While its size is
     /// not known it is 0, and the ring has no place for a mark.
     rings: Option<Rings>,
+    /// The ring had no unfinished request when it stopped, and has not been set up since.
+    has_stopped_empty: bool,
 }
 
 impl Queue {
@@ -191,7 +193,8 @@ impl<'a> VmmState<'a> {
             }
             SET_VRING_BASE => {
                 let VhostUserVringState { index, num } = message.field(0)?;
-                self.queue(index).base = num;
+                let queue = self.queue(index);
+                (queue.base, queue.has_stopped_empty) = (num, false);
             }
             SET_VRING_ADDR => {
                 let VhostUserVringAddr { index, available, used, .. } = message.field(0)?;
@@ -203,7 +206,12 @@ impl<'a> VmmState<'a> {
                 let rings = rings.filter(has_size);
                 rings.map_or(Ok(()), |rings| self.inspect_marker(rings, base, is_new))?;
             }
-            RESET_OWNER => (0..MAX_QUEUES.into()).try_for_each(|index| self.stop(index))?,
+            RESET_OWNER => {
+                for index in Vec::from_iter(self.queues.keys().copied()) {
+                    self.queue(index).has_stopped_empty = true;
+                    self.stop(index)?;
+                }
+            }
             _ => {}
         }
         self.setup.record(message)
@@ -256,6 +264,9 @@ impl<'a> VmmState<'a> {
         self.setup.stop(index);
         self.queue(index).is_size_old = true;
         let Some(rings) = self.queue(index).rings.take().filter(has_size) else { return Ok(()) };
+        let offered = rings.available_index(&self.memory).ok();
+        self.queue(index).has_stopped_empty =
+            rings.used_index(&self.memory).is_ok_and(|used| Some(used) == offered);
         // The VMM collects the log as soon as its rings have stopped.
         self.marker(rings).put(&self.memory, false).map_err(io::Error::other)
     }
@@ -338,6 +349,11 @@ impl<'a> VmmState<'a> {
             let state = VhostUserVringState::new(index, queue.position(&self.memory));
             Message::new(SET_VRING_BASE, state.as_slice())
         }));
+        // This tells the daemon that no write will be repeated. The rings may never start again to show it.
+        let is_idle = |queue: &Queue| queue.has_stopped_empty && queue.rings.is_none();
+        if !self.queues.is_empty() && self.queues.values().all(is_idle) {
+            messages.push(Message::new(RESET_OWNER, &[]));
+        }
         messages.extend(self.setup.messages());
         if self.channel.is_some() {
             let capacity = (self.told_bytes / SECTOR_BYTES).to_ne_bytes();
