@@ -3,8 +3,7 @@ for as long as that path is down, although the disk has no guest, and its mirror
 and can reach the array. If the host dies outright instead, the mirror drains the disk in seconds.
 
 Breaks: C21, "The drain then goes on by itself, through a restart or the death of its host", and F1,
-"One host's failure needs no operator". backups.md admits it as a limit, but known-issues.md lacks
-it.
+"One host's failure needs no operator". backups.md admits it as a limit.
 
 Cause: `Disk::give_way_unless_logged_in` (crates/protocol/src/disk/caretaker.rs) covers only a
 caretaker's claim that has yet to open. An owner whose attachment has ended never gives way.

@@ -7,7 +7,7 @@ earliest.
 
 Remedy: forget a host only once it has said that its guest is gone.
 """
-# needs: cores=1 gib=1
+# needs: cores=4 gib=1
 
 from cluster import Cluster
 from common import attach, connect, finish, write

@@ -10,8 +10,7 @@ host in that domain is up and has room.
 Release 0.3.0 goes on in both cases. Neither shows on a full Ceph pool, nor on a thin LUN that can
 still overwrite the blocks that it has.
 
-Breaks: B6, "A disk survives any host's death", B4 and F1. promises.md admits both as limits, but
-known-issues.md lacks them.
+Breaks: B6, "A disk survives any host's death", B4 and F1. promises.md admits both as limits.
 
 Cause: a new attachment, and a new mirror, count only once the journal's superblock names them
 (crates/protocol/src/owner/superblock.rs), and the array refuses that write.

@@ -3,7 +3,7 @@ daemon is restarted. The same command is then repeated, as after an answer that 
 lost. It ends the attachment that it had made itself, and the rightful guest gets EIO.
 
 Breaks: C3 as it was frozen, and evidence.md, "Every command can be repeated safely". front-ends.md
-admits it as a limit, but known-issues.md lacks it. Release 0.3.0 keeps the guest.
+admits it as a limit. Release 0.3.0 keeps the guest.
 
 Cause: a repeat is known only by a time in the daemon's memory (`has_just_given` in
 crates/protocol/src/disk/last_force.rs), which a restart forgets, and which ends after five minutes.

@@ -12,7 +12,7 @@ not call `admit_incoming`.
 
 Remedy: let in the process that `--guest` has admitted.
 """
-# needs: cores=1 gib=1
+# needs: cores=2 gib=1
 
 from cluster import Cluster
 from common import attach, brief, finish, say

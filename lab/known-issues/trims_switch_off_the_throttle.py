@@ -16,7 +16,7 @@ and `ease` (write/throttle.rs) lets the disk log at a share of it until the flas
 
 Remedy: count a piece of zeros as one sector of flash at most, or not at all.
 """
-# needs: seconds=300 cores=2 gib=2
+# needs: seconds=300 cores=4 gib=2
 
 import random
 import threading

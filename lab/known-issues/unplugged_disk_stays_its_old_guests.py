@@ -13,7 +13,7 @@ the ticket has been replaced or voided, the guest looks like one whose QEMU has 
 Remedy: have the hook's `started` mark the note, and believe a marked note only while the disk has a
 client.
 """
-# needs: cores=2 gib=1
+# needs: cores=1 gib=1
 
 import re
 import time
