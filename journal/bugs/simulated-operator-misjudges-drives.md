@@ -31,4 +31,13 @@ The refusal of `host drive remove` advised adding a drive first, which is refuse
 ## Rot in an idle host's ledger counted as a missing drive
 
 In seeds 670138636 and 670164495, at a5f79879, a host used all of its drives, and the checker still said that it had not got them back. Read from outside, one drive looked like an older copy. In the first, which was traced, rot had struck every ledger of a host that was idle and wrote no further frame.
-A host reads its ledgers only at a start, so it cannot know of that. The checker now restarts such a host, if it has suffered rot, and then requires all of its drives as before. Only the seeds hold this.
+A host reads its ledgers only at a start, so it cannot know of that. The checker now restarts such a host, if rot has struck the last ledger frame of each drive that looks old, and then requires all of its drives as before.
+`an_idle_host_whose_last_ledger_frame_rots_has_all_its_drives_after_a_restart` is the story.
+
+## What two second readers found
+
+| change | verdict |
+| --- | --- |
+| Waiting for the restart for late flash | As strict as before. |
+| The restart after rot | Weaker at first: any rot on the host, at any time, excused a drive that looked old for any reason. It was narrowed to the rule above. |
+| The restart of a host that has lost every drive | Weaker, and still so. It follows the manual, but it would also end an unrelated hang on that host. The checks cannot run before it, because disks may rightly wait for that host. |

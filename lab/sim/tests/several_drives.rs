@@ -291,3 +291,24 @@ fn a_missing_drive_is_let_go_although_a_late_ledger_lists_a_disk_that_has_left()
     world.heal();
     world.check_drives()
 }
+
+#[test]
+fn an_idle_host_whose_last_ledger_frame_rots_has_all_its_drives_after_a_restart() -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.hosts[MIRROR.0].drives = 2;
+    for seed in 0..50 {
+        let mut world = World::new(layout.clone(), seed);
+        world.run_for(secs(10))?;
+        for _ in 0..5000 {
+            world.inject(Fault::Rot(MIRROR));
+            world.lift(Fault::Rot(MIRROR));
+            let began = world.now();
+            world.check_drives()?;
+            // The check restarts a host only after it has waited in vain.
+            if world.now() - began >= TIMEOUT {
+                return Ok(());
+            }
+        }
+    }
+    panic!("no drive ever looked old");
+}

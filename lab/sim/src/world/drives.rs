@@ -214,11 +214,10 @@ impl World {
     /// Whether a host uses all of its drives, but rot has left one looking like an older copy. Only a
     /// start reads the ledger, so the host cannot know before then.
     fn has_unseen_rot_in_a_ledger(&self, node: Node) -> bool {
-        use Fault::*;
-        let rots = [Rot, BadFlashSectors, FlashMetadataRots, FlashMetadataIsUnreadable];
+        let (flash, lost) = (&self.machines[node.0].flash, self.lost_drives(node));
         self.has_all_drives(node)
-            && !self.lost_drives(node).is_empty()
-            && rots.iter().any(|fault| self.suffered.contains(&fault(node)))
+            && !lost.is_empty()
+            && lost.iter().all(|id| flash.has_rot_in_last_frame(*id))
     }
 
     /// Checks that in a calm world every host comes to use all of its drives, and to miss none.

@@ -17,11 +17,26 @@ pub(super) struct Drive {
     pub is_marked: bool,
     /// It was erased or replaced with an older copy, and its ledger has not been written since.
     pub has_gone_back: bool,
+    /// The first byte of the last ledger frame that it has taken, and the byte after it.
+    last_frame: (u64, u64),
+    has_rot_in_last_frame: bool,
+}
+
+impl Drive {
+    fn new(id: DriveId, is_marked: bool) -> Self {
+        Self {
+            id,
+            is_marked,
+            has_gone_back: false,
+            last_frame: (0, 0),
+            has_rot_in_last_frame: false,
+        }
+    }
 }
 
 /// The first has the number of the flash id, as a real one does.
 pub(super) fn new_drives(flash: FlashId, count: usize, is_marked: bool) -> Vec<Drive> {
-    let drive = |bay| Drive { id: DriveId(flash.0 ^ bay as u64), is_marked, has_gone_back: false };
+    let drive = |bay| Drive::new(DriveId(flash.0 ^ bay as u64), is_marked);
     (0..count).map(drive).collect()
 }
 
@@ -47,10 +62,25 @@ impl Flash {
     }
 
     /// Notes a write that has succeeded. One to the skip map, which lies past the ledger, does not count.
-    pub(super) fn note_written(&mut self, offset: u64) {
+    pub(super) fn note_written(&mut self, offset: u64, len: u64) {
         let is_a_frame = self.geometry.ledger().contains(&(offset % bay_bytes(self.geometry)));
         let bay = self.bay_at(offset);
-        self.drives[bay].has_gone_back &= !is_a_frame;
+        if is_a_frame {
+            let Drive { id, is_marked, .. } = self.drives[bay];
+            self.drives[bay] =
+                Drive { last_frame: (offset, offset + len), ..Drive::new(id, is_marked) };
+        }
+    }
+
+    pub(super) fn note_rot(&mut self, offset: u64) {
+        for drive in &mut self.drives {
+            drive.has_rot_in_last_frame |=
+                (drive.last_frame.0..drive.last_frame.1).contains(&offset);
+        }
+    }
+
+    pub fn has_rot_in_last_frame(&self, id: DriveId) -> bool {
+        self.drives.iter().any(|it| it.id == id && it.has_rot_in_last_frame)
     }
 
     pub fn drive_id(&self, bay: usize) -> DriveId {
@@ -126,8 +156,7 @@ impl Flash {
 
     pub fn replace_drive(&mut self, bay: usize, rng: &mut Rng) {
         self.close(bay);
-        self.drives[bay] =
-            Drive { id: DriveId(rng.u64(..)), is_marked: true, has_gone_back: false };
+        self.drives[bay] = Drive::new(DriveId(rng.u64(..)), true);
         self.put_in_bay(bay, &Medium::formatted(self.geometry));
     }
 
