@@ -359,12 +359,12 @@ fn a_clone_that_fails_over_on_a_full_pool_drains_once_there_is_room() -> Result<
     let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     guest.write(0, &[1; 4096])?;
     cluster.drain("vm")?;
-    guest.write(8 << 20, &[2; 4096])?;
     ceph.set_full(true)?;
 
     cluster.kill("h1")?;
     let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?;
     assert!(guest.read(0, 4096)? == [1; 4096]);
+    guest.write(8 << 20, &[2; 4096])?;
     ceph.set_full(false)?;
     cluster.drain("vm")?;
     assert!(fs::read(ceph.export("vm")?)?[8 << 20..].starts_with(&[2; 4096]));
