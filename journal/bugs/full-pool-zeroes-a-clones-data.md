@@ -29,15 +29,23 @@ An image that had to go without its lock on a full pool now also logs in again. 
 
 This replaces the [earlier remedy](journaled-rbd-image-stays-full.md) for journaled images, whose appends no longer fail.
 
+## Attack
+
+A tester of the fix found two new waits on a full pool. `rbd snap rm` hung for an attached clone, because the lock's holder does that work. A clone now logs in again once its pool is full, for which each client asks the monitors every 10 s.
+And the ban of a clone's client stopped a journaled clone that shared it. Journaled and migrating images now have clients apart from the rest.
+
 ## Test
 
-The three tests in `crates/array/tests/rbd_full.rs`.
+The tests in `crates/array/tests/rbd_full.rs`.
 
 ## Cost
 
-Such an image is opened twice at a login, with one question to the monitors. On a full pool its overwrites wait too, and a move bans its client, as does a clone's first trim.
+Such an image is opened twice at a login, with one question to the monitors. On a full pool its overwrites wait too, and a clone's client is banned once, as is any other's that moves.
 A journaled clone cannot log in on a full pool, because the replay of its journal would write.
 
 ## What is left
 
 By reading, a flatten or a migration that another program asks of an owner which logged in on a full pool still runs with `FULL_TRY`. It would have to begin just as the pool gets room.
+
+Renewing a watch is a write too. The same tester restarted an OSD on a full pool, which left a clone without its watch. A roll-back that was waiting for room then won, while the owner's link stalled.
+The clone's new login ends that. By reading, a journaled or migrating image still has this gap, which this fix opened: it does not log in again, since it may be unable to.

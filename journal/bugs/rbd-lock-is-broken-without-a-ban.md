@@ -11,12 +11,13 @@ A tester of the arrays stopped an `rbd snap rollback` for over 30 s, attached th
 ## Fix
 
 A login looks at the lock first (`rbd/image_lock.rs`). It bans a silent holder as a fence would, brings that map to every placement group, and only then breaks the lock.
+An image with a stamp [waits for the operator](takeover-cuts-rbd-rollback-short.md) instead.
 `disk remove` and `disk resize` do the same before they write to an image. The setting is on again, for a holder that comes just after the look.
 Tandem breaks locks through librados, since librbd would now add to the blocklist a second time in each fail-over.
 
 ## Test
 
-`a_program_that_falls_silent_with_the_lock_is_banned_and_counts_as_a_roll_back` in `crates/array/tests/rbd_rollbacks.rs`.
+`a_program_that_falls_silent_with_the_lock_is_banned` in `crates/array/tests/rbd_rollbacks.rs`.
 
 ## Cost
 

@@ -223,7 +223,8 @@ pub(crate) struct HostResources {
     pub keep_alive: KeepAlive,
     pub iscsi: iscsi::OwnSessions,
     pub test_arrays: Links,
-    pub ceph_clients: Clients,
+    /// The second are for images that are journaled or migrating.
+    pub ceph_clients: [Clients; 2],
     pub ceph_standbys: Standbys,
 }
 

@@ -112,3 +112,27 @@ fn a_full_pool_fails_no_append_to_an_images_journal() {
     taker.fence(token(2, 0));
     assert!(*taker.read(token(2, 0), 0, 512) == [2; 512]);
 }
+
+#[test]
+fn an_idle_clone_logs_in_again_on_a_full_pool_and_its_journaled_neighbours_need_not() {
+    let ceph = Ceph::start().unwrap();
+    let clone = clone_of_a_parent(&ceph);
+    ceph.run("rbd snap create vm@backup").unwrap();
+    let journaled = [0, 1, 2, 3].map(|n| {
+        let features = "--image-feature layering,exclusive-lock,journaling";
+        ceph.run(&format!("rbd clone parent@s vm{n} {features}")).unwrap();
+        Volume { uri: ceph.uri(&format!("vm{n}")), identity: None, ..clone.clone() }
+    });
+    let (mut host, mut outdated) = host_on(&clone);
+    journaled.iter().for_each(|image| host.at(image).fence(token(1, 0)));
+    host.at(&clone).fence(token(2, 0));
+
+    ceph.set_full(true).unwrap();
+    outdated.wait_for(token(2, 0));
+    host.release(token(2, 0));
+    host.fence(token(2, 1));
+    ceph.run("rbd snap rm vm@backup").unwrap();
+    for image in &journaled {
+        assert!(*host.at(image).read(token(1, 0), 0, 512) == [PARENTS_BYTE; 512]);
+    }
+}

@@ -10,7 +10,7 @@ use std::process::Command;
 
 use common::images::{DISK_BYTES, add, host_on};
 use common::{Host, token};
-use tandem_cluster::harness::{Ceph, KillOnDrop, wait_for, wait_until};
+use tandem_cluster::harness::{Ceph, KillOnDrop, run_tool, wait_for, wait_until};
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{ArrayOp, JOURNAL_BYTES, Token};
 
@@ -19,11 +19,15 @@ const SUPERBLOCK: u64 = DISK_BYTES + JOURNAL_BYTES - JournalSuperblock::BYTES;
 /// A host that has written this many superblocks, and so as many stamps, and has closed the image.
 fn stamp(ceph: &Ceph, image: &str, times: usize) -> Host {
     let (mut host, _) = host_on(&add(ceph, image));
-    host.fence(token(1, 0));
-    (0..times).for_each(|_| write_superblock(&mut host, token(1, 0)));
-    host.release(token(1, 0));
-    wait_until("the lock to be free", || ceph.lock_holder(image).unwrap().is_none()).unwrap();
+    stamp_under(ceph, image, &mut host, token(1, 0), times);
     host
+}
+
+fn stamp_under(ceph: &Ceph, image: &str, host: &mut Host, own: Token, times: usize) {
+    host.fence(own);
+    (0..times).for_each(|_| write_superblock(host, own));
+    host.release(own);
+    wait_until("the lock to be free", || ceph.lock_holder(image).unwrap().is_none()).unwrap();
 }
 
 fn write_superblock(host: &mut Host, own: Token) {
@@ -36,10 +40,12 @@ fn has_gone_back(host: &mut Host, own: Token) -> bool {
 }
 
 /// Starts a roll-back that has the lock, and stands still until its report of progress is read.
-fn begin_rollback(ceph: &Ceph) -> (Host, KillOnDrop, UnixStream) {
-    ceph.create_image("vm", 2 * DISK_BYTES).unwrap();
+fn begin_rollback(ceph: &Ceph, image_bytes: u64) -> (Host, KillOnDrop, UnixStream) {
+    ceph.create_image("vm", image_bytes).unwrap();
+    // The object map goes back first, and would hide a stamp whose object the snapshot lacks.
+    let mut host = stamp(ceph, "vm", 1);
     ceph.run("rbd snap create vm@old").unwrap();
-    let host = stamp(ceph, "vm", 1);
+    stamp_under(ceph, "vm", &mut host, token(1, 1), 1);
     let (report, mut stderr) = UnixStream::pair().unwrap();
     stderr.set_nonblocking(true).unwrap();
     while stderr.write(&[0; 512]).is_ok() {}
@@ -65,7 +71,7 @@ fn log_in(host: &mut Host, epoch: u64) -> Token {
 #[test]
 fn a_login_waits_for_a_roll_back_and_then_notices_it() {
     let ceph = Ceph::start().unwrap();
-    let (mut host, mut rollback, mut report) = begin_rollback(&ceph);
+    let (mut host, mut rollback, mut report) = begin_rollback(&ceph, 2 * DISK_BYTES);
     let other = ceph.lock_holder("vm").unwrap().unwrap();
     let refusal = host.run(token(2, 0), ArrayOp::Fence).unwrap_err().to_string();
     assert!(refusal.contains(&format!("{other} has its exclusive lock")), "{refusal}");
@@ -76,21 +82,40 @@ fn a_login_waits_for_a_roll_back_and_then_notices_it() {
 }
 
 #[test]
-fn a_program_that_falls_silent_with_the_lock_is_banned_and_counts_as_a_roll_back() {
+fn a_program_that_falls_silent_with_the_lock_is_banned() {
     let ceph = Ceph::start().unwrap();
-    let (mut host, rollback, _report) = begin_rollback(&ceph);
+    let (mut host, rollback, _report) = begin_rollback(&ceph, DISK_BYTES);
     let other = ceph.lock_holder("vm").unwrap().unwrap();
     drop(rollback);
-    let own = log_in(&mut host, 2);
+    log_in(&mut host, 2);
     assert!(ceph.blocklist().unwrap().contains_key(&other));
-    assert!(has_gone_back(&mut host, own));
+}
 
-    // That is on record until it has been accepted. A lock that an owner leaves behind does not count.
-    let own = log_in(&mut host, 3);
-    assert!(has_gone_back(&mut host, own));
-    write_superblock(&mut host, own);
-    let own = log_in(&mut host, 4);
-    assert!(!has_gone_back(&mut host, own));
+#[test]
+fn an_image_with_a_stamp_waits_until_a_lock_that_was_left_behind_is_removed() {
+    let ceph = Ceph::start().unwrap();
+    let (mut host, rollback, _report) = begin_rollback(&ceph, 2 * DISK_BYTES);
+    drop(rollback);
+    let mut tokens = (0..).map(|connection| token(2, connection));
+    let names_the_doubt = || {
+        let own = tokens.next().unwrap();
+        let refusal = host.run(own, ArrayOp::Fence).unwrap_err().to_string();
+        host.release(own);
+        refusal.contains("fell silent")
+    };
+    wait_until("Ceph to give the program up", names_the_doubt).unwrap();
+
+    // `CLIENT auto NUMBER ADDRESS`
+    let listed = ceph.run("rbd lock ls vm").unwrap();
+    let words: Vec<_> = listed.trim().lines().last().unwrap().split_whitespace().collect();
+    let mut remove = Command::new("rbd");
+    remove.arg("-c").arg(ceph.conf()).args(["lock", "rm", "vm", &words[1..3].join(" "), words[0]]);
+    run_tool(&mut remove).unwrap();
+    // The second login finds the lock of the first, which does not count.
+    for epoch in [3, 4] {
+        let own = log_in(&mut host, epoch);
+        assert!(!has_gone_back(&mut host, own));
+    }
 }
 
 #[test]

@@ -39,9 +39,14 @@ pub(super) enum Fault {
     PoolFull,
     /// With that client's address.
     #[error(
-        "the client {0} has its exclusive lock, as for `rbd snap rollback` or `rbd flatten`: let that finish, or stop whatever uses the image there. A client that has died counts for 30 s"
+        "the client {0} has its exclusive lock, as for `rbd snap rollback` or `rbd flatten`: the disk waits until that has finished. A client that has died counts for 30 s"
     )]
     LockInUse(String),
+    /// With that client's address.
+    #[error(
+        "the client {0} fell silent with its exclusive lock, perhaps half-way through `rbd snap rollback`: if so, repeat that. Otherwise make sure that the program has ended, and remove the lock with `rbd lock ls` and `rbd lock rm`, which loses nothing"
+    )]
+    LockLeftBehind(String),
     /// It works, but not in a way that we can use.
     #[error("{0}")]
     Unusable(String),

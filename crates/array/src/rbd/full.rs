@@ -53,7 +53,7 @@ fn copies_objects(image: &Image) -> Result<bool, Fault> {
 }
 
 /// A trim of a clone may fail at any step, since its second request never creates the object.
-fn may_fail_a_trim(image: &Image) -> Result<bool, Fault> {
+pub(super) fn may_fail_a_trim(image: &Image) -> Result<bool, Fault> {
     Ok(!image.is_journaled()? && !image.is_migrating()?)
 }
 
@@ -150,7 +150,7 @@ impl Writer {
 async fn until_full(open: &OpenImage) {
     loop {
         sleep(ASK_EVERY).await;
-        if open.is_pool_full().await == Ok(true) {
+        if open.is_pool_full(ASK_EVERY).await == Ok(true) {
             return;
         }
     }

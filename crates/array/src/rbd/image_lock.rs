@@ -1,12 +1,13 @@
 //! librbd's own exclusive lock, which keeps other programs from writing to an image or rolling it back.
 //!
 //! librbd would take it from anybody. A live holder then cancels what it was doing, which leaves a roll-back half
-//! done. A silent one may wake and go on writing. So the first is waited for, and the second is banned.
-//! All of these calls block.
+//! done. A silent one may wake and go on writing. So the first is waited for, and the second is banned,
+//! or left to the operator if the image has a stamp. All of these calls block.
 #![allow(unsafe_code)]
 
 use std::ffi::{CStr, CString};
 
+use futures_executor::block_on;
 use rustix::io::Errno;
 
 use super::client::c_string;
@@ -67,9 +68,11 @@ fn evict(connection: &Connection, other: &Holder) -> Result<(), Fault> {
         )));
     }
     // A fence has banned each of Tandem's clients for years. Any other may have been rolling the image back.
-    if !bans::lasts_for_years(&objects.client, address)? {
-        tracing::warn!(address, "another program has left an image's exclusive lock behind");
-        SpareStamp::disown(connection)?;
+    // The stamp goes back last, so only this lock shows that.
+    if !bans::lasts_for_years(&objects.client, address)?
+        && block_on(SpareStamp::recorded(connection))?.is_some()
+    {
+        return Err(Fault::LockLeftBehind(address.clone()));
     }
     let banned = ClientId { address: address.clone(), machine: UNKNOWN_MACHINE.into() };
     bans::ban(&objects.client, objects.fence_object(), &banned)?;

@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use tandem_protocol::DiskOnVolume;
 use tokio::sync::Mutex;
@@ -11,7 +12,7 @@ use super::client::Image;
 use super::connection::{Connection, SideObjects};
 use super::fault::Fault;
 use super::fence::{ClientId, Record};
-use super::full::ASK_EVERY;
+use super::full::may_fail_a_trim;
 use super::sharing::{Clients, Seat};
 use super::threads;
 use super::uri::RbdImage;
@@ -22,7 +23,7 @@ use crate::backend::{HostResources, KeepAlive};
 pub(super) struct Opener {
     pub uri: RbdImage,
     /// `None` while a taker may run 0.3.0, which could lift a ban that another image relies on. See [`super::bans`].
-    clients: Option<Clients>,
+    clients: Option<[Clients; 2]>,
     keep_alive: KeepAlive,
 }
 
@@ -64,20 +65,30 @@ impl Opener {
     pub(super) async fn open(&self) -> Result<OpenImage, Fault> {
         let this = self.clone();
         threads::on_own_thread(move || {
-            let Some(clients) = &this.clients else {
+            let Some([usual, undisturbed]) = &this.clients else {
                 return this.open_on(Seat::alone(&this.uri).into());
             };
-            let seat = Arc::new(clients.seat(&this.uri, false));
-            match this.open_on(seat.clone()) {
-                // The client may have been banned while idle, or its key or pool may have been replaced.
-                Err(fault) if !seat.is_first => {
-                    let next = clients.seat(&this.uri, fault != Fault::Blocklisted);
-                    this.open_on(next.into()).inspect(|_| seat.retire())
-                }
-                opened => opened,
+            let open = this.open_among(usual)?;
+            // A full pool has the clients of clones banned, and the other kind may be unable to log in there.
+            if may_fail_a_trim(&open.connection.image)? {
+                Ok(open)
+            } else {
+                this.open_among(undisturbed)
             }
         })
         .await
+    }
+
+    fn open_among(&self, clients: &Clients) -> Result<OpenImage, Fault> {
+        let seat = Arc::new(clients.seat(&self.uri, false));
+        match self.open_on(seat.clone()) {
+            // The client may have been banned while idle, or its key or pool may have been replaced.
+            Err(fault) if !seat.is_first => {
+                let next = clients.seat(&self.uri, fault != Fault::Blocklisted);
+                self.open_on(next.into()).inspect(|_| seat.retire())
+            }
+            opened => opened,
+        }
     }
 
     fn open_on(&self, seat: Arc<Seat>) -> Result<OpenImage, Fault> {
@@ -109,12 +120,12 @@ impl OpenImage {
         threads::quickly(move || (work(&held.connection.image), turn).0).await
     }
 
-    /// Whether the monitors have just said that its pool or its data pool is full.
-    pub(super) async fn is_pool_full(&self) -> Result<bool, Fault> {
+    /// Whether the monitors have said within `age` that its pool or its data pool is full.
+    pub(super) async fn is_pool_full(&self, age: Duration) -> Result<bool, Fault> {
         let turn = self.asking.clone().lock_owned().await;
         let pools = self.connection.image.pool_ids();
         let (client, seat) = (self.connection.objects.client.clone(), self.status.seat.clone());
-        let ask = move || (client.is_any_full(&pools, ASK_EVERY), drop(client), seat, turn).0;
+        let ask = move || (client.is_any_full(&pools, age), drop(client), seat, turn).0;
         threads::on_own_thread(ask).await
     }
 }

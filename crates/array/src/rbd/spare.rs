@@ -43,7 +43,8 @@ impl SpareStamp {
         Ok(recorded.or(is_wanted.then_some(Self { offset: disk_bytes, count: 0 })))
     }
 
-    async fn recorded(connection: &Connection) -> Result<Option<Self>, Fault> {
+    /// The last stamp that the image was given, if it has had one.
+    pub(super) async fn recorded(connection: &Connection) -> Result<Option<Self>, Fault> {
         let record = RECORD_OFFSET..RECORD_OFFSET + SECTOR_BYTES;
         Ok(Self::decode(&connection.objects.read_journal(record).await?))
     }
@@ -80,17 +81,11 @@ impl SpareStamp {
         connection.objects.write_journal(RECORD_OFFSET, self.encode()).await
     }
 
-    /// Blocks. Has an image with a stamp count as rolled back, by recording a count that it has never had.
-    pub(super) fn disown(connection: &Connection) -> Result<(), Fault> {
-        let Some(recorded) = block_on(Self::recorded(connection))? else { return Ok(()) };
-        block_on(Self { count: recorded.count + 2, ..recorded }.record(connection))
-    }
-
     /// Blocks. Zeroes the sector, if it still holds a stamp and no other program is at work on the image.
     pub(super) fn erase(connection: &Connection) -> Result<(), Fault> {
         let Some(recorded) = block_on(Self::recorded(connection))? else { return Ok(()) };
         match image_lock::take(connection) {
-            Err(Fault::LockInUse(_)) => return Ok(()),
+            Err(Fault::LockInUse(_) | Fault::LockLeftBehind(_)) => return Ok(()),
             taken => taken?,
         }
         if block_on(recorded.in_its_place(connection, connection.image.size_bytes()?))?.is_none() {

@@ -17,7 +17,7 @@ use super::client::Image;
 use super::connection::Connection;
 use super::fault::Fault;
 use super::fence::{self, Record};
-use super::full::{WhenFull, Writer};
+use super::full::{ASK_EVERY, WhenFull, Writer, may_fail_a_trim};
 use super::open_image::OpenImage;
 use super::spare::{SPARE_BYTES, SpareStamp};
 use super::threads::{self, on_own_thread};
@@ -27,6 +27,8 @@ use super::{bans, image_lock};
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A host that wakes from a longer pause looks before it writes, in case its entry in the blocklist has gone.
 const TRUSTED_FOR: Duration = Duration::from_secs(60);
+/// How often a client with a clone asks the monitors whether its pool has filled.
+const FILL_CHECK_EVERY: Duration = Duration::from_secs(10);
 
 /// Where the superblock is among the journal's bytes.
 const SUPERBLOCK_START: u64 = JOURNAL_BYTES - JournalSuperblock::BYTES;
@@ -229,7 +231,7 @@ impl Tenure {
     async fn grow(&self, size_bytes: u64) -> Result<(), Fault> {
         match self.open.connection.image.when_full {
             WhenFull::IsNotSent => Err(Fault::PoolFull),
-            WhenFull::Waits if self.open.is_pool_full().await? => Err(Fault::PoolFull),
+            WhenFull::Waits if self.open.is_pool_full(ASK_EVERY).await? => Err(Fault::PoolFull),
             _ => self.open.call(move |image| image.grow(size_bytes)).await,
         }
     }
@@ -294,8 +296,19 @@ impl Tenure {
     /// otherwise stay without its lock, or unable to take a write.
     pub(super) async fn until_outdated(&self) {
         let room = async {
-            while self.open.is_pool_full().await != Ok(false) {
+            while self.open.is_pool_full(ASK_EVERY).await != Ok(false) {
                 sleep(LOOK_EVERY).await;
+            }
+        };
+        // The lock's holder does `rbd snap rm`, which a full pool must not hold back.
+        let no_room = async {
+            loop {
+                sleep(FILL_CHECK_EVERY / 2).await;
+                if self.open.is_pool_full(FILL_CHECK_EVERY).await == Ok(true)
+                    && self.open.call(may_fail_a_trim).await == Ok(true)
+                {
+                    break;
+                }
             }
         };
         let look = async || {
@@ -303,6 +316,7 @@ impl Tenure {
             self.confirm_if_older(LOOK_EVERY).await
         };
         tokio::select! {
+            () = no_room, if self.open.connection.image.when_full == WhenFull::Waits => {}
             () = room, if self.waits_for_room => {}
             () = self.open.status.seat.until_banned(look) => {}
         }
