@@ -6,66 +6,9 @@ import os
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
-from arrays import Tgt, dying, loopback, sparse
-from cluster import Cluster
+from arrays import dying, loopback, sparse
 from common import FaultyFile, wait
-
-
-class ManyLuns(Tgt):
-    """A Tgt whose LUNs 1, 2, ... are these files."""
-
-    def __init__(self, files: list[Path], **options: Any) -> None:
-        super().__init__(files[0], **options)
-        self.files = files
-
-    def lun(self, number: int, portal: str | None = None) -> str:
-        return f"{self.uri(portal)[:-1]}{number}"
-
-    def start(self) -> None:
-        super().start()
-        for number, file in enumerate(self.files[1:], 2):
-            assert self.adm(
-                "--mode",
-                "logicalunit",
-                "--op",
-                "new",
-                "--tid",
-                1,
-                "--lun",
-                number,
-                "--backing-store",
-                file,
-            )
-            if self.params:
-                assert self.adm(
-                    "--mode",
-                    "logicalunit",
-                    "--op",
-                    "update",
-                    "--tid",
-                    1,
-                    "--lun",
-                    number,
-                    "--params",
-                    self.params,
-                )
-
-
-def add_lun(c: Cluster, disk: str, uri: str, size: str, *flags: str) -> None:
-    c.run(
-        "disk",
-        "add",
-        disk,
-        "--volume",
-        uri,
-        "--size",
-        size,
-        "--allow-preempt-without-abort",
-        *flags,
-        timeout=120,
-    )
 
 
 @contextlib.contextmanager

@@ -5,50 +5,8 @@ import struct
 import threading
 import time
 
-from common import K, M, connect, read, write
+from common import K, connect
 from nbd import Connection
-
-
-class Busy:
-    """Keeps `depth` requests of 1 MiB in flight, at random places."""
-
-    def __init__(self, guest: Connection, kind: str, depth: int) -> None:
-        self.done, self.stopped, data = 0, False, b"x" * M * (kind == "write")
-
-        def loop() -> None:
-            while (
-                not self.stopped
-                and guest.request(kind, random.randrange(1, guest.size // M) * M, M, data)[0] == 0
-            ):
-                self.done += 1
-
-        for _ in range(depth):
-            threading.Thread(target=loop, daemon=True).start()
-
-    def stop(self) -> None:
-        self.stopped = True
-
-
-class Load:
-    """Keeps up to `depth` requests of 4 KiB in flight in the first 8 MiB of each disk."""
-
-    def __init__(
-        self, guests: list[Connection], depth: int, write_share: float, pause: float
-    ) -> None:
-        self.done = 0
-
-        def loop(guest: Connection) -> None:
-            while True:
-                at = random.randrange(2048) * 4 * K
-                if (
-                    write(guest, at, b"x") if random.random() < write_share else read(guest, at)[0]
-                ) != 0:
-                    return
-                self.done += 1
-                time.sleep(pause)
-
-        for guest in guests * depth:
-            threading.Thread(target=loop, args=(guest,), daemon=True).start()
 
 
 class CheckingClient:
