@@ -2,8 +2,9 @@
 
 import re
 
-from common import wait
-from libvirt_hosts import Libvirtd
+from cluster import Cluster
+from common import attach, connect, read, wait
+from libvirt_hosts import DISK, Libvirtd
 
 
 def ok(host: Libvirtd, line: str) -> str:
@@ -29,6 +30,14 @@ def counts(host: Libvirtd) -> list[int]:
 def works(host: Libvirtd, more: int = 5, seconds: float = 90) -> bool:
     now = len(counts(host))
     return bool(wait(seconds, lambda: len(counts(host)) >= now + more))
+
+
+def count_on_disk(c: Cluster, host: str) -> int:
+    client = connect(attach(c, host, disk=DISK))
+    try:
+        return int(read(client, 0, 512)[1].strip(b"\0\n"))
+    finally:
+        client.close()
 
 
 def migration(to: Libvirtd, guest: str = "example", flags: str = "--live") -> str:
