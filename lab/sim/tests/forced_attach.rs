@@ -103,3 +103,21 @@ fn a_force_spares_a_guest_that_has_just_arrived_from_a_dead_source() -> Verdict 
     assert!(guest_survives_force(&mut world, NEW)?);
     Ok(())
 }
+
+#[test]
+fn a_force_ends_a_guest_that_has_arrived_from_a_source_that_was_only_slow() -> Verdict {
+    for is_switched_off_later in [false, true] {
+        let mut world = attached_without_force()?;
+        world.require(NEW, Command::PrepareMigration(DISK))?;
+        world.inject(Fault::Paused(OLD));
+        world.write(NEW, DISK, 0..8)?;
+        world.heal();
+        world.run_for(secs(10))?;
+        if is_switched_off_later {
+            world.inject(Fault::Down(OLD));
+            world.run_for(secs(10))?;
+        }
+        assert!(!guest_survives_force(&mut world, NEW)?);
+    }
+    Ok(())
+}

@@ -60,6 +60,9 @@ pub enum Command {
     /// For any host: done when its ledger has the disk's present entry, and it has finished all writes if that
     /// says that the disk is read-only.
     Record(DiskId),
+    /// Changes nothing. Answers [`Outcome::Exported`] if a forced attach would only repeat the force that gave
+    /// this host its attachment.
+    RecentForce(DiskId),
     /// Done when each peer has answered or is overdue, which takes two heartbeats at most. A report
     /// that follows does not vouch for a peer that fell silent a moment ago.
     ProbeReplicas,
@@ -124,6 +127,7 @@ impl Command {
             | Self::Drain(disk)
             | Self::NoteRemoval(disk)
             | Self::Record(disk)
+            | Self::RecentForce(disk)
             | Self::Resumption(disk, _)
             | Self::Checkpoint { disk, .. }
             | Self::ReleaseCheckpoint(disk, _)

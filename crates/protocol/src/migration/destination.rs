@@ -289,9 +289,8 @@ fn move_attachment(disk: &Disk, entry: &mut Entry, intent: Attachment, from: Opt
     if !is_handed_over && disk.clients_of(intent.generation) == 0 {
         entry.note_force();
     }
-    if !is_handed_over {
-        // An operator who finds the source dead may force the disk here, where its guest already runs.
-        disk.last_force.note(intent, disk.node.now());
+    if let Some(source) = entry.attachment.filter(|_| !is_handed_over) {
+        disk.last_force.note_seizure(intent, source.host, disk.node.now());
     }
     entry.reattach(intent);
 }
