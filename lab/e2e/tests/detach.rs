@@ -170,3 +170,13 @@ fn a_detach_fails_until_a_ledger_has_it() -> Result<()> {
     cluster.start("h1")?;
     cluster.detach("vm")
 }
+
+#[test]
+fn a_force_that_is_repeated_after_a_restart_keeps_its_attachment() -> Result<()> {
+    let (cluster, ..) = dirty_disk()?;
+    let forced = cluster.force_attach("vm", "h2")?;
+    cluster.kill("h2")?;
+    cluster.start("h2")?;
+    ensure!(cluster.force_attach("vm", "h2")? == forced);
+    Ok(())
+}

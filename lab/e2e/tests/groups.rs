@@ -130,6 +130,8 @@ fn a_force_that_takes_an_unplugged_disk_leaves_its_guest_the_others() -> Result<
     cluster.create_disk("spare", "16M")?;
     cluster.attach("spare", "h1")?;
     cluster.run(&words("disk set spare --group web"))?;
+    cluster.migrate("spare", "h3")?;
+    check_place(&cluster, &["root"], "h1", None)?;
     cluster.force_attach("spare", "h2")?;
     Ok(root.write(0, &[1; 512])?)
 }
@@ -194,4 +196,121 @@ fn the_largest_group_fails_over_and_a_bad_one_changes_nothing() -> Result<()> {
     cluster.run(&words("host failover h1 --to h2"))?;
     assert_eq!(cluster.run(&words("disk list --host h2 --quiet"))?.lines().count(), 65);
     Ok(())
+}
+
+/// Prepares the migration of `root` and `data` to h2, and returns a client of each there.
+fn twin(cluster: &Cluster) -> Result<Vec<Client>> {
+    clients_of(&cluster.json(&words("disk migrate root --to h2"))?)
+}
+
+fn clients_of(printed: &Value) -> Result<Vec<Client>> {
+    let connect =
+        |it: &Value| Ok(Client::connect(it["nbd"].as_str().context("no address")?, TIMEOUT)?);
+    [printed, &printed["group"]["data"]].into_iter().map(connect).collect()
+}
+
+fn can_write(guest: &mut [Client]) -> Vec<bool> {
+    guest.iter_mut().map(|it| it.write(8192, &[1; 512]).is_ok()).collect()
+}
+
+#[test]
+fn a_force_on_its_own_host_ends_all_of_a_guests_disks_and_a_repeat_none() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    let mut old = guest(&cluster, "web", &["root", "data"])?;
+    let force = || cluster.json::<Value>(&words("disk attach root --host h1 --force"));
+    let printed = force()?;
+    assert_eq!(can_write(&mut old), [false; 2]);
+    check_data("data", &printed["group"]["data"])?;
+    assert_eq!(force()?, printed);
+    cluster.stop("h1")?;
+    cluster.start("h1")?;
+    assert_eq!(force()?, printed);
+    assert_eq!(can_write(&mut clients_of(&printed)?), [true; 2]);
+    Ok(())
+}
+
+#[test]
+fn a_force_at_the_source_calls_off_the_migration_of_every_disk() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    let mut source = guest(&cluster, "web", &["root", "data"])?;
+    let mut destination = twin(&cluster)?;
+    for disk in ["root", "root", "data"] {
+        cluster.force_attach(disk, "h1")?;
+        check_place(&cluster, &["root", "data"], "h1", None)?;
+    }
+    assert_eq!(can_write(&mut destination), [false; 2]);
+    assert_eq!(can_write(&mut source), [true; 2]);
+    Ok(())
+}
+
+#[test]
+fn a_group_that_has_half_arrived_is_taken_whole() -> Result<()> {
+    for (line, host) in [
+        ("host failover h2 --force --to h3", "h3"),
+        ("disk attach root --force --host h1", "h1"),
+        ("disk attach root --force --host h2", "h2"),
+        ("disk attach data --force --host h3", "h3"),
+    ] {
+        let cluster = hosts(3).up()?;
+        let mut old = guest(&cluster, "web", &["root", "data"])?;
+        old.extend(twin(&cluster)?);
+        old[2].write(8192, &[1; 512])?;
+        assert!(cluster.refusal(&words("disk migrate root --abort"))?.contains("moved to h2"));
+        assert!(cluster.refusal(&words("disk migrate root --to h3"))?.contains("migrating to h2"));
+        cluster.run(&words(line))?;
+        check_place(&cluster, &["root", "data"], host, None)?;
+        assert_eq!(can_write(&mut old), [false; 4], "{line}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_failover_leaves_a_guest_at_its_destination_although_that_is_out_of_service() -> Result<()> {
+    let cluster = hosts(4).up()?;
+    guest(&cluster, "web", &["root", "data"])?;
+    let mut moved = twin(&cluster)?;
+    cluster.refusal(&words("host evacuate h2"))?;
+    moved[0].write(8192, &[1; 512])?;
+    cluster.kill("h1")?;
+    cluster.run(&words("host failover h1"))?;
+    assert_eq!(can_write(&mut moved), [true; 2]);
+    check_place(&cluster, &["root", "data"], "h2", None)
+}
+
+#[test]
+fn a_group_stays_until_a_volume_that_has_gone_back_is_put_right() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    guest(&cluster, "web", &["root", "data"])?;
+    let volume = cluster.array_path("data");
+    let old = std::fs::read(&volume)?;
+    cluster.drain("data")?;
+    let swap_in = |image: Vec<u8>| {
+        cluster.kill_together(&["h1", "array"])?;
+        let before = std::fs::read(&volume)?;
+        std::fs::write(&volume, image)?;
+        cluster.start("array").map(|()| before)
+    };
+    let new = swap_in(old)?;
+    cluster.start("h1")?;
+    wait_for("the roll-back to be on record", || {
+        let mut is_noted = false;
+        cluster.edit_entry("data", |it| is_noted = it.rolled_back_to.is_some())?;
+        is_noted.then_some(()).context("not yet")
+    })?;
+    let force = words("disk attach root --host h2 --force");
+    assert!(cluster.refusal(&force)?.contains("gone back in time"));
+    check_place(&cluster, &["root", "data"], "h1", None)?;
+    swap_in(new)?;
+    check_data("data", &cluster.json::<Value>(&force)?["group"]["data"])
+}
+
+#[test]
+fn a_failover_gives_no_disk_to_a_host_that_cannot_reach_the_array() -> Result<()> {
+    let cluster = hosts(3).netns().up()?;
+    let disks = ["a", "b", "c", "d"];
+    guest(&cluster, "", &disks)?;
+    cluster.cut(&["h2"], &["array"])?;
+    cluster.kill("h1")?;
+    wait_for("the fail-over", || cluster.run(&words("host failover h1")))?;
+    check_place(&cluster, &disks, "h3", None)
 }

@@ -145,8 +145,10 @@ impl HostClient {
     pub(crate) async fn take(
         &self,
         groups: &[Vec<Taking>],
+        may_decline: bool,
     ) -> Result<BTreeMap<String, Attempt>, CallError> {
-        self.send(Method::POST, "/v1/takeovers", serde_json::json!(groups).to_string().into()).await
+        let path = format!("/v1/takeovers?may_decline={may_decline}");
+        self.send(Method::POST, &path, serde_json::json!(groups).to_string().into()).await
     }
 
     /// Has it bring a starting guest's disks to itself.

@@ -15,6 +15,7 @@ mod openapi;
 mod operation_table;
 mod operations;
 mod problem;
+mod recent_forces;
 mod restart;
 mod resumption;
 mod routes;

@@ -425,6 +425,8 @@ async fn command(
     if matches!(verb, Verb::Attach) {
         daemon.check_size(&entry, overrides).await?;
     }
+    let is_repeat = verb == Verb::Attach && daemon.has_noted_force(&entry);
+    let overrides = Overrides { force: overrides.force && !is_repeat, ..overrides };
     let disk = entry.spec.id;
     daemon.carry_out(as_of(&headers, verb.command(disk, overrides)?), &name, disk).await
 }
@@ -569,9 +571,13 @@ impl Daemon {
         name: &str,
         disk: DiskId,
     ) -> Answer<Option<Sockets>> {
+        let is_force = super::recent_forces::is_force(&command);
         let Outcome::Exported(generation) = self.handle.command(command).await?? else {
             return Ok(None);
         };
+        if is_force {
+            self.note_force(disk).await?;
+        }
         let mut failed = self.handle.failed_exports().await?.into_iter();
         if let Some((_, why)) =
             failed.find(|(it, _)| (it.disk, it.generation) == (disk, generation))

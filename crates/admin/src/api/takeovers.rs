@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Bytes;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use tandem_protocol::{Command, Entry, Refusal};
@@ -13,6 +13,7 @@ use tandem_registry::{Disk, MOST_DISKS_IN_GROUP};
 
 use super::input::{from_json, malformed};
 use super::routes::Answer;
+use super::volume_path::PathChecks;
 use super::{CallError, Daemon, Overrides, Problem};
 use crate::operations::{Attempt, Taking, attempt_all};
 
@@ -31,6 +32,14 @@ impl<T: Into<Problem>> From<T> for Unmoved {
     }
 }
 
+#[derive(Default, serde::Deserialize, utoipa::IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Choice {
+    /// The caller has other hosts to try, so decline even a disk that is alone if its array is out of reach.
+    may_decline: bool,
+}
+
 /// Attach groups of disks to this host, if they are still attached to a dead one
 ///
 /// `tandem host failover` sends this once to each survivor. The answer comes when every disk is served, or has
@@ -38,6 +47,7 @@ impl<T: Into<Problem>> From<T> for Unmoved {
 #[utoipa::path(
     post,
     path = "/v1/takeovers",
+    params(Choice),
     request_body(content = Object, description = "The groups."),
     responses(
         (status = OK, description = "What came of each disk.", body = Object),
@@ -46,15 +56,17 @@ impl<T: Into<Problem>> From<T> for Unmoved {
 )]
 pub(super) async fn take(
     State(daemon): State<Arc<Daemon>>,
+    Query(Choice { may_decline }): Query<Choice>,
     body: Bytes,
 ) -> Answer<Json<BTreeMap<String, Attempt>>> {
     let (daemon, groups): (_, Vec<Vec<Taking>>) = (&daemon, from_json(&body)?);
     if groups.iter().any(|group| group.len() > MOST_DISKS_IN_GROUP) {
         return Err(malformed(format!("a group has at most {MOST_DISKS_IN_GROUP} disks")));
     }
+    let paths = may_decline.then(PathChecks::default);
     let mut tries = Vec::new();
     for group in &groups {
-        let commands = daemon.commands_to_take(group).shared();
+        let commands = daemon.commands_to_take(group, paths.as_ref()).shared();
         for (index, Taking { name, .. }) in group.iter().enumerate() {
             let commands = commands.clone();
             tries.push((name.clone(), async move {
@@ -70,12 +82,21 @@ pub(super) async fn take(
 }
 
 impl Daemon {
-    /// A disk that is alone needs no transaction, and is taken even if its volume is out of reach.
-    async fn commands_to_take(&self, group: &[Taking]) -> Result<Vec<Command>, Unmoved> {
+    /// A disk that is alone needs no transaction. Without `paths`, it is taken even if its array is out of reach.
+    async fn commands_to_take(
+        &self,
+        group: &[Taking],
+        paths: Option<&PathChecks>,
+    ) -> Result<Vec<Command>, Unmoved> {
         let [Taking { name, from, as_of, is_force: true }] = group else {
             return self.move_group(group).await;
         };
-        let take = Command::TakeFrom { disk: self.disk_to_open(name).await?, from: *from };
+        let entry = self.entry_of(name).await?;
+        if let Some(paths) = paths.filter(|_| entry.attachment.is_some_and(|it| it.host == *from)) {
+            paths.check(self, &entry.spec.volume).await.map_err(|it| self.decline(&entry, it))?;
+        }
+        self.check_size(&entry, Overrides::default()).await?;
+        let take = Command::TakeFrom { disk: entry.spec.id, from: *from };
         Ok(vec![Command::AsOf(*as_of, take.into())])
     }
 
@@ -91,18 +112,24 @@ impl Daemon {
         loop {
             let disks =
                 try_join_all(Vec::from_iter(group.iter().map(|it| self.find(&it.name)))).await?;
-            let (mut moved, mut commands) = (Vec::new(), Vec::new());
+            let ends_own_guest = self.ends_own_guest(&disks, group).await?;
+            let (mut moved, mut rights) = (Vec::new(), Vec::new());
             for (mut disk, taking) in disks.iter().cloned().zip(group) {
-                let has_moved = self.move_entry(&mut disk.entry, taking)?;
-                commands.push(Command::Serve {
-                    disk: disk.entry.spec.id,
-                    generation: disk.entry.attachment.expect("it is attached here").generation,
-                    was_forced: has_moved && taking.is_force,
-                });
+                let has_moved = self.move_entry(&mut disk.entry, taking, ends_own_guest)?;
+                rights.push((
+                    disk.entry.spec.id,
+                    disk.entry.attachment.expect("it is attached here"),
+                ));
                 moved.extend(has_moved.then_some(disk));
             }
+            let commands =
+                Vec::from_iter(rights.into_iter().zip(group).map(|((disk, right), taking)| {
+                    let was_forced = taking.is_force && !moved.is_empty();
+                    Command::Serve { disk, generation: right.generation, was_forced }
+                }));
             if !moved.is_empty() && !std::mem::replace(&mut is_checked, true) {
-                try_join_all(Vec::from_iter(disks.iter().map(|it| self.check_fit_for(&it.entry))))
+                let coming = disks.iter().zip(group).filter(|(_, it)| it.from != self.host);
+                try_join_all(Vec::from_iter(coming.map(|(it, _)| self.check_fit_for(&it.entry))))
                     .await?;
             }
             if moved.is_empty() || self.store_move(moved, commands.clone()).await? {
@@ -111,8 +138,28 @@ impl Daemon {
         }
     }
 
+    /// Whether a force is meant for the guest on this host, so that the disks here need new attachments. One at a
+    /// migration's source is meant for the destination, unless the guest here has lost a disk to that already.
+    async fn ends_own_guest(&self, disks: &[Disk], group: &[Taking]) -> Answer<bool> {
+        let is_own = |it: &Taking| it.is_force && it.from == self.host;
+        let is_source =
+            disks.iter().zip(group).any(|(disk, it)| is_own(it) && disk.entry.migration.is_some());
+        Ok(match disks.first() {
+            _ if is_source => group.iter().any(|it| it.is_force && it.from != self.host),
+            Some(named) if group.iter().all(is_own) => {
+                !self.would_repeat_force(&named.entry).await?
+            }
+            _ => false,
+        })
+    }
+
     /// Returns false if the entry needs no change.
-    fn move_entry(&self, entry: &mut Entry, taking: &Taking) -> Result<bool, Unmoved> {
+    fn move_entry(
+        &self,
+        entry: &mut Entry,
+        taking: &Taking,
+        ends_own_guest: bool,
+    ) -> Result<bool, Unmoved> {
         let stopped = entry.why_stopped().map(Refusal::Stopped);
         let no_journal =
             (!entry.spec.has_journal()).then_some(Refusal::NoJournal(entry.spec.size_bytes));
@@ -120,13 +167,17 @@ impl Daemon {
             return Err(self.decline(entry, refusal.into()));
         }
         let is_taken_back = taking.from == self.host && entry.migration.is_some();
+        let is_renewed = taking.from == self.host && ends_own_guest;
         match entry.attachment.ok_or(Refusal::NotAttached)?.host {
-            host if host == self.host && !is_taken_back => Ok(false),
+            host if host == self.host && !is_taken_back && !is_renewed => Ok(false),
             host if host != taking.from || entry.decisions != taking.as_of => {
                 Err(Refusal::ChangedMeanwhile.into())
             }
             _ => {
-                entry.move_with_group(self.host, taking.is_force);
+                match is_renewed {
+                    true => entry.renew_with_group(self.host),
+                    false => entry.move_with_group(self.host, taking.is_force),
+                }
                 let unsound = |what| Refusal::NotChanged(format!("its entry would have {what}"));
                 entry
                     .check()
@@ -139,6 +190,12 @@ impl Daemon {
     async fn check_fit_for(&self, entry: &Entry) -> Result<(), Unmoved> {
         let decline = |problem| self.decline(entry, problem);
         self.check_path_to(&entry.spec.volume).await.map_err(decline)?;
+        // The volume may have been put right since, with no owner to notice.
+        if entry.rolled_back_to.is_some() {
+            let facts = self.array().read_facts(&entry.spec).await;
+            let superblock = facts.map_err(|it| decline(Problem::unavailable(it)))?.superblock;
+            superblock.check_stamp(entry, entry.stamp).map_err(|it| decline(it.into()))?;
+        }
         self.check_size(entry, Overrides::default()).await.map_err(decline)
     }
 

@@ -13,6 +13,8 @@ use tandem_protocol::{Entry, Refusal, Witness};
 use tandem_registry::{Fleet, HostRecord, MOST_DISKS_IN_GROUP};
 use tokio::time::{Instant, sleep};
 
+use super::attachment::has_changed_hands;
+use super::guests_disks::{attached_to, going_to, guests_disks};
 use super::silence::{Verdict, WITNESS_TIMEOUT, Witnesses, is_in_service};
 use super::taking::{Attempt, PATIENCE, Taking};
 use super::{Operator, POLL};
@@ -52,12 +54,15 @@ pub struct MovedDisk {
     pub moved_earlier: bool,
 }
 
+/// The entries of some groups, by the group's name.
+type Members = BTreeMap<String, Vec<Entry>>;
+
 /// What one run of the command has done so far.
 #[derive(Default)]
 struct Run {
     done: BTreeMap<String, MovedDisk>,
-    /// The disks that it has found on the dead host.
-    orphans: BTreeSet<String>,
+    /// The disks of the dead host's guests, as it first found them.
+    orphans: BTreeMap<String, Entry>,
     /// When it first asked for any.
     first_asked: Option<Instant>,
     /// The hosts that have declined a group, and in how many rounds any has.
@@ -68,18 +73,28 @@ struct Run {
 impl Run {
     fn settle(&mut self, name: &str, host: HostId, outcome: std::result::Result<Sockets, String>) {
         let (sockets, problem) = (outcome.clone().ok(), outcome.err());
-        let (name, moved_earlier) = (name.to_owned(), !self.orphans.contains(name));
+        let (name, moved_earlier) = (name.to_owned(), !self.orphans.contains_key(name));
         self.done.insert(name.clone(), MovedDisk { name, host, sockets, problem, moved_earlier });
     }
 
     /// Returns the groups that can leave `dead`. One with a stopped disk stays.
-    fn movable_groups<'a>(&mut self, entries: &'a [Entry], dead: HostId) -> Vec<Vec<&'a Entry>> {
+    fn movable_groups<'a>(
+        &mut self,
+        entries: &'a [Entry],
+        members: &'a Members,
+        dead: HostId,
+    ) -> Vec<Vec<&'a Entry>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for entry in entries.iter().filter(|it| attached_to(it) == Some(dead)) {
-            self.orphans.insert(entry.spec.name.clone());
             groups.entry(entry.spec.group.as_ref().ok_or(entry.spec.id)).or_default().push(entry);
         }
-        groups.retain(|_, group| {
+        groups.retain(|name, group| {
+            if let Some(members) = name.ok().and_then(|name| members.get(name)) {
+                *group = guests_disks(std::mem::take(group), members);
+            }
+            for entry in group.iter() {
+                self.orphans.entry(entry.spec.name.clone()).or_insert_with(|| Entry::clone(entry));
+            }
             let stopped = group.iter().find_map(|it| Some((&it.spec.name, it.why_stopped()?)));
             let Some((culprit, reason)) = stopped else { return true };
             for name in group.iter().map(|it| &it.spec.name) {
@@ -96,10 +111,6 @@ impl Run {
         // Commands that ran at once can have made a group too large for one swap.
         groups.values().flat_map(|it| it.chunks(MOST_DISKS_IN_GROUP)).map(Vec::from).collect()
     }
-}
-
-fn attached_to(entry: &Entry) -> Option<HostId> {
-    entry.attachment.map(|right| right.host)
 }
 
 fn survivors(fleet: &Fleet, dead: HostId) -> impl Iterator<Item = HostId> {
@@ -127,7 +138,13 @@ impl Operator {
     ) -> Result<Failover> {
         let (mut run, mut survey_timeout, mut answers) = (Run::default(), WITNESS_TIMEOUT, None);
         loop {
-            let (entries, fleet) = self.disks_of(dead, &run).await?;
+            let (mut entries, members, fleet) = self.disks_of(dead, &run).await?;
+            // With force, nothing else keeps a run that has waited from a guest that has started there since.
+            let is_new = |now: &Entry| {
+                run.orphans.get(&now.spec.name).is_none_or(|it| has_changed_hands(it, now))
+            };
+            let is_late = force && !run.orphans.is_empty();
+            entries.retain(|it| !(is_late && attached_to(it) == Some(dead) && is_new(it)));
             to.map_or(Ok(()), |to| check_heir(to, dead, &fleet))?;
             if entries.is_empty() {
                 let unconfirmed = match run.done.is_empty() {
@@ -139,7 +156,9 @@ impl Operator {
             }
 
             let mut plan = BTreeMap::<HostId, Vec<Vec<Taking>>>::new();
-            let (groups, mut heirs) = (run.movable_groups(&entries, dead), Witnesses::new());
+            let (groups, mut heirs) =
+                (run.movable_groups(&entries, &members, dead), Witnesses::new());
+            let mut planned = BTreeSet::new();
             if !groups.is_empty() {
                 let survey = self.survey_survivors(dead, &fleet, force, survey_timeout);
                 let Some(witnesses) = survey.await? else { continue };
@@ -155,13 +174,24 @@ impl Operator {
                     sleep(POLL).await;
                     continue;
                 }
-                self.remember(dead, &groups.concat()).await?;
-                for (group, host) in groups.iter().zip(choose_hosts(&groups, &heirs, to)) {
-                    let group = group.iter().map(|entry| Taking::by_force(entry, dead));
-                    plan.entry(host).or_default().push(group.collect());
+                let alive = self.live_destinations(&groups, dead, &heirs, &fleet, force).await?;
+                let mut moving = Vec::new();
+                for (group, host) in groups.iter().zip(choose_hosts(&groups, &heirs, &alive, to)) {
+                    let mut group = group.clone();
+                    if group.iter().any(|it| going_to(it) == Some(host)) {
+                        group.retain(|it| attached_to(it) != Some(host));
+                    }
+                    if heirs.contains_key(&host) {
+                        planned.extend(group.iter().map(|it| &it.spec.name));
+                    }
+                    let takings = group.iter().copied().map(Taking::from_its_host);
+                    plan.entry(host).or_default().push(takings.collect::<Result<_>>()?);
+                    moving.extend(group);
                 }
+                self.remember(dead, &moving).await?;
             }
-            for entry in &entries {
+            let grouped = BTreeSet::from_iter(groups.iter().flatten().map(|it| it.spec.id));
+            for entry in entries.iter().filter(|it| !grouped.contains(&it.spec.id)) {
                 if let Some(host) = attached_to(entry).filter(|host| *host != dead) {
                     match entry.why_stopped().map(Refusal::Stopped) {
                         Some(why) => run.settle(&entry.spec.name, host, Err(why.to_string())),
@@ -177,7 +207,11 @@ impl Operator {
 
             self.note(format!("{} of {dead}'s disks are being taken over", entries.len()));
             let first_asked = *run.first_asked.get_or_insert_with(Instant::now);
-            let outcomes = try_join_all(plan.iter().map(|(host, it)| self.hand_to(*host, it)));
+            // In the end a disk that is alone goes even to a host that cannot reach its volume, and waits there.
+            let untried = heirs.keys().filter(|host| !run.decliners.contains(host)).count();
+            let may_decline = to.is_none() && run.declines < MOST_DECLINES && untried > 1;
+            let outcomes =
+                try_join_all(plan.iter().map(|(host, it)| self.hand_to(*host, it, may_decline)));
             let outcomes = plan.keys().zip(outcomes.await?);
             let outcomes = outcomes.flat_map(|(host, all)| all.into_iter().map(|it| (*host, it)));
             let outcomes = Vec::from_iter(outcomes);
@@ -189,13 +223,14 @@ impl Operator {
             let may_try_others = to.is_none()
                 && run.declines < MOST_DECLINES
                 && heirs.keys().any(|host| !run.decliners.contains(host));
-            let planned = BTreeSet::from_iter(groups.iter().flatten().map(|it| &it.spec.name));
+            let lone = plan.values().flatten().filter(|group| may_decline && group.len() == 1);
+            let lone = BTreeSet::from_iter(lone.map(|group| &group[0].name));
             let mut is_finished = true;
             for (host, (name, attempt)) in outcomes {
                 match attempt {
                     Attempt::Served(sockets) => run.settle(&name, host, Ok(sockets)),
                     Attempt::Stuck(why) => run.settle(&name, host, Err(why)),
-                    Attempt::Declined(why) if !may_try_others => {
+                    Attempt::Declined(why) if !may_try_others && !lone.contains(&name) => {
                         run.settle(&name, dead, Err(Error::GroupNotMoved(why).to_string()));
                     }
                     Attempt::Missed(why)
@@ -241,6 +276,31 @@ impl Operator {
         }
     }
 
+    /// The hosts that these groups were migrating to, unless they are silent too. Their guests may run there.
+    async fn live_destinations(
+        &self,
+        groups: &[Vec<&Entry>],
+        dead: HostId,
+        heirs: &Witnesses,
+        fleet: &Fleet,
+        force: bool,
+    ) -> Result<BTreeSet<HostId>> {
+        let hosts = groups.iter().flatten().filter_map(|it| going_to(it)).filter(|it| *it != dead);
+        let if_alive = async |host| -> Result<_> {
+            let is_alive = heirs.contains_key(&host)
+                || match self.judge_silence(host, fleet).await? {
+                    Verdict::HeardBy(_) => true,
+                    Verdict::Silent => false,
+                    Verdict::RenewsLease | Verdict::TooFewWitnesses => {
+                        !force && self.is_live(host).await?
+                    }
+                };
+            Ok(is_alive.then_some(host))
+        };
+        let alive = try_join_all(BTreeSet::from_iter(hosts).into_iter().map(if_alive)).await?;
+        Ok(alive.into_iter().flatten().collect())
+    }
+
     /// The counts are from before the survey, and commands that keep coming would overtake every try.
     async fn renew_counts(
         &self,
@@ -254,9 +314,13 @@ impl Operator {
     }
 
     /// The disks that are attached to `dead`, and those that were failed over and are attached elsewhere.
-    /// Those that `run` is done with are left out.
-    async fn disks_of(&self, dead: HostId, run: &Run) -> Result<(Vec<Entry>, Fleet)> {
+    /// Those that `run` is done with are left out. With them come the groups that are migrating to or from `dead`.
+    async fn disks_of(&self, dead: HostId, run: &Run) -> Result<(Vec<Entry>, Members, Fleet)> {
         let scanned = self.scan(dead).await?;
+        let migrating = scanned.iter().map(|it| &it.entry).filter(|it| it.migration.is_some());
+        let names = BTreeSet::from_iter(migrating.filter_map(|it| it.spec.group.clone()));
+        let groups = try_join_all(names.iter().map(|name| self.group(name))).await?;
+        let members = names.into_iter().zip(groups).collect();
         let here = scanned.into_iter().filter(|disk| attached_to(&disk.entry) == Some(dead));
         // A disk is on record before it moves, so one that the scan has missed is found here.
         let fleet = self.with_retries(|| self.registry.fleet()).await?;
@@ -267,7 +331,7 @@ impl Operator {
         let all = here.chain(moved.into_iter().flatten()).map(|it| (it.entry.spec.id, it.entry));
         let newest: BTreeMap<_, _> = all.collect();
         let is_left = |it: &Entry| it.attachment.is_some() && !run.done.contains_key(&it.spec.name);
-        Ok((newest.into_values().filter(is_left).collect(), fleet))
+        Ok((newest.into_values().filter(is_left).collect(), members, fleet))
     }
 
     /// No takeover has compared etcd with a volume, so the ledgers must bear it out. This does not wait
@@ -338,10 +402,14 @@ impl Operator {
 
 /// A host for each group, among `heirs`, of which there must be one. A guest that was migrating may be
 /// running at its destination, so that comes before `to`.
-fn choose_hosts(groups: &[Vec<&Entry>], heirs: &Witnesses, to: Option<HostId>) -> Vec<HostId> {
+fn choose_hosts(
+    groups: &[Vec<&Entry>],
+    heirs: &Witnesses,
+    live_destinations: &BTreeSet<HostId>,
+    to: Option<HostId>,
+) -> Vec<HostId> {
     let bound_for = |group: &Vec<&Entry>| {
-        let mut intents = group.iter().filter_map(|entry| entry.migration);
-        intents.find(|it| heirs.contains_key(&it.host)).map(|it| it.host)
+        group.iter().filter_map(|it| going_to(it)).find(|it| live_destinations.contains(it))
     };
     if let Some(to) = to {
         return groups.iter().map(|group| bound_for(group).unwrap_or(to)).collect();
@@ -367,9 +435,10 @@ fn choose_hosts(groups: &[Vec<&Entry>], heirs: &Witnesses, to: Option<HostId>) -
             }
         }
         let (disk, count) = (group[0].spec.id, group.len());
-        Orphan { disk, count, log_bytes, held_bytes, bound_for: bound_for(group) }
+        let bound_for = bound_for(group).filter(|it| heirs.contains_key(it));
+        Orphan { disk, count, log_bytes, held_bytes, bound_for }
     };
     let candidates = Vec::from_iter(heirs.iter().map(candidate));
     let places = place(&Vec::from_iter(groups.iter().map(orphan)), &candidates);
-    groups.iter().map(|group| places[&group[0].spec.id]).collect()
+    groups.iter().map(|group| bound_for(group).unwrap_or(places[&group[0].spec.id])).collect()
 }

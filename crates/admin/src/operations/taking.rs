@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Operator;
 use super::owner_routing::progress_of;
+use crate::Error;
 use crate::api::{CallError, HostStatus, ProblemCode, Sockets};
 use crate::error::Result;
 use crate::view::DiskView;
@@ -34,6 +35,12 @@ pub(crate) struct Taking {
 impl Taking {
     pub(super) fn by_force(entry: &Entry, from: HostId) -> Self {
         Self { name: entry.spec.name.clone(), from, as_of: entry.decisions, is_force: true }
+    }
+
+    /// For a disk of a group, which was attached when the command found it.
+    pub(super) fn from_its_host(entry: &Entry) -> Result<Self> {
+        let right = entry.attachment.ok_or_else(|| Error::Superseded(entry.spec.name.clone()))?;
+        Ok(Self::by_force(entry, right.host))
     }
 }
 
@@ -65,16 +72,18 @@ impl From<std::result::Result<Sockets, CallError>> for Attempt {
 }
 
 impl Operator {
-    /// Has `host` take these groups, and returns what came of each disk.
+    /// Has `host` take these groups, and returns what came of each disk. With `may_decline`, it checks its path
+    /// to the array for a disk that is alone too.
     pub(super) async fn hand_to(
         &self,
         host: HostId,
         groups: &[Vec<Taking>],
+        may_decline: bool,
     ) -> Result<BTreeMap<String, Attempt>> {
         let (client, is_committed) = (&self.client(host).await?, self.has_second_format().await?);
         let asking = async {
             if is_committed {
-                return client.take(groups).await.map_err(|error| error.to_string());
+                return client.take(groups, may_decline).await.map_err(|error| error.to_string());
             }
             // Release 0.3.0 takes a request for each disk. No disk has a group yet.
             let tries = groups.iter().flatten().map(|Taking { name, from, as_of, .. }| {
