@@ -35,3 +35,5 @@ An attach or a `migrate --to` that is overtaken asks again only if the disk has 
 An operation that changes something makes twice the calls to etcd. An outage of etcd that lets leases lapse now fails such operations, where they used to wait. Of two forces at once, one may fail.
 
 A caller that passes over a host which is still up is protected only if that host had read the entry by then. A late checkpoint on such a host is still made.
+
+The first version broke `disk attach --accept-restore`, as a tester of the fixes found: that command ends the attachment itself, and took this for another's doing. It now attaches a disk that it finds detached.

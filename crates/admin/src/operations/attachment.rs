@@ -111,7 +111,10 @@ impl Operator {
                 };
                 let was_here =
                     found.attachment.iter().chain(&found.migration).any(|it| it.host == host);
-                would_give_a_right && (was_here || now.generation != found.generation)
+                // Accepting a restore ends the attachment itself, and then needs another.
+                would_give_a_right
+                    && !overrides.accept_restore
+                    && (was_here || now.generation != found.generation)
             };
             self.insist_unless(is_superseded, host, name, verb, overrides).await
         };
@@ -137,7 +140,8 @@ impl Operator {
             let is_here = entry.attachment.is_some_and(|right| right.host == host);
             let has_taken_effect =
                 is_here && entry.migration.is_none() && rights(&entry) != rights(&found);
-            if !has_taken_effect && has_changed_hands(&found, &entry) {
+            let has_given_up_log = overrides.accept_restore && entry.attachment.is_none();
+            if !has_taken_effect && !has_given_up_log && has_changed_hands(&found, &entry) {
                 return Err(Error::Superseded(name.to_owned()));
             }
             let how = Overrides { force: !has_taken_effect, ..overrides };
