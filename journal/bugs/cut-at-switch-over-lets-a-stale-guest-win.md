@@ -29,9 +29,16 @@ The disk moves when the hook or the operator finishes the migration, when the so
 
 `a_guest_from_a_failed_switch_over_takes_the_disk` in `lab/sim/tests/rules` fails without the rule.
 
+## What a tester of the fix found
+
+The source's hook finished the migration however its guest had ended. Saving or stopping that guest thus gave the disk to the stale copy after all. The hook now aborts after a save, and after a stop it only ends the ticket.
+The test is `a_guest_that_is_saved_or_stopped_at_its_source_finishes_no_migration` in `lab/e2e/tests/guests/tickets.rs`.
+
+A ticket that was void from the start passed for a guest that had been stopped, so a rightful guest could wait for ever. The source now remembers whether there was one.
+
 ## Cost
 
-If the destination's daemon is away for over 5 s during a migration, the guest's first write waits until libvirt has ended the source's QEMU. The disk then moves by a takeover, and starts with a cold cache.
+If the destination's daemon is away for over 5 s during a migration, the guest's first write waits until libvirt has ended the source's QEMU. The disk then moves by a takeover, and starts with a cold cache. A destination that runs 0.4.0 does not take it over, so its guest waits 20 s more.
 
 ## What is left
 

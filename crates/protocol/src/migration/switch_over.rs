@@ -30,6 +30,8 @@ pub struct SwitchOver {
     followed: Cell<Option<(Attachment, Time)>>,
     /// At the source, once the destination has been silent: when the guest's QEMU was last seen here.
     doubt: Cell<Option<(Attachment, Time)>>,
+    /// Whether that guest had a ticket when the doubt began.
+    had_ticket: Cell<bool>,
 }
 
 fn time_of(noted: &Cell<Option<(Attachment, Time)>>, intent: Attachment) -> Option<Time> {
@@ -83,6 +85,7 @@ impl SwitchOver {
         if is_doubted || time_of(&self.followed, intent).is_some_and(|at| now - at > SILENCE) {
             self.doubt.set(Some((intent, now)));
             if !is_doubted {
+                self.had_ticket.set(owner.entry().tickets.present().is_some());
                 // A swap that the destination sent as it fell silent can then no longer land.
                 owner.spawn(Urgency::Guest, async |owner| owner.try_registry().await);
             }
@@ -92,7 +95,8 @@ impl SwitchOver {
     /// Whether the source keeps the disk although the guest has arrived.
     pub fn is_in_doubt(&self, disk: &Disk) -> bool {
         let seen = libvirts_intent(disk).and_then(|intent| time_of(&self.doubt, intent));
-        let was_stopped = disk.entry().is_some_and(|entry| entry.tickets.is_void());
+        let was_stopped =
+            self.had_ticket.get() && disk.entry().is_some_and(|entry| entry.tickets.is_void());
         seen.is_some_and(|at| disk.node.now() - at < HOOK_ENDS_WITHIN || was_stopped)
     }
 }

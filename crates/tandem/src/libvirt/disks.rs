@@ -225,9 +225,15 @@ async fn settle(
     if may_be_anothers && operator.is_in_use_at(here, &entry).await? {
         return Ok(false);
     }
-    // A guest that has only read since it moved has not yet taken the disk along, and its ticket would end with the intent.
-    let has_arrived =
-        here != to || ending == Ending::Saved && !operator.is_in_use_at(from, &entry).await?;
+    let has_arrived = match ending {
+        // A guest that has only read since it moved has not yet taken the disk along, and its ticket would end with the intent.
+        _ if here == to => ending == Ending::Saved && !operator.is_in_use_at(from, &entry).await?,
+        // It was running here, so any copy at the destination is stale.
+        Ending::Saved => false,
+        // That copy may be the rightful one or stale, which only the daemons can judge.
+        Ending::Stopped => return Ok(true),
+        Ending::Migrated | Ending::Unknown => true,
+    };
     match has_arrived {
         true => operator.finish_migration(disk).await.map(|()| false),
         false => operator.abort_migration(disk).await.map(|_| false),

@@ -369,3 +369,17 @@ fn a_failed_start_leaves_the_ticket_of_a_guest_that_is_named_like_its_id() -> Re
     std::thread::sleep(std::time::Duration::from_secs(5));
     h1.migrate_guest("2", "--live", h2).map(drop)
 }
+
+#[test]
+fn a_guest_that_is_saved_or_stopped_at_its_source_finishes_no_migration() -> Result<()> {
+    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    h1.virsh("start example --paused")?;
+    cluster.run(&["disk", "migrate", DISK, "--to", "h2"])?;
+    h1.virsh("save example /run/saved")?;
+    assert_eq!(cluster.show(DISK)?.owner.as_deref(), Some("h1"));
+    h1.virsh("restore /run/saved")?;
+    cluster.run(&["disk", "migrate", DISK, "--to", "h2"])?;
+    h1.virsh("destroy example")?;
+    assert_eq!(cluster.show(DISK)?.owner.as_deref(), Some("h1"));
+    Ok(())
+}

@@ -106,6 +106,18 @@ fn after_a_silence_only_a_guest_that_has_left_its_source_gets_the_disk() -> Verd
 }
 
 #[test]
+fn a_guest_whose_ticket_was_void_before_a_silence_does_not_pass_for_stopped() -> Verdict {
+    let mut world = booted(1)?;
+    world.require(AWAY, Command::PrepareMigration(DISK))?;
+    assert!(start(&mut world, AWAY, 2, 1)?);
+    world.require(HOME, Command::Resumption(DISK, Resumption::End(Ticket(1))))?;
+    world.inject_for(Fault::Isolated(AWAY), secs(10));
+    world.run_for(secs(15))?;
+    set_qemu(&mut world, HOME, None)?;
+    world.write(AWAY, DISK, 0..8)
+}
+
+#[test]
 fn without_etcd_a_guest_with_the_ticket_writes_and_its_successor_waits() -> Verdict {
     let mut world = booted(1)?;
     world.run_for(secs(1))?;
