@@ -19,6 +19,8 @@ Such a witness also stays among the entry's holders, because the command looks o
 
 `a_mirrors_evacuation_does_not_end_while_a_takeover_could_need_it` in `lab/sim/tests/newcomers.rs`.
 
+The listed witness also saves the write in `a_drop_lands_late`, which then passed without its own rule. That story now also runs with a standby, where it needs the rule as before.
+
 ## Cost
 
 Without a standby, an evacuation waits until the array takes a write.

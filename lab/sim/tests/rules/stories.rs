@@ -96,7 +96,11 @@ pub fn a_mirrors_flash_is_out_for_a_while(seed: u64) -> Verdict {
 
 /// The compare-and-swap that drops a mirror times out, a write follows, and then it lands.
 pub fn a_drop_lands_late(seed: u64) -> Verdict {
-    let Scene { mut world, mirror, third } = scene(seed, 0)?;
+    (0..2).try_for_each(|standbys| a_drop_lands_late_beside(standbys, seed))
+}
+
+fn a_drop_lands_late_beside(standbys: usize, seed: u64) -> Verdict {
+    let Scene { mut world, mirror, third } = scene(seed, standbys)?;
     world.inject(Fault::ArrayCut(OWNER));
     before_next_swap(&mut world, Fault::RegistryStalls);
     world.set_evacuating(mirror, true);
