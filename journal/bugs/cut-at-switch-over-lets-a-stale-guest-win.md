@@ -34,6 +34,8 @@ The disk moves when the hook or the operator finishes the migration, when the so
 The source's hook finished the migration however its guest had ended. Saving or stopping that guest thus gave the disk to the stale copy after all. The hook now aborts after a save, and after a stop it only ends the ticket.
 The test is `a_guest_that_is_saved_or_stopped_at_its_source_finishes_no_migration` in `lab/e2e/tests/guests/tickets.rs`.
 
+An NBD guest whose first write came long into the silence still counted as just arrived, and took the disk. The destination now also counts from when it last heard the source.
+
 A ticket that was void from the start passed for a guest that had been stopped, so a rightful guest could wait for ever. The source now remembers whether there was one.
 
 ## Cost

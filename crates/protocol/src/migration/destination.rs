@@ -96,6 +96,7 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
                     return open(disk, intent, source, closed, index, asked).await;
                 }
                 after = Some(step);
+                disk.switch_over.note_follow(intent, node.now());
                 if disk.following.replace(Some(intent)) != Some(intent) {
                     disk.changed.notify();
                 }

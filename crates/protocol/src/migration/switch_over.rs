@@ -26,7 +26,7 @@ pub struct SwitchOver {
     arrival: Cell<Option<(Attachment, Time)>>,
     /// At the destination: a command has finished this migration.
     finished: Cell<Option<Attachment>>,
-    /// At the source: when the destination last asked for changes.
+    /// At either end: when it last heard the other, as the destination follows the index.
     followed: Cell<Option<(Attachment, Time)>>,
     /// At the source, once the destination has been silent: when the guest's QEMU was last seen here.
     doubt: Cell<Option<(Attachment, Time)>>,
@@ -67,9 +67,11 @@ impl SwitchOver {
     /// Whether the destination may move the attachment without the source's word.
     pub(super) fn may_seize(&self, disk: &Disk, intent: Attachment) -> bool {
         let (now, source) = (disk.node.now(), disk.entry().and_then(|it| it.attachment));
+        // An NBD guest is seen to arrive only when it writes, which may be long after the switch-over.
+        let since = [&self.arrival, &self.followed].map(|noted| time_of(noted, intent));
         libvirts_intent(disk) != Some(intent)
             || self.is_finished(intent)
-            || time_of(&self.arrival, intent).is_some_and(|at| now - at < SILENCE)
+            || since.into_iter().flatten().min().is_some_and(|at| now - at < SILENCE)
             || source.is_some_and(|it| disk.node.fleet.borrow().is_absent(it.host, now))
     }
 

@@ -118,6 +118,21 @@ fn a_guest_whose_ticket_was_void_before_a_silence_does_not_pass_for_stopped() ->
 }
 
 #[test]
+fn a_first_write_long_into_a_silence_does_not_take_the_disk_from_a_live_source() -> Verdict {
+    let mut world = booted(1)?;
+    world.require(AWAY, Command::PrepareMigration(DISK))?;
+    assert!(start(&mut world, AWAY, 2, 1)?);
+    [Fault::Cut(HOME, AWAY), Fault::Cut(AWAY, HOME)].into_iter().for_each(|it| world.inject(it));
+    world.run_for(secs(10))?;
+    let write = world.ask(world.connect(AWAY, DISK).expect("it is prepared"), Ask::Write(0..8));
+    assert!(!world.succeeds(write, secs(30))?);
+    world.write(HOME, DISK, 0..8)?;
+    world.inject(Fault::Destroyed(HOME));
+    assert!(world.succeeds(write, TIMEOUT)?);
+    Ok(())
+}
+
+#[test]
 fn without_etcd_a_guest_with_the_ticket_writes_and_its_successor_waits() -> Verdict {
     let mut world = booted(1)?;
     world.run_for(secs(1))?;
