@@ -124,13 +124,15 @@ impl Disk {
         }
     }
 
-    /// This host's turn to become caretaker, from zero. Holders come first, since they have the
+    /// This host's turn to become caretaker, from zero. Members come first, and then other holders, since they have the
     /// data, and hosts that are being evacuated come last. One that has given way goes a whole line back.
     fn place_in_line(&self) -> u32 {
         let (fleet, me) = (self.node.fleet.borrow(), self.node.me.host);
-        let holders = self.entry().map(|entry| entry.holders.clone()).unwrap_or_default();
+        let Some(entry) = self.entry() else { return 0 };
         let able = |host: &HostId| fleet.takes_duty(*host);
-        let line: Vec<_> = holders.iter().map(|holder| holder.host).filter(able).collect();
+        let mut line: Vec<_> =
+            entry.holders.iter().map(|holder| holder.host).filter(able).collect();
+        line.sort_by_key(|host| entry.write_set.iter().all(|member| member.host != *host));
         let outsider = line.len() + if fleet.in_service(me) { 1 } else { 5 };
         let place = line.iter().position(|host| *host == me).unwrap_or(outsider) as u32;
         place + self.times_given_way() * (line.len() as u32 + 6)
