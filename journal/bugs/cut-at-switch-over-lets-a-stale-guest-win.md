@@ -31,7 +31,8 @@ The disk moves when the hook or the operator finishes the migration, when the so
 
 ## What a tester of the fix found
 
-The source's hook finished the migration however its guest had ended. Saving or stopping that guest thus gave the disk to the stale copy after all. The hook now aborts after a save, and after a stop it only ends the ticket.
+The source's hook finished the migration however its guest had ended. Saving or stopping that guest thus gave the disk to the stale copy after all. The hook now only ends the ticket, so such a saved guest needs `migrate --abort` and `attach --resume`.
+Our first mend aborted after a save, which a source's key may not do. The new test passed with that, and only the tester's script showed it.
 The test is `a_guest_that_is_saved_or_stopped_at_its_source_finishes_no_migration` in `lab/e2e/tests/guests/tickets.rs`.
 
 An NBD guest whose first write came long into the silence still counted as just arrived, and took the disk. The destination now also counts from when it last heard the source.

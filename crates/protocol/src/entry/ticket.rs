@@ -93,7 +93,7 @@ impl Tickets {
     }
 
     /// Whether the hook has admitted a guest under this intent.
-    pub(crate) fn awaits_run_under(&self, generation: Generation) -> bool {
+    pub fn awaits_run_under(&self, generation: Generation) -> bool {
         self.next.is_some_and(|run| run.generation == generation)
     }
 
