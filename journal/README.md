@@ -113,6 +113,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [power-cuts.md](power-cuts.md): fault tests through io_uring on drives that lose unsynced writes, and the broken builds that they catch.
 - [forgotten-histories.md](forgotten-histories.md): the last failing seeds, a denser mix of faults, and what a recovery can do about a past that nobody remembers.
 - [last-commit.md](last-commit.md): why an owner needs no mirror to take over from itself after a recovery.
+- [refused-work.md](refused-work.md): what was kept of the work that failed CI, and where its features are.
 - [review.md](review.md): what an adversarial reading of the protocol found, left and ruled out.
 - [load-generator.md](load-generator.md): a generator that can see a 100 µs tail.
 - [test-array.md](test-array.md): an array that holds its latency and budget, and is as unkind as a real one.

@@ -538,3 +538,25 @@ The whole audit has not run on a build after 45bb95c8.
 The four commands of `make power-cuts` ran side by side on the release build, with seeds 668030001 to 668030004. Random faults broke no promise in 20 minutes on devices, with 4,969,507 requests, or in 10 minutes on files.
 
 All 80 scenarios of `make power-cuts` passed at 45bb95c8, on devices and on files.
+
+## The first fixes after e2158fff
+
+Three testers worked on e2158fff for about half an hour each, on the core, the clients and the operator's tools. They showed 21 bugs that had no script. The tester of the core checked 7.2 million recorded requests, and saw no lost write or stale read.
+That record could not judge the promises of the API, OpenStack, libvirt, limits, upgrades, security, status or installing.
+
+Five more testers then tried to break the fixes, and showed 25 bugs. About half of those were new with a fix. Each bug's file says what was mended, and the known issues have the rest.
+Nobody has yet tried to break those mends, or the fixes for hung, late and read-only drives.
+
+| run | result |
+| --- | --- |
+| seeds 920000000 to 920004000, at e2158fff | all passed |
+| 8,800 seeds below 920013000, at three commits on the way | all passed |
+| seeds 920013000 to 920028000, at 220fe763 | [two hung](bugs/two-seeds-hang.md) |
+| the audit's `takeovers`, `migrations` and `checkpoints`, with hosts changing between e2158fff and 220fe763 | 12 rounds and 5.9 million requests passed |
+
+Second readers found these tests weaker than before, and they have not been restored:
+
+- The simulator's calm restarts a host that has lost every drive, which would also end any other hang of that host.
+- The simulator clears an unmarked drive's skip map.
+- The audit restarts a daemon that has no flash, and does not check that it exits by itself.
+- `a_daemon_that_cannot_see_its_clients…` opens the disk read-only, since a hidden QEMU tool can no longer write beside a guest.

@@ -281,6 +281,93 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [unhalted-etcd-is-believed.md](unhalted-etcd-is-believed.md): `evacuate` and `remove --keep-fence` believed a restored etcd that nobody had halted.
 - [unmapped-memory-escapes-the-account.md](unmapped-memory-escapes-the-account.md): Memory that was still to be unmapped used up the daemon's addresses.
 
+## Worked on after e2158fff
+
+- [accepted-restore-waits-for-the-snapshots-hosts.md](accepted-restore-waits-for-the-snapshots-hosts.md): An accepted restore waited for the snapshot's hosts.
+- [add-accepts-unwritable-data-pool.md](add-accepts-unwritable-data-pool.md): `disk add` accepted an image whose data pool it could not write.
+- [add-overwrites-data-near-an-old-frame.md](add-overwrites-data-near-an-old-frame.md): `disk add` overlooked data near an old journal's frame.
+- [add-recover-ends-no-session.md](add-recover-ends-no-session.md): `disk add --recover` ended a reservation and no session.
+- [arriving-lun-breaks-shared-session.md](arriving-lun-breaks-shared-session.md): An arriving LUN broke its neighbours' session.
+- [attach-during-pool-migration-is-discarded.md](attach-during-pool-migration-is-discarded.md): A volume that was attached during its migration was discarded.
+- [bad-ledger-page-makes-a-drive-old.md](bad-ledger-page-makes-a-drive-old.md): One bad page of a ledger made its drive an older copy.
+- [banned-neighbour-loses-its-lock.md](banned-neighbour-loses-its-lock.md): An idle image stayed without its lock after its client was banned.
+- [borrowed-pair-escapes-its-ending.md](borrowed-pair-escapes-its-ending.md): A LUN used sessions that no taker would end.
+- [both-copies-stay-in-one-rack.md](both-copies-stay-in-one-rack.md): Both copies stayed in one rack.
+- [bystander-takes-from-owner-without-etcd.md](bystander-takes-from-owner-without-etcd.md): A host that held nothing took a disk from a running owner.
+- [ceph-conf-aborts-the-daemon.md](ceph-conf-aborts-the-daemon.md): A bad ceph.conf aborted the daemon.
+- [change-freezes-a-cut-off-owner.md](change-freezes-a-cut-off-owner.md): A change froze an owner that was cut off from its log.
+- [crash-during-trims-blocks-changes.md](crash-during-trims-blocks-changes.md): A crash during trims held up every change of the disk.
+- [cut-at-switch-over-lets-a-stale-guest-win.md](cut-at-switch-over-lets-a-stale-guest-win.md): A cut at the switch-over let a stale guest win.
+- [cut-off-owner-never-makes-way.md](cut-off-owner-never-makes-way.md): An owner that was cut off from its log never made way.
+- [deleting-leftover-attachment-detaches-guest.md](deleting-leftover-attachment-detaches-guest.md): Deleting a leftover attachment detached the running guest.
+- [detach-forgets-a-forced-out-guest.md](detach-forgets-a-forced-out-guest.md): A detach made a host forget a guest that had been forced out.
+- [detach-misses-guest-whose-relay-died.md](detach-misses-guest-whose-relay-died.md): A detach without force succeeded under a guest whose relay had died.
+- [detached-disk-keeps-its-holders.md](detached-disk-keeps-its-holders.md): A detached disk kept its holders.
+- [discard-writes-its-fence-into-the-data.md](discard-writes-its-fence-into-the-data.md): `disk remove --discard` wrote its fence into the data.
+- [draining-snapshots-block-every-attach.md](draining-snapshots-block-every-attach.md): Waiting snapshots stopped a back end's attaches.
+- [evacuated-host-is-still-needed.md](evacuated-host-is-still-needed.md): A takeover waited for a host that had been evacuated.
+- [failed-migration-aborts-the-previous-one.md](failed-migration-aborts-the-previous-one.md): A failed live migration aborted the one before it.
+- [failed-start-rewrites-a-numbered-guests-ticket.md](failed-start-rewrites-a-numbered-guests-ticket.md): A failed start overwrote the ticket of a guest whose name was a number.
+- [failover-passes-over-the-destination.md](failover-passes-over-the-destination.md): A fail-over took a disk from the guest at its migration's destination.
+- [failover-picks-a-host-without-a-path.md](failover-picks-a-host-without-a-path.md): A fail-over gave disks to the one host that could not reach the array.
+- [first-host-without-array-stops-cinder.md](first-host-without-array-stops-cinder.md): One host's lost path to the array stopped a Cinder back end.
+- [force-after-slow-handover-does-nothing.md](force-after-slow-handover-does-nothing.md): A force after a slow handover shut nobody out.
+- [force-on-the-same-host-spares-the-group.md](force-on-the-same-host-spares-the-group.md): A force on a group's own host ended only one disk.
+- [full-pool-keeps-an-unused-disk.md](full-pool-keeps-an-unused-disk.md): A disk that had never been opened could not be removed from a full pool.
+- [full-pool-zeroes-a-clones-data.md](full-pool-zeroes-a-clones-data.md): A full pool zeroed a clone's data, and broke librbd's journal.
+- [garbled-drive-is-removed-unrepaired.md](garbled-drive-is-removed-unrepaired.md): A drive with damaged records was removed before their repair.
+- [group-moves-with-a-stopped-disk.md](group-moves-with-a-stopped-disk.md): A force moved a group although one of its volumes had gone back in time.
+- [guest-lost-its-second-cpus-timer.md](guest-lost-its-second-cpus-timer.md): An emulated guest lost its second CPU's timer while it booted.
+- [half-arrived-group-is-split.md](half-arrived-group-is-split.md): A group that had half arrived was split.
+- [held-write-is-never-woken.md](held-write-is-never-woken.md): A held write was not woken when there was room again.
+- [hook-overlooks-a-single-quoted-path.md](hook-overlooks-a-single-quoted-path.md): The hook overlooked a disk that was given as JSON with single quotes.
+- [hung-block-device-holds-its-daemon.md](hung-block-device-holds-its-daemon.md): A hung block device kept its daemon from exiting.
+- [joining-drive-is-stranded.md](joining-drive-is-stranded.md): `host drive add` never returned if the other drive died meanwhile.
+- [late-drive-at-a-dismissed-path.md](late-drive-at-a-dismissed-path.md): A late drive was never taken in where another had been removed.
+- [late-frame-stays-in-new-space.md](late-frame-stays-in-new-space.md): A late frame stayed in a grown disk's new space.
+- [late-ledger-keeps-a-missing-drive.md](late-ledger-keeps-a-missing-drive.md): A ledger that was read late kept a missing drive from leaving.
+- [listed-snapshot-passes-for-a-managed-save.md](listed-snapshot-passes-for-a-managed-save.md): A listed snapshot of memory passed for a managed save.
+- [old-drive-wins-over-a-late-one.md](old-drive-wins-over-a-late-one.md): A replaced drive won over the real one, which was late.
+- [protected-before-etcd-knows.md](protected-before-etcd-knows.md): `underprotected_bytes` reached 0 before etcd knew.
+- [rbd-lock-is-broken-without-a-ban.md](rbd-lock-is-broken-without-a-ban.md): An owner broke another program's lock without banning it.
+- [rbd-rollback-to-an-earlier-disks-stamp.md](rbd-rollback-to-an-earlier-disks-stamp.md): A roll-back to an earlier disk's stamp went unnoticed.
+- [rbd-stamp-overwrites-data.md](rbd-stamp-overwrites-data.md): An RBD image's stamp overwrote data past a wrong size.
+- [read-only-disk-changes-after-its-drain.md](read-only-disk-changes-after-its-drain.md): A read-only disk changed after its drain.
+- [read-only-disk-hangs-after-restart.md](read-only-disk-hangs-after-restart.md): A restart hung the reads of a disk that had been set read-only.
+- [read-only-flash-stops-the-daemon.md](read-only-flash-stops-the-daemon.md): Flash that had turned read-only kept its daemon from starting.
+- [reads-wait-for-a-guest-that-reset-its-disk.md](reads-wait-for-a-guest-that-reset-its-disk.md): Reads waited without end for a guest that had reset its disk.
+- [rebuild-with-dirty-data-fails.md](rebuild-with-dirty-data-fails.md): A rebuild failed if its root volume had much dirty data.
+- [recover-forgets-a-forced-out-guest.md](recover-forgets-a-forced-out-guest.md): A recovery forgot the latest forced-out guest.
+- [removal-drops-the-repaired-copy.md](removal-drops-the-repaired-copy.md): A removal dropped a host's only good copy of a record.
+- [removal-takes-the-last-good-drive.md](removal-takes-the-last-good-drive.md): A removal took a host's last good drive out of use.
+- [removal-takes-the-next-disk-of-that-name.md](removal-takes-the-next-disk-of-that-name.md): One removal removed two disks of the same name.
+- [remove-accepts-a-rolled-back-volume.md](remove-accepts-a-rolled-back-volume.md): `disk remove` called a volume that had lost writes a plain image.
+- [removed-drive-ousts-the-new-set.md](removed-drive-ousts-the-new-set.md): A removed drive came back once its set had been replaced.
+- [repeated-delete-discards-retyped-volume.md](repeated-delete-discards-retyped-volume.md): Deleting a retyped volume's old image discarded its live disk.
+- [repeated-force-cuts-off-the-new-guest.md](repeated-force-cuts-off-the-new-guest.md): A force that was repeated after a restart ended the rightful guest.
+- [reset-drive-is-never-reopened.md](reset-drive-is-never-reopened.md): A drive that came back as another device was never opened again.
+- [restart-forgets-rot.md](restart-forgets-rot.md): A restart made a rotten copy count again.
+- [restored-guest-at-printed-address-overwrites.md](restored-guest-at-printed-address-overwrites.md): A guest was restored unchecked if its disk was at a printed address.
+- [saved-guest-resumes-on-a-restored-image.md](saved-guest-resumes-on-a-restored-image.md): A saved guest resumed on an image that had been restored.
+- [saved-guest-resumes-on-another-disk.md](saved-guest-resumes-on-another-disk.md): A saved guest resumed on another disk of the same name.
+- [second-plug-shuts-out-the-first-guest.md](second-plug-shuts-out-the-first-guest.md): A restart took a shared disk from the guest that had hot-plugged it first.
+- [second-qemu-behind-another-process.md](second-qemu-behind-another-process.md): A second QEMU was served if another process connected for it.
+- [simulated-operator-misjudges-drives.md](simulated-operator-misjudges-drives.md): Three mistakes of the simulator with several drives.
+- [skipped-segments-stay-unmarked.md](skipped-segments-stay-unmarked.md): Skipped segments never got their marks.
+- [slowed-drafts-expire.md](slowed-drafts-expire.md): A slowed disk's drafts expired, and crossed the link twice.
+- [smaller-drive-is-never-taken-back.md](smaller-drive-is-never-taken-back.md): A host's smaller drive was refused after being late once.
+- [snapshot-grows-with-later-extend.md](snapshot-grows-with-later-extend.md): A snapshot had the size of a later extend.
+- [stalled-host-carries-out-old-request.md](stalled-host-carries-out-old-request.md): A host that came back carried out a request that its caller had given up.
+- [stalled-lun-and-a-force-close-lio.md](stalled-lun-and-a-force-close-lio.md): With one LUN stalled, ending a host's sessions closed LIO to every host.
+- [stopping-guest-ends-anothers-migration.md](stopping-guest-ends-anothers-migration.md): The hook settled migrations wrongly when a guest stopped.
+- [stranded-owner-never-serves-again.md](stranded-owner-never-serves-again.md): An owner made way for a drain that nobody could do.
+- [suspect-drives-cannot-give-one-up.md](suspect-drives-cannot-give-one-up.md): A missing drive could not be given up while the others were suspect.
+- [takeover-awaits-a-dropped-frame.md](takeover-awaits-a-dropped-frame.md): A takeover waited for a frame that the array had dropped.
+- [takeover-cuts-rbd-rollback-short.md](takeover-cuts-rbd-rollback-short.md): A takeover cut an RBD roll-back short.
+- [two-seeds-hang.md](two-seeds-hang.md): Two seeds that hang.
+- [unreadable-superblock-drops-witnesses.md](unreadable-superblock-drops-witnesses.md): An owner forgot its witnesses when the superblock failed.
+- [write-is-acknowledged-after-its-start-was-lost.md](write-is-acknowledged-after-its-start-was-lost.md): A write was acknowledged after its start was lost.
+
 ## The scripts, run again
 
 A review of eb67427 left 103 scripts that showed bugs on real processes. They are not kept in the project, where each fix has a test of its own. Somebody who wrote none of the fixes ran all of them unchanged, once each, and read their output.
