@@ -544,7 +544,7 @@ All 80 scenarios of `make power-cuts` passed at 45bb95c8, on devices and on file
 Three testers worked on e2158fff for about half an hour each, on the core, the clients and the operator's tools. They showed 21 bugs that had no script. The tester of the core checked 7.2 million recorded requests, and saw no lost write or stale read.
 That record could not judge the promises of the API, OpenStack, libvirt, limits, upgrades, security, status or installing.
 
-Five more testers then tried to break the fixes, and showed 25 bugs. About half of those were new with a fix. Each bug's file says what was mended, and the known issues have the rest.
+Five more testers then tried to break the fixes, and showed 25 bugs. Of those, 15 were new with a fix. Each bug's file says what was mended, and the known issues have the rest.
 Nobody has yet tried to break those mends, or the fixes for hung, late and read-only drives.
 
 | run | result |

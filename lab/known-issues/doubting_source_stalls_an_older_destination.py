@@ -1,13 +1,12 @@
 """In mid-upgrade, libvirt migrates a guest from a new host to one of e2158fff. The destination's
 daemon stalls for 7 s while memory is copied, and is well again before the switch-over. The
-migration succeeds, but the guest's writes then hang for 20 s. If the disk's ticket is void and the
-operator has vouched with `--from`, they hang until a force, and `--finish` times out.
+migration succeeds, but the guest's writes then hang for 20 s.
 
 Promise: B6, HOK10, and that this release runs beside the one before.
 
 Cause: a source in doubt (835549a1, migration/source.rs) answers `hand_over` with plain changes, and
 counts on the destination to seize at a finish. e2158fff's only asks again, in a loop without a
-pause. `is_in_doubt` takes any void ticket for a guest that was stopped, so then it never ends.
+pause.
 
 Remedy: tell the source of a finish too, or doubt only destinations that know the rule.
 """
@@ -26,7 +25,7 @@ from libvirt_hosts import DISK, Libvirtd, domain
 
 def case(old_hosts, is_void=False):
     with Cluster(hosts=3, flash_size="64M") as c:
-        c.launches = os.environ["PREVIOUS_TANDEM"]
+        c.launches = os.environ["TANDEM_0_4"]
         for host in old_hosts:
             c.kill(host)
             c.start(host)
