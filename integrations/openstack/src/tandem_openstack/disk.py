@@ -78,6 +78,10 @@ class Disk:
     def copying(self) -> contextlib.AbstractContextManager[None]:
         return self.lock(f"tandem-copying-{self.name}", self.deadline)
 
+    def reimaging(self) -> contextlib.AbstractContextManager[None]:
+        """Take this before the other two. Unlike `attaching`, no copy needs it in order to end."""
+        return self.lock(f"tandem-reimaging-{self.name}", self.deadline)
+
     def show(self) -> Json | None:
         """The disk as etcd has it, or None if there is no such disk."""
         while True:

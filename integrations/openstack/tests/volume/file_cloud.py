@@ -55,6 +55,9 @@ class Files(driver.VolumeDriver):
     def delete_snapshot(self, snapshot):
         del self.copies[snapshot.id]
 
+    def create_volume_from_snapshot(self, volume, snapshot):
+        self.path(volume).write_bytes(self.copies[snapshot.id])
+
     def create_cloned_volume(self, volume, src_vref):
         self.copy(src_vref, volume.id)
 

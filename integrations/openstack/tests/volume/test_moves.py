@@ -7,6 +7,7 @@ from cinder import exception, objects
 from file_cloud import Files, Guest
 
 from tandem_openstack.api import Api, TandemError
+from tandem_openstack.disk import Disk
 
 
 def to_another_pool(cloud, volume):
@@ -78,6 +79,14 @@ def test_cinder_may_not_copy_part_of_a_volume_that_is_larger_than_it_knows(cloud
     by_cinders_own_copy(cloud, volume)
 
 
+def test_an_extend_fails_a_migration_that_copies_the_old_size(cloud):
+    volume = cloud.volume()
+    cloud.driver.meanwhile = lambda: cloud.driver.extend_volume(volume, 2)
+    with pytest.raises(TandemError, match="has grown to 2 GiB"):
+        by_cinders_own_copy(cloud, volume)
+    assert volume.migration_status != "completing"
+
+
 def reimage(cloud, volume):
     cloud.driver.copy_image_to_volume(cloud.context, volume, None, b"i")
 
@@ -92,6 +101,50 @@ def test_no_guest_gets_a_volume_during_its_reimage(cloud, setting):
     volume, cloud.driver.meanwhile = cloud.volume(), attach
     reimage(cloud, volume)
     assert Guest(cloud.attach(volume, "h1")).has(b"i")
+
+
+def check_that_an_attach_waits(cloud, volume, setting):
+    setting("tandem_attach_timeout", 1)
+    with ThreadPoolExecutor() as other, pytest.raises(TandemError, match="another request"):
+        other.submit(cloud.attach, volume, "h1").result()
+    setting("tandem_attach_timeout", 600)
+
+
+def test_no_guest_overtakes_a_reimage_that_waits_for_a_copy(cloud, setting, monkeypatch):
+    def await_a_copy(disk):
+        monkeypatch.undo()
+        check_that_an_attach_waits(cloud, volume, setting)
+        return disk.copying()
+
+    volume = cloud.volume()
+    monkeypatch.setattr(Disk, "copying", await_a_copy)
+    reimage(cloud, volume)
+    assert Disk.copying is not await_a_copy
+    assert Guest(cloud.attach(volume, "h1")).has(b"i")
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_no_guest_overtakes_a_reimage_from_a_snapshot(cloud, setting, monkeypatch, fails):
+    def take_cinders_steps():
+        make = driver._create_temp_volume_from_snapshot
+        source = make(cloud.context, volume, snapshot, status="in-use")
+        check_that_an_attach_waits(cloud, volume, setting)
+        driver.initialize_connection(volume, {"host": "controller"})
+        Files.revert_to_snapshot(driver, cloud.context, volume, snapshot)
+        driver.delete_volume(source)
+
+    driver, volume = cloud.driver, cloud.volume()
+    snapshot = cloud.snapshot(cloud.dirty_volume()[0])
+    monkeypatch.setattr(driver, "_create_temp_volume", lambda *_, **__: cloud.volume())
+    if fails:
+        driver.delete_snapshot(snapshot)
+        with pytest.raises(KeyError):
+            take_cinders_steps()
+    else:
+        take_cinders_steps()
+    with ThreadPoolExecutor() as other:
+        guest = Guest(other.submit(cloud.attach, volume, "h1").result())
+    assert guest.has(b"\0" if fails else b"a")
 
 
 def test_a_reimage_waits_for_no_drain(cloud, monkeypatch):

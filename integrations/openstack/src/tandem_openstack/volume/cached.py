@@ -80,6 +80,8 @@ class Cached(driver.BaseVD):
         self._tandem_threads = Threads()
         # The ids of the volumes that the array's driver is migrating.
         self._tandem_moving: set[str] = set()
+        # The locks of each reimage from a snapshot, by the id of its temporary volume.
+        self._tandem_reimages: dict[str, contextlib.ExitStack] = {}
 
     @abc.abstractmethod
     def _prepare_for_tandem(self, volume: Volume) -> Json:
@@ -142,7 +144,7 @@ class Cached(driver.BaseVD):
 
     def _connect_to_tandem(self, volume: Volume, host: str, connector: Json) -> Json:
         disk = self._tandem_disk(volume, in_a_hurry=True)
-        with disk.attaching():
+        with disk.reimaging(), disk.attaching():
             users = users_of(volume)
             # Nova deletes the old attachment before it connects the new, except in a live migration.
             if any(it.host != host for it in users):
@@ -283,9 +285,26 @@ class Cached(driver.BaseVD):
         that by calling `delete_volume`.
         """
         disk = self._tandem_disk(volume)
-        with disk.copying(), disk.attaching():
+        with disk.reimaging():
+            # Before the wait, in which a guest could write and leave.
             disk.check_not_in_use(bool(users_of(volume)))
-            yield
+            with disk.copying(), disk.attaching():
+                disk.check_not_in_use(bool(users_of(volume)))
+                yield
+
+    def _create_temp_volume_from_snapshot(
+        self, context: Any, volume: Volume, *args: Any, **kwargs: Any
+    ) -> Any:
+        """Cinder reimages a volume from a snapshot by itself, through a temporary volume that it
+        marks `in-use`. The driver hears only of that volume's making and its deletion."""
+        with contextlib.ExitStack() as locks:
+            is_reimage = kwargs.get("status") == "in-use"
+            if is_reimage:
+                locks.enter_context(self._reimaging_past_tandem(volume))
+            source = super()._create_temp_volume_from_snapshot(context, volume, *args, **kwargs)
+            if is_reimage:
+                self._tandem_reimages[source.id] = locks.pop_all()
+            return source
 
     def copy_image_to_volume(self, context: Any, volume: Volume, *args: Any, **kwargs: Any) -> None:
         with self._reimaging_past_tandem(volume):
@@ -334,6 +353,7 @@ class Cached(driver.BaseVD):
     ) -> None:
         super().after_volume_copy(context, src_vol, dest_vol, remote)
         with self._unless_back_in_tandem(src_vol):
+            self._check_size_past_tandem(src_vol, src_vol.size)
             records.note_move(src_vol)
 
     def update_migrated_volume(
@@ -352,6 +372,8 @@ class Cached(driver.BaseVD):
         super().unmanage(volume)
 
     def delete_volume(self, volume: Volume) -> Any:
+        if locks := self._tandem_reimages.pop(volume.id, None):
+            locks.close()
         if volume.id in self._tandem_moving:  # The array's driver has copied it to another pool.
             with self._unless_back_in_tandem(volume):
                 return super().delete_volume(volume)
