@@ -22,3 +22,8 @@ The simulator has `a_hot_plugged_disk_that_has_never_had_a_ticket_takes_its_gues
 
 Such a guest now needs etcd to start. One that started with no disk of Tandem's, and was given one without `--guest`, needs `disk attach --resume` to be restored.
 Nova's guests are still not checked. Nova hot-plugs every volume in that way, and Cinder keeps a suspended instance's volumes from other users.
+
+## What is left
+
+A tester saved such a guest under the previous release's hook, which gave its disk no ticket. This hook refuses to restore it if the disk was ever forced, or had another guest's ticket. `disk attach --resume` lets it in.
+Skipping the check for a definition without the element `disks` was rejected. A void ticket does not say when it became void, so the same memory would also be restored after a later guest had written to the disk.

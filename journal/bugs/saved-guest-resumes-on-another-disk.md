@@ -21,3 +21,9 @@ Starting each new disk with a void ticket was considered. That misses a new disk
 
 One more call of `virsh` at a start. A volume that is removed and added again is a new disk, so its guest's saved memory needs `disk attach --resume`.
 A guest that an earlier release started has no tags until it next boots or is restored. A shared disk that was hot-plugged has none either.
+
+## What is left
+
+A tester found two rightful guests whose migration is refused. One started with only a shared disk, and hot-plugged another disk at its printed address without `--guest`.
+The other unplugged a shared disk, and plugged a new one of that name. The destination sees the same definition and entry as for a guest whose disk was replaced under it, so the refusal stays.
+`disk migrate --to HOST --from ADDRESS` lets either in. A fix needs the hot-plug to put the disk's tag into the running definition.

@@ -31,10 +31,18 @@ A VMM that the relay hands over after a restart keeps its place, unless its prog
 
 ## Cost
 
-`qemu-nbd`, `qemu-storage-daemon`, a QEMU tool that is behind a proxy or out of the daemon's sight, and a program of the user's that asks for block status now count as guests.
+`qemu-nbd` unless it is read-only, `qemu-storage-daemon`, a QEMU tool that is behind a proxy or out of the daemon's sight, and a program of the user's that asks for block status now count as guests.
 They can only read beside a guest, and no guest starts while one of them has the disk. `--shared` lifts both.
 
 ## What is left
 
 Nothing shows such a guest while it has no connection, which is after a restart of the daemon over NBD, and after the relay's death over vhost-user. Another guest can get in then, and the first waits until that has gone.
 A VMM other than QEMU, and a proxy that speaks NBD itself and asks for no block status, still count as tools.
+
+## A backup took a guest's place
+
+A tester of this fix ran `qemu-nbd --read-only` on a disk. No guest could start beside it, and after a restart of the daemon a running guest behind a proxy got write errors.
+That command line now counts as a tool's. The test is `qemu_nbd_takes_a_guests_place_only_if_it_can_write`, in the same file.
+
+A reader behind a proxy, and a read-only `qemu-storage-daemon`, still take the place if they come first. NBD does not show that a client means only to read.
+Giving the place at the first write was rejected: a second guest could then take the disk from a running one that has only read since it connected.

@@ -29,7 +29,7 @@ impl Program {
         let command_line = fs::read(format!("/proc/{}/cmdline", process.pid)).unwrap_or_default();
         match Qemu::from_command_line(process, &command_line) {
             Some(qemu) => Self::Qemu(qemu),
-            None if TOOLS.contains(&program_name(&command_line)) => Self::Tool,
+            None if is_tool(&command_line) => Self::Tool,
             None => Self::Unknown,
         }
     }
@@ -89,6 +89,15 @@ impl Qemu {
         let is_incoming = arguments
             .any(|it| matches!(it, b"-incoming" | b"--incoming" | b"-loadvm" | b"--loadvm"));
         is_qemu.then_some(Self { process, is_incoming })
+    }
+}
+
+/// Nothing can write through a `qemu-nbd` that is read-only, whomever it serves.
+fn is_tool(command_line: &[u8]) -> bool {
+    let mut arguments = command_line.split(|&byte| byte == 0);
+    match program_name(command_line) {
+        b"qemu-nbd" => arguments.any(|it| matches!(it, b"-r" | b"--read-only")),
+        program => TOOLS.contains(&program),
     }
 }
 

@@ -4,10 +4,11 @@ use std::io;
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::process::Command;
 use std::thread;
 
 use anyhow::{Context, Result};
-use tandem_cluster::harness::{TIMEOUT, run_tool, wait_for};
+use tandem_cluster::harness::{KillOnDrop, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
 
 use crate::vm::{FrontEnd, Vm};
@@ -63,4 +64,24 @@ pub fn a_qemu_that_another_process_connects_for_is_one_guest_like_any_other(
     let _next = wait_for("the disk to be free", || site.boot_hidden())?;
     site.cluster.run(&["disk", "set", DISK, "--shared"])?;
     wait_for("a second QEMU", || site.boot_hidden()).map(drop)
+}
+
+pub fn qemu_nbd_takes_a_guests_place_only_if_it_can_write(site: &Site) -> Result<()> {
+    let serve = |name: &str, options: &[&str]| {
+        let socket = site.cluster.dir().join(name);
+        let mut command = Command::new("qemu-nbd");
+        command.args(options).args(["--persistent", "-f", "raw", "-k"]).arg(&socket);
+        let server = KillOnDrop(command.arg(&site.at_h1.nbd).spawn()?);
+        let uri = format!("nbd+unix:///?socket={}", socket.display());
+        let read = ["-r", "-f", "raw", "-c", "read -q 0 512", &uri];
+        wait_for("qemu-nbd", || run_tool(Command::new("qemu-io").args(read))).map(|_| server)
+    };
+    let boot_plainly = || site.machine("churn").boot_paused(&site.at_h1);
+    let writer = serve("writer", &[])?;
+    assert!(boot_plainly().is_err(), "a QEMU was served beside it");
+    drop(writer);
+
+    let _backups = [serve("long", &["--read-only"])?, serve("short", &["-r"])?];
+    boot_plainly()?.kill()?;
+    wait_for("the disk to be free", || site.boot_hidden()).map(drop)
 }

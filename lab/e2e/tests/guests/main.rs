@@ -59,6 +59,7 @@ over_each_front_end! {
     a_forced_out_guest_gets_errors_at_the_fixed_address_when_the_disk_returns,
     a_second_qemu_is_refused_at_every_address_unless_the_disk_is_shared,
     a_qemu_that_another_process_connects_for_is_one_guest_like_any_other,
+    qemu_nbd_takes_a_guests_place_only_if_it_can_write,
     a_qemu_that_has_yet_to_reconnect_keeps_its_place,
     a_guest_can_be_started_again_as_soon_as_it_is_killed,
     a_qemu_that_closes_the_disk_gives_up_its_place,
