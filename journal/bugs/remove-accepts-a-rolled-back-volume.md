@@ -6,3 +6,5 @@ The command read the volume, but did not compare its stamp with the entry's. It 
 `--discard` still removes the disk, and `disk attach --accept-restore` accepts the volume as it is.
 
 The test is `a_disk_whose_volume_has_gone_back_is_not_removed…` in `lab/e2e/tests/rollbacks.rs`. The check needs no further I/O.
+
+At first the check also refused a LUN that shows neither a fence nor a superblock, as one does whose journal a forgotten resize has moved. An existing test showed that. Such a disk is still removed on the ledgers' word.

@@ -445,12 +445,16 @@ impl Operator {
                     },
                 };
                 let Some(facts) = confirmed? else { continue };
-                // Only the entry shows that the volume lacks acknowledged writes.
-                facts
-                    .superblock
-                    .check_stamp(&disk.entry, disk.entry.stamp)
-                    .map_err(Error::Unusable)?;
-                if has_lost_its_fence(&facts, &disk.entry) {
+                // Only the entry shows that the volume lacks acknowledged writes. A place with neither a fence
+                // nor a superblock shows nothing, since a resize that the entry lacks may have moved both.
+                let has_no_fence = has_lost_its_fence(&facts, &disk.entry);
+                if !has_no_fence || facts.superblock.entry(&disk.entry.spec).is_some() {
+                    facts
+                        .superblock
+                        .check_stamp(&disk.entry, disk.entry.stamp)
+                        .map_err(Error::Unusable)?;
+                }
+                if has_no_fence {
                     self.confirm_by_ledgers().await?;
                     // There is no reservation to end, and a copy of the fence might land in data.
                     gives_back = false;
