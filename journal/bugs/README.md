@@ -289,6 +289,8 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [add-recover-ends-no-session.md](add-recover-ends-no-session.md): `disk add --recover` ended a reservation and no session.
 - [arriving-lun-breaks-shared-session.md](arriving-lun-breaks-shared-session.md): An arriving LUN broke its neighbours' session.
 - [attach-during-pool-migration-is-discarded.md](attach-during-pool-migration-is-discarded.md): A volume that was attached during its migration was discarded.
+- [attach-during-snapshot-reimage.md](attach-during-snapshot-reimage.md): An attach did not wait for a reimage from a snapshot.
+- [attach-overtakes-a-waiting-reimage.md](attach-overtakes-a-waiting-reimage.md): An attach overtook a reimage that waited for a copy.
 - [bad-ledger-page-makes-a-drive-old.md](bad-ledger-page-makes-a-drive-old.md): One bad page of a ledger made its drive an older copy.
 - [banned-neighbour-loses-its-lock.md](banned-neighbour-loses-its-lock.md): An idle image stayed without its lock after its client was banned.
 - [borrowed-pair-escapes-its-ending.md](borrowed-pair-escapes-its-ending.md): A LUN used sessions that no taker would end.
@@ -327,6 +329,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [late-frame-stays-in-new-space.md](late-frame-stays-in-new-space.md): A late frame stayed in a grown disk's new space.
 - [late-ledger-keeps-a-missing-drive.md](late-ledger-keeps-a-missing-drive.md): A ledger that was read late kept a missing drive from leaving.
 - [listed-snapshot-passes-for-a-managed-save.md](listed-snapshot-passes-for-a-managed-save.md): A listed snapshot of memory passed for a managed save.
+- [migration-misses-an-attach.md](migration-misses-an-attach.md): A migration shrank a volume that was extended meanwhile.
 - [old-drive-wins-over-a-late-one.md](old-drive-wins-over-a-late-one.md): A replaced drive won over the real one, which was late.
 - [protected-before-etcd-knows.md](protected-before-etcd-knows.md): `underprotected_bytes` reached 0 before etcd knew.
 - [rbd-lock-is-broken-without-a-ban.md](rbd-lock-is-broken-without-a-ban.md): An owner broke another program's lock without banning it.
