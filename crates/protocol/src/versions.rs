@@ -9,16 +9,19 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// The wire versions that this release speaks.
-pub const WIRE_VERSIONS: Versions = Versions { oldest: 6, newest: 7 };
+pub const WIRE_VERSIONS: Versions = Versions { oldest: 6, newest: 8 };
 
 /// The formats that this release reads and writes.
-pub const FORMATS: Versions = Versions { oldest: 1, newest: 2 };
+pub const FORMATS: Versions = Versions { oldest: 1, newest: 3 };
 
 /// The format of a cluster that 0.3.0 founded, until its operator raises it.
 pub const FIRST_FORMAT: u16 = 1;
 
 /// The format that 0.4 brings. Until a cluster has it, any host may run 0.3.0 or go back to it.
 pub const SECOND_FORMAT: u16 = 2;
+
+/// The format that 0.5 brings. Until a cluster has it, any host may run 0.4.0 or go back to it.
+pub const THIRD_FORMAT: u16 = 3;
 
 /// A range of versions, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

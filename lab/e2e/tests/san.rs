@@ -427,7 +427,7 @@ fn an_upgrade_is_not_committed_while_a_journal_is_where_no_search_looks() -> Res
             cluster.run(&["disk", "remove", "vm"])?;
             cluster.run(&add)?;
         }
-        assert_eq!(cluster.json::<serde_json::Value>(&["upgrade", "commit"])?["format"], 2);
+        assert_eq!(cluster.json::<serde_json::Value>(&["upgrade", "commit"])?["format"], 3);
         let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
         assert_eq!(guest.read(0, 4096)?, [7; 4096]);
     }

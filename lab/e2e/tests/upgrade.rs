@@ -115,7 +115,7 @@ fn blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade() -> Re
 
     // The old command would leave the founder's format, which shuts the old hosts out.
     let refusal = cluster.run(&["recover", "--yes"]).err().context("0.3.0 has recovered etcd")?;
-    ensure!(format!("{refusal:#}").contains("h3 uses format 2"), "{refusal:#}");
+    ensure!(format!("{refusal:#}").contains("h3 uses format 3"), "{refusal:#}");
     tandem(&cluster, &["recover", "--yes"])?;
     ensure!(format(&cluster)? == 1);
     wait_for("a sound cluster", || cluster.run(&["status", "--check"]))?;

@@ -44,7 +44,7 @@ pub use reload::HostReload;
 pub use start::{Purpose, Start};
 pub(crate) use taking::{Attempt, Taking, attempt_all};
 use tandem_log::{DiskId, HostId};
-use tandem_protocol::{Entry, Era, SECOND_FORMAT};
+use tandem_protocol::{Entry, Era, SECOND_FORMAT, THIRD_FORMAT};
 use tandem_registry::{Disk, HostLease, Label, Registry};
 use tandem_tls::{Credentials, Role};
 use tokio::sync::watch;
@@ -160,6 +160,11 @@ impl Operator {
     /// Whether any upgrade from 0.3.0 is committed.
     pub async fn has_second_format(&self) -> Result<bool> {
         Ok(self.with_retries(|| self.registry.format()).await? >= SECOND_FORMAT)
+    }
+
+    /// Whether any upgrade from 0.4.0 is committed.
+    pub async fn has_third_format(&self) -> Result<bool> {
+        Ok(self.with_retries(|| self.registry.format()).await? >= THIRD_FORMAT)
     }
 
     /// Refuses an `option` that a host of release 0.3.0 would ignore.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tandem_log::{DiskId, DriveId};
 use tandem_protocol::{
-    Command, DriveConfig, DriveLedger, DriveStage, Event, FORMATS, Roster, Standing,
+    Command, DriveConfig, DriveLedger, DriveStage, Event, Roster, SECOND_FORMAT, Standing,
 };
 use tracing::info;
 
@@ -106,7 +106,7 @@ impl World {
             if self.will_restart_for_flash(node) {
                 return self.reboot(node);
             }
-        } else if self.layout.format == FORMATS.newest
+        } else if self.layout.format >= SECOND_FORMAT
             && flash.bays().any(|bay| flash.index_of(bay).is_none() && self.can_open(node, bay))
         {
             for (bay, standing) in self.standings(node) {
@@ -226,7 +226,7 @@ impl World {
             let is_whole =
                 |world: &mut Self| Ok(world.has_all_drives(node) && !world.misses_a_drive(node));
             let can_be = self.layout.hosts[node.0].drives > 1
-                && self.layout.format == FORMATS.newest
+                && self.layout.format >= SECOND_FORMAT
                 && !self.has_lost_flash(node);
             if !can_be || self.run_until(TIMEOUT, is_whole)? {
                 continue;
