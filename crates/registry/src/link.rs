@@ -104,11 +104,16 @@ impl EtcdConnection {
     ) -> Result<T> {
         let answer = timeout(time_limit, call).await.map_err(|_| Error::timed_out());
         let answer = answer.and_then(|answer| Ok(answer?));
-        match &answer {
-            Err(error @ Error::Unavailable(_)) => self.leave_unless_busy(error).await,
-            _ => *self.last_served.lock() = Instant::now(),
+        if let Err(error @ Error::Unavailable(_)) = &answer {
+            self.leave_unless_busy(error).await;
         }
         answer
+    }
+
+    /// Call it when the member has answered a read or a transaction. It needs no working disk to renew a lease
+    /// or to open a watch.
+    pub fn note_served(&self) {
+        *self.last_served.lock() = Instant::now();
     }
 
     /// Gives up on the connection after an `error`, unless its member is only slow. A new connection costs etcd
@@ -263,6 +268,9 @@ impl Registry {
         // This future and the search for a member are large. Inline, the daemon's task holds enough
         // copies of them to overflow its stack.
         let answer = link.expect(TIMEOUT, Box::pin(request(link.client.clone()))).await;
+        if !matches!(answer, Err(Error::Unavailable(_))) {
+            link.note_served();
+        }
         if matches!(answer, Err(Error::Full)) {
             self.set_full(true);
         }

@@ -219,6 +219,7 @@ impl Registry {
             // This read comes last, so no member of the same quorum has shown a later revision.
             let own = timeout(TIMEOUT, self.standing(link.client.clone())).await;
             let own = own.map_err(|_| Error::timed_out())??;
+            link.note_served();
             self.set_halted(!own.is_open());
             if best > Some(own) {
                 return Err(Error::Unavailable("another member is ahead of this one".into()));

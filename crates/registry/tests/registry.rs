@@ -9,6 +9,7 @@ use std::pin::pin;
 use etcd::{Etcd, answered, in_time, registry_at};
 use futures_util::FutureExt;
 use serde_json::{Value, json};
+use tandem_cluster::harness::{Cable, CableFault, FileMode};
 use tandem_log::{ClusterId, DiskId, FlashId, HostId, Seq};
 use tandem_protocol::recovery::{Precondition, Rewrite};
 use tandem_protocol::{
@@ -258,6 +259,27 @@ async fn swaps_and_watches_go_on_whichever_member_is_paused() {
         see_watermark(&mut entries, watermark).await;
         see_live(&mut fleet, "h1", true).await;
         etcd.signal(member, "CONT");
+    }
+}
+
+#[tokio::test]
+async fn a_host_leaves_a_member_whose_disk_hangs_although_that_renews_its_lease() {
+    let mut etcd = Etcd::start(3);
+    create(&registry_at(vec![etcd.address(0)]), 1).await;
+    let mut log = etcd.restart_on_faulty_log(0);
+    while etcd.is_leader(0).await {
+        log = etcd.restart_on_faulty_log(0);
+    }
+    let other = Cable::new(etcd.address(1).parse().unwrap()).unwrap();
+    other.fail(CableFault::Closed).unwrap();
+    let registry = registry_at(vec![etcd.address(0), other.address().to_string()]);
+    registry.join(host("h1"), &record(1), &run_on("a")).await.unwrap();
+    other.mend();
+
+    log.set(FileMode::Hung);
+    tokio::select! {
+        _ = Box::pin(registry.stay_live()) => unreachable!(),
+        _ = Box::pin(async { (create(&registry, 2).await, create(&registry, 3).await) }) => {}
     }
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
 use tandem_cluster::etcd::{Ensemble, Member};
+use tandem_cluster::harness::{FaultyFile, FileMode, wait_until};
 use tandem_registry::{Registry, Settings};
 use tempfile::TempDir;
 
@@ -61,6 +62,27 @@ impl Etcd {
     pub fn revive_with(&mut self, member: usize, flags: &[&str]) {
         let child = self.ensemble.command(member).args(flags).stderr(Stdio::null()).spawn();
         self.members[member] = Some(child.expect("etcd is installed: run scripts/install-deps"));
+    }
+
+    /// Restarts a member on a write-ahead log that can be made to hang.
+    pub fn restart_on_faulty_log(&mut self, member: usize) -> FaultyFile {
+        self.kill(member);
+        let logs = self.ensemble.members[member].data_dir.join("member/wal");
+        let mut files = logs.read_dir().unwrap().map(|it| it.unwrap().path());
+        let log = files.find(|it| it.extension() == Some("wal".as_ref())).unwrap();
+        let start = || {
+            self.revive(member);
+            let mut read = Command::new("etcdctl");
+            read.env("ETCDCTL_API", "3").args(["--endpoints", &self.address(member), "get", "any"]);
+            wait_until("the member", || read.output().unwrap().status.success())
+        };
+        FaultyFile::interpose(&log, FileMode::Working, start).unwrap()
+    }
+
+    pub async fn is_leader(&self, member: usize) -> bool {
+        let mut client = etcd_client::Client::connect([self.address(member)], None).await.unwrap();
+        let status = client.status().await.unwrap();
+        status.leader() == status.header().unwrap().member_id()
     }
 
     pub fn kill(&mut self, member: usize) {
