@@ -180,3 +180,15 @@ fn a_force_that_is_repeated_after_a_restart_keeps_its_attachment() -> Result<()>
     ensure!(cluster.force_attach("vm", "h2")? == forced);
     Ok(())
 }
+
+#[test]
+fn a_forced_detach_goes_around_a_host_that_has_its_lease_but_does_not_answer() -> Result<()> {
+    let (cluster, mut guest, _) = dirty_disk()?;
+    let deaf = std::net::TcpListener::bind("127.0.0.1:0")?;
+    let address = deaf.local_addr()?.to_string();
+    cluster.edit_config(|config| config["hosts"]["h1"]["admin"] = address.into())?;
+    cluster.force_detach("vm")?;
+    ensure!(guest.write(0, &[1; 4096]).is_err());
+    ensure!(std::fs::read(cluster.array_path("vm"))?.starts_with(&DATA));
+    Ok(())
+}

@@ -32,7 +32,9 @@ impl Operator {
             let stamp = facts.map(|it| it.superblock.check_stamp(entry, entry.stamp));
             Ok(stamp.map(|it| volume.replace(it)).is_some())
         };
+        let silent = RefCell::new(BTreeSet::new());
         let route = async |disk: &Disk| {
+            let silent = silent.borrow().clone();
             let entry = &disk.entry;
             check_not_cancelled(entry)?;
             match entry.attachment {
@@ -43,17 +45,23 @@ impl Operator {
                 }
                 // The entry is not enough: a host's answer says that a ledger has the detach too.
                 None if entry.is_at_rest() => match asked.get() {
-                    Some(host) if self.is_live(host).await? => Ok(Step::Ask(host)),
+                    Some(host) if !silent.contains(&host) && self.is_live(host).await? => {
+                        Ok(Step::Ask(host))
+                    }
                     _ => {
-                        let host = self.any_live_host(entry, &BTreeSet::new()).await?;
+                        let host = self.any_live_host(entry, &silent).await?;
                         Ok(host.map_or(Step::Done, Step::Ask))
                     }
                 },
                 None => Ok(ask_the_owner(entry)),
                 // Only that host sees the clients, and it can stop them without a takeover.
-                Some(right) if self.is_live(right.host).await? => Ok(Step::Ask(right.host)),
+                Some(right)
+                    if !silent.contains(&right.host) && self.is_live(right.host).await? =>
+                {
+                    Ok(Step::Ask(right.host))
+                }
                 Some(_) => {
-                    let host = self.any_live_host(entry, &BTreeSet::new()).await?;
+                    let host = self.any_live_host(entry, &silent).await?;
                     Ok(host.map_or(Step::Wait, Step::Ask))
                 }
             }
@@ -69,7 +77,25 @@ impl Operator {
                 answer => return answer,
             }
         };
-        self.route(name, route, ask).await?;
+        // A host that only etcd hears keeps its lease.
+        let pass_over = async {
+            if let Some(right) = found.filter(|_| force) {
+                self.lasting_problem_at(right.host).await;
+                if self
+                    .with_retries(|| self.registry.fleet())
+                    .await?
+                    .iter()
+                    .any(|(host, it)| it.live && *host != right.host)
+                {
+                    silent.borrow_mut().insert(right.host);
+                }
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            answer = self.route(name, route, ask) => answer?,
+            error = pass_over => return error,
+        };
         // The attachment has ended all the same, as it must before a restore.
         volume.into_inner().map_err(Error::Unusable)
     }

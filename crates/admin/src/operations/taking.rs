@@ -103,7 +103,7 @@ impl Operator {
     }
 
     /// A host that is busy with takeovers may miss one check.
-    async fn lasting_problem_at(&self, host: HostId) -> String {
+    pub(super) async fn lasting_problem_at(&self, host: HostId) -> String {
         loop {
             sleep(CHECK_EVERY).await;
             if self.problem_at(host).await.is_some()
