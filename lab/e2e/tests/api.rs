@@ -4,9 +4,11 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use tandem_admin::Config;
+use tandem_admin::api::{Overrides, Verb};
+use tandem_admin::{Config, Operator};
 use tandem_cluster::harness::{Ceph, Cluster, San, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
+use tokio::task::JoinSet;
 
 fn cluster() -> Result<Cluster> {
     Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"))
@@ -359,4 +361,27 @@ fn a_bad_request_is_refused_with_its_cause_even_while_etcd_is_down() -> Result<(
         );
     }
     Ok(())
+}
+
+#[test]
+fn drains_that_wait_leave_room_for_other_requests() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h1", "admin")?;
+    api.dirty_disk()?;
+    cluster.pause("array")?;
+    let operator = Operator::new(api.config)?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let (client, mut drains) = (operator.client("h1".parse()?).await?, JoinSet::new());
+        for _ in 0..300 {
+            let caller = client.clone();
+            drains.spawn(async move {
+                caller.command::<Value>("vm", Verb::Drain, Overrides::default(), None).await
+            });
+            operator.within(TIMEOUT, operator.await_host(client.host)).await?;
+        }
+        let first = drains.join_next().await.context("no drain")??;
+        ensure!(first.is_err(), "a drain has ended without the array");
+        cluster.resume("array")?;
+        Ok(operator.within(TIMEOUT, operator.drain("vm")).await?)
+    })
 }

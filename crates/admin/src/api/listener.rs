@@ -23,7 +23,7 @@ use super::routes::{Daemon, router};
 
 /// Beyond this the oldest handshake is dropped, so that idle clients cannot shut anyone out.
 const MAX_HANDSHAKES: usize = 128;
-const MAX_CONNECTIONS: usize = 256;
+pub(super) const MAX_CONNECTIONS: usize = 256;
 /// For keys that may only read. They wait for no place, and keep theirs for one request.
 const MAX_READERS: usize = 8;
 /// For the handshake, and then for each request's head.

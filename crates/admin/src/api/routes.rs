@@ -20,7 +20,7 @@ use tandem_protocol::{
 use tandem_registry::{Disk, Fleet, HostRecord, Registry};
 use tandem_runtime::{FlashKeeper, Handle, Stopped};
 use tandem_tls::{Credentials, Role};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -40,6 +40,9 @@ use crate::settings::{Reload, RunningConfig};
 
 pub(super) const ASK_AGAIN: &str = "The host is stopping, or cannot reach etcd. Ask again.";
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The requests that may wait for the array at once. Each keeps a connection, and the others need some too.
+static DRAINS: Semaphore = Semaphore::const_new(super::listener::MAX_CONNECTIONS / 2);
 
 /// The running host that the API speaks for.
 pub struct Daemon {
@@ -428,6 +431,18 @@ async fn command(
     let is_repeat = verb == Verb::Attach && daemon.has_noted_force(&entry);
     let overrides = Overrides { force: overrides.force && !is_repeat, ..overrides };
     let disk = entry.spec.id;
+    let drains =
+        verb == Verb::Drain || (verb == Verb::Detach && !overrides.no_wait) || overrides.to_array;
+    let Ok(_place) = drains.then(|| DRAINS.try_acquire()).transpose() else {
+        // A detach still ends access at once, and its drain needs no connection.
+        if verb == Verb::Detach && entry.attachment.is_some() {
+            let end = Command::EndAttachment { disk, force: overrides.force };
+            daemon.carry_out(as_of(&headers, end), &name, disk).await?;
+        }
+        return Err(Problem::unavailable(
+            "too many commands wait for its drains, so this one waits its turn",
+        ));
+    };
     daemon.carry_out(as_of(&headers, verb.command(disk, overrides)?), &name, disk).await
 }
 

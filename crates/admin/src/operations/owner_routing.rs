@@ -111,6 +111,7 @@ impl Operator {
         self.note(format!("{host} has not answered"));
         // The disk's state would not show that this is what the wait is for.
         let mut lacks_path = false;
+        let mut refusals = 0;
         loop {
             let error = tokio::select! {
                 answer = call(&client) => match answer {
@@ -121,6 +122,7 @@ impl Operator {
             };
             lacks_path =
                 matches!(&error, CallError::Answered(it) if it.code == ProblemCode::NoPath);
+            refusals = if matches!(error, CallError::Answered(_)) { refusals + 1 } else { 0 };
             match error {
                 CallError::Answered(problem) if !may_pass(problem.code, for_the_owner) => {
                     return Err(Error::Refused { host, problem });
@@ -128,7 +130,8 @@ impl Operator {
                 CallError::Answered(problem) => self.note(format!("{host}: {}", problem.message)),
                 CallError::Silent(why) => self.note(why),
             }
-            sleep(POLL).await;
+            // Hundreds of commands may be waiting their turn at one host.
+            sleep(POLL * refusals.clamp(1, 20)).await;
         }
     }
 
