@@ -30,10 +30,35 @@ An attach or a `migrate --to` that is overtaken asks again only if the disk has 
 
 `a_host_that_was_down_does_not…` and `an_attach_that_has_waited…` in `lab/e2e/tests/api.rs`.
 
-## Cost, and what is left
+## Cost
 
 An operation that changes something makes twice the calls to etcd. An outage of etcd that lets leases lapse now fails such operations, where they used to wait. Of two forces at once, one may fail.
 
-A caller that passes over a host which is still up is protected only if that host had read the entry by then. A late checkpoint on such a host is still made.
-
 The first version broke `disk attach --accept-restore`, as a tester of the fixes found: that command ends the attachment itself, and took this for another's doing. It now attaches a disk that it finds detached.
+
+## A host that stalls and keeps its lease
+
+The fix above left this open. A host stalled for under 3 s with a `disk remove --discard` in its socket. Its caller sent that elsewhere and made a new disk of the name, which the first host then read and discarded.
+
+| option | verdict |
+| --- | --- |
+| Refuse a request that has lain in the socket for too long, by the kernel's clock. | A caller can replace a disk in 0.3 s, and a limit below that would refuse good requests on any busy host. It also misses a delay in the network. |
+| Refuse if the entry is newer than the last revision that the host knew before the request. | That is also true of a caller that creates a disk at one host and at once attaches it at another. |
+| The request names the disk's id. | It protects only a caller that asks, and only from a new disk. |
+| The operation acts only on entries that it read while its caller was still connected. | Chosen. A caller that times out closes its connection, and this needs no clock. |
+
+After its first read of entries, an operation asks the kernel whether any connection that sent it is still open. If none is, it fails with `unavailable`, and a repeat of the `PUT` starts it afresh.
+The answer 202 waits up to 1 s for that read, so a caller with `wait=0` is covered too. The cost is that wait, normally milliseconds, and a second descriptor for each admin connection.
+
+The tests are `a_stalled_host_drops_a_request…` and `an_operation_whose_caller_left…` in `lab/e2e/tests/api.rs`.
+
+## A kept connection failed a fresh command
+
+A tester of the fixes kept a connection open through a stall of etcd. Its next command failed with 422, because a request gets the lease of its connection's last answer.
+Giving an idle connection the new lease would admit a request that the network had held through the outage. So the host now refuses with 503 before it enters the id, and the same request succeeds when it is sent again.
+The test is `a_connection_that_has_outlived_a_lease…`.
+
+## What is left, and why
+
+If a caller leaves its first request open, or the network loses its close, the stalled host still carries that request out. The host receives the same bytes as from a caller that has sent the command just now, for the new disk, and that one must be obeyed.
+The same goes for an operation that was answered with 202 while etcd took over 1 s, and that nobody cancels. A checkpoint, a setting or a host's command that has made its first read is not tied to what it read, and can land late.

@@ -35,7 +35,7 @@ pub enum Error {
     )]
     Superseded(String),
     #[error(
-        "{0} has been out of touch with etcd, and has stopped this operation in case another host was asked instead. What it had done stands: if the command is still wanted, send it again with a new id"
+        "{0} has been out of touch with etcd or with the caller, and has stopped this operation in case another host was asked instead. What it had done stands: if the command is still wanted, send it again with a new id"
     )]
     Unavailable(HostId),
     #[error("there is no host {0}: `tandem host list` lists them")]

@@ -22,7 +22,7 @@ const RENEWAL_TIMEOUT: Duration = Duration::from_millis(1200);
 const REGISTRATION_CHECK_PERIOD: Duration = Duration::from_secs(10);
 
 /// One unbroken stretch of a host's being live. A host whose lease has lapsed takes another.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HostLease {
     /// The host.
     pub host: tandem_log::HostId,

@@ -1,13 +1,17 @@
 //! The `disk` and `host` commands through the admin API, as `curl` sends them.
 
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use rustls::{ClientConnection, StreamOwned};
 use serde_json::{Value, json};
 use tandem_admin::api::{Overrides, Verb};
 use tandem_admin::{Config, Operator};
 use tandem_cluster::harness::{Ceph, Cluster, San, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
+use tandem_tls::{Credentials, Role};
 use tokio::task::JoinSet;
 
 fn cluster() -> Result<Cluster> {
@@ -56,12 +60,43 @@ impl Api {
         Ok(operation["result"].take())
     }
 
+    /// Opens a connection with the control plane's key, and has the host answer once on it.
+    fn keep_connection(&self) -> Result<KeptConnection> {
+        let host = self.host.parse()?;
+        let keys = Credentials::load(&self.config.certs, Role::Control)?;
+        let tls = ClientConnection::new(keys.client_config(), Role::Host(host).server_name()?)?;
+        let socket = TcpStream::connect(&self.config.host(host)?.admin)?;
+        let mut connection = KeptConnection(BufReader::new(StreamOwned::new(tls, socket)));
+        connection.ask("GET", "none", "").map(|_| connection)
+    }
+
     fn dirty_disk(&self) -> Result<Client> {
         self.run(json!({ "command": "disk create", "name": "vm", "size": "16M" }))?;
         let mut client =
             connect(&self.run(json!({ "command": "disk attach", "name": "vm", "host": "h1" }))?)?;
         client.write(0, &[7; 4096])?;
         Ok(client)
+    }
+}
+
+struct KeptConnection(BufReader<StreamOwned<ClientConnection, TcpStream>>);
+
+impl KeptConnection {
+    fn send(&mut self, method: &str, id: &str, body: &str) -> Result<()> {
+        let head = format!("{method} /v1/operations/{id} HTTP/1.1\r\nhost: any\r\n");
+        let request = format!("{head}content-length: {}\r\n\r\n{body}", body.len());
+        self.0.get_mut().write_all(request.as_bytes())?;
+        Ok(self.0.get_mut().flush()?)
+    }
+
+    /// Returns the answer's status.
+    fn ask(&mut self, method: &str, id: &str, body: &str) -> Result<u16> {
+        self.send(method, id, body)?;
+        let lines = self.0.by_ref().lines().map_while(Result::ok);
+        let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
+        let length = head.iter().find_map(|it| it.strip_prefix("content-length: "));
+        self.0.read_exact(&mut vec![0; length.context("no answer")?.parse()?])?;
+        Ok(head[0].split(' ').nth(1).context("no status")?.parse()?)
     }
 }
 
@@ -383,5 +418,76 @@ fn drains_that_wait_leave_room_for_other_requests() -> Result<()> {
         ensure!(first.is_err(), "a drain has ended without the array");
         cluster.resume("array")?;
         Ok(operator.within(TIMEOUT, operator.drain("vm")).await?)
+    })
+}
+
+#[test]
+fn a_stalled_host_drops_a_request_whose_caller_has_hung_up() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h4", "control")?;
+    let discard = json!({ "command": "disk remove", "name": "vm", "discard": true });
+    cluster.create_disk("vm", "16M")?;
+    let mut connection = wait_for("a connection", || api.keep_connection())?;
+    cluster.pause("h4")?;
+    let sent = connection.send("PUT", "late", &discard.to_string());
+    drop(connection);
+    cluster.resume("h4")?;
+    sent?;
+    // The host may not even have entered it.
+    api.run(json!({ "command": "host list" }))?;
+    let (status, late) = api.call("GET", "/v1/operations/late?wait=1h", &[])?;
+    assert!(status == 404 || late["error"]["code"] == "unavailable", "{late}");
+    cluster.show("vm").map(drop)
+}
+
+#[test]
+fn an_operation_whose_caller_left_before_its_first_read_is_begun_afresh_by_a_repeat() -> Result<()>
+{
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h4", "control")?;
+    let discard = json!({ "command": "disk remove", "name": "vm", "discard": true });
+    cluster.create_disk("vm", "16M")?;
+    let mut ids = (0..).map(|number| format!("late-{number}?wait=1h"));
+    // On a busy machine the pause can outlast the lease, which ends an operation for good.
+    wait_for("a repeat to succeed", || {
+        let (id, mut connection) = (ids.next().context("no id")?, api.keep_connection()?);
+        cluster.pause("etcd")?;
+        let sent = connection.send("PUT", &id, &discard.to_string());
+        let running = api.call("GET", "/v1/operations", &[]);
+        drop(connection);
+        cluster.resume("etcd")?;
+        ensure!(sent.and(running)?.1[0]["command"] == "disk remove");
+        let (_, late) = api.call("GET", &format!("/v1/operations/{id}"), &[])?;
+        assert_eq!(late["error"]["code"], "unavailable", "{late}");
+        ensure!(api.put(&id, &discard)?.0 == 200);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_connection_that_has_outlived_a_lease_is_told_to_ask_again() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h1", "control")?;
+    let resume = json!({ "command": "host resume", "name": "h1" });
+    let etcdctl = |words: &[&str]| {
+        let address = api.config.etcd.addresses().next().context("no etcd")?;
+        let mut command = Command::new("etcdctl");
+        command.current_dir(&api.config.certs).arg(format!("--endpoints=https://{address}"));
+        run_tool(
+            command.args(["--cacert=ca.crt", "--cert=admin.crt", "--key=admin.key"]).args(words),
+        )
+    };
+    // The host closes a connection that is idle for 5 s, so a busy machine may need another try.
+    wait_for("a connection that lasts", || {
+        let mut connection = api.keep_connection()?;
+        let key = format!("{}/fleet/live/h1", api.config.etcd.prefix);
+        let live: Value = etcdctl(&["get", &key, "-w", "json"])?.parse()?;
+        let lease = live["kvs"][0]["lease"].as_i64().context("no lease")?;
+        etcdctl(&["lease", "revoke", &format!("{lease:x}")])?;
+        wait_for("h1 to take commands again", || api.run(resume.clone()))?;
+        let mut put = || connection.ask("PUT", &format!("{lease}?wait=1h"), &resume.to_string());
+        assert_eq!(put()?, 503);
+        ensure!(put()? == 200);
+        Ok(())
     })
 }

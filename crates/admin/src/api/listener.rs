@@ -1,6 +1,7 @@
 //! Accepting connections, with a bound on everything that an unauthenticated client can use.
 
 use std::collections::VecDeque;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::callers::CallerSocket;
 use super::routes::{Daemon, router};
 
 /// Beyond this the oldest handshake is dropped, so that idle clients cannot shut anyone out.
@@ -53,9 +55,11 @@ pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, dae
         let (registry, lease) = (registry.clone(), registry.own_lease());
         let (places, readers, controllers) = (places.clone(), readers.clone(), controllers.clone());
         handshakes.push_back(tokio::spawn(timeout(INPUT_TIMEOUT, async move {
+            let descriptor = Arc::new(socket.as_fd().try_clone_to_owned().ok()?);
             let (stream, certificate) = authenticate(socket, credentials.as_ref()).await?;
             let role = certificate.as_ref().map_or(Some(Role::Admin), Certificate::role)?;
             let router = router.layer(Extension(role)).layer(Extension(address));
+            let router = router.layer(Extension(CallerSocket(Arc::downgrade(&descriptor))));
             let router = router
                 .layer(from_fn_with_state((registry, Arc::new(Mutex::new(lease))), add_lease));
             let (place, is_trusted) = match role {
@@ -69,7 +73,7 @@ pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, dae
                     () = Credentials::until_barred(credentials.as_ref(), certificate.as_ref()) => {}
                     () = converse(stream, router, is_trusted) => {}
                 }
-                drop(place);
+                drop((place, descriptor));
             });
             Some(())
         })));

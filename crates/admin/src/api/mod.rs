@@ -2,6 +2,7 @@
 //! and `make openapi` generates that from the handlers and types here.
 
 mod access;
+pub(crate) mod callers;
 mod client;
 mod disk_size;
 mod drives;

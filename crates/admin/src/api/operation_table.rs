@@ -11,6 +11,7 @@ use tandem_tls::Role;
 use tokio::sync::watch;
 use utoipa::ToSchema;
 
+use super::callers::{CallerSocket, Callers};
 use super::routes::Answer;
 use super::{Problem, ProblemCode};
 use crate::operations::Progress;
@@ -83,6 +84,7 @@ struct Record {
     /// The request itself is not kept, since it may have a password.
     request_hash: u64,
     operation: Shared,
+    callers: Callers,
 }
 
 impl Record {
@@ -98,13 +100,15 @@ pub(super) struct OperationTable {
 }
 
 impl OperationTable {
-    /// Returns the operation `id`, and whether it is new, so that the caller must start it.
+    /// Returns the operation `id`, and whether it is new, so that the caller must start it. A repeat of one that
+    /// its callers had abandoned is new.
     pub fn enter(
         &self,
         id: &str,
         caller: Role,
         request: &Map<String, Value>,
-    ) -> Answer<(Shared, bool)> {
+        socket: CallerSocket,
+    ) -> Answer<(Shared, Callers, bool)> {
         let request_hash = std::hash::BuildHasher::hash_one(&self.hasher, request);
         let records = &mut *self.records.lock().expect("a panic ends the daemon");
         if let Some(record) = records.get(id) {
@@ -112,7 +116,9 @@ impl OperationTable {
                 let why = format!("operation {id} is another request's: choose a new id");
                 return Err(Problem::new(ProblemCode::Conflict, why));
             }
-            return Ok((record.operation.clone(), false));
+            if record.callers.add(socket.clone()) {
+                return Ok((record.operation.clone(), record.callers.clone(), false));
+            }
         }
         if forget_old(records) >= MOST_RUNNING {
             let why = format!(
@@ -129,9 +135,11 @@ impl OperationTable {
             error: None,
             ended: None,
         }));
-        records
-            .insert(id.to_owned(), Record { caller, request_hash, operation: operation.clone() });
-        Ok((operation, true))
+        let callers = Callers::new(socket);
+        let record =
+            Record { caller, request_hash, operation: operation.clone(), callers: callers.clone() };
+        records.insert(id.to_owned(), record);
+        Ok((operation, callers, true))
     }
 
     pub fn get(&self, id: &str, asker: Role) -> Answer<Shared> {
@@ -180,7 +188,9 @@ mod tests {
     use super::*;
 
     fn enter(table: &OperationTable, id: usize) -> Answer<Shared> {
-        table.enter(&id.to_string(), Role::Control, &Map::new()).map(|(operation, _)| operation)
+        table
+            .enter(&id.to_string(), Role::Control, &Map::new(), CallerSocket::default())
+            .map(|it| it.0)
     }
 
     #[test]

@@ -10,11 +10,12 @@ use axum::{Extension, Json};
 use serde_json::value::{RawValue, to_raw_value};
 use tandem_registry::HostLease;
 use tandem_tls::Role;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use tracing::Instrument;
 use utoipa::openapi::{RefOr, Schema};
 
 use super::access::forbidden;
+use super::callers::{CallerSocket, Callers};
 use super::errands::Errands;
 use super::input::{from_json, malformed};
 use super::operation_table::{Failure, Operation, OperationState, OperationTable, Shared};
@@ -27,7 +28,11 @@ use crate::units::parse_duration;
 
 const MAX_ID_BYTES: usize = 128;
 const USUAL_WAIT: Duration = Duration::from_secs(10);
+/// How long even `wait=0` waits for an operation's first read, so that it is tied to its disk before its caller leaves.
+const FIRST_READ_WAIT: Duration = Duration::from_secs(1);
 
+/// Who has sent a request, under which lease of this host's, and over which connection.
+type Origin = (Extension<Role>, Extension<Option<HostLease>>, Extension<CallerSocket>);
 type Report = (StatusCode, Json<Operation>);
 
 #[derive(serde::Deserialize, utoipa::IntoParams)]
@@ -80,7 +85,7 @@ pub(super) async fn begin_as(
     State(daemon): State<Arc<Daemon>>,
     Extension(table): Extension<Arc<OperationTable>>,
     Extension(errands): Extension<Errands>,
-    (Extension(caller), Extension(lease)): (Extension<Role>, Extension<Option<HostLease>>),
+    (Extension(caller), Extension(lease), Extension(socket)): Origin,
     Path(id): Path<String>,
     Query(wait): Query<Wait>,
     body: Bytes,
@@ -92,7 +97,7 @@ pub(super) async fn begin_as(
             "an id has at most 128 letters, digits, dots, hyphens and underscores",
         ));
     }
-    let (wait, fields) = (wait.span()?, from_json(&body)?);
+    let (mut wait, fields) = (wait.span()?, from_json(&body)?);
     let request = Request::from_json(&fields).map_err(malformed)?;
     match request.command.kind() {
         Kind::AdminOnly | Kind::RevokesKey if caller != Role::Admin => return Err(forbidden()),
@@ -106,14 +111,28 @@ pub(super) async fn begin_as(
     let lease = (!request.command.is_harmless_if_late())
         .then(|| lease.ok_or_else(not_joined))
         .transpose()?;
-    let (operation, is_new) = table.enter(&id, caller, &fields)?;
+    if lease.is_some() && lease != daemon.registry.own_lease() && table.get(&id, caller).is_err() {
+        let why = "this host has been out of touch with etcd since it last answered on this connection: send the request again if it is still wanted";
+        return Err(Problem::unavailable(why));
+    }
+    let (operation, callers, is_new) = table.enter(&id, caller, &fields, socket)?;
     if is_new {
         // A volume's URI may have a password.
         let shown = serde_json::Value::from_iter(fields.into_iter().filter(|it| it.0 != "volume"));
         tracing::info!(id, command = %shown, "an operation begins");
+        let ties = lease.map(|it| (it, callers.clone()));
         tokio::spawn(
-            supervise(errands, caller, lease, request, operation.clone()).in_current_span(),
+            supervise(errands, caller, ties, request, operation.clone()).in_current_span(),
         );
+    }
+    if lease.is_some() {
+        let began = Instant::now();
+        tokio::select! {
+            () = callers.until_decided() => {}
+            () = ended(&operation) => return Ok(report(&operation, Duration::ZERO).await),
+            () = sleep(wait.max(FIRST_READ_WAIT)) => { callers.accept(); }
+        }
+        wait = wait.saturating_sub(began.elapsed());
     }
     Ok(report(&operation, wait).await)
 }
@@ -139,7 +158,7 @@ pub(super) async fn begin(
     daemon: State<Arc<Daemon>>,
     table: Extension<Arc<OperationTable>>,
     errands: Extension<Errands>,
-    caller: (Extension<Role>, Extension<Option<HostLease>>),
+    caller: Origin,
     wait: Query<Wait>,
     body: Bytes,
 ) -> Answer<Report> {
@@ -227,13 +246,15 @@ async fn ended(operation: &Shared) {
 async fn supervise(
     errands: Errands,
     caller: Role,
-    lease: Option<HostLease>,
+    ties: Option<(HostLease, Callers)>,
     request: Request,
     operation: Shared,
 ) {
     let followed = operation.clone();
     let work = errands.run(caller, async move |operator: &Operator| {
-        lease.inspect(|it| operator.stop_with(*it));
+        if let Some((lease, callers)) = ties {
+            operator.stop_with(lease, callers);
+        }
         carry_out(operator, request, &followed).await
     });
     let (result, error) = tokio::select! {

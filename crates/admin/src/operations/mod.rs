@@ -32,7 +32,7 @@ mod survey;
 mod taking;
 mod upgrade;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -52,6 +52,7 @@ use tokio::time::{sleep, timeout};
 pub use upgrade::{ReleaseInUse, UpgradeView};
 
 use crate::api::HostClient;
+use crate::api::callers::Callers;
 use crate::error::Result;
 use crate::{Config, Error};
 
@@ -81,7 +82,7 @@ pub struct Operator {
     /// The disk that the present operation first found under each name.
     meant: RefCell<BTreeMap<String, DiskId>>,
     /// See [`Self::stop_with`].
-    lease: Cell<Option<HostLease>>,
+    ties: OnceCell<(HostLease, Callers)>,
 }
 
 /// What the present operation is waiting for.
@@ -115,7 +116,7 @@ impl Operator {
             advice: Cell::default(),
             done: RefCell::default(),
             meant: RefCell::default(),
-            lease: Cell::default(),
+            ties: OnceCell::new(),
         })
     }
 
@@ -146,10 +147,10 @@ impl Operator {
         })
     }
 
-    /// Makes every call to etcd fail once `lease` has lapsed. A caller that finds a host down sends its command
-    /// to another, and goes on to the next.
-    pub(crate) fn stop_with(&self, lease: HostLease) {
-        self.lease.set(Some(lease));
+    /// Makes every call to etcd fail once `lease` has lapsed, or if `callers` hang up before any entry has been
+    /// read. A caller that finds a host down or silent sends its command to another, and goes on to the next.
+    pub(crate) fn stop_with(&self, lease: HostLease, callers: Callers) {
+        self.ties.get_or_init(|| (lease, callers));
     }
 
     /// Has any error of the present operation begin with `done`.
@@ -199,8 +200,11 @@ impl Operator {
     where
         F: Future<Output = std::result::Result<T, tandem_registry::Error>>,
     {
-        let attempt = async || match self.lease.get() {
-            Some(lease) if Box::pin(self.registry.has_lapsed(lease)).await? => {
+        let attempt = async || match self.ties.get() {
+            Some((lease, callers))
+                if Box::pin(self.registry.has_lapsed(*lease)).await?
+                    || !callers.still_want_it() =>
+            {
                 Err(Error::Unavailable(lease.host))
             }
             _ => Ok(call().await?),
@@ -232,7 +236,12 @@ impl Operator {
             let era = self.era().await?;
             let found = self.with_retries(&read).await?;
             if self.era().await? == era {
-                return Ok(found);
+                return match self.ties.get() {
+                    Some((lease, callers)) if !callers.accept() => {
+                        Err(Error::Unavailable(lease.host))
+                    }
+                    _ => Ok(found),
+                };
             }
         }
     }
