@@ -212,3 +212,22 @@ fn a_detach_is_finished_by_hosts_of_the_last_release() -> Result<()> {
     ensure!(is_on_array(2) && cluster.show("vm")?.state == "detached");
     Ok(())
 }
+
+#[test]
+#[ignore = "this is `make upgrades`"]
+fn an_upgraded_host_refuses_a_recovery_that_would_undo_a_setting() -> Result<()> {
+    let cluster = Cluster::builder(&*previous()?).flash_size("32M").up()?;
+    cluster.create_disk("vm", "8M")?;
+    let uri = cluster.attach("vm", "h1")?.nbd;
+    Client::connect(&uri, TIMEOUT)?.write(0, &[1; 4096])?;
+    cluster.stop("h2")?;
+    cluster.start_as("h2", Path::new(TANDEM))?;
+    cluster.wait_until_up("h2")?;
+    lose_etcd(&cluster)?;
+    let refusal = cluster.run(&["recover", "--yes"]).err().context("0.3.0 has recovered etcd")?;
+    ensure!(format!("{refusal:#}").contains("run the `tandem recover` of"), "{refusal:#}");
+    tandem(&cluster, &["recover", "--yes"])?;
+    ensure!(format(&cluster)? == 1);
+    ensure!(Client::connect(&uri, TIMEOUT)?.read(0, 4096)? == [1; 4096]);
+    Ok(())
+}

@@ -15,7 +15,7 @@ use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{
     Change, Command, Decisions, Entry, Era, FIRST_FORMAT, HostReport, Outcome, Refusal, Revision,
-    Witness,
+    SECOND_FORMAT, Witness,
 };
 use tandem_registry::{Disk, Fleet, HostRecord, Registry};
 use tandem_runtime::{FlashKeeper, Handle, Stopped};
@@ -252,9 +252,12 @@ async fn ledger(
     let format = daemon.flash.format();
     let callers = headers.get(FORMAT_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
     // An older recovery would leave etcd with the wrong format, and would not merge the newer fields.
-    if freeze > 0 && callers.unwrap_or(FIRST_FORMAT) < format {
+    // That of 0.3.0 lacks settings which can be changed even before a commit.
+    if freeze > 0 && callers.unwrap_or(FIRST_FORMAT) < format.max(SECOND_FORMAT) {
         let (host, version) = (daemon.host, env!("CARGO_PKG_VERSION"));
-        let why = format!("{host} uses format {format}: run the `tandem recover` of {version}");
+        let why = format!(
+            "{host} uses format {format} and runs {version}: run the `tandem recover` of {version}"
+        );
         return Err(Problem::new(ProblemCode::Conflict, why));
     }
     let bad = |cause: String| {
