@@ -314,3 +314,23 @@ fn a_failover_gives_no_disk_to_a_host_that_cannot_reach_the_array() -> Result<()
     wait_for("the fail-over", || cluster.run(&words("host failover h1")))?;
     check_place(&cluster, &disks, "h3", None)
 }
+
+#[test]
+fn a_disk_that_migrated_earlier_is_not_half_of_its_groups_migration() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    let mut root = guest(&cluster, "web", &["root"])?;
+    guest(&cluster, "", &["spare"])?;
+    cluster.migrate("spare", "h2")?;
+    cluster.finish_migration("spare")?;
+    cluster.run(&words("disk set spare --group web"))?;
+    for line in [
+        "disk migrate root --abort",
+        "disk attach root --host h1 --force",
+        "host failover h2 --force --to h3",
+    ] {
+        cluster.migrate("root", "h2")?;
+        cluster.run(&words(line))?;
+        assert_eq!(can_write(&mut root), [true], "{line}");
+    }
+    check_place(&cluster, &["spare"], "h3", None)
+}

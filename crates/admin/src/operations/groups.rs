@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 use futures_util::future::try_join_all;
 use tandem_log::HostId;
 use tandem_protocol::{Attachment, Entry, Generation, Refusal};
-use tandem_registry::MOST_DISKS_IN_GROUP;
+use tandem_registry::{Disk, MOST_DISKS_IN_GROUP};
 use tokio::time::timeout;
 
 use super::Operator;
-use super::guests_disks::{arrived_at, going_to, guests_disks};
+use super::guests_disks::{arrived_at, attached_to, going_to, guests_disks};
 use super::migration::{ABORT_ADVICE, FINISH_ADVICE, PREPARE_ADVICE};
 use crate::Error;
 use crate::api::Sockets;
@@ -91,6 +91,32 @@ impl Operator {
         try_join_all(group.iter().filter(|it| it.migration.is_none()).map(undo)).await?;
         self.note_done(format!("the group's disks stay where they were, because of {culprit}"));
         Err(error)
+    }
+
+    /// Comes before a disk's migration to `to` is prepared. If it is the first of its group to set out, the
+    /// disks that have arrived there already are no part of this migration.
+    pub(super) async fn note_earlier_arrivals(&self, name: &str, to: HostId) -> Result<()> {
+        let Some(group) = self.entry(name).await?.spec.group else { return Ok(()) };
+        loop {
+            let mut disks = self.believe(|| self.registry.group(&group)).await?;
+            let sets_out = |it: &Entry| {
+                it.spec.name == name
+                    && it.migration.is_none()
+                    && attached_to(it).is_some_and(|at| at != to)
+            };
+            let is_first = disks.iter().any(|it| sets_out(&it.entry))
+                && disks.iter().all(|it| going_to(&it.entry) != Some(to));
+            disks
+                .retain(|it| arrived_at(&it.entry) == Some(to) && it.entry.why_stopped().is_none());
+            if !is_first || disks.is_empty() {
+                return Ok(());
+            }
+            for Disk { mut entry, revision } in disks {
+                entry.arrived_alone = entry.arrived;
+                // The next read shows whether this has landed.
+                self.with_retries(|| self.registry.compare_and_swap(revision, &entry)).await?.ok();
+            }
+        }
     }
 
     /// Finishes the migration of a disk, and of each disk of its group that is going to the same host.

@@ -25,9 +25,11 @@ pub(super) fn going_to(entry: &Entry) -> Option<HostId> {
     entry.migration.map(|right| right.host)
 }
 
-/// The host that a disk is attached to, if a migration has brought it there.
+/// The host that a disk is attached to, if a migration has brought it there that the rest of its group may be
+/// part of.
 pub(super) fn arrived_at(entry: &Entry) -> Option<HostId> {
-    entry.attachment.filter(|it| entry.arrived >= Some(it.generation)).map(|right| right.host)
+    let arrived = entry.arrived.filter(|_| entry.arrived != entry.arrived_alone);
+    entry.attachment.filter(|it| arrived >= Some(it.generation)).map(|right| right.host)
 }
 
 /// A disk that has been plugged into another guest shows that by its ticket.

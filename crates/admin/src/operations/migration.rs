@@ -26,6 +26,7 @@ impl Operator {
     /// Records the intent to move a disk, and returns when `to` is ready for it.
     pub async fn prepare_migration(&self, name: &str, to: HostId) -> Result<Sockets> {
         self.advise(PREPARE_ADVICE);
+        self.note_earlier_arrivals(name, to).await?;
         self.export(name, to, Verb::PrepareMigration, Overrides::default()).await
     }
 
