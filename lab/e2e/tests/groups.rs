@@ -334,3 +334,18 @@ fn a_disk_that_migrated_earlier_is_not_half_of_its_groups_migration() -> Result<
     }
     check_place(&cluster, &["spare"], "h3", None)
 }
+
+#[test]
+fn a_failover_passes_over_a_destination_without_a_path_unless_the_guest_is_there() -> Result<()> {
+    let cluster = hosts(3).netns().up()?;
+    guest(&cluster, "web", &["root", "data"])?;
+    let moved = twin(&cluster)?;
+    cluster.cut(&["h2"], &["array"])?;
+    cluster.kill("h1")?;
+    let failover = words("host failover h1 --force --to h3");
+    cluster.refusal(&failover)?;
+    check_place(&cluster, &["root", "data"], "h1", Some("h2"))?;
+    drop(moved);
+    wait_for("the fail-over", || cluster.run(&failover))?;
+    check_place(&cluster, &["root", "data"], "h3", None)
+}

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use serde::Serialize;
 use tandem_log::HostId;
 use tandem_protocol::{Entry, Refusal, Witness};
@@ -68,6 +68,8 @@ struct Run {
     /// The hosts that have declined a group, and in how many rounds any has.
     decliners: BTreeSet<HostId>,
     declines: usize,
+    /// The disks whose migration's destination has declined them, and has no guest of theirs.
+    unbound: BTreeSet<String>,
 }
 
 impl Run {
@@ -176,7 +178,8 @@ impl Operator {
                 }
                 let alive = self.live_destinations(&groups, dead, &heirs, &fleet, force).await?;
                 let mut moving = Vec::new();
-                for (group, host) in groups.iter().zip(choose_hosts(&groups, &heirs, &alive, to)) {
+                let hosts = choose_hosts(&groups, &heirs, &alive, &run.unbound, to);
+                for (group, host) in groups.iter().zip(hosts) {
                     let mut group = group.clone();
                     if group.iter().any(|it| going_to(it) == Some(host)) {
                         group.retain(|it| attached_to(it) != Some(host));
@@ -225,12 +228,16 @@ impl Operator {
                 && heirs.keys().any(|host| !run.decliners.contains(host));
             let lone = plan.values().flatten().filter(|group| may_decline && group.len() == 1);
             let lone = BTreeSet::from_iter(lone.map(|group| &group[0].name));
+            let mut unbound = self.unbound_disks(&groups, &outcomes).await;
+            unbound.retain(|name| run.unbound.insert(name.clone()));
             let mut is_finished = true;
             for (host, (name, attempt)) in outcomes {
                 match attempt {
                     Attempt::Served(sockets) => run.settle(&name, host, Ok(sockets)),
                     Attempt::Stuck(why) => run.settle(&name, host, Err(why)),
-                    Attempt::Declined(why) if !may_try_others && !lone.contains(&name) => {
+                    Attempt::Declined(why)
+                        if !may_try_others && !lone.contains(&name) && !unbound.contains(&name) =>
+                    {
                         run.settle(&name, dead, Err(Error::GroupNotMoved(why).to_string()));
                     }
                     Attempt::Missed(why)
@@ -299,6 +306,25 @@ impl Operator {
         };
         let alive = try_join_all(BTreeSet::from_iter(hosts).into_iter().map(if_alive)).await?;
         Ok(alive.into_iter().flatten().collect())
+    }
+
+    /// The disks of those groups that their destination has declined, if it says that no guest of theirs is there.
+    async fn unbound_disks(
+        &self,
+        groups: &[Vec<&Entry>],
+        outcomes: &[(HostId, (String, Attempt))],
+    ) -> BTreeSet<String> {
+        let if_unbound = async |group: &Vec<&Entry>| {
+            let (host, _) = outcomes.iter().find(|(host, (name, attempt))| {
+                matches!(attempt, Attempt::Declined(_))
+                    && group.iter().any(|it| it.spec.name == *name && going_to(it) == Some(*host))
+            })?;
+            let users = self.users_at(*host, group, None, PATIENCE).await.ok()?;
+            let has_guest = users.iter().any(Option::is_some)
+                || group.iter().any(|it| attached_to(it) == Some(*host));
+            (!has_guest).then(|| Vec::from_iter(group.iter().map(|it| it.spec.name.clone())))
+        };
+        join_all(groups.iter().map(if_unbound)).await.into_iter().flatten().flatten().collect()
     }
 
     /// The counts are from before the survey, and commands that keep coming would overtake every try.
@@ -406,10 +432,12 @@ fn choose_hosts(
     groups: &[Vec<&Entry>],
     heirs: &Witnesses,
     live_destinations: &BTreeSet<HostId>,
+    unbound: &BTreeSet<String>,
     to: Option<HostId>,
 ) -> Vec<HostId> {
     let bound_for = |group: &Vec<&Entry>| {
-        group.iter().filter_map(|it| going_to(it)).find(|it| live_destinations.contains(it))
+        let bound = group.iter().filter(|it| !unbound.contains(&it.spec.name));
+        bound.filter_map(|it| going_to(it)).find(|it| live_destinations.contains(it))
     };
     if let Some(to) = to {
         return groups.iter().map(|group| bound_for(group).unwrap_or(to)).collect();
