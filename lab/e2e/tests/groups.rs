@@ -349,3 +349,20 @@ fn a_failover_passes_over_a_destination_without_a_path_unless_the_guest_is_there
     wait_for("the fail-over", || cluster.run(&failover))?;
     check_place(&cluster, &["root", "data"], "h3", None)
 }
+
+#[test]
+fn forcing_each_disk_in_turn_keeps_the_new_address_of_an_unused_one() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    let mut old = guest(&cluster, "web", &["root"])?;
+    for disk in ["spare", "plugged"] {
+        cluster.create_disk(disk, "16M")?;
+        cluster.attach(disk, "h1")?;
+        cluster.run(&["disk", "set", disk, "--group", "web"])?;
+    }
+    old.push(Client::connect(&cluster.force_attach("plugged", "h1")?.nbd, TIMEOUT)?);
+    for printed in [cluster.force_attach("spare", "h1")?, cluster.force_attach("root", "h1")?] {
+        Client::connect(&printed.nbd, TIMEOUT)?.write(0, &[1; 512])?;
+    }
+    assert_eq!(can_write(&mut old), [false; 2]);
+    Ok(())
+}

@@ -160,7 +160,11 @@ impl Daemon {
         Ok(operator.within(PATIENCE, operator.form_group(start)).await?)
     }
 
-    async fn user_of(&self, name: &str, except: Option<Ticket>) -> Answer<Option<String>> {
+    pub(super) async fn user_of(
+        &self,
+        name: &str,
+        except: Option<Ticket>,
+    ) -> Answer<Option<String>> {
         // A guest connects before it gets the disk's ticket, so the entry is read before the clients are.
         let (runs, entry) = (self.runs().await?, self.entry_of(name).await?);
         let mut rights = entry.attachment.iter().chain(&entry.migration);

@@ -115,7 +115,8 @@ impl Daemon {
             let ends_own_guest = self.ends_own_guest(&disks, group).await?;
             let (mut moved, mut rights) = (Vec::new(), Vec::new());
             for (mut disk, taking) in disks.iter().cloned().zip(group) {
-                let has_moved = self.move_entry(&mut disk.entry, taking, ends_own_guest)?;
+                let ends_guest = ends_own_guest && !self.awaits_next_guest(&disk.entry).await?;
+                let has_moved = self.move_entry(&mut disk.entry, taking, ends_guest)?;
                 rights.push((
                     disk.entry.spec.id,
                     disk.entry.attachment.expect("it is attached here"),
@@ -151,6 +152,12 @@ impl Daemon {
             }
             _ => false,
         })
+    }
+
+    /// Whether a recent force has printed addresses for this disk that nobody uses yet.
+    async fn awaits_next_guest(&self, entry: &Entry) -> Answer<bool> {
+        Ok(self.would_repeat_force(entry).await?
+            && self.user_of(&entry.spec.name, None).await?.is_none())
     }
 
     /// Returns false if the entry needs no change.
