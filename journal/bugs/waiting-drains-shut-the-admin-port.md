@@ -2,7 +2,7 @@
 
 A tester of overload asked for a drain of each of one host's 270 disks while the array was stalled. Each kept one of that host's 256 connections, so `status` called it unreachable and attaches timed out.
 
-At most half of the connections may now wait for the array: drains, detaches and `checkpoint --to-array`. Further ones are answered with `unavailable`, and their commands ask again with pauses that grow to 2 s.
+At most half of the connections may now wait for the array: drains, detaches and `checkpoint --to-array`. Further ones are answered with `unavailable`, and their commands ask again every second.
 A detach that is turned away still ends its attachment first. Cutting a drain short after a few seconds was not chosen, since its repeat must also destage what was written meanwhile, and might never end.
 
 The test is `drains_that_wait_leave_room_for_other_requests` in `lab/e2e/tests/api.rs`. The 129th drain begins only when another has ended. Attaches and resizes that wait are not bounded.

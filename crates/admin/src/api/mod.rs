@@ -152,6 +152,9 @@ const AS_OF_HEADER: &str = "tandem-as-of";
 
 /// Carries the newest format that a recovery can rebuild. Release 0.3.0 does not send it.
 const FORMAT_HEADER: &str = "tandem-format";
+/// The refusal after which a command asks again only slowly.
+pub(crate) const TOO_MANY_DRAINS: &str =
+    "too many commands wait for its drains, so this one waits its turn";
 
 /// Carries [`Overrides::no_wait`]. A host of release 0.3.0 ignores it, and answers after the drain.
 pub const NO_WAIT_HEADER: &str = "tandem-no-wait";

@@ -436,15 +436,14 @@ async fn command(
     let disk = entry.spec.id;
     let drains =
         verb == Verb::Drain || (verb == Verb::Detach && !overrides.no_wait) || overrides.to_array;
-    let Ok(_place) = drains.then(|| DRAINS.try_acquire()).transpose() else {
+    let Ok(_place) = (drains && !entry.is_at_rest()).then(|| DRAINS.try_acquire()).transpose()
+    else {
         // A detach still ends access at once, and its drain needs no connection.
         if verb == Verb::Detach && entry.attachment.is_some() {
             let end = Command::EndAttachment { disk, force: overrides.force };
             daemon.carry_out(as_of(&headers, end), &name, disk).await?;
         }
-        return Err(Problem::unavailable(
-            "too many commands wait for its drains, so this one waits its turn",
-        ));
+        return Err(Problem::unavailable(super::TOO_MANY_DRAINS));
     };
     daemon.carry_out(as_of(&headers, verb.command(disk, overrides)?), &name, disk).await
 }

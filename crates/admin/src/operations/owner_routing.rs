@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use super::{Operator, POLL, Progress};
 use crate::Error;
-use crate::api::{CallError, HostClient, Overrides, ProblemCode, Verb};
+use crate::api::{CallError, HostClient, Overrides, ProblemCode, TOO_MANY_DRAINS, Verb};
 use crate::error::Result;
 use crate::units::format_size;
 use crate::view::{DiskView, State, claimant};
@@ -111,7 +111,6 @@ impl Operator {
         self.note(format!("{host} has not answered"));
         // The disk's state would not show that this is what the wait is for.
         let mut lacks_path = false;
-        let mut refusals = 0;
         loop {
             let error = tokio::select! {
                 answer = call(&client) => match answer {
@@ -122,7 +121,8 @@ impl Operator {
             };
             lacks_path =
                 matches!(&error, CallError::Answered(it) if it.code == ProblemCode::NoPath);
-            refusals = if matches!(error, CallError::Answered(_)) { refusals + 1 } else { 0 };
+            let waits_its_turn =
+                matches!(&error, CallError::Answered(it) if it.message == TOO_MANY_DRAINS);
             match error {
                 CallError::Answered(problem) if !may_pass(problem.code, for_the_owner) => {
                     return Err(Error::Refused { host, problem });
@@ -131,7 +131,7 @@ impl Operator {
                 CallError::Silent(why) => self.note(why),
             }
             // Hundreds of commands may be waiting their turn at one host.
-            sleep(POLL * refusals.clamp(1, 20)).await;
+            sleep(if waits_its_turn { 10 * POLL } else { POLL }).await;
         }
     }
 
