@@ -269,6 +269,10 @@ pub enum Rule {
     /// A write is answered on the array's word only once a counter has been raised on the volume, and then
     /// in the owner's ledger.
     CountBeforeAnswering,
+    /// While the array takes neither a stamp nor the counter, nothing is freed or answered on its word.
+    MarkOrWait,
+    /// A login waits while damage hides the last stamp or counter that the volume is known to have had.
+    SeeTheMark,
     /// A new claim asks the last owner for that counter.
     AskLastOwnerForCounter,
     /// On a LUN, a write-through's range is listed on the volume first. The next owner rewrites a listed

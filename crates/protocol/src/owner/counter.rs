@@ -2,7 +2,8 @@
 //!
 //! Such a write is answered on the array's word alone, long before the next stamp. So once it is durable,
 //! the owner raises a counter on the volume, then in its ledger, and only then answers. Writes that end
-//! together share one raise. A login that finds the volume behind a counter that it knows stops the disk.
+//! together share one raise. If the array refuses the sector, a stamp stands in, and if it refuses that too, the
+//! write waits. A login that finds the volume behind a counter that it knows stops the disk.
 //! It knows its own host's ledger, the entry, and the ledger of the last owner if that answers.
 //! A handover puts the source's counter in the entry, since the destination's claim may end before its login.
 
@@ -22,7 +23,7 @@ use crate::volume::stamp::Round;
 use crate::volume::superblock::JournalSuperblock;
 use crate::{ArrayOp, Entry, Stamp, Time, Urgency};
 
-/// How often the array must fail a write of the sector before guests go on without it.
+/// How often the array must fail a write of the sector before stamps stand in for it.
 const TRIES: u32 = 3;
 /// How long they then do so. Each failed write puts the writes beside it in doubt.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(10);
@@ -45,22 +46,22 @@ pub struct Counter {
     writes_begun: Cell<u64>,
     /// The number of the last write that has succeeded.
     last_written: Cell<u64>,
-    /// When the array last refused the sector, unless it has taken it since.
-    refused_at: Cell<Option<Time>>,
+    /// When and how the array last refused the sector, unless it has taken it since.
+    refusal: Cell<Option<(Time, Failure)>>,
     /// Until when how many more write-throughs may follow the last one that got a permit.
     batch: Cell<(Time, u32)>,
 }
 
 impl Default for Counter {
     fn default() -> Self {
-        let (raised, inherited, writes_begun, last_written, refused_at) = Default::default();
+        let (raised, inherited, writes_begun, last_written, refusal) = Default::default();
         Self {
             raised,
             inherited,
             writing: Window::new(1),
             writes_begun,
             last_written,
-            refused_at,
+            refusal,
             batch: Cell::default(),
         }
     }
@@ -84,7 +85,7 @@ impl Counter {
     }
 
     pub fn is_refused(&self) -> bool {
-        self.refused_at.get().is_some()
+        self.refusal.get().is_some()
     }
 }
 
@@ -101,30 +102,37 @@ pub async fn ask_for_counter(disk: &Disk, host: HostId) -> Option<Stamp> {
 }
 
 impl Owner {
-    /// Counts a write that has become durable in `round`, so that it can be answered. If this fails, the
-    /// session has broken and the volume may have lost that write, so it must be made again.
+    /// Counts a write that has become durable in `round`, so that it can be answered. If this fails, nothing
+    /// would show that the volume had lost that write, so it must be made again.
     pub(super) async fn count_write(&self, round: Round) -> Result<(), Failure> {
         self.note_unlogged_write();
-        if !self.node.has_second_format() || !holds(Rule::CountBeforeAnswering) {
+        if !holds(Rule::CountBeforeAnswering) {
             return Ok(());
         }
-        self.write_counter_sector().await?;
+        let mark = match self.write_counter_sector().await {
+            Err(Failure::Medium | Failure::Rejected) if !holds(Rule::MarkOrWait) => return Ok(()),
+            Err(Failure::Medium | Failure::Rejected) => self.stamp_in_place_of_counter().await?,
+            counter => counter?,
+        };
         (self.stamping.round() == round).then_some(()).ok_or(Failure::Disconnected)?;
-        self.node.ledger.record_counter(self.disk.id, self.counter.raised.get()).await;
+        self.node.ledger.record_counter(self.disk.id, mark).await;
         Ok(())
     }
 
-    /// Returns once a write of the sector that began after this call is durable, or the array refuses it.
-    pub(super) async fn write_counter_sector(&self) -> Result<(), Failure> {
+    /// Returns the counter, once a write of the sector that began after this call is durable.
+    pub(super) async fn write_counter_sector(&self) -> Result<Stamp, Failure> {
         let (counter, earlier) = (&self.counter, self.counter.writes_begun.get());
         let _turn = counter.writing.take(1).await;
-        let is_paused =
-            counter.refused_at.get().is_some_and(|at| self.node.now() < at + REFUSAL_PAUSE);
-        if counter.last_written.get() > earlier || is_paused {
-            return Ok(());
+        if counter.last_written.get() > earlier {
+            return Ok(counter.raised.get());
         }
-        let offset = JournalSuperblock::counter_sector(&self.entry().spec).start;
-        for _ in 0..TRIES {
+        if let Some((at, failure)) = counter.refusal.get()
+            && self.node.now() < at + REFUSAL_PAUSE
+        {
+            return Err(failure);
+        }
+        let (offset, mut tries) = (JournalSuperblock::counter_sector(&self.entry().spec).start, 0);
+        loop {
             self.fenced().await;
             counter.writes_begun.update(|count| count + 1);
             let sector = CounterSector {
@@ -132,19 +140,21 @@ impl Owner {
                 unfinished: self.unfinished.list(),
             };
             let data = sector.encode(self.disk.id);
-            match self.attempt(ArrayOp::Write { offset, data, durable: true }).await {
-                Ok(_) => {
-                    counter.raised.set(sector.counter);
-                    counter.last_written.set(counter.writes_begun.get());
-                    counter.refused_at.set(None);
-                    return Ok(());
-                }
-                Err(Failure::Disconnected) => return Err(Failure::Disconnected),
-                Err(Failure::Medium | Failure::Rejected) => {}
+            let Err(failure) = self.attempt(ArrayOp::Write { offset, data, durable: true }).await
+            else {
+                counter.raised.set(sector.counter);
+                counter.last_written.set(counter.writes_begun.get());
+                counter.refusal.set(None);
+                return Ok(sector.counter);
+            };
+            tries += 1;
+            if failure == Failure::Disconnected {
+                return Err(failure);
+            } else if tries == TRIES {
+                counter.refusal.set(Some((self.node.now(), failure)));
+                return Err(failure);
             }
         }
-        counter.refused_at.set(Some(self.node.now()));
-        Ok(())
     }
 
     /// Asks the host that last served the disk how far it has counted. That host is fenced by now.

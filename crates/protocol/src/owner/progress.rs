@@ -108,7 +108,7 @@ impl Owner {
         let (reporting, conditions) = (self.stamping.reporting(), self.sweep_conditions());
         let is_awaited = *next != progressed
             || known.watermark < reporting.wanted_watermark
-            || known.stamp < reporting.wanted_stamp
+            || known.mark() < reporting.wanted_stamp
             || self.phase() != Phase::Serving
             || self.exposed.get()
             || self.frees_a_holder(next)

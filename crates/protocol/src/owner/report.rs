@@ -115,8 +115,8 @@ impl Owner {
         }
         if self.is_superblock_unreadable() {
             let why = "waiting for the array: it cannot read the journal's superblock, which would \
-                       show whether etcd has been restored; if it has not, `disk attach --force \
-                       --accept-loss` at this host opens the disk and loses nothing";
+                       show whether etcd or the volume has been restored; if neither has, `disk \
+                       attach --force --accept-loss` at this host opens the disk and loses nothing";
             return (DiskState::Waiting, Some(why.into()));
         }
         if let Some((why, _)) = self.why_opening_waits() {

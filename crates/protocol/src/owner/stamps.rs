@@ -10,15 +10,15 @@ use std::time::Duration;
 use tandem_log::index::{Index, Piece};
 use tandem_log::{Epoch, Sector};
 
-use super::array::Backoff;
+use super::array::{Backoff, Failure};
 use super::progress::Reporting;
 use super::superblock::Finding;
 use super::{Owner, OwnerIndex, Phase};
 use crate::destage::sweeps::Progress;
 use crate::limits::{LAST_STAMP_LIMIT, ROOM_ENDS};
 use crate::rules::{Rule, holds};
-use crate::task::{OnDrop, Signal};
-use crate::volume::stamp::{Coverage, Haste, Round, Stamps};
+use crate::task::{OnDrop, Signal, unless};
+use crate::volume::stamp::{Coverage, Haste, Mark, Round, Stamps};
 use crate::{Breakage, Entry, Refusal, Stamp, Time, Urgency};
 
 /// How long misses go on without a read of the stamp, when the last one could read neither slot.
@@ -36,8 +36,10 @@ pub struct Stamping {
     last_unlogged_write: Cell<u64>,
     /// What the last login found, if that was a volume that has gone back in time.
     rollback: RefCell<Option<Refusal>>,
-    /// A takeover waits for a stamp before it opens its epoch.
-    is_wanted_early: Cell<bool>,
+    /// How the array has refused both the stamp and the counter, unless it has taken either since.
+    blockage: Cell<Option<Failure>>,
+    /// How many tasks wait for a stamp although the epoch may not be open.
+    wanted_early: Cell<u32>,
     /// A miss that is sent by then needs no new read of the stamp.
     checked_until: Cell<Time>,
     /// Misses share one such read.
@@ -78,6 +80,11 @@ impl Stamping {
         self.stamps.borrow().held()
     }
 
+    /// The same, or a later counter that has stood in for a stamp.
+    pub fn mark(&self) -> Stamp {
+        self.stamps.borrow().mark()
+    }
+
     /// The stamp for the next write of a superblock in which `found` was read.
     pub fn issue(&self, found: Option<Stamp>) -> Stamp {
         self.stamps.borrow_mut().issue(found)
@@ -107,6 +114,13 @@ impl Stamping {
     /// A login has found the right volume.
     pub fn forget_rollback(&self) {
         self.rollback.take();
+    }
+}
+
+impl Entry {
+    /// The newest stamp or counter that the volume is known to have had.
+    pub(crate) fn mark(&self) -> Stamp {
+        self.stamp.max(self.counter.unwrap_or_default())
     }
 }
 
@@ -189,7 +203,7 @@ impl Owner {
         self.end("its volume has gone back in time");
     }
 
-    /// Whether writes go on unguarded, because the array refuses the stamp or the counter.
+    /// Whether the array refuses the stamp or the counter.
     pub(super) fn are_stamps_refused(&self) -> bool {
         self.stamping.stamps.borrow().is_refused() || self.counter.is_refused()
     }
@@ -210,7 +224,7 @@ impl Owner {
     }
 
     pub(super) fn is_stamp_due(&self) -> bool {
-        (self.entry.borrow().log.opened == self.epoch || self.stamping.is_wanted_early.get()) && {
+        (self.entry.borrow().log.opened == self.epoch || self.stamping.wanted_early.get() > 0) && {
             let haste = self.haste();
             self.stamping.stamps.borrow().is_due(self.node.now(), haste)
         }
@@ -275,15 +289,36 @@ impl Owner {
         self.stamping.stamps.borrow().begin(self.sweeps.borrow().progress())
     }
 
-    /// Both slots have `stamp`, or else the array has refused it.
-    pub(super) fn finish_stamp(&self, coverage: Coverage, stamp: Option<Stamp>) {
-        let stamps = &mut *self.stamping.stamps.borrow_mut();
-        let guards_only_copy = !stamps.covers(self.stamping.last_unlogged_write.get());
-        stamps.finish(self.node.now(), coverage, stamp);
+    /// Both slots have `stamp`, or else the array has refused it. After a few refusals the counter stands in,
+    /// since one bad sector must not keep flash from being freed. Returns whether that is refused too.
+    pub(super) async fn finish_stamp(&self, coverage: Coverage, stamp: Option<Stamp>) -> bool {
+        let Stamping { stamps, blockage, last_unlogged_write, .. } = &self.stamping;
+        stamps.borrow_mut().note_try(stamp.is_some());
+        let needs_counter = stamps.borrow().is_refused() && holds(Rule::MarkOrWait);
+        let mark = match needs_counter {
+            true => self.write_counter_sector().await.map(Mark::Counter),
+            false => Ok(stamp.map_or(Mark::Nothing, Mark::Stamp)),
+        };
+        blockage.set(mark.err().filter(|it| *it != Failure::Disconnected));
+        let stamps = &mut *stamps.borrow_mut();
+        let guards_only_copy = !stamps.covers(last_unlogged_write.get());
+        stamps.finish(self.node.now(), coverage, mark.unwrap_or(Mark::Nothing));
         if guards_only_copy {
-            self.stamping.reporting().want_stamp(stamps.held());
+            self.stamping.reporting().want_stamp(stamps.mark());
         }
         self.changed.notify();
+        blockage.get().is_some()
+    }
+
+    /// Returns a mark that vouches for all that is durable now, or the reason why the array takes none.
+    pub(super) async fn stamp_in_place_of_counter(&self) -> Result<Stamp, Failure> {
+        self.stamping.blockage.take();
+        let is_blocked = self.changed.until(|| self.stamping.blockage.get().is_some());
+        let stamped = unless(is_blocked, self.stamp_at_once()).await;
+        let failure = self.stamping.blockage.get().unwrap_or(Failure::Rejected);
+        // A stamp from after a resize has copied the superblock is one that the new place never has.
+        let _before_any_resize = self.counter.hold().await;
+        stamped.map(|()| self.stamping.mark()).ok_or(failure)
     }
 
     /// Data has become durable on the volume, and the next stamp must vouch for it.
@@ -303,8 +338,7 @@ impl Owner {
         self.note_durable_write();
     }
 
-    /// Waits until the registry has a stamp that vouches for all that is durable on the volume now,
-    /// unless the array refuses to take one.
+    /// Waits until the registry has a stamp that vouches for all that is durable on the volume now.
     pub(super) async fn stamp_volume(&self) {
         self.stamp_written().await;
         self.stamp_recorded().await;
@@ -319,8 +353,8 @@ impl Owner {
 
     /// Stamps what is durable now, even if the epoch is not open. The caller's next swap records the stamp.
     pub(super) async fn stamp_at_once(&self) {
-        self.stamping.is_wanted_early.set(true);
-        let _done = OnDrop(|| self.stamping.is_wanted_early.set(false));
+        self.stamping.wanted_early.update(|count| count + 1);
+        let _done = OnDrop(|| self.stamping.wanted_early.update(|count| count - 1));
         self.stamp_written().await;
     }
 
@@ -339,22 +373,22 @@ impl Owner {
 
     /// Whether a stamp covers every write to the volume, and the registry has it.
     pub(super) fn are_stamps_settled(&self) -> bool {
-        !self.stamping.stamps.borrow().is_owed() && self.entry().stamp >= self.stamping.held()
+        !self.stamping.stamps.borrow().is_owed() && self.entry().mark() >= self.stamping.mark()
     }
 
     /// Gives the next entry the volume's newest stamp.
     pub fn record_stamp(&self, entry: &mut Entry) {
         entry.stamp = entry.stamp.max(self.stamping.held());
-        entry.counter.take_if(|it| *it <= entry.stamp);
+        entry.counter = Some(entry.mark().max(self.stamping.mark())).filter(|it| *it > entry.stamp);
     }
 
     /// Waits until the registry has the newest stamp that has been written by now.
     pub async fn stamp_recorded(&self) {
-        let held = self.stamping.stamps.borrow().held();
-        if self.entry().stamp < held {
-            self.stamping.reporting().want_stamp(held);
+        let mark = self.stamping.mark();
+        if self.entry().mark() < mark {
+            self.stamping.reporting().want_stamp(mark);
             self.changed.notify();
-            self.changed.until(|| self.entry().stamp >= held).await;
+            self.changed.until(|| self.entry().mark() >= mark).await;
         }
     }
 

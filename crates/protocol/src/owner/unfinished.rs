@@ -85,7 +85,10 @@ impl Owner {
             list.borrow_mut().remove(key.expect("the range was added"));
             changed.notify();
         });
-        self.write_counter_sector().await.map(|()| Some(listed))
+        match self.write_counter_sector().await {
+            Err(Failure::Disconnected) => Err(Failure::Disconnected),
+            Ok(_) | Err(Failure::Medium | Failure::Rejected) => Ok(Some(listed)),
+        }
     }
 
     /// For a claim's first login: takes over the list that the volume has.

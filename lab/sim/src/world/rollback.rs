@@ -29,7 +29,7 @@ impl World {
         if !self.suffers(Fault::VolumeRolledBack(disk)) {
             info!("d{}'s volume is copied", disk.0);
             let volume = self.array.volume(disk);
-            (volume.snapshot, volume.has_uncounted_write) = (volume.durable.clone(), false);
+            volume.snapshot = volume.durable.clone();
         }
     }
 
@@ -63,9 +63,7 @@ impl World {
     pub(crate) fn may_slip_back(&self, disk: DiskId) -> bool {
         let Some(volume) = self.array.volumes.get(&disk) else { return false };
         !self.needs_recovery()
-            && !volume.has_uncounted_write
             && !self.suffers(Fault::VolumeRolledBack(disk))
-            && !volume.has_refused_superblock
             && self.entry(disk).spec.journal_end() == volume.sectors * SECTOR_BYTES
             && self.is_snapshot_recent(disk)
     }

@@ -12,6 +12,7 @@ mod forgotten_disks;
 mod idle;
 mod lost_registry;
 mod random_tickets;
+mod refused_marks;
 mod relog;
 mod saved_cache;
 mod short_rollbacks;
@@ -30,6 +31,7 @@ use forgotten_detach::*;
 use forgotten_disks::*;
 use idle::*;
 use lost_registry::*;
+use refused_marks::*;
 use relog::*;
 use saved_cache::*;
 use short_rollbacks::*;
@@ -299,6 +301,10 @@ needed! {
         StampBeforeMiss, a_volume_goes_back_under_its_sessions => LatestRead;
     a_lost_write_through_goes_unnoticed:
         CountBeforeAnswering, a_volume_loses_a_write_through_in_a_power_cut => LatestRead;
+    the_log_is_freed_without_a_mark:
+        MarkOrWait, a_volume_that_took_no_mark_loses_what_was_destaged => LatestRead;
+    a_hidden_stamp_is_taken_on_trust:
+        SeeTheMark, a_volume_goes_back_while_its_stamp_is_hidden => LatestRead;
     a_new_owner_overlooks_a_lost_write_through:
         AskLastOwnerForCounter, a_volume_loses_a_write_through_at_a_handover => LatestRead;
     claims_climb_over_the_fence: NeverClimbFence, an_old_owner_finds_its_entry_restored => OneOwner;

@@ -13,7 +13,7 @@ const OWNER: Node = Node(0);
 const HEIR: Node = Node(1);
 
 /// The snapshot has one write and its stamp. No other stamp is due for minutes.
-fn with_snapshot(mut layout: Layout, seed: u64) -> Verdict<World> {
+pub fn with_snapshot(mut layout: Layout, seed: u64) -> Verdict<World> {
     layout.hosts.iter_mut().for_each(|host| host.tuning.stamp_interval = secs(3600));
     let mut world = World::new(layout, seed);
     world.attach(OWNER, DISK)?;
@@ -226,7 +226,7 @@ fn still_open_a_miss_is_wrong_for_a_second_after_a_rollback_under_its_session() 
     Ok(())
 }
 
-fn writing_through() -> Layout {
+pub fn writing_through() -> Layout {
     let mut layout = Layout::plain(3);
     layout.disks[0].spec.policy = Policy::WriteThrough;
     layout
@@ -239,7 +239,7 @@ fn written_through_since_snapshot(seed: u64) -> Verdict<World> {
 }
 
 /// A guest's read waits while the disk is stopped, and is answered once the right volume is back.
-fn stops_until_put_right(world: &mut World, node: Node) -> Verdict {
+pub fn stops_until_put_right(world: &mut World, node: Node) -> Verdict {
     assert!(world.run_until(TIMEOUT, |world| Ok(world.connect(node, DISK).is_some()))?);
     let read = world.ask(world.connect(node, DISK).expect("it is exported"), Ask::Read(0..8));
     world.wait_for_rollback_alarm(DISK)?;
@@ -249,10 +249,14 @@ fn stops_until_put_right(world: &mut World, node: Node) -> Verdict {
 }
 
 pub fn a_volume_loses_a_write_through_in_a_power_cut(seed: u64) -> Verdict {
-    let mut world = written_through_since_snapshot(seed)?;
+    stops_after_a_power_cut(&mut written_through_since_snapshot(seed)?)
+}
+
+/// The volume comes back as its snapshot.
+pub fn stops_after_a_power_cut(world: &mut World) -> Verdict {
     (0..3).for_each(|node| world.inject_for(Fault::Down(Node(node)), ms(100)));
     world.inject(Fault::VolumeRolledBack(DISK));
-    stops_until_put_right(&mut world, OWNER)
+    stops_until_put_right(world, OWNER)
 }
 
 pub fn a_volume_loses_a_write_through_at_a_handover(seed: u64) -> Verdict {
@@ -339,18 +343,13 @@ fn a_counter_that_cannot_be_written_is_reported_and_holds_no_write_back() -> Ver
 }
 
 #[test]
-fn the_counter_is_written_only_once_an_upgrade_is_committed() -> Verdict {
+fn a_lost_write_through_stops_the_disk_before_an_upgrade_is_committed_too() -> Verdict {
     let mut world = with_snapshot(Layout { format: 1, ..writing_through() }, 1)?;
     // The first one brings the superblock's entry up to date.
     world.write(OWNER, DISK, 0..8)?;
     world.snapshot_volume(DISK);
     world.write(OWNER, DISK, 0..8)?;
-    assert!(world.is_snapshot_recent(DISK));
-    world.commit_upgrade();
-    world.run_for(secs(1))?;
-    world.write(OWNER, DISK, 0..8)?;
-    assert!(!world.is_snapshot_recent(DISK));
-    Ok(())
+    stops_after_a_power_cut(&mut world)
 }
 
 #[test]
