@@ -275,6 +275,8 @@ pub enum Rule {
     SeeTheMark,
     /// A new claim asks the last owner for that counter.
     AskLastOwnerForCounter,
+    /// Another host knows the counter before the write is answered.
+    TellAPeerTheCounter,
     /// On a LUN, a write-through's range is listed on the volume first. The next owner rewrites a listed
     /// range before it is read.
     ListBeforeWritingThrough,

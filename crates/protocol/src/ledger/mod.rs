@@ -293,10 +293,15 @@ impl Ledger {
 
     /// Notes a counter that a disk's volume has, and waits until that is durable, or will not be soon.
     pub async fn record_counter(&self, disk: DiskId, counter: Stamp) {
-        let raise = |state: &mut LedgerState| state.table.as_mut()?.raise_counter(disk, counter);
-        let Some(serial) = self.change(raise) else { return };
+        let Some(serial) = self.raise_counter(disk, counter) else { return };
         let is_durable = || self.look(|table| Some(table.has_written(serial))) == Some(true);
         self.changed.until(|| is_durable() || self.state().failing).await;
+    }
+
+    /// Starts that. Returns the serial of the frame that will have it, unless the disk has no record here.
+    pub fn raise_counter(&self, disk: DiskId, counter: Stamp) -> Option<u64> {
+        counter.is_sound().then_some(())?;
+        self.change(|state| state.table.as_mut()?.raise_counter(disk, counter))
     }
 
     /// The parts of a disk's log in which this host has found its records damaged, in any run.

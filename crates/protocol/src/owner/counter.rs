@@ -4,31 +4,27 @@
 //! the owner raises a counter on the volume, then in its ledger, and only then answers. Writes that end
 //! together share one raise. If the array refuses the sector, a stamp stands in, and if it refuses that too, the
 //! write waits. A login that finds the volume behind a counter that it knows stops the disk.
-//! It knows its own host's ledger, the entry, and the ledger of the last owner if that answers.
+//! It knows its own host's ledger, the entry, and what its peers say: see `super::counter_peers`.
 //! A handover puts the source's counter in the entry, since the destination's claim may end before its login.
 
 use std::cell::Cell;
 use std::time::Duration;
 
-use tandem_log::HostId;
+use futures_util::future::join;
 
 use super::Owner;
 use super::array::Failure;
-use crate::disk::Disk;
-use crate::message::{Reply, Request};
 use crate::rules::{Rule, holds};
 use crate::task::Window;
 use crate::volume::counter::CounterSector;
 use crate::volume::stamp::Round;
 use crate::volume::superblock::JournalSuperblock;
-use crate::{ArrayOp, Entry, Stamp, Time, Urgency};
+use crate::{ArrayOp, Entry, Stamp, Time};
 
 /// How often the array must fail a write of the sector before stamps stand in for it.
 const TRIES: u32 = 3;
 /// How long they then do so. Each failed write puts the writes beside it in doubt.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(10);
-/// How long a new claim waits for the last owner's counter, if that host has answered its last pings.
-const LAST_OWNER_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// How many of a disk's waiting write-throughs go to a busy array together.
 const BATCH_WRITES: u32 = 4;
@@ -89,18 +85,6 @@ impl Counter {
     }
 }
 
-/// How far another host has counted, if it answers at once.
-pub async fn ask_for_counter(disk: &Disk, host: HostId) -> Option<Stamp> {
-    let node = &disk.node;
-    let answers = host != node.me.host && node.fleet.borrow().is_prompt(host);
-    (answers && node.has_second_format() && holds(Rule::AskLastOwnerForCounter)).then_some(())?;
-    let call = node.call(host, Urgency::Guest, LAST_OWNER_TIMEOUT, disk.id, Request::Counter);
-    Some(match call.await?.reply {
-        Reply::Counter(counter) if counter.is_sound() => counter,
-        _ => Stamp::default(),
-    })
-}
-
 impl Owner {
     /// Counts a write that has become durable in `round`, so that it can be answered. If this fails, nothing
     /// would show that the volume had lost that write, so it must be made again.
@@ -115,7 +99,7 @@ impl Owner {
             counter => counter?,
         };
         (self.stamping.round() == round).then_some(()).ok_or(Failure::Disconnected)?;
-        self.node.ledger.record_counter(self.disk.id, mark).await;
+        join(self.node.ledger.record_counter(self.disk.id, mark), self.tell_a_peer(mark)).await;
         Ok(())
     }
 
@@ -157,16 +141,11 @@ impl Owner {
         }
     }
 
-    /// Asks the host that last served the disk how far it has counted. That host is fenced by now.
+    /// Learns how far the last owner had counted. That host is fenced by now.
     pub(super) async fn inherit_counter(&self) {
-        if self.counter.inherited.get().is_some() {
-            return;
+        if self.counter.inherited.get().is_none() {
+            self.counter.inherited.set(Some(self.ask_peers_for_counter().await));
         }
-        let mut counter = None;
-        if let Some(host) = self.warm_source.get().or(self.entry().owner.map(|it| it.host)) {
-            counter = ask_for_counter(&self.disk, host).await.filter(|it| it.epoch() < self.epoch);
-        }
-        self.counter.inherited.set(Some(counter.unwrap_or_default()));
     }
 
     /// A migration's source has told its counter already, unless this is `None`.

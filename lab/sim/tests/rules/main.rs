@@ -305,6 +305,8 @@ needed! {
         MarkOrWait, a_volume_that_took_no_mark_loses_what_was_destaged => LatestRead;
     a_hidden_stamp_is_taken_on_trust:
         SeeTheMark, a_volume_goes_back_while_its_stamp_is_hidden => LatestRead;
+    a_write_through_is_lost_with_its_owner:
+        TellAPeerTheCounter, a_volume_loses_a_write_through_as_its_owner_dies => LatestRead;
     a_new_owner_overlooks_a_lost_write_through:
         AskLastOwnerForCounter, a_volume_loses_a_write_through_at_a_handover => LatestRead;
     claims_climb_over_the_fence: NeverClimbFence, an_old_owner_finds_its_entry_restored => OneOwner;

@@ -365,10 +365,21 @@ fn writes_through_that_end_together_share_a_counter() -> Verdict {
     Ok(())
 }
 
+pub fn a_volume_loses_a_write_through_as_its_owner_dies(seed: u64) -> Verdict {
+    let mut world = written_through_since_snapshot(seed)?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.inject(Fault::VolumeRolledBack(DISK));
+    world.command(HEIR, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    stops_until_put_right(&mut world, HEIR)
+}
+
 /// Only the owner's ledger knew: see `journal/bugs/volume-goes-back-unnoticed.md`.
 #[test]
-fn still_open_a_recent_write_through_is_lost_unnoticed_together_with_its_owner() -> Verdict {
-    let mut world = written_through_since_snapshot(1)?;
+fn still_open_a_recent_write_through_is_lost_unnoticed_with_an_owner_that_had_no_peers() -> Verdict
+{
+    let mut world = with_snapshot(writing_through(), 1)?;
+    world.inject(Fault::Isolated(OWNER));
+    world.write(OWNER, DISK, 0..8)?;
     world.inject(Fault::Destroyed(OWNER));
     world.inject(Fault::VolumeRolledBack(DISK));
     let broken = world.attach(HEIR, DISK).expect_err("the bug is fixed");

@@ -1,0 +1,79 @@
+//! A second host knows the counter, so that a roll-back is noticed even if the owner is lost with it.
+//!
+//! The owner tells the hosts whose ledgers have the disk, and answers its guest once one of them has heard.
+//! They are among its partners, all of which the next claim asks. A silent host is not waited for, since
+//! writes must go through while there are no peers.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::{join_all, ready};
+use futures_util::stream::FuturesUnordered;
+use tandem_log::HostId;
+
+use super::Owner;
+use crate::disk::Disk;
+use crate::limits::HEARTBEAT;
+use crate::message::{Reply, Request};
+use crate::rules::{Rule, holds};
+use crate::task::unless;
+use crate::{Stamp, Urgency};
+
+/// How long a host has to answer, and how long if it goes on answering pings.
+const PATIENCE: std::ops::Range<Duration> = Duration::from_millis(50)..Duration::from_secs(2);
+
+async fn ask(disk: &Disk, host: HostId, request: Request) -> Option<Reply> {
+    let node = &disk.node;
+    let falls_silent = async {
+        node.clock.sleep(PATIENCE.start).await;
+        while node.fleet.borrow().is_prompt(host) {
+            node.clock.tick(HEARTBEAT).await;
+        }
+    };
+    let call = node.call(host, Urgency::Guest, PATIENCE.end, disk.id, request);
+    Some(unless(falls_silent, call).await??.reply)
+}
+
+/// How far another host's ledger has counted, if that answers.
+pub async fn ask_for_counter(disk: &Disk, host: HostId) -> Option<Stamp> {
+    let node = &disk.node;
+    let may_answer = node.fleet.borrow().may_answer(host);
+    (may_answer && node.has_second_format() && holds(Rule::AskLastOwnerForCounter)).then_some(())?;
+    Some(match ask(disk, host, Request::Counter).await? {
+        Reply::Counter(counter) if counter.is_sound() => counter,
+        _ => Stamp::default(),
+    })
+}
+
+impl Owner {
+    /// Returns once another host knows `counter`, or none that has the disk answers.
+    pub(super) async fn tell_a_peer(&self, counter: Stamp) {
+        if !self.node.has_third_format() || !holds(Rule::TellAPeerTheCounter) {
+            return;
+        }
+        let mut hosts = self.ledger_partners.borrow().clone();
+        hosts.extend(self.entry().write_set.iter().map(|it| it.host));
+        hosts.retain(|host| self.node.fleet.borrow().is_prompt(*host));
+        let tell = |host| ask(&self.disk, host, Request::NoteCounter(counter));
+        let replies: FuturesUnordered<_> = hosts.into_iter().map(tell).collect();
+        replies.any(|reply| ready(matches!(reply, Some(Reply::Done)))).await;
+    }
+
+    /// The highest counter of an earlier epoch that the last owner knows, or any host that it may have told.
+    pub(super) async fn ask_peers_for_counter(&self) -> Stamp {
+        let entry = self.entry();
+        let last = self.warm_source.get().or(entry.owner.map(|it| it.host));
+        let mut hosts = std::collections::BTreeSet::from_iter(last);
+        if let Some(last) = last.filter(|_| self.node.has_third_format()) {
+            hosts.extend(entry.write_set.iter().map(|it| it.host));
+            hosts.extend(self.node.fleet.borrow().partners_of(last));
+        }
+        let counters = join_all(hosts.into_iter().map(|it| ask_for_counter(&self.disk, it))).await;
+        counters
+            .into_iter()
+            .flatten()
+            .filter(|it| it.epoch() < self.epoch)
+            .max()
+            .unwrap_or_default()
+    }
+}
