@@ -207,12 +207,28 @@ fn a_host_that_holds_nothing_leaves_a_disk_alone_while_its_mirrors_hear_the_owne
     world.inject(Fault::RegistryCut(SOURCE));
     world.inject(Fault::Cut(SOURCE, bystander));
     world.inject(Fault::Cut(bystander, SOURCE));
+    keeps_serving_until_it_dies(world)
+}
+
+fn keeps_serving_until_it_dies(mut world: World) -> Verdict {
     for _ in 0..60 {
         world.write(SOURCE, DISK, 0..8)?;
         world.run_for(secs(1))?;
     }
     world.inject(Fault::Destroyed(SOURCE));
     world.check_drain()
+}
+
+#[test]
+fn a_member_leaves_a_disk_alone_while_the_other_hears_the_owner() -> Verdict {
+    for cut_off in [1, 2] {
+        let (mut world, members) = dirty_disk(3, 1)?;
+        world.inject(Fault::RegistryCut(SOURCE));
+        world.inject(Fault::Cut(SOURCE, members[cut_off]));
+        world.inject(Fault::Cut(members[cut_off], SOURCE));
+        keeps_serving_until_it_dies(world)?;
+    }
+    Ok(())
 }
 
 /// A disk's older data is on the first three hosts, and its newer data on the other three. Its owner is the

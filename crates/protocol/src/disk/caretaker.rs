@@ -12,7 +12,7 @@ use tandem_log::HostId;
 use super::Disk;
 use crate::fleet::Fleet;
 use crate::limits::HEARTBEAT;
-use crate::message::Body;
+use crate::message::{Body, Request};
 use crate::node::Node;
 use crate::owner::{Owner, Phase};
 use crate::task::either;
@@ -138,14 +138,23 @@ impl Disk {
         place + self.times_given_way() * (line.len() as u32 + 6)
     }
 
-    /// The live members of the open epoch's write set, if this host is not one of them and nobody has claimed the
-    /// log. They have let their turns pass, so they hear the owner, and it is this host that is cut off.
-    fn members_to_defer_to(&self) -> Vec<HostId> {
-        let is_unclaimed = |it: &Rc<Entry>| it.owner.is_some_and(|tenure| tenure.epoch == it.epoch);
-        let Some(entry) = self.entry().filter(is_unclaimed) else { return Vec::new() };
-        let members = || entry.write_set.iter().map(|it| it.host);
-        let is_outsider = members().all(|it| it != self.node.me.host);
-        members().filter(|it| is_outsider && self.node.fleet.borrow().is_live(*it)).collect()
+    /// Whether nobody has claimed the log, and a live member hears its owner, so that it is this host that is
+    /// cut off. A member asks the others. Any other host knows it because they have let their turns pass.
+    async fn is_owner_heard(&self) -> bool {
+        let (node, Some(entry)) = (&self.node, self.entry()) else { return false };
+        let Some(owner) = entry.owner.filter(|it| it.epoch == entry.epoch) else { return false };
+        let mut members = Vec::from_iter(entry.write_set.iter().map(|it| it.host));
+        let is_outsider = !members.contains(&node.me.host);
+        members.retain(|it| *it != node.me.host && node.fleet.borrow().is_live(*it));
+        if is_outsider {
+            // A standby may never have heard of the disk.
+            members.iter().for_each(|it| node.send(*it, Lane::Bulk, Body::Remind(self.id)));
+            return !members.is_empty();
+        }
+        let answers = members.into_iter().map(|it| self.ask(it, Request::Hears(owner.host)));
+        owner.host != node.me.host
+            && node.has_third_format()
+            && join_all(answers).await.iter().any(Result::is_ok)
     }
 
     /// Returns once the disk has been an orphan for so long that it is this host's turn to take it.
@@ -157,12 +166,10 @@ impl Disk {
             let since = since.or(Some((epoch, node.now()))).filter(|_| self.is_orphan());
             self.orphan_since.set(since);
             if since.is_some_and(|(_, at)| node.now() - at >= TURN * (1 + self.place_in_line())) {
-                let members = self.members_to_defer_to();
-                if members.is_empty() {
+                let is_unchanged = || self.is_orphan() && self.entry().map(|it| it.epoch) == epoch;
+                if !self.is_owner_heard().await && is_unchanged() {
                     return;
                 }
-                // A standby may never have heard of the disk.
-                members.into_iter().for_each(|it| node.send(it, Lane::Bulk, Body::Remind(self.id)));
                 node.clock.tick(TURN).await;
                 continue;
             }
