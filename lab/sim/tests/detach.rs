@@ -227,3 +227,11 @@ fn a_change_of_a_detached_disk_leaves_it_without_holders() -> Verdict {
     assert!(world.entry(DISK).is_at_rest());
     assert_needs_none_of(&mut world, &hosts)
 }
+
+#[test]
+fn a_host_without_a_path_to_the_array_passes_the_drain_on() -> Verdict {
+    let (mut world, _) = dirty_disk()?;
+    world.inject(Fault::ArrayCut(OWNER));
+    world.require(OWNER, NO_WAIT)?;
+    assert_comes_to_rest(&mut world)
+}

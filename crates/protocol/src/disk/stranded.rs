@@ -38,7 +38,7 @@ impl Stranding {
         let (node, holders, attachment) = (&disk.node, owner.cut_off_holders(), disk.attached());
         let name = owner.entry().spec.name.clone();
         tracing::warn!(disk = name, ?holders, "its log is out of reach: letting a holder drain it");
-        owner.withdraw().await;
+        owner.withdraw("its log is out of reach").await;
         drop(owner);
 
         let deadline = node.now() + CARETAKER_OPENS_WITHIN;

@@ -24,14 +24,20 @@ impl Node {
 
     /// Whether it reaches neither the array nor any other host, although the registry hears some.
     pub fn is_isolated(&self) -> bool {
-        let (fleet, claims, now) = (self.fleet.borrow(), self.claims(), self.now());
+        let fleet = self.fleet.borrow();
+        fleet.partners().iter().any(|host| fleet.is_live(*host))
+            && fleet.hosts().all(|it| fleet.up(it.host).is_none())
+            && self.has_lost_array()
+    }
+
+    /// Whether some of its disks cannot reach the array, and none has heard from it lately.
+    pub fn has_lost_array(&self) -> bool {
+        let (claims, now) = (self.claims(), self.now());
         let is_cut_off = |owner: &Rc<Owner>| {
             let slowdown = owner.array.slowdown(now, &self.tuning.get());
             slowdown.is_some_and(|it| it.cause == Cause::ArrayUnreachable)
         };
-        fleet.partners().iter().any(|host| fleet.is_live(*host))
-            && fleet.hosts().all(|it| fleet.up(it.host).is_none())
-            && claims.iter().any(is_cut_off)
+        claims.iter().any(is_cut_off)
             && !claims.iter().any(|owner| owner.array.timings.borrow().has_answered_lately(now))
     }
 }
@@ -90,9 +96,19 @@ impl Owner {
         join_all(copies).await.iter().any(Option::is_some)
     }
 
+    /// Whether it serves no guest, and has nothing left to do that it could do without the array.
+    pub fn is_useless_without_array(&self) -> bool {
+        self.array.has_fence_failed()
+            && self.takes_writes()
+            && self.disk.attached().is_none()
+            && self.entry().migration.is_none()
+            && self.entry().held_checkpoint().is_none()
+            && self.underprotected().is_empty()
+    }
+
     /// Closes its epoch without waiting for writes in flight, and leaves the disk to whichever host wants it.
-    pub async fn withdraw(self: &Rc<Self>) {
-        let _end = OnDrop(|| self.end("its log is out of reach"));
+    pub async fn withdraw(self: &Rc<Self>, why: &'static str) {
+        let _end = OnDrop(|| self.end(why));
         self.enter(Phase::Closing);
         self.writes.borrow_mut().commits.freeze();
         let leave = |entry: &mut Entry| {
