@@ -276,6 +276,21 @@ fn an_owner_makes_way_if_its_mirrors_reach_the_holders_that_it_cannot() -> Verdi
 }
 
 #[test]
+fn an_owner_without_peers_makes_way_only_once_its_holders_reach_one_another() -> Verdict {
+    let (mut world, read) = read_across_a_cut(&[3, 4, 5])?;
+    (0..6).for_each(|it| world.inject(Fault::Isolated(Node(it))));
+    assert!(!world.succeeds(read, secs(60))?);
+    world.write(Node(3), DISK, 300..308)?;
+    for (near, far) in [4, 5].into_iter().flat_map(|near| (0..3).map(move |far| (near, far))) {
+        world.lift(Fault::Cut(Node(near), Node(far)));
+        world.lift(Fault::Cut(Node(far), Node(near)));
+    }
+    [0, 1, 2, 4, 5].into_iter().for_each(|it| world.lift(Fault::Isolated(Node(it))));
+    assert!(world.succeeds(read, TIMEOUT)?);
+    Ok(())
+}
+
+#[test]
 fn a_change_is_refused_while_no_takeover_could_follow_it() -> Verdict {
     let (mut world, _) = read_across_a_cut(&[3, 4, 5])?;
     let resize = world.grow_volume(DISK, 4 << 20);
@@ -302,6 +317,18 @@ fn an_owner_makes_way_although_its_reads_wait_for_the_index() -> Verdict {
     let (mut world, heir) = cut_off_after_a_takeover()?;
     assert_eq!(world.disk_report(DISK)?.and_then(|it| it.figures?.dirty_bytes), None);
     world.read(heir, DISK, 1024..1032)
+}
+
+#[test]
+fn an_owner_makes_way_despite_a_migration_that_has_never_reached_it() -> Verdict {
+    for step in [1, 2] {
+        let (mut world, heir) = cut_off_after_a_takeover()?;
+        world.command(Node((heir.0 + step) % 3), Command::PrepareMigration(DISK));
+        world.run_for(secs(1))?;
+        assert!(world.entry(DISK).migration.is_some());
+        world.read(heir, DISK, 1024..1032)?;
+    }
+    Ok(())
 }
 
 #[test]

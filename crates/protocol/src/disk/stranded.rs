@@ -8,6 +8,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
+
 use super::Disk;
 use crate::limits::HEARTBEAT;
 use crate::owner::Owner;
@@ -57,7 +59,7 @@ impl Stranding {
                 return;
             }
             let answers = holders.iter().map(|holder| node.hears(*holder));
-            if futures_util::future::join_all(answers).await.contains(&true) {
+            if join_all(answers).await.contains(&true) {
                 return;
             }
             either(disk.changed.next(), node.clock.tick(HEARTBEAT)).await;
@@ -66,6 +68,29 @@ impl Stranding {
 }
 
 impl Disk {
+    /// Tells a stranded owner when this host hears all the holders that it has asked about.
+    pub(super) async fn answer_drain_queries(self: &Rc<Self>) {
+        let (node, me) = (&self.node, self.node.me.host);
+        let open_query = || {
+            let query = self.usable_entry().ok()?.drain_query.clone();
+            query.filter(|it| !it.is_answered && it.holders.contains(&me))
+        };
+        loop {
+            self.changed.until(|| open_query().is_some()).await;
+            let asked = open_query();
+            let others = asked.iter().flat_map(|it| &it.holders).filter(|it| **it != me);
+            if !join_all(others.map(|it| node.hears(*it))).await.contains(&false) {
+                let answer = |entry: &mut Entry| {
+                    let same =
+                        entry.drain_query.as_mut().filter(|it| Some(&**it) == asked.as_ref());
+                    same.map(|it| it.is_answered = true).ok_or(Refusal::ChangedMeanwhile)
+                };
+                let _ = self.update(answer).await;
+            }
+            node.clock.tick(HEARTBEAT).await;
+        }
+    }
+
     /// Whether its epoch is closed and nobody has claimed it. A host that wants its disk does so at once.
     pub(super) fn is_left_to_holders(&self) -> bool {
         self.node.has_second_format()

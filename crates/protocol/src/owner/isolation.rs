@@ -1,15 +1,17 @@
 //! What an owner can tell of its own isolation.
 
+use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tandem_log::HostId;
+use tandem_log::{HostId, Span};
 
 use super::{Owner, Phase};
+use crate::entry::drain_query::{DrainQuery, MOST_ASKED};
 use crate::node::Node;
 use crate::task::{OnDrop, unless};
-use crate::{Cause, Entry};
+use crate::{Cause, Entry, Refusal};
 
 /// How often an owner whose reads wait asks again whether a holder could drain its disk.
 const LOOK_AGAIN: Duration = Duration::from_secs(5);
@@ -19,7 +21,7 @@ impl Node {
     /// host could take the disk back only after hearing from one of them.
     pub(super) fn drains_for_stranded_host(&self, entry: &Entry) -> bool {
         let is_alive = |host| host != self.me.host && self.fleet.borrow().is_live(host);
-        entry.migration.is_none() && entry.attachment.is_some_and(|it| is_alive(it.host))
+        entry.taker == Some(self.me.host) && entry.attachment.is_some_and(|it| is_alive(it.host))
     }
 
     /// Whether it reaches neither the array nor any other host, although the registry hears some.
@@ -58,14 +60,15 @@ impl Owner {
                 && self.node.has_second_format()
                 && self.takes_writes()
                 && self.disk.attached().is_some()
-                && self.entry().migration.is_none()
+                && (self.entry().migration.is_none() || self.follower.borrow().is_none())
                 && self.entry().held_checkpoint().is_none()
                 && self.array.is_fenced()
                 && !self.cut_off_holders().is_empty()
         };
         loop {
             self.changed.until(is_stranded).await;
-            let can_drain = self.is_log_beyond_the_cut() || self.holder_reaches_across().await;
+            let can_drain =
+                self.can_drain_beyond_the_cut().await || self.holder_reaches_across().await;
             if can_drain && is_stranded() {
                 return;
             }
@@ -73,14 +76,44 @@ impl Owner {
         }
     }
 
-    /// Whether the holders that are cut off could open the log without those that answer.
-    fn is_log_beyond_the_cut(&self) -> bool {
-        let ((missing, _), mut here) = (self.out_of_reach(), self.log_outside_journal());
-        missing.into_iter().for_each(|seqs| here.remove(seqs));
-        for host in self.cut_off_holders() {
-            self.replica_map.borrow().last_said(host).for_each(|seqs| here.remove(seqs.clone()));
+    /// A few of the holders that are cut off, which have the whole log between them.
+    fn log_beyond_the_cut(&self) -> Option<Vec<HostId>> {
+        let ((missing, _), mut rest) = (self.out_of_reach(), self.log_outside_journal());
+        let (cut_off, replica_map) = (self.cut_off_holders(), self.replica_map.borrow());
+        let mut needed = cut_off.clone();
+        needed
+            .sort_by_key(|it| Reverse(replica_map.last_said(*it).map(Span::sectors).sum::<u64>()));
+        needed.retain(|host| {
+            let adds_some = replica_map.last_said(*host).any(|seqs| rest.overlaps(seqs));
+            replica_map.last_said(*host).for_each(|seqs| rest.remove(seqs.clone()));
+            adds_some
+        });
+        if rest.is_empty() {
+            return Some(needed);
         }
-        here.is_empty()
+        // Any of them may have what none has said that it has.
+        missing.into_iter().for_each(|seqs| rest.remove(seqs));
+        rest.is_empty().then_some(cut_off)
+    }
+
+    /// Whether those could open the log without the hosts that answer. The whole network may have failed, so
+    /// if it takes several, one of them must have said that it reaches the others.
+    async fn can_drain_beyond_the_cut(&self) -> bool {
+        let Some(mut holders) = self.log_beyond_the_cut() else { return false };
+        holders.truncate(MOST_ASKED);
+        if holders.len() <= 1 || !self.node.has_third_format() {
+            return true;
+        }
+        if let Some(asked) = self.entry().drain_query.as_ref().filter(|it| it.holders == holders) {
+            return asked.is_answered;
+        }
+        let ask = |entry: &mut Entry| {
+            (entry.epoch == self.epoch).then_some(()).ok_or(Refusal::NotOwner)?;
+            entry.drain_query = Some(DrainQuery { holders: holders.clone(), is_answered: false });
+            Ok(())
+        };
+        let _ = self.disk.update(ask).await;
+        false
     }
 
     /// Whether a holder that answers can fetch missing records from one that is cut off.
@@ -112,7 +145,7 @@ impl Owner {
         self.enter(Phase::Closing);
         self.writes.borrow_mut().commits.freeze();
         let leave = |entry: &mut Entry| {
-            entry.taker = None;
+            (entry.taker, entry.drain_query) = (None, None);
             self.record_owed_stamp(entry);
             Ok(())
         };
