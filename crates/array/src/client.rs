@@ -40,6 +40,7 @@ impl Drop for Closing {
 
 #[derive(Debug)]
 enum Order {
+    Find { op: OpId, volume: Arc<Volume> },
     Prepare { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume },
     Submit { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume, token: Token, request: ArrayOp },
     Release { volume: Arc<Volume>, token: Token },
@@ -103,6 +104,11 @@ impl ArrayClient {
         self.order(Order::Prepare { op, volume, disk });
     }
 
+    /// Looks for a volume, and changes nothing. `op` succeeds if it is there.
+    pub fn find(&self, op: OpId, volume: Arc<Volume>) {
+        self.order(Order::Find { op, volume });
+    }
+
     /// Says that nothing more will be submitted under `token`. What is in flight still completes,
     /// as broken if the array does not answer within a few seconds.
     pub fn release(&self, volume: Arc<Volume>, token: Token) {
@@ -143,6 +149,14 @@ impl Router {
                 tokio::task::spawn_local(async move {
                     OptionFuture::from(prepared.ok()).await;
                     complete(op, Ok(Bytes::new()));
+                });
+            }
+            Order::Find { op, volume } => {
+                let (backend, complete) =
+                    (backend::of(&volume, &self.options), self.host.complete.clone());
+                tokio::task::spawn_local(async move {
+                    let found = async { backend?.inspect().await }.await.map(|_| Bytes::new());
+                    complete(op, found.map_err(|it| ArrayError::Broken(it.to_string())));
                 });
             }
             Order::Submit { op, volume, disk, token, request } => {

@@ -93,7 +93,7 @@ fn load(request: &Request, urgency: Urgency) -> Option<(Traffic, u64)> {
         // The records travel in the callee's own window, as `Lend`.
         Request::Holder(_, HolderRequest::Copy { .. }) => Some((Traffic::Copies, 0)),
         Request::HasRepaired { .. } | Request::NoteCounter(_) | Request::Hears(_) => None,
-        Request::MayReachArray => None,
+        Request::FindVolume => None,
         Request::Counter | Request::Record | Request::RecordOpening(_) => None,
     }
 }

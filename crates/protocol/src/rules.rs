@@ -323,6 +323,7 @@ pub fn allow_second_histories() {
         HearAWitness,
         WriteTwoPlaces,
         ReadTwoPlaces,
+        SeeTheMark,
     ]);
 }
 

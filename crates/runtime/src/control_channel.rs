@@ -18,6 +18,7 @@ use crate::relief::Records;
 /// An action that another thread carries out.
 pub enum DeferredCall {
     Array { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume, token: Token, request: ArrayOp },
+    Find { op: OpId, volume: Arc<Volume> },
     Prepare { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume },
     EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf, lost_portal: Option<String> },
     Release { volume: Arc<Volume>, token: Token },
@@ -98,6 +99,7 @@ impl ControlChannel {
                 DeferredCall::EndSessions { op, volume, whose, lost_portal } => {
                     self.services.array.end_sessions(op, volume, whose, lost_portal)
                 }
+                DeferredCall::Find { op, volume } => self.services.array.find(op, volume),
                 DeferredCall::Release { volume, token } => {
                     self.services.array.release(volume, token)
                 }

@@ -403,6 +403,9 @@ impl EventLoop {
             Action::EndSessions { op, volume, whose, lost_portal } => {
                 self.control.defer(DeferredCall::EndSessions { op, volume, whose, lost_portal });
             }
+            Action::FindVolume { op, volume } => {
+                self.control.defer(DeferredCall::Find { op, volume })
+            }
             Action::ReleaseVolume { volume, token } => {
                 self.control.defer(DeferredCall::Release { volume, token });
             }

@@ -216,6 +216,8 @@ pub enum Action {
     /// This host will probably fence the volume within [`PREPARED_VOLUME_LIFETIME`](crate::PREPARED_VOLUME_LIFETIME).
     /// Do what makes that quick and disturbs nobody, and then answer as for any array operation.
     PrepareVolume { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume },
+    /// Look for the volume without disturbing anybody, and answer as for any array operation.
+    FindVolume { op: OpId, volume: Arc<Volume> },
     /// Nothing more will be sent under this token: its connection can be closed. What is still in
     /// flight must complete soon, if only as broken.
     ReleaseVolume { volume: Arc<Volume>, token: Token },

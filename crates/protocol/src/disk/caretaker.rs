@@ -112,7 +112,7 @@ impl Disk {
     }
 
     /// The same for a claim that has opened its epoch, has no guest, and then loses its path. An open epoch
-    /// can repair the log without the array, so it stays unless some holder may do better.
+    /// can repair the log without the array, so it stays unless some holder has a path.
     pub async fn hand_drain_on_without_array(self: Rc<Self>, owner: Rc<Owner>) {
         let node = &self.node;
         let is_stuck = || node.has_third_format() && owner.is_useless_without_array();
@@ -121,7 +121,7 @@ impl Disk {
             node.clock.sleep(LOGIN_PATIENCE).await;
             let entry = owner.entry();
             let others = entry.holders.iter().filter(|it| it.host != node.me.host);
-            let answers = join_all(others.map(|it| self.ask(it.host, Request::MayReachArray)));
+            let answers = join_all(others.map(|it| self.ask(it.host, Request::FindVolume)));
             if is_stuck() && answers.await.iter().any(Result::is_ok) && is_stuck() {
                 self.gave_way.set((owner.epoch, 1));
                 return owner.withdraw("it has no path to the array").await;

@@ -14,7 +14,7 @@ use super::Disk;
 use crate::limits::HEARTBEAT;
 use crate::owner::Owner;
 use crate::task::either;
-use crate::{Entry, Time};
+use crate::{Entry, Refusal, Time};
 
 /// How long a caretaker has to open its epoch. It cannot if it needs records that only this host has.
 const CARETAKER_OPENS_WITHIN: Duration = Duration::from_secs(10);

@@ -26,20 +26,14 @@ impl Node {
 
     /// Whether it reaches neither the array nor any other host, although the registry hears some.
     pub fn is_isolated(&self) -> bool {
-        let fleet = self.fleet.borrow();
-        fleet.partners().iter().any(|host| fleet.is_live(*host))
-            && fleet.hosts().all(|it| fleet.up(it.host).is_none())
-            && self.has_lost_array()
-    }
-
-    /// Whether some of its disks cannot reach the array, and none has heard from it lately.
-    pub fn has_lost_array(&self) -> bool {
-        let (claims, now) = (self.claims(), self.now());
+        let (fleet, claims, now) = (self.fleet.borrow(), self.claims(), self.now());
         let is_cut_off = |owner: &Rc<Owner>| {
             let slowdown = owner.array.slowdown(now, &self.tuning.get());
             slowdown.is_some_and(|it| it.cause == Cause::ArrayUnreachable)
         };
-        claims.iter().any(is_cut_off)
+        fleet.partners().iter().any(|host| fleet.is_live(*host))
+            && fleet.hosts().all(|it| fleet.up(it.host).is_none())
+            && claims.iter().any(is_cut_off)
             && !claims.iter().any(|owner| owner.array.timings.borrow().has_answered_lately(now))
     }
 }

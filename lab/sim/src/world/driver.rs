@@ -341,6 +341,19 @@ impl World {
                     Step::Deliver(by, Event::ArrayDone { op, result: Ok(Default::default()) }),
                 );
             }
+            Action::FindVolume { op, volume } => {
+                let is_away = super::array::Array::is_unreachable(
+                    by.node,
+                    self.array.disk_at(&volume.uri),
+                    agenda,
+                );
+                let result = match is_away {
+                    true => Err(tandem_protocol::ArrayError::Broken("no path".into())),
+                    false => Ok(Default::default()),
+                };
+                agenda
+                    .after(agenda.speeds.array, Step::Deliver(by, Event::ArrayDone { op, result }));
+            }
             Action::EndSessions { op, volume, whose, .. } => {
                 let disk = self.array.disk_at(&volume.uri);
                 self.array.end_sessions(by, op, disk, &whose, agenda);

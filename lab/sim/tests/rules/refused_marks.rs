@@ -1,5 +1,7 @@
 //! Stories in which bad sectors keep a volume from taking or showing its stamp or its counter.
 
+use std::ops::Range;
+
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Command, DiskState};
@@ -36,12 +38,14 @@ fn spoil(world: &mut World, places: &[Place], fault: Fault) {
 
 pub fn a_volume_that_took_no_mark_loses_what_was_destaged(seed: u64) -> Verdict {
     let mut world = with_snapshot(Layout::plain(3), seed)?;
-    spoil(&mut world, &EVERY_PLACE, UNWRITABLE);
+    let Range { start, end } = JournalSuperblock::extent(&world.entry(DISK).spec);
+    (start / SECTOR_BYTES..end / SECTOR_BYTES)
+        .for_each(|it| world.spoil_sector(DISK, it, UNWRITABLE));
     world.write(OWNER, DISK, 0..8)?;
     world.command(OWNER, Command::Drain(DISK));
     world.run_for(secs(60))?;
     world.inject(Fault::Destroyed(OWNER));
-    world.inject(Fault::VolumeRolledBack(DISK));
+    world.slip_volume_back(DISK);
     world.lift(UNWRITABLE);
     world.attach(HEIR, DISK)?;
     world.read(HEIR, DISK, 0..8)
@@ -100,6 +104,9 @@ fn with_hidden_stamp(seed: u64) -> Verdict<World> {
 
 pub fn a_volume_goes_back_while_its_stamp_is_hidden(seed: u64) -> Verdict {
     let mut world = with_hidden_stamp(seed)?;
+    for slot in JournalSuperblock::slots(&world.entry(DISK).spec) {
+        world.spoil_snapshot(DISK, slot.start / SECTOR_BYTES);
+    }
     world.inject(Fault::VolumeRolledBack(DISK));
     let read = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Read(0..8));
     assert!(!world.succeeds(read, secs(30))?);

@@ -2,7 +2,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::{Command, Policy};
-use tandem_sim::{Fault, Layout, Node, Verdict, World, ms, secs};
+use tandem_sim::{Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs, us};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -56,13 +56,16 @@ pub fn a_write_through_precedes_the_restore(seed: u64) -> Verdict {
     let mut layout = Layout::plain(3);
     layout.disks[0].spec.policy = Policy::WriteThrough;
     layout.speeds.flash = ms(100);
-    // Otherwise the write would wait for the ledger, which is as slow.
-    layout.format = 1;
     let mut world = World::new(layout, seed);
     world.attach(OWNER, DISK)?;
     cache_and_stop(&mut world)?;
     world.inject_for(Fault::Down(OWNER), ms(10));
-    world.run_for(ms(20))?;
+    while world.entry(DISK).owner.is_none() {
+        assert!(world.now() < tandem_protocol::Time(0) + TIMEOUT, "the disk does not open");
+        world.run_for(ms(1))?;
+    }
+    // The pages have been asked for by now. The write waits for the ledger, which must be quicker.
+    world.speeds_mut().flash = us(100);
     world.write(OWNER, DISK, 0..8)?;
     world.run_for(secs(1))?;
     world.read(OWNER, DISK, 0..8)
