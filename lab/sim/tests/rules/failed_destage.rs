@@ -27,9 +27,11 @@ pub fn a_takeovers_destage_fails_half_way(seed: u64) -> Verdict {
 
     world.lift(Fault::Isolated(absent));
     // The pool has room just in time for the opening. If it refused that, a second login would flush anyway.
-    let has_opened =
-        |it: &mut World| Ok(it.entry(DISK).owner.is_some_and(|it| it.host == HEIR.id()));
-    assert!(world.run_until(TIMEOUT, has_opened)?);
+    let end = world.now() + TIMEOUT;
+    while world.entry(DISK).owner.is_none_or(|it| it.host != HEIR.id()) {
+        assert!(world.now() < end, "the disk does not open");
+        world.run_for(ms(1))?;
+    }
     world.lift(Fault::VolumeFull(DISK));
     world.read(HEIR, DISK, 0..32)?;
     world.inject(Fault::ArrayPowerLoss);
