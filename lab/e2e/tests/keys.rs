@@ -88,7 +88,11 @@ impl Thief {
             [&b"TANDEM"[..], &WIRE_VERSIONS.newest.to_le_bytes(), &[rest.len() as u8], &rest]
                 .concat();
         let answered = stream.write_all(&hello).and_then(|()| stream.read(&mut [0; 512]));
-        Ok(answered.is_ok_and(|len| len > 0).then_some(stream))
+        if !answered.is_ok_and(|len| len > 0) {
+            return Ok(None);
+        }
+        stream.write_all(&[0; 9 << 10])?;
+        Ok(Some(stream))
     }
 
     fn is_answered_by(&self, address: &str, server: Role, request: &[u8]) -> Result<bool> {

@@ -2,6 +2,8 @@
 //!
 //! The caller speaks first, and the other side answers only a hello that it accepts. Each hello says
 //! which wire versions its sender speaks, and the connection uses the newest that both do.
+//! Each side then sends *ballast*, so that a path which drops large packets carries no pings either, and its
+//! hosts know themselves to be cut off.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -32,12 +34,16 @@ const BLACK_HOLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// That holds for every release to come. One may add fields to the end of the rest, and nothing else.
 const MAGIC: [u8; 6] = *b"TANDEM";
 
+/// More than a jumbo frame.
+const BALLAST_BYTES: usize = 9 << 10;
+const FIRST_VERSION_WITH_BALLAST: u16 = 8;
+
 /// Why there is no connection.
 #[derive(Debug, thiserror::Error)]
 pub enum HandshakeError {
     #[error("{0}")]
     Io(#[from] io::Error),
-    #[error("it did not answer in time")]
+    #[error("it did not answer in time, or the network drops large packets")]
     Timeout(#[from] tokio::time::error::Elapsed),
     #[error("its address is not known yet")]
     NoAddress,
@@ -106,6 +112,7 @@ impl Local {
             if from.host != to {
                 return Err(HandshakeError::WrongHost(from.host));
             }
+            channel.exchange_ballast(version).await?;
             Ok(channel.into_connection(from, caller, lane, version)?)
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
@@ -129,6 +136,7 @@ impl Local {
                 return Err(HandshakeError::Impostor(from.host));
             }
             channel.write(&self.hello(caller, from.host, lane)?).await?;
+            channel.exchange_ballast(version).await?;
             Ok(channel.into_connection(from, caller, lane, version)?)
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
@@ -209,6 +217,18 @@ impl Channel {
         let mut record = Vec::new();
         tls.seal(bytes, &mut record)?;
         self.socket.write_all(&record).await
+    }
+
+    async fn exchange_ballast(&mut self, version: u16) -> io::Result<()> {
+        if version < FIRST_VERSION_WITH_BALLAST {
+            return Ok(());
+        }
+        let mut ballast = vec![0; BALLAST_BYTES];
+        self.write(&ballast).await?;
+        match &mut self.tls {
+            Some(tls) => tls.read_record(&mut self.socket).await.map(drop),
+            None => self.socket.read_exact(&mut ballast).await.map(drop),
+        }
     }
 
     fn into_connection(

@@ -393,3 +393,22 @@ fn garbage_gets_no_answer_and_silent_callers_lock_nobody_out() {
     a.send(&b, Lane::Fast, vec![1]);
     run_until(&mut a, &mut b, |_, b| b.messages.len() == 1);
 }
+
+#[test]
+fn a_path_that_carries_only_a_little_makes_no_connection() {
+    for (out_bytes, back_bytes) in [(1000, u64::MAX), (u64::MAX, 1000)] {
+        let (mut a, mut b) = (Node::new("a", None), Node::new("b", None));
+        let (path, far_end) = (TcpListener::bind("127.0.0.1:0").unwrap(), b.address);
+        b.address = path.local_addr().unwrap();
+        std::thread::spawn(move || {
+            let (near, far) = (path.accept().unwrap().0, TcpStream::connect(far_end).unwrap());
+            std::thread::scope(|scope| {
+                scope.spawn(|| std::io::copy(&mut (&near).take(out_bytes), &mut &far).ok());
+                std::io::copy(&mut (&far).take(back_bytes), &mut &near).ok();
+            });
+        });
+        a.send(&b, Lane::Fast, vec![1]);
+        run_until(&mut a, &mut b, |a, b| !a.unreachable.is_empty() || !b.messages.is_empty());
+        assert_eq!(b.messages, []);
+    }
+}
