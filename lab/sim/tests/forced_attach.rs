@@ -121,3 +121,28 @@ fn a_force_ends_a_guest_that_has_arrived_from_a_source_that_was_only_slow() -> V
     }
     Ok(())
 }
+
+#[test]
+fn a_replaced_owner_does_not_call_a_block_damaged_that_its_successor_has_written() -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let mut world = World::new(layout, 1);
+    world.attach(OLD, DISK)?;
+    world.write(OLD, DISK, 0..8)?;
+    world.allow_loss();
+    (0..2).for_each(|node| world.rot_data(Node(node), DISK, 0));
+    let guest = world.connect(OLD, DISK).expect("it is attached");
+    let is_damaged = |world: &mut World| -> Verdict<bool> {
+        let read = world.ask(guest, Ask::Read(0..8));
+        world.run_for(secs(1))?;
+        Ok(world.answer(read).is_some_and(|it| it.0 == Err(GuestError::Damaged)))
+    };
+    assert!(is_damaged(&mut world)?);
+    world.inject(Fault::RegistryCut(OLD));
+    world.retire(OLD);
+    assert!(world.order(NEW, FORCE)?.is_err());
+    world.accept_loss(DISK)?;
+    world.write(NEW, DISK, 0..8)?;
+    assert!(!is_damaged(&mut world)?);
+    Ok(())
+}

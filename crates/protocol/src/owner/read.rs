@@ -213,7 +213,7 @@ impl Owner {
                     return Ok((compact(parts, &range).await, missed));
                 }
                 if unreadable().any(|part| !self.holders_may_have(part)) {
-                    return Err(GuestError::Damaged);
+                    return Err(self.confirm_damage().await);
                 }
                 drop(lock);
                 self.back_off(&mut backoff).await;
@@ -225,11 +225,17 @@ impl Owner {
             let (holes, now) = (self.holes(), self.parts(&range));
             let hopeless = |version| now.iter().any(|part| part.version == Some(version));
             if stranded.into_iter().any(|it| holes.contains(&it.seq()) && hopeless(it)) {
-                return Err(GuestError::Damaged);
+                return Err(self.confirm_damage().await);
             }
             self.writes.borrow_mut().timings.read_is_stranded(self.node.now());
             self.node.clock.sleep(RETRY).await;
         }
+    }
+
+    /// A successor may have written the block since, so this answer needs a lease as any other does.
+    async fn confirm_damage(&self) -> GuestError {
+        self.await_lease(self.ask_for_lease()).await;
+        GuestError::Damaged
     }
 
     /// Whether a destaged part is still in the log, on a holder that may just be slow to answer.
