@@ -166,7 +166,7 @@ impl Owner {
     }
 
     /// Leaves the counter to the next claim, which may be another host's.
-    pub(super) fn record_counter(&self, entry: &mut Entry) {
+    pub fn record_counter(&self, entry: &mut Entry) {
         entry.counter = Some(self.known_counter()).filter(|it| *it > entry.stamp);
     }
 }

@@ -229,6 +229,7 @@ async fn attempt(
                 entry.break_checkpoint(Breakage::Loss);
             }
             owner.record_stamp(entry);
+            owner.record_counter(entry);
             if !protected {
                 entry.raise_watermark(entry.committed);
             }

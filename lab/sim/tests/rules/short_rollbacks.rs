@@ -416,3 +416,24 @@ fn a_drain_keeps_much_of_each_sessions_work_although_they_keep_breaking() -> Ver
     }
     Ok(())
 }
+
+/// The disk is so new that its entry has no stamp, and its second owner is lost as it opens its epoch.
+#[test]
+fn a_lost_write_through_from_before_a_takeover_also_stops_the_owner_after_next() -> Verdict {
+    let mut world = World::new(writing_through(), 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.snapshot_volume(DISK);
+    world.write(OWNER, DISK, 0..8)?;
+    world.command(HEIR, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    let end = world.now() + TIMEOUT;
+    while world.entry(DISK).owner.is_none_or(|it| it.host != HEIR.id()) {
+        assert!(world.now() < end, "the disk does not open");
+        world.run_for(us(100))?;
+    }
+    world.inject(Fault::Destroyed(HEIR));
+    world.run_for(secs(1))?;
+    world.inject(Fault::VolumeRolledBack(DISK));
+    world.command(Node(2), Command::Attach { disk: DISK, force: true, accept_loss: false });
+    stops_until_put_right(&mut world, Node(2))
+}
