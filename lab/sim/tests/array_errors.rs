@@ -508,6 +508,10 @@ fn inherit_an_unwritable_frame() -> Verdict<World> {
 
 #[test]
 fn a_takeover_that_waits_for_a_second_copy_outlives_the_loss_of_its_inherited_frame() -> Verdict {
+    (0..40).map(ms).chain([secs(5)]).try_for_each(lose_the_inherited_frame_after)
+}
+
+fn lose_the_inherited_frame_after(delay: std::time::Duration) -> Verdict {
     let mut world = attached(|layout| {
         layout.disks[0].spec.policy = Policy::WriteThrough;
         never_sweep_unasked(layout);
@@ -520,7 +524,7 @@ fn a_takeover_that_waits_for_a_second_copy_outlives_the_loss_of_its_inherited_fr
     [HEIR, Node(2)].into_iter().for_each(|it| world.inject(Fault::FlashFails(it)));
     world.run_for(secs(1))?;
     world.command(HEIR, Command::Attach { disk: DISK, force: true, accept_loss: false });
-    world.run_for(secs(5))?;
+    world.run_for(delay)?;
     world.inject_for(Fault::ArrayPowerLoss, ms(10));
     world.run_for(secs(5))?;
     world.heal();
