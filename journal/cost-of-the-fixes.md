@@ -82,3 +82,8 @@ The same, for 7998ae6c against eb67427. No request failed.
 
 At the median, the p99 is 12% higher at peak, **2.6 times as high with mixed traffic, and twelve times while disks move.** The machine was noisier than before: eb67427's own median with mixed traffic was 1,009 µs, against 405 the last time.
 The two worst runs with the fixes were also those in which its processors waited longest for their host. The new [round trip in each read](bugs/slow-clock-lets-stale-owner-read.md#cost) may be part of the cause. That was not looked into.
+
+## What the first fixes after 0.4.0 cost
+
+e2158fff and 84210b9e ran in turn on a machine that did nothing else: the peak load over vhost-user, for 4 s each time. The p99 of small writes was 230, 208 and 209 µs before, and 210, 225 and 219 µs after.
+The warm-ups gave 224 and 202. That is within the noise. The benchmark of migrations gave no result.

@@ -38,4 +38,4 @@ Three faults were found in the simulator, and each has a story in `lab/sim/tests
 | The array turned the rewrite down for want of space, and the frame still counted. | It is in doubt until a rewrite has succeeded. | `nor_does_it_count_if_the_array_turns_it_down_when_it_is_written_again` |
 | A host with no partner waited for ever to append the tail behind the frame. The fix had brought that. | Such a journal has no room, so the takeover destages the tail. | `a_lone_heir_does_not_wait_for_a_frame_that_cannot_be_written_again` |
 
-By reading, a migration does not hand the doubt on. Its destination's repair counts the frame until it tries to append one, or destages it.
+By reading, a migration did not hand the doubt on. Its destination now writes the frame again as it opens: `a_migration_does_not_make_such_a_frame_count`.

@@ -39,7 +39,7 @@ Nothing was found.
 
 In the simulator, the owner was later cut off from the array, etcd or its peers, or paused or killed, at eight moments after the switch. Its guest was always told in the end: `a_guest_is_told_its_new_size_whatever_holds_up…`.
 A host at which the disk is attached by force in that moment, or to which a migration is prepared, offers the new size before anybody has served it. With the old owner's flash and etcd then lost, that host's ledger kept the size.
-By reading, it is lost if that ledger is too, as after a restart.
+By reading, it was lost if that ledger was too, as after a restart. The second fix closed that, since every export takes its size from `Entry::usable_bytes`.
 
 The second fix was tried on a real Ceph, under an NBD client that wrote, read and reconnected. Each of 15 events came once just after the switch, and once just after the next opening. Among them were a restart while Ceph stood still, a fail-over, a caretaker, a migration,
 a checkpoint, a detach, a second resize, a change of policy, the loss of etcd with or without the owner's flash, and a restore of etcd to that moment. No size that the client had been offered was taken back, and no read was wrong.

@@ -28,3 +28,5 @@ while etcd was paused and the claim was closing. At 127e49ee that read saw the l
 
 The tester also read the code for anything else that had relied on a read's wait for its lease, and found one change: a read that meets damaged data now fails without a lease.
 So a replaced owner can say that data is damaged, where it would have said that the disk has moved. It returns no data either way.
+
+Such an answer now waits for a lease too, which costs it a round trip. `a_replaced_owner_does_not_call_a_block_damaged…` in `lab/sim/tests/forced_attach.rs` fails without that.

@@ -14,7 +14,7 @@ A takeover lists the journal once, so every later attempt adopted that record, a
 The claim already keeps that frame in memory, in order to write it again. It now reads the frame's records from that copy. They get their copies before any guest sees them, as before.
 Listing the journal anew for each attempt would also do, but would read all of it ten times a second during any wait.
 
-The copy comes from a second read, just after the listing. If the array drops the frame between those two, the takeover would still wait until a new claim. No run has shown that.
+At first the copy came from a second read, just after the listing, and the takeover still waited if the array dropped the frame between those two. The test showed that once it tried every moment. The copy now comes from the listing, which saves a read.
 
 ## Test
 

@@ -1,0 +1,37 @@
+# A volume that refused or hid its stamps could go back unnoticed
+
+The documents of 0.4.0 listed this as a limit. A review of them made it a bug, and a script showed it on tgt: the end of the journal was unwritable, a guest wrote through, the volume went back, and the guest read older data.
+The simulator found the same loss before an upgrade from 0.3.0 is committed (seed 660423200).
+
+## Cause
+
+After three refusals an owner went on without a stamp or a counter. A login that could read neither slot took the volume on trust. In format 1 no counter was written.
+
+## Fix
+
+| rule | what it does |
+| --- | --- |
+| `MarkOrWait` | The counter stands in for a refused stamp, and a stamp for a refused counter. While both are refused, the watermark and write-throughs wait. |
+| `SeeTheMark` | Every login must see the last stamp or counter that is known. `attach --force --accept-loss` is the way out, and spares the guest. |
+
+Simply waiting for the refused sector was the first idea, but one bad sector would then have stopped a disk.
+
+Format 1 now has the counter too. 0.3.0 ignores that sector and the ledger's field, and keeps the entry's. Stamping before each answer would also have done, at a read and two writes more.
+
+## Tests
+
+`lab/sim/tests/rules/refused_marks.rs` has a story that fails without each rule. Random runs no longer spare a volume that has refused its superblock, or is in format 1, from slipping back.
+`the_counter_is_written_only_once_an_upgrade_is_committed` and a unit test required the old behaviour, and now require the new.
+`a_write_through_precedes_the_restore` had used format 1 to keep its write from waiting for the ledger, and now makes the flash quicker at that moment.
+
+On real processes the disk now stops in format 1. In the other script the write-through got no answer for the minute in which both places were refused.
+
+## Cost
+
+In format 1 a write-through takes one more write of the array and one of the ledger. With a bad counter's sector it takes a stamp. A disk whose array refuses both places fills its flash and waits.
+A login needs the operator if the counter's sector is unreadable and a write-through has had no stamp yet, and a running disk's next login does if both slots are unreadable.
+
+## What is left
+
+A trim that goes through is answered although a full pool refuses both places. A pool that redirects writes may have room for a stamp only after many trims, so a guest that sends one at a time would wait for ever.
+If the volume then goes back, the trimmed data returns. Counting the trim in the ledger alone would stop every such disk at its next login.

@@ -1,0 +1,33 @@
+# A write-through was lost unnoticed together with its owner
+
+It was left open by [an earlier fix](volume-goes-back-unnoticed.md#what-is-left-and-why), whose author showed it in the simulator. The volume lost a write-through from after its last stamp, the owner died, and the next one served older data.
+A review also suspected that a new disk forgets an earlier epoch's counter. The simulator showed that for any disk whose second owner dies before its first stamp.
+
+## Cause
+
+Only the owner's ledger had the counter, the next claim gave that host 50 ms, and a takeover kept what it learned in memory.
+
+## What was considered
+
+| way | outcome |
+| --- | --- |
+| Put each counter in etcd. | Not built. An outage of the peer network makes every disk write through, and etcd would get a write for each of their requests. |
+| Wait until a peer's ledger has it durably. | Not built. A frame goes to the journal just when the mirror's flash is slow. |
+| Wait until a peer has it in memory, and is writing it. | Chosen. |
+
+## Fix
+
+`TellAPeerTheCounter`: the owner tells the hosts whose ledgers have the disk. A new claim asks the last owner, its write set and its partners, and waits up to 2 s for any that still answers pings. The swap that opens an epoch records the result.
+
+## Tests
+
+`a_write_through_is_lost_with_its_owner` and `a_lost_write_through_from_before_a_takeover…` in `lab/sim/tests/rules`. Each fails without its part.
+
+## Cost
+
+A write-through waits for a round trip to a peer, beside its own ledger's write, and one or two peers write their ledgers. A takeover sends a message to each partner of the last owner.
+Either can wait for about half a second if such a host has only just fallen silent, and a takeover for 50 ms if one is dead and still has its lease.
+
+## What is left
+
+An owner that no peer answers still writes through, as promise 4 requires. If it then dies and the volume goes back, no host knows. The same holds until format 3 is committed.
