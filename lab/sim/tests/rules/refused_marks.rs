@@ -133,6 +133,8 @@ fn the_operator_can_vouch_for_a_hidden_stamp_and_the_guest_goes_on() -> Verdict 
 fn still_open_a_trim_on_a_full_pool_is_answered_without_a_mark() -> Verdict {
     let mut world = with_snapshot(writing_through(), 1)?;
     world.write(OWNER, DISK, 8..16)?;
+    // Every third request for zeros has them allocated.
+    world.read(OWNER, DISK, 8..16)?;
     world.let_trims_pass(DISK);
     world.inject(Fault::VolumeFull(DISK));
     let trim = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Zero(0..8));
