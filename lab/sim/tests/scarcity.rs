@@ -197,6 +197,11 @@ const LONG_LOG_BLOCKS: u64 = 3000;
 /// The owner is cut off from its mirror, and has overwritten the log's last blocks but one, each with a
 /// packed frame of its own, until one of them had to wait for room in the journal.
 fn full_packed_journal() -> Verdict<World> {
+    full_packed_journal_after(OWNER)
+}
+
+/// The same, with a log that `writer` has left. If that is not the owner, it has died.
+fn full_packed_journal_after(writer: Node) -> Verdict<World> {
     let mut layout = Layout::plain(2);
     layout.disks = vec![DiskLayout::new(1, LONG_LOG_BLOCKS << 17)];
     layout.speeds.array_ops_per_second = 100;
@@ -205,22 +210,31 @@ fn full_packed_journal() -> Verdict<World> {
     }
     let mut world = World::new(layout, 1);
     let (disk, sectors) = (world.disks()[0], |block| block * 256..block * 256 + 8);
-    world.attach(OWNER, disk)?;
-    (0..LONG_LOG_BLOCKS).try_for_each(|block| world.write(OWNER, disk, sectors(block)))?;
+    world.attach(writer, disk)?;
+    (0..LONG_LOG_BLOCKS).try_for_each(|block| world.write(writer, disk, sectors(block)))?;
+    if writer != OWNER {
+        world.inject(Fault::Destroyed(writer));
+        world.attach(OWNER, disk)?;
+        world.read(OWNER, disk, sectors(0))?;
+    }
     world.inject(Fault::Isolated(OWNER));
     // This keeps destage from beginning until the journal is full.
     world.inject(Fault::FlashFails(OWNER));
     world.run_for(secs(2))?;
 
     let guest = world.connect(OWNER, disk).expect("it is attached");
-    let mut frames = 0;
+    let (mut frames, tail_bytes) =
+        (0, world.report(OWNER)?.expect("it runs").counters.journal_bytes);
     while let write = world.ask(guest, Ask::Write(sectors(LONG_LOG_BLOCKS - 2 - frames)))
         && world.succeeds(write, secs(2))?
     {
         frames += 1;
     }
     let journal_bytes = world.report(OWNER)?.expect("it runs").counters.journal_bytes;
-    assert_eq!((journal_bytes, world.entry(disk).journal_head), (frames * SECTOR_BYTES, 0));
+    assert_eq!(
+        (journal_bytes, world.entry(disk).journal_head),
+        (tail_bytes + frames * SECTOR_BYTES, 0)
+    );
     assert!(journal_bytes > DiskLayout::JOURNAL_BYTES / 8);
     world.lift(Fault::FlashFails(OWNER));
     Ok(world)
@@ -228,7 +242,15 @@ fn full_packed_journal() -> Verdict<World> {
 
 #[test]
 fn overwrites_go_on_when_a_packed_journal_is_full() -> Verdict {
-    let mut world = full_packed_journal()?;
+    overwrites_go_on(full_packed_journal()?)
+}
+
+#[test]
+fn so_they_do_after_a_failover_has_skipped_far_ahead_in_the_log() -> Verdict {
+    overwrites_go_on(full_packed_journal_after(Node(1))?)
+}
+
+fn overwrites_go_on(mut world: World) -> Verdict {
     let disk = world.disks()[0];
     let guest = world.connect(OWNER, disk).expect("it is attached");
     for block in (LONG_LOG_BLOCKS - 1000..LONG_LOG_BLOCKS).rev() {

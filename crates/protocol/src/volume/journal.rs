@@ -229,14 +229,14 @@ impl Journal {
     }
 
     /// Gives out as large a part of the room that is kept back, as a rise of the watermark is of its
-    /// way to where the journal stops filling.
-    pub fn pace(&mut self, rise: Range<Seq>) {
+    /// way to where the journal stops filling. Both are measured by `bytes_until`, which leaves out the log's voids.
+    pub fn pace(&mut self, rise: Range<Seq>, bytes_until: impl Fn(Seq) -> u64) {
         let Some(paced) = self.paced_tail.get().filter(|_| !rise.is_empty()) else { return };
         let recent = self.tail.saturating_sub(self.size_bytes() / 8);
         let goal = self.frames.iter().rfind(|it| it.position < recent).map(|it| it.seqs.end);
-        let way = rise.start..goal.unwrap_or_default().max(rise.end);
+        let way_bytes = bytes_until(goal.unwrap_or_default().max(rise.end)).max(1);
         let kept = self.last_tail_with_room().saturating_sub(paced);
-        let given = kept as f64 * rise.sectors() as f64 / way.sectors() as f64;
+        let given = kept as f64 * bytes_until(rise.end) as f64 / way_bytes as f64;
         self.paced_tail.set(Some(paced + given.ceil() as u64));
     }
 
