@@ -8,7 +8,9 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tandem_log::HostId;
 use tandem_protocol::Era;
-use tandem_protocol::recovery::{Facts, HostFacts, HostLedger, LedgerHealth, RegistryFacts};
+use tandem_protocol::recovery::{
+    Facts, HostFacts, HostLedger, LedgerHealth, Options, RegistryFacts,
+};
 use tandem_registry::Fleet;
 use tandem_tls::{Credentials, Role};
 use tokio::time::{sleep, timeout};
@@ -60,12 +62,14 @@ impl Operator {
         let hosts = answers.map(|it| (it.ledger.identity.host, Ok(it))).collect();
         let era = self.era().await?;
         let facts = Facts { hosts, registry, ..Facts::default() };
+        let options = Options::default();
         let is_ahead =
             |it: &&HostLedger| it.records.iter().any(|it| facts.registry.is_behind(it, era));
-        if let Some(ahead) = facts.own_ledgers().find(is_ahead) {
+        if let Some(ahead) = facts.own_ledgers(&options).find(is_ahead) {
             return Err(Error::EtcdBehind(ahead.identity.host));
         }
-        let readable = facts.own_ledgers().filter(|it| it.health != LedgerHealth::Unreadable);
+        let readable =
+            facts.own_ledgers(&options).filter(|it| it.health != LedgerHealth::Unreadable);
         Ok(readable.map(|it| it.identity.host).collect())
     }
 

@@ -259,8 +259,8 @@ impl LedgerHealth {
 
 impl Facts {
     /// The ledgers that a recovery would go by, which leaves out other clusters'.
-    pub fn own_ledgers(&self) -> impl Iterator<Item = &HostLedger> {
-        let clusters = own_clusters(self, &Options::default());
+    pub fn own_ledgers(&self, options: &Options) -> impl Iterator<Item = &HostLedger> {
+        let clusters = own_clusters(self, options);
         let ledgers = self.hosts.values().flatten().map(|answer| &answer.ledger);
         // With no cluster to prefer, any of them may be the one that the registry has lost.
         ledgers.filter(move |it| {
