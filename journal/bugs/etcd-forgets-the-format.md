@@ -40,3 +40,12 @@ may while news of a commit spreads. 0.3.0 still refuses their flash. A second `u
 
 The rest held. Two emulated Linux guests on vhost-user and two NBD clients checked their data throughout, one of each on the test array and on tgt. Hosts changed release at random, by a kill or a clean stop. Either release's commands
 attached, forced, resized, drained and detached disks, and etcd was emptied or restored four times before the commit and three times after it.
+
+## Another cluster's flash committed the upgrade
+
+A tester of upgrades started one host on flash from a newer cluster, and then lost etcd. The recovery left that host's ledger out, but took its format, and every older host exited.
+
+A recovery now takes the format only from the ledgers that it goes by. The test is `flash_of_another_cluster_commits_no_upgrade…`. The command keeps a second copy of the ledgers in memory.
+
+The same tester ran the recovery of 0.3.0 after an upgraded host had founded a cluster in the empty etcd and had stopped again. That leaves the founder's format. Any upgraded host that runs now [refuses that recovery](old-recover-undoes-unsharing.md).
+If none runs, only programs of 0.3.0 take part. The founder cannot keep its format under another key, since that key is what keeps 0.3.0 out of a cluster that really is new.

@@ -231,3 +231,29 @@ fn an_upgraded_host_refuses_a_recovery_that_would_undo_a_setting() -> Result<()>
     ensure!(Client::connect(&uri, TIMEOUT)?.read(0, 4096)? == [1; 4096]);
     Ok(())
 }
+
+#[test]
+#[ignore = "this is `make upgrades`"]
+fn flash_of_another_cluster_commits_no_upgrade_in_a_recovery() -> Result<()> {
+    let with_disk = |tandem: &Path| {
+        let cluster = Cluster::builder(tandem).hosts(4).flash_size("32M").up()?;
+        cluster.create_disk("vm", "8M").map(|()| cluster)
+    };
+    let (cluster, other) = (with_disk(&previous()?)?, with_disk(Path::new(TANDEM))?);
+    cluster.run(&["host", "evacuate", "h4"])?;
+    for (cluster, host) in [(&cluster, "h1"), (&other, "h4")] {
+        Client::connect(&cluster.attach("vm", host)?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+        cluster.stop("h4")?;
+    }
+    std::fs::write(cluster.flash_path("h4")?, std::fs::read(other.flash_path("h4")?)?)?;
+    let mut daemon = std::process::Command::new(TANDEM);
+    daemon.arg("--config").arg(cluster.config_path()).args(["host", "run", "h4"]);
+    let _daemon = tandem_cluster::harness::KillOnDrop(daemon.spawn()?);
+    let status = || tandem(&cluster, &["--json", "status"]).unwrap_or_default();
+    wait_until("h4 to answer", || status().contains("this flash is foreign"))?;
+    lose_etcd(&cluster)?;
+    let said = tandem(&cluster, &["recover", "--yes"]).err().context("h4 was taken in")?;
+    ensure!(format!("{said:#}").contains("This has been carried out"), "{said:#}");
+    ensure!(format(&cluster)? == 1);
+    Ok(())
+}

@@ -10,8 +10,8 @@ use futures_util::{StreamExt, stream};
 use tandem_array::AdminError;
 use tandem_log::{ClusterId, DiskId, Epoch, HostId};
 use tandem_protocol::recovery::{
-    self, Deployment, FlashHistory, HostFacts, JournalSuperblock, LedgerHealth, Options, Plan,
-    Precondition, Refused, RegistryFacts, Rewrite, VolumeFacts,
+    self, Deployment, Facts, FlashHistory, HostFacts, JournalSuperblock, LedgerHealth, Options,
+    Plan, Precondition, Refused, RegistryFacts, Rewrite, VolumeFacts,
 };
 use tandem_protocol::{DiskSpec, Doubt, Entry, Era, FIRST_FORMAT, Revision, Token};
 use tandem_registry::HostRecord;
@@ -65,22 +65,28 @@ struct Site<'a> {
     opened: RefCell<BTreeMap<DiskId, Epoch>>,
     /// The disks that an earlier run has left stopped, if etcd is open.
     left_stopped: RefCell<BTreeSet<DiskId>>,
-    /// The format of each host that has answered, and whether it has recorded a disk.
-    formats: RefCell<BTreeMap<HostId, (u16, bool)>>,
+    /// The format of each host that has answered.
+    formats: RefCell<BTreeMap<HostId, u16>>,
+    /// What the hosts and etcd last said.
+    facts: RefCell<Facts>,
 }
 
 impl<'a> Site<'a> {
     fn new(operator: &'a Operator, options: &'a Options) -> Self {
-        let (records, clients, opened, left_stopped, formats) = Default::default();
-        Self { operator, options, records, clients, opened, left_stopped, formats }
+        let (records, clients, opened, left_stopped, formats, facts) = Default::default();
+        Self { operator, options, records, clients, opened, left_stopped, formats, facts }
     }
 
-    /// The newest format of any host that has recorded a disk. Other hosts may have theirs from a cluster
+    /// The newest format of any of this cluster's hosts that has recorded a disk. Other hosts may have theirs from a cluster
     /// that blank flash founded while etcd was empty, so without a disk the oldest counts.
     fn format(&self) -> Option<u16> {
-        let formats = self.formats.borrow();
-        let with_disks = formats.values().filter(|(_, has_disks)| *has_disks).max();
-        with_disks.or(formats.values().min()).map(|(format, _)| *format)
+        let (formats, facts) = (self.formats.borrow(), self.facts.borrow());
+        let own = facts.own_ledgers(self.options);
+        let own = Vec::from_iter(
+            own.filter_map(|it| Some((*formats.get(&it.identity.host)?, !it.records.is_empty()))),
+        );
+        let with_disks = own.iter().filter(|(_, has_disks)| *has_disks).max();
+        with_disks.or(own.iter().min()).map(|(format, _)| *format)
     }
 
     fn note_openings<'e>(&self, entries: impl Iterator<Item = &'e Entry>) {
@@ -169,14 +175,15 @@ impl<'a> Site<'a> {
         let answer = answer.map_err(|_| format!("{host} does not answer (timed out)"))?;
         let LedgerAnswer { ledger, record, fleet, format } =
             answer.map_err(|error| error.to_string())?;
-        let format = (format.unwrap_or(FIRST_FORMAT), !ledger.records.is_empty());
-        self.formats.borrow_mut().insert(host, format);
+        self.formats.borrow_mut().insert(host, format.unwrap_or(FIRST_FORMAT));
         self.note_openings(ledger.records.iter().map(|record| &record.entry));
         fleet.iter().for_each(|(host, record)| self.learn_of(*host, record));
         let evacuating = self.records.borrow().get(&host).is_some_and(|it| it.evacuating);
         self.records.borrow_mut().insert(host, HostRecord { evacuating, ..record });
         let fleet = fleet.iter().map(|(host, record)| (*host, record.history())).collect();
-        Ok(HostFacts { ledger, fleet })
+        let answer = Ok(HostFacts { ledger, fleet });
+        self.facts.borrow_mut().hosts.insert(host, answer.clone());
+        answer
     }
 
     /// Makes a call for each volume, and gives up on those that cannot be reached.
@@ -250,6 +257,7 @@ impl Deployment for Site<'_> {
         let is_open = matches!(facts.admission, Some(Ok(_)));
         let stopped = facts.entries.iter().filter(|(_, (_, it))| is_open && it.stopped.is_some());
         self.left_stopped.replace(stopped.map(|(disk, _)| *disk).collect());
+        self.facts.borrow_mut().registry = facts.clone();
         Ok(facts)
     }
 
