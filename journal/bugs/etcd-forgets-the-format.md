@@ -49,3 +49,10 @@ A recovery now takes the format only from the ledgers that it goes by. The test 
 
 The same tester ran the recovery of 0.3.0 after an upgraded host had founded a cluster in the empty etcd and had stopped again. That leaves the founder's format. Any upgraded host that runs now [refuses that recovery](old-recover-undoes-unsharing.md).
 If none runs, only programs of 0.3.0 take part. The founder cannot keep its format under another key, since that key is what keeps 0.3.0 out of a cluster that really is new.
+
+## `upgrade status` offered a way back that was closed
+
+After a restore to just before the commit, `upgrade status` said that a host could run the old release, which refuses its flash. The attack above found that.
+
+Letting a host raise etcd's format was rejected again, since a host that had its format by accident would commit for all. The command now asks the running hosts for their flash's format, and names those that are ahead of etcd.
+The test is `no_way_back_is_offered…`. It costs one request to each host. A host that is down, or runs 0.4.0, does not say.

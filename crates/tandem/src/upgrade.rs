@@ -52,9 +52,16 @@ fn describe(view: &UpgradeView) -> String {
         ),
         _ => "There is nothing to commit.".into(),
     };
-    format!(
-        "{table}\nThe cluster uses format {format}, so a host can run any release that has that.\n{advice}"
-    )
+    let state = match &view.ahead_of_etcd[..] {
+        [] => format!(
+            "The cluster uses format {format}, so a host can run any release that has that."
+        ),
+        ahead => format!(
+            "etcd says format {format}, but has forgotten a commit, and {} cannot go back. Commit again.",
+            some_of(ahead)
+        ),
+    };
+    format!("{table}\n{state}\n{advice}")
 }
 
 fn some_of(hosts: &[HostId]) -> String {

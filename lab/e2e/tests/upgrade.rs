@@ -257,3 +257,19 @@ fn flash_of_another_cluster_commits_no_upgrade_in_a_recovery() -> Result<()> {
     ensure!(format(&cluster)? == 1);
     Ok(())
 }
+
+#[test]
+fn no_way_back_is_offered_when_etcd_has_forgotten_a_commit() -> Result<()> {
+    let cluster = Cluster::builder(TANDEM).flash_size("32M").up()?;
+    cluster.create_disk("vm", "8M")?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+    let config = tandem_admin::Config::load(&cluster.config_path())?;
+    let registry = config.registry(config.credentials(config.own_role())?);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let forget = async || registry.raise_format(2, &registry.survey_format().await?).await;
+    wait_until("the old format", || runtime.block_on(forget()).is_ok_and(|is_done| is_done))?;
+    let status = || cluster.run(&["upgrade", "status"]).unwrap_or_default();
+    wait_until("the hosts' word", || status().contains("cannot go back"))?;
+    ensure!(cluster.run(&["upgrade", "commit"])?.contains("can run any release"));
+    Ok(())
+}

@@ -54,6 +54,9 @@ pub struct HostStatus {
     pub host: HostId,
     /// The version of its daemon.
     pub version: String,
+    /// The format that its flash has. Releases up to 0.4.0 do not say.
+    #[serde(default)]
+    pub format: Option<u16>,
     /// The settings that it runs with, by their dotted names, as TOML writes them.
     #[serde(default)]
     pub settings: BTreeMap<String, String>,

@@ -648,6 +648,7 @@ impl Daemon {
         Ok(HostStatus {
             host: self.host,
             version: env!("CARGO_PKG_VERSION").into(),
+            format: Some(self.flash.format()),
             settings: self.config.settings(),
             certificate_ends: (self.credentials.as_ref())
                 .map(|it| it.expires_at().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()),

@@ -20,6 +20,8 @@ pub struct UpgradeView {
     pub readable_by_all: u16,
     /// What the hosts ran when they last joined, oldest first. Retired hosts are left out.
     pub releases: Vec<ReleaseInUse>,
+    /// The running hosts that have a later format, and so cannot go back. etcd has forgotten a commit.
+    pub ahead_of_etcd: Vec<HostId>,
 }
 
 /// The hosts that run one release.
@@ -48,7 +50,7 @@ impl UpgradeView {
         let mut releases: Vec<_> = releases.collect();
         releases.sort_by_key(ReleaseInUse::newest_format);
         let readable_by_all = releases.first().map_or(*format, ReleaseInUse::newest_format);
-        Self { format: *format, readable_by_all, releases }
+        Self { format: *format, readable_by_all, releases, ahead_of_etcd: Vec::new() }
     }
 
     /// The hosts that cannot read a format which others can.
@@ -63,7 +65,13 @@ impl Operator {
     /// The cluster's format, and which release each host runs.
     pub async fn upgrade_status(&self) -> Result<UpgradeView> {
         self.with_retries(|| self.registry.cluster()).await?.era()?;
-        Ok(UpgradeView::new(&self.with_retries(|| self.registry.survey_format()).await?))
+        let seen = self.with_retries(|| self.registry.survey_format()).await?;
+        let live = seen.fleet.iter().filter(|(_, it)| it.live).map(|(host, _)| *host);
+        let answers = self.ask_all(live, std::future::ready(None)).await;
+        // This read comes last, so that a commit meanwhile does not look like a forgotten one.
+        let view = UpgradeView::new(&self.with_retries(|| self.registry.survey_format()).await?);
+        let ahead = answers.values().flatten().filter(|it| it.format > Some(view.format));
+        Ok(UpgradeView { ahead_of_etcd: ahead.map(|it| it.host).collect(), ..view })
     }
 
     /// Lets hosts write the newest format, if every one of them can read it. From then on no host can
