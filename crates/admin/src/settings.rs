@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use tandem_log::HostId;
 use tandem_protocol::{Event, Tuning};
+use tandem_registry::Fleet;
 use tandem_runtime::Handle;
 use tokio::sync::{Mutex, watch};
 use utoipa::ToSchema;
@@ -108,6 +109,17 @@ impl RunningConfig {
     /// The config that is in effect now.
     pub(crate) fn current(&self) -> Config {
         self.config.borrow().clone()
+    }
+
+    /// The same, with the admin address that each live host has registered. It may have moved since the file was read.
+    pub(crate) fn with_addresses_of(&self, fleet: &Fleet) -> Config {
+        let mut config = self.current();
+        for (host, section) in &mut config.hosts {
+            if let Some(member) = fleet.get(host).filter(|it| it.live) {
+                section.admin.clone_from(&member.record.admin);
+            }
+        }
+        config
     }
 
     /// What is in effect now.

@@ -2,14 +2,14 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use rustls::{ClientConnection, StreamOwned};
 use serde_json::{Value, json};
 use tandem_admin::api::{Overrides, Verb};
 use tandem_admin::{Config, Operator};
-use tandem_cluster::harness::{Ceph, Cluster, San, TIMEOUT, run_tool, wait_for};
+use tandem_cluster::harness::{Ceph, Cluster, KillOnDrop, San, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
 use tandem_tls::{Credentials, Role};
 use tokio::task::JoinSet;
@@ -488,6 +488,29 @@ fn a_connection_that_has_outlived_a_lease_is_told_to_ask_again() -> Result<()> {
         let mut put = || connection.ask("PUT", &format!("{lease}?wait=1h"), &resume.to_string());
         assert_eq!(put()?, 503);
         ensure!(put()? == 200);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_host_with_a_new_address_is_found_by_those_that_have_the_old_config() -> Result<()> {
+    let cluster = cluster()?;
+    let old = Config::load(&cluster.config_path())?;
+    let machine = old.host("h3".parse()?)?.admin.rsplit_once(':').context("no port")?.0;
+    cluster.stop("h3")?;
+    cluster.edit_config(|it| it["hosts"]["h3"]["admin"] = format!("{machine}:7431").into())?;
+    let _moved = KillOnDrop(cluster.command(&["host", "run", "h3"]).stderr(Stdio::null()).spawn()?);
+    cluster.wait_until_up("h3")?;
+    for (asked, host) in [("h1", "h3"), ("h3", "h1")] {
+        cluster.create_disk(host, "16M")?;
+        let attach = json!({ "command": "disk attach", "name": host, "host": host });
+        Api::new(&cluster, asked, "control")?.run(attach)?;
+    }
+    let on_h1 = Operator::with_role(Role::Host("h1".parse()?), old)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    wait_for("h1's status to show h3", || {
+        let status = serde_json::to_value(runtime.block_on(on_h1.status())?)?;
+        ensure!(status["hosts"][2]["state"] == "up", "{status}");
         Ok(())
     })
 }

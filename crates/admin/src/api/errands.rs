@@ -8,8 +8,9 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use tandem_log::HostId;
+use tandem_registry::Fleet;
 use tandem_tls::Role;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{LocalSet, spawn_local};
 use tracing::Instrument;
 
@@ -32,6 +33,7 @@ pub(super) struct Errands {
     queue: mpsc::UnboundedSender<Errand>,
     host: HostId,
     config: Arc<RunningConfig>,
+    fleet: watch::Receiver<Fleet>,
     steps: OpenSteps,
 }
 
@@ -50,7 +52,13 @@ impl Errands {
         let thread =
             std::thread::Builder::new().name(OPERATIONS_THREAD.into()).stack_size(STACK_BYTES);
         thread.spawn(serve).expect("a daemon that is starting can start a thread");
-        Self { queue, host: daemon.host, config: daemon.config.clone(), steps }
+        Self {
+            queue,
+            host: daemon.host,
+            config: daemon.config.clone(),
+            fleet: daemon.fleet.clone(),
+            steps,
+        }
     }
 
     /// Does `work` with the authority of `caller`. Dropping the result abandons it.
@@ -60,12 +68,12 @@ impl Errands {
         work: impl AsyncFnOnce(&Operator) -> T + Send + 'static,
     ) -> Answer<T> {
         let (mut reply, answer) = oneshot::channel();
-        let (host, config, span) = (self.host, self.config.clone(), tracing::Span::current());
+        let (host, span) = (self.host, tracing::Span::current());
+        let config = self.config.with_addresses_of(&self.fleet.borrow());
         let steps = self.steps.clone();
         let errand = move || {
-            let work = async move {
-                Ok(work(&Operator::with_role(Role::Host(host), config.current())?).await)
-            };
+            let work =
+                async move { Ok(work(&Operator::with_role(Role::Host(host), config)?).await) };
             let until_abandoned = async move {
                 tokio::select! {
                     outcome = steps.on_behalf_of(caller, work) => drop(reply.send(outcome)),

@@ -121,7 +121,8 @@ impl Daemon {
         let unconfirmed = |why: &str| {
             Problem::unavailable(format!("{} cannot confirm the request: {why}", self.host))
         };
-        let address = (self.config.current().hosts.get(&host).map(|it| it.admin.clone()))
+        let config = self.config.with_addresses_of(&self.fleet.borrow());
+        let address = (config.hosts.get(&host).map(|it| it.admin.clone()))
             .or_else(|| Some(self.fleet.borrow().get(&host)?.record.admin.clone()))
             .ok_or_else(|| unconfirmed(&format!("it knows no address of {host}")))?;
         let client = HostClient { host, address, credentials: self.credentials.clone() };

@@ -8,10 +8,11 @@ use futures_util::future::join_all;
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::Entry;
 use tandem_registry::Fleet;
+use tandem_tls::Role;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Operator, POLL};
-use crate::api::{CallError, HostStatus, LatencyReport, TraceReport};
+use crate::api::{CallError, HostClient, HostStatus, LatencyReport, TraceReport};
 use crate::error::Result;
 use crate::view::{Claim, ClusterView, DiskView, HostView, claimant};
 
@@ -46,6 +47,7 @@ impl Operator {
         answers.append(&mut more);
 
         let fleet = registered.await.unwrap_or_default();
+        answers.extend(self.ask_moved_hosts(&fleet).await);
         let view = |(host, answer): (&HostId, _)| HostView::new(*host, fleet.get(host), answer);
         let mut hosts: Vec<_> = answers.iter().map(view).collect();
         for host in hosts.iter_mut().filter(|host| host.domain.is_none()) {
@@ -79,6 +81,20 @@ impl Operator {
         temper_mirrors_forecasts(&mut hosts, &disks);
         let view = ClusterView { hosts, disks, etcd_trouble, halted, ..ClusterView::default() };
         Ok(view.with_problems())
+    }
+
+    /// A host need not be given a new config when another moves. The admin's config is taken at its word.
+    async fn ask_moved_hosts(&self, fleet: &Fleet) -> Answers {
+        let is_host =
+            self.credentials.as_ref().is_some_and(|it| matches!(it.role(), Role::Host(_)));
+        let asks = self.config.hosts.iter().filter(|_| is_host).map(async |(&host, section)| {
+            let moved =
+                fleet.get(&host).filter(|it| it.live && it.record.admin != section.admin)?;
+            let (address, credentials) = (moved.record.admin.clone(), self.credentials.clone());
+            let client = HostClient { host, address, credentials };
+            Some((host, Ok(timeout(self.time_limit.get(), client.status()).await.ok()?.ok()?)))
+        });
+        join_all(asks).await.into_iter().flatten().collect()
     }
 
     /// The same, and each member of etcd. That costs every member a handshake, and waits for the slowest.
