@@ -63,3 +63,14 @@ fn a_serial_that_a_guest_may_know_changes_only_on_request_and_status_names_twins
     assert!(!has_twins()?);
     Ok(())
 }
+
+#[test]
+fn a_new_disk_does_not_take_a_short_serial_that_was_chosen_for_another() -> Result<()> {
+    let cluster = &cluster()?;
+    cluster.create_disk("old", "16M")?;
+    cluster.run(&["disk", "set", "old", "--serial", "data-1"])?;
+    cluster.create_disk("data-1", "16M")?;
+    assert_eq!(serial(cluster, "old")?, "data-1");
+    assert!(serial(cluster, "data-1")?.starts_with("data-1-"));
+    Ok(())
+}

@@ -23,10 +23,7 @@ impl Operator {
     /// Gives a new disk a serial number of its own, if the start of its name is another's. This
     /// follows the disk's creation, so of two that are made at once, at least one sees the other.
     pub(super) async fn ensure_own_serial(&self, spec: DiskSpec) -> Result<DiskSpec> {
-        if spec.serial.is_some()
-            || spec.name.len() < SERIAL_BYTES
-            || !self.has_second_format().await?
-        {
+        if spec.serial.is_some() || !self.has_second_format().await? {
             return Ok(spec);
         }
         let disks = self.entries_with(Label::Serial(&spec.serial_number())).await?;
@@ -43,7 +40,7 @@ impl Operator {
     }
 }
 
-/// The start of a long name, and a checksum of all of it.
+/// The start of a name, and a checksum of all of it.
 fn digest_of(name: &str) -> String {
     format!("{name:.11}-{:08x}", tandem_log::checksum(name.as_bytes()))
 }
