@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tandem_log::HostId;
-use tandem_tls::{Authority, PemPaths, Role, TlsError, Trial, shows_certificate};
+use tandem_tls::{Authority, Credentials, PemPaths, Role, TlsError, Trial, shows_certificate};
 use tokio::time::timeout;
 
 use crate::Config;
@@ -92,7 +92,16 @@ impl Config {
     pub fn own_role(&self) -> Role {
         let has_key = |role: &Role| PemPaths::new(&self.certs, *role).key.exists();
         let hosts = self.hosts.keys().map(|host: &HostId| Role::Host(*host));
-        [Role::Admin].into_iter().chain(hosts).find(has_key).unwrap_or(Role::Admin)
+        let roles = Vec::from_iter([Role::Admin].into_iter().chain(hosts).filter(has_key));
+        // A bundle deletes nothing, so a machine that was another host before still has that one's key.
+        let freshness = |role: &Role| {
+            Credentials::load(&self.certs, *role).ok().map(|it| (!it.is_revoked(), it.expires_at()))
+        };
+        match roles[..] {
+            [Role::Host(_), _, ..] => roles.into_iter().rev().max_by_key(freshness),
+            _ => roles.first().copied(),
+        }
+        .unwrap_or(Role::Admin)
     }
 }
 

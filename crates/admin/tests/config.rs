@@ -3,6 +3,7 @@
 
 use tandem_admin::Config;
 use tandem_admin::config::{ConfigError, listen_address};
+use tandem_tls::Role;
 
 const GOOD: &str = r#"
 [etcd]
@@ -88,4 +89,19 @@ fn each_mistake_is_named() {
         let message = load(&GOOD.replace(right, wrong)).unwrap_err().to_string();
         assert!(message.contains(hint) && message.contains("tandem.toml"), "{message}");
     }
+}
+
+#[test]
+fn a_machine_that_was_another_host_passes_over_that_ones_revoked_key() {
+    let (dir, mut config) =
+        (tempfile::tempdir().unwrap(), load(&[GOOD, SECOND_HOST].concat()).unwrap());
+    config.certs = dir.path().into();
+    let mut authority = config.open_or_found_authority().unwrap();
+    let [old, new] = ["h1", "h2"].map(|name| Role::Host(name.parse().unwrap()));
+    for role in [new, old] {
+        config.issue(&authority, role).unwrap();
+    }
+    authority.revoke("h1".parse().unwrap(), &Default::default()).unwrap();
+    drop(authority);
+    assert_eq!(config.own_role(), new);
 }
