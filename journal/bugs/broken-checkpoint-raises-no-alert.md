@@ -40,3 +40,8 @@ The release is now recorded outside the log's state, in the entry's `released_de
 field cannot go stale. A recovery keeps it if any copy of the entry names the checkpoint that is kept. 0.3.0 keeps and ignores the field, so an owner of that release still asks for the release again.
 
 `a_release_while_the_disk_is_detached_lets_the_next_job_have_a_checkpoint` in `lab/sim/tests/checkpoints.rs` failed before the fix. The cost is one more swap in such a release.
+
+## A detached disk's broken checkpoint
+
+`status` still left a detached disk out, although its release could now be recorded. It now reports that from the entry. The test is `a_detached_disks_broken_checkpoint…` in `lab/e2e/tests/checkpoints.rs`.
+The metric and the alert still need an owner, so they begin at the next attach, which is also when a backup could next be refused.

@@ -382,11 +382,9 @@ fn caretakers(view: &ClusterView) -> Option<Problem> {
     })
 }
 
-/// A disk that is not attached cannot record a release, so its problem would never end.
 fn broken_checkpoints(view: &ClusterView) -> Option<Problem> {
     of_disks(view, Kind::CheckpointBroken, "with a broken checkpoint", |disk| {
-        let broken =
-            disk.attached_to.and(disk.checkpoint.as_ref()).filter(|it| it.broken.is_some())?;
+        let broken = disk.checkpoint.as_ref().filter(|it| it.broken.is_some())?;
         Some(Evidence { hosts: Vec::new(), words: Some(format!("the checkpoint {broken}")) })
     })
 }

@@ -330,3 +330,20 @@ fn a_release_while_the_disk_is_detached_need_not_be_repeated() -> Result<()> {
     cluster.attach("vm", "h2")?;
     cluster.run(&["disk", "checkpoint", "vm", "--job", "b"]).map(drop)
 }
+
+#[test]
+fn a_detached_disks_broken_checkpoint_is_a_problem_until_it_is_released() -> Result<()> {
+    let cluster = builder().up()?;
+    open_disk(&cluster)?;
+    checkpoint(&cluster, &[])?;
+    cluster.run(&["disk", "detach", "vm", "--force"])?;
+    let is_reported =
+        || anyhow::Ok(cluster.status()?["problems"].to_string().contains("checkpoint-broken"));
+    wait_for("the problem", || {
+        ensure!(is_reported()?);
+        Ok(())
+    })?;
+    cluster.refusal(&["disk", "checkpoint", "vm", "--job", "a", "--release"])?;
+    ensure!(!is_reported()?);
+    Ok(())
+}
