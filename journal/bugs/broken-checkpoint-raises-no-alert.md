@@ -45,3 +45,10 @@ field cannot go stale. A recovery keeps it if any copy of the entry names the ch
 
 `status` still left a detached disk out, although its release could now be recorded. It now reports that from the entry. The test is `a_detached_disks_broken_checkpoint…` in `lab/e2e/tests/checkpoints.rs`.
 The metric and the alert still need an owner, so they begin at the next attach, which is also when a backup could next be refused.
+
+## That release blocked backups on a host of 0.3.0
+
+A tester of upgrades attached such a disk to a host of 0.3.0. It refused every other job, and a repeated release never reached it, since the command believed `released_detached`.
+
+`disk checkpoint` now first repeats that release at the owner. Doing so only in `--release` would have left the operator to guess a job's name that nothing shows.
+The test is `an_old_owner_is_told_of_a_release…` in `lab/e2e/tests/upgrade.rs`. The first checkpoint after such a release takes one more request.

@@ -273,3 +273,24 @@ fn no_way_back_is_offered_when_etcd_has_forgotten_a_commit() -> Result<()> {
     ensure!(cluster.run(&["upgrade", "commit"])?.contains("can run any release"));
     Ok(())
 }
+
+#[test]
+#[ignore = "this is `make upgrades`"]
+fn an_old_owner_is_told_of_a_release_that_was_made_while_its_disk_was_detached() -> Result<()> {
+    let cluster = Cluster::builder(&*previous()?).flash_size("64M").up()?;
+    let checkpoint = |flags: &[&str]| {
+        tandem(&cluster, &[&["disk", "checkpoint", "vm", "--job"], flags].concat())
+    };
+    let attach = || {
+        cluster.attach("vm", "h1")?;
+        cluster.wait_for_disk("vm", "a mirror", |it| it.state == "write-back")
+    };
+    cluster.create_disk("vm", "8M")?;
+    attach()?;
+    checkpoint(&["monday"])?;
+    cluster.force_detach("vm")?;
+    let release = checkpoint(&["monday", "--release"]);
+    ensure!(release.is_err_and(|why| format!("{why:#}").contains("it had broken")));
+    attach()?;
+    checkpoint(&["tuesday"]).map(drop)
+}

@@ -5,6 +5,7 @@ use std::future::pending;
 use std::time::Duration;
 
 use serde::de::IgnoredAny;
+use tandem_log::HostId;
 use tandem_protocol::{Breakage, JobName, Refusal};
 use tandem_registry::{Disk, Label};
 use tokio::time::sleep;
@@ -36,8 +37,30 @@ impl Operator {
             Some(_) => Ok(ask_the_owner(entry)),
             None => Err(Error::NothingToCheckpoint(name.to_owned())),
         };
-        let ask = async |host| self.insist::<Sockets>(host, name, Verb::Checkpoint, how).await;
+        let ask = async |host| {
+            self.repeat_detached_release(name, host).await?;
+            self.insist::<Sockets>(host, name, Verb::Checkpoint, how).await
+        };
         Ok(self.route(name, route, ask).await?.expect("only a host's answer ends it").nbd)
+    }
+
+    /// An owner that runs 0.3.0 does not see a release that was made while the disk was detached.
+    async fn repeat_detached_release(&self, name: &str, owner: HostId) -> Result<()> {
+        self.until_not_overtaken(name, async |as_of| {
+            let entry = self.entry(name).await?;
+            let unseen = entry
+                .checkpoint
+                .filter(|it| !it.released && entry.released_detached == Some(it.id));
+            let Some(last) = unseen else { return Ok(()) };
+            let (verb, how) =
+                (Verb::ReleaseCheckpoint, Overrides { job: last.job, ..Overrides::default() });
+            match self.retry::<IgnoredAny>(owner, name, verb, how, Some(as_of)).await {
+                // It had broken, as its job has heard.
+                Err(Error::Refused { problem, .. }) if !problem.is_overtaken() => Ok(()),
+                answer => answer.map(drop),
+            }
+        })
+        .await
     }
 
     /// Lets the disk's checkpoint go. It fails if that had broken, also when it is repeated. `job` may
