@@ -50,7 +50,8 @@ The fix above left this open. A host stalled for under 3 s with a `disk remove -
 After its first read of entries, an operation asks the kernel whether any connection that sent it is still open. If none is, it fails with `unavailable`, and a repeat of the `PUT` starts it afresh.
 The answer 202 waits up to 1 s for that read, so a caller with `wait=0` is covered too. The cost is that wait, normally milliseconds, and a second descriptor for each admin connection.
 
-The tests are `a_stalled_host_drops_a_request…` and `an_operation_whose_caller_left…` in `lab/e2e/tests/api.rs`.
+The test is `an_operation_whose_caller_left…` in `lab/e2e/tests/api.rs`, which stalls that read. A second test paused the host with the request and the close both in its socket.
+It passed without the fix too, in the one run that was made, so it was dropped.
 
 ## A kept connection failed a fresh command
 

@@ -422,25 +422,6 @@ fn drains_that_wait_leave_room_for_other_requests() -> Result<()> {
 }
 
 #[test]
-fn a_stalled_host_drops_a_request_whose_caller_has_hung_up() -> Result<()> {
-    let cluster = cluster()?;
-    let api = Api::new(&cluster, "h4", "control")?;
-    let discard = json!({ "command": "disk remove", "name": "vm", "discard": true });
-    cluster.create_disk("vm", "16M")?;
-    let mut connection = wait_for("a connection", || api.keep_connection())?;
-    cluster.pause("h4")?;
-    let sent = connection.send("PUT", "late", &discard.to_string());
-    drop(connection);
-    cluster.resume("h4")?;
-    sent?;
-    // The host may not even have entered it.
-    api.run(json!({ "command": "host list" }))?;
-    let (status, late) = api.call("GET", "/v1/operations/late?wait=1h", &[])?;
-    assert!(status == 404 || late["error"]["code"] == "unavailable", "{late}");
-    cluster.show("vm").map(drop)
-}
-
-#[test]
 fn an_operation_whose_caller_left_before_its_first_read_is_begun_afresh_by_a_repeat() -> Result<()>
 {
     let cluster = cluster()?;
