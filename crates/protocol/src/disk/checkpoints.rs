@@ -81,9 +81,10 @@ impl Disk {
             None => {}
         }
         let export = entry.and_then(|entry| {
-            let Checkpoint { id, size_bytes, host, .. } = entry.held_checkpoint()?;
+            let Checkpoint { id, size_bytes, .. } = entry.held_checkpoint()?;
             let name = entry.spec.name.clone();
-            let is_here = host == me || entry.owner.is_some_and(|it| it.host == me);
+            let is_here = entry.checkpoint_hosts().any(|it| it == me)
+                || entry.owner.is_some_and(|it| it.host == me);
             is_here.then_some(Export::new(self.id, name, size_bytes, id))
         });
         self.exported_checkpoint.set(export.as_ref().map(|it| it.generation));

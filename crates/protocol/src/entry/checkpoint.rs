@@ -9,6 +9,9 @@ use tandem_log::{Epoch, HostId, Seq};
 
 use crate::{Entry, Generation, Refusal};
 
+/// Bounds the entry. An export that drops off the list lasts until its host restarts.
+const MOST_LATER_EXPORTS: usize = 16;
+
 /// A crash-consistent image of a disk at one instant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -130,6 +133,22 @@ impl Entry {
     /// The checkpoint that owners must obey, if there is one.
     pub fn held_checkpoint(&self) -> Option<Checkpoint> {
         self.checkpoint.filter(Checkpoint::is_held)
+    }
+
+    /// The hosts that must offer the held checkpoint, wherever the disk is.
+    pub(crate) fn checkpoint_hosts(&self) -> impl Iterator<Item = HostId> {
+        let later = self.checkpoint_exports.iter().filter(|(id, _)| self.holds_checkpoint(*id));
+        self.held_checkpoint().map(|it| it.host).into_iter().chain(later.map(|(_, host)| *host))
+    }
+
+    /// Makes `host` one of those. Returns whether that changed the entry.
+    pub fn keep_checkpoint_export(&mut self, host: HostId) -> bool {
+        let is_new = self.checkpoint_hosts().all(|it| it != host);
+        let Some(held) = self.held_checkpoint().filter(|_| is_new) else { return false };
+        self.checkpoint_exports.retain(|(id, _)| *id == held.id);
+        self.checkpoint_exports.insert(0, (held.id, host));
+        self.checkpoint_exports.truncate(MOST_LATER_EXPORTS);
+        true
     }
 
     /// The last checkpoint, held or broken, until its job has released it.
