@@ -347,3 +347,19 @@ fn a_detached_disks_broken_checkpoint_is_a_problem_until_it_is_released() -> Res
     ensure!(!is_reported()?);
     Ok(())
 }
+
+#[test]
+fn a_uri_on_a_host_that_the_disk_has_passed_through_outlasts_a_restart() -> Result<()> {
+    let cluster = builder().hosts(4).flash_size("64M").up()?;
+    write(&mut open_disk(&cluster)?, 1)?;
+    let migrate = |host| cluster.migrate("vm", host).and_then(|_| cluster.finish_migration("vm"));
+    checkpoint(&cluster, &[])?;
+    migrate("h2")?;
+    let uri = checkpoint(&cluster, &[])?;
+    migrate("h3")?;
+    cluster.stop("h2")?;
+    cluster.start("h2")?;
+    let mut backup = wait_for("the export", || Ok(Client::connect(&uri, TIMEOUT)?))?;
+    ensure!(moment_of(&backup.read(0, DISK_BYTES as u32)?)? == 1);
+    Ok(())
+}

@@ -39,9 +39,25 @@ impl Operator {
         };
         let ask = async |host| {
             self.repeat_detached_release(name, host).await?;
-            self.insist::<Sockets>(host, name, Verb::Checkpoint, how).await
+            let sockets = self.insist::<Sockets>(host, name, Verb::Checkpoint, how).await?;
+            self.keep_export(name, host).await.map(|()| sockets)
         };
         Ok(self.route(name, route, ask).await?.expect("only a host's answer ends it").nbd)
+    }
+
+    /// Has `host` offer the checkpoint even after the disk has moved on and that host has restarted.
+    async fn keep_export(&self, name: &str, host: HostId) -> Result<()> {
+        loop {
+            let Disk { mut entry, revision } = self.disk(name).await?;
+            let is_needed = entry.why_stopped().is_none() && entry.keep_checkpoint_export(host);
+            let swap = || self.registry.compare_and_swap(revision, &entry);
+            if !is_needed
+                || !self.has_third_format().await?
+                || self.with_retries(swap).await?.is_ok()
+            {
+                return Ok(());
+            }
+        }
     }
 
     /// An owner that runs 0.3.0 does not see a release that was made while the disk was detached.
