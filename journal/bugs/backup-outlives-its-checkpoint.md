@@ -75,3 +75,12 @@ The test is `a_job_without_a_name_can_only_release_a_checkpoint_that_has_none` i
 
 Two runs that give the same name send the five commands above, and so still share a checkpoint. `a_job_neither_shares_nor_releases_the_checkpoint_of_another` shows that a repeat under one name is given the same one.
 A host that still runs 0.3.0 takes a request without a name from a command of 0.3.0.
+
+Two more remedies were weighed for that, against the rule that a script which follows the manual of 0.4.0 keeps working.
+
+| remedy | why not |
+| --- | --- |
+| The first command prints a random id, which renewals and the release must give, and a second beginning is refused. | That is sound. But such a script renews and releases with the name alone, and all of that would be refused. As an option it protects only a caller that keeps a value for each run, and a random name does the same. |
+| Refuse a name that has been released, and a second release of a checkpoint that was asked for twice. | `checkpoint`, `checkpoint`, `--release`, `--release` is one run that renews and repeats its release, which is promised success. It is also two runs, of which the second must fail. |
+
+The manual's own example made the name from the minute, so two schedulers could meet this bug by following it. It now has a random part.
