@@ -6,3 +6,5 @@ At most half of the connections may now wait for the array: drains, detaches and
 A detach that is turned away still ends its attachment first. Cutting a drain short after a few seconds was not chosen, since its repeat must also destage what was written meanwhile, and might never end.
 
 The test is `drains_that_wait_leave_room_for_other_requests` in `lab/e2e/tests/api.rs`. The 129th drain begins only when another has ended. Attaches and resizes that wait are not bounded.
+
+With only that, 150 drains still made the host look unreachable on three overloaded cores. Each waiting command asked it for two reports every 400 ms, to say what it waited for. That pause now grows to 4 s, so a long wait's progress is that much older.

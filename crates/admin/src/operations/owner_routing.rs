@@ -11,7 +11,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use tandem_log::HostId;
 use tandem_protocol::{Decisions, DiskState, Entry, Refusal};
 use tandem_registry::Disk;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Operator, POLL, Progress};
 use crate::Error;
@@ -22,6 +22,8 @@ use crate::view::{DiskView, State, claimant};
 
 /// Most commands are done before anyone wonders why they are not.
 const NARRATION_PERIOD: Duration = Duration::from_millis(400);
+/// Each look costs the host a report of all its disks, and hundreds of commands may wait there.
+const LONGEST_NARRATION_PERIOD: Duration = Duration::from_secs(4);
 
 /// What a disk's entry says should happen next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,8 +154,9 @@ impl Operator {
 
     /// Keeps saying what the wait is for: a problem at the host that was asked, or with the disk.
     async fn narrate(&self, name: &str, asked: Option<HostId>) -> Infallible {
+        let began = Instant::now();
         loop {
-            sleep(NARRATION_PERIOD).await;
+            sleep((began.elapsed() / 2).clamp(NARRATION_PERIOD, LONGEST_NARRATION_PERIOD)).await;
             if let Some(host) = asked
                 && let Some(problem) = self.problem_at(host).await
             {
