@@ -1,11 +1,12 @@
 //! What the operator sees and can do when etcd has lost data. The scenarios `etcd-*` check the data.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
 use tandem_cluster::harness::{
-    Cluster, EtcdSnapshot, FileMode, FlashKind, TIMEOUT, VolumeFault, run_tool, wait_for,
+    Cluster, EtcdSnapshot, FileMode, FlashKind, KillOnDrop, TIMEOUT, VolumeFault, run_tool,
+    wait_for,
 };
 use tandem_guest::Client;
 
@@ -773,4 +774,32 @@ fn finish_tells_a_move_from_an_abort_whichever_side_of_a_recovery_they_are_on() 
         ensure!(cluster.refusal(&["disk", "migrate", disk, "--finish"])?.contains("not migrating"));
     }
     Ok(())
+}
+
+#[test]
+fn a_host_that_a_recovery_has_forgotten_can_be_retired_again() -> Result<()> {
+    let cluster =
+        Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).hosts(4).flash_size("64M").up()?;
+    let (left, retire) = (["h1", "h2", "h3"], ["host", "retire", "h4", "--keep-key"]);
+    cluster.create_disk("vm", "16M")?;
+    cluster.attach("vm", "h4")?;
+    cluster.kill("h4")?;
+    cluster.force_attach("vm", "h1")?;
+    cluster.run(&retire)?;
+    cluster.drain("vm")?;
+    cluster.kill_together(&["h1", "h2", "h3", "etcd"])?;
+    cluster.edit_config(|it| drop(it["hosts"].as_table_mut().map(|it| it.remove("h4"))))?;
+    cluster.replace_etcd_data(None)?;
+    cluster.start("etcd")?;
+    let run = |host| {
+        Ok(KillOnDrop(cluster.command(&["host", "run", host]).stderr(Stdio::null()).spawn()?))
+    };
+    let _daemons = left.into_iter().map(run).collect::<Result<Vec<_>>>()?;
+    wait_for("the recovery", || {
+        cluster.run(&["recover", "--yes"])?;
+        cluster.run(&["upgrade", "status"])
+    })?;
+    cluster.run(&retire)?;
+    cluster.attach("vm", "h1")?;
+    cluster.edit_entry("vm", |it| assert_eq!(it.forced_out.hosts(), []))
 }

@@ -5,10 +5,11 @@ use std::future::ready;
 use std::time::Duration;
 
 use tandem_log::HostId;
-use tandem_protocol::Entry;
-use tandem_registry::HostRecord;
+use tandem_protocol::{Entry, Resumption};
+use tandem_registry::{Disk, HostRecord};
 use tokio::time::{Instant, sleep};
 
+use super::owner_routing::Step;
 use super::survey::{Answers, newest_claims};
 use super::{Finding, Operator, POLL, Progress};
 use crate::Error;
@@ -139,7 +140,10 @@ impl Operator {
     /// for it.
     pub async fn retire_flash(&self, host: HostId) -> Result<()> {
         // Read first, so that flash which joins after the last call is not the one retired.
-        let record = self.amend(host, |_| {}).await?;
+        let record = match self.amend(host, |_| {}).await {
+            Err(Error::NoSuchHost(_)) => return self.retire_forgotten_host(host).await,
+            record => record?,
+        };
         // Entries can list flash from before the record kept a history.
         let disks = self.with_retries(|| self.registry.scan(std::slice::from_ref(&host))).await?;
         let holders = disks.iter().flat_map(|disk| &disk.entry.holders);
@@ -156,6 +160,29 @@ impl Operator {
             record.retired.extend(&flashes);
         };
         self.amend(host, retire).await.map(drop)
+    }
+
+    /// A recovery gives no record to a host that has left the config, but entries may still list its forced-out guests.
+    async fn retire_forgotten_host(&self, host: HostId) -> Result<()> {
+        let mut disks = self.believe(|| self.registry.disks()).await?;
+        disks.retain(|it| it.entry.forced_out.hosts().contains(&host));
+        if disks.is_empty() {
+            return Err(Error::NoSuchHost(host));
+        }
+        self.confirm_stopped(host).await?;
+        let route = async |disk: &Disk| {
+            Ok(self
+                .any_live_host(&disk.entry, &BTreeSet::new())
+                .await?
+                .map_or(Step::Wait, Step::Ask))
+        };
+        for name in disks.iter().map(|it| &it.entry.spec.name) {
+            let ask = async |at| {
+                self.decide_resumption(name, at, Resumption::OldGuestsGone(vec![host])).await
+            };
+            self.route(name, &route, ask).await?;
+        }
+        Ok(())
     }
 
     /// Returns once `host` has no lease, and answers neither this command nor any other host.
