@@ -10,6 +10,7 @@ use busy_guests::{HOSTS, tandem, under_load};
 use serde_json::Value;
 use tandem_cluster::harness::{Cluster, DiskView, San, TIMEOUT, wait_for, wait_until};
 use tandem_guest::Client;
+use tandem_protocol::FORMATS;
 
 const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
 
@@ -59,7 +60,7 @@ fn a_dirty_cluster_upgrades_under_load_and_can_go_back_until_the_commit() -> Res
             roll(tandem, end)?;
         }
         tandem(&cluster, &["upgrade", "commit"])?;
-        ensure!(format(&cluster)? == 2);
+        ensure!(format(&cluster)? == FORMATS.newest);
         progress()?;
 
         cluster.stop("h1")?;
@@ -111,7 +112,7 @@ fn blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade() -> Re
     cluster.wipe_flash("h3")?;
     lose_etcd(&cluster)?;
     cluster.start_as("h3", new)?;
-    wait_until("a new cluster", || format(&cluster).is_ok_and(|it| it == 2))?;
+    wait_until("a new cluster", || format(&cluster).is_ok_and(|it| it == FORMATS.newest))?;
 
     // The old command would leave the founder's format, which shuts the old hosts out.
     let refusal = cluster.run(&["recover", "--yes"]).err().context("0.3.0 has recovered etcd")?;
@@ -167,7 +168,7 @@ fn a_recovery_gives_an_empty_etcd_the_clusters_format_back() -> Result<()> {
     under_load(&cluster, |progress| {
         lose_etcd(&cluster)?;
         cluster.run(&["recover", "--yes"])?;
-        ensure!(format(&cluster)? == 2);
+        ensure!(format(&cluster)? == FORMATS.newest);
         progress()
     })
 }
@@ -177,7 +178,7 @@ fn a_cluster_that_has_no_disk_yet_keeps_its_format_through_a_recovery() -> Resul
     let cluster = Cluster::builder(TANDEM).flash_size("32M").up()?;
     lose_etcd(&cluster)?;
     cluster.run(&["recover", "--yes"])?;
-    ensure!(format(&cluster)? == 2);
+    ensure!(format(&cluster)? == FORMATS.newest);
     Ok(())
 }
 
