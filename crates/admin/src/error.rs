@@ -65,7 +65,7 @@ pub enum Error {
     )]
     SameVolume { user: String, identity: VolumeId },
     #[error(
-        "the journal would overwrite {} bytes of data past --size, the first at byte {} of the volume: check --size, or pass --force to lose them", .0.bytes, .0.first_offset
+        "the journal would overwrite {} bytes of data past --size, the first at byte {} of the volume: check --size, or pass --force to lose them. If the volume last held a disk of this size, and nothing has written there since, they are pieces of its journal", .0.bytes, .0.first_offset
     )]
     JournalOverData(tandem_array::ForeignData),
     #[error(

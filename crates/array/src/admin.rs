@@ -11,7 +11,7 @@ use tandem_protocol::{DiskSpec, Entry, Growth, Refusal, Token, Volume};
 
 use crate::backend::{self, Backend};
 use crate::contents::{self, CutOff};
-use crate::journal_area::{ForeignData, foreign_sectors};
+use crate::journal_area::{ForeignData, foreign_sectors, leftovers};
 use crate::recheck::with_recheck;
 use crate::test_array::{TestArray, TestVolume};
 use crate::{ArrayStats, BadUri, ClientOptions, VolumeFault, VolumeInfo, VolumeUri};
@@ -385,6 +385,18 @@ impl ArrayAdmin {
         lost_portal: Option<&str>,
     ) -> Result<(), AdminError> {
         self.of(volume)?.end_sessions_of(host, initiator, lost_portal).await
+    }
+
+    /// Zeroes what [`Self::find_foreign_data`] would take for data in the journal of a disk at rest. `epoch` is
+    /// the one in which the volume is about to be given back.
+    pub async fn tidy_journal(&self, spec: &DiskSpec, epoch: Epoch) -> Result<(), AdminError> {
+        let (backend, start) = (self.of(&spec.volume)?, spec.size_bytes);
+        if backend.keeps_journal_apart() {
+            return Ok(());
+        }
+        let parts = leftovers(&backend.read_spare(start..spec.journal_end()).await?.0);
+        let parts = Vec::from_iter(parts.into_iter().map(|it| start + it.start..start + it.end));
+        if parts.is_empty() { Ok(()) } else { backend.zero(parts, epoch).await }
     }
 
     /// Lets other programs write to a volume again. `epoch` is one that no host will ever use.

@@ -197,6 +197,11 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     /// writes a copy of the fence only over an earlier one.
     async fn fence(&self, token: Token, may_place_copy: bool) -> Result<(), AdminError>;
 
+    /// Durably zeroes parts of a journal that is on the volume, under a fence in `epoch`, which no host will ever use.
+    async fn zero(&self, _parts: Vec<Range<u64>>, _epoch: Epoch) -> Result<(), AdminError> {
+        Ok(())
+    }
+
     /// Lets other programs write to the volume again. `epoch` is one that no host will ever use.
     async fn give_back(&self, epoch: Epoch) -> Result<(), AdminError>;
 

@@ -2,7 +2,8 @@
 //!
 //! A frame states its position, so a header in its right place shows that a journal of this size
 //! began at this very offset. It does not show that nothing else has been written since. So each
-//! sector that is not zeros must be in a frame whose checksums hold, or be what a later lap has left of one.
+//! sector that is not zeros must be in a frame whose checksums hold. Nothing can prove what a later lap
+//! has left of an older frame, so a disk's removal [zeroes that](leftovers).
 
 use std::ops::Range;
 
@@ -75,6 +76,16 @@ pub(crate) fn foreign_sectors(area: &[u8], is_unfinished: bool) -> impl Iterator
         .filter_map(|((offset, sector), is_own)| (!is_own && !is_unused(sector)).then_some(offset))
 }
 
+/// The parts of a journal, which is still its disk's, that hold pieces of frames and would pass for data.
+pub(crate) fn leftovers(area: &[u8]) -> Vec<Range<u64>> {
+    let out_of_reach = Vec::from_iter(foreign_sectors(area, true));
+    let is_in_reach = |offset: &u64| out_of_reach.binary_search(offset).is_err();
+    let offsets = Vec::from_iter(foreign_sectors(area, false).filter(is_in_reach));
+    let runs = offsets.chunk_by(|one, next| one + SECTOR_BYTES == *next);
+    let runs = runs.flat_map(|run| run.chunks((frame::MAX_BYTES / SECTOR_BYTES) as usize));
+    runs.map(|run| run[0]..run[0] + run.len() as u64 * SECTOR_BYTES).collect()
+}
+
 fn sectors(bytes: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
     (0..).step_by(SECTOR_BYTES as usize).zip(bytes.chunks(SECTOR_BYTES as usize))
 }
@@ -90,14 +101,7 @@ fn parts_of_frames(ring: &[u8], may_be_torn: bool) -> Vec<Range<u64>> {
     }
     let unwrapped = Bytes::from([ring, &ring[..size.min(frame::MAX_BYTES) as usize]].concat());
     let whole = |at: u64| Some(at..at + frame::whole_bytes(&unwrapped.slice(at as usize..))?);
-    let frames: Vec<_> = headers.map(whole).collect();
-    // Only the end of an older frame, whose header has been overwritten, lies closely between two whole ones.
-    let with_rest = |(own, next): (&Option<Range<u64>>, &Option<Range<u64>>)| {
-        let own = own.clone()?;
-        let gap = next.as_ref().map_or(0, |next| (next.start + 2 * size - own.end) % size);
-        Some(own.start..own.end + if gap < REACH_BYTES { gap } else { 0 })
-    };
-    frames.iter().zip(frames.iter().cycle().skip(1)).filter_map(with_rest).collect()
+    headers.filter_map(whole).collect()
 }
 
 #[cfg(test)]
@@ -129,10 +133,31 @@ mod tests {
     }
 
     #[test]
-    fn an_old_journal_is_not_data_however_often_it_has_wrapped() {
+    fn a_removed_disks_journal_is_not_data_however_often_it_has_wrapped() {
         for used_bytes in [0, 1, RING_BYTES / 2, RING_BYTES, 5 * RING_BYTES / 2] {
-            assert_eq!(foreign_sectors(&journal(used_bytes), false).next(), None, "{used_bytes}");
+            let mut ring = journal(used_bytes);
+            assert_eq!(foreign_sectors(&ring, true).next(), None, "{used_bytes}");
+            for part in leftovers(&ring) {
+                ring[part.start as usize..part.end as usize].fill(0);
+            }
+            assert_eq!(foreign_sectors(&ring, false).next(), None, "{used_bytes}");
         }
+    }
+
+    #[test]
+    fn data_in_the_gap_between_two_laps_is_found() {
+        let mut ring = journal(5 * RING_BYTES / 2);
+        let offset = leftovers(&ring)[0].start;
+        ring[offset as usize..][..512].fill(1);
+        assert!(foreign_sectors(&ring, false).any(|it| it == offset));
+    }
+
+    #[test]
+    fn a_removal_leaves_alone_what_no_frame_can_have_reached() {
+        let mut ring = journal(1 << 20);
+        ring[3 << 20] = 1;
+        assert_eq!(leftovers(&ring), []);
+        assert_eq!(leftovers(&vec![1; RING_BYTES]), []);
     }
 
     #[test]

@@ -335,6 +335,18 @@ fn a_forgotten_disk_that_grew_by_a_little_is_noticed_at_a_near_size_or_if_it_fil
 }
 
 #[test]
+fn a_forgotten_fence_in_any_sector_is_noticed_near_the_size_that_its_luns_contents_state()
+-> Result<()> {
+    let (san, cluster) = (San::tgt(600 << 20)?, cluster()?);
+    run_tool(Command::new("mkfs.ext4").arg("-qF").arg(san.lun_path()).arg("16452k"))?;
+    leave_a_copy_of_a_fence(&san, (16452 << 10) + (64 << 20))?;
+    let add = ["disk", "add", "vm", "--size", "400M", "--volume", &san.uri(), WITHOUT_ABORT];
+    let refusal = cluster.refusal(&add)?;
+    assert!(refusal.contains("no journal at this --size"), "{refusal}");
+    Ok(())
+}
+
+#[test]
 fn a_disk_that_grew_into_its_journal_is_noticed_at_any_size_and_comes_back_at_its_own() -> Result<()>
 {
     let first = 16u64 << 20;

@@ -477,6 +477,11 @@ impl Operator {
                     Err(_) => continue,
                 }
                 let array = self.array();
+                if is_sound && disk.entry.journal_head > 0 {
+                    // A bad sector or a full pool must not keep the disk. The next `disk add` then refuses.
+                    self.note("the array has not answered");
+                    let _ = array.tidy_journal(&disk.entry.spec, disk.entry.epoch).await;
+                }
                 self.ask_array(|| array.give_back(&disk.entry.spec.volume, disk.entry.epoch))
                     .await?;
             }

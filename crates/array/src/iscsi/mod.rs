@@ -196,6 +196,10 @@ impl Backend for Lun {
         probe::fence(self.clone(), token, may_place_copy).await
     }
 
+    async fn zero(&self, parts: Vec<Range<u64>>, epoch: Epoch) -> Result<(), AdminError> {
+        probe::zero(self.clone(), parts, epoch).await
+    }
+
     async fn give_back(&self, epoch: Epoch) -> Result<(), AdminError> {
         probe::give_back(self.clone(), epoch).await
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tandem_log::{Epoch, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
-use tandem_protocol::{Growth, JOURNAL_BYTES, MAX_DISK_BYTES, Token, Volume};
+use tandem_protocol::{ArrayOp, Growth, JOURNAL_BYTES, MAX_DISK_BYTES, Token, Volume};
 use tokio::sync::oneshot;
 use tokio::task::{LocalSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -24,6 +24,7 @@ use super::uri::Lun;
 use super::{identity, mark, path, unmapping};
 use crate::admin::LONGEST_SILENCE;
 use crate::journal_area::is_zeros;
+use crate::labels::{HEAD_BYTES, Label};
 use crate::recheck::Recheck;
 use crate::{AdminError, Adopted, VolumeInfo};
 
@@ -131,7 +132,8 @@ pub(super) async fn end_reservation(lun: Lun) -> Result<(), AdminError> {
 }
 
 /// Reads each place where [`place_mark`] can have put a mark, and all where a disk of about this one's
-/// size has it, or one that about fills the LUN. With `only_further_on`, it reads only those of the first
+/// size has it, or of the size that the LUN's contents state, or one that about fills the LUN.
+/// With `only_further_on`, it reads only those of the first
 /// kind that are past this disk's own, and gives up once no read has ended for that long.
 pub(super) async fn search_for_marks(
     lun: Lun,
@@ -160,9 +162,18 @@ pub(super) async fn search_for_marks(
         // No mark is before the end of the shortest journal.
         let before =
             |place: u64| place.saturating_sub(NEAR_BYTES).max(JOURNAL_BYTES - MARK_ROOM_BYTES);
-        let near = before(mark_offset(lun))..lun_bytes.min(mark_offset(lun) + NEAR_BYTES);
-        let last = before(lun_bytes).max(near.end)..lun_bytes;
-        for Range { start, end } in [near, last] {
+        let mut head = Vec::new();
+        for offset in (0..HEAD_BYTES).step_by(transfer_bytes as usize) {
+            let len = transfer_bytes.min(HEAD_BYTES - offset);
+            head.extend(read_unless_bad(&channel, offset, len).await?.unwrap_or_default());
+            head.resize((offset + len) as usize, 0);
+        }
+        let stated = Label::find(&head).map(|label| label.end.min(lun_bytes));
+        let stated = stated.map(|size| size.next_multiple_of(SECTOR_BYTES) + JOURNAL_BYTES);
+        let mut end = 0;
+        for place in BTreeSet::from_iter(stated.into_iter().chain([mark_offset(lun), lun_bytes])) {
+            let start = before(place).max(end);
+            end = lun_bytes.min(place.saturating_add(NEAR_BYTES));
             for offset in (start..end).step_by(transfer_bytes as usize) {
                 tokens.extend(read((offset, transfer_bytes.min(end - offset))).await?);
             }
@@ -379,15 +390,30 @@ pub(super) async fn fence(lun: Lun, token: Token, may_place_copy: bool) -> Resul
     .await
 }
 
+/// Takes the reservation under a key which says that the LUN is given back in `epoch`.
+async fn take_for_removal(lun: &Lun, epoch: Epoch) -> Result<Tenure, Fault> {
+    let channel = login(lun).await?;
+    let mut keys = Registrar { channel: &channel, abort: false }.keys().await?;
+    keys.extend(mark::of(&channel, lun).await?);
+    Tenure::begin(lun, next_key(&keys, epoch)?.max(Key::of(Token::giving_back(epoch))?), true).await
+}
+
+pub(super) async fn zero(lun: Lun, parts: Vec<Range<u64>>, epoch: Epoch) -> Result<(), AdminError> {
+    on_own_thread(lun, async move |lun| {
+        let tenure = take_for_removal(lun, epoch).await?;
+        for Range { start: offset, end } in parts {
+            tenure
+                .apply(ArrayOp::Zero { offset, len: end - offset, unmap: false, durable: true })
+                .await?;
+        }
+        Ok(())
+    })
+    .await
+}
+
 pub(super) async fn give_back(lun: Lun, epoch: Epoch) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
-        let channel = login(lun).await?;
-        let mut keys = Registrar { channel: &channel, abort: false }.keys().await?;
-        if let Some(sector) = lun.mark_sector {
-            keys.extend(mark::read(&channel, sector.saturating_mul(SECTOR_BYTES)).await?);
-        }
-        let key = next_key(&keys, epoch)?.max(Key::of(Token::giving_back(epoch))?);
-        let tenure = Tenure::begin(lun, key, true).await?;
+        let tenure = take_for_removal(lun, epoch).await?;
         // The LUN's next disk tries unmapping afresh.
         tenure.rewrite_mark(Some(false)).await?;
         Registrar { channel: &tenure.channel, abort: false }.register(Key::NONE).await

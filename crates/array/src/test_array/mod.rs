@@ -143,6 +143,21 @@ impl Backend for TestVolume {
         }
     }
 
+    async fn zero(&self, parts: Vec<Range<u64>>, epoch: Epoch) -> Result<(), AdminError> {
+        let token = Token { epoch, connection: 0 };
+        let zero = |Range { start: offset, end }| ArrayOp::Zero {
+            offset,
+            len: end - offset,
+            unmap: false,
+            durable: true,
+        };
+        let call =
+            |op| Call::Io { volume: self.name.clone(), identity: self.identity.clone(), token, op };
+        let ops = [ArrayOp::Fence].into_iter().chain(parts.into_iter().map(zero));
+        let answer = self.array.exchange_all(ops.map(call).collect()).await?;
+        answer.map(drop).map_err(|error| refused(&error))
+    }
+
     /// Its fence binds only Tandem's hosts, so there is nothing to undo.
     async fn give_back(&self, _: Epoch) -> Result<(), AdminError> {
         Ok(())
@@ -196,12 +211,27 @@ impl TestArray {
     }
 
     async fn exchange(&self, call: Call) -> Result<Result<Answer, ArrayError>, AdminError> {
+        self.exchange_all(vec![call]).await
+    }
+
+    /// Makes calls in turn on one connection, to which a token is bound. Returns the first refusal, or the last answer.
+    async fn exchange_all(
+        &self,
+        calls: Vec<Call>,
+    ) -> Result<Result<Answer, ArrayError>, AdminError> {
         let exchange = dial(&self.address, &self.options, async |mut reader, mut writer| {
-            writer.send(&Request { id: 0, call }).await?;
-            writer.flush().await?;
-            reader.receive::<Response>().await
+            let mut result = Ok(Answer::Data(Bytes::new()));
+            for (id, call) in (0..).zip(calls) {
+                writer.send(&Request { id, call }).await?;
+                writer.flush().await?;
+                result = reader.receive::<Response>().await?.result;
+                if result.is_err() {
+                    break;
+                }
+            }
+            Ok(result)
         });
-        Ok(exchange.await.map_err(|source| self.unreachable(source))?.result)
+        exchange.await.map_err(|source| self.unreachable(source))
     }
 
     fn unreachable(&self, source: io::Error) -> AdminError {

@@ -2,6 +2,7 @@
 
 mod ceph;
 mod load;
+mod old_journals;
 mod paths;
 mod sessions;
 
