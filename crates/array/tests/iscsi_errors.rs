@@ -191,6 +191,19 @@ impl Scene {
 }
 
 #[test]
+fn a_lun_that_was_just_swapped_in_under_a_busy_session_is_not_written() {
+    let (mut scene, token) = (Scene::new(), token(1, 0));
+    let other = tempfile::NamedTempFile::new().unwrap();
+    other.as_file().set_len(DISK_BYTES + JOURNAL_BYTES).unwrap();
+    scene.answer_once(READ, Answer::Silence);
+    scene.host.submit(token, ArrayOp::Read { offset: 1 << 20, len: 512 });
+    scene.host.run(token, write(0, 1, 512)).unwrap();
+    scene.san.remap(other.path()).unwrap();
+    assert!(scene.host.run(token, write(0, 2, 512)).is_err());
+    assert_eq!(std::fs::read(other.path()).unwrap()[0], 0);
+}
+
+#[test]
 fn no_flush_succeeds_on_a_session_that_has_had_a_deferred_error() {
     let (mut scene, token) = (Scene::new(), token(1, 0));
     scene.host.run(token, write(0, 1, 4096)).unwrap();

@@ -3,7 +3,6 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
 use std::ops::Range;
-use std::rc::Rc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -56,11 +55,8 @@ pub(crate) struct Tenure {
     pub(super) found_no_mark: Cell<bool>,
     classes: [Semaphore; RequestClass::COUNT],
     confirming: Cell<bool>,
-    /// When the reservation was last seen to be ours, unless the channel has been idle since.
-    confirmed_at: Cell<Option<Instant>>,
-    /// Each operation that is under way has a copy.
-    busy: Rc<()>,
-    idle_check: Mutex<()>,
+    /// When the last look on behalf of writes began, of those that succeeded. It is held during a look.
+    looked_at: Mutex<Option<Instant>>,
     /// The commands since the login that the target may have run. Until there is one, a reset loses nothing.
     commands: Cell<u64>,
     was_reset: Cell<bool>,
@@ -157,9 +153,7 @@ impl Tenure {
             found_no_mark: Cell::default(),
             classes,
             confirming,
-            confirmed_at: Cell::default(),
-            busy: Rc::default(),
-            idle_check: Mutex::default(),
+            looked_at: Mutex::default(),
             commands: Cell::default(),
             was_reset: Cell::default(),
             has_taken_an_error: Cell::default(),
@@ -244,10 +238,6 @@ impl Tenure {
 
     /// Carries out an operation whose range has been checked.
     pub(super) async fn apply(&self, op: ArrayOp) -> Result<Bytes, Fault> {
-        if Rc::strong_count(&self.busy) == 1 {
-            self.confirmed_at.take();
-        }
-        let _busy = self.busy.clone();
         let _turn = self.classes[RequestClass::of(&op) as usize].acquire().await;
         let is_durable = matches!(
             op,
@@ -305,7 +295,7 @@ impl Tenure {
         let mut read = Bytes::new();
         match op {
             ArrayOp::Write { offset, data, durable } => {
-                self.confirm_if_idle().await?;
+                self.look_before_writing().await?;
                 self.beside_other_writes(self.write(offset, data)).await?;
                 // Nothing relies on the others until a flush has confirmed the reservation.
                 if !durable {
@@ -315,7 +305,7 @@ impl Tenure {
             }
             ArrayOp::Read { offset, len } => read = self.read(offset, len).await?,
             ArrayOp::Zero { offset, len, unmap, durable } => {
-                self.confirm_if_idle().await?;
+                self.look_before_writing().await?;
                 // A resize's new space starts with the mark, which is zeroed after the switch.
                 let spared = if Some(offset) == self.mark_offset { SECTOR_BYTES } else { 0 };
                 let range = offset + spared.min(len)..offset + len;
@@ -653,12 +643,17 @@ impl Tenure {
     }
 
     /// A target may map another LUN at this number without a word to the session. No command can
-    /// be made conditional on a LUN's identity, so a recent look is the most that a write can have. Commands
-    /// fail while no LUN is mapped, so a swap goes unseen only if it fits between two of them.
-    async fn confirm_if_idle(&self) -> Result<(), Fault> {
-        let _one_at_a_time = self.idle_check.lock().await;
-        let is_recent = self.confirmed_at.get().is_some_and(|at| at.elapsed() < LOOK_EVERY);
-        if is_recent { Ok(()) } else { self.confirm().await }
+    /// be made conditional on a LUN's identity, so the most that a write can have is a look that began after
+    /// it was ready to go. The writes that wait together share one.
+    async fn look_before_writing(&self) -> Result<(), Fault> {
+        let ready_at = Instant::now();
+        let mut looked_at = self.looked_at.lock().await;
+        if *looked_at <= Some(ready_at) {
+            let began_at = Instant::now();
+            self.confirm().await?;
+            *looked_at = Some(began_at);
+        }
+        Ok(())
     }
 
     /// Succeeds if the reservation is still ours. Otherwise it ends the channel, and says why.
@@ -666,7 +661,6 @@ impl Tenure {
         for _ in 0..MAX_ATTENTIONS {
             match self.channel.run(&Command::query(Query::Reservation)).await {
                 Ok(answer) if reservation::decode_holder(&answer) == Ok(Some(self.key)) => {
-                    self.confirmed_at.set(Some(Instant::now()));
                     return Ok(());
                 }
                 Err(event @ Fault::Attention(_)) => self.end_if_reset_or_replaced(&event).await?,
