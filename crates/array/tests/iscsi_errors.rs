@@ -266,6 +266,19 @@ fn a_trim_writes_its_ragged_ends_although_they_read_as_zeros() {
     assert_eq!(scene.host.run(token, trim), Err(ArrayError::Medium));
 }
 
+/// The range reads as zeros, as it would from the target's cache, but its drive takes none.
+#[test]
+fn a_trim_of_what_reads_as_zeros_is_written_on_a_lun_that_has_not_been_seen_to_unmap() {
+    let (mut scene, token) = (Scene::new(), token(1, 0));
+    scene.play(|cdb| match cdb[..2] {
+        [WRITE_SAME, FLAG] => Some(Answer::Good),
+        [WRITE_SAME, _] => Some(Answer::Sense(0x70, 3, 0x0c00)),
+        _ => None,
+    });
+    let trim = ArrayOp::Zero { offset: 0, len: 4096, unmap: true, durable: true };
+    assert_eq!(scene.host.run(token, trim), Err(ArrayError::Medium));
+}
+
 /// The zeros that were written in place of an unmap could pass for its effect, from the target's cache.
 #[test]
 fn no_later_owner_believes_an_unmap_on_a_lun_that_has_ignored_one() {
@@ -288,6 +301,8 @@ fn no_later_owner_believes_an_unmap_on_a_lun_that_has_ignored_one() {
     let admin = ArrayAdmin::new(ClientOptions::default());
     block_on(admin.give_back(&scene.volume, tandem_log::Epoch(4))).unwrap();
     scene.host.fence(token(5, 0));
+    scene.play(|cdb| (cdb[..2] == [WRITE_SAME, 0]).then_some(Answer::Sense(0x70, 3, 0x0c00)));
+    scene.host.run(token(5, 0), write(0, 1, 4096)).unwrap();
     scene.host.run(token(5, 0), trim).unwrap();
 }
 

@@ -420,10 +420,19 @@ impl Tenure {
                 return Ok(false);
             }
         }
-        if len > 2 * UNMAP_CHECK_BYTES && !self.is_known_to_unmap() {
+        let is_in_doubt = || self.granules.get().is_some() && !self.is_known_to_unmap();
+        if len > 2 * UNMAP_CHECK_BYTES && is_in_doubt() {
             self.try_unmapping_for(whole).await?;
-            if self.granules.get().is_some() && !self.is_known_to_unmap() {
-                return self.read_back(std::slice::from_ref(whole)).await;
+            if is_in_doubt() {
+                self.read_back(std::slice::from_ref(whole)).await?;
+            }
+        }
+        // Zeros that are read may be a failed write's, which only the target's cache has. Written again, they
+        // are durable after the next flush, whether the unmap that follows does anything or not.
+        if is_in_doubt() {
+            for (at, step) in pieces(len, granules.bytes_per_command) {
+                self.zero(whole.start + at, step).await?;
+                self.try_unmap(whole.start + at, step).await?;
             }
         }
         Ok(self.granules.get().is_some())
