@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use tandem_log::{Epoch, HostId};
 
-use super::{Entry, Identity, Incarnation};
+use super::{DiskSpec, Entry, Identity, Incarnation};
 
 /// One host's use of a LUN under one initiator name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +61,14 @@ impl Logins {
     }
 }
 
+impl DiskSpec {
+    /// The host name under which this disk's `disk add` is listed, and from which its ISIDs follow.
+    pub fn adding_command(&self) -> HostId {
+        let tag = tandem_log::checksum(&self.id.0.to_le_bytes());
+        format!("disk-add-{tag:08x}").parse().expect("it is a host name")
+    }
+}
+
 impl Entry {
     /// Lists the run that has just made the newest claim, if the volume is a LUN.
     pub(crate) fn list_login(&mut self, run: Identity, initiator: &str) {
@@ -78,6 +86,26 @@ impl Entry {
         self.logins.0.retain(|it| it.host != run.host || it.initiator.is_some());
         let (host, initiator, run) = (run.host, Some(initiator.into()), Some(run.incarnation));
         self.logins.add(Login { host, initiator, lost_portal: None, epoch: self.epoch, run });
+    }
+
+    /// Lists the `disk add` that makes this entry, if the volume is a LUN. That command writes in the journal.
+    pub fn list_adding_command(&mut self, initiator: &str) {
+        if self.spec.volume.is_lun() {
+            let (host, initiator) = (self.spec.adding_command(), Some(initiator.into()));
+            self.logins.add(Login {
+                host,
+                initiator,
+                lost_portal: None,
+                epoch: self.epoch,
+                run: None,
+            });
+        }
+    }
+
+    /// Notes that no write of that command is on its way, and that it will send no more.
+    pub fn unlist_adding_command(&mut self) {
+        let command = self.spec.adding_command();
+        self.logins.0.retain(|it| it.host != command);
     }
 
     /// Notes that the volume's portals change from `old` to `new`. Every listed host may have a session
