@@ -211,8 +211,10 @@ impl DiskView {
             holders.extend(Some(holder.host).filter(|host| !holders.contains(host)));
         }
         let uri = spec.volume.uri.parse::<VolumeUri>().ok();
+        // Until the disk is opened, a write of `disk add` lands where it was meant to.
+        let could_harm = |host: &HostId| entry.log.opened.0 > 0 || *host != spec.adding_command();
         let former: std::collections::BTreeSet<_> =
-            entry.former_logins().map(|it| it.host).collect();
+            entry.former_logins().map(|it| it.host).filter(could_harm).collect();
         let view = Self {
             name: spec.name.clone(),
             size: spec.size_bytes,

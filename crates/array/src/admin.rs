@@ -115,7 +115,9 @@ impl ArrayAdmin {
     ) -> Result<(Volume, Option<String>), AdminError> {
         let ring = spec.size_bytes..JournalSuperblock::extent(spec).start;
         let backend = self.of(&spec.volume)?;
-        let (uri, warning) = with_recheck(is_unused, |it| backend.try_unmapping(ring, it)).await?;
+        let (uri, warning) =
+            with_recheck(spec.adding_command(), is_unused, |it| backend.try_unmapping(ring, it))
+                .await?;
         Ok((Volume { uri, ..spec.volume.clone() }, warning))
     }
 
@@ -129,7 +131,9 @@ impl ArrayAdmin {
         let (data, stamped) = JournalSuperblock::first(new);
         let slots = JournalSuperblock::slots(&new.spec).map(|slot| slot.start);
         let backend = self.of(&new.spec.volume)?;
-        let written = with_recheck(is_unused, |it| backend.write_first_superblock(slots, data, it));
+        let written = with_recheck(new.spec.adding_command(), is_unused, |it| {
+            backend.write_first_superblock(slots, data, it)
+        });
         Ok(written.await?.then_some(stamped))
     }
 

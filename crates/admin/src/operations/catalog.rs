@@ -4,7 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tandem_array::{AdminError, ArrayAdmin, ClientOptions, ForeignData, VolumeInfo, VolumeUri};
+use tandem_array::{
+    AdminError, ArrayAdmin, ClientOptions, ForeignData, VolumeInfo, VolumeUri, initiator_name,
+};
 use tandem_log::{DiskId, Epoch, SECTOR_BYTES};
 use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{
@@ -285,7 +287,9 @@ impl Operator {
             }
             let volume = array.with_findable_journal(&spec)?.unwrap_or(spec.volume);
             let spec = DiskSpec { volume, ..spec };
-            Ok(prepared.insert(first_entry(spec, epoch)).clone())
+            let entry = prepared.insert(first_entry(spec, epoch));
+            entry.list_adding_command(initiator_name());
+            Ok(entry.clone())
         });
         let spec = spec.await?;
         if let Some(entry) = prepared {
@@ -309,23 +313,31 @@ impl Operator {
         let is_as_prepared =
             |it: &Disk| it.entry == Entry { era: it.entry.era, ..prepared.clone() };
         let disk = self.find(&prepared.spec.name).await?.filter(is_as_prepared);
-        let Some(Disk { entry: old, revision }) = disk else { return Ok(None) };
+        let Some(Disk { entry: old, revision }) = disk else {
+            return self.unlist_adding_command(&prepared).await.map(|()| None);
+        };
         self.note("the disk has been added, but the array has not answered");
         let (array, mut entry) = (self.array(), old.clone());
         let is_unused = || async {
             matches!(self.find(&old.spec.name).await, Ok(Some(now)) if now.revision == revision)
         };
         let Ok((volume, warning)) = array.try_unmapping(&entry.spec, is_unused()).await else {
-            return Ok(None);
+            return self.end_adding_sessions(&prepared).await.map(|()| None);
         };
-        if may_stamp
-            && let Ok(Some(stamped)) = array.write_first_superblock(&old, is_unused()).await
-        {
-            entry = stamped;
-        }
+        entry.unlist_adding_command();
+        let written = match may_stamp {
+            true => array.write_first_superblock(&entry, is_unused()).await,
+            false => Ok(None),
+        };
+        let is_answered = written.is_ok();
+        entry = written.map_or(old.clone(), |stamped| stamped.unwrap_or(entry));
         entry.spec.volume = volume;
         if entry != old {
             let _ = self.with_retries(|| self.registry.compare_and_swap(revision, &entry)).await?;
+        }
+        match is_answered {
+            true => self.unlist_adding_command(&prepared).await?,
+            false => self.end_adding_sessions(&prepared).await?,
         }
         Ok(warning)
     }

@@ -13,7 +13,9 @@ impl Operator {
     /// Takes the operator's word that the target has no session of `host` to this disk's LUN. For the
     /// disk's owner, that counts only for portals that have been taken away.
     pub async fn vouch(&self, name: &str, host: HostId) -> Result<()> {
-        self.client(host).await?;
+        if host != self.disk(name).await?.entry.spec.adding_command() {
+            self.client(host).await?;
+        }
         loop {
             let Disk { mut entry, revision } = self.disk(name).await?;
             let listed: Vec<_> =
@@ -58,6 +60,37 @@ impl Operator {
                      session of the disk's former owners, first clear the LUN's reservations"
                 )))
             })?;
+        }
+        Ok(())
+    }
+
+    /// For the `disk add` that has made the entry `first`, and may have a write unanswered. If its sessions
+    /// cannot be ended, it stays listed for the disk's first owner, or for `disk remove`.
+    pub(super) async fn end_adding_sessions(&self, first: &Entry) -> Result<()> {
+        for login in first.logins.iter() {
+            if self.end_login(&first.spec.volume, login).await.is_err() {
+                return Ok(());
+            }
+        }
+        self.unlist_adding_command(first).await
+    }
+
+    /// For the same command, once no write of its own can be on its way.
+    pub(super) async fn unlist_adding_command(&self, first: &Entry) -> Result<()> {
+        let is_ours = |it: &Disk| it.entry.spec.id == first.spec.id;
+        while let Some(disk) = self.find(&first.spec.name).await?.filter(is_ours) {
+            let mut entry = disk.entry.clone();
+            entry.unlist_adding_command();
+            if entry == disk.entry {
+                break;
+            }
+            match self
+                .with_retries(|| self.registry.compare_and_swap(disk.revision, &entry))
+                .await?
+            {
+                Err(now) if now.revision != disk.revision => {}
+                _ => break,
+            }
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 
 use super::channel::{Channel, LOOK_EVERY};
 use super::history::History;
-use super::names;
+use super::names::{self, SessionName};
 use super::pair::{Pair, Side};
 use super::scsi::Fault;
 use super::session::{PATIENCE, Session};
@@ -34,7 +34,11 @@ impl Caller {
 
     /// A command shares its sessions with nobody.
     pub(super) fn of_command(lun: &Lun, turn: u64) -> Self {
-        let pair = Pair::new(lun, names::of_command(), Rc::default());
+        Self::of_named_command(lun, names::of_command(), turn)
+    }
+
+    pub(super) fn of_named_command(lun: &Lun, names: [SessionName; 3], turn: u64) -> Self {
+        let pair = Pair::new(lun, names, Rc::default());
         Self { pair, history: Rc::default(), number: 0, turn, in_use: None }
     }
 

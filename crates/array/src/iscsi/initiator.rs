@@ -3,14 +3,16 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use tandem_log::HostId;
+
 use super::caller::Caller;
 use super::channel::{Channel, LOOK_EVERY};
-use super::mark;
 use super::pair::Side;
 use super::reservation::{self, Key, Registrar, Reservations};
 use super::scsi::Fault;
 use super::taker::Taker;
 use super::uri::Lun;
+use super::{mark, names};
 
 /// How often the two sessions take turns. The holder's name can change while takers race.
 const MAX_TURNS: usize = 12;
@@ -18,6 +20,12 @@ const MAX_TURNS: usize = 12;
 /// Logs in for a command, under this machine's usual name.
 pub(super) async fn login(lun: &Lun) -> Result<Channel, Fault> {
     Ok(Caller::of_command(lun, 0).open(lun).await?.1)
+}
+
+/// The same for a command that an entry lists as `name`, so that others can end the session.
+pub(super) async fn login_as(lun: &Lun, name: HostId) -> Result<Channel, Fault> {
+    let [usual, _] = names::of_host(name, names::initiator_name(), lun);
+    Ok(Caller::of_named_command(lun, usual, 0).open(lun).await?.1)
 }
 
 /// Takes the reservation for a command's `key`, whatever the mark says.

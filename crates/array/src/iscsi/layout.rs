@@ -10,7 +10,7 @@ use tandem_protocol::recovery::{JournalSuperblock, VolumeFacts};
 use tandem_protocol::{Token, Volume};
 
 use super::channel::Channel;
-use super::initiator::login;
+use super::initiator::login_as;
 use super::mark::is_mark;
 use super::probe::{
     READS_AT_ONCE, confirm_unused, mark_offset, on_own_thread, place_mark, places_for_mark,
@@ -63,7 +63,7 @@ pub(super) async fn write_unless_reserved(
     recheck: Recheck,
 ) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
-        let channel = login(lun).await?;
+        let channel = login_as(lun, recheck.listed_as).await?;
         // This uses up any unit attention from before the login.
         channel.retry(&Command::read_capacity()).await?;
         confirm_unused(recheck).await?;

@@ -16,7 +16,7 @@ use tokio::task::{LocalSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use super::channel::{Channel, LOOK_EVERY};
-use super::initiator::{self, login, login_and_take};
+use super::initiator::{self, login, login_and_take, login_as};
 use super::reservation::{Key, Registrar, Reservations};
 use super::scsi::{Command, Fault};
 use super::tenure::{Limits, Tenure};
@@ -219,7 +219,7 @@ pub(super) async fn try_unmapping(
     recheck: Recheck,
 ) -> Result<(String, Option<String>), AdminError> {
     on_own_thread(lun, async move |lun| {
-        let channel = login(lun).await?;
+        let channel = login_as(lun, recheck.listed_as).await?;
         let mut limits = Limits::read(&channel).await?;
         confirm_unused(recheck).await?;
         let run = async |command| run_until_disturbed(&channel, command).await;
@@ -596,6 +596,10 @@ async fn try_fencing(lun: &Lun, allow_no_abort: bool) -> Result<Option<bool>, Fa
         }
         let registrar = Registrar { channel: &channels[1], abort: false };
         let holder = Key(first + if aborts { 1 } else { 2 });
+        // Nobody will end this session, so a write with data could be held up, and land at any later time.
+        if channels[0].retry(&Command::write(0, Bytes::new())).await == Err(Fault::Conflict) {
+            return Ok(Some(aborts));
+        }
         // The bytes that are there already, in case the target lets them through.
         let sector = channels[1].retry(&Command::read(0, SECTOR_BYTES)).await?;
         match channels[0].retry(&Command::write(0, sector)).await {

@@ -1,7 +1,10 @@
 //! A former owner's iSCSI sessions, which must not outlast its LUN's reservation.
 
-use std::io::Write;
-use std::net::SocketAddr;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::FileExt;
+use std::sync::mpsc;
+use std::thread;
 
 use anyhow::Result;
 use serde_json::{Value, json};
@@ -189,4 +192,111 @@ fn a_removal_ends_the_sessions_that_no_host_is_left_to_end() -> Result<()> {
     cable.mend();
     assert_eq!(stale_sessions(&cluster), json!(["h1"]));
     cluster.run(&["disk", "remove", "vm"]).map(drop)
+}
+
+/// A command that has been taken off the wire, with its connection to the target.
+struct Held {
+    pdu: Vec<u8>,
+    target: TcpStream,
+    /// Ends when the target has answered it, or has closed the connection.
+    answers: thread::JoinHandle<()>,
+}
+
+impl Held {
+    fn deliver(mut self) {
+        let _ = self.target.write_all(&self.pdu);
+        self.answers.join().expect("it does not panic");
+    }
+}
+
+/// A portal that holds each write whose data `is_wanted`, and hangs up on its sender if it `cuts`.
+fn holding_portal(
+    target: SocketAddr,
+    is_wanted: fn(&[u8]) -> bool,
+    cuts: bool,
+) -> Result<(SocketAddr, mpsc::Receiver<Held>)> {
+    let (listener, (hold, held)) = (TcpListener::bind("127.0.0.1:0")?, mpsc::channel());
+    let address = listener.local_addr()?;
+    let relay = move |mut initiator: TcpStream| -> io::Result<()> {
+        let mut target = TcpStream::connect(target)?;
+        initiator.set_nodelay(true).and(target.set_nodelay(true))?;
+        let (mut from, mut back) = (target.try_clone()?, initiator.try_clone()?);
+        let (stop, stopped) = mpsc::channel();
+        let answers = thread::spawn(move || {
+            let mut buffer = vec![0; 1 << 16];
+            while let Ok(len @ 1..) = from.read(&mut buffer)
+                && stopped.try_recv().is_err()
+                && back.write_all(&buffer[..len]).is_ok()
+            {}
+            let _ = back.shutdown(Shutdown::Both);
+        });
+        let mut pdu = vec![0; 48];
+        while initiator.read_exact(&mut pdu[..48]).is_ok() {
+            let data_bytes = u32::from_be_bytes([0, pdu[5], pdu[6], pdu[7]]) as usize;
+            pdu.resize(48 + data_bytes.next_multiple_of(4), 0);
+            initiator.read_exact(&mut pdu[48..])?;
+            if is_wanted(&pdu[48..]) {
+                let _ = (stop.send(()), hold.send(Held { pdu, target, answers }));
+                return if cuts { initiator.shutdown(Shutdown::Both) } else { Ok(()) };
+            }
+            target.write_all(&pdu)?;
+        }
+        target.shutdown(Shutdown::Both)
+    };
+    thread::spawn(move || {
+        for initiator in listener.incoming().flatten() {
+            let relay = relay.clone();
+            thread::spawn(move || relay(initiator));
+        }
+    });
+    Ok((address, held))
+}
+
+fn adding(uri: &str) -> [&str; 8] {
+    ["disk", "add", "vm", "--size", "16M", "--allow-preempt-without-abort", "--volume", uri]
+}
+
+/// On tgt a removal's reset would fail one held write anyway, so this looks at the session.
+#[test]
+fn the_session_of_a_disk_add_whose_write_is_held_does_not_outlast_its_disk() -> Result<()> {
+    let cluster = crate::cluster().hosts(2).flash_size("64M").up()?;
+    for is_killed in [true, false] {
+        let san = San::tgt(LUN_BYTES)?;
+        let is_trial = |data: &[u8]| data.starts_with(b"TNDMTRY1");
+        let (portal, held) = holding_portal(san.portal(), is_trial, !is_killed)?;
+        let mut command = cluster.command(&adding(&san.uri_at(portal))).spawn()?;
+        let held = held.recv()?;
+        if is_killed {
+            command.kill()?;
+        }
+        assert_eq!(command.wait()?.success(), !is_killed);
+        cluster.edit_entry("vm", |entry| assert!(is_killed || entry.logins.is_empty()))?;
+        assert_eq!(stale_sessions(&cluster), json!([]));
+        cluster.run(&["disk", "remove", "vm"])?;
+        wait_until("the target to end that session", || held.answers.is_finished())?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_trial_of_a_luns_fence_sends_no_data_that_could_be_held() -> Result<()> {
+    let (san, cluster) = (San::tgt(LUN_BYTES)?, crate::cluster().hosts(2).flash_size("64M").up()?);
+    let lun = std::fs::File::options().write(true).open(san.lun_path())?;
+    lun.write_all_at(b"old data", 0)?;
+    let (portal, held) = holding_portal(san.portal(), |data| data.starts_with(b"old data"), false)?;
+    let mut command = cluster.command(&adding(&san.uri_at(portal))).spawn()?;
+    let mut write = None;
+    wait_until("the command to end, or to write", || {
+        write = held.try_recv().ok();
+        write.is_some() || command.try_wait().is_ok_and(|it| it.is_some())
+    })?;
+    command.kill().and_then(|()| command.wait())?;
+    if write.is_some() {
+        cluster.run(&adding(&san.uri()))?;
+    }
+    cluster.run(&["disk", "remove", "vm"])?;
+    lun.write_all_at(b"new data", 0)?;
+    let was_sent = write.map(Held::deliver).is_some();
+    assert!(std::fs::read(san.lun_path())?.starts_with(b"new data") && !was_sent);
+    Ok(())
 }
