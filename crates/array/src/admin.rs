@@ -143,9 +143,15 @@ impl ArrayAdmin {
         Ok(self.of(&spec.volume)?.with_findable_journal(spec.size_bytes..spec.journal_end()))
     }
 
-    /// Ends that reservation. The fence's copy on the volume goes on keeping old owners out.
-    pub async fn end_reservation(&self, volume: &Volume) -> Result<(), AdminError> {
-        self.of(volume)?.end_reservation().await
+    /// [`adopt`](Self::adopt) for a volume that a forgotten disk has reserved. It stays reserved throughout.
+    pub async fn adopt_reserved(
+        &self,
+        volume: &Volume,
+        disk_bytes: u64,
+        allow_preempt_without_abort: bool,
+    ) -> Result<Adopted, AdminError> {
+        let journal = disk_bytes..disk_bytes + volume.journal_bytes;
+        self.of(volume)?.adopt_reserved(journal, allow_preempt_without_abort).await
     }
 
     /// The fences that earlier disks of other sizes have left on a LUN, which outlast its reservation. A

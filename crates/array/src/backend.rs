@@ -156,9 +156,13 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         Ok((self.to_stored(), None))
     }
 
-    /// Ends the reservation that [`Self::lay_out_if_reserved`] found, and leaves the fence's copy on the volume as it is.
-    async fn end_reservation(&self) -> Result<(), AdminError> {
-        Ok(())
+    /// [`Self::adopt`] under the reservation that [`Self::lay_out_if_reserved`] found. The volume stays reserved throughout.
+    async fn adopt_reserved(
+        &self,
+        journal: Range<u64>,
+        allow_no_abort: bool,
+    ) -> Result<Adopted, AdminError> {
+        self.adopt(journal, allow_no_abort).await
     }
 
     /// Where the fence's copy is, if a guest can have had that place, and no disk reaches `epoch`.

@@ -202,14 +202,20 @@ impl Operator {
             if uri.keeps_journal_apart() && has_spare && !self.has_second_format().await? {
                 return Err(Error::ImageSize { volume_bytes });
             }
+            let mut is_reserved = false;
             if accepted.forgotten_disk == Some(ForgottenDisk::Recover) {
                 if !accepted.overwrite_data {
                     self.refuse_a_guests_place(&spec).await?;
                 }
-                self.free_for_recovery(&spec, accepted).await?;
+                is_reserved = self.check_forgotten_reservation(&spec, accepted).await?;
             }
-            let adopt =
-                || array.adopt(&spec.volume, spec.size_bytes, accepted.preempt_without_abort);
+            let (size, no_abort) = (spec.size_bytes, accepted.preempt_without_abort);
+            let adopt = || async {
+                match is_reserved {
+                    true => array.adopt_reserved(&spec.volume, size, no_abort).await,
+                    false => array.adopt(&spec.volume, size, no_abort).await,
+                }
+            };
             let adopted = self.ask_array(adopt).await?;
             let spec = DiskSpec { volume: adopted.volume.clone(), ..spec };
             let mut facts = self.ask_array(|| array.read_facts(&spec)).await?;
@@ -362,19 +368,23 @@ impl Operator {
         user.map_or(Ok(()), |name| Err(Error::VolumeInUse(name)))
     }
 
-    /// Ends a forgotten disk's reservation, but only once its journal has been found. At any other
-    /// size, the reservation is the only sign that the LUN was used.
-    async fn free_for_recovery(&self, new: &DiskSpec, accepted: AddRisks) -> Result<()> {
+    /// Returns whether a forgotten disk has the LUN reserved, and ends the sessions that its superblock lists.
+    /// It fails unless that disk's journal is at this size.
+    async fn check_forgotten_reservation(
+        &self,
+        new: &DiskSpec,
+        accepted: AddRisks,
+    ) -> Result<bool> {
         let array = self.array();
         let lay_out = || array.lay_out_if_reserved(&new.volume, new.size_bytes);
-        let Some(volume) = self.ask_array(lay_out).await? else { return Ok(()) };
+        let Some(volume) = self.ask_array(lay_out).await? else { return Ok(false) };
         self.refuse_if_in_use(&volume).await?;
         let laid_out = DiskSpec { volume, ..new.clone() };
         let mut facts = self.ask_array(|| array.read_facts(&laid_out)).await?;
         facts.forget_forged_slots(&laid_out);
         let found = self.bring_back(&laid_out, &facts, accepted).await?;
         self.end_forgotten_sessions(&found.ok_or(Error::NothingToRecover)?).await?;
-        self.ask_array(|| array.end_reservation(&new.volume)).await
+        Ok(true)
     }
 
     /// The highest epoch of any disk that has been on this volume. One of another size has left its

@@ -164,8 +164,12 @@ impl Backend for Lun {
         layout::write_unless_reserved(self.clone(), slots, data, recheck).await.map(|()| true)
     }
 
-    async fn end_reservation(&self) -> Result<(), AdminError> {
-        probe::end_reservation(self.clone()).await
+    async fn adopt_reserved(
+        &self,
+        journal: Range<u64>,
+        allow_no_abort: bool,
+    ) -> Result<Adopted, AdminError> {
+        probe::adopt_reserved(self.clone(), journal, allow_no_abort).await
     }
 
     fn forged_fence_copy(&self, epoch: Epoch) -> Option<u64> {

@@ -1,6 +1,7 @@
 //! Trying a LUN's fencing before a disk is put on it, and giving the LUN back afterwards.
 //!
-//! The trial uses tokens of epoch zero, which every real owner outranks.
+//! The trial uses tokens of epoch zero, which every real owner outranks. On a forgotten disk's LUN it goes on from
+//! that disk's last token, and leaves the LUN reserved, since nobody knows all the sessions that may hold a write.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -101,7 +102,22 @@ pub(super) async fn adopt(
     journal: Range<u64>,
     allow_no_abort: bool,
 ) -> Result<Adopted, AdminError> {
-    on_own_thread(lun, async move |lun| examine(lun.clone(), journal, allow_no_abort).await).await
+    on_own_thread(lun, async move |lun| {
+        examine(lun.clone(), journal, allow_no_abort, Epoch(0)).await
+    })
+    .await
+}
+
+pub(super) async fn adopt_reserved(
+    lun: Lun,
+    journal: Range<u64>,
+    allow_no_abort: bool,
+) -> Result<Adopted, AdminError> {
+    on_own_thread(lun, async move |lun| {
+        let keys = Registrar { channel: &login(lun).await?, abort: false }.keys().await?;
+        examine(lun.clone(), journal, allow_no_abort, last_epoch(&keys)?).await
+    })
+    .await
 }
 
 pub(super) async fn lay_out_if_reserved(
@@ -115,18 +131,6 @@ pub(super) async fn lay_out_if_reserved(
         let (uri, journal_bytes) = (lun.to_stored(), journal.end - journal.start);
         let volume = Volume { uri, identity: lun.identity.clone(), journal_bytes };
         Ok((last_epoch(&keys)? > Epoch(0)).then_some(volume))
-    })
-    .await
-}
-
-pub(super) async fn end_reservation(lun: Lun) -> Result<(), AdminError> {
-    on_own_thread(Lun { abort: false, ..lun }, async move |lun| {
-        let keys = Registrar { channel: &login(lun).await?, abort: false }.keys().await?;
-        let key = next_key(&keys, last_epoch(&keys)?)?;
-        let taken = login_and_take(lun, key).await?;
-        // No later taker will find a key by which to abort the last owner's writes.
-        initiator::outwait_losers(&taken, key).await?;
-        Registrar { channel: &taken.channel, abort: false }.register(Key::NONE).await
     })
     .await
 }
@@ -517,6 +521,7 @@ async fn examine(
     mut lun: Lun,
     mut journal: Range<u64>,
     allow_no_abort: bool,
+    epoch: Epoch,
 ) -> Result<Adopted, Fault> {
     // Before anything is registered, in case a portal leads elsewhere.
     path::check_all(&lun, &[]).await?;
@@ -524,7 +529,7 @@ async fn examine(
     let mark_offset = find_or_place_mark(&channel, &mut lun, &mut journal).await?;
 
     // Another `disk add` removes this one's keys, and then the trial proves nothing.
-    let aborts = match try_fencing(&lun, allow_no_abort).await {
+    let aborts = match try_fencing(&lun, allow_no_abort, epoch).await {
         Err(Fault::Fenced | Fault::TokenUsed) => None,
         tried => tried?,
     };
@@ -555,7 +560,7 @@ async fn examine(
 
 /// Has one session fence another, through the next portal if there are several, and leaves the LUN as it was. Returns whether the target has
 /// PREEMPT AND ABORT, or `None` if the trial was disturbed.
-async fn try_fencing(lun: &Lun, allow_no_abort: bool) -> Result<Option<bool>, Fault> {
+async fn try_fencing(lun: &Lun, allow_no_abort: bool, epoch: Epoch) -> Result<Option<bool>, Fault> {
     let keys = Registrar { channel: &login(lun).await?, abort: false }.keys().await;
     let keys = keys.map_err(|fault| match fault {
         Fault::Unsupported(_) => Fault::Unusable(
@@ -565,11 +570,16 @@ async fn try_fencing(lun: &Lun, allow_no_abort: bool) -> Result<Option<bool>, Fa
         ),
         fault => fault,
     })?;
-    let first = next_key(&keys, Epoch(0))?.0;
+    let first = next_key(&keys, epoch)?.0;
     let take =
         async |step, abort| login_and_take(&Lun { abort, ..lun.clone() }, Key(first + step)).await;
 
-    let mut channels = vec![take(0, false).await?.channel];
+    let taken = take(0, false).await?;
+    if taken.had_an_owner() {
+        // No later taker will find a key by which to abort the last owner's writes.
+        initiator::outwait_losers(&taken, Key(first)).await?;
+    }
+    let mut channels = vec![taken.channel];
     let trial = async {
         if path::check_all(lun, &[]).await? != Some(Key(first)) {
             return Ok(None);
@@ -612,7 +622,7 @@ async fn try_fencing(lun: &Lun, allow_no_abort: bool) -> Result<Option<bool>, Fa
         }
     };
     let fencing = trial.await;
-    if let Some(channel) = channels.last() {
+    if let Some(channel) = channels.last().filter(|_| epoch == Epoch(0)) {
         Registrar { channel, abort: false }.register(Key::NONE).await?;
     }
     fencing

@@ -300,3 +300,24 @@ fn the_trial_of_a_luns_fence_sends_no_data_that_could_be_held() -> Result<()> {
     assert!(std::fs::read(san.lun_path())?.starts_with(b"new data") && !was_sent);
     Ok(())
 }
+
+#[test]
+fn a_lun_stays_reserved_while_its_disk_is_added_again_without_one_of_its_portals() -> Result<()> {
+    let san = San::lio(LUN_BYTES)?;
+    let valve = Valve::new(san.second_portal())?;
+    let cluster = cluster_with_a_disk(&san.uri_at(valve.address()), &[])?;
+    hold_destage(&cluster, &valve)?;
+    cluster.kill_together(&["h1", "h2", "h3", "etcd"])?;
+
+    let other = crate::cluster().flash_size("64M").up()?;
+    other.run(&[&adding(&san.uri())[..], &["--recover"]].concat())?;
+    let (array, uri) = (tandem_array::ArrayAdmin::new(Default::default()), san.uri());
+    let volume = tandem_protocol::Volume { uri, identity: None, journal_bytes: 64 << 20 };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    assert!(runtime.block_on(array.lay_out_if_reserved(&volume, 16 << 20))?.is_some());
+    std::fs::File::options().write(true).open(san.lun_path())?.write_all(&[2; BYTES])?;
+    held_writes_do_not_land(&san, &valve)?;
+
+    other.run(&["recover", "--yes", "--accept-loss", "vm"])?;
+    other.run(&["disk", "attach", "vm", "--host", "h1", "--accept-loss"]).map(drop)
+}
