@@ -515,3 +515,16 @@ fn no_write_in_flight_outlives_a_race_of_takers_on_shared_sessions() {
         }
     }
 }
+
+#[test]
+fn a_disk_whose_lun_has_gone_does_not_disturb_the_lun_that_has_its_number_now() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let (new, second) = (adopt(&san, Vec::new()), Cable::new(san.portal()).unwrap());
+    let mut old = through(&new, &san, &[second.address(), san.portal()]).remove(0);
+    old.identity = Some(tandem_protocol::VolumeId("naa.6000".into()));
+    let new = through(&new, &san, &[san.portal(), second.address()]);
+    let mut host = owner("h1", &new, 1);
+    let fence = host.at(&old).run(token(1, 0), ArrayOp::Fence);
+    assert!(matches!(fence, Err(ArrayError::WrongVolume { .. })), "{fence:?}");
+    check_that_they_work(&mut host, &new, token(1, 0));
+}

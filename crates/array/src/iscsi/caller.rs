@@ -55,6 +55,7 @@ impl Caller {
     /// Opens the token's first channel. After a failure it prefers the session that the LUN did not have.
     /// Otherwise it prefers one that is logged in, and then the one at the URI's own portal.
     pub(super) async fn open(&self, lun: &Lun) -> Result<(Side, Channel), Fault> {
+        self.claim_number(lun).await?;
         self.check_is_latest()?;
         for session in Side::BOTH.into_iter().filter_map(|side| self.pair.live(side)) {
             session.traffic().end_lun(lun.number, Fault::superseded());
@@ -82,6 +83,16 @@ impl Caller {
             opened => return Ok((other, opened?)),
         };
         Ok((side, self.insist_on(side, lun).await?))
+    }
+
+    /// A session has one channel for each number. If another disk's LUN has had this one, a session of its own
+    /// must first show that the number leads to this LUN now.
+    async fn claim_number(&self, lun: &Lun) -> Result<(), Fault> {
+        if self.pair.identities.borrow().get(&lun.number).is_some_and(|it| *it != lun.identity) {
+            Box::pin(Self::of_command(lun, self.turn).open(lun)).await?;
+        }
+        self.pair.identities.borrow_mut().insert(lun.number, lun.identity.clone());
+        Ok(())
     }
 
     /// Opens a channel on one side, unless that takes long or needs its session replaced.

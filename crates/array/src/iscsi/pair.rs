@@ -3,10 +3,11 @@
 //! There are two because a session cannot fence its own commands. [`super::caller`] chooses between them.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use tandem_protocol::VolumeId;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -46,6 +47,8 @@ pub(super) struct Pair {
     pub refusal: RefCell<Option<Fault>>,
     /// The numbers of the LUNs that have used it.
     pub luns: RefCell<HashSet<u16>>,
+    /// Which LUN each number was last used for.
+    pub identities: RefCell<HashMap<u16, Option<VolumeId>>>,
     sides: [Place; 2],
     replaced_at: Cell<Option<Instant>>,
     endings: Rc<Endings>,
@@ -61,9 +64,18 @@ struct Place {
 
 impl Pair {
     pub(super) fn new(lun: &Lun, names: [SessionName; 3], endings: Rc<Endings>) -> Rc<Self> {
-        let (refusal, luns, sides, replaced_at) = Default::default();
+        let (refusal, luns, identities, sides, replaced_at) = Default::default();
         let common_portal = lun.portals[0].clone();
-        Rc::new(Self { common_portal, names, refusal, luns, sides, replaced_at, endings })
+        Rc::new(Self {
+            common_portal,
+            names,
+            refusal,
+            luns,
+            identities,
+            sides,
+            replaced_at,
+            endings,
+        })
     }
 
     fn last(&self, side: Side) -> Option<Rc<Session>> {
