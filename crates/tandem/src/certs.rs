@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::json;
-use tandem_admin::operations::{Finding, RotationStep};
+use tandem_admin::operations::{Finding, Flaw, RotationStep};
 use tandem_log::HostId;
 use tandem_tls::{Authority, RevocationList};
 
@@ -66,11 +66,15 @@ pub fn run(global: &Global, Args { command }: Args) -> anyhow::Result<()> {
 
 /// `untried` has the ports that could not be tried with the key.
 pub fn describe_revocation(host: HostId, untried: &[Finding]) -> String {
-    let untried: String = untried.iter().map(|it| format!("Not checked: {it}.\n")).collect();
+    let untried = describe_untried(untried);
     format!(
         "{host}'s key is revoked; `tandem host bundle {host}` makes a new one.\n{untried}\
          etcd keeps connections that are open. If the key may be in other hands, restart its members in turn, and then run `tandem certs check`."
     )
+}
+
+fn describe_untried(untried: &[Finding]) -> String {
+    untried.iter().map(|it| format!("Not checked: {it}.\n")).collect()
 }
 
 fn issue(global: &Global) -> anyhow::Result<()> {
@@ -103,9 +107,15 @@ fn accept(global: &Global) -> anyhow::Result<()> {
 
 fn check(global: &Global) -> anyhow::Result<()> {
     let findings = look_within(global, CHECK_LIMIT, async |it| it.check_keys().await)?;
-    global.print(&json!({ "findings": findings }), |_| match &findings[..] {
-        [] => "Every port admits the keys that it should, and no others.".into(),
-        _ => findings.iter().map(|finding| format!("{finding}\n")).collect(),
+    let (untried, findings): (Vec<_>, Vec<_>) =
+        findings.into_iter().partition(|it| it.flaw == Flaw::PeerPortUnreachable);
+    global.print(&json!({ "findings": findings, "not_checked": untried }), |_| {
+        let other = if untried.is_empty() { "" } else { "other " };
+        let verdict = match &findings[..] {
+            [] => format!("Every {other}port admits the keys that it should, and no others."),
+            _ => findings.iter().map(|finding| format!("{finding}\n")).collect(),
+        };
+        describe_untried(&untried) + &verdict
     })?;
     anyhow::ensure!(findings.is_empty(), "mend those ports, and check again");
     Ok(())

@@ -14,6 +14,7 @@
 //! control.crt  .key       control.tandem
 //! ```
 
+mod any_server;
 mod authority;
 mod certificate;
 mod credentials;
@@ -35,8 +36,8 @@ pub use records::{MAX_RECORD_BYTES, Opened, RecordError, Session};
 pub use revocation::RevocationList;
 pub use role::Role;
 pub use stream::{
-    Knock, Stream, avoid_pacing, dial, dial_and_identify, knock, prepare_socket, root_cause,
-    shows_certificate,
+    Knock, Stream, avoid_pacing, dial, dial_and_identify, is_open_to, knock, prepare_socket,
+    root_cause, shows_certificate,
 };
 
 /// The `--cipher-suites` that leave etcd only TLS 1.3.

@@ -400,7 +400,64 @@ fn a_member_that_the_config_owns_to_is_no_stranger_at_any_port_or_as_a_learner()
 }
 
 #[test]
-fn a_peer_port_without_tls_fails_the_check_and_no_retirement() -> Result<()> {
+fn a_peer_port_that_answers_others_than_members_fails_the_check_and_a_revocation() -> Result<()> {
+    let cluster = cluster()?;
+    let config = Config::load(&cluster.config_path())?;
+    let first = config.etcd.addresses().next().context("an endpoint")?;
+    let (machine, port) = first.rsplit_once(':').context("a port")?;
+    let [client_address, peer_address] =
+        [10, 20].map(|more| format!("{machine}:{}", port.parse().unwrap_or(0) + more));
+    let url = format!("https://{peer_address}");
+    let PemPaths { ca, cert, key } = PemPaths::new(&config.certs, Role::Admin);
+    let mut etcdctl = Command::new("etcdctl");
+    etcdctl.arg(format!("--endpoints=https://{first}")).arg("--cacert").arg(ca);
+    etcdctl.arg("--cert").arg(cert).arg("--key").arg(key);
+    run_tool(etcdctl.args(["member", "add", "x", "--learner", "--peer-urls", &url]))?;
+    cluster.edit_config(|it| {
+        let etcd = it["etcd"].as_table_mut().expect("it is a section");
+        etcd.insert("peers".into(), vec![peer_address.as_str()].into());
+    })?;
+    for command in [&["certs", "check"][..], &["certs", "revoke", "h3"]] {
+        let said = cluster.run(command)?;
+        assert!(said.contains("Not checked") && said.contains(&url), "{said}");
+    }
+
+    let foreign = cluster.dir().join("foreign");
+    tandem_tls::Authority::open(&foreign)?.issue(Role::Etcd, &[machine.into()])?;
+    let any_key = &["--peer-cert-allowed-cn"][..];
+    let no_key =
+        &["--peer-cert-allowed-cn", "--peer-client-cert-auth", "--peer-trusted-ca-file"][..];
+    for (certs, left_out) in [(config.certs.clone(), any_key), (foreign, no_key)] {
+        let (client_address, peer_address) = (client_address.clone(), peer_address.clone());
+        let data_dir = tempfile::tempdir_in(cluster.dir())?.keep();
+        let members = vec![Member { name: "x".into(), client_address, peer_address, data_dir }];
+        let mut words = Ensemble { members, certs: Some(certs) }.command_line(0).into_iter();
+        let mut etcd = Command::new(words.next().context("a program")?);
+        while let Some(word) = words.next() {
+            match left_out.iter().find(|it| word.to_string_lossy().starts_with(*it)) {
+                Some(flag) if flag.ends_with("-file") => _ = words.next(),
+                Some(_) => {}
+                None => _ = etcd.arg(word),
+            }
+        }
+        let _etcd = KillOnDrop(etcd.spawn()?);
+        wait_for("the check to name the port", || {
+            let check = cluster.command(&["certs", "check"]).output()?;
+            let said = String::from_utf8(check.stdout)?;
+            ensure!(
+                !check.status.success() && said.contains("answers others than members"),
+                "{said}"
+            );
+            Ok(())
+        })?;
+        let refusal = cluster.refusal(&["certs", "revoke", "h3"])?;
+        assert!(refusal.contains(&url), "{refusal}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_peer_port_without_tls_fails_the_check_and_a_retirement() -> Result<()> {
     let cluster = cluster()?;
     let config = Config::load(&cluster.config_path())?;
     let etcd = config.etcd.addresses().next().context("an endpoint")?;
@@ -417,8 +474,11 @@ fn a_peer_port_without_tls_fails_the_check_and_no_retirement() -> Result<()> {
     etcdctl(&["member", "update", id, "--peer-urls", &url])?;
 
     cluster.kill("h3")?;
-    let retired = cluster.run(&["host", "retire", "h3"])?;
-    assert!(retired.contains("no TLS on its peer port"), "{retired}");
+    let refusal = cluster.refusal(&["host", "retire", "h3"])?;
+    assert!(
+        refusal.contains("no TLS on its peer port") && refusal.contains("flash is retired"),
+        "{refusal}"
+    );
     let check = cluster.command(&["certs", "check"]).output()?;
     assert!(!check.status.success() && String::from_utf8(check.stdout)?.contains(&url));
     Ok(())

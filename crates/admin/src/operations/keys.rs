@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use futures_util::future::join_all;
 use serde::Serialize;
 use tandem_log::HostId;
-use tandem_tls::{Authority, Credentials, Knock, Role, Rotation, Trial, knock};
+use tandem_tls::{Authority, Credentials, Knock, Role, Rotation, Trial, is_open_to, knock};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Operator, POLL};
@@ -59,6 +59,9 @@ pub enum Flaw {
     AdmitsMonitor,
     StrangeMember,
     PeersWithoutTls,
+    PeerPortOpen,
+    /// No fault: a firewall may keep all but the members from that port.
+    PeerPortUnreachable,
     CertificateEnding,
 }
 
@@ -81,6 +84,19 @@ impl fmt::Display for Finding {
                     f,
                     "{role} at {address} has no TLS on its peer port, so whoever reaches that can \
                      read and write etcd without a key: give it the peer options of its etcd.env"
+                );
+            }
+            Flaw::PeerPortOpen => {
+                return write!(
+                    f,
+                    "{role} at {address} answers others than members at its peer port, and they can \
+                     read and write etcd there: give it the peer options of its etcd.env"
+                );
+            }
+            Flaw::PeerPortUnreachable => {
+                return write!(
+                    f,
+                    "{role} at {address} makes no TLS 1.3 handshake with this machine at its peer port"
                 );
             }
             Flaw::CertificateEnding => "has under 30 days of certificate left",
@@ -135,6 +151,19 @@ impl TrialKeys {
         Ok(Self { admin, others })
     }
 
+    /// The port may have an authority of its own, so its certificate is not looked at.
+    async fn flaw_of_peer_port(&self, address: &str) -> Option<Flaw> {
+        let is_listed = |flaw| matches!(flaw, Flaw::AdmitsRevokedKey | Flaw::AdmitsMonitor);
+        for (key, ..) in self.others.iter().filter(|(.., flaw)| is_listed(*flaw)) {
+            match timeout(KNOCK_TIMEOUT, is_open_to(address, key, Role::Etcd, HTTP_REQUEST)).await {
+                Ok(Ok(false)) => {}
+                Ok(Ok(true)) => return Some(Flaw::PeerPortOpen),
+                _ => return Some(Flaw::PeerPortUnreachable),
+            }
+        }
+        None
+    }
+
     async fn flaws_of(&self, role: Role, address: &str) -> Vec<Flaw> {
         let request = if role == Role::Array { &tandem_array::wire::HELLO } else { HTTP_REQUEST };
         let try_key =
@@ -166,12 +195,12 @@ impl Operator {
     pub async fn check_keys(&self) -> Result<Vec<Finding>> {
         self.config.learn_revocations().await?;
         let findings = self.check_until_mended(RELOADING_TIME, |flaw| flaw != Flaw::Silent).await?;
-        Ok(self.check_members(findings).await)
+        self.check_members(findings).await
     }
 
     /// Adds each member of etcd that is not where the config puts one. Any key can add a member or
-    /// move one, and etcd then calls that address itself, whatever has been revoked.
-    async fn check_members(&self, mut findings: Vec<Finding>) -> Vec<Finding> {
+    /// move one, and etcd then calls that address itself, whatever has been revoked. It tries the others' peer ports.
+    async fn check_members(&self, mut findings: Vec<Finding>) -> Result<Vec<Finding>> {
         let mut expected: Vec<_> = self.config.etcd.addresses().filter_map(peer_url).collect();
         expected.extend(self.config.etcd.peers.iter().map(|it| format!("https://{it}")));
         // A member answers from its own copy of the list, so each is asked.
@@ -182,7 +211,7 @@ impl Operator {
         let addresses = self.config.etcd.addresses().filter(|address| !is_shut(address));
         let ask = async |address| (address, self.registry.members_known_at(address).await);
         let answers = join_all(addresses.map(ask)).await;
-        let mut strangers = BTreeSet::new();
+        let mut ports = BTreeSet::new();
         for (address, answer) in answers {
             let Ok(members) = answer else {
                 let (role, address) = (Role::Etcd.to_string(), address.into());
@@ -190,20 +219,22 @@ impl Operator {
                 continue;
             };
             for (id, urls) in members {
-                let strange = urls.into_iter().filter(|url| !expected.contains(url));
-                strangers.extend(strange.map(|url| (id, url)));
+                ports.extend(urls.into_iter().map(|url| (id, url)));
             }
         }
-        let is_ours = |url: &str| {
-            url.strip_prefix("http://")
-                .is_some_and(|it| expected.contains(&format!("https://{it}")))
+        let keys = TrialKeys::new(&self.config.authority()?)?;
+        let is_ours = |address: &str| expected.contains(&format!("https://{address}"));
+        let examine = async |(id, url): (u64, String)| {
+            let flaw = match url.split_once("://").filter(|(_, address)| is_ours(address)) {
+                Some(("https", address)) => keys.flaw_of_peer_port(address).await?,
+                Some(("http", _)) => Flaw::PeersWithoutTls,
+                _ => Flaw::StrangeMember,
+            };
+            let (role, address) = (format!("etcd member {id:x}"), url.escape_debug().to_string());
+            Some(Finding { role, address, flaw })
         };
-        findings.extend(strangers.into_iter().map(|(id, url)| Finding {
-            role: format!("etcd member {id:x}"),
-            address: url.escape_debug().to_string(),
-            flaw: if is_ours(&url) { Flaw::PeersWithoutTls } else { Flaw::StrangeMember },
-        }));
-        findings
+        findings.extend(join_all(ports.into_iter().map(examine)).await.into_iter().flatten());
+        Ok(findings)
     }
 
     /// Tries a port again for as long as it has a flaw that `may_pass`, and `patience` lasts.
@@ -271,15 +302,16 @@ impl Operator {
         }
         let is_open = |flaw| flaw == Flaw::AdmitsRevokedKey;
         let findings = self.check_until_mended(SPREADING_TIME, is_open).await?;
-        let findings = self.check_members(findings).await.into_iter();
+        let findings = self.check_members(findings).await?.into_iter();
+        let needs_no_key =
+            |flaw| matches!(flaw, Flaw::StrangeMember | Flaw::PeersWithoutTls | Flaw::PeerPortOpen);
         let (findings, mut others): (Vec<_>, Vec<_>) =
-            findings.partition(|it| is_open(it.flaw) || it.flaw == Flaw::StrangeMember);
+            findings.partition(|it| is_open(it.flaw) || needs_no_key(it.flaw));
         if !findings.is_empty() {
             return Err(Error::StillAdmitted { host, findings });
         }
-        // A port without TLS never asked for the key, so no revocation could do more there.
         others.retain(|it| {
-            matches!(it.flaw, Flaw::Silent | Flaw::RefusesAdmin | Flaw::PeersWithoutTls)
+            matches!(it.flaw, Flaw::Silent | Flaw::RefusesAdmin | Flaw::PeerPortUnreachable)
         });
         Ok(others)
     }
@@ -302,6 +334,7 @@ impl Operator {
                 Flaw::RefusesAdmin | Flaw::RefusesNextAuthority | Flaw::ShowsOldCertificate => true,
                 Flaw::AdmitsOldAuthority | Flaw::AdmitsRevokedKey | Flaw::AdmitsMonitor => false,
                 Flaw::StrangeMember | Flaw::PeersWithoutTls | Flaw::CertificateEnding => false,
+                Flaw::PeerPortOpen | Flaw::PeerPortUnreachable => false,
             });
             if !findings.is_empty() {
                 return Err(Error::NotReadyToRotate(findings));
