@@ -28,6 +28,10 @@ does not know, it reads everything past the journal. An earlier disk's journal d
 
 Contents that state no size, and have only zeros from `--size` on, look the same as contents that end there. No byte of them is lost, but the guest gets a shorter disk than it had.
 
+No check can close that. A disk of 32 MiB on a roomy LUN, and one of 128 MiB that ends in zeros, can be the same bytes on LUNs of the same size. The command is the same too, and is right for the first.
+Refusing a LUN with much room to spare would refuse the first, as on any array that grows LUNs by whole GiB. It would still accept a LUN that was never grown, at 65 MiB less than its size.
+The only other evidence is the operator's word, which `--size` already is. `disk resize` gives the guest its zeros back.
+
 ## Test
 
 `a_size_that_ends_inside_a_file_system_is_refused_although_only_free_space_follows` and `a_size_that_leaves_data_past_the_journal_is_refused` in `lab/e2e/tests/volumes.rs`.

@@ -87,3 +87,10 @@ A cluster in format 2 therefore has no such disk. One that was forgotten before 
 
 Tests: `a_new_disk_is_found_by_a_search_although_an_earlier_release_left_its_fence_elsewhere` and `an_upgrade_is_not_committed_while_a_journal_is_where_no_search_looks` in `lab/e2e/tests/san.rs`.
 The first replaces the test that a new disk kept the old place. The script of the known issue is deleted.
+
+## Searching near the size that the contents state
+
+The script came back, for a disk that was forgotten before the commit. If the LUN has a partition table or a file system, that says about how large the disk was. `disk add` now also reads every sector within 128 MiB of where such a disk's journal ended.
+That is up to 257 MiB more, and only 1 MiB if `--size` is the stated size. The test is `a_forgotten_fence_in_any_sector_is_noticed_near_the_size_that_its_luns_contents_state` in `lab/e2e/tests/san.rs`.
+
+A disk whose contents state no size, or a much smaller one, is still missed at a far larger `--size`. The argument above stands: only a read of every such LUN from end to end finds it, and that was tried.

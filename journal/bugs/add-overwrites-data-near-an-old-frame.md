@@ -23,6 +23,17 @@ Having `disk remove` zero the journal was rejected. It would not help LUNs that 
 
 A removed disk's journal needs `--force` if it has a torn frame, or ends inside the last frame of a still earlier disk.
 
-## What is left
+## The gap, and a needless refusal
 
-Data that lies wholly in such a gap, and harms neither frame beside it, is still overlooked.
+That fix left data that lay wholly in such a gap overlooked. A tester of the fixes also found its cost in plain use: after a LUN had been added and removed twice, the second journal's last frame ended inside one of the first's, and `disk add` refused.
+
+Both have one cause. What a later frame leaves of an older one is guests' data with no header, and nothing can tell it from other data. Checking each whole record in the gap was considered. The piece before the first of them, up to 35 KiB, would still be a guess.
+
+So `disk add` now excuses nothing but zeros and whole frames, and `disk remove` zeroes the pieces while the place is still Tandem's. It zeroes only sectors within reach of a frame's header that states its own place.
+That answers the objection above: a grown disk has no such header there, since a resize zeroes the old journal.
+
+Tests: `two_journals_over_one_another…` in `lab/e2e/tests/arrays/old_journals.rs`, on tgt and on the test array, and `data_in_the_gap_between_two_laps_is_found`.
+The first version zeroed nothing on the test array, which binds a token to its connection.
+
+The removal of a disk that has used its journal reads 64 MiB, and fences once more if it finds pieces. It goes on if they cannot be read or zeroed. An interrupted removal's zeros can be held up in the network, like its copy of the fence, and land later in the old journal's place.
+A wrapped journal that an earlier release gave back now needs `--force`. One that was never given back, as after `--discard` or on a copy of a LUN, needs that or `--accept-loss`.

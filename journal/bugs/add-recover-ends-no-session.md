@@ -20,7 +20,13 @@ It ends the sessions that the superblock's entry lists, or refuses and leaves th
 
 The command needs every portal that it is given. Otherwise the operator checks the target, and clears the reservation by hand.
 
+## Keeping the reservation
+
+The superblock records no portals, so sessions at one that the operator left out were not ended. Nor were those of a taker that died before its first write of the superblock had landed.
+
+The command now never ends the reservation. Its trial of the fence was thought to need a LUN with no keys, but it needs only keys above those that are there. It goes on from the forgotten disk's last key, in the same epoch, and leaves its own in place.
+The test is `a_lun_stays_reserved_while_its_disk_is_added_again_without_one_of_its_portals`. The trial and the disk's first login can each take a second longer, since they preempt a key that is above the fence's copy.
+
 ## What is left
 
-The superblock records no portals, so sessions at one that the operator leaves out are not ended. Nor are those of a taker that died before its first write of the superblock had landed.
-Keeping the LUN reserved would cover both, but the trial of its fencing needs a LUN with no keys.
+Nothing records such a session, so nothing ends it. Its write can land if it is held until the recovered disk has been removed, or its LUN mapped anew.

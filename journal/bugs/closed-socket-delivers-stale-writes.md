@@ -128,3 +128,13 @@ If they were another host's, it never failed. The target ends a session as soon 
 Shared sessions make that common, since every taker of a dead host's disks ends the same sessions. The witness now has a random ISID, so no rival can touch it or close it on the target's behalf. The logins under the host's own names cannot be kept apart:
 cutting a session is their purpose, and a lock in etcd would not bind the host itself, or `disk remove` after a pause. So the retry for a second is gone, and a single login that is cut, at a portal that has just passed the trial, is made again, up to eight times, by hosts and commands alike.
 `hosts_and_commands_that_end_the_same_sessions_at_once_all_succeed` has the real race, and `an_ending_outlasts_rivals_that_cut_its_login…` forces it. Both fail with one try.
+
+## Why a takeover does not wait for the ending
+
+If a taker wrote nothing until the old sessions had ended, a held write could land only on the data that it was meant for. That was considered, and not built.
+
+An owner that ran 0.3.0 chose its ISIDs at random, and recorded them nowhere. Nobody can end its sessions, so the death of that one host would stop its disks until an operator came.
+And a session can be ended only at its own portal. When a portal fails, its owner's own session there is such a session, so that one failure would stop the disk too.
+Waiting only for the portals that answer would remove a fraction of a second from a window that the operator has to hit, and leave both cases.
+
+What is left needs an operator to drop the LUN's reservation while `status` says not to. No initiator can prevent that, or make a write that has already been sent conditional.

@@ -34,3 +34,18 @@ A reservation for the length of the trial was rejected. The next command would p
 On tgt the trial's write or its unmap was held up in the network, or the write in the drive. Meanwhile the disk was used, given a weight, grown, or grown, removed and added again, or a larger disk was added on its LUN. The larger disk was refused, and the weight was kept.
 But a trial that went on after the disk had grown [erased the guest's data there](stale-zeros-pass-tgts-fence.md): on tgt an owner's reservation does not refuse an unmap, and a removal ends it. The trial now ends at the unit attention of an owner's login.
 A target with PREEMPT AND ABORT gives it none, so by reading its write can still land there, if it is held up until the disk has been removed.
+
+## Listing the command's sessions
+
+The rule for hosts now covers the command: whoever may have a write on its way is listed in the entry before it logs in, and the LUN is given back only when its sessions have ended.
+The first entry lists `disk add` under a name that follows from the disk's id, and the command logs in with that name's ISIDs. It takes itself off once its writes are answered, or once it has ended its own sessions.
+If it is killed, the first owner or `disk remove` ends them. Those of 0.4.0 do too, by reading, since the list's format is the same.
+
+A reset of the LUN at the removal was considered. Its unit attention would fail the one held write, but not every target gives one to each session.
+
+The trial of the fence had the same fault, before there is any entry. Its loser wrote sector 0's own bytes back, and that write could be held until the disk had been added, used and removed. It now first sends a write of no sectors, which tgt and LIO
+refuse with a reservation conflict. Only a target that does not is sent the sector.
+
+Tests: `the_session_of_a_disk_add_whose_write_is_held_does_not_outlast_its_disk` and `the_trial_of_a_luns_fence_sends_no_data_that_could_be_held` in `lab/e2e/tests/arrays/sessions.rs`.
+
+`disk add` reads its entry once more. After an interrupted one, `status` says `stale-sessions` for the first 15 s of the first attachment, and a removal before then needs every portal, or `disk vouch`.

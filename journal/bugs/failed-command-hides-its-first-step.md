@@ -26,4 +26,4 @@ and repeating the command could change nothing. A member at any other address st
 
 ## Cost
 
-A script that retires a host no longer stops at an etcd whose peer port is open to all. It must run `tandem certs check` to find that.
+A script that retired a host no longer stopped at an etcd whose peer port is open to all. [A later fix](open-peer-port-passes-the-check.md) has it stop again.

@@ -38,3 +38,14 @@ runs, and unmaps it if it is all zeros. Unlike skipping the end, that is a comma
 
 This is not done after other errors. LIO reports a full pool as it does a bad sector, and there the read-back after an unmap that was ignored would show the cached zeros again. [A later fix](full-pool-holds-a-trim-on-lio.md) tells most
 such cases apart. An end in a granule that has data stays dirty until the pool has room, if the array needs space to overwrite it.
+
+## Cached zeros of another write
+
+The read-back could still be fooled on a LUN that had neither been caught nor been seen to unmap. So zeros that are read now prove nothing there. Until `disk add` or the owner has seen an unmap turn data into zeros,
+a trim writes zeros after its unmap, and then unmaps again. If the LUN ignores unmaps, the next flush covers those zeros. If not, their space comes back.
+
+Trying an unmap on a sector of the trim's own range would be cheaper. It was rejected, because a crash in a write-through trim would show that sector to the guest.
+
+The test is `a_trim_of_what_reads_as_zeros_is_written_on_a_lun_that_has_not_been_seen_to_unmap`. The last step of `no_later_owner_believes_an_unmap…` relied on the bug, and now trims real data.
+
+On such a LUN a trim of zeros costs as much as writing them, and can wait for a full pool, until some trim has met data. A LUN that `disk add` has tried pays nothing.

@@ -33,3 +33,8 @@ The first fix refused honest clusters. With another peer port, or a network of i
 A learner that was in the config was said not to answer, because etcd 3.4 refuses to list members there. That failed `certs check`, and so held up a rotation. Its refusal now counts as an answer. `a_member_that_the_config_owns_to_is_no_stranger_at_any_port_or_as_a_learner` tests both, on a real learner.
 
 Without a quorum, `certs check` fails within 4 s. It calls the surviving member silent too.
+
+## Settings
+
+Nothing in the `--help` of etcd 3.4.23 forbids new members, or limits the age of a connection, which would end a revoked key's open ones. Keeping etcd from calling plain `http` addresses would not do either, by reading:
+a host's certificate names its address, and the revocation list applies only to callers. No later etcd [could be tried](silent-callers-fill-etcds-port.md#settings-and-other-releases).

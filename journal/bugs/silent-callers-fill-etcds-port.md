@@ -25,3 +25,8 @@ None. Tandem would have to stand between etcd and all of its clients, or manage 
 ## Cost
 
 While every member is filled, commands fail, and a daemon that restarts cannot join.
+
+## Settings, and other releases
+
+No later etcd could be tried: the newest that conda-forge offered was 3.4.16, and Debian 12 has 3.4.23. The keepalives and the limit on streams in that one's `--help` are gRPC's, and apply only after a handshake.
+systemd's `IPAddressAllow` could keep strangers out, but a bundle does not know the addresses of the machines that administer, or of hosts that are added later.

@@ -14,7 +14,7 @@ A write went out if the reservation had been seen within the last second, whatev
 | option | result |
 | --- | --- |
 | A conditional write | SCSI has none that depends on a LUN's identity. COMPARE AND WRITE depends on the blocks that it replaces, which can be equal on both LUNs, and would need a read before each write. Not tried. |
-| A look before every write | It adds a command to each write of a deep queue, and a write can still be on its way during the swap. Not tried. |
+| A look before every write | It adds a command to each write of a deep queue, and a write can still be on its way during the swap. Not tried at first: see below. |
 | A shorter time | Any limit is longer than some script's swap. |
 | **A look whenever the session has been idle** | Chosen. It needs no limit. |
 
@@ -29,6 +29,13 @@ An operation that finds no other under way forgets the last look, so the first w
 ## Cost
 
 A write to an idle session waits for one READ RESERVATION, which the target answers from memory. At a depth of one, a write-through is four commands in place of three. The time was not measured. Mirrored writes do not wait for the array.
+
+## A look before every write
+
+A session with one slow read under way counted as busy, and wrote to the other LUN for up to a second. Now every write waits for a look that began after the write was ready, and those that wait together share one.
+That needs neither the limit of a second nor a count of the operations under way. The test is `a_lun_that_was_just_swapped_in_under_a_busy_session_is_not_written` in `crates/array/tests/iscsi_errors.rs`.
+
+A write to a busy LUN now waits for one or two READ RESERVATIONs, of which one is under way at a time. The effect on destage was not measured.
 
 ## What is left, and why
 
