@@ -790,6 +790,26 @@ fn without_abort_a_fence_fails_while_the_target_rejects_its_reset() {
 }
 
 #[test]
+fn a_bad_sector_with_the_copy_of_the_fence_stops_only_logins_that_find_no_owners_key() {
+    let mut scene = Scene::with_room(512);
+    let mark = ((DISK_BYTES + JOURNAL_BYTES) / 512).to_be_bytes();
+    scene.play(move |cdb| {
+        (cdb[0] == READ && cdb[2..10] == mark).then_some(Answer::Sense(0x70, 3, 0x1100))
+    });
+    assert_eq!(scene.host.run(token(3, 0), ArrayOp::Fence), Err(ArrayError::FirstFence));
+    assert_eq!(scene.host.run(token(3, 0), ArrayOp::Probe), Err(ArrayError::FirstCopy));
+    scene.host.run(token(3, 0), ArrayOp::Probe).unwrap();
+    scene.host.run(token(3, 0), durable_write()).unwrap();
+
+    let stale = || {
+        Host::on(scene.volume.clone(), ClientOptions::default()).run(token(2, 0), ArrayOp::Fence)
+    };
+    assert_eq!(stale(), Err(ArrayError::Fenced));
+    scene.san.restart().unwrap();
+    assert!(format!("{:?}", stale()).contains("is on a bad sector"));
+}
+
+#[test]
 fn a_target_with_neither_abort_nor_reset_is_taken_only_after_its_restart_and_gets_no_new_disk() {
     let mut scene = Scene::new();
     scene.play(|cdb| (cdb[0] == RESET).then_some(Answer::Refusal(5)));

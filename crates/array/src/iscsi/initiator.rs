@@ -67,7 +67,10 @@ impl Look {
     pub(super) async fn at(caller: Rc<Caller>, lun: &Lun, key: Key) -> Result<Self, Fault> {
         let (side, channel) = caller.open(lun).await?;
         let registrar = Registrar { channel: &channel, abort: false };
-        let mark = unless_fenced(&registrar, key, mark::of(&channel, lun)).await?;
+        let mark = unless_fenced(&registrar, key, mark::of(&channel, lun)).await;
+        let has_owner =
+            async || Ok::<_, Fault>(registrar.keys().await?.into_iter().any(Key::is_an_owners));
+        let mark = if mark::is_bad(&mark, lun) && has_owner().await? { None } else { mark? };
         let keys = reservation::keys_up_to(&registrar, key).await?;
         if keys.contains(&key) {
             return Err(Fault::TokenUsed);

@@ -46,15 +46,23 @@ pub(super) async fn read(channel: &Channel, offset: u64) -> Result<Option<Key>, 
 
 pub(super) async fn read_whole(channel: &Channel, offset: u64) -> Result<Option<Mark>, Fault> {
     let sector = match channel.retry(&Command::read(offset, SECTOR_BYTES)).await {
-        // Overwriting it would heal it, and might let an old owner in.
-        Err(Fault::Medium(_)) => {
-            return Err(Fault::Unusable(format!(
-                "the copy of its fence, at byte {offset}, is on a bad sector: see docs/san.md"
-            )));
-        }
+        Err(Fault::Medium(_)) => return Err(bad_sector(offset)),
         sector => sector?,
     };
     decode(&sector)
+}
+
+fn bad_sector(offset: u64) -> Fault {
+    Fault::Unusable(format!(
+        "the copy of its fence, at byte {offset}, is on a bad sector: see docs/san.md"
+    ))
+}
+
+/// Whether a read of the mark has met a bad sector. A login takes that for a missing mark, but only while an
+/// owner's key is on the LUN. Without one, that mark may have been all that kept an old owner out.
+pub(super) fn is_bad<T>(read: &Result<T, Fault>, lun: &Lun) -> bool {
+    let bad = lun.mark_sector.map(|sector| bad_sector(sector.saturating_mul(SECTOR_BYTES)));
+    read.as_ref().is_err_and(|fault| Some(fault) == bad.as_ref())
 }
 
 fn decode(sector: &[u8]) -> Result<Option<Mark>, Fault> {

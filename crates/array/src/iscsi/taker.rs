@@ -69,7 +69,8 @@ impl<'a> Taker<'a> {
         if !can_tell || Some(key) <= self.settled.get() || self.holder().await? != Some(key) {
             return Ok(false);
         }
-        Ok(Some(key) > mark::of(self.registrar.channel, self.lun).await?)
+        let mark = mark::of(self.registrar.channel, self.lun).await;
+        Ok(mark::is_bad(&mark, self.lun) || Some(key) > mark?)
     }
 }
 

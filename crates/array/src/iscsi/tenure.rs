@@ -169,7 +169,7 @@ impl Tenure {
         };
         if let Some(offset) = tenure.mark_offset {
             let started = Instant::now();
-            let raised = tenure.raise_mark(offset, lun.old_mark_sector, had_an_owner).await;
+            let raised = tenure.raise_mark(offset, lun, had_an_owner).await;
             // A target whose queue is full of slow commands is silent too, and would be on any path.
             tenure.channel.be_patient_for(2 * started.elapsed());
             // If it was preempted meanwhile, that is the better reason.
@@ -178,16 +178,14 @@ impl Tenure {
         Ok(tenure)
     }
 
-    async fn raise_mark(
-        &self,
-        offset: u64,
-        old_sector: Option<u64>,
-        had_an_owner: bool,
-    ) -> Result<(), Fault> {
-        let found = self.watched(mark::read_whole(&self.channel, offset)).await?;
+    async fn raise_mark(&self, offset: u64, lun: &Lun, had_an_owner: bool) -> Result<(), Fault> {
+        let found = self.watched(mark::read_whole(&self.channel, offset)).await;
+        let is_bad = had_an_owner && mark::is_bad(&found, lun);
+        let found = if is_bad { None } else { found? };
         mark::check(found.map(|mark| mark.key), self.key)?;
         self.found_no_mark.set(found.is_none());
-        let ignores_unmap = match (found, old_sector) {
+        let ignores_unmap = match (found, lun.old_mark_sector) {
+            _ if is_bad => true,
             (None, _) if self.watched(mark::is_covered(&self.channel, offset)).await? => true,
             (None, Some(old)) => self.watched(mark::may_ignore_unmap(&self.channel, old)).await?,
             _ => found.is_some_and(|mark| mark.ignores_unmap),
