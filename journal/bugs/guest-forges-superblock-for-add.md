@@ -45,3 +45,9 @@ write it. In that case alone the recovery makes the same search. If it finds a l
 
 The tests are `a_copy_of_the_fence_that_a_guest_made_up_is_data_and_spends_no_epochs`, `no_recovery_believes_the_old_superblock_that_a_guest_has_put_back_after_a_resize` and
 `a_disk_that_is_not_its_volumes_first_says_that_the_journal_may_have_moved`.
+
+## The credible forgery
+
+A slot now gives a new disk no epoch at all if etcd knows the volume's last disk, and that disk's guest had the slot's place. The test is `a_credible_superblock_in_a_removed_disks_data_spends_no_epochs`. It costs `disk add` one more listing.
+
+A forged copy of a LUN's fence can still spend up to half of its epochs in all. Disbelieving it in the same way was rejected: it may be a real disk's that etcd has lost, whose owner would then outrank the new one.

@@ -318,6 +318,16 @@ fn a_superblock_that_a_guest_made_up_is_data_and_gives_a_smaller_disk_no_epoch()
 }
 
 #[test]
+fn a_credible_superblock_in_a_removed_disks_data_spends_no_epochs() -> Result<()> {
+    let cluster = cluster()?;
+    forge_superblock(&cluster, "vm", 1 << 19)?;
+    cluster.run(&["disk", "add", "vm", "--volume", "vm.raw", "--size", "1M"])?;
+    cluster.attach("vm", "h1")?;
+    assert!(cluster.show("vm")?.epoch < 100);
+    Ok(())
+}
+
+#[test]
 fn a_credible_superblock_in_a_removed_disks_data_is_not_offered_for_recovery() -> Result<()> {
     let cluster = cluster()?;
     forge_superblock(&cluster, "vm", 1)?;

@@ -275,7 +275,9 @@ impl Operator {
             }
             // A copy of a volume may have its superblock without its fence. A recovery takes the
             // slot with the highest epoch for the last one written.
-            let last_epoch = facts.last_entry().map(|it| it.epoch).unwrap_or_default();
+            let is_a_guests = self.was_a_guests_place(&spec, &facts).await?;
+            let last_epoch =
+                facts.last_entry().filter(|_| !is_a_guests).map_or(Epoch(0), |it| it.epoch);
             let epoch = fence_epoch.max(last_epoch).max(known);
             if accepted.forgotten_disk.is_none() {
                 // A LUN that has lost its reservation shows a disk of another size only by such a copy.
@@ -393,6 +395,16 @@ impl Operator {
         let earlier = self.entries_on(&new.volume).await?;
         let epochs = earlier.iter().map(|it| it.entry.epoch).filter(|epoch| *epoch < LAST_EPOCH);
         Ok(epochs.max().unwrap_or_default())
+    }
+
+    /// Whether the volume's last disk had all of `new`'s superblock in its guest's space. etcd knows that disk,
+    /// unless the fence shows a later one.
+    async fn was_a_guests_place(&self, new: &DiskSpec, facts: &VolumeFacts) -> Result<bool> {
+        let last = self.entries_on(&new.volume).await?.into_iter().max_by_key(|it| it.entry.epoch);
+        let had_it = |Disk { entry, .. }| {
+            entry.epoch >= facts.fence.epoch && entry.spec.size_bytes >= new.journal_end()
+        };
+        Ok(!facts.keeps_journal_apart && last.is_some_and(had_it))
     }
 
     /// Returns the entry to add in place of a new one, if the volume's last disk is to be recovered.
