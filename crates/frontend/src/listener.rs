@@ -54,8 +54,15 @@ impl Protocol {
     }
 }
 
+/// The folders that it makes get their mode whatever the umask is. Those that exist keep the operator's.
 pub fn create_directory(socket_dir: &Path) -> io::Result<()> {
+    let missing = Vec::from_iter(socket_dir.ancestors().take_while(|it| *it != "" && !it.exists()));
+    let open_up = |folder: &&Path| {
+        let inherited = fs::metadata(folder)?.mode();
+        fs::set_permissions(folder, Permissions::from_mode(inherited | DIRECTORY_MODE))
+    };
     let created = DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(socket_dir);
+    let created = created.and_then(|()| missing.iter().try_for_each(open_up));
     created.map_err(|error| explain(error, "cannot create the socket directory", socket_dir))
 }
 
@@ -90,4 +97,16 @@ fn tolerate(error: io::Error, harmless: ErrorKind) -> io::Result<()> {
 
 fn explain(error: io::Error, what: &str, path: &Path) -> io::Error {
     io::Error::new(error.kind(), format!("{what} {}: {error}", path.display()))
+}
+
+#[test]
+fn the_daemons_group_can_enter_the_folders_that_it_makes_whatever_the_umask() {
+    let top = tempfile::tempdir().unwrap();
+    fs::set_permissions(&top, Permissions::from_mode(0o700)).unwrap();
+    let socket_dir = top.path().join("a/b");
+    let umask = rustix::process::umask(0o077.into());
+    create_directory(&socket_dir).unwrap();
+    rustix::process::umask(umask);
+    let modes = socket_dir.ancestors().take(3).map(|it| it.metadata().unwrap().mode() & 0o777);
+    assert_eq!(Vec::from_iter(modes), [0o750, 0o750, 0o700]);
 }
