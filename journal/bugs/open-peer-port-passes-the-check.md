@@ -13,6 +13,8 @@ A peer port was judged by its URL's scheme, and never tried. A revocation passed
 Both commands try each configured member's peer port with a revoked key and with the monitor's, and fail if it answers. That also finds a port that takes any key of the cluster. The port's own certificate is not verified,
 since an existing etcd may have an authority of its own for its members, and a failed verification would pass for a refusal. A revocation also fails for a peer port without TLS. It has revoked the key by then, and says so.
 
+The first version passed a port that takes any key of the cluster. etcd refuses a peer's certificate that does not name the caller's address, and a host's does. The trial's certificates now do too.
+
 A port that makes no handshake is named as not checked, and fails neither. A firewall may rightly keep the admin's machine from it, and such a cluster could otherwise never retire a host.
 
 ## Test

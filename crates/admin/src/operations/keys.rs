@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use serde::Serialize;
 use tandem_log::HostId;
 use tandem_tls::{Authority, Credentials, Knock, Role, Rotation, Trial, is_open_to, knock};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Operator, POLL};
@@ -151,19 +152,6 @@ impl TrialKeys {
         Ok(Self { admin, others })
     }
 
-    /// The port may have an authority of its own, so its certificate is not looked at.
-    async fn flaw_of_peer_port(&self, address: &str) -> Option<Flaw> {
-        let is_listed = |flaw| matches!(flaw, Flaw::AdmitsRevokedKey | Flaw::AdmitsMonitor);
-        for (key, ..) in self.others.iter().filter(|(.., flaw)| is_listed(*flaw)) {
-            match timeout(KNOCK_TIMEOUT, is_open_to(address, key, Role::Etcd, HTTP_REQUEST)).await {
-                Ok(Ok(false)) => {}
-                Ok(Ok(true)) => return Some(Flaw::PeerPortOpen),
-                _ => return Some(Flaw::PeerPortUnreachable),
-            }
-        }
-        None
-    }
-
     async fn flaws_of(&self, role: Role, address: &str) -> Vec<Flaw> {
         let request = if role == Role::Array { &tandem_array::wire::HELLO } else { HTTP_REQUEST };
         let try_key =
@@ -222,19 +210,36 @@ impl Operator {
                 ports.extend(urls.into_iter().map(|url| (id, url)));
             }
         }
-        let keys = TrialKeys::new(&self.config.authority()?)?;
         let is_ours = |address: &str| expected.contains(&format!("https://{address}"));
         let examine = async |(id, url): (u64, String)| {
             let flaw = match url.split_once("://").filter(|(_, address)| is_ours(address)) {
-                Some(("https", address)) => keys.flaw_of_peer_port(address).await?,
-                Some(("http", _)) => Flaw::PeersWithoutTls,
-                _ => Flaw::StrangeMember,
+                Some(("https", address)) => self.flaw_of_peer_port(address).await?,
+                Some(("http", _)) => Some(Flaw::PeersWithoutTls),
+                _ => Some(Flaw::StrangeMember),
             };
             let (role, address) = (format!("etcd member {id:x}"), url.escape_debug().to_string());
-            Some(Finding { role, address, flaw })
+            Ok::<_, Error>(flaw.map(|flaw| Finding { role, address, flaw }))
         };
-        findings.extend(join_all(ports.into_iter().map(examine)).await.into_iter().flatten());
+        findings.extend(try_join_all(ports.into_iter().map(examine)).await?.into_iter().flatten());
         Ok(findings)
+    }
+
+    /// The port may have an authority of its own, so its certificate is not looked at.
+    async fn flaw_of_peer_port(&self, address: &str) -> Result<Option<Flaw>> {
+        for trial in [Trial::Monitor, Trial::Revoked] {
+            let Ok(Ok(socket)) = timeout(KNOCK_TIMEOUT, TcpStream::connect(address)).await else {
+                return Ok(Some(Flaw::PeerPortUnreachable));
+            };
+            // etcd refuses a certificate there that does not name its caller's address. A stolen one may.
+            let own = Vec::from_iter(socket.local_addr().map(|it| it.ip().to_string()));
+            let Some(key) = self.config.authority()?.trial_key_for(trial, &own)? else { continue };
+            match timeout(KNOCK_TIMEOUT, is_open_to(socket, &key, Role::Etcd, HTTP_REQUEST)).await {
+                Ok(Ok(false)) => {}
+                Ok(Ok(true)) => return Ok(Some(Flaw::PeerPortOpen)),
+                _ => return Ok(Some(Flaw::PeerPortUnreachable)),
+            }
+        }
+        Ok(None)
     }
 
     /// Tries a port again for as long as it has a flaw that `may_pass`, and `patience` lasts.

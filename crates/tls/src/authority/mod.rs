@@ -194,11 +194,17 @@ impl Authority {
     }
 
     /// Credentials that exist only in memory.
-    fn mint(&self, signer: &Signer, role: Role, serial: &Serial) -> Result<Credentials, TlsError> {
+    fn mint(
+        &self,
+        signer: &Signer,
+        role: Role,
+        serial: &Serial,
+        machines: &[String],
+    ) -> Result<Credentials, TlsError> {
         let key = new_key()?;
         let contents = Contents {
             authorities: self.trusted.clone(),
-            own: signer.certify(&key, (role, serial), &[], 1)?,
+            own: signer.certify(&key, (role, serial), machines, 1)?,
             key: PrivatePkcs8KeyDer::from(key.serialize_der()).into(),
             revoked: RevocationList::default(),
         };

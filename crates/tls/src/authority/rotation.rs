@@ -89,7 +89,16 @@ impl Authority {
 
     /// A key of this kind, unless there is no such thing now.
     pub fn trial_key(&self, trial: Trial) -> Result<Option<Credentials>, TlsError> {
-        let mint = |signer: &Signer, role| self.mint(signer, role, &Serial::of(role, 0));
+        self.trial_key_for(trial, &[])
+    }
+
+    /// The same, with a certificate that names these machines, as a host's names its own.
+    pub fn trial_key_for(
+        &self,
+        trial: Trial,
+        machines: &[String],
+    ) -> Result<Option<Credentials>, TlsError> {
+        let mint = |signer: &Signer, role| self.mint(signer, role, &Serial::of(role, 0), machines);
         match trial {
             Trial::Admin => Some(mint(&self.signer, Role::Admin)),
             Trial::Monitor => Some(mint(&self.signer, Role::Monitor)),
@@ -98,7 +107,7 @@ impl Authority {
             Trial::Revoked => {
                 let host = Role::Host("revoked".parse().expect("it is a valid name"));
                 let of_hosts = &self.revoked.serials()[BARRED_FROM_ETCD.len()..];
-                of_hosts.last().map(|serial| self.mint(&self.signer, host, serial))
+                of_hosts.last().map(|serial| self.mint(&self.signer, host, serial, machines))
             }
         }
         .transpose()
