@@ -1,16 +1,13 @@
-"""`socket_dir` is not /run/tandem, and the daemon runs as the packaged unit runs it: as its own
-user, with `UMask=0077` and `PrivateTmp=yes`. (No systemd runs here, so `setpriv` and `unshare` give
-it those.) A client in the daemon's group cannot open the printed address. If the path is long, not
-even root can. Plain use.
+"""`socket_dir` is too long for a socket's address, and the daemon runs as the packaged unit runs it:
+as its own user, with `UMask=0077` and `PrivateTmp=yes`. (`setpriv` and `unshare` give it those.)
+Not even root can open the printed address.
 
-Promise: FRE1: "put QEMU's user in the daemon's group", and "the printed path works however long
-`socket_dir` is".
+Promise: FRE1: "the printed path works however long `socket_dir` is".
 
-Cause: `create_directory` (crates/frontend/src/listener.rs) asks for 0750, which the umask makes
-0700. `shortcut` (address.rs) is a link in /tmp, which is the daemon's private one. Where
-`fs.protected_symlinks` is on, no other user could follow that link anyway (not run).
+Cause: `shortcut` (crates/frontend/src/address.rs) is a link in /tmp, which is the daemon's private
+one. Where `fs.protected_symlinks` is on, no other user could follow that link anyway (not run).
 
-Remedy: set the mode after making the folder. Put the link elsewhere, or refuse such a `socket_dir`.
+Remedy: put the link in /run/tandem. See journal/bugs/qemu-cannot-reach-another-socket-dir.md.
 """
 # needs: cores=1 gib=1
 
@@ -53,8 +50,6 @@ s.hosts["h1"]["socket_dir"], s.hosts["h3"]["socket_dir"] = (
 )
 with s:
     assert opens(s.disk("folder-exists", "h1"))
-    made, long = opens(s.disk("folder-is-made", "h2")), opens(s.disk("path-is-long", "h3"), user="")
-finish(
-    not (made and long),
-    f"the printed address works in a folder that the daemon made: {made}; with a long path: {long}",
-)
+    assert opens(s.disk("folder-is-made", "h2"))
+    works = opens(s.disk("path-is-long", "h3"), user="")
+finish(not works, "under the packaged unit, the printed address fails if `socket_dir` is long")
