@@ -31,6 +31,16 @@ On real processes the disk now stops in format 1. In the other script the write-
 In format 1 a write-through takes one more write of the array and one of the ledger. With a bad counter's sector it takes a stamp. A disk whose array refuses both places fills its flash and waits.
 A login needs the operator if the counter's sector is unreadable and a write-through has had no stamp yet, and a running disk's next login does if both slots are unreadable.
 
+## Attack
+
+A tester of the fix found three faults in it. Each has a test beside those above, or in `volume/superblock.rs`.
+
+| found | mend |
+| --- | --- |
+| `drain`, `detach` and `remove` compared only the stamp, and so missed a roll-back behind a counter that had stood in. | That comparison includes the entry's counter. |
+| On a full pool, a drain waited for a stamp although every write had its mark, and each trim waited for a refusal. | Only destage and a resize's zeros need a new mark. |
+| An owner relied on a counter's sector that it had found unreadable, so its next login needed the operator. | It then stamps too. |
+
 ## What is left
 
 A trim that goes through is answered although a full pool refuses both places. A pool that redirects writes may have room for a stamp only after many trims, so a guest that sends one at a time would wait for ever.

@@ -13,7 +13,8 @@ Only the owner's ledger had the counter, the next claim gave that host 50 ms, an
 | --- | --- |
 | Put each counter in etcd. | Not built. An outage of the peer network makes every disk write through, and etcd would get a write for each of their requests. |
 | Wait until a peer's ledger has it durably. | Not built. A frame goes to the journal just when the mirror's flash is slow. |
-| Wait until a peer has it in memory, and is writing it. | Chosen. |
+| Wait until a peer has it in memory, and is writing it. | A simulated power cut lost just that last counter. |
+| Wait for the peer's ledger, but for 5 ms at most. | Chosen. |
 
 ## Fix
 
@@ -28,6 +29,12 @@ Only the owner's ledger had the counter, the next claim gave that host 50 ms, an
 A write-through waits for a round trip to a peer, beside its own ledger's write, and one or two peers write their ledgers. A takeover sends a message to each partner of the last owner.
 Either can wait for about half a second if such a host has only just fallen silent, and a takeover for 50 ms if one is dead and still has its lease.
 
+## Attack
+
+A tester of the fix cut the power, had the array lose the last write-through, and started a host that had not been told first. It became caretaker and stamped the volume before the others were back.
+A takeover now asks again once it has heard its members, and a caretaker with nothing to drain waits until a host that knows the counter has answered. The test is `the_first_host_to_boot_does_not_stamp…`.
+An attach does not wait for that, or a disk that has everything on the array would need an operator after any two deaths.
+
 ## What is left
 
-An owner that no peer answers still writes through, as promise 4 requires. If it then dies and the volume goes back, no host knows. The same holds until format 3 is committed.
+An owner that no peer answers still writes through, as promise 4 requires. If it then dies and the volume goes back, no host knows. The same holds for an attach while the owner and the peer are both silent, and until format 3 is committed.

@@ -11,6 +11,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures_util::future::join;
+use tandem_log::HostId;
 
 use super::Owner;
 use super::array::Failure;
@@ -19,7 +20,7 @@ use crate::task::Window;
 use crate::volume::counter::CounterSector;
 use crate::volume::stamp::Round;
 use crate::volume::superblock::JournalSuperblock;
-use crate::{ArrayOp, Entry, Stamp, Time};
+use crate::{ArrayOp, Entry, Stamp, Tenure, Time};
 
 /// How often the array must fail a write of the sector before stamps stand in for it.
 const TRIES: u32 = 3;
@@ -44,6 +45,8 @@ pub struct Counter {
     last_written: Cell<u64>,
     /// When and how the array last refused the sector, unless it has taken it since.
     refusal: Cell<Option<(Time, Failure)>>,
+    /// The last read of the superblock could not see the sector, so the next login may not either.
+    pub(super) is_hidden: Cell<bool>,
     /// Until when how many more write-throughs may follow the last one that got a permit.
     batch: Cell<(Time, u32)>,
 }
@@ -58,6 +61,7 @@ impl Default for Counter {
             writes_begun,
             last_written,
             refusal,
+            is_hidden: Cell::default(),
             batch: Cell::default(),
         }
     }
@@ -80,6 +84,10 @@ impl Counter {
         now <= until && room > 0
     }
 
+    pub fn raised(&self) -> Stamp {
+        self.raised.get()
+    }
+
     pub fn is_refused(&self) -> bool {
         self.refusal.get().is_some()
     }
@@ -88,12 +96,15 @@ impl Counter {
 impl Owner {
     /// Counts a write that has become durable in `round`, so that it can be answered. If this fails, nothing
     /// would show that the volume had lost that write, so it must be made again.
-    pub(super) async fn count_write(&self, round: Round) -> Result<(), Failure> {
+    pub(super) async fn count_write(&self, round: Round, is_trim: bool) -> Result<(), Failure> {
         self.note_unlogged_write();
         if !holds(Rule::CountBeforeAnswering) {
             return Ok(());
         }
         let mark = match self.write_counter_sector().await {
+            Ok(_) if self.counter.is_hidden.get() => self.stamp_in_place_of_counter().await?,
+            // A full pool may refuse every mark until further trims have given it room.
+            Err(Failure::Rejected) if is_trim => return Ok(()),
             Err(Failure::Medium | Failure::Rejected) if !holds(Rule::MarkOrWait) => return Ok(()),
             Err(Failure::Medium | Failure::Rejected) => self.stamp_in_place_of_counter().await?,
             counter => counter?,
@@ -144,8 +155,24 @@ impl Owner {
     /// Learns how far the last owner had counted. That host is fenced by now.
     pub(super) async fn inherit_counter(&self) {
         if self.counter.inherited.get().is_none() {
-            self.counter.inherited.set(Some(self.ask_peers_for_counter().await));
+            self.counter.inherited.set(Some(self.ask_peers_for_counter().await.0));
         }
+    }
+
+    /// Asks again before the epoch opens, since hosts may have started after the login. Returns those that
+    /// are still silent, if no host that knows the last epoch's counter has answered.
+    pub async fn confirm_counter(&self) -> Vec<HostId> {
+        let (counter, silent) = self.ask_peers_for_counter().await;
+        if Some(counter) > self.counter.inherited.get() {
+            self.counter.inherited.set(Some(counter));
+            self.verify_volume().await;
+        }
+        let is_known = |it: Tenure| {
+            it.host == self.node.me.host
+                || counter.max(self.node.ledger.counter(self.disk.id).unwrap_or_default()).epoch()
+                    >= it.epoch
+        };
+        if self.entry().owner.is_none_or(is_known) { Vec::new() } else { silent }
     }
 
     /// A migration's source has told its counter already, unless this is `None`.

@@ -22,6 +22,9 @@ use crate::{Stamp, Urgency};
 /// How long a host has to answer, and how long if it goes on answering pings.
 const PATIENCE: std::ops::Range<Duration> = Duration::from_millis(50)..Duration::from_secs(2);
 
+/// A frame goes to the journal just when a mirror's flash is slow, so no answer waits longer for a ledger.
+const LEDGER_PATIENCE: Duration = Duration::from_millis(5);
+
 async fn ask(disk: &Disk, host: HostId, request: Request) -> Option<Reply> {
     let node = &disk.node;
     let falls_silent = async {
@@ -45,6 +48,16 @@ pub async fn ask_for_counter(disk: &Disk, host: HostId) -> Option<Stamp> {
     })
 }
 
+impl Disk {
+    /// The peer's half of [`Owner::tell_a_peer`].
+    pub async fn note_counter(&self, counter: Stamp) -> Option<Reply> {
+        let ledger = &self.node.ledger;
+        ledger.raise_counter(self.id, counter)?;
+        self.node.clock.within(LEDGER_PATIENCE, ledger.record_counter(self.id, counter)).await;
+        Some(Reply::Done)
+    }
+}
+
 impl Owner {
     /// Returns once another host knows `counter`, or none that has the disk answers.
     pub(super) async fn tell_a_peer(&self, counter: Stamp) {
@@ -60,20 +73,26 @@ impl Owner {
     }
 
     /// The highest counter of an earlier epoch that the last owner knows, or any host that it may have told.
-    pub(super) async fn ask_peers_for_counter(&self) -> Stamp {
+    /// If that owner and some of those are silent, they are returned too.
+    pub(super) async fn ask_peers_for_counter(&self) -> (Stamp, Vec<HostId>) {
         let entry = self.entry();
         let last = self.warm_source.get().or(entry.owner.map(|it| it.host));
         let mut hosts = std::collections::BTreeSet::from_iter(last);
         if let Some(last) = last.filter(|_| self.node.has_third_format()) {
             hosts.extend(entry.write_set.iter().map(|it| it.host));
             hosts.extend(self.node.fleet.borrow().partners_of(last));
+            hosts.extend(self.node.fleet.borrow().usual_partners_of(last));
         }
-        let counters = join_all(hosts.into_iter().map(|it| ask_for_counter(&self.disk, it))).await;
-        counters
-            .into_iter()
-            .flatten()
-            .filter(|it| it.epoch() < self.epoch)
-            .max()
-            .unwrap_or_default()
+        let counters = join_all(hosts.iter().map(|it| ask_for_counter(&self.disk, *it))).await;
+        let silent = hosts.into_iter().zip(&counters).filter(|(_, it)| it.is_none()).map(|it| it.0);
+        let fleet = self.node.fleet.borrow();
+        let mut silent = Vec::from_iter(
+            silent.filter(|it| *it != self.node.me.host && !fleet.is_host_retired(*it)),
+        );
+        if silent.len() < 2 || last.is_some_and(|it| !silent.contains(&it)) {
+            silent.clear();
+        }
+        let earlier = counters.into_iter().flatten().filter(|it| it.epoch() < self.epoch);
+        (earlier.max().unwrap_or_default(), silent)
     }
 }

@@ -52,7 +52,7 @@ impl Stamping {
     pub fn new(entry: &Entry, now: Time, stamp_interval: Duration) -> Self {
         let mut stamps = Stamps::new(entry.epoch, now, stamp_interval);
         if entry.log.opened > Epoch(0) {
-            stamps.note_write(now);
+            stamps.wish(now);
             stamps.hurry();
         }
         Self { stamps: stamps.into(), ..Self::default() }
@@ -296,7 +296,12 @@ impl Owner {
         stamps.borrow_mut().note_try(stamp.is_some());
         let needs_counter = stamps.borrow().is_refused() && holds(Rule::MarkOrWait);
         let mark = match needs_counter {
-            true => self.write_counter_sector().await.map(Mark::Counter),
+            true => match self.write_counter_sector().await {
+                Err(Failure::Medium | Failure::Rejected) if !stamps.borrow().needs_mark() => {
+                    Ok(Mark::Counter(self.counter.raised()))
+                }
+                counter => counter.map(Mark::Counter),
+            },
             false => Ok(stamp.map_or(Mark::Nothing, Mark::Stamp)),
         };
         blockage.set(mark.err().filter(|it| *it != Failure::Disconnected));
@@ -312,6 +317,7 @@ impl Owner {
 
     /// Returns a mark that vouches for all that is durable now, or the reason why the array takes none.
     pub(super) async fn stamp_in_place_of_counter(&self) -> Result<Stamp, Failure> {
+        self.note_durable_write();
         self.stamping.blockage.take();
         let is_blocked = self.changed.until(|| self.stamping.blockage.get().is_some());
         let stamped = unless(is_blocked, self.stamp_at_once()).await;
@@ -326,16 +332,16 @@ impl Owner {
         self.stamping.stamps.borrow_mut().note_write(self.node.now());
     }
 
-    /// The same for data that is in no log. The registry gets its stamp without delay.
+    /// The same for data that is in no log, and is being counted. The registry gets its stamp without delay.
     pub(super) fn note_unlogged_write(&self) {
-        self.note_durable_write();
+        self.require_stamp();
         self.stamping.last_unlogged_write.set(self.stamping.stamps.borrow().writes());
     }
 
     /// Has the next drain stamp the volume even if nothing was written. The old stamp is read first,
     /// so that drain does not vouch for a volume that has gone back in time.
     pub fn require_stamp(&self) {
-        self.note_durable_write();
+        self.stamping.stamps.borrow_mut().wish(self.node.now());
     }
 
     /// Waits until the registry has a stamp that vouches for all that is durable on the volume now.

@@ -123,11 +123,7 @@ impl Owner {
                 let round = self.stamping.round();
                 self.write_timed(write.clone(), priority).await?;
                 listed = None;
-                match self.count_write(round).await {
-                    // A full pool may refuse every mark until further trims have given it room.
-                    Err(Failure::Rejected) if payload.kind == Kind::Zero => Ok(()),
-                    counted => counted,
-                }
+                self.count_write(round, payload.kind == Kind::Zero).await
             };
             self.with_priority(priority, work).await
         };

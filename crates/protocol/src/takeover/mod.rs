@@ -157,6 +157,11 @@ async fn attempt(
         witnesses: owner.witnesses().to_hear(&owner.entry()).to_vec(),
     };
     let adoption = seal(owner, &mut evidence, &|| owner.disk.consent.accepts_loss()).await?;
+    let waiting_for = owner.confirm_counter().await;
+    if !waiting_for.is_empty() && can_wait_at_no_cost(owner, &adoption) {
+        let what = "they would know if the volume had lost a write".into();
+        return Err(BlockedReason { what, waiting_for }.into());
+    }
     // An earlier attempt may have found data lost. That is no longer so, and leaving it on record
     // would make `disk attach` refuse.
     owner.blocked.borrow_mut().take_if(|reason| reason.waiting_for.is_empty());
@@ -241,6 +246,16 @@ async fn attempt(
         Ok(())
     });
     opened.await.map_err(|_| AttemptError::Superseded)
+}
+
+/// Whether this is a caretaker that has nothing to drain, and that no guest or command waits for.
+fn can_wait_at_no_cost(owner: &Owner, adoption: &Adoption) -> bool {
+    let entry = owner.entry();
+    entry.attachment.is_some_and(|it| it.host != owner.node.me.host)
+        && entry.write_set.len() == 1
+        && adoption.log.is_empty()
+        && entry.migration.is_none()
+        && entry.held_checkpoint().is_none()
 }
 
 /// How long the old owner may go on answering reads, now that it can get no new lease.

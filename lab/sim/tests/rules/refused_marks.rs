@@ -141,3 +141,38 @@ fn still_open_a_trim_on_a_full_pool_is_answered_without_a_mark() -> Verdict {
     assert!(world.succeeds(trim, TIMEOUT)?, "the bug is fixed");
     Ok(())
 }
+
+#[test]
+fn a_full_pool_holds_up_no_drain_whose_writes_all_have_their_mark() -> Verdict {
+    for layout in [Layout::plain(3), writing_through()] {
+        let writes_through = layout.disks[0].spec.policy == tandem_protocol::Policy::WriteThrough;
+        let mut world = with_snapshot(layout, 1)?;
+        if writes_through {
+            world.write(OWNER, DISK, 0..8)?;
+        }
+        world.inject(Fault::VolumeFull(DISK));
+        world.require(OWNER, Command::Drain(DISK))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_counter_that_is_known_to_be_unreadable_holds_up_no_failover() -> Verdict {
+    let mut world = with_snapshot(writing_through(), 1)?;
+    spoil(&mut world, &[Place::Counter], UNREADABLE);
+    world.require(OWNER, Command::Drain(DISK))?;
+    for _ in 0..3 {
+        let write =
+            world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(0..8));
+        let end = world.now() + TIMEOUT;
+        // No write mends this sector.
+        while world.answer(write).is_none() {
+            assert!(world.now() < end, "the write is not answered");
+            world.run_for(tandem_sim::us(100))?;
+            spoil(&mut world, &[Place::Counter], UNREADABLE);
+        }
+    }
+    world.inject(Fault::Destroyed(OWNER));
+    world.attach(HEIR, DISK)?;
+    world.read(HEIR, DISK, 0..8)
+}

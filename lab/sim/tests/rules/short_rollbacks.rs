@@ -437,3 +437,17 @@ fn a_lost_write_through_from_before_a_takeover_also_stops_the_owner_after_next()
     world.command(Node(2), Command::Attach { disk: DISK, force: true, accept_loss: false });
     stops_until_put_right(&mut world, Node(2))
 }
+
+#[test]
+fn the_first_host_to_boot_does_not_stamp_over_a_lost_write_through() -> Verdict {
+    for first in [Node(1), Node(2)] {
+        let mut world = written_through_since_snapshot(1)?;
+        (0..3).for_each(|node| world.inject(Fault::Down(Node(node))));
+        world.inject(Fault::VolumeRolledBack(DISK));
+        world.lift(Fault::Down(first));
+        world.run_for(secs(60))?;
+        (0..3).map(Node).filter(|it| *it != first).for_each(|it| world.lift(Fault::Down(it)));
+        stops_until_put_right(&mut world, OWNER)?;
+    }
+    Ok(())
+}
