@@ -45,7 +45,14 @@ A journaled clone cannot log in on a full pool, because the replay of its journa
 
 ## What is left
 
-By reading, a flatten or a migration that another program asks of an owner which logged in on a full pool still runs with `FULL_TRY`. It would have to begin just as the pool gets room.
+By reading, a flatten or a migration that another program asks of an owner which logged in on a full pool still runs with `FULL_TRY`. It would have to begin just as the pool gets room: an OSD must refuse the copy of an object,
+and hear of the room before the empty write that follows it. The image must have a snapshot. It was not reproduced, and these remedies were only reasoned through:
+
+| remedy | why not |
+| --- | --- |
+| Have the owner decline that work | librbd does whatever is asked of the lock's holder, and has no call to decline. |
+| Go without the lock on a full pool | Trims need the lock, and a roll-back that waits for room would get it. |
+| Turn `FULL_TRY` off once the image is open | librbd copies the pool's handle at the opening, with its flags. |
 
 Renewing a watch is a write too. The same tester restarted an OSD on a full pool, which left a clone without its watch. A roll-back that was waiting for room then won, while the owner's link stalled.
-The clone's new login ends that. By reading, a journaled or migrating image still has this gap, which this fix opened: it does not log in again, since it may be unable to.
+The clone's new login ends that. Journaled and migrating images needed [another fix](full-pool-lets-a-journaled-image-roll-back.md).

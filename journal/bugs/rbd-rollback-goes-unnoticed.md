@@ -86,3 +86,11 @@ These held on Ceph 16.2, with one OSD:
 - Five migrations and five forced attaches, from paused, dead and live owners, among hosts of this release and 0.3.0.
 - With a stamp: eight resizes whose command and owner were killed, although each had got as far as its switch; a clone that was added as a disk; and migrations.
 - After a fail-over on a full pool, the owner wrote again once there was room, and a roll-back failed.
+
+## Further options, which were weighed and not built
+
+| option | what stands in its way |
+| --- | --- |
+| Refuse a new disk whose image has no room for a stamp | It is sound for new disks, and leaves existing ones as they are. It breaks the manual's `disk add`. Cinder takes an image's size for its volume's in each snapshot, clone, backup and upload, so its driver would have to change all of those. |
+| Stop a disk whose owner's lock another program has broken | `rbd snap create` breaks a dead owner's lock too. One death during a backup would then need an operator. It shows nothing after an orderly shutdown. |
+| Record the RADOS versions of some of the image's objects, which only reads them | The owner's own writes, `rbd flatten` and `rbd sparsify` change them too. The only way on from a false alarm is `--accept-restore`, which drops acknowledged writes. |

@@ -26,6 +26,17 @@ The only way on was `--accept-restore`, which dropped acknowledged writes.
 
 Ceph does not say what a holder is doing. So a disk also waits for an `rbd flatten` that has got the lock, and one with a stamp needs `rbd lock rm` after any program has died with it.
 
+## A roll-back that began between the look and the request
+
+That one was still cancelled, as reading the fix showed. librbd has no call that only tries the lock. But its changes of an image try it, and otherwise ask the holder to do the work.
+So a login now sets a key of the image's metadata and removes it. It asks for the lock only if it has got it in that way, or if nobody has it.
+A resize to the same size would write nothing, but the holder would carry it out too, on an image that it may just have shrunk.
+
+Test: `a_program_that_gets_the_lock_just_after_a_login_has_looked_keeps_it` in `crates/array/src/rbd/image_lock.rs`.
+
+Cost: each login changes the image's header twice, a migration's switch-over too. That was not timed. A host that dies in between leaves the empty key `tandem.locking` until the next login.
+
 ## What is left
 
-librbd has no call that only tries the lock, so a roll-back that begins between the look and the request is still cancelled. If a third program breaks a dead roll-back's lock first, no evidence remains. Both are from reading.
+If a third program breaks a dead roll-back's lock first, no evidence remains. A journaled image that was opened on a full pool does not try first, since that would append to its journal.
+The pool would have to get room, and a roll-back to begin, within that login. Both are from reading.

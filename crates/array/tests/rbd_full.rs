@@ -136,3 +136,68 @@ fn an_idle_clone_logs_in_again_on_a_full_pool_and_its_journaled_neighbours_need_
         assert!(*host.at(image).read(token(1, 0), 0, 512) == [PARENTS_BYTE; 512]);
     }
 }
+
+/// The watch that an image's lock names, and all of its watches. Any program may break a lock whose watch has gone.
+fn lock_and_watches(ceph: &Ceph, image: &str) -> (String, Vec<String>) {
+    let numbers_after = |command: &str, word: &str| {
+        let printed = ceph.run(&format!("rbd {command} {image}")).unwrap();
+        let number = |it: &str| it.split_whitespace().next().unwrap().to_owned();
+        printed.split(word).skip(1).map(number).collect::<Vec<_>>()
+    };
+    (numbers_after("lock ls", " auto ").concat(), numbers_after("status", "cookie="))
+}
+
+fn osd_with_the_header(ceph: &Ceph) -> &'static str {
+    let objects = ceph.run("rados -p rbd ls").unwrap();
+    let header = objects.lines().find(|it| it.starts_with("rbd_header.")).unwrap();
+    // It ends like `acting ([2,0], p2)`.
+    let place = ceph.run(&format!("ceph osd map rbd {header}")).unwrap();
+    let primary = place.trim().trim_end_matches(')').rsplit_once('p').unwrap().1;
+    Ceph::OSDS[primary.parse::<usize>().unwrap()]
+}
+
+#[test]
+fn a_journaled_images_lock_stays_alive_if_its_osd_restarts_on_a_full_pool() {
+    let mut ceph = Ceph::start().unwrap();
+    let features = "--image-feature exclusive-lock,journaling";
+    ceph.run(&format!("rbd create vm --size {DISK_BYTES}B {features}")).unwrap();
+    let ((mut host, mut outdated), own) = (host_on(&add(&ceph, "vm")), token(1, 0));
+    host.fence(own);
+    let (first_watch, _) = lock_and_watches(&ceph, "vm");
+
+    // Without a restart, the first login goes on.
+    for is_full in [true, false, true] {
+        ceph.set_full(is_full).unwrap();
+        let is_spare = || lock_and_watches(&ceph, "vm").0 != first_watch;
+        wait_until("the lock to name the other watch", || is_spare() == is_full).unwrap();
+        if !is_full {
+            wait_until("room", || host.run(own, write(0, 1, 512)).is_ok()).unwrap();
+        }
+    }
+    // The other OSDs keep the pool full meanwhile.
+    ceph.restart(osd_with_the_header(&ceph)).unwrap();
+    let has_lapsed = || !lock_and_watches(&ceph, "vm").1.contains(&first_watch);
+    wait_until("the first watch to lapse", has_lapsed).unwrap();
+    let is_alive = || {
+        let (named, watches) = lock_and_watches(&ceph, "vm");
+        println!("the lock names {named}, of {watches:?}");
+        watches.contains(&named)
+    };
+    wait_until("a lock that names a watch", is_alive).unwrap();
+
+    // librbd's new watch may get the id of its first, and then no login is needed.
+    ceph.set_full(false).unwrap();
+    let mut must_log_in = false;
+    let has_settled = || {
+        must_log_in = outdated.has(own);
+        must_log_in || lock_and_watches(&ceph, "vm").0 == first_watch
+    };
+    wait_until("the end of the spare watch", has_settled).unwrap();
+    let next = if must_log_in { token(1, 1) } else { own };
+    if must_log_in {
+        host.release(own);
+        host.fence(next);
+    }
+    wait_until("room", || host.run(next, write(512, 2, 512)).is_ok()).unwrap();
+    assert!(host.read(next, 0, 1024) == [[1; 512], [2; 512]].concat());
+}

@@ -338,7 +338,7 @@ impl Client {
         self.open_with(self.api.rbd_open, name, WhenFull::Waits)
     }
 
-    fn open_with(
+    pub(super) fn open_with(
         self: &Arc<Self>,
         open: unsafe extern "C" fn(Handle, *const c_char, *mut Handle, *const c_char) -> c_int,
         name: &str,
@@ -467,6 +467,16 @@ impl Image {
 
     /// The addresses of the clients that have it open for writing.
     pub(super) fn watchers(&self) -> Result<Vec<String>, Fault> {
+        Ok(self.watches()?.into_iter().map(|(address, _)| address).collect())
+    }
+
+    /// The ids of this client's watches of it.
+    pub(super) fn own_watches(&self) -> Result<Vec<u64>, Fault> {
+        let own = self.client.address()?;
+        Ok(self.watches()?.into_iter().filter(|it| it.0 == own).map(|(_, id)| id).collect())
+    }
+
+    fn watches(&self) -> Result<Vec<(String, u64)>, Fault> {
         let (api, mut count) = (self.client.api, 1024);
         let mut all = vec![Watcher { address: null_mut(), id: 0, cookie: 0 }; count];
         // SAFETY: on success it has filled in `count` of them, with terminated strings.
@@ -475,9 +485,10 @@ impl Image {
                 "list the image's clients",
                 (api.rbd_watchers_list)(self.handle, all.as_mut_ptr(), &mut count),
             )?;
-            let addresses = all[..count].iter().map(|it| to_string(it.address)).collect();
+            let watches =
+                all[..count].iter().map(|it| (to_string(it.address), it.cookie)).collect();
             (api.rbd_watchers_list_cleanup)(all.as_mut_ptr(), count);
-            Ok(addresses)
+            Ok(watches)
         }
     }
 

@@ -6,18 +6,22 @@
 #![allow(unsafe_code)]
 
 use std::ffi::{CStr, CString};
+use std::ptr::null_mut;
 
 use futures_executor::block_on;
 use rustix::io::Errno;
 
-use super::client::c_string;
+use super::client::{Image, c_string};
 use super::connection::{Connection, SideObjects};
 use super::fault::{Fault, unless_missing};
 use super::fence::ClientId;
+use super::full::WhenFull;
 use super::spare::SpareStamp;
 use super::{bans, full, groups, library};
 
 const NAME: &CStr = c"rbd_lock";
+/// librbd's cookie is this, followed by the id of its watch.
+const COOKIE_PREFIX: &str = "auto ";
 /// No machine collects these bans, since none can tell that another program's client has ended.
 const UNKNOWN_MACHINE: &str = "_foreign";
 
@@ -48,6 +52,21 @@ pub(super) fn take(connection: &Connection) -> Result<(), Fault> {
             evict(connection, &other)?;
         }
     }
+    take_if_free(connection)
+}
+
+/// Another program may have taken the lock since it was seen to be free, and then keeps it.
+fn take_if_free(connection: &Connection) -> Result<(), Fault> {
+    let Connection { image, objects, .. } = connection;
+    // A try appends to an image's journal, which a full pool must not fail.
+    let may_try = image.when_full != WhenFull::IsNotSent || !image.is_journaled()?;
+    if may_try
+        && !try_taking(image)?
+        && let Some(other) = holder(objects)?
+    {
+        return Err(Fault::LockInUse(other.address));
+    }
+    // This also has librbd refuse the lock to whoever asks for it.
     // SAFETY: the handle is live.
     let code =
         unsafe { (image.client.api.rbd_lock_acquire)(image.handle, library::LOCK_EXCLUSIVE) };
@@ -57,6 +76,57 @@ pub(super) fn take(connection: &Connection) -> Result<(), Fault> {
         )),
         result => result.map(drop),
     }
+}
+
+/// Returns whether this handle has got the lock. librbd has no call that only tries it. But a change of metadata
+/// takes a lock that is free, and otherwise has the holder make the change, which cancels nothing.
+fn try_taking(image: &Image) -> Result<bool, Fault> {
+    const KEY: &CStr = c"tandem.locking";
+    // Only the lock matters. A full pool can refuse the change after that has been taken.
+    // SAFETY: the handle is live, and it copies the strings.
+    unsafe {
+        (image.client.api.rbd_metadata_set)(image.handle, KEY.as_ptr(), c"".as_ptr());
+        (image.client.api.rbd_metadata_remove)(image.handle, KEY.as_ptr());
+    }
+    is_held(image)
+}
+
+/// Whether this handle has the lock.
+pub(super) fn is_held(image: &Image) -> Result<bool, Fault> {
+    let mut is_owner = 0;
+    // SAFETY: the handle is live.
+    let code =
+        unsafe { (image.client.api.rbd_is_exclusive_lock_owner)(image.handle, &mut is_owner) };
+    Fault::check("check the image's exclusive lock", code).map(|_| is_owner != 0)
+}
+
+/// The watch that the lock names, if this client has the lock.
+pub(super) fn own_watch(objects: &SideObjects) -> Result<Option<u64>, Fault> {
+    let address = objects.client.address()?;
+    let own = holder(objects)?.filter(|it| it.address == address);
+    Ok(own.and_then(|it| it.cookie.to_str().ok()?.strip_prefix(COOKIE_PREFIX)?.parse().ok()))
+}
+
+/// Has this client's lock name another of its watches, in one step, as librbd does when it replaces a watch.
+pub(super) fn name_watch(objects: &SideObjects, old: u64, new: u64) -> Result<(), Fault> {
+    const VERSIONS: [u8; 2] = [1, 1];
+    const EXCLUSIVE: u8 = 1;
+    let sized = |bytes: &[u8]| [&(bytes.len() as u32).to_le_bytes(), bytes].concat();
+    let [old, new] = [old, new].map(|it| sized(format!("{COOKIE_PREFIX}{it}").as_bytes()));
+    // Ceph's `cls_lock_set_cookie_op`. librados has no call for it.
+    let fields = [sized(NAME.to_bytes()), vec![EXCLUSIVE], old, sized(b"internal"), new].concat();
+    let input = [&VERSIONS[..], &sized(&fields)].concat();
+    let (api, pool, header) = (objects.client.api, objects.client.pool, header(objects));
+    let (class, method) = (c"lock".as_ptr(), c"set_cookie".as_ptr());
+    // SAFETY: the operation copies what it is given, and is released once.
+    let code = unsafe {
+        let op = (api.rados_create_write_op)();
+        (api.rados_write_op_exec)(op, class, method, input.as_ptr(), input.len(), null_mut());
+        let code = (api.rados_write_op_operate)(op, pool, header.as_ptr(), null_mut(), 0);
+        (api.rados_release_write_op)(op);
+        code
+    };
+    Fault::check("renew the image's lock", code).map(drop)
 }
 
 /// Takes the lock from a client that has stopped answering.
@@ -119,7 +189,7 @@ fn holder(objects: &SideObjects) -> Result<Option<Holder>, Fault> {
     let first =
         |text: [u8; BYTES]| CStr::from_bytes_until_nul(&text).unwrap_or_default().to_owned();
     let [_, client, cookie, address] = texts.map(first);
-    if !cookie.to_bytes().starts_with(b"auto ") {
+    if !cookie.to_bytes().starts_with(COOKIE_PREFIX.as_bytes()) {
         return Err(Fault::Unusable(
             "it has been locked with `rbd lock add`: `rbd lock ls` shows that lock, and `rbd lock rm` ends it".into(),
         ));
@@ -141,4 +211,30 @@ fn remove(objects: &SideObjects, holder: &Holder) -> Result<(), Fault> {
         )
     };
     unless_missing(Fault::check("break the image's lock", code)).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use tandem_cluster::harness::Ceph;
+
+    use super::*;
+    use crate::rbd::uri::RbdImage;
+
+    #[test]
+    fn a_program_that_gets_the_lock_just_after_a_login_has_looked_keeps_it() {
+        let ceph = Ceph::start().unwrap();
+        let uri = ceph.create_image("vm", 4 << 20).unwrap();
+        let uri = RbdImage::parse(uri.trim_start_matches("rbd://"), None).unwrap();
+        let [own, other] = [(); 2].map(|()| Connection::open(&uri, true).unwrap());
+        // Like a roll-back, this takes a lock that librbd gives to whoever asks for it.
+        block_on(other.image.write(0, vec![1; 512].into())).unwrap();
+        let address = other.objects.client.address().unwrap();
+        assert_eq!(take_if_free(&own), Err(Fault::LockInUse(address.clone())));
+        assert_eq!(ceph.lock_holder("vm").unwrap(), Some(address));
+
+        drop(other);
+        take_if_free(&own).unwrap();
+        assert!(own_watch(&own.objects).unwrap().is_some());
+        assert!(!ceph.run("rbd image-meta list vm").unwrap().contains("tandem"));
+    }
 }

@@ -80,6 +80,7 @@ library! {
     rados_write_op_create(Handle, c_int, *const c_char);
     rados_write_op_cmpxattr(Handle, *const c_char, u8, *const c_char, usize);
     rados_write_op_setxattr(Handle, *const c_char, *const c_char, usize);
+    rados_write_op_exec(Handle, *const c_char, *const c_char, *const u8, usize, *mut c_int);
     rados_write_op_operate(Handle, Handle, *const c_char, *mut c_void, c_int) -> c_int;
     rados_aio_create_completion2(*mut c_void, Callback, *mut Handle) -> c_int;
     rados_aio_get_return_value(Handle) -> c_int;
@@ -88,6 +89,7 @@ library! {
     rados_aio_read(Handle, *const c_char, Handle, *mut u8, usize, u64) -> c_int;
     rados_aio_write(Handle, *const c_char, Handle, *const u8, usize, u64) -> c_int;
     rbd_open(Handle, *const c_char, *mut Handle, *const c_char) -> c_int;
+    rbd_open_by_id(Handle, *const c_char, *mut Handle, *const c_char) -> c_int;
     rbd_open_read_only(Handle, *const c_char, *mut Handle, *const c_char) -> c_int;
     rbd_close(Handle) -> c_int;
     rbd_get_id(Handle, *mut c_char, usize) -> c_int;
@@ -100,6 +102,9 @@ library! {
     rbd_watchers_list(Handle, *mut Watcher, *mut usize) -> c_int;
     rbd_watchers_list_cleanup(*mut Watcher, usize);
     rbd_lock_acquire(Handle, c_int) -> c_int;
+    rbd_is_exclusive_lock_owner(Handle, *mut c_int) -> c_int;
+    rbd_metadata_set(Handle, *const c_char, *const c_char) -> c_int;
+    rbd_metadata_remove(Handle, *const c_char) -> c_int;
     rbd_resize2(Handle, u64, bool, Progress, *mut c_void) -> c_int;
     rbd_aio_create_completion(*mut c_void, Callback, *mut Handle) -> c_int;
     rbd_aio_get_return_value(Handle) -> isize;

@@ -18,6 +18,7 @@ mod probe;
 mod removal;
 mod sharing;
 mod spare;
+mod spare_watch;
 mod standby;
 mod tenure;
 mod threads;

@@ -14,8 +14,9 @@ use super::fault::Fault;
 use super::fence::{ClientId, Record};
 use super::full::may_fail_a_trim;
 use super::sharing::{Clients, Seat};
-use super::threads;
+use super::spare_watch::SpareWatch;
 use super::uri::RbdImage;
+use super::{lock, threads};
 use crate::backend::{HostResources, KeepAlive};
 
 /// What a host needs to open an image.
@@ -40,6 +41,7 @@ pub(super) struct OpenImage {
 /// Dropping it blocks. The image is closed before the status is dropped.
 pub(super) struct Held {
     pub connection: Connection,
+    spare_watch: std::sync::Mutex<Option<SpareWatch>>,
     pub status: Status,
 }
 
@@ -104,8 +106,12 @@ impl Opener {
             seat,
             _keep_alive: self.keep_alive.clone(),
         };
-        let (calling, asking) = Default::default();
-        Ok(OpenImage { held: Some(Held { connection, status }.into()), calling, asking })
+        let (calling, asking, spare_watch) = Default::default();
+        Ok(OpenImage {
+            held: Some(Held { connection, spare_watch, status }.into()),
+            calling,
+            asking,
+        })
     }
 }
 
@@ -118,6 +124,31 @@ impl OpenImage {
         let turn = self.calling.clone().lock_owned().await;
         let held = self.held.clone().expect("it has not been dropped");
         threads::quickly(move || (work(&held.connection.image), turn).0).await
+    }
+
+    /// Keeps the image's lock alive on a full pool, with a [`SpareWatch`].
+    pub(super) async fn cover_lock(&self) -> Result<(), Fault> {
+        let held = self.held.clone().expect("it has not been dropped");
+        threads::on_own_thread(move || {
+            let mut spare = lock(&held.spare_watch);
+            if spare.is_none() {
+                *spare = SpareWatch::open(&held.connection)?;
+            }
+            spare.iter().try_for_each(|it| it.cover(&held.connection))
+        })
+        .await
+    }
+
+    /// Undoes [`Self::cover_lock`]. Returns false if that takes a new login.
+    pub(super) async fn uncover_lock(&self) -> Result<bool, Fault> {
+        let held = self.held.clone().expect("it has not been dropped");
+        threads::on_own_thread(move || {
+            let mut spare = lock(&held.spare_watch);
+            let is_back = spare.as_ref().map_or(Ok(true), |it| it.give_back(&held.connection))?;
+            spare.take_if(|_| is_back);
+            Ok(is_back)
+        })
+        .await
     }
 
     /// Whether the monitors have said within `age` that its pool or its data pool is full.

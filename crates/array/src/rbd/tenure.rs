@@ -29,6 +29,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const TRUSTED_FOR: Duration = Duration::from_secs(60);
 /// How often a client with a clone asks the monitors whether its pool has filled.
 const FILL_CHECK_EVERY: Duration = Duration::from_secs(10);
+/// A pool can seem to have room while its OSDs restart. And a new login frees the lock for a moment, so the programs
+/// that waited for room must have been refused by then.
+const LOOKS_TO_TRUST_ROOM: u32 = 5;
 
 /// Where the superblock is among the journal's bytes.
 const SUPERBLOCK_START: u64 = JOURNAL_BYTES - JournalSuperblock::BYTES;
@@ -41,6 +44,9 @@ pub(crate) struct Tenure {
     spare: Mutex<Option<SpareStamp>>,
     /// This client has changed the disk's data since it last wrote that stamp.
     is_stamp_owed: Cell<bool>,
+    /// The start and the end of the space that this client has last added to the image. That reads as zeros,
+    /// and zeroing it would use up the image's limit on writes.
+    added: Cell<(u64, u64)>,
     /// When the fence was last seen to be ours.
     confirmed_at: Cell<Instant>,
     looking: Mutex<()>,
@@ -91,6 +97,7 @@ impl Tenure {
             journal_offset,
             spare,
             is_stamp_owed: false.into(),
+            added: Cell::default(),
             confirmed_at: Instant::now().into(),
             looking: Mutex::default(),
             writer: Writer::default(),
@@ -187,9 +194,19 @@ impl Tenure {
             }
             ArrayOp::Grow { size_bytes, offset, len } => {
                 self.change(async {
+                    let old_bytes = self.open.call(Image::size_bytes).await?;
                     self.move_stamp_past(size_bytes).await?;
                     self.grow(size_bytes).await?;
-                    self.zero(offset, len as usize, true, false).await?;
+                    // Only the lock's holder is sure to know the image's size.
+                    if old_bytes < size_bytes && self.open.call(image_lock::is_held).await? {
+                        self.added.set((old_bytes, size_bytes));
+                    }
+                    let (from, until) = self.added.get();
+                    let end = offset + len;
+                    let end = if end <= until { end.min(from) } else { end };
+                    if offset < end {
+                        self.zero(offset, (end - offset) as usize, true, false).await?;
+                    }
                     self.open.call(move |image| image.check_size(size_bytes)).await
                 })
                 .await?;
@@ -300,25 +317,40 @@ impl Tenure {
                 sleep(LOOK_EVERY).await;
             }
         };
-        // The lock's holder does `rbd snap rm`, which a full pool must not hold back.
-        let no_room = async {
-            loop {
-                sleep(FILL_CHECK_EVERY / 2).await;
-                if self.open.is_pool_full(FILL_CHECK_EVERY).await == Ok(true)
-                    && self.open.call(may_fail_a_trim).await == Ok(true)
-                {
-                    break;
-                }
-            }
-        };
         let look = async || {
             sleep(LOOK_EVERY).await;
             self.confirm_if_older(LOOK_EVERY).await
         };
         tokio::select! {
-            () = no_room, if self.open.connection.image.when_full == WhenFull::Waits => {}
+            () = self.sit_out_full_pools(), if self.open.connection.image.when_full == WhenFull::Waits => {}
             () = room, if self.waits_for_room => {}
             () = self.open.status.seat.until_banned(look) => {}
+        }
+    }
+
+    /// For an image whose writes a full pool holds back. Returns once that calls for a new login.
+    async fn sit_out_full_pools(&self) {
+        loop {
+            sleep(FILL_CHECK_EVERY / 2).await;
+            if self.open.is_pool_full(FILL_CHECK_EVERY).await != Ok(true) {
+                continue;
+            }
+            // The lock's holder does `rbd snap rm`, which a full pool must not hold back.
+            if self.open.call(may_fail_a_trim).await == Ok(true) {
+                return;
+            }
+            let mut looks_with_room = 0;
+            while looks_with_room < LOOKS_TO_TRUST_ROOM {
+                if let Err(fault) = self.open.cover_lock().await {
+                    tracing::debug!(%fault, "cannot renew an image's lock on a full pool");
+                }
+                sleep(LOOK_EVERY).await;
+                let has_room = self.open.is_pool_full(ASK_EVERY).await == Ok(false);
+                looks_with_room = if has_room { looks_with_room + 1 } else { 0 };
+            }
+            if self.open.uncover_lock().await != Ok(true) {
+                return;
+            }
         }
     }
 

@@ -16,8 +16,12 @@ pub struct Outdated(UnboundedReceiver<(DiskId, Token)>);
 
 impl Outdated {
     pub fn wait_for(&mut self, token: Token) {
-        let is_named = || self.0.try_recv().is_ok_and(|it| it.1 == token);
-        wait_until("word that the login is outdated", is_named).unwrap();
+        wait_until("word that the login is outdated", || self.has(token)).unwrap();
+    }
+
+    /// Whether the next word, if there is one, is of this login.
+    pub fn has(&mut self, token: Token) -> bool {
+        self.0.try_recv().is_ok_and(|it| it.1 == token)
     }
 }
 

@@ -1,0 +1,54 @@
+//! Keeping an image's exclusive lock alive while its pool is full.
+//!
+//! The lock's cookie names its holder's watch, and any program breaks a lock whose watch has gone. A client must
+//! renew its watch when an OSD restarts. That is a write, so a full pool holds it back for an image that
+//! [waits](WhenFull::Waits). Its owner therefore opens the image once more, in the way that a full pool lets through,
+//! and has the lock name that handle's watch until there is room. All of these calls block.
+
+use super::client::Image;
+use super::connection::Connection;
+use super::fault::Fault;
+use super::full::WhenFull;
+use super::image_lock;
+
+pub(super) struct SpareWatch {
+    /// It gets no request.
+    image: Image,
+    /// The watch under which librbd took the lock.
+    first_watch: u64,
+}
+
+impl SpareWatch {
+    /// Returns `None` if this client lacks the lock.
+    pub(super) fn open(connection: &Connection) -> Result<Option<Self>, Fault> {
+        let (objects, client) = (&connection.objects, &connection.objects.client);
+        let Some(first_watch) = image_lock::own_watch(objects)? else { return Ok(None) };
+        let image =
+            client.open_with(client.api.rbd_open_by_id, &objects.image_id, WhenFull::IsNotSent)?;
+        Ok(Some(Self { image, first_watch }))
+    }
+
+    /// Has the lock name the spare watch. librbd may replace that watch, so this is repeated.
+    pub(super) fn cover(&self, connection: &Connection) -> Result<(), Fault> {
+        let Some(named) = image_lock::own_watch(&connection.objects)? else { return Ok(()) };
+        let mut spares = self.image.own_watches()?;
+        spares.retain(|it| *it != self.first_watch);
+        match spares.first() {
+            Some(&spare) if !spares.contains(&named) => {
+                image_lock::name_watch(&connection.objects, named, spare)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Has the lock name the first watch again, and returns whether that has lasted. If it has not, librbd
+    /// takes the lock for another handle's, and the host must log in again.
+    pub(super) fn give_back(&self, connection: &Connection) -> Result<bool, Fault> {
+        let Some(named) = image_lock::own_watch(&connection.objects)? else { return Ok(false) };
+        let has_lasted = self.image.own_watches()?.contains(&self.first_watch);
+        if has_lasted && named != self.first_watch {
+            image_lock::name_watch(&connection.objects, named, self.first_watch)?;
+        }
+        Ok(has_lasted)
+    }
+}
