@@ -20,6 +20,13 @@ A reimage takes a third lock before it waits, and an attach needs that lock too.
 
 The attach fails if the copy and the reimage outlast `tandem_attach_timeout`.
 
-## What is left
+## A guest that came and left before the driver heard of the reimage
 
-An attach that reaches the driver before Cinder has told it of the reimage still gets the old contents. The reimage then fails, unless the guest has already left.
+Reading the fix showed that such a guest's writes were still discarded. Cinder's API marks the volume `downloading`, asks Glance, and only then tells the driver. An attach overwrites that status, so the driver cannot make it wait.
+
+The reimage now fails if the volume's status has changed since its request, and a server has connected since that request's time. Cinder keeps the rows of deleted attachments.
+The status alone would fail a reimage for an attach that has only been reserved, which can still wait. The times alone would trust the controllers' clocks in every rebuild.
+
+Test: `test_a_late_reimage_fails_only_if_a_guest_has_come_since_its_request`, in the same file. It caught the first version, which compared a time that has a zone with one that has none. It was not run on a whole OpenStack.
+
+Cost: Cinder leaves such a volume in `error`, with the guest's data. The controllers' clocks must agree to within the time that an attach takes.

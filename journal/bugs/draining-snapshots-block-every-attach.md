@@ -27,3 +27,10 @@ On a local cluster with one API host and a paused array, a detach took 0.4 s bes
 ## Cost
 
 A copy beyond the eighth can notice the end of its drain some seconds late, or minutes among thousands. The back end no longer holds its other requests to 64 at once.
+
+## Reverts, retypes and backups
+
+These wait for drains too, and reading the fix showed that they were not counted. Now each counts as a copy while it waits. A backup that finds no room goes on to its connection, which waits only for `tandem_attach_timeout`,
+because an earlier error would leave its volume `backing-up`.
+
+Test: `test_a_revert_that_waits_for_its_drain_counts_as_a_copy`. Cost: beyond the limit, a revert or a retype fails.

@@ -3,7 +3,7 @@
 import os
 import uuid
 
-from cinder import context, objects
+from cinder import context, db, objects
 from cinder.volume import driver, volume_types
 from nbd import Connection
 
@@ -156,6 +156,7 @@ class Cloud:
         attachment.connection_info = answer.pop("data") | answer
         attachment.connector, attachment.attach_status = connector, "attached"
         attachment.save()
+        db.volume_attached(self.context, attachment.id, self.server, "", "na", "rw", False)
         return attachment
 
     def detach(self, volume, attachment):

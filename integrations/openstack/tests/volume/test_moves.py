@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cinder import exception, objects
+from cinder import context, db, exception, objects
 from file_cloud import Files, Guest
 
 from tandem_openstack.api import Api, TandemError
@@ -145,6 +145,27 @@ def test_no_guest_overtakes_a_reimage_from_a_snapshot(cloud, setting, monkeypatc
     with ThreadPoolExecutor() as other:
         guest = Guest(other.submit(cloud.attach, volume, "h1").result())
     assert guest.has(b"\0" if fails else b"a")
+
+
+@pytest.mark.parametrize("connects", [True, False])
+def test_a_late_reimage_fails_only_if_a_guest_has_come_since_its_request(cloud, connects):
+    volume, guest = cloud.dirty_volume()
+    cloud.detach(volume, guest.attachment)
+    # Cinder's API does this, and later sends the driver its copy of the record.
+    request = context.RequestContext.from_dict(context.get_admin_context().to_dict())
+    volume.status = "downloading"
+    volume.save()
+    db.volume_update(cloud.context, volume.id, {"status": "reserved"})
+    if connects:
+        same = objects.Volume.get_by_id(cloud.context, volume.id)
+        guest = Guest(cloud.attach(same, "h1"))
+        assert guest.write(b"b")
+        cloud.detach(same, guest.attachment)
+        with pytest.raises(TandemError, match="keeps its data"):
+            cloud.driver.copy_image_to_volume(request, volume, None, b"i")
+    else:
+        cloud.driver.copy_image_to_volume(request, volume, None, b"i")
+    assert Guest(cloud.attach(volume, "h1")).has(b"b" if connects else b"i")
 
 
 def test_a_reimage_waits_for_no_drain(cloud, monkeypatch):

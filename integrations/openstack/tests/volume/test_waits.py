@@ -43,6 +43,23 @@ def test_copies_may_not_take_the_last_threads(make_cloud):
         assert len(begun) == count
 
 
+def test_a_revert_that_waits_for_its_drain_counts_as_a_copy(make_cloud, monkeypatch):
+    def revert(*_):
+        begun.append(True)
+        assert len(begun) <= 4
+        cloud.driver.revert_to_snapshot(cloud.context, cloud.volume(), None)
+
+    make_cloud()  # This registers the setting.
+    with contextlib.ExitStack() as afterwards:
+        afterwards.callback(cfg.CONF.clear_override, "executor_thread_pool_size")
+        cfg.CONF.set_override("executor_thread_pool_size", 4)
+        cloud, begun = make_cloud(), []
+    monkeypatch.setattr(disk.Disk, "remove", revert)
+    with pytest.raises(TandemError, match="raise executor_thread_pool_size"):
+        revert()
+    assert len(begun) == 4
+
+
 def test_only_a_few_copies_keep_an_operation_of_a_hosts(make_cloud, cluster, monkeypatch):
     def stall_the_drains(caller, command, deadline, run=Api.run, **fields):
         if fields.get("to_array") and not has_resumed.is_set():

@@ -18,7 +18,7 @@ from oslo_config import cfg
 
 from .. import CAPTURED, CONNECTION_TYPE, HOST_KEY, NBD, VHOST_USER
 from ..api import Api, Deadline, Json, TandemError
-from ..disk import Disk
+from ..disk import Disk, tolerating
 from . import records
 from .locks import lock
 from .records import is_awaited, users_of
@@ -99,7 +99,8 @@ class Cached(driver.BaseVD):
         return Disk(self._tandem_api, lock, records.disk_name(volume), Deadline(seconds))
 
     def _leave_tandem(self, volume: Volume, *, in_a_hurry: bool = False) -> None:
-        self._tandem_disk(volume, in_a_hurry=in_a_hurry).remove(lambda: bool(users_of(volume)))
+        with contextlib.nullcontext() if in_a_hurry else self._tandem_threads.for_a_copy():
+            self._tandem_disk(volume, in_a_hurry=in_a_hurry).remove(lambda: bool(users_of(volume)))
 
     def check_for_setup_error(self) -> None:
         hosts = self.configuration.tandem_hosts
@@ -258,7 +259,9 @@ class Cached(driver.BaseVD):
             if users_of(volume):
                 # This makes a clone. The array's driver might offer the volume itself.
                 return driver.BaseVD.get_backup_device(self, context, backup)
-            self._leave_tandem(volume)
+            # An error here would leave the volume `backing-up`. The connection tries again.
+            with tolerating("unavailable"):
+                self._leave_tandem(volume)
         return super().get_backup_device(context, backup)
 
     def extend_volume(self, volume: Volume, new_size: int) -> None:
@@ -277,7 +280,7 @@ class Cached(driver.BaseVD):
         super().revert_to_snapshot(context, volume, snapshot)
 
     @contextlib.contextmanager
-    def _reimaging_past_tandem(self, volume: Volume) -> Iterator[None]:
+    def _reimaging_past_tandem(self, context: Any, volume: Volume) -> Iterator[None]:
         """Cinder lets a volume be attached while it gets an image. Such an attach has to wait.
 
         Nova does not wait for a drain here. So each array's driver must discard the disk, and only
@@ -288,6 +291,12 @@ class Cached(driver.BaseVD):
         with disk.reimaging():
             # Before the wait, in which a guest could write and leave.
             disk.check_not_in_use(bool(users_of(volume)))
+            if records.was_attached_since(volume, context.timestamp):
+                raise TandemError(
+                    "attached-again",
+                    f"a server has used volume {volume.id} since its reimage was asked for, so it "
+                    "keeps its data: reset its state, and ask again if that data is not wanted",
+                )
             with disk.copying(), disk.attaching():
                 disk.check_not_in_use(bool(users_of(volume)))
                 yield
@@ -300,20 +309,20 @@ class Cached(driver.BaseVD):
         with contextlib.ExitStack() as locks:
             is_reimage = kwargs.get("status") == "in-use"
             if is_reimage:
-                locks.enter_context(self._reimaging_past_tandem(volume))
+                locks.enter_context(self._reimaging_past_tandem(context, volume))
             source = super()._create_temp_volume_from_snapshot(context, volume, *args, **kwargs)
             if is_reimage:
                 self._tandem_reimages[source.id] = locks.pop_all()
             return source
 
     def copy_image_to_volume(self, context: Any, volume: Volume, *args: Any, **kwargs: Any) -> None:
-        with self._reimaging_past_tandem(volume):
+        with self._reimaging_past_tandem(context, volume):
             super().copy_image_to_volume(context, volume, *args, **kwargs)
 
     def copy_image_to_encrypted_volume(
         self, context: Any, volume: Volume, *args: Any, **kwargs: Any
     ) -> None:
-        with self._reimaging_past_tandem(volume):
+        with self._reimaging_past_tandem(context, volume):
             super().copy_image_to_encrypted_volume(context, volume, *args, **kwargs)
 
     @contextlib.contextmanager

@@ -146,7 +146,7 @@ class Driver(Cached, lvm.LVMVolumeDriver):
         The logical volume is made anew, or it would have outdated data past the image's end.
         """
         disk, block = self._tandem_disk(volume), self.configuration.volume_dd_blocksize
-        with self._reimaging_past_tandem(volume):
+        with self._reimaging_past_tandem(context, volume):
             exists = not self._volume_not_present(volume.name)  # An earlier try may have died.
             if exists and not disk.show():
                 super().copy_image_to_volume(context, volume, *args, **kwargs)

@@ -2,11 +2,13 @@
 
 import contextlib
 import uuid
+from datetime import datetime
 from typing import Any
 
 from cinder import context as contexts
-from cinder import exception, objects
+from cinder import db, exception, objects
 from cinder.objects.volume import Volume
+from oslo_utils import timeutils
 
 from .. import CONNECTION_TYPE, HOST_KEY, NBD
 from ..api import Json
@@ -57,6 +59,20 @@ def users_of(volume: Volume) -> list[Attachment]:
         for it in attachments_of(volume)
         if connection_type(it) == CONNECTION_TYPE
     ]
+
+
+def was_attached_since(volume: Volume, request_time: datetime) -> bool:
+    """Whether a server has connected since the request that carries this copy of the record.
+
+    Every attach changes the volume's status. So does a mere reservation, which only the times can
+    tell from it. Cinder keeps the rows of deleted attachments.
+    """
+    if Volume.get_by_id(contexts.get_admin_context(), volume.id).status == volume.status:
+        return False
+    everything = contexts.get_admin_context(read_deleted="yes")
+    rows = db.volume_attachment_get_all(everything, filters={"volume_id": volume.id})
+    since = timeutils.normalize_time(request_time)
+    return any(it.instance_uuid and it.attach_time and it.attach_time >= since for it in rows)
 
 
 def make_unique(connector: Json) -> None:

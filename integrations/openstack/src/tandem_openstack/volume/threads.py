@@ -24,6 +24,7 @@ class Threads:
 
     @contextlib.contextmanager
     def for_a_copy(self) -> Iterator[None]:
+        """A revert, a migration or a backup that waits for a drain counts as a copy too."""
         if not self._copies.acquire(blocking=False):
             raise TandemError(
                 "unavailable",
