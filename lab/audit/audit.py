@@ -31,7 +31,7 @@ ALWAYS_NEEDED = {"writes": 1000, "reads": 300, "trims and zeros": 10, "flushes":
 TRIED_BY = {"C1": "drains compared", "C4": "checkpoints read", "C5": "checkpoints compared on the array", "C6": "resizes",
             "C7": "settings changed", "C9": "write-through volumes compared", "C10": "checkpoints that held", "C16": "reloads",
             "C13": "disks removed and added again", "A6": "fault: array killed", "A1": "moves on a SAN",
-            "A8": "moves on Ceph", "U1": "upgrades committed"}
+            "A8": "moves on Ceph", "V8": "writes refused as read-only", "U1": "upgrades committed"}
 
 
 def variety(seed, scenario):

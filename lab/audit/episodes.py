@@ -12,7 +12,7 @@ import time
 
 from guests import SECTORS, Client, socket_of
 from hardware import Connection
-from history import Look
+from history import Look, Spell
 from rig import MIB, now
 
 
@@ -413,7 +413,10 @@ def in_debt(r, disk):
     """Flash stays full of scattered writes for long enough that destage does all it can to free some. Then a host loses its flash."""
     flash_full(r, disk)
     r.rig.sleep(3, 8)
-    if r.rig.metric(disk.host, "relogged_bytes"):
+    end = time.time() + 30  # Two laps of a log.
+    while not (has_relogged := any(r.rig.metric(each.host, "relogged_bytes") for each in r.disks)) and time.time() < end:
+        r.rig.sleep(0.5)
+    if has_relogged:
         r.rig.count("owners that logged data again")
     r.rng.choice([drain, checkpoint, lambda *_: None, lambda *_: None])(r, disk)
     r.census("B7")
@@ -665,6 +668,19 @@ def change(r, disk):
         disk.read_volume(Look("C9", "the volume of a write-through disk", now()))
         r.rig.count("write-through volumes compared")
         r.rig.insist("C7", "disk", "set", disk.name, "--policy", "write-back")
+
+
+def read_only(r, disk):
+    if r.rig.previous:  # The setting needs the commit.
+        return
+    disk.history.read_only.append(spell := Spell(now()))
+    if not r.rig.insist("V8", "disk", "set", disk.name, "--read-only", accept=["migrating"])[0]:
+        spell.begun = now()
+    r.rig.sleep(0.1, 1.5)
+    spell.may_end = now()
+    r.rig.insist("V8", "disk", "set", disk.name, "--read-only=false")
+    spell.ended = now()
+    r.rig.sleep(1, 2)
 
 
 def retune(r, disk):
