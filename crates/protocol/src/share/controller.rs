@@ -41,8 +41,8 @@ pub struct Aim {
     pub gain: f64,
     /// While there is no sign of a queue, it grows by at least this part of itself in a round trip.
     pub opening_step: f64,
-    /// The first baseline is the mean of this many requests. A small tolerance needs many, but those may
-    /// include the window's own queue.
+    /// The first baseline is the mean of this many requests. A small tolerance needs many. The window does
+    /// not open until then, or the baseline would include its own queue.
     pub first_requests: f64,
     /// A trial keeps this part of the window that would just leave the array without a queue.
     pub trial_part: f64,
@@ -232,7 +232,8 @@ impl Controller {
         if latency.has_room(tolerated) {
             step = step.max(self.aim.opening_step);
         }
-        if step < 0.0 || demand.is_waiting || self.window < 1.0 {
+        let may_grow = demand.is_waiting && latency.count >= self.aim.first_requests;
+        if step < 0.0 || may_grow || self.window < 1.0 {
             self.window += step * self.window.min(1.0);
         }
         self.window = self.window.clamp(demand.least_window, MAX_WINDOW);

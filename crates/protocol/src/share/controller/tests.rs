@@ -135,3 +135,15 @@ fn one_quick_request_in_a_trial_does_not_become_the_baseline_of_an_array_that_ha
     add_many(&mut latency, 0.016, 20);
     assert!((0.0155..0.0165).contains(&latency.unqueued), "{}", latency.unqueued);
 }
+
+#[test]
+fn windows_that_start_together_keep_their_own_queue_out_of_the_first_baseline() {
+    let mut fleet = Fleet::new(READER, 3, 1250);
+    // They have just missed a trial.
+    fleet.now = Time(0) + Duration::from_millis(50);
+    fleet.events = (0..3).map(|at| Reverse((fleet.now, at, None))).collect();
+    fleet.run(0.4);
+    // Without a queue, a request takes 4.8 ms.
+    let found = Vec::from_iter(fleet.windows.iter().map(|it| it.0.latency.unwrap().unqueued));
+    assert!(found.iter().all(|it| *it < 0.0052), "{found:?}");
+}
