@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tandem_log::{DiskId, SECTOR_BYTES};
-use tandem_protocol::{Command, GuestId};
+use tandem_protocol::{Command, GuestId, Policy};
 use tandem_sim::{
     Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, Weather, World, ms, secs, us,
 };
@@ -376,6 +376,26 @@ fn fragmented_reads_that_a_destination_forwards_over_lossy_links_all_finish() ->
     for _ in 0..8 {
         let read = world.ask(guest, Ask::Read(0..256));
         assert!(world.succeeds(read, secs(3))?);
+    }
+    Ok(())
+}
+
+#[test]
+fn write_throughs_that_together_outlast_the_arrays_deadline_are_answered() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].spec.policy = Policy::WriteThrough;
+    layout.speeds.array_ops_per_second = 40;
+    layout.hosts.iter_mut().for_each(|host| host.tuning.array_deadline = ms(300));
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    // This write's stamp is owed at every login, and is still on its way when the deadline passes.
+    world.write(OWNER, DISK, 8..16)?;
+    // After an outage, the pause before each login is longer than the deadline.
+    world.inject_for(Fault::ArrayDown, secs(60));
+    let guest = world.connect(OWNER, DISK).expect("it is attached");
+    let writes = (0..20).map(|at| world.ask(guest, Ask::Write(at * 64..at * 64 + 8)));
+    for write in Vec::from_iter(writes) {
+        assert!(world.succeeds(write, TIMEOUT)?);
     }
     Ok(())
 }

@@ -369,7 +369,10 @@ impl Owner {
             array.timings.borrow_mut().gave_up();
             return Err(ArrayError::Broken(format!("no answer within {limit:?}")));
         };
-        array.deadline.borrow_mut().met(node.now(), node.now() - sent);
+        // A login is prompt because the commands that were overdue wait for it. They need the longer deadline.
+        if array.fenced.get() && token == self.token() {
+            array.deadline.borrow_mut().met(node.now(), node.now() - sent);
+        }
         // A refusal is an answer too.
         if !matches!(result, Err(ArrayError::Broken(_))) {
             array.timings.borrow_mut().answered(node.now(), sent);
