@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use tandem_log::DiskId;
+use tandem_log::{DiskId, Geometry};
 use tandem_protocol::{Command, DiskState, Refusal};
 use tandem_sim::DriveFault::{self, *};
-use tandem_sim::{DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs, us};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs, us};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -247,9 +247,48 @@ fn a_host_that_has_lost_every_drive_says_so_and_comes_back_after_a_restart() -> 
     let id = world.command(MIRROR, Command::RemoveDrive { drive, force: true });
     world.run_for(secs(1))?;
     assert!(matches!(id.and_then(|id| world.result(id)), Some(Err(Refusal::LastDrive))));
-    world.restart_hosts_without_drives();
+    world.restart_hosts_without_drives()?;
     world.check_drives()?;
     world.read_back(OWNER, DISK)
+}
+
+#[test]
+fn the_restart_of_a_host_without_drives_hides_no_other_hang() -> Verdict {
+    for hangs in [false, true] {
+        let mut world = dirty_disk(64, 1)?;
+        (0..3).for_each(|bay| world.inject(Fault::Drive(Dies, OWNER, bay)));
+        world.heal();
+        if hangs {
+            world.inject(Fault::Paused(OWNER));
+        }
+        world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(0..8));
+        let verdict = world.restart_hosts_without_drives();
+        assert_eq!(verdict.map_err(|it| it.detail.contains("hangs")).err(), hangs.then_some(true));
+    }
+    Ok(())
+}
+
+#[test]
+fn what_is_written_to_a_dead_drive_lands_on_no_other() -> Verdict {
+    for seed in 0..12 {
+        let mut world = dirty_disk(64, seed)?;
+        world.inject(Fault::Drive(IsAbsent, MIRROR, 0));
+        world.run_for(secs(3))?;
+        let ledger = Geometry { segments: 32, ..Layout::plain(2).hosts[0].geometry }.ledger();
+        let ledger_of_absent_drive = |world: &mut World| {
+            let mut bytes = Vec::new();
+            for offset in ledger.clone().step_by(512) {
+                world.alter_flash(MIRROR, offset, |sector| bytes.extend_from_slice(sector));
+            }
+            bytes
+        };
+        let before = ledger_of_absent_drive(&mut world);
+        world.inject(Fault::Drive(Dies, MIRROR, 2));
+        write(&mut world, 64)?;
+        world.run_for(secs(3))?;
+        assert!(ledger_of_absent_drive(&mut world) == before, "seed {seed}");
+    }
+    Ok(())
 }
 
 #[test]

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use tandem_log::{DiskId, DriveId};
 use tandem_protocol::{
-    Command, DriveConfig, DriveLedger, DriveStage, Event, Roster, SECOND_FORMAT, Standing,
+    Command, DiskState, DriveConfig, DriveLedger, DriveStage, Event, Roster, SECOND_FORMAT,
+    Standing,
 };
 use tracing::info;
 
@@ -202,13 +203,33 @@ impl World {
     }
 
     /// Restarts the daemons that have lost all of their drives, as `host drive add` and `remove` advise.
-    pub fn restart_hosts_without_drives(&mut self) {
+    pub fn restart_hosts_without_drives(&mut self) -> Verdict {
         for node in self.layout.nodes() {
             if self.has_lost_every_drive(node) && !self.has_lost_flash(node) {
+                self.check_waits_are_explained(node)?;
                 info!("operator: restarts {node:?}, which has no drive left");
                 self.reboot(node);
             }
         }
+        Ok(())
+    }
+
+    /// A restart would hide a hang. So the host must first answer the requests that it has now, unless
+    /// their disk says that it needs the operator.
+    fn check_waits_are_explained(&mut self, node: Node) -> Verdict {
+        use DiskState::*;
+        let here = self.promises.unanswered().filter(|(_, it)| it.connection.process.node == node);
+        for (id, disk) in Vec::from_iter(here.map(|(id, it)| (id, it.connection.disk))) {
+            let is_explained = |world: &mut Self| {
+                let is_over = world.promises.unanswered().all(|it| it.0 != id);
+                Ok(is_over || matches!(world.state(disk)?, Some(Waiting | Lost | Stopped)))
+            };
+            if !self.run_until(TIMEOUT, is_explained)? {
+                let what = format!("#{} hangs at {node:?}, which has no drive left", id.0);
+                return Err(self.stuck(Promise::Drain, &what));
+            }
+        }
+        Ok(())
     }
 
     /// Whether a host uses all of its drives, but rot has left one looking like an older copy. Only a
