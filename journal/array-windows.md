@@ -154,3 +154,27 @@ Changes to the order of tasks took one of the neighbour's 20 seeds to 2.05, past
 
 A few quick reads at a full array pass for room, and the window overshot. Opening more slowly costs almost no reads, and a tenth failed the test of a busy host. An eighth and its neighbours differ only by chance.
 The limit is now 3.2 deviations from the mean, where it was 2.4, so about one change of order in 50 may still fail this test.
+
+## The first baseline
+
+The neighbour's test failed again, at 2.03, with a mean of 1.76 on 30 seeds. The window had not changed. In all nine seeds above 1.8, the slowest miss was one of the first eight.
+
+A trace showed why. Three windows opened together, so the mean of their first 32 reads included their own queue: two had a baseline of 7 ms where 4.9 is right. The first trial only nudged one of them, to 6.5 ms, and the second put it right.
+The cold disks now start just after a trial, so the test begins to measure before the second one. Starting them at another moment hid the fault. Which change moved their start was not traced.
+
+These are the first 20 misses of 60 seeds:
+
+| change | slowest miss over its usual time: mean | worst | reads a second: mean | fewest |
+| --- | ---: | ---: | ---: | ---: |
+| none | 1.76 | 2.08 | 1,205 | 1,167 |
+| none, but the cold disks start 400 ms later | 1.65 | 1.88 | 1,200 | 1,152 |
+| The first baseline counts as only one of a trial's requests. | 1.68 | 2.06 | 1,198 | 1,121 |
+| The same, and the first trial is twice as deep. | 1.69 | 2.04 | 1,197 | 1,121 |
+| The first trial replaces it. | 1.61 | 1.95 | 1,196 | 1,108 |
+| **The window stays at one for its first 32 reads.** | 1.59 | 1.81 | 1,192 | 1,147 |
+| It stays there for 16. | 1.61 | 1.93 | 1,195 | 1,154 |
+| It stays there for 12, which also give the baseline. | 1.60 | 1.94 | 1,188 | 1,122 |
+
+With all 100 misses, on 180 fresh seeds of which 60 start at other moments, the mean is 1.67 and the worst 1.94. The fewest reads were 1,128. Each limit is about four deviations from its mean.
+
+The cost is that after a daemon starts, each shard's first 32 misses get one permit at a time. That takes about 130 ms at an array of 4 ms.
