@@ -7,4 +7,4 @@ An earlier fix put a live destination before every other host, because the guest
 When the destination declines, the fail-over now asks it whether any of the group's disks is in use there. If none is, and none has arrived, the group is placed like any other.
 Passing over every host that declines was not chosen: it would end a guest that has moved and only waits for the array.
 
-The test is `a_failover_passes_over_a_destination…` in `lab/e2e/tests/groups.rs`. Such a fail-over first waits for the destination's check of its path.
+The test is `a_failover_passes_over_a_destination…` in `lab/e2e/tests/groups.rs`. The cost is that such a fail-over first waits for the destination's check of its path.

@@ -1,6 +1,6 @@
 # Three mistakes of the simulator with several drives
 
-All made runs fail although the hosts did what the manual says. The seeds replay at b331cccc.
+The simulator's random runs found all three. They made runs fail although the hosts did what the manual says. The fixes cost the product nothing, since only one of its messages changed. The seeds replay at b331cccc.
 
 ## The checks began before a host had restarted for its flash
 
@@ -40,4 +40,4 @@ A host reads its ledgers only at a start, so it cannot know of that. The checker
 | --- | --- |
 | Waiting for the restart for late flash | As strict as before. |
 | The restart after rot | Weaker at first: any rot on the host, at any time, excused a drive that looked old for any reason. It was narrowed to the rule above. |
-| The restart of a host that has lost every drive | Weaker, and still so. It follows the manual, but it would also end an unrelated hang on that host. The checks cannot run before it, because disks may rightly wait for that host. |
+| The restart of a host that has lost every drive | Weaker at first: it follows the manual, but it also ended any unrelated hang on that host. The full checks cannot run before it, because disks may rightly wait for that host. The host must now first answer its guests, unless their disk says that it needs the operator. `the_restart_of_a_host_without_drives_hides_no_other_hang` shows that. A hung command or destage there would still be hidden. |

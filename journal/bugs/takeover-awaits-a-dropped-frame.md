@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In seed 670100479, at a5f79879, a disk said for ever that a record could not be read, although every fault had ended. No data was lost.
+The simulator found it. In seed 670100479, at a5f79879, a disk said for ever that a record could not be read, although every fault had ended. No data was lost.
 
 ## Cause
 
