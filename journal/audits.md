@@ -554,9 +554,9 @@ Nobody has yet tried to break those mends, or the fixes for hung, late and read-
 | seeds 920013000 to 920028000, at 220fe763 | [two hung](bugs/two-seeds-hang.md) |
 | the audit's `takeovers`, `migrations` and `checkpoints`, with hosts changing between e2158fff and 220fe763 | 12 rounds and 5.9 million requests passed |
 
-Second readers found these tests weaker than before, and they have not been restored:
+Second readers found these tests weaker than before:
 
-- The simulator's calm restarts a host that has lost every drive, which would also end any other hang of that host.
-- The simulator clears an unmarked drive's skip map.
-- The audit restarts a daemon that has no flash, and does not check that it exits by itself.
-- `a_daemon_that_cannot_see_its_clients…` opens the disk read-only, since a hidden QEMU tool can no longer write beside a guest.
+- The simulator's calm restarts a host that has lost every drive, which would also end any other hang of that host. That host must now first answer its guests, unless their disk says that it needs the operator. A hung command or destage there would still be hidden.
+- The simulator clears an unmarked drive's skip map. This was not restored: it concerns only runs with a skip map.
+- The audit restarted a daemon that had no flash. It now waits for that daemon to exit by itself, and to say why. A round that was made to hide every drive passed that check three times.
+- `a_daemon_that_cannot_see_its_clients…` opens the disk read-only, since a hidden QEMU tool can no longer write beside a guest. It now checks that refusal, and that another tool does write beside the guest.

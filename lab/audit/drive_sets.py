@@ -175,7 +175,7 @@ def drives_take_turns(r: Round, disk: Disk) -> None:
         is_flashless = "starting without flash" in rig.log(host).removeprefix(earlier)
         if is_flashless and "a drive has left" in earlier:
             rig.count("restarts for late flash")
-            with rig.shut_down(host):
+            with rig.exits_for_late_flash(host):
                 absent.close()
     r.settle()
     _outlive_the_other_copy(r, disk, host)

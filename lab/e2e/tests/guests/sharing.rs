@@ -5,7 +5,8 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tandem_cluster::harness::{Attachment, KillOnDrop, run_tool, wait_for};
+use tandem_cluster::harness::{Attachment, KillOnDrop, TIMEOUT, run_tool, wait_for};
+use tandem_guest::Client;
 
 use crate::vm::{FrontEnd, Machine, Vm};
 use crate::{DISK, Site};
@@ -133,6 +134,9 @@ fn a_daemon_that_cannot_see_its_clients_still_serves_one_vhost_user_guest() -> R
         let over_nbd = Machine { front_end: FrontEnd::Nbd, ..site.machine("churn") };
         assert!(over_nbd.boot_paused(&site.at_h1).is_err(), "a second was served over NBD");
         run_tool(site.reader().arg("-r"))?;
+        assert!(run_tool(&mut site.reader()).is_err(), "a tool that looks like QEMU can write");
+        Client::connect(&site.at_h1.nbd, TIMEOUT)?.write(100 << 20, &[1; 512])?;
+        first.expect_work()?;
         first.kill()?;
         site.machine("churn").boot_paused(&site.at_h1).map(drop)
     })
