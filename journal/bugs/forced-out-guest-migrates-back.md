@@ -93,4 +93,4 @@ A QEMU that once arrived has `-incoming` on its command line for life. So one th
 ### What is left, and why
 
 The operator can give the new guest's address to `--from`, and then send the old guest. Memory that an old guest saved to a file can be restored by hand once its QEMU has gone. In both the daemons see what they see for the rightful guest.
-`lab/known-issues/forced_out_guest_migrated_by_hand.py` shows the first. The entry lists four hosts at most, and forgets the earliest.
+`lab/known-issues/forced_out_guest_migrated_by_hand.py` shows the first.

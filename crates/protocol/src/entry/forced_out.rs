@@ -12,7 +12,7 @@ use super::{Entry, Generation};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ForcedOut {
-    /// The latest first.
+    /// The latest first. None is listed twice, and none is dropped until it has reported.
     hosts: Vec<HostId>,
     /// The last generation before the first of those forces. Guests that had set out by then are spared.
     after: Generation,
@@ -22,10 +22,6 @@ pub struct ForcedOut {
 }
 
 impl ForcedOut {
-    /// An entry must fit in every ledger. A host that is forgotten has been silent through this many
-    /// forces against others.
-    const MOST_HOSTS: usize = 4;
-
     /// The hosts that have yet to report that their old QEMU is gone.
     pub fn hosts(&self) -> &[HostId] {
         &self.hosts
@@ -46,7 +42,6 @@ impl ForcedOut {
         }
         self.hosts.retain(|it| *it != host);
         self.hosts.insert(0, host);
-        self.hosts.truncate(Self::MOST_HOSTS);
     }
 
     pub(crate) fn remove(&mut self, gone: &[HostId]) {
@@ -56,8 +51,7 @@ impl ForcedOut {
         }
     }
 
-    /// Lists the hosts of both. One that has reported already is simply asked again. If there are too many,
-    /// those of the later copy stay.
+    /// Lists the hosts of both. One that has reported already is simply asked again.
     pub(super) fn merge(&mut self, other: &Self, is_other_later: bool) {
         let own = self.clone();
         for copy in if is_other_later { [&own, other] } else { [other, &own] } {
@@ -97,6 +91,15 @@ mod tests {
         assert!(entry.forced_out.refuses_incoming(later.generation));
         entry.forced_out.remove(&[intent.host]);
         assert!(!entry.forced_out.refuses_incoming(later.generation));
+    }
+
+    #[test]
+    fn no_number_of_later_forces_makes_a_disk_forget_a_host() {
+        let mut entry = attached_entry();
+        let later = Vec::from_iter((3..10).map(host));
+        later.iter().for_each(|it| entry.attach_to(*it));
+        entry.forced_out.remove(&later);
+        assert!(entry.forced_out.refuses_incoming(entry.generation));
     }
 
     #[test]
