@@ -28,7 +28,7 @@ const EXTENSION: &str = "offer";
 /// A file has the disk's id, which QEMU's user must not read.
 const FILE_MODE: u32 = 0o600;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Record {
     export: Export,
     origin: Origin,
@@ -159,9 +159,10 @@ impl OfferLog {
         record.export.clone_from(export);
         record.is_restored = false;
 
-        let text = serde_json::to_vec(record)?;
-        self.copies.iter().for_each(|copies| copies.write(&path, text.clone()));
-        replace(&path, &text).map(drop)
+        if let Some(copies) = &self.copies {
+            copies.write(&path, record.text_of_copy()?);
+        }
+        replace(&path, &serde_json::to_vec(record)?).map(drop)
     }
 
     /// The clients that were last noted for an attachment, which need not be the latest.
@@ -170,12 +171,16 @@ impl OfferLog {
         record.map(|it| it.attendance.clone()).unwrap_or_default()
     }
 
-    /// No process outlives a reboot, so the record's copy is left as it is.
+    /// The record's copy follows only the QEMUs, so that a tool's visit costs no sync.
     pub fn set_attendance(&mut self, export: &Export, now: Attendance) -> io::Result<()> {
         let path = self.path(export);
         let record = self.records.get_mut(&(export.disk, export.generation));
         let Some(record) = record.filter(|it| it.attendance != now) else { return Ok(()) };
+        let has_other_qemus = record.attendance.qemus != now.qemus;
         record.attendance = now;
+        if let Some(copies) = self.copies.as_ref().filter(|_| has_other_qemus) {
+            copies.write(&path, record.text_of_copy()?);
+        }
         replace(&path, &serde_json::to_vec(record)?).map(drop)
     }
 
@@ -288,6 +293,16 @@ fn replace(path: &Path, text: &[u8]) -> io::Result<File> {
 }
 
 impl Record {
+    /// Of the clients it has only the QEMUs, which must not be forgotten if the directory is emptied under them.
+    fn text_of_copy(&self) -> io::Result<Vec<u8>> {
+        let mut copy = self.clone();
+        let is_qemu = |it: &Process| self.attendance.qemu(*it).is_some();
+        copy.attendance.nbd_clients.retain(is_qemu);
+        copy.attendance.vhost_clients.retain(is_qemu);
+        copy.attendance.may_repeat_writes.clear();
+        Ok(serde_json::to_vec(&copy)?)
+    }
+
     /// Whether this is an earlier attachment of the same disk, or one of a disk that had its name.
     fn precedes(&self, later: &Export) -> bool {
         match self.export.disk == later.disk {
@@ -390,6 +405,22 @@ mod tests {
         assert_eq!(log.standing(&export(2, 3), Tick(10)), Standing::Unproven);
         log.note(&export(1, 1), Tick(50)).unwrap();
         assert_eq!(log.standing(&export(1, 1), Tick(10)), Standing::Younger);
+    }
+
+    #[test]
+    fn a_running_qemu_is_remembered_although_the_directory_is_emptied() {
+        let (before, after, copies) = (tempdir().unwrap(), tempdir().unwrap(), tempdir().unwrap());
+        let start = |dir: &Path| {
+            let mut log = OfferLog::open(dir).unwrap();
+            log.keep_copies_in(copies.path()).map(|()| log).unwrap()
+        };
+        let process = Process::with_pid(std::process::id() as i32).unwrap();
+        let (mut log, mut attendance) = (start(before.path()), Attendance::default());
+        attendance.add(process, Protocol::Nbd, Some(Qemu { process, is_incoming: false }), false);
+        log.note(&export(1, 1), Tick(1)).unwrap();
+        log.set_attendance(&export(1, 1), attendance).unwrap();
+        log.copies.take().unwrap().finish();
+        assert!(start(after.path()).with_live_qemu(DiskId(1)).eq([Generation(1)]));
     }
 
     #[test]
