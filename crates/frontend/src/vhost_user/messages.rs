@@ -40,7 +40,10 @@ impl Device {
 
 /// A running ring has its own copy of its size, base and addresses, and ignores changes to them.
 impl VhostUserBackendReqHandlerMut for Device {
+    /// QEMU begins each device with this. One that is plugged in on an earlier one's socket shares its memory anew.
     fn set_owner(&mut self) -> Result<()> {
+        self.memory.clear();
+        self.review_memory();
         Ok(())
     }
 

@@ -748,3 +748,24 @@ fn address_space_that_a_guest_lets_go_of_for_a_moment_cannot_be_taken_from_it() 
     let rest = VhostUserMemoryRegionInfo { guest_phys_addr, userspace_addr, memory_size, ..region };
     running.add_mem_region(&rest).unwrap();
 }
+
+#[test]
+fn a_device_that_is_plugged_in_again_on_the_same_socket_shares_its_memory_anew() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, mut vmm) = Guest::boot(&host, "a");
+    assert_eq!([0, 1].map(|queue| vmm.get_vring_base(queue).unwrap()), [0, 0]);
+    vmm.set_owner().unwrap();
+    let region = VhostUserMemoryRegionInfo {
+        memory_size: MEMORY_BYTES,
+        userspace_addr: VMM_ADDRESS,
+        mmap_handle: guest.memory.as_raw_fd(),
+        ..Default::default()
+    };
+    vmm.add_mem_region(&region).unwrap();
+    guest.start_rings(&mut vmm);
+    assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
+    drop(host);
+    let _host = MemoryHost::start(dir.path());
+    assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
+}

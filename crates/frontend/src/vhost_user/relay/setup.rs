@@ -42,6 +42,7 @@ impl Setup {
     pub fn record(&mut self, message: &Message) -> io::Result<()> {
         let region = || message.field::<VhostUserMemoryRegion>(FIRST_REGION_AT);
         match message.request {
+            SET_OWNER => self.0.retain(|_, it| it.request != ADD_MEM_REG),
             SET_MEM_TABLE => {
                 self.0.retain(|_, it| it.request != ADD_MEM_REG);
                 for (region, file) in message.regions()? {

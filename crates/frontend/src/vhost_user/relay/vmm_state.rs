@@ -173,6 +173,7 @@ impl<'a> VmmState<'a> {
                 }
                 self.put_markers()?;
             }
+            SET_OWNER => self.memory.clear(),
             SET_MEM_TABLE => {
                 self.memory.clear();
                 for (region, file) in message.regions()? {
