@@ -769,3 +769,18 @@ fn a_device_that_is_plugged_in_again_on_the_same_socket_shares_its_memory_anew()
     let _host = MemoryHost::start(dir.path());
     assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
 }
+
+#[test]
+fn a_guest_that_may_go_back_to_0_3_is_told_of_no_request_that_would_fail_there() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    host.export_disk(Export { limits_requests: true, ..export("a", 1) });
+    let (_guest, mut vmm) = Guest::boot(&host, "a");
+    let mut largest_request = || {
+        let limits = vmm.get_config(8, 8, VhostUserConfigFlags::empty(), &[0; 8]).unwrap().1;
+        limits.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it)).product::<u32>()
+    };
+    assert_eq!(largest_request(), 31 << 20);
+    drop(host);
+    assert_eq!(largest_request(), 31 << 20);
+}

@@ -213,6 +213,7 @@ impl Disk {
             serial,
             refuses_incoming,
             refuses_writes: entry.spec.is_read_only,
+            limits_requests: !self.node.has_second_format(),
         };
         if let Some(offered) = &mut *self.export.borrow_mut()
             && offered.generation == generation
