@@ -29,4 +29,9 @@ One more message to each shard for each such command, and for each status.
 With a file in the place of its socket folder, a migration's destination made `migrate --to` wait and say why, and served once the folder was back.
 
 But after a socket's file had been deleted, `attach` exited 0 and printed it. The command now also looks for the files that it prints, and says that a restart of the daemon makes them again.
-The test is `an_attach_prints_no_socket_that_has_been_deleted`. `status` does not look for them.
+
+## Deleted sockets are made again
+
+`status` still said nothing, and no guest could reconnect. Each shard now looks for one disk's files four times a second, and exports the disk again if one is missing twice in a row. If that fails, `status` names it like any failed export.
+A watch with inotify would have needed a second mechanism for a folder that is itself replaced. The cost is four `lstat` calls each time. A checkpoint's socket is not looked for.
+The test is `a_deleted_socket_is_made_again_and_no_attach_prints_it_before`.

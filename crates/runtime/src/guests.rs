@@ -14,6 +14,8 @@ use crate::trace::{Summary, TraceId, Tracer};
 use crate::{Latencies, clock};
 
 const EXPORT_RETRY: Duration = Duration::from_secs(1);
+/// How often one disk's socket files are looked for.
+const PATROL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Guests {
     pub frontends: Frontends,
@@ -23,12 +25,20 @@ pub struct Guests {
     /// The exports whose sockets could not be made, by disk and whether each is a checkpoint's, with
     /// when to try again and what went wrong.
     unexported: BTreeMap<(DiskId, bool), (Export, Time, String)>,
+    next_patrol: Time,
 }
 
 impl Guests {
     pub fn new(frontends: Frontends) -> Self {
         let (tracer, stopwatch) = (Tracer::default(), Stopwatch::new());
-        Self { frontends, tracer, stopwatch, requests: Vec::new(), unexported: BTreeMap::new() }
+        Self {
+            frontends,
+            tracer,
+            stopwatch,
+            requests: Vec::new(),
+            unexported: BTreeMap::new(),
+            next_patrol: Time::default(),
+        }
     }
 
     pub fn export(&mut self, export: Export) {
@@ -67,6 +77,13 @@ impl Guests {
     pub fn poll(&mut self, now: Time, mut take: impl FnMut(Time, Event)) -> bool {
         if let Some((export, ..)) = self.unexported.values().find(|(_, retry, _)| *retry <= now) {
             self.export(export.clone());
+        }
+        if now >= self.next_patrol {
+            self.next_patrol = now + PATROL_INTERVAL;
+            if let Some(export) = self.frontends.find_deleted_socket() {
+                tracing::warn!(disk = export.name, "a socket's file was deleted: making it again");
+                self.export(export);
+            }
         }
         self.tracer.looking(now);
         self.frontends.set_time(now);

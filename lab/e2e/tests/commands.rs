@@ -166,16 +166,14 @@ fn an_attach_waits_for_the_disks_sockets_and_says_so() -> Result<()> {
 }
 
 #[test]
-fn an_attach_prints_no_socket_that_has_been_deleted() -> Result<()> {
+fn a_deleted_socket_is_made_again_and_no_attach_prints_it_before() -> Result<()> {
     let cluster = cluster().up()?;
     cluster.create_disk("vm", "16M")?;
     let uri = cluster.attach("vm", "h1")?.nbd;
-    std::fs::remove_file(uri.rsplit("socket=").next().unwrap_or_default())?;
-    wait_for("the attach to get that far", || {
-        assert_refused(&cluster, "disk attach vm --host h1 --timeout 3s", "have been deleted")
-    })?;
-    cluster.stop("h1")?;
-    cluster.start("h1")?;
+    let delete = || std::fs::remove_file(uri.rsplit("socket=").next().unwrap_or_default());
+    delete()?;
+    wait_for("the socket to be back", || Ok(Client::connect(&uri, TIMEOUT)?))?;
+    delete()?;
     Ok(Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &DATA)?)
 }
 

@@ -607,8 +607,12 @@ impl Daemon {
             Addresses::of_attachment(&self.socket_dir, name, disk, generation);
         let vhost_user = (!generation.is_checkpoint()).then_some(vhost_user);
         if !vhost_user.iter().chain([&nbd_socket]).all(|socket| socket.exists()) {
-            let why =
-                "their files have been deleted, and only a restart of its daemon makes them again";
+            let why = match generation.is_checkpoint() {
+                true => {
+                    "their files have been deleted, and only a restart of its daemon makes them again"
+                }
+                false => "their files have been deleted, and it has yet to make them again",
+            };
             return Err(Problem::unavailable(self.no_sockets(why)));
         }
         Ok(Some(Sockets { nbd: nbd_uri, vhost_user }))

@@ -65,6 +65,13 @@ impl Offer {
     }
 }
 
+/// How far [`Frontends::find_deleted_socket`] has come.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Patrol {
+    last: Option<DiskId>,
+    has_missed_file: bool,
+}
+
 pub(super) struct Listener {
     pub socket: Guarded<UnixListener>,
     pub path: PathBuf,
@@ -108,6 +115,20 @@ impl Frontends {
             this.close_expired(dir, Instant::now());
             listening.and(noted)
         })
+    }
+
+    /// Looks at one disk's socket files, and the next call at the next disk's. Returns the disk's export
+    /// if two calls in a row have missed a file, so that one which is being replaced by a link is left alone.
+    pub fn find_deleted_socket(&mut self) -> Option<Export> {
+        let Patrol { last, has_missed_file } = self.patrol;
+        let mut offers = self.offers.iter();
+        let is_due = |disk| Some(disk) > last || has_missed_file && Some(disk) == last;
+        let (&disk, offer) = offers.clone().find(|it| is_due(*it.0)).or(offers.next())?;
+        let is_deleted = |&key: &usize| matches!(&self.endpoints[key], Role::Listener(it) if fs::symlink_metadata(&it.path).is_err());
+        let misses_file = !offer.ended.contains_key(&offer.export.generation)
+            && offer.listeners.iter().any(is_deleted);
+        self.patrol = Patrol { last: Some(disk), has_missed_file: misses_file && !has_missed_file };
+        (misses_file && has_missed_file).then(|| offer.export.clone())
     }
 
     /// NBD cannot tell a client of a new size, but one that has learnt it otherwise may use it.

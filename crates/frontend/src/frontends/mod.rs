@@ -20,7 +20,7 @@ use std::time::Instant;
 use std::{io, mem};
 
 use checkpoints::CheckpointOffer;
-use exports::{Listener, Offer};
+use exports::{Listener, Offer, Patrol};
 pub use gate::NotAdmitted;
 use held_reads::HeldReads;
 use hidden_guests::Behind;
@@ -61,6 +61,7 @@ pub struct Frontends {
     serves: Box<dyn Fn(DiskId) -> bool>,
     budget: HostBudget,
     offers: BTreeMap<DiskId, Offer>,
+    patrol: Patrol,
     checkpoints: BTreeMap<DiskId, CheckpointOffer>,
     /// The disks whose clients have come or gone since the host was last told.
     recount: BTreeSet<DiskId>,
@@ -147,6 +148,7 @@ impl Frontends {
             directory,
             serves: Box::new(serves),
             offers: BTreeMap::new(),
+            patrol: Patrol::default(),
             checkpoints: BTreeMap::new(),
             recount: BTreeSet::new(),
             refusals: BTreeMap::new(),
