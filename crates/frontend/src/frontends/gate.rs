@@ -128,9 +128,13 @@ impl Frontends {
             return Ok(());
         }
         let export = &self.offers[&disk].export;
-        // One that is older than the attachment has its guest already, and is hot-plugging the disk.
-        let is_new =
-            self.directory.lock().log.standing(export, process.started) == Standing::Younger;
+        // One that is older than the attachment, or was named with `--guest`, has its guest already, and is
+        // hot-plugging the disk.
+        let is_new = {
+            let log = &self.directory.lock().log;
+            log.standing(export, process.started) == Standing::Younger
+                && !log.has_admitted(export, process)
+        };
         if export.refuses_incoming && is_incoming && is_new {
             return Err(Refusal::UncheckedGuest(process.pid));
         }
