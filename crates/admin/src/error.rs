@@ -147,6 +147,10 @@ pub enum Error {
     )]
     StaleAddress(String),
     #[error(
+        "{count} guests on {host} share disk {name}, and only one host can serve it, so those that stay behind would lose it. First stop all but the one that migrates, or unplug the disk from them"
+    )]
+    SeveralGuests { name: String, host: HostId, count: usize },
+    #[error(
         "the disk is attached to {attached}, and this guest comes from {from}. It could overwrite another guest's data, so stop it. If it is the disk's present guest, see \"A guest may not migrate or be restored\" in the runbook"
     )]
     GuestLeftBehind { attached: HostId, from: HostId },

@@ -67,6 +67,11 @@ impl Qemu {
         fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(find).collect()
     }
 
+    /// Its `-name`. It can wait as [`Self::recognise`] does.
+    pub fn name(self) -> Option<String> {
+        guest_name(&fs::read(format!("/proc/{}/cmdline", self.process.pid)).ok()?)
+    }
+
     /// Describes it to the host. `boot_id` tells it from a process of an earlier boot.
     pub fn describe(self, boot_id: &str) -> ConnectedQemu {
         let name = format!("{boot_id} {} {}", self.process.pid, self.process.started.0);

@@ -162,6 +162,10 @@ impl ControlChannel {
                 reply.send(guests.frontends.is_in_use(disk, generation)).ok();
                 None
             }
+            ControlMessage::GuestsOf(disk, generation, reply) => {
+                reply.send(guests.frontends.guests_of(disk, generation)).ok();
+                None
+            }
             ControlMessage::AdmitGuest(disk, generation, qemu, reply) => {
                 reply.send(guests.frontends.admit_guest(disk, generation, qemu)).ok();
                 None

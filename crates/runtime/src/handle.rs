@@ -58,6 +58,7 @@ pub(crate) enum ControlMessage {
     Latencies(oneshot::Sender<Latencies>),
     AttachmentsWithQemu(DiskId, oneshot::Sender<Vec<Generation>>),
     IsInUse(DiskId, Generation, oneshot::Sender<bool>),
+    GuestsOf(DiskId, Generation, oneshot::Sender<Vec<Option<Qemu>>>),
     AdmitGuest(DiskId, Generation, Qemu, oneshot::Sender<Result<QemuId, NotAdmitted>>),
     FailedExports(oneshot::Sender<Vec<(Export, String)>>),
     StartTrace(TraceId),
@@ -187,6 +188,15 @@ impl Handle {
     /// Whether an attachment or an intent has a client, connected or expected back.
     pub async fn is_in_use(&self, disk: DiskId, generation: Generation) -> Result<bool, Stopped> {
         self.ask_about(disk, |reply| ControlMessage::IsInUse(disk, generation, reply)).await
+    }
+
+    /// The guests that have an attachment or an intent. One whose QEMU is hidden is `None`.
+    pub async fn guests_of(
+        &self,
+        disk: DiskId,
+        generation: Generation,
+    ) -> Result<Vec<Option<Qemu>>, Stopped> {
+        self.ask_about(disk, |reply| ControlMessage::GuestsOf(disk, generation, reply)).await
     }
 
     /// Lets one running QEMU hot-plug a disk at its fixed address.

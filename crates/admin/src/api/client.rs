@@ -167,6 +167,11 @@ impl HostClient {
         self.call(Method::GET, &format!("/v1/guests/{disk}{query}")).await
     }
 
+    /// The names of the guests that have a disk there.
+    pub(crate) async fn guests_of(&self, disk: &str) -> Result<Vec<String>, CallError> {
+        self.call(Method::GET, &format!("/v1/guests/{disk}/names")).await
+    }
+
     /// Has it let a running guest hot-plug a disk.
     pub(crate) async fn admit_guest(&self, disk: &str, guest: &str) -> Result<(), CallError> {
         let (path, body) = (format!("/v1/guests/{disk}"), guest.to_owned().into());

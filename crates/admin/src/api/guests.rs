@@ -84,6 +84,32 @@ pub(super) async fn user_of(
     daemon.user_of(&name, except).await.map(Json)
 }
 
+/// Which guests have a disk on this host
+///
+/// `disk migrate --to` asks this of a shared disk's host, and the libvirt hook of a guest's.
+#[utoipa::path(
+    get,
+    path = "/v1/guests/{name}/names",
+    params(("name" = String, Path, description = "The disk.")),
+    responses(
+        (status = OK, description = "Each one's `-name`, which is empty if it is not known.", body = Vec<String>),
+        (status = NOT_FOUND, description = "There is no such disk.", body = Problem),
+        (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+    ),
+)]
+pub(super) async fn guests_of(
+    State(daemon): State<Arc<Daemon>>,
+    Path(name): Path<String>,
+) -> Answer<Json<Vec<String>>> {
+    let entry = daemon.entry_of(&name).await?;
+    let mut rights = entry.attachment.iter().chain(&entry.migration);
+    let Some(right) = rights.find(|it| it.host == daemon.host) else { return Ok(Json(Vec::new())) };
+    let guests = daemon.ask(daemon.handle.guests_of(entry.spec.id, right.generation)).await?;
+    let guests = guests.ok_or_else(|| Problem::unavailable("it has not joined etcd"))?;
+    let names = guests.into_iter().map(|it| it.and_then(Qemu::name).unwrap_or_default());
+    spawn_blocking(|| Json(names.collect())).await.map_err(Problem::unavailable)
+}
+
 /// Let a running guest hot-plug a disk at its fixed address
 ///
 /// `tandem disk attach --guest` sends this once the disk is attached here.

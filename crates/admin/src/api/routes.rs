@@ -121,6 +121,7 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(drives::remove))
         .routes(routes!(takeovers::take))
         .routes(routes!(guests::start))
+        .routes(routes!(guests::guests_of))
         .routes(routes!(guests::user_of, guests::admit_guest))
         .routes(routes!(operations::begin, operations::list))
         .routes(routes!(operations::begin_as, operations::follow, operations::cancel))

@@ -27,6 +27,13 @@ impl Operator {
     pub async fn prepare_migration(&self, name: &str, to: HostId) -> Result<Sockets> {
         self.advise(PREPARE_ADVICE);
         self.note_earlier_arrivals(name, to).await?;
+        let Entry { spec, attachment, .. } = self.entry(name).await?;
+        if let Some(Attachment { host, .. }) =
+            attachment.filter(|it| spec.is_shared && it.host != to)
+            && let count @ 2.. = self.guests_at(host, name).await.len()
+        {
+            return Err(Error::SeveralGuests { name: spec.name, host, count });
+        }
         self.export(name, to, Verb::PrepareMigration, Overrides::default()).await
     }
 

@@ -239,6 +239,12 @@ impl Operator {
         Ok(true)
     }
 
+    /// The names of the guests that `host` says have a disk there. A host that is silent, or runs 0.4.0, names none.
+    pub async fn guests_at(&self, host: HostId, name: &str) -> Vec<String> {
+        let ask = async { self.client(host).await.ok()?.guests_of(name).await.ok() };
+        timeout(SECOND_CALL, ask).await.ok().flatten().unwrap_or_default()
+    }
+
     /// What uses each of `disks` on `host`, apart from the run `except`.
     pub(super) async fn users_at(
         &self,

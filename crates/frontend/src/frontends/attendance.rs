@@ -81,6 +81,20 @@ impl Frontends {
         }
     }
 
+    /// The guests that have an attachment or an intent, connected or expected back. A hidden one is `None`.
+    pub fn guests_of(&self, disk: DiskId, generation: Generation) -> Vec<Option<Qemu>> {
+        let (qemus, hidden) = match self.offers.get(&disk) {
+            Some(offer) if offer.export.generation == generation => {
+                let hidden = self.present_clients(disk).filter_map(Client::hidden_guest);
+                (self.qemus(disk).collect(), hidden.count())
+            }
+            // This run has yet to offer it.
+            _ => (self.directory.lock().log.last_qemus(disk, generation), 0),
+        };
+        let live = qemus.into_iter().filter(|it| !it.process.is_dying());
+        live.map(Some).chain(vec![None; hidden]).collect()
+    }
+
     /// The connections of a disk's latest attachment.
     pub(super) fn present_clients(&self, disk: DiskId) -> impl Iterator<Item = &Client> + Clone {
         let latest = self.offers[&disk].export.generation;

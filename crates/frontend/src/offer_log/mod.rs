@@ -213,6 +213,14 @@ impl OfferLog {
         })
     }
 
+    /// The QEMUs that were last noted for an attachment.
+    pub fn last_qemus(&self, disk: DiskId, generation: Generation) -> BTreeSet<Qemu> {
+        self.records
+            .get(&(disk, generation))
+            .map(|it| it.attendance.qemus.clone())
+            .unwrap_or_default()
+    }
+
     /// Names this boot of the machine.
     pub fn boot_id(&self) -> &str {
         &self.origin.boot_id

@@ -163,3 +163,13 @@ fn after_a_restart_a_tool_reads_once_the_vhost_user_guest_has_resumed_or_exited(
         Ok(())
     })
 }
+
+pub fn a_shared_disk_does_not_migrate_from_under_a_second_guest(site: &Site) -> Result<()> {
+    site.cluster.run(&["disk", "set", DISK, "--shared"])?;
+    let boot = || site.machine("churn").boot_paused(&site.at_h1);
+    let (_first, second) = (boot()?, wait_for("a second QEMU", boot)?);
+    let refusal = site.cluster.refusal(&["disk", "migrate", DISK, "--to", "h2"])?;
+    assert!(refusal.contains("2 guests on h1 share"), "{refusal}");
+    second.kill()?;
+    site.cluster.migrate(DISK, "h2").map(drop)
+}
