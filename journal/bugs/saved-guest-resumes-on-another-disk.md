@@ -22,8 +22,9 @@ Starting each new disk with a void ticket was considered. That misses a new disk
 One more call of `virsh` at a start. A volume that is removed and added again is a new disk, so its guest's saved memory needs `disk attach --resume`.
 A guest that an earlier release started has no tags until it next boots or is restored. A shared disk that was hot-plugged has none either.
 
-## What is left
+## Rightful guests were refused after a hot-plug
 
 A tester found two rightful guests whose migration is refused. One started with only a shared disk, and hot-plugged another disk at its printed address without `--guest`.
-The other unplugged a shared disk, and plugged a new one of that name. The destination sees the same definition and entry as for a guest whose disk was replaced under it, so the refusal stays.
-`disk migrate --to HOST --from ADDRESS` lets either in. A fix needs the hot-plug to put the disk's tag into the running definition.
+The other unplugged a shared disk, and plugged a new one of that name. The destination sees the same definition and entry as for a guest whose disk was replaced under it.
+The source's daemon can tell them apart, so the hook now asks it whether this guest has the disk, before it refuses. Putting the tag into the definition at the hot-plug would need the daemon to have libvirt's rights.
+The test is `a_guest_migrates_with_a_shared_disks_namesake_only_once_it_has_plugged_that_in`. Saved memory has no source to ask, so such a guest's restore still needs `disk attach --resume`.

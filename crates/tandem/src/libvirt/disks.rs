@@ -115,7 +115,12 @@ impl Guest<'_> {
                 let check = async || {
                     let entry = operator.entry(disk).await?;
                     may_arrive(&entry, last_run(last), from, here)?;
-                    self.check_identity(operator, &entry, false).await.map(|()| entry)
+                    let identity = self.check_identity(operator, &entry, false).await;
+                    // A hot-plug does not change the definition's list, but the guest's host has seen it.
+                    match from.filter(|_| identity.is_err()) {
+                        Some(from) if self.has_disk_at(operator, from, disk).await => Ok(entry),
+                        _ => identity.map(|()| entry),
+                    }
                 };
                 if is_fixed {
                     check().await?;
@@ -157,6 +162,10 @@ impl Guest<'_> {
             }
         }
         Ok(None)
+    }
+
+    async fn has_disk_at(&self, operator: &Operator, host: HostId, disk: &str) -> bool {
+        operator.guests_at(host, disk).await.iter().any(|it| it == self.name)
     }
 
     /// Refuses a disk that has no ticket, and may not be the guest's own.

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use anyhow::{Context, Result, ensure};
-use tandem_cluster::harness::{Attachment, Cluster, TIMEOUT, run_tool};
+use tandem_cluster::harness::{Attachment, Cluster, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
 
 use crate::image::Image;
@@ -382,4 +382,69 @@ fn a_guest_that_is_saved_or_stopped_at_its_source_finishes_no_migration() -> Res
     h1.virsh("destroy example")?;
     assert_eq!(cluster.show(DISK)?.owner.as_deref(), Some("h1"));
     Ok(())
+}
+
+/// Writes the definition of the disk `data` at its fixed address, and returns its path.
+fn data_device(cluster: &Cluster) -> Result<String> {
+    let path = cluster.dir().join("data.xml");
+    let disk = "<disk type='vhostuser' device='disk'><driver name='qemu' type='raw' queues='2'/>
+        <source type='unix' path='/run/tandem/data.vhost'/><target dev='vdb' bus='virtio'/></disk>";
+    Ok(fs::write(&path, disk).map(|()| path.display().to_string())?)
+}
+
+/// Boots the guest with the disk `data` as well.
+fn boot_with_data(Scene { h1, cluster, .. }: &Scene) -> Result<()> {
+    h1.virsh(&format!("attach-device example {} --config", data_device(cluster)?))?;
+    h1.virsh("start example")?;
+    h1.expect_work()
+}
+
+fn unplug_data(host: &Libvirtd) -> Result<()> {
+    host.virsh("detach-disk example vdb --live")?;
+    wait_for("the guest to let go", || {
+        ensure!(!host.virsh("dumpxml example")?.contains("data.vhost"));
+        Ok(())
+    })
+}
+
+#[test]
+fn a_guest_migrates_with_a_shared_disks_namesake_only_once_it_has_plugged_that_in() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    let Scene { h1, h2, cluster } = &scene;
+    let create = || {
+        cluster.create_disk("data", "16M")?;
+        cluster.run(&["disk", "set", "data", "--shared"])
+    };
+    create()?;
+    boot_with_data(&scene)?;
+    cluster.force_detach("data")?;
+    cluster.run(&["disk", "remove", "data"])?;
+    fs::remove_file(cluster.array_path("data"))?;
+    create()?;
+    cluster.attach("data", "h1")?;
+    expect_refusal(h1.migrate_to(h2))?;
+
+    unplug_data(h1)?;
+    let printed = cluster.attach("data", "h1")?.vhost_user.context("no vhost-user")?;
+    let (printed, fixed) = (printed.display().to_string(), "/run/tandem/data.vhost");
+    let file = data_device(cluster)?;
+    fs::write(&file, fs::read_to_string(&file)?.replace(fixed, &printed))?;
+    h1.virsh(&format!("attach-device example {file}"))?;
+    fs::write(&file, h1.virsh("dumpxml example --migratable")?.replace(&printed, fixed))?;
+    h1.virsh("suspend example")?;
+    h1.migrate_with(&format!("--live --xml {file}"), h2).map(drop)
+}
+
+#[test]
+fn a_restored_guest_hot_plugs_a_disk_that_was_forced_from_a_dead_host() -> Result<()> {
+    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    cluster.create_disk("data", "16M")?;
+    cluster.attach("data", "h3")?;
+    cluster.kill("h3")?;
+    cluster.force_attach("data", "h1")?;
+    for line in ["start example --paused", "managedsave example", "start example"] {
+        h1.virsh(line)?;
+    }
+    cluster.run(&["disk", "attach", "data", "--host", "h1", "--guest", "example"])?;
+    h1.virsh(&format!("attach-device example {}", data_device(cluster)?)).map(drop)
 }
