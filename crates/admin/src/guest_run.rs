@@ -19,8 +19,11 @@ const EXTENSION: &str = "run";
 pub struct GuestRun {
     pub(crate) guest: String,
     pub(crate) ticket: Ticket,
-    /// The disks that it was started with.
+    /// The disks that it was started with, until the daemon has seen its QEMU on them.
     pub(crate) disks: BTreeSet<String>,
+    /// It is being given saved memory, which a force would make unusable.
+    #[serde(default)]
+    pub(crate) is_restore: bool,
     /// The folder need not be one that a reboot empties.
     boot_id: String,
 }
@@ -32,8 +35,9 @@ impl GuestRun {
         guest: &str,
         ticket: Ticket,
         disks: BTreeSet<String>,
+        is_restore: bool,
     ) -> io::Result<()> {
-        let run = Self { guest: guest.to_owned(), ticket, disks, boot_id: boot_id()? };
+        let run = Self { guest: guest.to_owned(), ticket, disks, is_restore, boot_id: boot_id()? };
         Self::forget(socket_dir, guest);
         // The folder is the daemon's, so root follows no link in it.
         let mut file = File::create_new(path(socket_dir, guest))?;
@@ -72,7 +76,7 @@ mod tests {
     #[test]
     fn a_run_from_before_a_reboot_does_not_count() {
         let dir = tempfile::tempdir().unwrap();
-        GuestRun::note(dir.path(), "web.1", Ticket(1), BTreeSet::new()).unwrap();
+        GuestRun::note(dir.path(), "web.1", Ticket(1), BTreeSet::new(), false).unwrap();
         assert_eq!(GuestRun::all(dir.path()).unwrap().len(), 1);
         let file = path(dir.path(), "web.1");
         let note = fs::read_to_string(&file).unwrap();

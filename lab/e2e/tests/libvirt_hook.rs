@@ -422,6 +422,17 @@ fn a_start_takes_the_disks_of_a_silent_host_unless_another_domain_is_silent_too(
 }
 
 #[test]
+fn a_restore_takes_no_disk_by_force_from_a_host_that_stops_between_its_calls() -> Result<()> {
+    let cluster = running_guest()?;
+    assert!(hook(&cluster, "h1", &END)? && hook(&cluster, "h2", &["restore begin"])?);
+    cluster.kill("h1")?;
+    expect_no_boot(&cluster, "h2", "saved memory unusable")?;
+    // This one is a boot.
+    assert_eq!(boot(&cluster, "h2")?, None);
+    Ok(())
+}
+
+#[test]
 fn a_guest_that_was_leaving_a_dead_host_is_not_started_on_a_third() -> Result<()> {
     let cluster = running_guest()?;
     receive_on_h2(&cluster)?;

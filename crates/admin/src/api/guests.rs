@@ -158,7 +158,13 @@ pub(super) async fn admit_guest(
 impl Daemon {
     async fn start_guest(&self, operator: &Operator, start: &Start) -> Answer<()> {
         if start.purpose != Purpose::Arrival {
-            let plan = operator.within(PATIENCE, operator.plan_start(self.host, start)).await?;
+            let is_restore = |run: &GuestRun| Some(run.ticket) == start.ticket && run.is_restore;
+            let as_planned = match self.runs().await?.iter().any(is_restore) {
+                true => &Start { purpose: Purpose::Restore, ..start.clone() },
+                false => start,
+            };
+            let plan =
+                operator.within(PATIENCE, operator.plan_start(self.host, as_planned)).await?;
             let mut is_used_here = false;
             for name in &start.disks {
                 is_used_here |= self.user_of(name, start.ticket).await?.is_some()

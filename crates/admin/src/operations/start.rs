@@ -48,7 +48,8 @@ pub struct Start {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Purpose {
-    /// The disks are taken if they may be, and become the guest's group.
+    /// The disks are taken if they may be, and become the guest's group. If the run's note says that it is a
+    /// restore, they are not taken by force.
     Boot,
     /// Nothing changes. It is refused if the `Boot` that follows would be, or would use force.
     Restore,

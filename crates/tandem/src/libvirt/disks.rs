@@ -16,6 +16,9 @@ use super::origin;
 use crate::global::Global;
 use crate::operate::{CHANGE_LIMIT, act_as_host};
 
+/// For a step that endangers nothing if it is left undone.
+const TIDYING_LIMIT: Duration = Duration::from_secs(15);
+
 /// A guest with disks of Tandem's, on this host.
 pub struct Guest<'a> {
     pub global: &'a Global,
@@ -52,8 +55,7 @@ impl Moment {
         match self {
             // After a power cut, etcd and the other hosts may still be starting.
             Self::BeforeBooting => CHANGE_LIMIT,
-            // What is left undone endangers nothing.
-            Self::Admitted(_) | Self::Gone { .. } => Duration::from_secs(15),
+            Self::Admitted(_) | Self::Gone { .. } => TIDYING_LIMIT,
             _ => Duration::from_secs(30),
         }
     }
@@ -75,6 +77,20 @@ impl Guest<'_> {
         let ask = async |it: &Operator| it.ask_to_start(self.here, &start).await;
         act_as_host(self.global, self.here, Moment::Booting.time_limit(), ask)
             .with_context(|| format!("guest {}", self.name))
+    }
+
+    /// Those of its disks on which this host's daemon does not know its QEMU by name.
+    pub fn disks_unseen_by_daemon(&self) -> Result<BTreeSet<String>> {
+        let ask = async |operator: &Operator| {
+            let mut unseen = self.disks.clone();
+            for disk in &self.disks {
+                if self.has_disk_at(operator, self.here, disk).await {
+                    unseen.remove(disk);
+                }
+            }
+            Ok(unseen)
+        };
+        act_as_host(self.global, self.here, TIDYING_LIMIT, ask)
     }
 
     /// All at once, so that one disk's wait or failure does not leave the others half moved. Returns the
@@ -137,7 +153,8 @@ impl Guest<'_> {
             Moment::Booting | Moment::BeforeBooting => {
                 // A boot gets the count from before its attach, because any later force may have been against it.
                 let entry = operator.entry(disk).await?;
-                let is_elsewhere = entry.attachment.is_some_and(|right| right.host != here);
+                let is_elsewhere =
+                    entry.attachment.iter().chain(&entry.migration).any(|it| it.host != here);
                 if is_elsewhere && matches!(now, Moment::BeforeBooting) {
                     // The start that follows finds out whether it may be taken.
                     return Ok(None);

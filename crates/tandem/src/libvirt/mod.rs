@@ -97,8 +97,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         }
     };
     let leave = |note: Note| note.leave(socket_dir, guest).with_context(|| cannot_note(socket_dir));
-    let note_run = |ticket| {
-        GuestRun::note(socket_dir, guest, ticket, followed.disks.clone())
+    let note_run = |ticket, is_restore| {
+        GuestRun::note(socket_dir, guest, ticket, followed.disks.clone(), is_restore)
             .with_context(|| cannot_note(socket_dir))
     };
     if args.operation == "release" {
@@ -123,9 +123,14 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
                 {
                     Err(error).context(cannot_note(socket_dir))
                 }
-                // The `prepare` that follows cannot tell this from a boot.
+                // libvirt tells the `prepare` that follows nothing that it would not tell a boot's.
                 _ => follow(Moment::Restoring { last })
                     .and_then(|_| followed.gather(Purpose::Restore, None))
+                    .and_then(|()| {
+                        let note = Note::Restoring { last: domain.ticket };
+                        note.leave_if_none(socket_dir, guest)
+                            .with_context(|| cannot_note(socket_dir))
+                    })
                     .map_err(give_up),
             }
         }
@@ -133,15 +138,15 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             if note.announces(guest, domain.ticket) =>
         {
             let ticket = ticket.unwrap_or_else(ticket::new);
-            note_run(ticket)?;
+            note_run(ticket, false)?;
             follow(Moment::Arriving { last, from })?;
             followed.gather(Purpose::Arrival, Some(ticket))?;
             leave(Note::Prepared { ticket, last, is_arrival: true })
         }
-        ("prepare", _) => {
+        ("prepare", note) => {
             let ticket = ticket::new();
             let prepared = followed.await_daemon().and_then(|()| {
-                note_run(ticket)?;
+                note_run(ticket, note == Some(Note::Restoring { last: domain.ticket }))?;
                 followed.gather(Purpose::Boot, Some(ticket))?;
                 let entries = follow(Moment::Booting)?;
                 leave(Note::Prepared { ticket, last, is_arrival: false })?;
@@ -162,6 +167,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             restore.forget();
             // If this fails, the guest's first write to each disk does the same.
             follow(Moment::Admitted(ticket)).ok();
+            // The daemon will see this QEMU unplug a disk or exit, and no hook need hear of either.
+            if let Ok(unseen) = followed.disks_unseen_by_daemon() {
+                GuestRun::note(socket_dir, guest, ticket, unseen, false).ok();
+            }
             Ok(())
         }
         ("started", _) => anyhow::bail!(
@@ -188,7 +197,7 @@ fn prepare_for_hot_plug(global: &Global, args: &Args, domain: &Domain) -> anyhow
     let socket_dir = &config.host(args.host.map_or_else(machine_name, Ok)?)?.socket_dir;
     match args.operation.as_str() {
         "prepare" => {
-            GuestRun::note(socket_dir, &args.guest, ticket, BTreeSet::new())?;
+            GuestRun::note(socket_dir, &args.guest, ticket, BTreeSet::new(), false)?;
             ticket::hand_to_guest(ticket, domain)?;
             identities::hand_to_guest(&[], domain)?;
         }

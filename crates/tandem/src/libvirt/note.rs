@@ -36,6 +36,8 @@ pub enum Note {
         has_tripwire: bool,
         from: Option<HostId>,
     },
+    /// Saved memory whose definition has the ticket `last` may be restored.
+    Restoring { last: Option<Ticket> },
     /// QEMU is being started for the run `ticket`. The guest's definition came with `last`.
     Prepared { ticket: Ticket, last: Option<Ticket>, is_arrival: bool },
     /// A boot was refused, so the `release` that follows is not the end of any guest.
@@ -46,6 +48,18 @@ impl Note {
     /// Replaces any other.
     pub fn leave(&self, socket_dir: &Path, guest: &str) -> io::Result<()> {
         Self::take(socket_dir, guest);
+        self.create(socket_dir, guest)
+    }
+
+    /// Gives way to the note of another start that is under way.
+    pub fn leave_if_none(&self, socket_dir: &Path, guest: &str) -> io::Result<()> {
+        match self.create(socket_dir, guest) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            created => created,
+        }
+    }
+
+    fn create(&self, socket_dir: &Path, guest: &str) -> io::Result<()> {
         // The folder is the daemon's, so root follows no link in it.
         File::create_new(path(socket_dir, guest))?.write_all(&serde_json::to_vec(self)?)
     }
@@ -62,7 +76,9 @@ impl Note {
         let note = serde_json::from_slice(&bytes?.ok()?).ok()?;
         let is_lasting = matches!(
             note,
-            Self::Announced { ticket: Some(_), has_tripwire: true, .. } | Self::Prepared { .. }
+            Self::Announced { ticket: Some(_), has_tripwire: true, .. }
+                | Self::Prepared { .. }
+                | Self::Restoring { last: Some(_) }
         );
         (is_fresh || is_lasting).then_some(note)
     }

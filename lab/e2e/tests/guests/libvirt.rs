@@ -342,7 +342,18 @@ fn a_migration_that_moves_no_guest_lets_none_start_at_its_destination() -> Resul
 
 #[test]
 fn a_boot_soon_lets_go_of_libvirt_and_an_autostart_still_outlasts_etcds_absence() -> Result<()> {
+    autostarts_once_etcd_is_back(cluster_with_disk()?)
+}
+
+#[test]
+fn an_autostart_that_has_waited_for_etcd_ends_a_leftover_migration() -> Result<()> {
     let cluster = cluster_with_disk()?;
+    cluster.attach(DISK, "h1")?;
+    cluster.migrate(DISK, "h2")?;
+    autostarts_once_etcd_is_back(cluster)
+}
+
+fn autostarts_once_etcd_is_back(cluster: Cluster) -> Result<()> {
     let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
     let h1 = Libvirtd::start(&cluster, "h1")?;
     h1.virsh(&format!("define {domain}"))?;

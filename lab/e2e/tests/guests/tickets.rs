@@ -448,3 +448,16 @@ fn a_restored_guest_hot_plugs_a_disk_that_was_forced_from_a_dead_host() -> Resul
     cluster.run(&["disk", "attach", "data", "--host", "h1", "--guest", "example"])?;
     h1.virsh(&format!("attach-device example {}", data_device(cluster)?)).map(drop)
 }
+
+#[test]
+fn a_disk_that_its_guest_has_unplugged_is_free_for_a_guest_on_another_host() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    let Scene { h1, h2, cluster } = &scene;
+    let domain = cluster.dir().join("next.xml");
+    fs::write(&domain, h1.virsh("dumpxml example")?.replace(DISK, "data"))?;
+    cluster.create_disk("data", "128M")?;
+    boot_with_data(&scene)?;
+    unplug_data(h1)?;
+    write_at(&cluster.attach("data", "h1")?)?;
+    h2.virsh(&format!("create {} --paused", domain.display())).map(drop)
+}
