@@ -103,6 +103,8 @@ pub enum Resumption {
     Confirm(crate::Ticket),
     /// The run with this ticket has ended without a save, so any copy of its memory is out of date.
     End(crate::Ticket),
+    /// The guest was running here when it was saved, so any copy that libvirt has sent elsewhere is stale.
+    Saved,
     /// The libvirt hook will check the incoming guest, so the front end need not refuse it.
     AdmitIncoming,
     /// The operator says that the next guest may resume, provided that the attachment is `from`.

@@ -210,6 +210,12 @@ fn apply(
                 entry.tickets.end_run();
             }
         }
+        Resumption::Saved => {
+            let has_copy = |it: &mut Attachment| entry.tickets.awaits_run_under(it.generation);
+            if is_attached && entry.migration.take_if(has_copy).is_some() {
+                entry.decisions.count();
+            }
+        }
         Resumption::Plug { ticket, qemu: plugger } => {
             if !is_attached {
                 return Err(Refusal::Migrating(right.host));

@@ -254,14 +254,9 @@ async fn settle(
     let has_arrived = match ending {
         // A guest that has only read since it moved has not yet taken the disk along, and its ticket would end with the intent.
         _ if here == to => ending == Ending::Saved && !operator.is_in_use_at(from, &entry).await?,
-        // It was running here, so any copy at the destination is stale. This host's key cannot abort the
-        // migration, but a daemon that doubts it keeps the disk once the ticket has ended.
+        // It was running here, so any copy at the destination is stale.
         Ending::Saved => {
-            let has_copy =
-                entry.migration.is_some_and(|it| entry.tickets.awaits_run_under(it.generation));
-            if let Some(ticket) = entry.tickets.present().filter(|_| has_copy) {
-                operator.decide_resumption(disk, here, Resumption::End(ticket)).await?;
-            }
+            operator.decide_resumption(disk, here, Resumption::Saved).await?;
             return Ok(false);
         }
         // That copy may be the rightful one or stale, which only the daemons can judge.

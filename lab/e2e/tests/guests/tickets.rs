@@ -461,3 +461,19 @@ fn a_disk_that_its_guest_has_unplugged_is_free_for_a_guest_on_another_host() -> 
     write_at(&cluster.attach("data", "h1")?)?;
     h2.virsh(&format!("create {} --paused", domain.display())).map(drop)
 }
+
+#[test]
+fn a_guest_that_is_saved_after_its_destination_has_crashed_can_be_restored() -> Result<()> {
+    let Scene { h1, h2, cluster } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    h1.virsh("start example --paused")?;
+    // The guest is admitted at h2, and no hook there hears of its end.
+    let hook = h2.path_of("/etc/libvirt/hooks/qemu.d/zz");
+    let script = "#!/bin/sh\n[ $2 != started ] || ! rm /etc/libvirt/hooks/qemu.d/tandem\n";
+    fs::write(&hook, script)?;
+    fs::set_permissions(&hook, fs::Permissions::from_mode(0o755))?;
+    assert!(h1.migrate_to(h2).is_err());
+    assert_eq!(cluster.json::<serde_json::Value>(&["disk", "show", DISK])?["migrating_to"], "h2");
+    h1.virsh("managedsave example")?;
+    h1.virsh("start example")?;
+    expect_settled_at(cluster, "h1")
+}

@@ -106,6 +106,16 @@ fn after_a_silence_only_a_guest_that_has_left_its_source_gets_the_disk() -> Verd
 }
 
 #[test]
+fn a_save_at_the_source_shuts_the_destinations_copy_out_and_keeps_its_ticket() -> Verdict {
+    let (mut world, write) = cut_at_the_switch_over(1)?;
+    set_qemu(&mut world, HOME, None)?;
+    world.require(HOME, Command::Resumption(DISK, Resumption::Saved))?;
+    assert!(!world.succeeds(write, secs(60))?);
+    assert!(start(&mut world, HOME, 3, 1)?);
+    Ok(())
+}
+
+#[test]
 fn a_guest_whose_ticket_was_void_before_a_silence_does_not_pass_for_stopped() -> Verdict {
     let mut world = booted(1)?;
     world.require(AWAY, Command::PrepareMigration(DISK))?;
