@@ -23,7 +23,11 @@ The simulator has `a_hot_plugged_disk_that_has_never_had_a_ticket_takes_its_gues
 Such a guest now needs etcd to start. One that started with no disk of Tandem's, and was given one without `--guest`, needs `disk attach --resume` to be restored.
 Nova's guests are still not checked. Nova hot-plugs every volume in that way, and Cinder keeps a suspended instance's volumes from other users.
 
-## What is left
+## A guest that 0.4.0 had saved was refused
 
-A tester saved such a guest under the previous release's hook, which gave its disk no ticket. This hook refuses to restore it if the disk was ever forced, or had another guest's ticket. `disk attach --resume` lets it in.
-Skipping the check for a definition without the element `disks` was rejected. A void ticket does not say when it became void, so the same memory would also be restored after a later guest had written to the disk.
+A tester saved such a guest under the previous release's hook, which gave its disk no ticket. This hook refused to restore it if the disk was ever forced, or had had another guest's ticket.
+Skipping the check for a definition without the element `disks` was rejected at first. A void ticket does not say when it became void, so the same memory would also be restored after a later guest had written to the disk.
+
+But the refusal broke what 0.4.0's manual allowed, so the check is now skipped where it can know nothing. The count of forces is ignored, since a force would have ended the address. A void ticket is ignored only if the guest has no disk at a fixed address,
+from which the printed one would have taken its ticket. Another guest's valid ticket still refuses it. That one restore is as unchecked against writes as it was under 0.4.0, and every later one is checked.
+The test is `a_guest_whose_printed_address_an_earlier_hook_passed_by_is_restored_and_then_checked`.

@@ -28,3 +28,11 @@ A tester found two rightful guests whose migration is refused. One started with 
 The other unplugged a shared disk, and plugged a new one of that name. The destination sees the same definition and entry as for a guest whose disk was replaced under it.
 The source's daemon can tell them apart, so the hook now asks it whether this guest has the disk, before it refuses. Putting the tag into the definition at the hot-plug would need the daemon to have libvirt's rights.
 The test is `a_guest_migrates_with_a_shared_disks_namesake_only_once_it_has_plugged_that_in`. Saved memory has no source to ask, so such a guest's restore still needs `disk attach --resume`.
+
+## Guests that an earlier hook started
+
+Their definitions have no tags, so they still resumed on a namesake. But etcd keeps a tombstone of each removed disk. Such a guest is now refused if its disk has no ticket and a tombstone has the disk's name.
+Refusing every definition without tags would have stopped each managed save that spans an upgrade. The test is `a_guest_of_an_earlier_hook_is_not_restored_on_a_new_disk_of_the_same_name`.
+The cost is one `disk attach --resume` for a rightful guest whose shared or ticketless disk has a reused name.
+
+Until an upgrade from 0.3.0 is committed nothing is refused, as under 0.3.0 itself. That format has no place for the operator's vouching, so a refusal would have no way out.

@@ -4,6 +4,7 @@ use futures_util::future::join_all;
 use tandem_frontend::is_address_of;
 use tandem_log::HostId;
 use tandem_protocol::{Decisions, Entry, Generation, Resumption};
+use tandem_registry::Label;
 use tokio::time::timeout;
 
 use super::Operator;
@@ -43,6 +44,12 @@ impl Operator {
         let hosts = [host];
         let disks = self.believe(|| self.registry.scan(&hosts)).await?;
         Ok(disks.into_iter().map(|it| it.entry).find(has_it).map(|it| it.spec.name))
+    }
+
+    /// Whether a disk of this name has been removed.
+    pub async fn has_had_namesake(&self, name: &str) -> Result<bool> {
+        let disks = self.with_retries(|| self.registry.entries_with(Label::Name(name))).await?;
+        Ok(disks.iter().any(|it| it.entry.removed))
     }
 
     /// Has the host with the attachment or the intent take a step. Until an upgrade from 0.3.0 is

@@ -42,6 +42,9 @@ pub struct LastRun {
     pub ticket: Option<Ticket>,
     /// What [`Entry::times_forced`] was at its boot. It counts only on a disk that has never had a ticket.
     pub times_forced: u32,
+    /// The hook of that run left this disk alone, so a void ticket may be from before the run.
+    #[serde(default)]
+    pub was_unchecked: bool,
 }
 
 /// A ticket, and where its guest runs or last ran.
@@ -225,6 +228,7 @@ impl Entry {
         match own {
             _ if generation.is_some_and(|it| tickets.is_vouched_for(it)) => Ok(()),
             Some(run) if is_live(&run) || !is_migration => Ok(()),
+            _ if last.was_unchecked && tickets.is_void() && !is_migration => Ok(()),
             _ if self.needs_ticket() => Err(Refusal::NotPresentGuest),
             _ if last.times_forced == self.times_forced => Ok(()),
             _ => Err(Refusal::ForcedSinceBoot(self.spec.name.clone(), self.times_forced)),
@@ -267,7 +271,7 @@ mod tests {
     }
 
     fn last(number: u64) -> LastRun {
-        LastRun { ticket: Some(Ticket(number)), times_forced: 0 }
+        LastRun { ticket: Some(Ticket(number)), ..LastRun::default() }
     }
 
     /// Its guest has ticket 1.
@@ -306,7 +310,10 @@ mod tests {
         entry.note_force();
         assert!(entry.tickets.is_default());
         assert!(matches!(entry.may_resume(last(1), None), Err(Refusal::ForcedSinceBoot(_, 1))));
-        assert_eq!(entry.may_resume(LastRun { ticket: None, times_forced: 1 }, None), Ok(()));
+        assert_eq!(
+            entry.may_resume(LastRun { times_forced: 1, ..LastRun::default() }, None),
+            Ok(())
+        );
     }
 
     #[test]

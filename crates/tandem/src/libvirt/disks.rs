@@ -124,13 +124,12 @@ impl Guest<'_> {
         now: Moment,
     ) -> Result<Option<Entry>, Error> {
         let (here, is_fixed) = (self.here, self.disks.contains(disk));
-        let last_run = |ticket| LastRun { ticket, times_forced: self.domain.forced.of(disk) };
         let decide = async |step| operator.decide_resumption(disk, here, step).await;
         match now {
             Moment::Arriving { last, from } => {
                 let check = async || {
                     let entry = operator.entry(disk).await?;
-                    may_arrive(&entry, last_run(last), from, here)?;
+                    may_arrive(&entry, self.last_run(&entry, last), from, here)?;
                     let identity = self.check_identity(operator, &entry, false).await;
                     // A hot-plug does not change the definition's list, but the guest's host has seen it.
                     match from.filter(|_| identity.is_err()) {
@@ -147,7 +146,7 @@ impl Guest<'_> {
             }
             Moment::Restoring { last } => {
                 let entry = operator.entry(disk).await?;
-                entry.may_be_restored(last_run(last)).map_err(Error::Unusable)?;
+                entry.may_be_restored(self.last_run(&entry, last)).map_err(Error::Unusable)?;
                 self.check_identity(operator, &entry, true).await?;
             }
             Moment::Booting | Moment::BeforeBooting => {
@@ -168,7 +167,8 @@ impl Guest<'_> {
                 return Ok(Some(entry));
             }
             Moment::Started { ticket, last } => {
-                decide(Resumption::Start { ticket, last: last_run(last) }).await?;
+                let last = self.last_run(&operator.entry(disk).await?, last);
+                decide(Resumption::Start { ticket, last }).await?;
             }
             Moment::Admitted(ticket) => decide(Resumption::Confirm(ticket)).await?,
             Moment::Gone { spent, ending } => {
@@ -179,6 +179,27 @@ impl Guest<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// What the definition, which came with `ticket`, says of the guest's last run on a disk.
+    fn last_run(&self, entry: &Entry, ticket: Option<Ticket>) -> LastRun {
+        let disk = &entry.spec.name;
+        // 0.4.0 gave a ticket and no identities, and passed printed addresses by.
+        let was_passed_by = ticket.is_some()
+            && self.domain.identities.is_none()
+            && !self.disks.contains(disk)
+            && entry.attachment.is_some_and(|it| it.host == self.here);
+        LastRun {
+            ticket,
+            // A force would have ended that address.
+            times_forced: if was_passed_by {
+                entry.times_forced
+            } else {
+                self.domain.forced.of(disk)
+            },
+            // Otherwise the daemon has given it the ticket of the guest's other disks.
+            was_unchecked: was_passed_by && self.disks.is_empty(),
+        }
     }
 
     async fn has_disk_at(&self, operator: &Operator, host: HostId, disk: &str) -> bool {
@@ -193,9 +214,17 @@ impl Guest<'_> {
         is_restore: bool,
     ) -> Result<(), Error> {
         let right = if is_restore { entry.attachment } else { right_of(self.here, entry) };
-        let listed = self.domain.identities.as_ref();
+        let name = &entry.spec.name;
         let is_doubtful = !is_settled(entry, right)
-            && listed.is_some_and(|it| !it.include(&entry.spec, is_restore));
+            && match &self.domain.identities {
+                Some(listed) => !listed.include(&entry.spec, is_restore),
+                // An earlier release listed none, so any disk that has had this name may have been the guest's.
+                None => {
+                    is_restore
+                        && self.disks.contains(name)
+                        && operator.has_had_namesake(name).await?
+                }
+            };
         // Until an upgrade from 0.3.0 is committed, nobody could vouch for the guest.
         match is_doubtful && operator.has_second_format().await? {
             true => Err(Error::Unusable(Refusal::NotPresentGuest)),

@@ -477,3 +477,44 @@ fn a_guest_that_is_saved_after_its_destination_has_crashed_can_be_restored() -> 
     h1.virsh("start example")?;
     expect_settled_at(cluster, "h1")
 }
+
+/// Makes the running definition look as if 0.4.0 had started the guest.
+fn drop_identities(host: &Libvirtd) -> Result<()> {
+    for element in ["ticket", "disks"] {
+        let line = format!("metadata example urn:tandem:libvirt:{element}:1 --live");
+        wait_for("the hook's metadata", || host.virsh(&line))?;
+    }
+    host.virsh("metadata example urn:tandem:libvirt:disks:1 --live --remove").map(drop)
+}
+
+#[test]
+fn a_guest_of_an_earlier_hook_is_not_restored_on_a_new_disk_of_the_same_name() -> Result<()> {
+    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    h1.virsh("start example --paused")?;
+    drop_identities(h1)?;
+    h1.virsh("managedsave example")?;
+    cluster.force_detach(DISK)?;
+    cluster.run(&["disk", "remove", DISK])?;
+    fs::remove_file(cluster.array_path(DISK))?;
+    cluster.create_disk(DISK, "128M")?;
+    expect_refusal(h1.virsh("start example"))?;
+    cluster.run(&["disk", "attach", DISK, "--host", "h1", "--resume"])?;
+    h1.virsh("start example").map(drop)
+}
+
+#[test]
+fn a_guest_whose_printed_address_an_earlier_hook_passed_by_is_restored_and_then_checked()
+-> Result<()> {
+    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    let (address, socket) = printed_socket_of_new_disk(cluster)?;
+    let (domain, fixed) = (cluster.dir().join("printed.xml"), format!("/run/tandem/{DISK}.vhost"));
+    fs::write(&domain, h1.virsh("dumpxml example")?.replace(&fixed, &socket))?;
+    h1.virsh(&format!("create {}", domain.display()))?;
+    h1.expect_work()?;
+    drop_identities(h1)?;
+    h1.virsh("save example /run/saved")?;
+    // That hook would have left an earlier guest's void ticket.
+    write_at(&address)?;
+    h1.virsh("restore /run/saved")?;
+    expect_restores_until_a_write(h1, &address)
+}

@@ -26,7 +26,7 @@ fn start(world: &mut World, node: Node, number: u64, last: u64) -> Verdict<bool>
 
 /// The same for a QEMU that has the disk already.
 pub fn begin_run(world: &mut World, node: Node, number: u64, last: u64) -> Verdict<bool> {
-    let last = LastRun { ticket: Some(Ticket(last)), times_forced: 0 };
+    let last = LastRun { ticket: Some(Ticket(last)), ..LastRun::default() };
     let step = Resumption::Start { ticket: Ticket(number), last };
     let outcome = world.order(node, Command::Resumption(DISK, step))?;
     assert!(matches!(outcome, Ok(_) | Err(Refusal::NotPresentGuest)), "{outcome:?}");
