@@ -90,7 +90,15 @@ A QEMU that once arrived has `-incoming` on its command line for life. So one th
 
 `no_guest_migrates_unchecked_while_one_that_was_forced_out_may_run` in `lab/e2e/tests/guests/stale.rs`, over both front ends.
 
+### The operator's word against a host's
+
+`--from` with the new guest's address let the old guest in, if the operator then sent that one. `--from` and `--resume` are now refused while a listed host says that its old QEMU runs. The same test covers that.
+The cost is that this QEMU must be stopped before the rightful guest can be vouched for.
+
+Refusing while a listed host is *silent* would close the rest, and was rejected. That is the state after every fail-over, and the only one that `--from` exists for. No guest of a dead host could be migrated,
+by hand or by OpenStack, until that host was repaired or retired.
+
 ### What is left, and why
 
-The operator can give the new guest's address to `--from`, and then send the old guest. Memory that an old guest saved to a file can be restored by hand once its QEMU has gone. In both the daemons see what they see for the rightful guest.
+While the old guest's daemon is silent, the operator can give the new guest's address to `--from`, and then send the old guest. Memory that an old guest saved to a file can be restored by hand once its QEMU has gone. In both the daemons see what they see for the rightful guest.
 `lab/known-issues/forced_out_guest_migrated_by_hand.py` shows the first.

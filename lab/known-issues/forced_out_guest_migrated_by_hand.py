@@ -1,4 +1,4 @@
-"""A guest that was forced out is migrated without libvirt. The operator gives `tandem disk migrate --to --from` the address of the disk's present guest, starts a QEMU
+"""A guest that was forced out is migrated without libvirt, while its host's daemon is down. The operator gives `tandem disk migrate --to --from` the address of the disk's present guest, starts a QEMU
 there, and sends it the old guest instead. The old guest takes the disk, and overwrites an acknowledged write. Without `--from`, or with its own address, it is refused.
 
 Cause: no daemon sees where a migrating guest comes from, so it must believe `--from`. Only libvirt has a definition that travels with the guest
@@ -14,7 +14,7 @@ with Cluster(hosts=3, flash_size="64M") as c:
     with Guest(c, "old", vhost(c.run("disk", "attach", "d", "--host", "h1")["vhost_user"])) as old:
         old.booted(); assert writes(old, "first")
         present = attach(c, "h2", "--force"); assert write(connect(present), 0, b"R") == 0
-        assert not writes(old, "stale")
+        assert not writes(old, "stale"); c.kill("h1")
         with Guest(c, "moved", vhost(c.run("disk", "migrate", "d", "--to", "h3", "--from", present)["vhost_user"]) + " -incoming defer") as moved:
             uri = f"unix:{moved.dir}/m"; moved.qmp("migrate-incoming", uri=uri)
             old.qmp("migrate-set-parameters", **{"max-bandwidth": 1024 * M, "downtime-limit": 5000}); old.qmp("migrate", uri=uri)

@@ -147,6 +147,10 @@ pub enum Error {
     )]
     StaleAddress(String),
     #[error(
+        "a QEMU that lost disk {name} by force still runs on {host}, and its guest could be the one that comes. Stop that QEMU, and repeat the command"
+    )]
+    OldGuestRuns { name: String, host: HostId },
+    #[error(
         "{count} guests on {host} share disk {name}, and only one host can serve it, so those that stay behind would lose it. First stop all but the one that migrates, or unplug the disk from them"
     )]
     SeveralGuests { name: String, host: HostId, count: usize },

@@ -291,8 +291,10 @@ impl DiskCommand {
                     Overrides { force, accept_loss, accept_restore, size, ..Overrides::default() };
                 let sockets = operator.attach_with_group(&name, host, how).await?;
                 if resume {
-                    let vouch = tandem_protocol::Resumption::Vouch { from: None };
-                    operator.decide_resumption(&name, host, vouch).await?;
+                    operator.note_done(format!(
+                        "{name} is attached to {host}, but no guest may resume yet"
+                    ));
+                    operator.vouch_for_next_guest(&name, host).await?;
                 }
                 if let Some(guest) = guest {
                     operator.note_done(format!(

@@ -22,6 +22,7 @@ impl Operator {
         from: &str,
     ) -> Result<Sockets> {
         let from = present_attachment(&self.entry(name).await?, from)?;
+        self.refuse_while_old_guest_runs(name).await?;
         let sockets = self.prepare_migration(name, to).await?;
         // A force may have come first, and the intent would take the disk from its new guest.
         let Entry { spec, attachment, migration, .. } = self.entry(name).await?;
@@ -33,6 +34,25 @@ impl Operator {
         }
         self.decide_resumption(name, to, Resumption::Vouch { from: Some(from) }).await?;
         Ok(sockets)
+    }
+
+    /// Lets the next guest resume under the attachment that `host` has.
+    pub async fn vouch_for_next_guest(&self, name: &str, host: HostId) -> Result<()> {
+        self.refuse_while_old_guest_runs(name).await?;
+        self.decide_resumption(name, host, Resumption::Vouch { from: None }).await
+    }
+
+    /// The operator's word lets in whichever guest comes next, so it is not taken while a host says that
+    /// it runs one that was forced out.
+    async fn refuse_while_old_guest_runs(&self, name: &str) -> Result<()> {
+        let entry = self.entry(name).await?;
+        if entry.forced_out.hosts().is_empty() || !self.has_second_format().await? {
+            return Ok(());
+        }
+        match self.ask_about_old_guests(&entry).await?.into_iter().find(|(_, runs)| *runs) {
+            Some((host, _)) => Err(Error::OldGuestRuns { name: name.to_owned(), host }),
+            None => Ok(()),
+        }
     }
 
     /// The disk that has this printed address on `host`, unless that attachment or intent has ended.
@@ -75,28 +95,29 @@ impl Operator {
             if entry.forced_out.hosts().is_empty() || !self.has_second_format().await? {
                 return Ok(());
             }
-            let fleet = self.with_retries(|| self.registry.fleet()).await?;
-            let if_gone = async |&old: &HostId| {
-                let member = fleet.get(&old)?;
-                let is_gone = match member.live {
-                    true => {
-                        let client = self.client(old).await.ok()?;
-                        !timeout(self.time_limit.get(), client.has_old_qemu(name))
-                            .await
-                            .ok()?
-                            .ok()?
-                    }
-                    false => member.record.is_retired(),
-                };
-                is_gone.then_some(old)
-            };
-            let answers = join_all(entry.forced_out.hosts().iter().map(if_gone)).await;
-            match Vec::from_iter(answers.into_iter().flatten()) {
+            let answers = self.ask_about_old_guests(&entry).await?.into_iter();
+            match Vec::from_iter(answers.filter_map(|(old, runs)| (!runs).then_some(old))) {
                 gone if gone.is_empty() => Ok(()),
                 gone => self.send_step(name, host, &Resumption::OldGuestsGone(gone), as_of).await,
             }
         })
         .await
+    }
+
+    /// The forced-out hosts that answer promptly or are retired, and whether each still runs its old guest.
+    async fn ask_about_old_guests(&self, entry: &Entry) -> Result<Vec<(HostId, bool)>> {
+        let fleet = self.with_retries(|| self.registry.fleet()).await?;
+        let ask = async |&old: &HostId| {
+            let member = fleet.get(&old)?;
+            if !member.live {
+                return member.record.is_retired().then_some((old, false));
+            }
+            let client = self.client(old).await.ok()?;
+            let answer = timeout(self.time_limit.get(), client.has_old_qemu(&entry.spec.name));
+            Some((old, answer.await.ok()?.ok()?))
+        };
+        let answers = join_all(entry.forced_out.hosts().iter().map(ask)).await;
+        Ok(answers.into_iter().flatten().collect())
     }
 
     async fn send_step(

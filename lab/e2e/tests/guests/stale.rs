@@ -87,8 +87,14 @@ pub fn no_guest_migrates_unchecked_while_one_that_was_forced_out_may_run(
 
     // The old guest has not reconnected, and its host knows of it all the same.
     cluster.start("h1")?;
+    cluster.wait_until_up("h1")?;
     site.crash_under(&arrived, "h3")?;
     expect_refusal("h2")?;
+    let migrate = ["disk", "migrate", DISK, "--to", "h2", "--from", &at_h3.nbd];
+    for vouch in [&migrate[..], &["disk", "attach", DISK, "--host", "h3", "--resume"]] {
+        let refusal = cluster.refusal(vouch)?;
+        assert!(refusal.contains("still runs on h1"), "{refusal}");
+    }
     old.kill()?;
     site.move_guest(arrived, "h2").map(drop)
 }
