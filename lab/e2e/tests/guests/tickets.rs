@@ -437,16 +437,19 @@ fn a_guest_migrates_with_a_shared_disks_namesake_only_once_it_has_plugged_that_i
 
 #[test]
 fn a_restored_guest_hot_plugs_a_disk_that_was_forced_from_a_dead_host() -> Result<()> {
-    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    // The daemon sees the QEMUs of every test.
+    let guest = &format!("plugger-{}", std::process::id());
+    let example = VHOST_USER_EXAMPLE.replace(">example<", &format!(">{guest}<"));
+    let Scene { h1, cluster, .. } = &Scene::new(&example)?;
     cluster.create_disk("data", "16M")?;
     cluster.attach("data", "h3")?;
     cluster.kill("h3")?;
     cluster.force_attach("data", "h1")?;
-    for line in ["start example --paused", "managedsave example", "start example"] {
-        h1.virsh(line)?;
+    for line in ["start --paused", "managedsave", "start"] {
+        h1.virsh(&format!("{line} {guest}"))?;
     }
-    cluster.run(&["disk", "attach", "data", "--host", "h1", "--guest", "example"])?;
-    h1.virsh(&format!("attach-device example {}", data_device(cluster)?)).map(drop)
+    cluster.run(&["disk", "attach", "data", "--host", "h1", "--guest", guest])?;
+    h1.virsh(&format!("attach-device {guest} {}", data_device(cluster)?)).map(drop)
 }
 
 #[test]
