@@ -43,7 +43,25 @@ A ticket that was void from the start passed for a guest that had been stopped, 
 
 If the destination's daemon is away for over 5 s during a migration, the guest's first write waits until libvirt has ended the source's QEMU. The disk then moves by a takeover, and starts with a cold cache. A destination that runs 0.4.0 does not take it over, so its guest waits 20 s more.
 
-## What is left
+## The second fix: the source must know that its guest has left
 
-The stale guest can still win if libvirt's own connection breaks without 5 s of silence between the daemons, and the source writes before the destination has the disk. An NBD guest that is slow to write makes that likelier.
-It can also win if either daemon restarts, or the source dies, while the guest runs at both ends. No script shows these yet.
+The stale guest still won if only libvirt's own connection broke, or if either daemon restarted. And a source in doubt made a destination of 0.4.0 wait for 20 s, since only the destination heard of the finish.
+
+Silence was the wrong sign, and the daemons no longer watch for it. A source now keeps the disk unless it knows that its guest has left:
+
+- Over vhost-user, QEMU has stopped the device while it was logging memory, and has not started it since. So no write here is later than the memory that was sent.
+- Otherwise its own hook says so, when libvirt has ended the QEMU. That needs no new message, and so works with a destination of 0.4.0.
+
+A restarted source knows neither, and so keeps the disk. A destination no longer takes the disk from a source that still has its lease. Nor does it from a dead one that had kept the disk for 5 s.
+A message from the destination at the finish was the first plan. It would have protected nobody until the upgrade was committed.
+
+The tests are `a_guest_that_libvirt_has_resumed_at_its_source_keeps_the_disk_through_a_restart` and `a_source_hands_over_once_its_hook_has_said_that_the_guest_has_left` in the simulator,
+and `a_guest_has_left_only_while_a_migration_has_its_device_stopped` in the front ends.
+
+The cost falls on NBD guests under the hook. Their first write at the destination waits until the source's QEMU has exited and the hook has run. If libvirt never ends that QEMU, it waits for `migrate --finish`.
+If the source's daemon is down, any guest's first write waits for the hook, and a second more.
+
+## What is left, and why
+
+libvirt leaves the guest at both ends, and the source's daemon then loses its lease before it has refused the destination's present daemon for 5 s. The destination sees what it would see if the source's host
+had died just after a good switch-over, which must need no operator. Over NBD the source has nothing to record beforehand, since it sees neither the switch-over nor the resumption.

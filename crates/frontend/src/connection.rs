@@ -94,6 +94,10 @@ pub trait Connection {
     fn ring_state(&self) -> RingState {
         RingState::Stopped
     }
+    /// Whether its device was stopped in a migration, and has not run since.
+    fn has_guest_left(&self) -> bool {
+        false
+    }
     /// The writes over `range` that it has begun, and that a restart would repeat. Each keeps its
     /// number through all its parts, and no number is used twice.
     fn repeatable_writes(&self, _range: &Range<u64>) -> Vec<u64> {

@@ -1,5 +1,7 @@
 //! Saying which guest may resume with a disk, after a migration or from saved memory.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use tandem_frontend::is_address_of;
 use tandem_log::HostId;
@@ -11,6 +13,9 @@ use super::Operator;
 use crate::Error;
 use crate::api::{HostClient, Sockets};
 use crate::error::Result;
+
+/// The guest's first write may be waiting, and the source's daemon may be down.
+const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Operator {
     /// Like [`Self::prepare_migration`], for the guest that uses the printed address `from`. It fails
@@ -64,6 +69,13 @@ impl Operator {
         let hosts = [host];
         let disks = self.believe(|| self.registry.scan(&hosts)).await?;
         Ok(disks.into_iter().map(|it| it.entry).find(has_it).map(|it| it.spec.name))
+    }
+
+    /// Tells a migration's source that libvirt has ended the guest there. If it does not hear that, a finish
+    /// takes the disk without its help.
+    pub async fn report_departure(&self, name: &str, source: HostId) {
+        let _ = timeout(DEPARTURE_TIMEOUT, self.decide_resumption(name, source, Resumption::Left))
+            .await;
     }
 
     /// Whether a disk of this name has been removed.

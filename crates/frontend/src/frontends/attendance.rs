@@ -48,6 +48,7 @@ impl Frontends {
                 count,
                 awaited_pid,
                 qemu: self.sole_qemu(disk),
+                has_guest_left: self.present_clients(disk).any(|it| it.connection.has_guest_left()),
             });
         }
     }

@@ -55,6 +55,8 @@ pub struct Device {
     /// The first ring has started, and the host has not been told. QEMU connects, negotiates and
     /// shares memory at a migration's destination long before, but starts rings only as the VM runs.
     pub arrived: bool,
+    /// A ring was stopped while the VMM was migrating its guest, and none has started since.
+    pub has_left: bool,
     /// The VMM has just offered an eventfd for a ring's errors, as QEMU does when it creates a device.
     pub was_offered_error_event: bool,
     /// It has been sent `RESET_OWNER`.
@@ -82,6 +84,7 @@ impl Device {
             memory: Memory::reaped_by(reaper),
             slots: Vec::new(),
             arrived: false,
+            has_left: false,
             was_offered_error_event: false,
             was_reset: false,
             awaits_guest: false,
@@ -118,6 +121,7 @@ impl Device {
             self.arrived |= !self.awaits_guest;
         }
         self.slots[index].ring = Some(ring);
+        self.has_left = false;
         // The previous daemon may have died between a completion and its interrupt.
         self.slots[index].interrupt();
         Ok(())
@@ -161,6 +165,7 @@ impl Device {
         slot.kick = None;
         if let Some(ring) = slot.ring.take() {
             slot.base = ring.stop(&self.memory);
+            self.has_left = self.memory.logging;
         }
         self.broken &= self.is_running();
         self.review_memory();

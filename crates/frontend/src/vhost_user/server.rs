@@ -153,6 +153,10 @@ impl Connection for Server {
         self.ring_state
     }
 
+    fn has_guest_left(&self) -> bool {
+        self.device.has_left && self.ring_state == RingState::Stopped
+    }
+
     fn repeatable_writes(&self, range: &Range<u64>) -> Vec<u64> {
         self.traffic.begun_writes(range)
     }

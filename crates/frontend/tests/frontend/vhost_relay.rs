@@ -784,3 +784,20 @@ fn a_guest_that_may_go_back_to_0_3_is_told_of_no_request_that_would_fail_there()
     drop(host);
     assert_eq!(largest_request(), 31 << 20);
 }
+
+#[test]
+fn a_guest_has_left_only_while_a_migration_has_its_device_stopped() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, mut vmm) = Guest::boot(&host, "a");
+    let has_left = || host.with(|it| it.frontends.next_client_count().unwrap().has_guest_left);
+    let stop = |vmm: &Frontend| [0, 1].map(|queue| vmm.get_vring_base(queue).unwrap());
+    stop(&vmm);
+    assert!(!has_left(), "it is only paused");
+    guest.start_rings(&mut vmm);
+    let _log = Guest::begin_migration(&vmm);
+    stop(&vmm);
+    assert!(has_left());
+    guest.start_rings(&mut vmm);
+    assert!(!has_left(), "it has been resumed");
+}

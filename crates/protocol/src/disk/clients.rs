@@ -83,6 +83,13 @@ impl Disk {
         self.clients.reported.get().filter(|it| it.generation == generation)
     }
 
+    /// Whether the guest of this host's attachment has been [sent away](Clients::has_guest_left).
+    pub fn has_guest_left(&self) -> bool {
+        self.attached()
+            .and_then(|it| self.clients_at(it.generation))
+            .is_some_and(|it| it.has_guest_left)
+    }
+
     /// Whether a QEMU has this host's attachment.
     pub fn has_qemu(&self) -> bool {
         self.attached().and_then(|right| self.clients_at(right.generation)?.qemu).is_some()

@@ -174,6 +174,11 @@ pub(super) async fn execute(
             entry.forced_out.remove(hosts);
             return Ok(());
         }
+        if let Resumption::Left = command {
+            let outgoing = disk.attached().and(entry.migration);
+            outgoing.into_iter().for_each(|it| disk.switch_over.note_finish(it));
+            return Ok(());
+        }
         let right = own_right().ok_or(match entry.attachment {
             Some(other) => Refusal::AttachedElsewhere(other.host),
             None => Refusal::NotAttached,
@@ -233,7 +238,7 @@ fn apply(
             entry.tickets.vouch_for(generation);
             entry.admit_incoming(generation);
         }
-        Resumption::OldGuestsGone(_) => unreachable!("it needs no attachment"),
+        Resumption::OldGuestsGone(_) | Resumption::Left => unreachable!("it needs no attachment"),
     }
     Ok(())
 }

@@ -79,6 +79,7 @@ async fn next_changes(
 pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
     let node = &disk.node;
     let arrived = || disk.switch_over.has_arrived(intent);
+    let finished = || disk.switch_over.is_finished(intent);
     let (mut index, mut after) = (Index::default(), None);
     let (name, mut last_error) = (|| disk.entry().map(|entry| entry.spec.name.clone()), None);
     node.probe_unknown_peers();
@@ -86,7 +87,9 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
 
     while disk.incoming() == Some(intent) {
         volume.renew(disk, intent).await;
-        let (hand_over, asked) = (arrived(), node.now());
+        let (had_arrived, was_finished, asked) = (arrived(), finished(), node.now());
+        let is_caretaker = disk.entry().and_then(|it| Some(it.attachment?.host)) != source(disk);
+        let hand_over = had_arrived && !(is_caretaker && disk.switch_over.is_rebuffed(intent));
         let urgency = if hand_over { Urgency::Guest } else { Urgency::Background };
         let request = SourceRequest::Follow { after, hand_over };
         match next_changes(disk, intent, urgency, request).await {
@@ -96,15 +99,15 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
                     return open(disk, intent, source, closed, index, asked).await;
                 }
                 after = Some(step);
-                disk.switch_over.note_follow(intent, node.now());
                 if disk.following.replace(Some(intent)) != Some(intent) {
                     disk.changed.notify();
                 }
                 if hand_over {
                     // The source doubts that its guest has left.
-                    if disk.switch_over.is_finished(intent) {
+                    if was_finished {
                         return seize(disk, intent).await;
                     }
+                    disk.switch_over.note_refusal(intent, node.now());
                 } else if has_more {
                     either(pause_between_steps(node), disk.changed.until(arrived)).await;
                     continue;
@@ -126,7 +129,8 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
                 after = None;
             }
         }
-        node.clock.within(FOLLOW_INTERVAL, disk.changed.until(|| arrived() && !hand_over)).await;
+        let has_news = || (arrived(), finished()) != (had_arrived, was_finished);
+        node.clock.within(FOLLOW_INTERVAL, disk.changed.until(has_news)).await;
     }
 }
 

@@ -108,8 +108,6 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
             if after.is_none() && !hand_over && unless(owner.ended(), trial).await? {
                 return Some(Reply::Full);
             }
-            disk.switch_over.note_follow(from, disk.node.now());
-            let hand_over = hand_over && !disk.switch_over.is_in_doubt(disk);
             unless(owner.ended(), follow(&owner, after, hand_over)).await?.map(Reply::Changes)
         }
     }
@@ -128,6 +126,7 @@ async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Opti
     } else {
         owner.follower.borrow_mut().as_mut()?.step.take_if(|step| Some(*step) == after)?;
     }
+    let hand_over = hand_over && owner.disk.switch_over.agrees_to_hand_over(&owner.disk);
     if hand_over {
         owner.spawn(Urgency::Guest, |owner| async move {
             owner.node.clock.sleep(HANDOVER_TIMEOUT).await;

@@ -143,8 +143,8 @@ impl Owner {
             (!self.is_index_loaded()).then(|| "reads and destage wait for the index to load".into())
         });
         let detail = detail.or_else(|| {
-            let why = "its migration's destination was silent, so libvirt may leave its guest at both ends; if it \
-                       has, stop one of them, and then run `disk migrate` with `--finish` or `--abort`";
+            let why = "its guest has arrived at another host, but libvirt has not said that it has left this one; if it \
+                       is at both ends, stop one of them, and then run `disk migrate` with `--finish` or `--abort`";
             self.disk.switch_over.is_in_doubt(&self.disk).then(|| why.into())
         });
         if self.disk.attached().is_none() {

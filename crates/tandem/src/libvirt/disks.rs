@@ -172,6 +172,9 @@ impl Guest<'_> {
             }
             Moment::Admitted(ticket) => decide(Resumption::Confirm(ticket)).await?,
             Moment::Gone { spent, ending } => {
+                if !is_fixed && ending == Ending::Migrated {
+                    operator.report_departure(disk, here).await;
+                }
                 let may_have_ticket = !is_fixed || settle(operator, disk, here, ending).await?;
                 if let Some(ticket) = spent.filter(|_| may_have_ticket) {
                     decide(Resumption::End(ticket)).await?;
@@ -290,7 +293,10 @@ async fn settle(
         }
         // That copy may be the rightful one or stale, which only the daemons can judge.
         Ending::Stopped => return Ok(true),
-        Ending::Migrated | Ending::Unknown => true,
+        Ending::Migrated | Ending::Unknown => {
+            operator.report_departure(disk, here).await;
+            true
+        }
     };
     match has_arrived {
         true => operator.finish_migration(disk).await.map(|()| false),

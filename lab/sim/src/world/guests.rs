@@ -145,17 +145,34 @@ impl World {
 
     /// Tells a host how many connections like this one it has.
     pub fn count_clients(&mut self, like: Connection, count: usize) {
-        self.report_clients(like, count, None);
+        self.report_clients(like, count, None, false);
     }
 
     /// Tells a host which QEMU has this connection's attachment now, as its only client.
     pub fn report_qemu(&mut self, like: Connection, qemu: Option<ConnectedQemu>) {
-        self.report_clients(like, qemu.iter().len(), qemu);
+        self.report_clients(like, qemu.iter().len(), qemu, false);
     }
 
-    fn report_clients(&mut self, like: Connection, count: usize, qemu: Option<ConnectedQemu>) {
-        let clients =
-            Clients { disk: like.disk, generation: like.stamp, count, qemu, awaited_pid: None };
+    /// Tells a host that this QEMU has stopped its vhost-user device for a migration's switch-over.
+    pub fn report_departure(&mut self, like: Connection, qemu: ConnectedQemu) {
+        self.report_clients(like, 1, Some(qemu), true);
+    }
+
+    fn report_clients(
+        &mut self,
+        like: Connection,
+        count: usize,
+        qemu: Option<ConnectedQemu>,
+        has_guest_left: bool,
+    ) {
+        let clients = Clients {
+            disk: like.disk,
+            generation: like.stamp,
+            count,
+            qemu,
+            has_guest_left,
+            awaited_pid: None,
+        };
         self.agenda.after(Duration::ZERO, Step::Deliver(like.process, Event::Clients(clients)));
     }
 

@@ -105,6 +105,39 @@ fn after_a_silence_only_a_guest_that_has_left_its_source_gets_the_disk() -> Verd
     Ok(())
 }
 
+/// No daemon has a fault. The source's guest writes, and then the destination's tries to.
+fn guest_at_both_ends(seed: u64) -> Verdict<(World, tandem_protocol::GuestId)> {
+    let mut world = booted(seed)?;
+    world.require(AWAY, Command::PrepareMigration(DISK))?;
+    assert!(start(&mut world, AWAY, 2, 1)?);
+    world.write(HOME, DISK, 0..8)?;
+    let write = world.ask(world.connect(AWAY, DISK).expect("it is prepared"), Ask::Write(0..8));
+    assert!(!world.succeeds(write, secs(30))?);
+    Ok((world, write))
+}
+
+#[test]
+fn a_guest_that_libvirt_has_resumed_at_its_source_keeps_the_disk_through_a_restart() -> Verdict {
+    for seed in 0..8 {
+        let (mut world, write) = guest_at_both_ends(seed)?;
+        world.inject_for(Fault::Down(HOME), secs(1 + 10 * seed));
+        assert!(!world.succeeds(write, secs(10 + 10 * seed))?);
+        set_qemu(&mut world, HOME, Some(1))?;
+        assert!(!world.succeeds(write, secs(60))?);
+        world.write(HOME, DISK, 0..8)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_source_hands_over_once_its_hook_has_said_that_the_guest_has_left() -> Verdict {
+    let (mut world, write) = guest_at_both_ends(1)?;
+    set_qemu(&mut world, HOME, None)?;
+    world.require(HOME, Command::Resumption(DISK, Resumption::Left))?;
+    assert!(world.succeeds(write, secs(1))?);
+    Ok(())
+}
+
 #[test]
 fn a_save_at_the_source_shuts_the_destinations_copy_out_and_keeps_its_ticket() -> Verdict {
     let (mut world, write) = cut_at_the_switch_over(1)?;
@@ -119,8 +152,9 @@ fn a_save_at_the_source_shuts_the_destinations_copy_out_and_keeps_its_ticket() -
 fn a_guest_whose_ticket_was_void_before_a_silence_does_not_pass_for_stopped() -> Verdict {
     let mut world = booted(1)?;
     world.require(AWAY, Command::PrepareMigration(DISK))?;
-    assert!(start(&mut world, AWAY, 2, 1)?);
     world.require(HOME, Command::Resumption(DISK, Resumption::End(Ticket(1))))?;
+    world.require(AWAY, Command::Resumption(DISK, Resumption::Vouch { from: None }))?;
+    assert!(start(&mut world, AWAY, 2, 1)?);
     world.inject_for(Fault::Isolated(AWAY), secs(10));
     world.run_for(secs(15))?;
     set_qemu(&mut world, HOME, None)?;
@@ -178,7 +212,10 @@ fn the_first_write_after_a_migration_leaves_the_source_no_ticket() -> Verdict {
     world.require(AWAY, Command::PrepareMigration(DISK))?;
     assert!(start(&mut world, AWAY, 2, 1)?);
     world.write(HOME, DISK, 0..8)?;
-    world.write(AWAY, DISK, 0..8)?;
+    let qemu = ConnectedQemu { id: QemuId(1), is_incoming: false };
+    world.report_departure(world.connect(HOME, DISK).expect("it is exported"), qemu);
+    let write = world.ask(world.connect(AWAY, DISK).expect("it is prepared"), Ask::Write(0..8));
+    assert!(world.succeeds(write, secs(1))?);
     world.require(HOME, Command::PrepareMigration(DISK))?;
     assert!(!start(&mut world, HOME, 3, 1)?);
     assert!(start(&mut world, HOME, 4, 2)?);
