@@ -37,7 +37,10 @@ They can only read beside a guest, and no guest starts while one of them has the
 ## What is left
 
 Nothing shows such a guest while it has no connection, which is after a restart of the daemon over NBD, and after the relay's death over vhost-user. Another guest can get in then, and the first waits until that has gone.
-A VMM other than QEMU, and a proxy that speaks NBD itself and asks for no block status, still count as tools.
+Cloud Hypervisor, crosvm and Firecracker are now known by their programs' names (`another_vmm_counts_as_a_qemu`), though none has been run against Tandem.
+
+Any other VMM, and a proxy that speaks NBD itself and asks for no block status, still count as tools. Such a proxy is an unknown program that opens the disk and writes, and so is any tool of the user's own.
+The two can send the same bytes from the same interpreter. A rule that refuses the one refuses the other, and the manual promises that tools are served beside a guest.
 
 ## A backup took a guest's place
 

@@ -11,6 +11,12 @@ use crate::process::Process;
 /// libvirt names every guest like this, whatever its emulator is called.
 const BY_LIBVIRT: &[u8] = b"\0-name\0guest=";
 
+/// libvirt gives every QEMU a secret of this name.
+const LIBVIRTS_KEY: &[u8] = b"masterKey0";
+
+/// Other VMMs that have a vhost-user block device. Each counts as a QEMU.
+const OTHER_VMMS: [&[u8]; 3] = [b"cloud-hypervisor", b"crosvm", b"firecracker"];
+
 /// These can set a connection up as QEMU does, and serve no guest. `qemu-nbd` and `qemu-storage-daemon` may serve one.
 const TOOLS: [&[u8]; 6] = [b"qemu-img", b"qemu-io", b"nbdcopy", b"nbddump", b"nbdinfo", b"fio"];
 
@@ -47,6 +53,9 @@ pub struct Qemu {
     /// It was started with `-incoming` or `-loadvm`, so its guest comes from a migration or a saved image. That
     /// stays true after the guest has arrived.
     pub is_incoming: bool,
+    /// libvirt has started it, so the hook or OpenStack decides whether its guest may resume.
+    #[serde(default)]
+    pub is_libvirts: bool,
 }
 
 impl Qemu {
@@ -84,7 +93,8 @@ impl Qemu {
         let program = program_name(command_line);
         // Red Hat installs it as `qemu-kvm`, and Debian and Proxmox also as `kvm`.
         let has_its_name = program.starts_with(b"qemu-system-")
-            || matches!(program, b"qemu-kvm" | b"kvm" | b"qemu");
+            || matches!(program, b"qemu-kvm" | b"kvm" | b"qemu")
+            || OTHER_VMMS.iter().any(|it| program.starts_with(it));
         // QEMU's tools spell these with two hyphens.
         let is_its_option =
             |it: &[u8]| matches!(it, b"-machine" | b"-drive" | b"-blockdev" | b"-chardev");
@@ -93,7 +103,8 @@ impl Qemu {
             || command_line.windows(BY_LIBVIRT.len()).any(|it| it == BY_LIBVIRT);
         let is_incoming = arguments
             .any(|it| matches!(it, b"-incoming" | b"--incoming" | b"-loadvm" | b"--loadvm"));
-        is_qemu.then_some(Self { process, is_incoming })
+        let is_libvirts = command_line.windows(LIBVIRTS_KEY.len()).any(|it| it == LIBVIRTS_KEY);
+        is_qemu.then_some(Self { process, is_incoming, is_libvirts })
     }
 }
 
@@ -144,6 +155,13 @@ mod tests {
     fn a_qemu_is_known_by_each_of_its_names() {
         for program in ["qemu-system-x86_64", "/usr/libexec/qemu-kvm", "/usr/bin/kvm", "./qemu"] {
             assert_eq!(is_incoming(&format!("{program} -m 1G")), Some(false), "{program}");
+        }
+    }
+
+    #[test]
+    fn another_vmm_counts_as_a_qemu() {
+        for program in ["/opt/cloud-hypervisor-static", "crosvm", "firecracker-v1.7.0-x86_64"] {
+            assert_eq!(is_incoming(program), Some(false), "{program}");
         }
     }
 

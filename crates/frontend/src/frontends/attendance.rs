@@ -146,9 +146,11 @@ impl Frontends {
         match process.is_seen() {
             true => self.qemus(disk).find(|it| it.process == process),
             // Tools seldom speak vhost-user, and one that is refused there can use NBD.
-            false => {
-                (protocol == Protocol::VhostUser).then_some(Qemu { process, is_incoming: false })
-            }
+            false => (protocol == Protocol::VhostUser).then_some(Qemu {
+                process,
+                is_incoming: false,
+                is_libvirts: false,
+            }),
         }
     }
 

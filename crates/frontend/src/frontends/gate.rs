@@ -56,6 +56,11 @@ pub(super) enum Refusal {
          Give the guest's printed address to `tandem disk migrate --to HOST --from ADDRESS`, or for saved memory run `tandem disk attach --resume`"
     )]
     UncheckedGuest(i32),
+    #[error(
+        "incoming QEMU process {0} was refused, because the disk is not migrating here, and saved memory may no longer match it. \
+         If nothing has written to the disk since the save, run `tandem disk attach --resume`. For a hot-plug, run `tandem disk attach --guest`"
+    )]
+    UncheckedMemory(i32),
 }
 
 /// Why a running guest may not hot-plug a disk at its fixed address.
@@ -114,7 +119,7 @@ impl Frontends {
 
     /// Judges a QEMU that would be served under the disk's latest attachment.
     fn judge_qemu(&mut self, disk: DiskId, scope: Scope, qemu: Qemu) -> Result<(), Refusal> {
-        let Qemu { process, is_incoming } = qemu;
+        let Qemu { process, is_incoming, is_libvirts } = qemu;
         let name = &self.offers[&disk].export.name;
         tracing::debug!(
             disk = name,
@@ -138,7 +143,18 @@ impl Frontends {
         if export.refuses_incoming && is_incoming && is_new {
             return Err(Refusal::UncheckedGuest(process.pid));
         }
-        self.require_sole_guest(disk, Guest::Known(qemu))
+        if export.refuses_restores && is_incoming && is_new && !is_libvirts {
+            return Err(Refusal::UncheckedMemory(process.pid));
+        }
+        self.require_sole_guest(disk, Guest::Known(qemu))?;
+        // It has `-incoming` for life, and may plug the disk in again.
+        if is_incoming
+            && is_new
+            && let Err(error) = self.directory.lock().log.admit(&self.offers[&disk].export, process)
+        {
+            tracing::debug!(pid = process.pid, %error, "cannot note an incoming QEMU");
+        }
+        Ok(())
     }
 
     /// Refuses a QEMU while another has the attachment, unless the disk is shared.

@@ -424,7 +424,12 @@ mod tests {
         };
         let process = Process::with_pid(std::process::id() as i32).unwrap();
         let (mut log, mut attendance) = (start(before.path()), Attendance::default());
-        attendance.add(process, Protocol::Nbd, Some(Qemu { process, is_incoming: false }), false);
+        attendance.add(
+            process,
+            Protocol::Nbd,
+            Some(Qemu { process, is_incoming: false, is_libvirts: false }),
+            false,
+        );
         log.note(&export(1, 1), Tick(1)).unwrap();
         log.set_attendance(&export(1, 1), attendance).unwrap();
         log.copies.take().unwrap().finish();

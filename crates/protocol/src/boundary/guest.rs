@@ -36,6 +36,9 @@ pub struct Export {
     /// Whether a new QEMU with `-incoming` is refused, because it could bring a guest that was forced out.
     #[serde(default)]
     pub refuses_incoming: bool,
+    /// Whether one that libvirt has not started is refused, because no migration or vouching accounts for its guest.
+    #[serde(default)]
+    pub refuses_restores: bool,
     /// Whether the operator has made the disk read-only.
     #[serde(default)]
     pub refuses_writes: bool,
@@ -55,6 +58,7 @@ impl Export {
             is_shared: false,
             serial: None,
             refuses_incoming: false,
+            refuses_restores: false,
             refuses_writes: false,
             limits_requests: false,
         }

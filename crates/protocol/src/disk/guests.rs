@@ -212,6 +212,10 @@ impl Disk {
             is_shared,
             serial,
             refuses_incoming,
+            refuses_restores: self.node.has_third_format()
+                && entry.attachment == Some(right)
+                && !is_shared
+                && !entry.tickets.is_vouched_for(generation),
             refuses_writes: entry.spec.is_read_only,
             limits_requests: !self.node.has_second_format(),
         };

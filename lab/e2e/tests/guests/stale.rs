@@ -110,3 +110,16 @@ pub fn after_a_force_an_incoming_qemu_is_let_in_by_an_attach_that_says_resume(
     cluster.run(&["disk", "attach", DISK, "--host", "h2", "--resume"])?;
     machine.await_migration(&at_h2).map(drop)
 }
+
+pub fn saved_memory_is_restored_by_hand_only_if_the_operator_has_vouched_since_the_last_write(
+    site: &Site,
+) -> Result<()> {
+    let restore = || site.machine("churn").await_migration(&site.at_h1);
+    let vouch = || site.cluster.run(&["disk", "attach", DISK, "--host", "h1", "--resume"]);
+    vouch()?;
+    Client::connect(&site.at_h1.nbd, TIMEOUT)?.write(0, &[1; 512])?;
+    ensure!(restore().is_err(), "an incoming QEMU was let in after a write");
+    site.wait_for_note("saved memory may no longer match")?;
+    vouch()?;
+    restore().map(drop)
+}
