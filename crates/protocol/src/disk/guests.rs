@@ -239,6 +239,13 @@ impl Disk {
         self.node.act(Action::Export(export));
     }
 
+    /// What an export allows depends on the cluster's format.
+    pub fn restate_export(&self) {
+        if self.export.borrow().is_some() {
+            self.update_export();
+        }
+    }
+
     fn withdraw(&self) {
         if self.export.take().is_some() {
             self.node.act(Action::Withdraw(self.id));
