@@ -65,3 +65,5 @@ If the source's daemon is down, any guest's first write waits for the hook, and 
 
 libvirt leaves the guest at both ends, and the source's daemon then loses its lease before it has refused the destination's present daemon for 5 s. The destination sees what it would see if the source's host
 had died just after a good switch-over, which must need no operator. Over NBD the source has nothing to record beforehand, since it sees neither the switch-over nor the resumption.
+
+A source also hands over at once if it has heard nothing from etcd since before the destination's QEMU started, since it cannot know that the migration is libvirt's. The simulator showed that.

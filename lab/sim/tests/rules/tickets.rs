@@ -110,6 +110,8 @@ fn guest_at_both_ends(seed: u64) -> Verdict<(World, tandem_protocol::GuestId)> {
     let mut world = booted(seed)?;
     world.require(AWAY, Command::PrepareMigration(DISK))?;
     assert!(start(&mut world, AWAY, 2, 1)?);
+    // The guest's memory is copied.
+    world.run_for(secs(1))?;
     world.write(HOME, DISK, 0..8)?;
     let write = world.ask(world.connect(AWAY, DISK).expect("it is prepared"), Ask::Write(0..8));
     assert!(!world.succeeds(write, secs(30))?);
