@@ -8,7 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use serde_json::{Value, json};
 use tandem_frontend::Qemu;
-use tandem_protocol::{Command, Refusal, Resumption, Ticket};
+use tandem_protocol::{Attachment, Command, Entry, Refusal, Resumption, Ticket};
 use tandem_tls::Role;
 use tokio::task::spawn_blocking;
 
@@ -104,10 +104,7 @@ pub(super) async fn guests_of(
     let entry = daemon.entry_of(&name).await?;
     let mut rights = entry.attachment.iter().chain(&entry.migration);
     let Some(right) = rights.find(|it| it.host == daemon.host) else { return Ok(Json(Vec::new())) };
-    let guests = daemon.ask(daemon.handle.guests_of(entry.spec.id, right.generation)).await?;
-    let guests = guests.ok_or_else(|| Problem::unavailable("it has not joined etcd"))?;
-    let names = guests.into_iter().map(|it| it.and_then(Qemu::name).unwrap_or_default());
-    spawn_blocking(|| Json(names.collect())).await.map_err(Problem::unavailable)
+    daemon.guests_of(&entry, right).await.map(Json)
 }
 
 /// Let a running guest hot-plug a disk at its fixed address
@@ -209,8 +206,17 @@ impl Daemon {
                 && Some(run.ticket) != except
                 && (is_in_use || !entry.tickets.has_seen(run.ticket))
         });
-        let guest = run.map(|run| format!("guest {} is running or starting", run.guest));
+        let seen = self.guests_of(&entry, right).await?.into_iter().find(|it| !it.is_empty());
+        let guest = seen.or(run.map(|run| run.guest));
+        let guest = guest.map(|it| format!("guest {it} is running or starting"));
         Ok(guest.or(is_in_use.then(|| "a guest or a tool has it open".into())))
+    }
+
+    async fn guests_of(&self, entry: &Entry, right: &Attachment) -> Answer<Vec<String>> {
+        let guests = self.ask(self.handle.guests_of(entry.spec.id, right.generation)).await?;
+        let guests = guests.ok_or_else(|| Problem::unavailable("it has not joined etcd"))?;
+        let names = guests.into_iter().map(|it| it.and_then(Qemu::name).unwrap_or_default());
+        spawn_blocking(|| names.collect()).await.map_err(Problem::unavailable)
     }
 
     async fn runs(&self) -> Answer<Vec<GuestRun>> {
