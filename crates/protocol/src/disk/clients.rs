@@ -47,6 +47,10 @@ impl Disk {
         let was_closed = self.ticket_gate.is_closed();
         let before = self.clients.reported.replace(Some(clients));
         if before.is_none_or(|it| (it.generation, it.qemu) != (clients.generation, clients.qemu)) {
+            before
+                .filter(|it| it.qemu.is_some())
+                .into_iter()
+                .for_each(|it| self.drop_arrival(it.generation));
             self.update_ticket_gate();
             self.changed.notify();
         }

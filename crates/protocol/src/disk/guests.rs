@@ -170,6 +170,23 @@ impl Disk {
         }
     }
 
+    /// The QEMU that had `generation` is gone. If it was still waiting for the disk, then its source's guest
+    /// may write on, and so its own writes must never land.
+    pub(super) fn drop_arrival(&self, generation: Generation) {
+        let Some(intent) = self.incoming().filter(|it| it.generation == generation) else { return };
+        // A shared disk's QEMUs are not reported, though they run.
+        if self.entry().is_some_and(|it| it.spec.is_shared) {
+            return;
+        }
+        self.switch_over.forget_arrival(intent);
+        let mut waiting = self.waiting.borrow_mut();
+        for (GuestRequest { id, .. }, _) in
+            waiting.extract_if(.., |it| it.0.generation == generation)
+        {
+            self.node.act(Action::Answer { id, result: Err(GuestError::Moved) });
+        }
+    }
+
     /// A takeover is about to give up records. Those may be the parts that a waiting write will not repeat.
     pub fn fail_partly_committed_writes(&self) {
         let mut waiting = self.waiting.borrow_mut();

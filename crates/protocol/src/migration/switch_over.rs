@@ -42,6 +42,14 @@ impl SwitchOver {
         known.is_none()
     }
 
+    /// The guest that had arrived is gone. A later one may come under the same intent.
+    pub fn forget_arrival(&self, intent: Attachment) {
+        if !self.is_finished(intent) {
+            self.arrival.take();
+            self.rebuffed.take();
+        }
+    }
+
     pub fn has_arrived(&self, intent: Attachment) -> bool {
         time_of(&self.arrival, intent).is_some()
     }

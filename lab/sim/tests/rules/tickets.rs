@@ -132,6 +132,20 @@ fn a_guest_that_libvirt_has_resumed_at_its_source_keeps_the_disk_through_a_resta
 }
 
 #[test]
+fn the_write_of_a_copy_that_is_destroyed_at_its_destination_never_lands() -> Verdict {
+    let (mut world, write) = guest_at_both_ends(1)?;
+    set_qemu(&mut world, AWAY, None)?;
+    world.write(HOME, DISK, 0..8)?;
+    assert!(start(&mut world, AWAY, 3, 1)?);
+    set_qemu(&mut world, HOME, None)?;
+    world.run_for(secs(60))?;
+    assert!(world.entry(DISK).migration.is_some(), "the dead copy's arrival has moved the disk");
+    world.require(AWAY, Command::FinishMigration(DISK))?;
+    assert!(!world.succeeds(write, secs(10))?);
+    Ok(())
+}
+
+#[test]
 fn a_source_hands_over_once_its_hook_has_said_that_the_guest_has_left() -> Verdict {
     let (mut world, write) = guest_at_both_ends(1)?;
     set_qemu(&mut world, HOME, None)?;
