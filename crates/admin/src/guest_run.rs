@@ -50,6 +50,11 @@ impl GuestRun {
         fs::remove_file(path(socket_dir, guest)).ok();
     }
 
+    /// The ticket of the guest's present run.
+    pub fn ticket_of(socket_dir: &Path, guest: &str) -> Option<Ticket> {
+        Some(Self::all(socket_dir).ok()?.into_iter().find(|run| run.guest == guest)?.ticket)
+    }
+
     /// The runs since this machine booted. A note that is half written is left out: its hook has yet to
     /// ask for any disk.
     pub(crate) fn all(socket_dir: &Path) -> io::Result<Vec<Self>> {

@@ -1,15 +1,17 @@
 //! Saying which guest may resume with a disk, after a migration or from saved memory.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use tandem_frontend::is_address_of;
 use tandem_log::HostId;
-use tandem_protocol::{Decisions, Entry, Generation, Resumption};
+use tandem_protocol::{Decisions, Entry, Generation, Resumption, Ticket};
 use tandem_registry::Label;
 use tokio::time::timeout;
 
 use super::Operator;
+use super::groups::group_of_guest;
 use crate::Error;
 use crate::api::{HostClient, Sockets};
 use crate::error::Result;
@@ -76,6 +78,21 @@ impl Operator {
     pub async fn report_departure(&self, name: &str, source: HostId) {
         let _ = timeout(DEPARTURE_TIMEOUT, self.decide_resumption(name, source, Resumption::Left))
             .await;
+    }
+
+    /// The disks that have the ticket of a guest's run on `host`. One that it has unplugged may be anywhere.
+    pub async fn disks_of_run(
+        &self,
+        guest: &str,
+        host: HostId,
+        ticket: Ticket,
+    ) -> Result<Vec<Entry>> {
+        let hosts = [host];
+        let here =
+            self.believe(|| self.registry.scan(&hosts)).await?.into_iter().map(|it| it.entry);
+        let disks = here.chain(self.group(&group_of_guest(guest)).await?);
+        let own = disks.filter(|it| it.tickets.present() == Some(ticket) && !it.removed);
+        Ok(BTreeMap::from_iter(own.map(|it| (it.spec.id, it))).into_values().collect())
     }
 
     /// Whether a disk of this name has been removed.

@@ -101,7 +101,7 @@ pub enum Resumption {
     /// Every disk of a guest has admitted it, so its saved memory is used up. A migration's ticket
     /// waits for the handover.
     Confirm(crate::Ticket),
-    /// The run with this ticket has ended without a save, so any copy of its memory is out of date.
+    /// For any host: the run with this ticket has ended, and no memory that it leaves matches the disk.
     End(crate::Ticket),
     /// The guest was running here when it was saved, so any copy that libvirt has sent elsewhere is stale.
     Saved,

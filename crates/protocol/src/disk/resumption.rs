@@ -174,6 +174,12 @@ pub(super) async fn execute(
             entry.forced_out.remove(hosts);
             return Ok(());
         }
+        if let Resumption::End(ticket) = command {
+            if entry.tickets.present() == Some(ticket) {
+                entry.tickets.end_run();
+            }
+            return Ok(());
+        }
         if let Resumption::Left = command {
             let outgoing = disk.attached().and(entry.migration);
             outgoing.into_iter().for_each(|it| disk.switch_over.note_finish(it));
@@ -210,11 +216,6 @@ fn apply(
         Resumption::Confirm(ticket) => {
             entry.tickets.begin_next_if(|next| is_attached && next.ticket == ticket);
         }
-        Resumption::End(ticket) => {
-            if is_attached && entry.tickets.present() == Some(ticket) {
-                entry.tickets.end_run();
-            }
-        }
         Resumption::Saved => {
             let has_copy = |it: &mut Attachment| entry.tickets.awaits_run_under(it.generation);
             if is_attached && entry.migration.take_if(has_copy).is_some() {
@@ -238,7 +239,9 @@ fn apply(
             entry.tickets.vouch_for(generation);
             entry.admit_incoming(generation);
         }
-        Resumption::OldGuestsGone(_) | Resumption::Left => unreachable!("it needs no attachment"),
+        Resumption::OldGuestsGone(_) | Resumption::End(_) | Resumption::Left => {
+            unreachable!("it needs no attachment")
+        }
     }
     Ok(())
 }

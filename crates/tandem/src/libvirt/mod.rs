@@ -16,6 +16,7 @@ mod origin;
 mod snapshots;
 mod sockets;
 mod ticket;
+mod unplugged;
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -101,6 +102,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         GuestRun::note(socket_dir, guest, ticket, followed.disks.clone(), is_restore)
             .with_context(|| cannot_note(socket_dir))
     };
+    let run = GuestRun::ticket_of(socket_dir, guest);
     if args.operation == "release" {
         GuestRun::forget(socket_dir, guest);
     }
@@ -186,7 +188,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         _ => {
             let ending = Ending::of(guest);
             let spent = domain.ticket.filter(|_| ending == Ending::Stopped);
-            follow(Moment::Gone { spent, ending }).map(drop)
+            follow(Moment::Gone { spent, ending })?;
+            run.map_or(Ok(()), |it| unplugged::end_tickets(global, host, socket_dir, &domain, it))
         }
     }
 }
@@ -194,14 +197,19 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
 /// A guest that has no disk of Tandem's gets a ticket all the same, for any that it is given later.
 fn prepare_for_hot_plug(global: &Global, args: &Args, domain: &Domain) -> anyhow::Result<()> {
     let (config, ticket) = (global.load_config()?, ticket::new());
-    let socket_dir = &config.host(args.host.map_or_else(machine_name, Ok)?)?.socket_dir;
+    let host = args.host.map_or_else(machine_name, Ok)?;
+    let socket_dir = &config.host(host)?.socket_dir;
     match args.operation.as_str() {
         "prepare" => {
             GuestRun::note(socket_dir, &args.guest, ticket, BTreeSet::new(), false)?;
             ticket::hand_to_guest(ticket, domain)?;
             identities::hand_to_guest(&[], domain)?;
         }
-        "release" => GuestRun::forget(socket_dir, &args.guest),
+        "release" => {
+            let run = GuestRun::ticket_of(socket_dir, &args.guest).filter(|_| !domain.is_novas);
+            GuestRun::forget(socket_dir, &args.guest);
+            run.map_or(Ok(()), |it| unplugged::end_tickets(global, host, socket_dir, domain, it))?;
+        }
         _ => {}
     }
     Ok(())

@@ -521,3 +521,15 @@ fn a_guest_whose_printed_address_an_earlier_hook_passed_by_is_restored_and_then_
     h1.virsh("restore /run/saved")?;
     expect_restores_until_a_write(h1, &address)
 }
+
+#[test]
+fn a_guest_does_not_go_back_to_a_snapshot_on_a_disk_that_it_has_unplugged() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    scene.h1.virsh("start example")?;
+    scene.h1.expect_work()?;
+    let go_back = snapshot_memory(&scene, "unlisted", "--no-metadata")?;
+    scene.h1.virsh("detach-disk example vda --live")?;
+    wait_for("the guest to let go", || scene.cluster.run(&["disk", "detach", DISK]))?;
+    scene.h1.virsh("destroy example")?;
+    expect_refusal(scene.h1.virsh(&go_back))
+}
