@@ -31,3 +31,8 @@ Skipping the check for a definition without the element `disks` was rejected at 
 But the refusal broke what 0.4.0's manual allowed, so the check is now skipped where it can know nothing. The count of forces is ignored, since a force would have ended the address. A void ticket is ignored only if the guest has no disk at a fixed address,
 from which the printed one would have taken its ticket. Another guest's valid ticket still refuses it. That one restore is as unchecked against writes as it was under 0.4.0, and every later one is checked.
 The test is `a_guest_whose_printed_address_an_earlier_hook_passed_by_is_restored_and_then_checked`.
+
+## A guest on a backing disk never started
+
+A tester of the clients gave a guest a qcow2 file whose backing image was a printed address. libvirt adds the backing chain after `prepare`, so `started` found a disk and no note, and refused every start.
+`prepare` now leaves that note for every guest, at no other cost. The test is `a_guest_starts_on_a_file_whose_backing_image_is_a_disk`.

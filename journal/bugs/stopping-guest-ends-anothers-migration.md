@@ -25,3 +25,9 @@ A save at the destination finishes the migration, if the source says that nothin
 ## Cost
 
 Without etcd, each stop holds libvirt up for 15 s. If a tool has a shared disk open at a destination that gives up, the migration is left for `disk migrate --abort`.
+
+## A forced-out guest did the same
+
+A tester of the clients destroyed a forced-out guest while its successor, of another name, was migrating to that host. The hook aborted the migration, and the successor got I/O errors. The first fix had looked only at shared disks.
+The hook now leaves a migration alone if its daemon says that a guest of another name has the disk there. That costs one call, of at most 3 s.
+The test is `the_end_of_a_forced_out_guest_leaves_its_successors_migration_alone` in `lab/e2e/tests/guests/tickets.rs`.

@@ -175,7 +175,8 @@ impl Guest<'_> {
                 if !is_fixed && ending == Ending::Migrated {
                     operator.report_departure(disk, here).await;
                 }
-                let may_have_ticket = !is_fixed || settle(operator, disk, here, ending).await?;
+                let may_have_ticket =
+                    !is_fixed || settle(operator, self.name, disk, here, ending).await?;
                 if let Some(ticket) = spent.filter(|_| may_have_ticket) {
                     decide(Resumption::End(ticket)).await?;
                 }
@@ -268,6 +269,7 @@ async fn admit_incoming(operator: &Operator, entry: &Entry, here: HostId) -> Res
 /// Ends a migration of which this host's QEMU was one end. Returns whether the disk is attached here.
 async fn settle(
     operator: &Operator,
+    guest: &str,
     disk: &str,
     here: HostId,
     ending: Ending,
@@ -278,6 +280,13 @@ async fn settle(
     let Some((from, to)) = from.zip(to).filter(|(from, to)| here == *from || here == *to) else {
         return Ok(from == Some(here));
     };
+    // The guest that has ended may have lost the disk to the one that migrates.
+    if !entry.spec.is_shared
+        && ending != Ending::Migrated
+        && operator.guests_at(here, disk).await.iter().any(|it| !it.is_empty() && it != guest)
+    {
+        return Ok(false);
+    }
     // Any of a shared disk's guests may be the one that migrates.
     let may_be_anothers = entry.spec.is_shared && ending != Ending::Migrated;
     if may_be_anothers && operator.is_in_use_at(here, &entry).await? {

@@ -199,11 +199,18 @@ fn prepare_for_hot_plug(global: &Global, args: &Args, domain: &Domain) -> anyhow
     let (config, ticket) = (global.load_config()?, ticket::new());
     let host = args.host.map_or_else(machine_name, Ok)?;
     let socket_dir = &config.host(host)?.socket_dir;
+    // libvirt calls `restore` before it locks the guest, so the note may be another start's.
+    if args.operation != "restore" {
+        Note::take(socket_dir, &args.guest);
+    }
     match args.operation.as_str() {
         "prepare" => {
             GuestRun::note(socket_dir, &args.guest, ticket, BTreeSet::new(), false)?;
             ticket::hand_to_guest(ticket, domain)?;
             identities::hand_to_guest(&[], domain)?;
+            // libvirt has yet to read the backing chains, where `started` may find a disk of Tandem's.
+            Note::Prepared { ticket, last: None, is_arrival: false }
+                .leave(socket_dir, &args.guest)?;
         }
         "release" => {
             let run = GuestRun::ticket_of(socket_dir, &args.guest).filter(|_| !domain.is_novas);

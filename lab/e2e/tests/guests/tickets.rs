@@ -533,3 +533,43 @@ fn a_guest_does_not_go_back_to_a_snapshot_on_a_disk_that_it_has_unplugged() -> R
     scene.h1.virsh("destroy example")?;
     expect_refusal(scene.h1.virsh(&go_back))
 }
+
+#[test]
+fn the_end_of_a_forced_out_guest_leaves_its_successors_migration_alone() -> Result<()> {
+    let Scene { h1, h2, cluster } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    let old = VHOST_USER_EXAMPLE.replace(">example<", ">old<");
+    let old = write_domain(&Image::build(cluster.dir())?, &old)?;
+    fs::write(&old, fs::read_to_string(&old)?.replace("/run/console", "/run/old-console"))?;
+    h2.virsh(&format!("create {old} --paused"))?;
+    cluster.force_attach(DISK, "h1")?;
+    h1.virsh("start example")?;
+    h1.expect_work()?;
+    h1.virsh("migrate-setspeed example 1")?;
+    std::thread::scope(|scope| {
+        let crawling = scope.spawn(|| h1.migrate_to(h2));
+        let destroyed = wait_for("memory to be on its way", || {
+            ensure!(h1.virsh("domjobinfo example")?.contains("Data processed"));
+            h2.virsh("destroy old")
+        });
+        h1.virsh("migrate-setspeed example 4096")?;
+        crawling.join().expect("it does not panic").and(destroyed)
+    })?;
+    h2.expect_work()
+}
+
+#[test]
+fn a_guest_starts_on_a_file_whose_backing_image_is_a_disk() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let clone = cluster.dir().join("clone.qcow2").display().to_string();
+    let create =
+        ["create", "-f", "qcow2", "-F", "raw", "-b", &cluster.attach(DISK, "h1")?.nbd, &clone];
+    run_tool(std::process::Command::new("qemu-img").args(create))?;
+    let (before, _) = VHOST_USER_EXAMPLE.split_once("<disk ").context("no disk")?;
+    let (_, after) = VHOST_USER_EXAMPLE.split_once("</disk>").context("no disk")?;
+    let example = format!(
+        "{before}<disk type='file'><driver name='qemu' type='qcow2'/><source file='{clone}'/>
+           <target dev='vda' bus='virtio'/></disk>{after}"
+    );
+    let domain = write_domain(&Image::build(cluster.dir())?, &example)?;
+    Libvirtd::start(&cluster, "h1")?.virsh(&format!("create {domain} --paused")).map(drop)
+}
