@@ -100,6 +100,7 @@ impl Ownership {
                 // A restored registry can give one generation to two hosts.
                 !rights.live.contains(&Some(Attachment { host: process.node.id(), generation }))
                     || self.displaced.contains(&process)
+                    || request.is_abandoned
             }
             (Some(GuestError::Damaged), _) | (None, Ask::Flush | Ask::Arrive) => true,
             (None, Ask::Read(_)) => !request.stale,

@@ -202,6 +202,11 @@ impl World {
         id
     }
 
+    /// Tells the checkers that a request's client has exited.
+    pub fn abandon_request(&mut self, id: GuestId) {
+        self.promises.abandon(id);
+    }
+
     /// A request's answer and how long it took, once it has one.
     pub fn answer(&self, id: GuestId) -> Option<(Result<(), GuestError>, Duration)> {
         self.promises.request(id).answer

@@ -134,6 +134,7 @@ fn a_guest_that_libvirt_has_resumed_at_its_source_keeps_the_disk_through_a_resta
 #[test]
 fn the_write_of_a_copy_that_is_destroyed_at_its_destination_never_lands() -> Verdict {
     let (mut world, write) = guest_at_both_ends(1)?;
+    world.abandon_request(write);
     set_qemu(&mut world, AWAY, None)?;
     world.write(HOME, DISK, 0..8)?;
     assert!(start(&mut world, AWAY, 3, 1)?);
