@@ -129,3 +129,12 @@ These held: a kill of the daemon, of etcd or of libvirtd around each call of the
 and a guest that 0.3.0 had booted, through the upgrade and its commit. `lab/sim/tests/rules/random_tickets.rs` draws lives of boots, saves, tools' writes, moves, forces, crashes and restored registries, and checks that exactly the rightful guest resumes. 3,000 seeds found nothing.
 
 Two things were only read. A forced-out host whose socket folder has been emptied under a running QEMU says that its old guest is gone, until that QEMU connects again. And the hook does not check a disk that a restored guest has at a printed address.
+
+### Snapshots after a power cut
+
+The first option above was taken after all, since a refusal costs less than a loss. In format 3 a run counts as unsaved until the hook reports its save, and until then its memory is restored only on a host that has a managed save of the guest.
+A managed save is not reported if its host lists a snapshot of the run. The test is `a_snapshot_of_memory_is_not_restored_after_a_run_whose_end_no_hook_saw`.
+The cost is a swap at each save, and `disk attach --resume` after a `virsh save` during which etcd or the daemon was away for 15 s.
+
+What is left is a run that did end in a save. Its two images come with the same definition, and libvirt names neither file to the hook. Requiring `--resume` for every `virsh restore` would close that, but vouching also lifts the check for others' writes,
+which is the likelier harm. So that would lose more data than it saved.

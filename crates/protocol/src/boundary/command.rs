@@ -105,6 +105,8 @@ pub enum Resumption {
     End(crate::Ticket),
     /// The guest was running here when it was saved, so any copy that libvirt has sent elsewhere is stale.
     Saved,
+    /// For any host: the run with this ticket has left memory that may be restored anywhere.
+    Restorable(crate::Ticket),
     /// libvirt has ended the guest here after sending it away, so its destination may have the disk.
     Left,
     /// The libvirt hook will check the incoming guest, so the front end need not refuse it.

@@ -73,7 +73,12 @@ impl Disk {
         let disks = self.node.ledger.records();
         let mut others = disks.iter().filter(|it| it.entry.spec.id != self.id);
         match others.find_map(|it| it.entry.tickets.held_by(qemu)) {
-            Some(ticket) => tickets.join(Run { ticket, generation, qemu }),
+            Some(ticket) => tickets.join(Run {
+                ticket,
+                generation,
+                qemu,
+                is_unsaved: self.node.has_third_format(),
+            }),
             None if is_incoming => return None,
             None => {}
         }
@@ -180,6 +185,10 @@ pub(super) async fn execute(
             }
             return Ok(());
         }
+        if let Resumption::Restorable(ticket) = command {
+            entry.tickets.note_save(ticket);
+            return Ok(());
+        }
         if let Resumption::Left = command {
             let outgoing = disk.attached().and(entry.migration);
             outgoing.into_iter().for_each(|it| disk.switch_over.note_finish(it));
@@ -190,7 +199,7 @@ pub(super) async fn execute(
             None => Refusal::NotAttached,
         })?;
         let qemu = disk.clients_at(right.generation).and_then(|it| it.qemu);
-        apply(&command, entry, right, qemu)
+        apply(&command, entry, right, qemu, disk.node.has_third_format())
     })
     .await
 }
@@ -201,13 +210,14 @@ fn apply(
     entry: &mut Entry,
     right: Attachment,
     qemu: Option<ConnectedQemu>,
+    notes_saves: bool,
 ) -> Result<(), Refusal> {
     let (generation, is_attached) = (right.generation, entry.attachment == Some(right));
     match *command {
         Resumption::Start { ticket, last } => {
             // The disk is shared, or its QEMU is not recognised. The guest would void its own ticket.
             let Some(qemu) = qemu else { return Ok(()) };
-            let run = Run { ticket, generation, qemu: qemu.id };
+            let run = Run { ticket, generation, qemu: qemu.id, is_unsaved: notes_saves };
             match qemu.is_incoming || !is_attached {
                 true => entry.resume(last, run)?,
                 false => entry.tickets.issue(run),
@@ -228,7 +238,12 @@ fn apply(
             } else if qemu.is_some_and(|it| it.id != plugger) {
                 return Err(Refusal::NotPresentGuest);
             } else if !entry.spec.is_shared {
-                entry.tickets.issue(Run { ticket, generation, qemu: plugger });
+                entry.tickets.issue(Run {
+                    ticket,
+                    generation,
+                    qemu: plugger,
+                    is_unsaved: notes_saves,
+                });
             }
         }
         Resumption::AdmitIncoming => entry.admit_incoming(generation),
@@ -239,7 +254,10 @@ fn apply(
             entry.tickets.vouch_for(generation);
             entry.admit_incoming(generation);
         }
-        Resumption::OldGuestsGone(_) | Resumption::End(_) | Resumption::Left => {
+        Resumption::OldGuestsGone(_)
+        | Resumption::End(_)
+        | Resumption::Restorable(_)
+        | Resumption::Left => {
             unreachable!("it needs no attachment")
         }
     }

@@ -54,6 +54,9 @@ pub(crate) struct Run {
     pub ticket: Ticket,
     pub generation: Generation,
     pub qemu: QemuId,
+    /// No save of it has been reported, so memory that has its ticket may be a snapshot's. Format 3.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unsaved: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +147,19 @@ impl Tickets {
     /// The guest of the present ticket has stopped, and its memory has not been saved.
     pub(crate) fn end_run(&mut self) {
         self.change(|it| it.present = Present::Void);
+    }
+
+    /// Whether the run with this ticket is known, and no save of it is.
+    pub fn is_unsaved(&self, ticket: Ticket) -> bool {
+        self.valid().iter().chain(&self.next).any(|run| run.ticket == ticket && run.is_unsaved)
+    }
+
+    pub(crate) fn note_save(&mut self, ticket: Ticket) {
+        self.change(|it| {
+            let present = if let Present::Valid(run) = &mut it.present { Some(run) } else { None };
+            let runs = present.into_iter().chain(&mut it.next);
+            runs.filter(|run| run.ticket == ticket).for_each(|run| run.is_unsaved = false);
+        });
     }
 
     /// The volume was restored before the attachment `generation` began, so no earlier run may resume.
@@ -267,7 +283,7 @@ mod tests {
 
     fn run(entry: &Entry, number: u64) -> Run {
         let generation = entry.migration.or(entry.attachment).unwrap().generation;
-        Run { ticket: Ticket(number), generation, qemu: QemuId(number) }
+        Run { ticket: Ticket(number), generation, qemu: QemuId(number), is_unsaved: false }
     }
 
     fn last(number: u64) -> LastRun {

@@ -10,6 +10,7 @@ use tandem_admin::{Error, Operator};
 use tandem_log::HostId;
 use tandem_protocol::{Attachment, Entry, LastRun, Refusal, Resumption, Ticket};
 
+use super::autostart::would_be_resumed;
 use super::domain::Domain;
 use super::ending::Ending;
 use super::origin;
@@ -47,6 +48,8 @@ pub enum Moment {
     Admitted(Ticket),
     /// After QEMU has gone, for whatever reason. `spent` is its ticket, if it left no saved memory.
     Gone { spent: Option<Ticket>, ending: Ending },
+    /// After that, if any host may restore what it has saved.
+    Restorable(Ticket),
 }
 
 impl Moment {
@@ -55,7 +58,7 @@ impl Moment {
         match self {
             // After a power cut, etcd and the other hosts may still be starting.
             Self::BeforeBooting => CHANGE_LIMIT,
-            Self::Admitted(_) | Self::Gone { .. } => TIDYING_LIMIT,
+            Self::Admitted(_) | Self::Gone { .. } | Self::Restorable(_) => TIDYING_LIMIT,
             _ => Duration::from_secs(30),
         }
     }
@@ -146,6 +149,8 @@ impl Guest<'_> {
             }
             Moment::Restoring { last } => {
                 let entry = operator.entry(disk).await?;
+                let last =
+                    last.filter(|it| !entry.tickets.is_unsaved(*it) || would_be_resumed(self.name));
                 entry.may_be_restored(self.last_run(&entry, last)).map_err(Error::Unusable)?;
                 self.check_identity(operator, &entry, true).await?;
             }
@@ -171,6 +176,7 @@ impl Guest<'_> {
                 decide(Resumption::Start { ticket, last }).await?;
             }
             Moment::Admitted(ticket) => decide(Resumption::Confirm(ticket)).await?,
+            Moment::Restorable(ticket) => decide(Resumption::Restorable(ticket)).await?,
             Moment::Gone { spent, ending } => {
                 if !is_fixed && ending == Ending::Migrated {
                     operator.report_departure(disk, here).await;

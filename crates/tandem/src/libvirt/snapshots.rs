@@ -1,8 +1,8 @@
 //! Keeping a guest from going back to a snapshot of its memory, which its disks have left behind.
 //!
 //! Such a snapshot has the ticket of a run that went on writing, and libvirt calls no hook when it takes
-//! one. So a run that ends without a save loses its ticket. A run may also end in a power cut, or in a
-//! save, so a ticket is not believed either while libvirt lists a snapshot that has it.
+//! one. So a run that ends without a save loses its ticket. One may also end in a power cut, so only a
+//! managed save is restored unless the save was reported. Nor is a ticket believed while libvirt lists a snapshot that has it.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -18,7 +18,12 @@ const SNAPSHOTS: &str = "/var/lib/libvirt/qemu/snapshot";
 
 /// Whether the memory that comes with `ticket` could be a snapshot's. A managed save is always the end of its run.
 pub fn may_be_snapshot(guest: &str, ticket: Ticket) -> bool {
-    may_be_listed(&Path::new(SNAPSHOTS).join(guest), ticket) && !is_being_read(&managed_save(guest))
+    is_listed(guest, ticket) && !is_being_read(&managed_save(guest))
+}
+
+/// Whether this host's libvirt may list a snapshot of the memory of that run.
+pub fn is_listed(guest: &str, ticket: Ticket) -> bool {
+    may_be_listed(&Path::new(SNAPSHOTS).join(guest), ticket)
 }
 
 /// A description that cannot be read may be of that run.

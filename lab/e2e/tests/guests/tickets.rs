@@ -573,3 +573,16 @@ fn a_guest_starts_on_a_file_whose_backing_image_is_a_disk() -> Result<()> {
     let domain = write_domain(&Image::build(cluster.dir())?, &example)?;
     Libvirtd::start(&cluster, "h1")?.virsh(&format!("create {domain} --paused")).map(drop)
 }
+
+#[test]
+fn a_snapshot_of_memory_is_not_restored_after_a_run_whose_end_no_hook_saw() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    scene.h1.virsh("start example --paused")?;
+    wait_for("its ticket", || {
+        scene.h1.virsh("metadata example urn:tandem:libvirt:ticket:1 --live")
+    })?;
+    let go_back = snapshot_memory(&scene, "unlisted", "--no-metadata")?;
+    fs::write(scene.h1.path_of("/etc/libvirt/hooks/qemu.d/tandem"), "#!/bin/sh\n")?;
+    scene.h1.virsh("destroy example")?;
+    expect_refusal(scene.h2.virsh(&go_back))
+}
