@@ -61,6 +61,9 @@ and `a_guest_has_left_only_while_a_migration_has_its_device_stopped` in the fron
 The cost falls on NBD guests under the hook. Their first write at the destination waits until the source's QEMU has exited and the hook has run. If libvirt never ends that QEMU, it waits for `migrate --finish`.
 If the source's daemon is down, any guest's first write waits for the hook, and a second more.
 
+An emulated NBD guest of 256 MiB was migrated five times with each build, side by side, on debug builds and an overloaded machine. Its longest gap between two writes was 0.47 to 0.83 s before (median 0.67 s),
+and 0.76 to 1.36 s after (median 1.15 s). A larger guest's QEMU takes longer to exit, which was not measured.
+
 ## What is left, and why
 
 libvirt leaves the guest at both ends, and the source's daemon then loses its lease before it has refused the destination's present daemon for 5 s. The destination sees what it would see if the source's host
