@@ -61,7 +61,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     global.print(&plan, describe)?;
 
     let stopped = plan.disks.iter().filter(|disk| disk.remedy == Remedy::LeaveStopped).count();
-    let is_needed = plan.diagnosis.is_some() || !plan.disks.is_empty();
+    // Without any cluster, etcd is empty and no host has answered that could say so.
+    let is_needed = plan.diagnosis.is_some()
+        || plan.clusters.is_empty() && plan.foreign.is_empty()
+        || !plan.disks.is_empty();
     if is_needed && !plan.waiting_for.is_empty() {
         bail!(
             "{} must be heard first: start each, or mend its flash, and run this again; or \

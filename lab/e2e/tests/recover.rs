@@ -803,3 +803,16 @@ fn a_host_that_a_recovery_has_forgotten_can_be_retired_again() -> Result<()> {
     cluster.attach("vm", "h1")?;
     cluster.edit_entry("vm", |it| assert_eq!(it.forced_out.hosts(), []))
 }
+
+#[test]
+fn a_recovery_of_an_empty_etcd_fails_while_no_host_answers() -> Result<()> {
+    let cluster = cluster(2)?;
+    cluster.kill_together(&["h1", "h2"])?;
+    cluster.run(&["recover", "--yes"])?;
+    cluster.kill("etcd")?;
+    cluster.replace_etcd_data(None)?;
+    cluster.start("etcd")?;
+    let refusal = cluster.refusal(&["recover", "--yes"])?;
+    ensure!(refusal.contains("h1, h2 must be heard first"), "{refusal}");
+    Ok(())
+}
