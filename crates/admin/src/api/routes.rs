@@ -637,8 +637,9 @@ impl Daemon {
         self.ask(self.handle.command(Command::ProbeReplicas)).await?;
         let mut report = match self.ask(self.handle.command(Command::Report)).await? {
             Some(Ok(Outcome::Report(mut report))) => {
+                let has_registry = self.registry.trouble().is_none() && !self.registry.is_halted();
                 let forecast = tokio::task::spawn_blocking(move || {
-                    report.forecast();
+                    report.forecast(has_registry);
                     report
                 });
                 forecast.await.expect("a forecast does not panic")

@@ -410,8 +410,9 @@ impl HostReport {
     /// Works out how long its disks would take to drain together, and to fill the flash. Until then each
     /// disk's time to drain is for its present share of the array, and the times to full are trends. Call it
     /// once, on the report of all shards. It takes some milliseconds if the flash is filling.
-    pub fn forecast(&mut self) {
-        forecast_filling(self);
+    /// Unless the host `has_registry`, it can free no flash.
+    pub fn forecast(&mut self, has_registry: bool) {
+        forecast_filling(self, has_registry);
         share_array(self.disks.iter_mut().filter_map(|disk| disk.figures.as_mut()));
         let mut drains = self.disks.iter().map(|disk| disk.figures.as_ref()?.seconds_to_drain);
         self.seconds_to_drain = drains.try_fold(0.0, |all, one| Some(one?.max(all)));

@@ -8,7 +8,7 @@ use super::luck::Luck;
 use super::model::{Means, Model};
 use crate::fullness::Fullness;
 use crate::units::FORECASTS_AGREE;
-use crate::{HostReport, MAX_ARRAY_BYTES};
+use crate::{Cause, DiskReport, HostReport, MAX_ARRAY_BYTES};
 
 /// With less of the held flash than this in its own logs, a host is mostly a mirror. It cannot model other
 /// hosts' disks, and keeps to its trend.
@@ -50,11 +50,18 @@ pub struct Outlook {
 
 /// Replaces the trends in the report of a host that is filling with the earliest and latest times that the
 /// model gives.
-pub fn forecast_filling(report: &mut HostReport) {
+pub fn forecast_filling(report: &mut HostReport, has_registry: bool) {
+    // The model frees whatever it sweeps, and shares the array among all disks.
+    let lacks_array =
+        |it: &DiskReport| it.slow.iter().any(|it| it.cause == Cause::ArrayUnreachable);
+    let is_modelled = has_registry && !report.disks.iter().any(lacks_array)
+        || report.disks.iter().all(lacks_array);
     let fullness = report.held_bytes as f64 / report.flash_bytes as f64;
     // Much can turn on whether a long sweep ends just before sweeps become short, so runs are repeated.
     let lucks = [Luck::Bad, Luck::Bad, Luck::Good, Luck::Good].into_iter().zip(0..);
-    let run = |(luck, seed)| report.seconds_to_full.and_then(|_| Growth::of(report, luck, seed));
+    let run = |(luck, seed)| {
+        report.seconds_to_full.filter(|_| is_modelled).and_then(|_| Growth::of(report, luck, seed))
+    };
     let runs: Vec<_> = lucks.map(run).collect();
     let bounds = |trend: Option<f64>, fullness: f64| {
         let times = runs.iter().map(|run| match run {
@@ -87,7 +94,7 @@ pub fn better_operation_bytes(report: &HostReport, operation_bytes: u64) -> Opti
         for load in loads.filter(|it| it.reach_bytes >= operation_bytes as f64) {
             load.reach_bytes = *bytes as f64;
         }
-        forecast_filling(&mut report);
+        forecast_filling(&mut report, true);
         report.seconds_to_full.is_none_or(|it| it >= 2.0 * seconds)
     };
     (1..).map(|it| operation_bytes << it).take_while(|it| *it <= MAX_ARRAY_BYTES).find(lasts_twice)

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::thread::Builder;
 
 use tandem_protocol::units::format_forecast;
-use tandem_protocol::{Command, HostReport, Tuning, better_operation_bytes};
+use tandem_protocol::{Cause, Command, HostReport, Slowdown, Tuning, better_operation_bytes};
 use tandem_sim::{Verdict, ms};
 
 use crate::host::{Habit, Host, OWNER, layout};
@@ -225,5 +225,27 @@ fn flash_lasts_twice_as_long_with_the_size_of_operation_that_is_advised() -> Ver
     while before.watch(1)?.most_full_percent < 80.0 {
         assert!(after.watch(2)?.most_full_percent < 80.0, "with {array_operation_bytes} bytes");
     }
+    Ok(())
+}
+
+#[test]
+fn flash_that_would_level_off_is_said_to_fill_while_etcd_or_one_volume_is_away() -> Verdict {
+    let fills = |mut report: HostReport, has_registry| {
+        report.forecast(has_registry);
+        report.seconds_to_full.is_some()
+    };
+    let (mut host, mut cases) = (loaded_host(512, 300, 1)?, 0);
+    for _ in 0..20 {
+        host.watch(1)?;
+        let mut trend = host.world.report(OWNER)?.expect("the host runs");
+        if trend.seconds_to_full.is_some() && !fills(trend.clone(), true) {
+            assert!(fills(trend.clone(), false));
+            let (cause, detail) = (Cause::ArrayUnreachable, String::new());
+            trend.disks[0].slow.push(Slowdown { cause, peer: None, detail });
+            assert!(fills(trend, true));
+            cases += 1;
+        }
+    }
+    assert!(cases > 0);
     Ok(())
 }

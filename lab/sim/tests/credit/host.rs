@@ -83,7 +83,7 @@ impl Host {
     /// The host's report, with the forecasts that an operator sees.
     pub fn report(&mut self) -> Verdict<HostReport> {
         let mut report = self.world.report(OWNER)?.expect("the host runs");
-        report.forecast();
+        report.forecast(true);
         Ok(report)
     }
 

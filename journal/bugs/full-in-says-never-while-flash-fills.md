@@ -1,0 +1,8 @@
+# `FULL IN` gave no warning while etcd or one volume was away
+
+A tester of the installed system watched flash fill steadily in those two outages. The forecast said that it was not filling until it was half full.
+
+The forecast replaces the measured trend by a model, which frees whatever it sweeps and shares the array among all of the host's disks. But freeing needs etcd, and a disk without its volume gets no share.
+
+In those outages the host now keeps to its trend. Teaching the model both was not chosen, since growth is then a straight line anyway.
+The test is `flash_that_would_level_off…` in `lab/sim/tests/credit/forecasts.rs`. The figure is then only a lower bound, and can be half of the real time.
