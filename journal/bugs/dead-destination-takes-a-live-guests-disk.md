@@ -8,3 +8,5 @@ Now the first disk of a group that sets out for a host marks those that are ther
 Taking such a disk out of its group would need no field, but would silently undo the operator's setting. Asking the source whether its guest runs does not help, since a source's QEMU stays connected after the switch-over.
 
 The test is `a_disk_that_migrated_earlier…` in `lab/e2e/tests/groups.rs`. Preparing a disk of a group costs one more read of the group. A migration that 0.4.0 prepares leaves no mark.
+
+The first version needed the mark to equal `arrived`. A tester found that a recovery raises only the latter, and so undid the fix. The mark is now compared with the attachment's generation. The test is `a_lone_arrival_outlasts_a_recovery…`.

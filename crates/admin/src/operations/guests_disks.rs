@@ -28,8 +28,9 @@ pub(super) fn going_to(entry: &Entry) -> Option<HostId> {
 /// The host that a disk is attached to, if a migration has brought it there that the rest of its group may be
 /// part of.
 pub(super) fn arrived_at(entry: &Entry) -> Option<HostId> {
-    let arrived = entry.arrived.filter(|_| entry.arrived != entry.arrived_alone);
-    entry.attachment.filter(|it| arrived >= Some(it.generation)).map(|right| right.host)
+    let right = entry.attachment?;
+    let generation = Some(right.generation);
+    (entry.arrived >= generation && entry.arrived_alone < generation).then_some(right.host)
 }
 
 /// A disk that has been plugged into another guest shows that by its ticket.
@@ -106,6 +107,16 @@ mod tests {
         assert_eq!(guests_disks(vec![&disk(1, ("a", &[1]))], &[never_had_a_ticket]).len(), 2);
         let chain = [disk(1, ("a", &[])), disk(2, (">b", &[])), disk(3, ("a>b", &[]))];
         assert_eq!(guests_disks(vec![&chain[0]], &chain).len(), 3);
+    }
+
+    #[test]
+    fn a_lone_arrival_outlasts_a_recovery_but_not_the_next_migration() {
+        let mut entry = disk(1, (">b", &[]));
+        let later = tandem_protocol::Generation(1027);
+        entry.arrived_alone = entry.arrived.replace(later);
+        assert_eq!(arrived_at(&entry), None);
+        entry.attachment.as_mut().unwrap().generation = later;
+        assert_eq!(arrived_at(&entry), attached_to(&entry));
     }
 
     #[test]
