@@ -6,4 +6,4 @@ A retirement is only in etcd and in daemons' memory, while the list of forced-ou
 
 `host retire` now takes a host that only such lists name, and removes it from them. Taking every host without a record for retired was not chosen, since one that was merely left out of the config may still run its guest.
 
-The test is `a_host_that_a_recovery_has_forgotten…` in `lab/e2e/tests/recover.rs`. The operator must still repeat the retirement once. Keeping it in the ledgers would spare that, and needs a new kind of record on flash.
+The test is `a_host_that_a_recovery_has_forgotten…` in `lab/e2e/tests/recover.rs`. The operator must still repeat the retirement once, with `--keep-key`, since the step for the key knows no such host. Keeping it in the ledgers would spare that, and needs a new kind of record on flash.
