@@ -1,6 +1,6 @@
 """A host stalls for a moment with a `disk remove --discard` in its socket, and keeps its lease. The
-caller sends that to another host, and then makes and writes a new disk of the same name. The first
-host resumes, and discards the new disk.
+caller leaves that connection open, sends the request to another host, and then makes and writes a
+new disk of the same name. The first host resumes, and discards the new disk.
 
 Cause: a command is tied to the disk that its host finds first, and this host had not yet looked.
 See journal/bugs/stalled-host-carries-out-old-request.md.
