@@ -5,4 +5,6 @@ A tester of the installed system watched flash fill steadily in those two outage
 The forecast replaces the measured trend by a model, which frees whatever it sweeps and shares the array among all of the host's disks. But freeing needs etcd, and a disk without its volume gets no share.
 
 In those outages the host now keeps to its trend. Teaching the model both was not chosen, since growth is then a straight line anyway.
-The test is `flash_that_would_level_off…` in `lab/sim/tests/credit/forecasts.rs`. The figure is then only a lower bound, and can be half of the real time.
+The test is `flash_that_would_level_off…` in `lab/sim/tests/credit/forecasts.rs`. It gives the forecast reports of both outages.
+
+On real processes, every reading from 20% full now had a figure, but a rough one. With one volume away it was mostly under half of the real time. With etcd away it was three to five times too long, as 86 s for 24 s. The cause of that was not sought, and it is still open.
