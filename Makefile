@@ -33,6 +33,7 @@ check: lint ## Lint, and run the unit tests and the simulator's; takes about a m
 test: deps ## Run every test, and then those of the known issues, which are expected to fail
 	@lab/audit/selftest.py
 	@scripts/run-tests
+	@scripts/test-upgrades
 	@TANDEM=target/debug/e2e-tandem scripts/test-openstack
 	@TANDEM=target/debug/e2e-tandem lab/known-issues/run
 
@@ -61,8 +62,8 @@ fixtures: run-deps ## Freeze this build's messages, entries and flash; only for 
 deb: binaries ## Build the two Debian packages into target/debian
 	@packaging/build-deb $(TANDEM) $(LAB) target/debian
 
-upgrades: deps ## Upgrade a dirty cluster from the last release under load, go back, and commit
-	PREVIOUS_TANDEM=$$(scripts/build-previous) cargo test --locked --package tandem-e2e --test upgrade -- --include-ignored
+upgrades: deps ## Upgrade a dirty cluster from 0.3.0 and one from 0.4.0 under load, go back, and commit
+	@scripts/test-upgrades
 
 packages: deps deb ## Install, upgrade, roll back and purge the packages on systemd containers, under running guests; needs root
 	@scripts/install-deps containers

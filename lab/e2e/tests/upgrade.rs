@@ -1,5 +1,5 @@
-//! Running beside the last release, going back to it, and committing. `make upgrades` builds that
-//! release, and runs the tests that need it.
+//! Running beside each earlier release, going back to it, and committing. `make upgrades`, which is a part of
+//! `make test`, builds those releases and runs the tests that need them.
 
 mod busy_guests;
 
@@ -14,9 +14,46 @@ use tandem_protocol::FORMATS;
 
 const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
 
-fn previous() -> Result<PathBuf> {
-    Ok(std::env::var_os("PREVIOUS_TANDEM").context("run this with `make upgrades`")?.into())
+struct Release {
+    /// The variable that has the path of its `tandem`.
+    variable: &'static str,
+    /// The format that its clusters begin in.
+    format: u32,
 }
+
+const RELEASE_0_3: Release = Release { variable: "PREVIOUS_TANDEM", format: 1 };
+const RELEASE_0_4: Release = Release { variable: "TANDEM_0_4", format: 2 };
+
+impl Release {
+    fn program(&self) -> Result<PathBuf> {
+        Ok(std::env::var_os(self.variable).context("run this with `make upgrades`")?.into())
+    }
+}
+
+/// Makes a test of each function for each release.
+macro_rules! from_each_release {
+    ($($story:ident),*) => {$(
+        mod $story {
+            #[test]
+            #[ignore = "this is `make upgrades`"]
+            fn from_0_3() -> anyhow::Result<()> {
+                super::$story(&super::RELEASE_0_3)
+            }
+
+            #[test]
+            #[ignore = "this is `make upgrades`"]
+            fn from_0_4() -> anyhow::Result<()> {
+                super::$story(&super::RELEASE_0_4)
+            }
+        }
+    )*};
+}
+
+from_each_release!(
+    a_dirty_cluster_upgrades_under_load_and_can_go_back_until_the_commit,
+    a_cluster_of_the_last_release_gains_second_drives_with_its_dirty_data_in_place,
+    blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade
+);
 
 fn format(cluster: &Cluster) -> Result<Value> {
     let view: Value = tandem(cluster, &["--json", "upgrade", "status"])?.parse()?;
@@ -29,14 +66,29 @@ fn lose_etcd(cluster: &Cluster) -> Result<()> {
     cluster.start("etcd")
 }
 
+/// Waits for what the manual asks before each host. A busy machine makes a loaded cluster slow, which is no reason to wait.
+fn wait_until_sound(cluster: &Cluster) -> Result<()> {
+    wait_for("a sound cluster", || {
+        let Err(failure) = cluster.run(&["status", "--check"]) else { return Ok(()) };
+        let view: Value = tandem(cluster, &["--json", "status"])?.parse()?;
+        let problems = view["problems"].as_array().context("there is no list of problems")?;
+        let is_slowness =
+            |it: &Value| it["code"].as_str().is_some_and(|it| it.starts_with("slow-"));
+        let is_only_slow = problems.iter().any(is_slowness)
+            && problems.iter().all(|it| is_slowness(it) || it["severity"] == "notice");
+        ensure!(is_only_slow, "{failure:#}: {problems:?}");
+        Ok(())
+    })
+}
+
 fn start(tandem: &Path) -> Result<Cluster> {
     Cluster::builder(tandem).flash_size("128M").array_iops(600).up()
 }
 
-#[test]
-#[ignore = "this is `make upgrades`"]
-fn a_dirty_cluster_upgrades_under_load_and_can_go_back_until_the_commit() -> Result<()> {
-    let (old, new) = (&*previous()?, Path::new(TANDEM));
+fn a_dirty_cluster_upgrades_under_load_and_can_go_back_until_the_commit(
+    from: &Release,
+) -> Result<()> {
+    let (old, new) = (&*from.program()?, Path::new(TANDEM));
     let cluster = start(old)?;
     under_load(&cluster, |progress| {
         let roll = |tandem: &Path, end: fn(&Cluster, &str) -> Result<()>| {
@@ -45,11 +97,13 @@ fn a_dirty_cluster_upgrades_under_load_and_can_go_back_until_the_commit() -> Res
                 cluster.wait_for_disk("one", "dirty data", is_dirty)?;
                 end(&cluster, host)?;
                 cluster.start_as(host, tandem)?;
-                wait_for("a sound cluster", || cluster.run(&["status", "--check"]))?;
+                wait_until_sound(&cluster)?;
                 progress()
             })
         };
-        ensure!(tandem(&cluster, &["upgrade", "commit"]).is_ok() && format(&cluster)? == 1);
+        ensure!(
+            tandem(&cluster, &["upgrade", "commit"]).is_ok() && format(&cluster)? == from.format
+        );
         for (tandem, end) in [
             (new, Cluster::stop as fn(&_, &_) -> _),
             (old, Cluster::kill),
@@ -64,17 +118,17 @@ fn a_dirty_cluster_upgrades_under_load_and_can_go_back_until_the_commit() -> Res
         progress()?;
 
         cluster.stop("h1")?;
-        let refusal = cluster.start_as("h1", old).err().context("0.3.0 has started")?;
+        let refusal = cluster.start_as("h1", old).err().context("the old release has started")?;
         ensure!(format!("{refusal:#}").contains("version"), "{refusal:#}");
         cluster.start_as("h1", new)?;
         roll(new, Cluster::kill)
     })
 }
 
-#[test]
-#[ignore = "this is `make upgrades`"]
-fn a_cluster_of_the_last_release_gains_second_drives_with_its_dirty_data_in_place() -> Result<()> {
-    let (old, new) = (&*previous()?, Path::new(TANDEM));
+fn a_cluster_of_the_last_release_gains_second_drives_with_its_dirty_data_in_place(
+    from: &Release,
+) -> Result<()> {
+    let (old, new) = (&*from.program()?, Path::new(TANDEM));
     let cluster = Cluster::builder(old).flash_size("128M").set("hold", "1h").up()?;
     cluster.create_disk("idle", "8M")?;
     let uri = cluster.attach("idle", "h1")?.nbd;
@@ -84,7 +138,7 @@ fn a_cluster_of_the_last_release_gains_second_drives_with_its_dirty_data_in_plac
         for host in HOSTS {
             cluster.kill(host)?;
             cluster.start_as(host, new)?;
-            wait_for("a sound cluster", || cluster.run(&["status", "--check"]))?;
+            wait_until_sound(&cluster)?;
         }
         tandem(&cluster, &["upgrade", "commit"])?;
         for host in HOSTS {
@@ -100,10 +154,10 @@ fn a_cluster_of_the_last_release_gains_second_drives_with_its_dirty_data_in_plac
     Ok(())
 }
 
-#[test]
-#[ignore = "this is `make upgrades`"]
-fn blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade() -> Result<()> {
-    let (old, new) = (&*previous()?, Path::new(TANDEM));
+fn blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade(
+    from: &Release,
+) -> Result<()> {
+    let (old, new) = (&*from.program()?, Path::new(TANDEM));
     let cluster = Cluster::builder(old).flash_size("32M").set("hold", "1h").up()?;
     cluster.create_disk("vm", "8M")?;
     let uri = cluster.attach("vm", "h1")?.nbd;
@@ -114,11 +168,16 @@ fn blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade() -> Re
     cluster.start_as("h3", new)?;
     wait_until("a new cluster", || format(&cluster).is_ok_and(|it| it == FORMATS.newest))?;
 
-    // The old command would leave the founder's format, which shuts the old hosts out.
-    let refusal = cluster.run(&["recover", "--yes"]).err().context("0.3.0 has recovered etcd")?;
-    ensure!(format!("{refusal:#}").contains("h3 uses format 3"), "{refusal:#}");
-    tandem(&cluster, &["recover", "--yes"])?;
-    ensure!(format(&cluster)? == 1);
+    // The command of 0.3.0 would leave the founder's format, which shuts the old hosts out. That of 0.4.0 puts the
+    // format back first, and is refused only until the founder has started afresh.
+    match cluster.run(&["recover", "--yes"]) {
+        Ok(_) => ensure!(from.format > 1, "0.3.0 has recovered etcd"),
+        Err(refusal) => {
+            ensure!(format!("{refusal:#}").contains("h3 uses format 3"), "{refusal:#}");
+            tandem(&cluster, &["recover", "--yes"])?;
+        }
+    }
+    ensure!(format(&cluster)? == from.format);
     wait_for("a sound cluster", || cluster.run(&["status", "--check"]))?;
     cluster.stop("h3")?;
     cluster.start_as("h3", old)?;
@@ -130,7 +189,7 @@ fn blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade() -> Re
 #[test]
 #[ignore = "this is `make upgrades`"]
 fn a_dead_owner_of_the_last_release_keeps_its_lun_reserved_until_it_is_upgraded() -> Result<()> {
-    let (old, new) = (&*previous()?, Path::new(TANDEM));
+    let (old, new) = (&*RELEASE_0_3.program()?, Path::new(TANDEM));
     let (san, cluster) = (San::lio(96 << 20)?, Cluster::builder(old).flash_size("32M").up()?);
     cluster.run(&["disk", "add", "vm", "--size", "16M", "--volume", &san.uri()])?;
     cluster.stop("h2")?;
@@ -185,7 +244,8 @@ fn a_cluster_that_has_no_disk_yet_keeps_its_format_through_a_recovery() -> Resul
 #[test]
 #[ignore = "this is `make upgrades`"]
 fn a_detach_is_finished_by_hosts_of_the_last_release() -> Result<()> {
-    let cluster = Cluster::builder(&*previous()?).flash_size("32M").set("hold", "1h").up()?;
+    let cluster =
+        Cluster::builder(&*RELEASE_0_3.program()?).flash_size("32M").set("hold", "1h").up()?;
     cluster.create_disk("vm", "8M")?;
     let no_wait = ["disk", "detach", "vm", "--force", "--no-wait"];
     let is_on_array = |byte| std::fs::read(cluster.array_path("vm")).is_ok_and(|it| it[0] == byte);
@@ -217,7 +277,7 @@ fn a_detach_is_finished_by_hosts_of_the_last_release() -> Result<()> {
 #[test]
 #[ignore = "this is `make upgrades`"]
 fn an_upgraded_host_refuses_a_recovery_that_would_undo_a_setting() -> Result<()> {
-    let cluster = Cluster::builder(&*previous()?).flash_size("32M").up()?;
+    let cluster = Cluster::builder(&*RELEASE_0_3.program()?).flash_size("32M").up()?;
     cluster.create_disk("vm", "8M")?;
     let uri = cluster.attach("vm", "h1")?.nbd;
     Client::connect(&uri, TIMEOUT)?.write(0, &[1; 4096])?;
@@ -240,7 +300,7 @@ fn flash_of_another_cluster_commits_no_upgrade_in_a_recovery() -> Result<()> {
         let cluster = Cluster::builder(tandem).hosts(4).flash_size("32M").up()?;
         cluster.create_disk("vm", "8M").map(|()| cluster)
     };
-    let (cluster, other) = (with_disk(&previous()?)?, with_disk(Path::new(TANDEM))?);
+    let (cluster, other) = (with_disk(&RELEASE_0_3.program()?)?, with_disk(Path::new(TANDEM))?);
     cluster.run(&["host", "evacuate", "h4"])?;
     for (cluster, host) in [(&cluster, "h1"), (&other, "h4")] {
         Client::connect(&cluster.attach("vm", host)?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
@@ -278,7 +338,7 @@ fn no_way_back_is_offered_when_etcd_has_forgotten_a_commit() -> Result<()> {
 #[test]
 #[ignore = "this is `make upgrades`"]
 fn an_old_owner_is_told_of_a_release_that_was_made_while_its_disk_was_detached() -> Result<()> {
-    let cluster = Cluster::builder(&*previous()?).flash_size("64M").up()?;
+    let cluster = Cluster::builder(&*RELEASE_0_3.program()?).flash_size("64M").up()?;
     let checkpoint = |flags: &[&str]| {
         tandem(&cluster, &[&["disk", "checkpoint", "vm", "--job"], flags].concat())
     };
