@@ -42,8 +42,8 @@ def variety(seed, scenario):
     tuning = {"standbys": pick([0, 1, 1]), "hold": pick(["100ms", "1s", "1s", "5s"]), "rotate_bytes": pick([16 << 20, 2 << 30]),
               "index_load_pause": pick(["0s", "0s", "200ms"]), "stamp_interval": pick(["1s", "10s"]),
               "repair_bytes_per_second": pick([20_000_000, 1_000_000_000])}
-    if "PREVIOUS_TANDEM" not in os.environ:  # A timed lease is safe here, where all hosts have one clock.
-        tuning |= {"timed_read_lease": pick([False, False, True]), "array_operation_bytes": pick([64, 64, 256, 1024]) << 10}
+    if "PREVIOUS_TANDEM" not in os.environ:
+        tuning |= {"array_operation_bytes": pick([64, 64, 256, 1024]) << 10}
     return cluster | scenario.cluster, tuning | scenario.tuning
 
 

@@ -23,15 +23,9 @@ const fn ms(duration: Duration) -> u32 {
 
 /// How long a takeover waits, after sealing and fencing, for an owner that it has not sealed and whose
 /// reads may rely on a clock. Version 0.3.0 takes a request to follow a read if its clock shows the same
-/// time for both, so this is far longer than the coarsest clock's tick.
+/// time for both, so this is far longer than the coarsest clock's tick. It is also ten times the timed lease
+/// that an owner on 0.4.0 may have.
 pub const LEASE_WAIT: Duration = Duration::from_millis(500);
-/// How long a timed lease lasts, from when it was asked for.
-pub const TIMED_LEASE: Duration = Duration::from_millis(50);
-
-const _: () = assert!(
-    10 * ms(TIMED_LEASE) <= ms(LEASE_WAIT),
-    "a taker must outwait an owner whose clock runs at a tenth of its own"
-);
 
 // A clean shutdown.
 

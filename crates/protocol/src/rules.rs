@@ -53,10 +53,6 @@ pub enum Rule {
     UnskipBeforeUse,
     /// A read needs a lease that was asked for after it arrived.
     ReadLease,
-    /// A taker waits out the timed lease of an owner that it has not sealed.
-    WaitOutTimedLease,
-    /// Under a timed lease, data from the array needs a lease that was asked for after it came.
-    LeaseAfterMiss,
     /// Data that was read from the array is not cached if a write to its range has come meanwhile.
     FillBehindWrites,
     /// A restart keeps clean data only if its flash has the token that the entry has.

@@ -1,4 +1,4 @@
-//! The settings that trade one good thing for another. Only `timed_read_lease` and `skip_map` affect safety.
+//! The settings that trade one good thing for another. Only `skip_map` affects safety.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::units::{deserialize_size, time};
 
-/// Settings that trade one good thing for another. Only `timed_read_lease` and `skip_map` affect safety, and hosts may differ in them.
+/// Settings that trade one good thing for another. Only `skip_map` affects safety, and hosts may differ in them.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, Documented, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -64,14 +64,6 @@ pub struct Tuning {
     /// Whether a read that misses also caches what follows it, up to a multiple of 64 KiB. Turn it off if
     /// the array is short of bandwidth rather than of operations.
     pub fetch_ahead: bool,
-    /// Whether a hit may be answered without a round trip, for 50 ms after the last one. **This trusts clocks.** If a
-    /// disk is taken by force from a live host whose clock runs at under a tenth of the taker's, the old guest may
-    /// still read the disk as it was. It takes effect when a disk is next attached or moved, or its host restarts.
-    // Off by default, so that no answer depends on a clock. Under `mixed` it took a hit's p50 from 112 to
-    // 99 µs, and small writes' p99 from 339 to 270 µs. It adds 500 ms to a fail-over. Turn it on for
-    // write-through disks, whose hits otherwise wait for the array, or where a round trip between hosts takes
-    // longer than a flash read. See journal/read-proof.md.
-    pub timed_read_lease: bool,
     /// Whether a drive of 32 GiB or more notes which segments the next start need not read. **This trusts the
     /// drive never to lose a synced write.** If it goes back in time under its daemon, a start can miss later records that
     /// counted as copies. Turning it off takes a restart, and erases no earlier note.
@@ -123,7 +115,6 @@ impl Default for Tuning {
             relog_age_limit: Duration::from_secs(7 * 86_400),
             bridge_from_array: true,
             fetch_ahead: true,
-            timed_read_lease: false,
             skip_map: false,
             shards: 0,
             array_deadline: Duration::from_secs(15),

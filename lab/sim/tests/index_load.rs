@@ -27,7 +27,6 @@ fn scene_with(strike: fn(&mut World, Node)) -> Verdict<Scene> {
     for tuning in layout.hosts.iter_mut().map(|host| &mut host.tuning) {
         (tuning.hold, tuning.standbys, tuning.index_load_pause) = (secs(3600), 0, LOAD);
     }
-    layout.hosts[OWNER.0].tuning.timed_read_lease = true;
     let mut world = World::new(layout, 1);
     world.attach(OWNER, DISK)?;
     world.run_for(secs(1))?;
@@ -37,6 +36,7 @@ fn scene_with(strike: fn(&mut World, Node)) -> Verdict<Scene> {
     let mirror = Node::of(world.entry(DISK).write_set[1].host);
     let heir = (1..4).map(Node).find(|node| *node != mirror).expect("there are four hosts");
     world.inject(Fault::Destroyed(OWNER));
+    world.give_timed_lease(DISK);
     world.run_for(ms(100))?;
     world.command(heir, Command::Attach { disk: DISK, force: true, accept_loss: false });
     // The heir is now waiting out the old owner's leases.

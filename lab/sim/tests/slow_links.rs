@@ -27,9 +27,7 @@ fn layout(hosts: u16, disks: u64, link_bytes_per_second: u64) -> Layout {
 
 /// Each heir has taken a disk of a dead host, all of whose data is behind the mirror's slow link.
 fn failed_over(heirs: usize, link_bytes_per_second: u64) -> Verdict<(World, Vec<(Node, DiskId)>)> {
-    let mut layout = layout(2 + heirs as u16, heirs as u64, 1 << 30);
-    // So the heirs start half a second apart.
-    layout.hosts[OWNER.0].tuning.timed_read_lease = true;
+    let layout = layout(2 + heirs as u16, heirs as u64, 1 << 30);
     let mut world = World::new(layout, 1);
     let seats: Vec<_> = (0..heirs).map(|at| (Node(2 + at), DiskId(1 + at as u64))).collect();
     seats.iter().for_each(|(heir, _)| world.inject(Fault::Down(*heir)));
@@ -43,6 +41,8 @@ fn failed_over(heirs: usize, link_bytes_per_second: u64) -> Verdict<(World, Vec<
     world.speeds_mut().link_bytes_per_second = link_bytes_per_second;
     world.speeds_mut().array_ops_per_second = 8;
     world.inject(Fault::Destroyed(OWNER));
+    // So the heirs start half a second apart.
+    seats.iter().for_each(|(_, disk)| world.give_timed_lease(*disk));
     seats.iter().try_for_each(|(heir, disk)| world.attach(*heir, *disk))?;
     Ok((world, seats))
 }

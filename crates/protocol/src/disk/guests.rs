@@ -7,7 +7,7 @@ use tandem_log::{Epoch, SECTOR_BYTES, Sector};
 
 use super::Disk;
 use crate::holder::Batch;
-use crate::owner::{Guest, Owner, read_urgency};
+use crate::owner::{Owner, read_urgency};
 use crate::read::proof::Moment;
 use crate::rules::{Rule, holds};
 use crate::task::unless;
@@ -143,7 +143,7 @@ impl Disk {
     fn read_from(self: &Rc<Self>, owner: Rc<Owner>, request: GuestRequest, range: Range<Sector>) {
         let urgency = read_urgency(&range);
         self.read(request, urgency, async move {
-            unless(owner.stopped_serving_guest(), owner.read(range, Guest::Own)).await
+            unless(owner.stopped_serving_guest(), owner.read(range)).await
         });
     }
 

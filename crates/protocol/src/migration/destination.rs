@@ -13,7 +13,7 @@ use super::volume::Preparation;
 use crate::disk::Disk;
 use crate::limits::{FETCH_TIMEOUT, FOLLOW_INTERVAL, FORWARDED_READ_SECTORS, SOURCE_TIMEOUT};
 use crate::message::{Changes, Closed, Patch, Reply, Request, SourceRequest};
-use crate::owner::{Backoff, Guest, Owner, ask_for_counter, discard_index, pause_between_steps};
+use crate::owner::{Backoff, Owner, ask_for_counter, discard_index, pause_between_steps};
 use crate::rules::{Rule, holds};
 use crate::task::{either, unless, yield_now};
 use crate::write::cut;
@@ -190,7 +190,6 @@ async fn open(
             entry.list_login(node.me, &node.initiator);
             entry.open_epoch(write_set.clone());
             entry.owner_is_flashless = !node.flash_state().is_working();
-            entry.has_timed_lease = node.wants_timed_lease();
         }
         let mine =
             entry.owner.is_some_and(|tenure| tenure.epoch == epoch) && entry.write_set == write_set;
@@ -352,7 +351,7 @@ async fn forward_once(
     range: Range<Sector>,
 ) -> Option<Result<ReadData, GuestError>> {
     if let Some(caretaker) = disk.serving() {
-        return unless(caretaker.ended(), caretaker.read(range, Guest::AtDestination)).await;
+        return unless(caretaker.ended(), caretaker.read(range)).await;
     }
     let (len, request) = (range.bytes(), SourceRequest::Read(range));
     match ask_source(disk, intent, call, Urgency::Guest, READ_TIMEOUT, request).await? {

@@ -15,7 +15,7 @@ use crate::limits::{
 };
 use crate::message::{Changes, Closed, Patch, Reply, SourceRequest, Step};
 use crate::node::Node;
-use crate::owner::{Guest, Owner, OwnerIndex, discard_index};
+use crate::owner::{Owner, OwnerIndex, discard_index};
 use crate::rules::{Rule, holds};
 use crate::task::{OnDrop, unless};
 use crate::{Attachment, MAX_ARRAY_BYTES, Time, Urgency};
@@ -95,7 +95,7 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
             running.set(running.get() + 1);
             let _done = OnDrop(|| running.set(running.get() - 1));
             Some(
-                unless(owner.ended(), owner.read(range, Guest::AtDestination))
+                unless(owner.ended(), owner.read(range))
                     .await?
                     .map_or(Reply::Damaged, |data| Reply::Bytes(data.into_bytes())),
             )

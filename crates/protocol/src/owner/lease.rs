@@ -6,9 +6,6 @@
 //! when it sent such a request. A lease reaches up to that moment and no further, since nothing bounds
 //! how slow a clock may run. Each read therefore waits for an answer, which many may share.
 //!
-//! Only in an epoch that was opened with a *timed lease* does an answer also cover the hits that arrive
-//! for [`TIMED_LEASE`] after its request. A taker that cannot seal such an owner waits that out.
-//!
 //! A lease also tells an owner what a restored registry cannot: that it has not been replaced in a
 //! history which the registry has lost. New members would believe that registry too, so the owner
 //! needs a lease from the old ones, or from the array, on each new connection to it.
@@ -19,9 +16,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::Owner;
 use super::write::WriteState;
-use super::{Owner, Phase};
-use crate::limits::TIMED_LEASE;
 use crate::message::{AppendContext, Body};
 use crate::node::Node;
 use crate::read::proof::{Moment, Proof, Step};
@@ -62,13 +58,6 @@ impl Lease {
     }
 }
 
-impl Node {
-    /// Whether an epoch that this host opens now gets a timed lease.
-    pub fn wants_timed_lease(&self) -> bool {
-        self.tuning.get().timed_read_lease && self.has_second_format()
-    }
-}
-
 /// How long members have to answer, before others are asked.
 fn late_after(replicas: &ReplicaSet) -> Duration {
     replicas.hedge_delay().min(RETRY / 2)
@@ -90,29 +79,6 @@ impl Owner {
         let moment = self.lease.proof.borrow().moment();
         self.want_lease(moment);
         moment
-    }
-
-    /// The same for a read by this host's own guest. A timed lease is renewed when it is half over.
-    pub(super) fn ask_for_guests_lease(&self) -> Moment {
-        if !self.has_timed_lease() || !self.node.tuning.get().timed_read_lease {
-            return self.ask_for_lease();
-        }
-        let moment = |span| self.lease.proof.borrow().moment_before(self.node.now(), span);
-        self.want_lease(moment(TIMED_LEASE / 2));
-        moment(TIMED_LEASE)
-    }
-
-    fn has_timed_lease(&self) -> bool {
-        self.phase() > Phase::Opening && self.entry.borrow().has_timed_lease
-    }
-
-    /// A fence may still let this owner read the volume, and so its successor's data. A guest whose timed
-    /// lease has outlasted a takeover must not see that among its own. So what the array has just given
-    /// is neither shown nor cached before a lease that is asked for now.
-    pub(super) async fn confirm_array_read(&self) {
-        if self.has_timed_lease() && holds(Rule::LeaseAfterMiss) {
-            self.await_lease(self.ask_for_lease()).await;
-        }
     }
 
     fn want_lease(&self, moment: Moment) {

@@ -228,7 +228,6 @@ impl Owner {
                 (self.read_on_permit(permit, asked, demand, read()).await, self.stamping.round())
             };
             let ((), (result, round)) = join(check, timed).await;
-            self.confirm_array_read().await;
             if round == self.stamping.round() {
                 return result;
             }

@@ -31,15 +31,6 @@ const RETRY: Duration = Duration::from_millis(10);
 /// The data of consecutive parts, and whether any came from the array.
 type Slice = (Vec<Part>, bool);
 
-/// Whose read it is.
-#[derive(Clone, Copy)]
-pub enum Guest {
-    Own,
-    /// A migration's destination has forwarded it. That guest can go on under a later owner, so no timed
-    /// lease covers it.
-    AtDestination,
-}
-
 pub fn read_urgency(range: &Range<Sector>) -> Urgency {
     if range.bytes() <= SMALL_REQUEST_BYTES { Urgency::Guest } else { Urgency::GuestBulk }
 }
@@ -98,7 +89,7 @@ impl Owner {
             return Err(request);
         };
         self.clean.stream_for(range);
-        let reader = Reader::Guest(request, self.epoch, self.ask_for_guests_lease());
+        let reader = Reader::Guest(request, self.epoch, self.ask_for_lease());
         self.node.start_batch(batch, Urgency::Guest, room, reader);
         Ok(())
     }
@@ -124,20 +115,13 @@ impl Owner {
     }
 
     /// Any read. The caller must give up on it when the claim ends.
-    pub async fn read(
-        self: &Rc<Self>,
-        range: Range<Sector>,
-        guest: Guest,
-    ) -> Result<ReadData, GuestError> {
+    pub async fn read(self: &Rc<Self>, range: Range<Sector>) -> Result<ReadData, GuestError> {
         let (stream, urgency) = (self.clean.stream_for(&range), read_urgency(&range));
         self.index_knows(&range).await;
         self.await_restore(&range).await;
         self.await_unfinished_writes(&range).await;
         self.progress.until(|| !self.is_in_doubt(&range)).await;
-        let arrived = match guest {
-            Guest::Own => self.ask_for_guests_lease(),
-            Guest::AtDestination => self.ask_for_lease(),
-        };
+        let arrived = self.ask_for_lease();
         let (mut data, mut any_missed) = (ReadData::default(), false);
         let mut take = |(parts, missed): Slice| {
             data.extend(parts.into_iter().map(|part| part.data.expect("a slice has all its data")));

@@ -63,11 +63,6 @@ impl Proof {
         Moment(self.last_number)
     }
 
-    /// A moment that any request of the last `span` covers too. This trusts the clock.
-    pub fn moment_before(&self, now: Time, span: Duration) -> Moment {
-        self.moment().min(Moment(Time(now.0.saturating_sub(span.as_nanos() as u64))))
-    }
-
     pub fn want(&mut self, moment: Moment) {
         self.wanted = self.wanted.max(Some(moment));
     }

@@ -241,7 +241,6 @@ async fn attempt(
             entry.open_epoch(write_set.clone());
             entry.saved_cache.clone_from(&saved_cache);
             entry.owner_is_flashless = !node.flash_state().is_working();
-            entry.has_timed_lease = node.wants_timed_lease();
         }
         Ok(())
     });
@@ -261,11 +260,8 @@ fn can_wait_at_no_cost(owner: &Owner, adoption: &Adoption) -> bool {
 /// How long the old owner may go on answering reads, now that it can get no new lease.
 fn lease_wait(owner: &Owner, evidence: &Evidence) -> Duration {
     let entry = owner.entry();
-    let is_timed = entry.has_timed_lease && holds(Rule::WaitOutTimedLease);
-    let trusts_clock = is_timed || !owner.node.has_second_format();
-    // A recovery that gave up a host may have missed its epoch. That host most likely had this one's settings.
-    let may_have_missed_lease = entry.rebuilt && owner.node.wants_timed_lease();
-    let must_wait = trusts_clock && !evidence.owner_has_stopped(&entry) || may_have_missed_lease;
+    let trusts_clock = entry.has_timed_lease || !owner.node.has_second_format();
+    let must_wait = trusts_clock && !evidence.owner_has_stopped(&entry);
     if must_wait { LEASE_WAIT } else { Duration::ZERO }
 }
 

@@ -40,7 +40,6 @@ use stories::*;
 use tandem_protocol::rules::{Rule, waive};
 use tandem_sim::{Promise, Verdict};
 use tickets::*;
-use timed_lease::*;
 use unfinished_writes::*;
 use witnesses::*;
 
@@ -138,10 +137,6 @@ needed! {
         KeepUnreadSegments, the_last_copy_has_bad_sectors => LatestRead;
     an_erased_segment_passes_for_an_unused_one:
         ErasedIsNotEmpty, the_last_copys_segment_is_erased => LatestRead;
-    a_stale_owner_reads_under_its_timed_lease:
-        WaitOutTimedLease, a_disk_is_taken_during_a_timed_lease => OneOwner;
-    a_stale_owner_reads_its_successors_data:
-        LeaseAfterMiss, a_fenced_owner_with_a_stopped_clock_misses => OneOwner;
     a_stale_owner_reads_without_a_lease: ReadLease, a_disk_is_taken_from_a_live_owner => OneOwner;
     a_slow_fill_hides_a_newer_write: FillBehindWrites, random_run => LatestRead;
     older_flash_restores_an_older_cache: SameToken, older_flash_is_put_back => LatestRead;
