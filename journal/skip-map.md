@@ -42,3 +42,7 @@ Reading only a segment's summary would halve the reads. It was not tried, becaus
 
 On real processes, with a sparse loop device of 300 GiB and 77,000 segments, a start after a kill made 4,500 reads. Most of them were of the ledger and of the sampled stretches.
 That drive had been formatted by this release, used by 0.3.0, and then upgraded again. No start on 30 TB of real or loop devices was timed: the marks alone would take 57 GB of this machine's memory.
+
+## Removed
+
+The map and `large_start.rs` were [removed after 0.4.0](bugs/old-skip-map-hides-records.md#the-setting-is-removed).

@@ -17,3 +17,12 @@ The cost is that a start reads every segment by default, as in 0.3.0. With the s
 
 `a_large_drive_that_went_back_in_time_while_it_was_clean_keeps_later_writes` in `lab/e2e/tests/drives.rs` holds the default. It failed with the setting on. It passed one run that was meant to use the build before the fix,
 perhaps because the pool happened to write the page again. The attack itself passes with the fix.
+
+## The setting is removed
+
+Turning the map off by default left the loss to whoever turned it on. Reading skipped segments in the background would need takeovers to work with a partial inventory, which is a new state in every verdict. So the map is removed, with its rule and its benchmark.
+
+A config that turns `skip_map` on is refused by name, and one that has it off still loads. Release 0.4.0 believes a map even with the setting off, so a drive's map is zeroed when the drive is opened, before any record is written.
+If that write fails, the drive is still opened, since it may have the last copies, and the log says not to run 0.4.0 on it again.
+
+The tests are `a_removed_switch_is_refused_by_name_unless_it_is_off`, `opening_a_drive_erases_the_skip_map…` and `a_large_drive_that_went_back_in_time…`. Those who used the map now wait for a start that reads every segment: about 50 s for 30 TB.

@@ -3,6 +3,8 @@
 //! Addresses are `HOST:PORT`, where `HOST` may be a DNS name. Relative paths start at the file's
 //! own folder.
 
+mod tuning;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -248,6 +250,7 @@ impl Config {
         let unreadable = |cause| ConfigError::Unreadable { path: path.to_owned(), cause };
         let invalid = |problem| ConfigError::Invalid { path: path.to_owned(), problem };
         let text = std::fs::read_to_string(path).map_err(unreadable)?;
+        let text = tuning::without_removed_settings(text).map_err(invalid)?;
         let mut config: Self = toml::from_str(&text).map_err(|error| invalid(error.to_string()))?;
         config.check().map_err(invalid)?;
 
@@ -334,23 +337,14 @@ impl Config {
         if self.array.as_ref().is_some_and(|array| array.iops == 0) {
             return Err("array.iops is 0: give the array a budget".into());
         }
-        let is_operation =
-            |bytes: u64| (64 << 10..=1 << 20).contains(&bytes) && bytes.is_multiple_of(4096);
-        if self.array.as_ref().is_some_and(|array| !is_operation(array.operation_bytes)) {
+        if self
+            .array
+            .as_ref()
+            .is_some_and(|array| !tuning::is_operation_size(array.operation_bytes))
+        {
             return Err("array.operation_bytes must be a multiple of 4K, from 64K to 1M".into());
         }
-        if !is_operation(self.tuning.array_operation_bytes) {
-            return Err(
-                "tuning.array_operation_bytes must be a multiple of 4K, from 64K to 1M".into()
-            );
-        }
-        if self.tuning.repair_bytes_per_second == 0 {
-            return Err("tuning.repair_bytes_per_second is 0: repair cannot be turned off".into());
-        }
-        if self.tuning.partners < 2 {
-            return Err("tuning.partners is below 2: three copies need two partners".into());
-        }
-        Ok(())
+        tuning::check(&self.tuning)
     }
 }
 

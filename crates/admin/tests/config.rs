@@ -105,3 +105,26 @@ fn a_machine_that_was_another_host_passes_over_that_ones_revoked_key() {
     drop(authority);
     assert_eq!(config.own_role(), new);
 }
+
+#[test]
+fn a_removed_switch_is_refused_by_name_unless_it_is_off() {
+    for key in ["timed_read_lease", "skip_map"] {
+        let with = |value| load(&format!("{GOOD}[tuning]\n{key} = {value}\nstandbys = 2"));
+        assert_eq!(with(false).unwrap().tuning.standbys, 2);
+        let refusal = with(true).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("tuning.{key} has been removed")), "{refusal}");
+    }
+}
+
+#[test]
+fn every_number_and_time_in_the_tuning_has_a_bound() {
+    for (key, default) in toml::Table::try_from(load(GOOD).unwrap().tuning).unwrap() {
+        let huge = match default {
+            toml::Value::Boolean(_) => continue,
+            toml::Value::Integer(_) => i64::MAX.to_string(),
+            _ => "'500y'".into(),
+        };
+        let refusal = load(&format!("{GOOD}[tuning]\n{key} = {huge}")).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("tuning.{key} ")), "{refusal}");
+    }
+}

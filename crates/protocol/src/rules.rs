@@ -49,8 +49,6 @@ pub enum Rule {
     KeepUnreadSegments,
     /// On flash whose segments have all been marked, one that has been erased counts as unreadable.
     ErasedIsNotEmpty,
-    /// A segment takes no record until the drive's map durably says that a start must read it.
-    UnskipBeforeUse,
     /// A read needs a lease that was asked for after it arrived.
     ReadLease,
     /// Data that was read from the array is not cached if a write to its range has come meanwhile.

@@ -1,4 +1,4 @@
-//! The settings that trade one good thing for another. Only `skip_map` affects safety.
+//! The settings that trade one good thing for another. None affects safety.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::units::{deserialize_size, time};
 
-/// Settings that trade one good thing for another. Only `skip_map` affects safety, and hosts may differ in them.
+/// Settings that trade one good thing for another. None affects safety, and hosts may differ in them.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, Documented, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -64,13 +64,6 @@ pub struct Tuning {
     /// Whether a read that misses also caches what follows it, up to a multiple of 64 KiB. Turn it off if
     /// the array is short of bandwidth rather than of operations.
     pub fetch_ahead: bool,
-    /// Whether a drive of 32 GiB or more notes which segments the next start need not read. **This trusts the
-    /// drive never to lose a synced write.** If it goes back in time under its daemon, a start can miss later records that
-    /// counted as copies. Turning it off takes a restart, and erases no earlier note.
-    // It is off because nothing else lets an old fault of a drive cost a later write its copy. It spares a start about
-    // seven reads in eight, of the 14 million that 30 TB need. Turn it on where that wait matters more, preferably
-    // with three copies. See journal/bugs/old-skip-map-hides-records.md.
-    pub skip_map: bool,
     /// How many shards a host has. With 0, it has one for each of its `cores` but the first or, if it
     /// has been given none, up to three.
     pub shards: usize,
@@ -115,7 +108,6 @@ impl Default for Tuning {
             relog_age_limit: Duration::from_secs(7 * 86_400),
             bridge_from_array: true,
             fetch_ahead: true,
-            skip_map: false,
             shards: 0,
             array_deadline: Duration::from_secs(15),
             stamp_interval: Duration::from_secs(10),

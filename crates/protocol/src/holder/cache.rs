@@ -21,12 +21,6 @@ pub(super) enum Class {
 #[derive(Clone, Copy)]
 pub(super) struct CachePosition(Class, u64);
 
-impl CachePosition {
-    pub fn is_spare(self) -> bool {
-        self.0 == Class::Spare
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Cache {
     queues: [BTreeMap<u64, SegmentId>; 4],

@@ -2,20 +2,13 @@
 //!
 //! Every segment is either here or in exactly one shard's store. When few are left here, the shard
 //! whose next eviction costs least gives one up, so the shards' caches age as one.
-//!
-//! On a drive with a skip map, a segment is handed out only once a start is sure to read it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
-use super::skip_map::SkipMap;
 use super::store::SegmentId;
-use crate::rules::{Rule, holds};
 
 /// The reserve lets a shard go on writing while the shard that must refill it is busy or asleep.
 const RESERVE_SEGMENTS: std::ops::RangeInclusive<u32> = 4..=256;
-/// With a skip map, a shard cannot help itself by evicting. So half of the reserve must be enough for
-/// every disk to open a segment while the map is being written.
-const MOST_RESERVE_WITH_A_MAP: u32 = 1024;
 const SEGMENTS_PER_RESERVE_SEGMENT: u32 = 64;
 
 /// What a shard would lose by its next eviction. The lowest goes first, and `None` cannot evict.
@@ -32,27 +25,6 @@ pub struct SegmentPool {
     asked: Vec<bool>,
     /// The segments, here or in any shard, that must be tested before their next use.
     doubted: BTreeSet<SegmentId>,
-    map: Option<SkipMap>,
-    /// Free segments that a start may skip. The last is made ready first.
-    cold: VecDeque<SegmentId>,
-    /// While the map is being written, how many segments wait for that.
-    warming: Option<usize>,
-    skipping: Skipping,
-}
-
-/// Whether bits of the map may be set.
-#[derive(PartialEq, Eq)]
-enum Skipping {
-    NotYet,
-    Allowed,
-    /// The host is shutting down.
-    Ended,
-}
-
-/// Pages of the map to write, and the free segments that wait for that. There is one at a time.
-pub struct MapJob {
-    pub pages: BTreeSet<u32>,
-    segments: Vec<SegmentId>,
 }
 
 impl SegmentPool {
@@ -64,21 +36,16 @@ impl SegmentPool {
             costs: vec![None; shards],
             asked: vec![false; shards],
             doubted: BTreeSet::new(),
-            map: None,
-            cold: VecDeque::new(),
-            warming: None,
-            skipping: Skipping::NotYet,
         }
     }
 
-    /// Starts with the segments that recovery found empty or skipped, out of `total`.
+    /// Starts with the segments that recovery found empty, out of `total`.
     pub fn fill(&mut self, mut empty: Vec<SegmentId>, total: u32) {
         empty.sort_by(|one, other| other.cmp(one));
         empty.into_iter().for_each(|id| self.give(id));
-        let most = self.map.as_ref().map_or(*RESERVE_SEGMENTS.end(), |_| MOST_RESERVE_WITH_A_MAP);
-        let reserve = (total / SEGMENTS_PER_RESERVE_SEGMENT).clamp(*RESERVE_SEGMENTS.start(), most);
-        self.reserve =
-            if self.costs.len() > 1 || self.map.is_some() { reserve as usize } else { 0 };
+        let reserve = (total / SEGMENTS_PER_RESERVE_SEGMENT)
+            .clamp(*RESERVE_SEGMENTS.start(), *RESERVE_SEGMENTS.end());
+        self.reserve = if self.costs.len() > 1 { reserve as usize } else { 0 };
     }
 
     pub fn take(&mut self) -> Option<SegmentId> {
@@ -97,94 +64,7 @@ impl SegmentPool {
     }
 
     pub fn give(&mut self, id: SegmentId) {
-        if self.may_be_skipped(id) {
-            self.note_unneeded(id);
-            self.cold.push_back(id);
-        } else {
-            self.map.iter_mut().for_each(|map| map.unskip(id.number()));
-            self.free.push(id);
-        }
-    }
-
-    fn may_be_skipped(&self, id: SegmentId) -> bool {
-        self.map.as_ref().is_some_and(|map| map.may_be_skipped(id.number()))
-            && holds(Rule::UnskipBeforeUse)
-    }
-
-    /// Takes a free segment for a write that is no record.
-    pub fn take_cold(&mut self) -> Option<SegmentId> {
-        self.cold.pop_back()
-    }
-
-    /// Whether some free segments only wait for a write of the map.
-    pub fn has_cold(&self) -> bool {
-        self.cold.len() + self.warming.unwrap_or(0) > 0
-    }
-
-    /// Whether a shard with so many segments that nobody will read should give some up. The map does
-    /// not skip those, because they are usually reused at once.
-    pub fn wants_spares(&self, spares: usize) -> bool {
-        self.skipping == Skipping::Allowed && spares > self.reserve
-    }
-
-    pub fn set_map(&mut self, map: SkipMap) {
-        self.map = Some(map);
-    }
-
-    pub fn map(&mut self) -> Option<&mut SkipMap> {
-        self.map.as_mut()
-    }
-
-    pub fn allow_skips(&mut self) {
-        if let Some(map) = self.map.as_mut().filter(|_| self.skipping == Skipping::NotYet) {
-            self.cold.iter().for_each(|id| map.skip(id.number()));
-            self.skipping = Skipping::Allowed;
-        }
-    }
-
-    /// This segment has no needed record, and gets none before it has passed through the pool.
-    pub fn note_unneeded(&mut self, id: SegmentId) {
-        if let Some(map) = self.map.as_mut().filter(|_| self.skipping == Skipping::Allowed) {
-            map.skip(id.number());
-        }
-    }
-
-    pub fn skip_only_empty_segments(&mut self) {
-        if let Some(map) = self.map.as_mut().filter(|_| self.skipping == Skipping::Allowed) {
-            map.reset(self.cold.iter().map(|id| id.number()));
-            self.skipping = Skipping::Ended;
-        }
-    }
-
-    pub fn has_map_work(&self) -> bool {
-        self.warming.is_some() || self.map.as_ref().is_some_and(|it| it.new_skips() > self.reserve)
-    }
-
-    /// Keeps between half and twice the reserve ready for use, and lets a start skip the rest.
-    pub fn next_map_job(&mut self) -> Option<MapJob> {
-        let map = self.map.as_mut().filter(|_| self.warming.is_none())?;
-        if self.free.len() > 2 * self.reserve && self.skipping == Skipping::Allowed {
-            let surplus = self.free.drain(..self.free.len() - self.reserve);
-            self.cold.extend(surplus.inspect(|id| map.skip(id.number())));
-        }
-        let lacking =
-            if self.free.len() > self.reserve / 2 { 0 } else { self.reserve - self.free.len() };
-        let segments = Vec::from_iter(self.cold.drain(self.cold.len().saturating_sub(lacking)..));
-        segments.iter().for_each(|id| map.unskip(id.number()));
-        let mut pages = BTreeSet::from_iter(segments.iter().map(|id| map.page_of(id.number())));
-        if map.new_skips() > self.reserve {
-            pages.append(&mut map.take_changed_pages());
-        }
-        self.warming = (!pages.is_empty()).then_some(segments.len());
-        self.warming.map(|_| MapJob { pages, segments })
-    }
-
-    /// Segments whose page has not taken its write are the last to be tried again.
-    pub fn finish_map_job(&mut self, job: MapJob) {
-        self.warming = None;
-        for id in job.segments {
-            if self.may_be_skipped(id) { self.cold.push_front(id) } else { self.free.push(id) }
-        }
+        self.free.push(id);
     }
 
     pub fn doubt(&mut self, id: SegmentId) {
@@ -202,8 +82,7 @@ impl SegmentPool {
         (self.costs[shard], self.asked[shard]) = (cost, false);
         let able =
             self.costs.iter().enumerate().filter_map(|(shard, cost)| Some(((*cost)?, shard)));
-        let waiting = self.cold.len() + self.warming.unwrap_or(0);
-        let is_short = self.free.len() + self.unmarked.len() + waiting < self.reserve;
+        let is_short = self.free.len() + self.unmarked.len() < self.reserve;
         able.min().map(|(_, shard)| shard).filter(|_| is_short)
     }
 

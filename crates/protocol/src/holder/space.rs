@@ -129,7 +129,7 @@ impl Store {
     fn recycle(&mut self, drive: DriveIndex, disk: DiskId, class: Class) -> Option<SegmentId> {
         loop {
             self.pool_is_stale = true;
-            let id = self.take_least_useful(drive, class != Class::Spare)?;
+            let id = self.take_least_useful(drive)?;
             if !self.quarantine_if_doubted(id) {
                 self.segment(id).disk = disk;
                 self.offer(id, class);
@@ -138,31 +138,15 @@ impl Store {
         }
     }
 
-    /// A segment that is `for_records` must pass through the pool, which knows what a start will read.
-    fn take_least_useful(&mut self, drive: DriveIndex, for_records: bool) -> Option<SegmentId> {
-        if !self.has_spare(drive) {
-            let mut pool = self.shard.drive(drive).pool.lock();
-            let free = pool.take().or_else(|| if for_records { None } else { pool.take_cold() });
-            if free.is_some() || (for_records && pool.has_cold()) {
-                return free;
-            }
+    fn take_least_useful(&mut self, drive: DriveIndex) -> Option<SegmentId> {
+        if !self.has_spare(drive)
+            && let Some(free) = self.shard.drive(drive).pool.lock().take()
+        {
+            return Some(free);
         }
         let id = self.evict(drive)?;
         self.clear(id);
-        if !for_records {
-            return Some(id);
-        }
-        let mut pool = self.shard.drive(drive).pool.lock();
-        pool.give(id);
-        pool.take()
-    }
-
-    /// Lets a start skip a segment that takes no more records, and holds only clean data.
-    pub(super) fn skip_if_clean(&mut self, id: SegmentId) {
-        let segment = self.segment(id);
-        if segment.writer.is_none() && segment.cache_position.is_some_and(|it| !it.is_spare()) {
-            self.shard.drive(id.drive()).pool.lock().note_unneeded(id);
-        }
+        Some(id)
     }
 
     /// Gives a drive's pool some segments if it is short and this shard has least to lose, or else
@@ -173,9 +157,7 @@ impl Store {
             let cost = self.eviction_cost(drive);
             let mut pool = self.shard.drive(drive).pool.lock();
             let donor = pool.next_donor(self.shard.index(), cost);
-            let has_too_many =
-                cost == Some(0) && pool.wants_spares(self.cache(drive).count(Class::Spare));
-            if donor != Some(self.shard.index()) && !has_too_many {
+            if donor != Some(self.shard.index()) {
                 if donor.is_some_and(|donor| pool.ask(donor)) {
                     self.shard.wake_others();
                 }

@@ -310,7 +310,6 @@ impl Store {
         assert!(self.extents(disk).held.remove(&(end, id)));
         self.shard.drive(id.drive()).held_segments.fetch_sub(1, Relaxed);
         self.offer(id, class);
-        self.skip_if_clean(id);
         self.pool_is_stale = true;
     }
 

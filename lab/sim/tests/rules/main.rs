@@ -16,7 +16,6 @@ mod refused_marks;
 mod relog;
 mod saved_cache;
 mod short_rollbacks;
-mod skipped_segments;
 mod stories;
 mod tickets;
 mod timed_lease;
@@ -35,7 +34,6 @@ use refused_marks::*;
 use relog::*;
 use saved_cache::*;
 use short_rollbacks::*;
-use skipped_segments::*;
 use stories::*;
 use tandem_protocol::rules::{Rule, waive};
 use tandem_sim::{Promise, Verdict};
@@ -103,8 +101,6 @@ macro_rules! needed {
 }
 
 needed! {
-    a_start_skips_a_segment_that_has_records:
-        UnskipBeforeUse, the_last_copy_is_in_a_segment_that_was_cache => LatestRead;
     reused_positions_mix_up_epochs: VoidPastEnd, an_old_tail_returns => LatestRead;
     an_unrecorded_commit_point_loses_writes:
         RaiseCommitted, owner_dies_replacing_a_mirror => LatestRead;

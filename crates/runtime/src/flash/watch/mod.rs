@@ -156,23 +156,14 @@ impl Watch {
         let before = self.superblock;
         match request {
             Request::RaiseFormat(format) => self.superblock.format = before.format.max(format),
-            Request::ForgetFormat if self.erase_skip_map(run) => {
-                self.superblock.format = FIRST_FORMAT
-            }
+            Request::ForgetFormat => self.superblock.format = FIRST_FORMAT,
             Request::NoteFullyMarked => self.superblock.is_fully_marked = true,
-            Request::ForgetFormat | Request::Report => {}
+            Request::Report => {}
         }
         self.lacks_format |= self.superblock.format > before.format;
         if self.superblock != before {
             self.rewrite_copies(run);
         }
-    }
-
-    /// Release 0.3.0 would put records in segments that the map skips. Returns whether the map is gone.
-    fn erase_skip_map(&self, run: &mut impl FnMut(FlashOp) -> Option<Bytes>) -> bool {
-        let map = self.superblock.geometry.skip_map();
-        let (offset, data) = (SEGMENTS_OFFSET + map.start, vec![0; (map.end - map.start) as usize]);
-        map.is_empty() || run(FlashOp::Write { offset, data: data.into() }).is_some()
     }
 
     /// Writes the copies that are intact, one at a time, so that a power cut leaves one whole.

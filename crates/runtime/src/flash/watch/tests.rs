@@ -243,19 +243,6 @@ fn the_format_falls_only_when_it_is_forgotten() {
 }
 
 #[test]
-fn no_skip_map_is_left_when_the_format_falls() {
-    let mut rig = Rig::new();
-    rig.watch.superblock.geometry.has_skip_map = true;
-    let offset = SEGMENTS_OFFSET + rig.watch.superblock.geometry.skip_map().start;
-    rig.ask(Request::RaiseFormat(2), 2);
-    rig.access.write(offset, vec![7; 512]).unwrap();
-    rig.ask(Request::ForgetFormat, 3);
-    assert!(
-        rig.versions() == [Some(3); 2] && rig.access.read(offset, 512).unwrap() == [0; 512][..]
-    );
-}
-
-#[test]
 fn flash_with_a_new_id_is_not_fully_marked_until_its_host_says_so() {
     let scratch = Scratch::new();
     scratch.open().unwrap();

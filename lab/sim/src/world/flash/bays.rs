@@ -61,7 +61,7 @@ impl Flash {
         offset % bay_bytes(self.geometry) >= self.geometry.ledger().start
     }
 
-    /// Notes a write that has succeeded. One to the skip map, which lies past the ledger, does not count.
+    /// Notes a write that has succeeded.
     pub(super) fn note_written(&mut self, offset: u64, len: u64) {
         let is_a_frame = self.geometry.ledger().contains(&(offset % bay_bytes(self.geometry)));
         let bay = self.bay_at(offset);
@@ -109,12 +109,6 @@ impl Flash {
     }
 
     pub fn open(&mut self, bay: usize) -> (DriveIndex, DriveConfig) {
-        // A real drive gets a new id when it stops being marked, and no page of its map verifies under that.
-        if self.geometry.has_skip_map && !self.drives[bay].is_marked {
-            let Range { start, end } = self.geometry.skip_map();
-            let first = (self.start_of(bay) + start) / SECTOR_BYTES;
-            self.medium.write(first, &vec![0; (end - start) as usize]);
-        }
         self.opened.push(Some(bay));
         (DriveIndex(self.opened.len() as u8 - 1), self.config(bay))
     }
