@@ -136,7 +136,8 @@ pub enum FlashError {
     SetInOlderCluster,
     #[error(
         "the daemon has started without flash, and cannot take a drive: list only working drives \
-         in its `flash` setting, and restart it"
+         in its `flash` setting, and restart it. If its earlier drives are gone for good, first delete \
+         drives.json in its state directory"
     )]
     RunWithoutFlash,
     #[error(

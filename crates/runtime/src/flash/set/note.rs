@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tandem_log::FlashId;
+use tandem_log::{DriveId, FlashId};
 use tandem_protocol::{Roster, RosterEntry};
 
 use super::text_of;
@@ -28,12 +28,24 @@ pub struct Noted {
 impl Noted {
     /// The note for a host that goes on with another set.
     pub fn for_new_set(&self, flash: FlashId) -> Self {
-        let all = self.dismissed.iter().chain(self.roster.entries());
-        let mut dismissed = Vec::from_iter(all.filter(|it| it.is_dismissed).cloned());
+        let mut dismissed = Vec::from_iter(self.drives().filter(|it| it.is_dismissed).cloned());
         for entry in &mut dismissed {
             entry.path.take_if(|it| !is_dismissed(&self.roster, &self.dismissed, Path::new(it)));
         }
         Self { flash, roster: Roster::default(), dismissed }
+    }
+
+    fn drives(&self) -> impl Iterator<Item = &RosterEntry> {
+        self.dismissed.iter().chain(self.roster.entries())
+    }
+
+    /// Whether the host has had a drive at this path.
+    pub fn knows(&self, path: &Path) -> bool {
+        self.drives().any(|it| it.path == Some(text_of(path)))
+    }
+
+    pub fn has_dismissed(&self, drive: DriveId) -> bool {
+        self.drives().any(|it| it.id == drive && it.is_dismissed)
     }
 
     pub fn is_dismissed(&self, path: &Path) -> bool {
@@ -64,13 +76,7 @@ impl RosterNote {
 
     pub fn write(&self, noted: &Noted) -> io::Result<()> {
         let path = self.0.as_ref().ok_or(io::Error::other("the daemon has no state directory"))?;
-        let (dir, draft) = (path.parent().expect("it was joined"), path.with_extension("new"));
-        fs::create_dir_all(dir)?;
-        let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(noted)?)?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        File::open(dir)?.sync_all()
+        write_durably(path, noted)
     }
 
     /// The host goes on with another set. No note is better than one that names the last.
@@ -82,4 +88,14 @@ impl RosterNote {
             fs::remove_file(path).ok();
         }
     }
+}
+
+pub fn write_durably(path: &Path, noted: &impl Serialize) -> io::Result<()> {
+    let (dir, draft) = (path.parent().expect("it was joined"), path.with_extension("new"));
+    fs::create_dir_all(dir)?;
+    let mut file = File::create(&draft)?;
+    file.write_all(&serde_json::to_vec_pretty(noted)?)?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    File::open(dir)?.sync_all()
 }

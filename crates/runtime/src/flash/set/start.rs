@@ -135,7 +135,20 @@ impl<'a> Search<'a> {
 
     /// The configured paths that should have a drive.
     fn wanted_paths(&self) -> Vec<&'a Path> {
-        self.opener.configured_paths().filter(|it| !self.noted.is_dismissed(it)).collect()
+        let is_wanted = |path: &&Path| match self.intact.iter().find(|it| it.path == *path) {
+            Some(drive) if self.noted.has_dismissed(drive.superblock.drive) => false,
+            _ => !self.noted.is_dismissed(path),
+        };
+        self.opener.configured_paths().filter(is_wanted).collect()
+    }
+
+    /// Whether a member may yet turn up at this path. That can be where another drive was removed, since
+    /// paths change. A path that only the note has counts until the config names a new drive.
+    fn may_hide_a_member(&self, path: &Path, error: &FlashError) -> bool {
+        let has_no_new_drive = || self.opener.configured_paths().all(|it| self.noted.knows(it));
+        error.is_device_failure()
+            && !matches!(error, FlashError::TakenOver { .. })
+            && (self.opener.is_configured(path) || has_no_new_drive())
     }
 
     /// Whether the host may change its flash id, which other hosts take to mean that its records are
@@ -143,7 +156,7 @@ impl<'a> Search<'a> {
     fn may_change_sets(&self) -> bool {
         self.wanted_paths().into_iter().all(|path| {
             matches!(self.errors.get(path), None | Some(FlashError::Blank | FlashError::Damaged))
-        })
+        }) && !self.errors.iter().any(|(path, error)| self.may_hide_a_member(path, error))
     }
 
     /// The set to run with, of those that have a member here. That is the one whose ledger is newest,
@@ -228,6 +241,11 @@ impl<'a> Search<'a> {
                 path = %path.display(),
                 %error,
                 "starting without flash: guests are served from peers and the array",
+            );
+        }
+        if errors.keys().any(|path| !opener.is_configured(path)) {
+            tracing::error!(
+                "if the drives that the config does not list are gone for good, delete drives.json in the state directory, and restart the daemon"
             );
         }
         let (flash, sector_bytes) = (FlashId(crate::random()?), opener.configured[0].sector_bytes);

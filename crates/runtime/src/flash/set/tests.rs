@@ -155,3 +155,27 @@ fn a_drive_with_a_smaller_ledger_joins_only_the_set_that_it_has_been_in() {
     assert!(matches!(join(Default::default()), Some(FlashError::OtherGeometry)));
     assert!(join(flash).is_none());
 }
+
+#[test]
+fn no_set_is_founded_while_a_member_may_be_late_at_a_removed_or_an_unlisted_path() {
+    let ([removed, blank, new], state) =
+        ([(); 3].map(|()| Scratch::new()), tempfile::tempdir().unwrap());
+    let Superblock { flash, drive, .. } = removed.open().unwrap().superblock;
+    let note = |first: &Path, is_dismissed: bool, member: &Path| {
+        let noted = serde_json::json!({ "flash": flash, "roster": { "drives": [
+            { "id": drive, "stage": "removed", "path": first, "is_dismissed": is_dismissed, "has": 0, "sent": 0 },
+            { "id": tandem_log::DriveId(7), "stage": "member", "path": member, "is_dismissed": false, "has": 0, "sent": 0 }
+        ] } });
+        fs::write(state.path().join("drives.json"), noted.to_string()).unwrap();
+    };
+    let members = |paths: &[&Path]| members_with_note(state.path(), paths);
+    // The two drives have swapped names.
+    note(ABSENT.as_ref(), true, path(&removed));
+    assert!(members(&[path(&removed), ABSENT.as_ref()]).is_empty());
+    assert!(members(&[path(&blank), ABSENT.as_ref()]).is_empty());
+    assert_eq!(removed.open().unwrap().superblock.drive, drive);
+
+    note(path(&blank), false, ABSENT.as_ref());
+    assert!(members(&[path(&blank)]).is_empty());
+    assert_eq!(members(&[path(&new)]), [path(&new)]);
+}
