@@ -15,6 +15,16 @@ pub enum FlashError {
     Io(#[from] io::Error),
     #[error("there is no such device: check the path, and that the kernel sees the drive")]
     Absent,
+    #[error(
+        "its file system is not mounted at {}: mount it; to give its records up instead, make an \
+         empty file at the path and restart the daemon", .0.display()
+    )]
+    NotMounted(PathBuf),
+    #[error(
+        "it is missing, and mounts.json in the state directory cannot be read ({0}): mount its file \
+         system; to give its records up instead, make an empty file at the path and restart the daemon"
+    )]
+    MountsUnknown(io::Error),
     #[error("it has not answered for {0:?}")]
     Hung(Duration),
     #[error("it hangs: its earlier operations have not finished")]
@@ -162,6 +172,8 @@ impl FlashError {
         const FULL: [i32; 2] = [libc::ENOSPC, libc::EDQUOT];
         match self {
             Self::Absent
+            | Self::NotMounted(_)
+            | Self::MountsUnknown(_)
             | Self::StillClaimed
             | Self::Hung(_)
             | Self::Unfinished
@@ -177,6 +189,9 @@ impl FlashError {
 
     /// Whether the flash is only late. A failing device is not, or it would bring restart after restart.
     pub(crate) fn may_pass(&self) -> bool {
-        matches!(self, Self::Absent | Self::StillClaimed)
+        matches!(
+            self,
+            Self::Absent | Self::NotMounted(_) | Self::MountsUnknown(_) | Self::StillClaimed
+        )
     }
 }

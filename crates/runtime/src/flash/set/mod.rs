@@ -7,6 +7,7 @@
 mod bay;
 mod hung;
 mod keeper;
+mod mounts;
 mod note;
 mod reopen;
 mod start;
@@ -26,6 +27,7 @@ use tandem_log::HostId;
 use tandem_protocol::{DriveConfig, DriveLedger};
 
 use self::hung::{Attempt, HungDevices};
+use self::mounts::MountNote;
 use self::note::RosterNote;
 use super::device::{Drive, Poller, answers};
 use super::purpose::Purpose;
@@ -43,6 +45,7 @@ pub struct Opener {
     /// The drives in the config. Any other is opened with the first one's settings.
     configured: Vec<FlashSettings>,
     note: RosterNote,
+    mounts: MountNote,
     hung: HungDevices,
     /// One thread plays all of a host's stand-ins.
     poller: Arc<OnceLock<Arc<Poller>>>,
@@ -66,6 +69,7 @@ impl Opener {
             host: settings.name,
             configured: settings.flash.clone(),
             note,
+            mounts: MountNote::new(settings.state_dir.as_deref()),
             poller: Arc::default(),
             hung: HungDevices::default(),
         }
@@ -84,7 +88,7 @@ impl Opener {
     }
 
     fn open(&self, settings: &FlashSettings, purpose: Purpose) -> Result<OpenDrive, FlashError> {
-        let (Self { host, poller, hung, .. }, settings) = (self.clone(), settings.clone());
+        let (Self { host, poller, hung, mounts, .. }, settings) = (self.clone(), settings.clone());
         let path = settings.path.clone();
         let attempt = Attempt::default();
         let (probing, working) = (attempt.clone(), attempt.clone());
@@ -97,7 +101,11 @@ impl Opener {
             if node_at(&settings.path).is_some_and(|it| hung.has(*working.get_or_init(|| it))) {
                 return Err(FlashError::Unfinished);
             }
+            mounts.refuse_if_unmounted(&settings.path)?;
             let medium = Medium::open(host, &settings, purpose, progress)?;
+            if let Err(error) = mounts.record(&settings.path) {
+                tracing::warn!(%error, "cannot note which file system the flash is on");
+            }
             let (watch, superblock) = (Watch::new(&medium, &settings.path)?, medium.superblock);
             let drive = match settings.stand_in {
                 Some(stand_in) => Drive::stand_in(medium, stand_in, &poller)?,

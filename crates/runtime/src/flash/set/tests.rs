@@ -16,6 +16,7 @@ fn opener(paths: &[&Path]) -> Opener {
         host,
         configured,
         note: RosterNote::new(None),
+        mounts: MountNote::default(),
         hung: HungDevices::default(),
         poller: Arc::default(),
     }
@@ -106,7 +107,11 @@ fn a_further_drive_has_the_segments_of_its_set_and_no_smaller_ledger() {
 
 /// The members of a start that has a state directory.
 fn members_with_note(state: &Path, paths: &[&Path]) -> Vec<PathBuf> {
-    let opener = Opener { note: RosterNote::new(Some(state)), ..opener(paths) };
+    let opener = Opener {
+        note: RosterNote::new(Some(state)),
+        mounts: MountNote::new(Some(state)),
+        ..opener(paths)
+    };
     opener.find_members().unwrap().members.into_iter().map(|it| it.path).collect()
 }
 
@@ -178,4 +183,22 @@ fn no_set_is_founded_while_a_member_may_be_late_at_a_removed_or_an_unlisted_path
     note(path(&blank), false, ABSENT.as_ref());
     assert!(members(&[path(&blank)]).is_empty());
     assert_eq!(members(&[path(&new)]), [path(&new)]);
+}
+
+#[test]
+fn a_file_whose_file_system_is_not_mounted_is_waited_for_and_a_deleted_one_is_made_anew() {
+    let [state, real, point] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let run = |script| {
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", script]).args([real.path(), point.path()]).status().unwrap().success()
+    };
+    if !run("mount --bind $0 $1") {
+        return crate::flash::tests::skip("root");
+    }
+    let flash = point.path().join("tandem/flash");
+    let members = || members_with_note(state.path(), &[&flash]).len();
+    let while_mounted = (members(), fs::remove_file(&flash).is_ok(), members());
+    assert!(run("umount --lazy $1") && while_mounted == (1, true, 1));
+    assert!(members() == 0 && !flash.parent().unwrap().exists());
+    assert!(run("mkdir $1/tandem && touch $1/tandem/flash") && members() == 1);
 }
