@@ -58,3 +58,10 @@ The tests are `a_label_like_that_of_zfs_is_left_alone`, three more tools in `wha
 Sound flash was never refused. It held the only copy of 8 MiB of guest data made of signatures and marks, and kept its id and that data in each of these cases: a file that grew, a sparse copy, a file with holes dug in it,
 a device that grew by zeros or by noise, sectors of 4 KiB, 0.3.0 and 0.4 in turn, and 25 kills of either release in the first third of a second of its start. An upgrade was also committed while one host's flash hung, and while
 it failed every operation. Its guest waited 1.4 s at most, and the flash was raised once it worked again.
+
+## Small formats with dense data
+
+The cramfs image is now left alone too: more than 4 KiB of unexplained sectors in a row, before the first segment, count as another format. `flash_that_data_was_copied_over…` has two such cases.
+Noise over two adjacent pages there now keeps the drive out until they are zeroed.
+
+What is left is data of 4 KiB or less, with no known signature and under 64 zeros in each sector. That is byte for byte what one rotten page looks like, which must cost nothing.

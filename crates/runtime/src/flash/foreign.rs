@@ -120,17 +120,17 @@ impl Reader<'_, '_> {
     }
 
     /// Before the first segment, Tandem writes only zeros and superblocks. A format that begins later,
-    /// or that no list has, still puts some fields among those zeros.
+    /// or that no list has, still puts some fields among those zeros, or else fills more than the one page
+    /// that noise may.
     fn find_header(&mut self, superblock: &Superblock) -> io::Result<Option<u64>> {
-        let ours = superblock.block();
+        let (ours, mut run_bytes) = (superblock.block(), 0);
         for offset in (0..SEGMENTS_OFFSET).step_by(SECTOR_BYTES as usize) {
             let Some(sector) = self.sector(offset)? else { continue };
             let zeros = sector.iter().filter(|byte| **byte == 0).count();
             let strange = sector.iter().zip(&ours).filter(|(it, ours)| **it != 0 && it != ours);
-            if zeros >= HEADER_ZEROS
-                && strange.count() >= HEADER_BYTES
-                && !sector.starts_with(&MAGIC)
-            {
+            let is_strange = strange.count() >= HEADER_BYTES && !sector.starts_with(&MAGIC);
+            run_bytes = if is_strange { run_bytes + SECTOR_BYTES } else { 0 };
+            if is_strange && (zeros >= HEADER_ZEROS || run_bytes > COPY_BYTES) {
                 return Ok(Some(offset));
             }
         }
@@ -194,7 +194,15 @@ mod tests {
     #[test]
     fn flash_that_data_was_copied_over_is_left_alone_wherever_that_lies() {
         let (mib, all_but_last) = (1 << 20, SIZE - COPY_BYTES);
-        let ranges = [0..64 << 10, 0..mib, 0..all_but_last, 2 * mib..4 * mib, 7 * mib..SIZE];
+        let ranges = [
+            0..4608,
+            0..30 << 10,
+            0..64 << 10,
+            0..mib,
+            0..all_but_last,
+            2 * mib..4 * mib,
+            7 * mib..SIZE,
+        ];
         for range in ranges {
             let scratch = used_flash();
             scratch.overwrite(range.start, &vec![7; (range.end - range.start) as usize]);
