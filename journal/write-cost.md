@@ -26,9 +26,7 @@ If the file is cut short, the handler for SIGBUS puts private memory in the mapp
 system calls, which report the error.
 
 With io_uring each thread has a ring. A drive has one cache, so the rings share the count of failed syncs, and a write fails if that
-count rose while it was under way. A failure that its own ring has not yet reaped is not seen by the others. So if a drive drops its
-cache when a flush fails, a write can be acknowledged in that moment although only its other copy is durable. The failure makes the whole
-device suspect a moment later. None of its copies count then, and when it is trusted again each disk's newest segments are verified, which finds the hole.
+count rose while it was under way. A failure that its own ring had not yet reaped was not seen by the others, which was [a bug](bugs/write-outruns-a-failed-sync.md).
 
 ## A record joins a write that the driver has not taken
 

@@ -611,7 +611,8 @@ fn a_write_that_syncs_itself_fails_if_one_fails_on_another_ring_meanwhile() {
     {
         return skip("io_uring");
     }
-    let drive = Drive::File { file, sector_bytes: 512, syncs: Syncs::Own, failed, room: None };
+    let drive =
+        Drive::File { file, sector_bytes: 512, syncs: Syncs::Own, failed, room: None, cache: None };
     let (mut one, mut other) = (Rig::on(&drive), Rig::on(&drive));
     let write = |offset| FlashOp::Write { offset, data: vec![7; 512].into() };
     one.flash.enqueue(OpId(0), Urgency::Guest, write(0));

@@ -10,6 +10,7 @@ mod memory_file;
 mod missing;
 mod queue_room;
 mod ring;
+mod shared_cache;
 mod shared_sync;
 mod threads;
 mod wake;
@@ -38,6 +39,7 @@ pub use threads::Threads;
 
 use self::buffer::DIRECT_ALIGN;
 use self::queue_room::QueueRoom;
+use self::shared_cache::SharedCache;
 use super::{Class, FlashError, Medium, SEGMENTS_OFFSET};
 use crate::StandIn;
 use crate::bulk::HandOut;
@@ -101,6 +103,8 @@ pub enum Drive {
         /// Writes that sync themselves need this too, since they share the drive's cache.
         failed: FailedSyncs,
         room: Option<Arc<QueueRoom>>,
+        /// `None` if its writes need no flush.
+        cache: Option<SharedCache>,
     },
 }
 
@@ -129,7 +133,8 @@ impl Drive {
 
     fn direct(file: File, sector_bytes: u64, syncs: Syncs) -> Self {
         let (room, failed) = (QueueRoom::of(&file), FailedSyncs::default());
-        Self::File { file: Arc::new(file), sector_bytes, syncs, failed, room }
+        let cache = (!shared_sync::needs_no_flushes(&file)).then(SharedCache::default);
+        Self::File { file: Arc::new(file), sector_bytes, syncs, failed, room, cache }
     }
 
     /// Reaches `medium`, which must be a file in memory, as if it were a drive. The first such
@@ -174,8 +179,8 @@ impl Drive {
             Self::StandIn { file, sector_bytes, poller } => {
                 Box::new(poller.ring(file.clone(), *sector_bytes, registry, token)?)
             }
-            Self::File { file, sector_bytes, syncs, failed, room } => {
-                match Ring::new(
+            Self::File { file, sector_bytes, syncs, failed, room, cache } => {
+                let device: Box<dyn Device> = match Ring::new(
                     file.clone(),
                     *sector_bytes,
                     *syncs,
@@ -188,6 +193,10 @@ impl Drive {
                         tracing::warn!(%error, "no io_uring: flash will be slower");
                         Box::new(Threads::new(file.clone(), failed, bell)?)
                     }
+                };
+                match cache {
+                    Some(cache) => cache.guard(device, bell),
+                    None => device,
                 }
             }
         })

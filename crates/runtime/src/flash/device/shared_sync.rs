@@ -104,10 +104,10 @@ impl SharedSync {
     }
 }
 
-/// Whether the drive under a regular file says that it has no volatile cache, or can write past it.
-/// It decides only how writes are made durable, so a wrong answer costs time and nothing else.
+/// Whether a drive, or the one under a regular file, says that it has no volatile cache, or can write past it.
 pub fn needs_no_flushes(file: &File) -> bool {
-    let Ok(number) = file.metadata().map(|meta| meta.dev()) else { return false };
+    let Ok(meta) = file.metadata() else { return false };
+    let number = if meta.is_file() { meta.dev() } else { meta.rdev() };
     let (major, minor) = (rustix::fs::major(number), rustix::fs::minor(number));
     // A partition's queue is its parent's.
     ["queue", "../queue"].into_iter().any(|queue| {
