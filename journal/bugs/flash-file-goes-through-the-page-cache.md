@@ -27,6 +27,7 @@ It also needs a file with data, so it would come after formatting, and `doctor` 
 
 A host that has such a file does not start until the file has been moved to another file system. It keeps its id and its records there.
 
-## What is left
+## Older kernels
 
-Linux before 6.1 does not answer that question, so `data=journal` goes unnoticed there.
+Linux before 6.1 does not answer that question, so `data=journal` went unnoticed there. `journals_data` now also reads ext4's options in `/proc/fs/ext4`, and the file's own `j` attribute.
+The same test checks the first of those by itself. It has not been run on such a kernel.

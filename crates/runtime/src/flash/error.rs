@@ -89,6 +89,10 @@ pub enum FlashError {
     TooSmall(u64),
     #[error("the device has {length} bytes, not {size_bytes}: check the path and the flash size")]
     DeviceTooSmall { length: u64, size_bytes: u64 },
+    #[error(
+        "the device has {length} bytes, but had {size_bytes} when it was formatted: mend or replace it"
+    )]
+    Shrunk { length: u64, size_bytes: u64 },
     #[error("cannot allocate {size_bytes} bytes: {error}; make room, or set a smaller flash size")]
     NoRoom { size_bytes: u64, error: io::Error },
     #[error("it is neither a regular file nor a block device: check the path")]
@@ -163,11 +167,11 @@ impl FlashError {
     /// and that a daemon which ran on without flash would hide.
     pub(crate) fn is_device_failure(&self) -> bool {
         use libc::{EBADE, EILSEQ, EIO, ENODATA, ENODEV, ENOLINK, ENOMEDIUM, ENOTCONN, ENXIO};
-        use libc::{EREMOTEIO, ETIMEDOUT, EUCLEAN};
+        use libc::{EBADMSG, EREMOTEIO, ETIMEDOUT, EUCLEAN};
         /// What the block layer makes of a drive's errors, and what a broken file system returns.
-        const FAILURES: [i32; 12] = [
+        const FAILURES: [i32; 13] = [
             EIO, ENXIO, ENODEV, ENOMEDIUM, ENODATA, EILSEQ, ETIMEDOUT, ENOLINK, EREMOTEIO, EBADE,
-            ENOTCONN, EUCLEAN,
+            ENOTCONN, EUCLEAN, EBADMSG,
         ];
         const FULL: [i32; 2] = [libc::ENOSPC, libc::EDQUOT];
         match self {
@@ -177,6 +181,7 @@ impl FlashError {
             | Self::StillClaimed
             | Self::Hung(_)
             | Self::Unfinished
+            | Self::Shrunk { .. }
             | Self::ReadOnly => true,
             // A drive that returns noise looks the same.
             Self::TakenOver { .. } => true,

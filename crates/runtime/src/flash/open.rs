@@ -12,7 +12,7 @@ use rustix::fs::{Advice, fadvise, ioctl_blksszget, major, minor};
 use tandem_log::{FlashId, HostId};
 
 use super::deadline::Progress;
-use super::device::{Access, direct_io_alignment};
+use super::device::{Access, direct_io_alignment, has_shared_blocks};
 use super::foreign::refuse_if_taken_over;
 use super::marks::Stretches;
 use super::purpose::{Formatting, Purpose};
@@ -90,6 +90,9 @@ impl Medium {
         let drive = Access::blocking(&file);
         let opening = Opening { file: &file, drive: &drive, is_device, host, settings, progress };
         let (superblock, is_new) = opening.prepare(purpose)?;
+        if has_shared_blocks(&file) {
+            format::unshare(&file, progress)?;
+        }
         format::label(&file);
         // A host reports what it reads as durable, and the last run may have died in mid-write.
         file.sync_all()?;
@@ -354,7 +357,8 @@ impl Opening<'_, '_> {
     fn restore_size(&self, size_bytes: u64) -> Result<(), FlashError> {
         let length = self.drive.length()?;
         if self.is_device {
-            return fit_device(length, size_bytes);
+            return fit_device(length, size_bytes)
+                .map_err(|_| FlashError::Shrunk { length, size_bytes });
         }
         if length < size_bytes {
             tracing::warn!(length, size_bytes, "the flash file was cut short");

@@ -390,8 +390,42 @@ fn a_file_system_that_only_pretends_to_have_direct_io_is_refused_before_anything
             assert!(matches!(examined, Err(FlashError::NoDirectIo(512))), "{options}");
             assert!(matches!(scratch.open(), Err(FlashError::NoDirectIo(512))), "{options}");
             assert_eq!(fs::metadata(&scratch.settings.path).unwrap().len(), 0);
+            // An older kernel's `statx` would not have shown it.
+            assert_eq!(device::journals_data(&scratch.file()), options == "data=journal");
         });
     }
+}
+
+#[test]
+fn a_file_on_xfs_opens_after_a_copy_has_shared_its_blocks() {
+    let image = Scratch::new();
+    File::create(&image.settings.path).unwrap().set_len(320 << 20).unwrap();
+    in_file_system(
+        &format!("mkfs.xfs -q {0:?} && mount -o loop {0:?} $0", image.settings.path),
+        |scratch| {
+            let (before, path) = (scratch.open().unwrap().superblock, &scratch.settings.path);
+            let mut copy = Command::new("cp");
+            assert!(
+                copy.arg("--reflink")
+                    .args([path, &path.with_extension("copy")])
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+            let medium = scratch.open().unwrap();
+            assert!(medium.superblock == before && !device::has_shared_blocks(&medium.file));
+        },
+    );
+}
+
+#[test]
+fn a_rotten_inode_and_a_drive_that_has_shrunk_are_failures_and_not_mistakes() {
+    assert!(FlashError::from(std::io::Error::from_raw_os_error(libc::EBADMSG)).is_device_failure());
+    let mut scratch = Scratch::new();
+    scratch.settings.sector_bytes = 4096;
+    scratch.open().unwrap().file.set_len(SIZE / 2).unwrap();
+    let Some(_device) = LoopDevice::over(&mut scratch) else { return };
+    assert!(scratch.open().is_err_and(|it| it.is_device_failure()));
 }
 
 #[test]

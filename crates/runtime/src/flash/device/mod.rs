@@ -31,7 +31,8 @@ use mio::{Registry, Token};
 pub use missing::Missing;
 pub use ring::{Poller, Ring, Syncs, check_io_uring};
 use rustix::fs::{
-    Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_getfl, fcntl_setfl, fstatfs, statx,
+    Advice, AtFlags, IFlags, OFlags, StatxFlags, fadvise, fcntl_getfl, fcntl_setfl, fstatfs,
+    ioctl_getflags, major, minor, statx,
 };
 pub use shared_sync::FailedSyncs;
 use tandem_protocol::{FlashOp, OpId, Time};
@@ -47,6 +48,8 @@ use crate::doorbell::Doorbell;
 
 /// A device is never given more operations at once.
 pub const MAX_IN_FLIGHT: usize = 1024;
+/// `STATX_DIO_READ_ALIGN`, which rustix does not name.
+const DIO_READ_ALIGN: StatxFlags = StatxFlags::from_bits_retain(0x2_0000);
 
 /// What comes back with an operation's result.
 #[derive(Clone, Copy, Debug)]
@@ -243,15 +246,44 @@ pub fn answers(path: &Path) -> bool {
 /// Fails for the file systems that accept `O_DIRECT` and then use the page cache without a word:
 /// ext4 with `data=journal`, and Btrfs for anything less than a block.
 pub fn direct_io_alignment(file: &File, sector_bytes: u64) -> Result<u64, FlashError> {
-    let stated = (statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).ok())
-        .filter(|it| it.stx_mask & StatxFlags::DIOALIGN.bits() != 0)
-        .map(|it| u64::from(it.stx_dio_offset_align));
+    let stated = stated_alignments(file).map(|(read, _)| read);
     let needs_larger_blocks = fstatfs(file)
         .is_ok_and(|it| it.f_type == libc::BTRFS_SUPER_MAGIC && it.f_bsize as u64 > sector_bytes);
-    if needs_larger_blocks || stated == Some(0) {
+    if needs_larger_blocks || stated == Some(0) || journals_data(file) {
         return Err(FlashError::NoDirectIo(sector_bytes));
     }
     Ok(stated.unwrap_or(0))
+}
+
+/// What the kernel says that direct reads need, and what direct writes do.
+fn stated_alignments(file: &File) -> Option<(u64, u64)> {
+    let stated = (statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN | DIO_READ_ALIGN).ok())
+        .filter(|it| it.stx_mask & StatxFlags::DIOALIGN.bits() != 0)?;
+    let (read, write) = (stated.stx_dio_read_offset_align, stated.stx_dio_offset_align);
+    Some((if read == 0 { write } else { read }.into(), write.into()))
+}
+
+/// Whether XFS writes less than a block of this file through the page cache, because `cp` has shared its blocks.
+pub fn has_shared_blocks(file: &File) -> bool {
+    stated_alignments(file).is_some_and(|(read, write)| read < write)
+}
+
+/// Whether ext4 puts this file's data through its journal. Before Linux 6.1, `statx` does not show that.
+pub fn journals_data(file: &File) -> bool {
+    let options = || {
+        let number = rustix::fs::fstat(file).ok()?.st_dev;
+        let device =
+            std::fs::read_link(format!("/sys/dev/block/{}:{}", major(number), minor(number)))
+                .ok()?;
+        std::fs::read_to_string(
+            Path::new("/proc/fs/ext4").join(device.file_name()?).join("options"),
+        )
+        .ok()
+    };
+    options().is_some_and(|options| {
+        options.lines().any(|it| it == "data=journal")
+            || ioctl_getflags(file).is_ok_and(|it| it.contains(IFlags::JOURNALING))
+    })
 }
 
 /// Turns on direct I/O. Fails unless it works for single sectors.
