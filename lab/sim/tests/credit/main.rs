@@ -4,6 +4,7 @@ mod forecasts;
 mod host;
 mod limits;
 mod shares;
+mod trims;
 
 use host::{Habit, Host, OWNER, layout};
 use tandem_protocol::Command;
