@@ -75,3 +75,21 @@ fn a_host_of_the_set_stays_out_of_the_write_set_while_it_is_evacuated() -> Verdi
     assert_eq!(write_sets(&world), before);
     Ok(())
 }
+
+#[test]
+fn every_host_finds_a_small_third_domain() -> Verdict {
+    let mut layout = Layout::plain(14);
+    for (at, host) in layout.hosts.iter_mut().enumerate() {
+        (host.domain, host.tuning.partners) = (if at == 0 { 2 } else { host.domain % 2 }, 4);
+    }
+    layout.disks = (1..14).map(|number| DiskLayout::new(number, 1 << 20)).collect();
+    layout.disks.iter_mut().for_each(|disk| disk.spec.copies = 3);
+    let mut world = World::new(layout, 1);
+    world.run_for(secs(1))?;
+    world.disks().into_iter().try_for_each(|disk| world.attach(owner_of(disk), disk))?;
+    world.run_for(secs(3))?;
+    for set in write_sets(&world) {
+        assert!(set.iter().any(|host| Node::of(*host) == Node(0)), "{set:?}");
+    }
+    Ok(())
+}
