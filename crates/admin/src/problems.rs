@@ -136,7 +136,11 @@ pub fn find(view: &ClusterView) -> Vec<Problem> {
 }
 
 fn of_kind(view: &ClusterView, kind: Kind) -> Option<Problem> {
-    let hosts = |what| of_hosts(view, kind, what, |host| host.trouble == Some(kind));
+    let hosts = |what| {
+        of_hosts(view, kind, what, |host| {
+            host.trouble == Some(kind) || host.lesser_trouble(kind).is_some()
+        })
+    };
     let disks = |what, is_hit: &dyn Fn(&DiskView) -> bool| {
         let evidence = |disk: &DiskView| Evidence {
             hosts: disk.waiting_for.clone(),
@@ -264,7 +268,10 @@ fn of_hosts(
     let hosts: Vec<_> = hit.iter().map(|host| host.name).collect();
     let summary = format!("{} {what}: {}", count(hosts.len(), "host"), some_of(&hosts));
     let with_words = hit.iter().filter(|host| host.trouble.is_some());
-    let examples = with_words.filter_map(|host| host.detail.clone()).take(EXAMPLES).collect();
+    let examples = with_words
+        .filter_map(|host| host.lesser_trouble(kind).or(host.detail.clone()))
+        .take(EXAMPLES)
+        .collect();
     (!hit.is_empty()).then(|| Problem { hosts, examples, ..Problem::new(kind, summary) })
 }
 

@@ -383,6 +383,9 @@ pub struct HostView {
     /// The kind of problem that `detail` tells of.
     #[serde(skip)]
     pub trouble: Option<Kind>,
+    /// What else is wrong with it. The problems pass that on.
+    #[serde(skip)]
+    pub lesser_troubles: Vec<(Kind, String)>,
     /// How many disks it owns.
     pub disks: Option<usize>,
     /// The drives that it has, or should have.
@@ -415,6 +418,10 @@ impl HostView {
         }
     }
 
+    pub(crate) fn lesser_trouble(&self, kind: Kind) -> Option<String> {
+        self.lesser_troubles.iter().find(|it| it.0 == kind).map(|it| it.1.clone())
+    }
+
     /// A host of which only the name is known.
     pub fn unheard(name: HostId) -> Self {
         Self::new(name, None, &Err(CallError::Silent(format!("{name} does not answer"))))
@@ -439,7 +446,8 @@ impl HostView {
             (None, false) if member.is_some_and(|it| it.live) => HostState::Unreachable,
             (None, false) => HostState::Down,
         };
-        let (trouble, detail) = trouble_of(name, answer).unzip();
+        let mut troubles = troubles_of(name, answer).into_iter();
+        let (trouble, detail) = troubles.next().unzip();
         let trouble = match state {
             HostState::Unreachable => Some(Kind::HostUnreachable),
             _ => trouble.filter(|_| status.is_some() || state == HostState::Down),
@@ -458,6 +466,7 @@ impl HostView {
             etcd_certificate_ends: status.and_then(|it| it.etcd_certificate_ends),
             detail,
             trouble,
+            lesser_troubles: troubles.collect(),
             disks: owned.clone().map(Iterator::count),
             drives: status.map(|it| it.drives.clone()).filter(|it| !it.is_empty()),
             flash_bytes: report.map(|it| it.flash_bytes),
@@ -474,31 +483,34 @@ impl HostView {
     }
 }
 
-fn trouble_of(name: HostId, answer: &Result<HostStatus, CallError>) -> Option<(Kind, String)> {
+/// All that is wrong with a host, worst first.
+fn troubles_of(name: HostId, answer: &Result<HostStatus, CallError>) -> Vec<(Kind, String)> {
     let HostStatus { etcd_trouble, report, drives, .. } = match answer {
         Ok(status) => status,
-        Err(error) => return Some((Kind::HostDown, error.to_string())),
+        Err(error) => return vec![(Kind::HostDown, error.to_string())],
     };
-    Some(match etcd_trouble {
-        Some(why) if !report.ready => (
-            Kind::WaitingForEtcd,
-            format!(
-                "{name} has started and cannot use etcd ({why}). Its guests wait, without errors, \
-                 until it can: only etcd can tell it that its disks have not moved meanwhile"
+    if !report.ready {
+        return vec![match etcd_trouble {
+            Some(why) => (
+                Kind::WaitingForEtcd,
+                format!(
+                    "{name} has started and cannot use etcd ({why}). Its guests wait, without errors, \
+                     until it can: only etcd can tell it that its disks have not moved meanwhile"
+                ),
             ),
-        ),
-        Some(why) => (Kind::EtcdUnreachable, format!("{name} cannot use etcd ({why})")),
-        None if !report.ready => (Kind::HostStarting, format!("{name} is starting")),
-        None if report.is_isolated => {
-            (Kind::HostIsolated, format!("{name} reaches neither the array nor any other host"))
-        }
-        None if report.flash_failing => {
-            (Kind::FlashFailing, format!("{name}'s flash {}", report.flash_state))
-        }
-        None => {
-            let drive = drives.iter().find(|it| it.state.is_faulty())?;
-            let (state, why) = (word(&drive.state), drive.detail.as_deref().unwrap_or_default());
-            (Kind::DriveOut, format!("{name}'s drive {} is {state}: {why}", drive.name()))
-        }
-    })
+            None => (Kind::HostStarting, format!("{name} is starting")),
+        }];
+    }
+    let isolated = (report.is_isolated).then(|| {
+        (Kind::HostIsolated, format!("{name} reaches neither the array nor any other host"))
+    });
+    let etcd = (etcd_trouble.as_ref())
+        .map(|why| (Kind::EtcdUnreachable, format!("{name} cannot use etcd ({why})")));
+    let flash = (report.flash_failing)
+        .then(|| (Kind::FlashFailing, format!("{name}'s flash {}", report.flash_state)));
+    let drive = drives.iter().find(|it| it.state.is_faulty()).map(|drive| {
+        let (state, why) = (word(&drive.state), drive.detail.as_deref().unwrap_or_default());
+        (Kind::DriveOut, format!("{name}'s drive {} is {state}: {why}", drive.name()))
+    });
+    [isolated, etcd, flash.or(drive)].into_iter().flatten().collect()
 }

@@ -390,6 +390,21 @@ fn a_host_that_reaches_neither_its_peers_nor_the_array_says_so_and_needs_no_forc
 }
 
 #[test]
+fn a_host_that_has_lost_etcd_too_is_still_named_as_isolated() -> Result<()> {
+    let cluster = hosts(3).netns().up()?;
+    dirty_disks(&cluster, 1)?;
+    cluster.cut(&["h1"], &["h2", "h3", "array", "etcd"])?;
+    wait_for("status to name both troubles", || {
+        let status = cluster.status()?;
+        let problems = status["problems"].as_array().context("no problems")?;
+        for code in ["host-isolated", "etcd-unreachable"] {
+            ensure!(problems.iter().any(|it| it["code"] == code && it["hosts"][0] == "h1"));
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn after_a_power_cut_a_busy_disk_goes_on_without_a_host_that_is_excused() -> Result<()> {
     let cluster = hosts(3).up()?;
     let mut guest = dirty_disks(&cluster, 1)?.remove(0);
