@@ -107,6 +107,13 @@ impl Limiter {
         Next::Request(request)
     }
 
+    /// Drops the debt of each bucket that has no limit now.
+    pub fn forget_lifted(&mut self, rates: Rates) {
+        for (bucket, rate) in self.buckets.iter_mut().zip(rates.per_second) {
+            bucket.tokens = rate.and(bucket.tokens);
+        }
+    }
+
     /// Adds what each bucket has earned. Returns when each will be out of debt.
     fn fill(&mut self, now: Time, rates: Rates) -> [Time; 3] {
         let seconds = (now - std::mem::replace(&mut self.filled_at, now)).as_secs_f64();

@@ -36,6 +36,10 @@ impl Disk {
         }
     }
 
+    pub(super) fn forget_lifted_limits(&self) {
+        self.limit_gate.limiter.borrow_mut().forget_lifted(self.rates().unwrap_or_default());
+    }
+
     fn rates(&self) -> Option<Rates> {
         Rates::of(&self.entry.borrow().as_ref()?.spec)
     }

@@ -95,3 +95,16 @@ fn a_disk_has_finished_its_writes_by_the_time_that_it_is_read_only() -> Verdict 
     assert!(writes.iter().all(|id| matches!(world.answer(*id), Some((Ok(()), _)))));
     Ok(())
 }
+
+#[test]
+fn a_new_limit_does_not_inherit_the_debt_of_one_that_was_lifted() -> Verdict {
+    let mut world = attached(|_| {})?;
+    for limit in [Some(1), None, Some(1)] {
+        world.edit_entry(LIMITED, |entry| entry.spec.write_limit = limit);
+        world.run_for(secs(1))?;
+        let guest = world.connect(OWNER, LIMITED).expect("it is attached");
+        let write = world.ask(guest, Ask::Write(0..1024));
+        assert!(world.succeeds(write, secs(1))?);
+    }
+    Ok(())
+}
