@@ -28,6 +28,9 @@ const HEADER_ZEROS: usize = 64;
 /// It also has at least so many bytes that are neither zeros nor ours, which a few flipped bits are not.
 const HEADER_BYTES: usize = 16;
 
+/// So much dense data from a drive's first byte on is still taken for noise.
+const NOISE_BYTES: u64 = 20 << 10;
+
 /// What a format is called, and the offset and bytes of its magic.
 type Signature = (&'static str, u64, &'static [u8]);
 
@@ -120,8 +123,8 @@ impl Reader<'_, '_> {
     }
 
     /// Before the first segment, Tandem writes only zeros and superblocks. A format that begins later,
-    /// or that no list has, still puts some fields among those zeros, or else fills more than the one page
-    /// that noise may.
+    /// or that no list has, still puts some fields among those zeros, or else fills more of the drive's start
+    /// than noise may.
     fn find_header(&mut self, superblock: &Superblock) -> io::Result<Option<u64>> {
         let (ours, mut run_bytes) = (superblock.block(), 0);
         for offset in (0..SEGMENTS_OFFSET).step_by(SECTOR_BYTES as usize) {
@@ -130,7 +133,9 @@ impl Reader<'_, '_> {
             let strange = sector.iter().zip(&ours).filter(|(it, ours)| **it != 0 && it != ours);
             let is_strange = strange.count() >= HEADER_BYTES && !sector.starts_with(&MAGIC);
             run_bytes = if is_strange { run_bytes + SECTOR_BYTES } else { 0 };
-            if is_strange && (zeros >= HEADER_ZEROS || run_bytes > COPY_BYTES) {
+            if is_strange
+                && (zeros >= HEADER_ZEROS || (run_bytes > offset && run_bytes > NOISE_BYTES))
+            {
                 return Ok(Some(offset));
             }
         }

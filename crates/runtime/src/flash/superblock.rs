@@ -338,9 +338,9 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_refused_rather_than_taken_for_damage() {
-        let mut raw = Raw { version: 5.into(), ..sample().encode() };
+        let mut raw = Raw { version: 6.into(), ..sample().encode() };
         raw.checksum = raw.expected_checksum().into();
-        assert!(matches!(Superblock::decode(&raw), Err(FlashError::UnknownVersion(5))));
+        assert!(matches!(Superblock::decode(&raw), Err(FlashError::UnknownVersion(6))));
     }
 
     #[test]
