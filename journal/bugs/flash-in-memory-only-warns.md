@@ -16,7 +16,7 @@ they have an `[array]` section for the test array, which the manual tells everyb
 
 ## Fix
 
-Without that section, the daemon and `doctor` refuse a flash file on tmpfs. A production config that has kept the section still gets only the warning. A RAM disk that is a block device is not noticed.
+Without that section, the daemon and `doctor` refuse a flash file on tmpfs. A production config that has kept the section still gets only the warning. A RAM disk of brd or zram is refused in the same way, which `a_ram_disk_is_refused_outside_a_trial` tests.
 
 ## The flash's other warnings
 
@@ -36,3 +36,8 @@ The only setting that weakens anything is `scrub_bytes_per_second = 0`, and the 
 ## Cost
 
 Such a host does not start until its file has been moved to a drive, where it keeps its id and its records.
+
+## What is left
+
+A config that has `[array]` may still keep flash in memory for a disk on a real array. Counting such copies only for the test array's disks would end that. But every local cluster with iSCSI or Ceph is just such a config,
+so those would need a new setting, which the older releases that share their file refuse. It has not been tried.

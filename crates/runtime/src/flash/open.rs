@@ -309,6 +309,12 @@ impl Opening<'_, '_> {
         if self.is_device && self.drive.length()? == 0 {
             return Err(FlashError::Absent);
         }
+        if self.is_device
+            && !self.settings.may_be_in_memory
+            && is_ram_disk(self.file.metadata()?.rdev())
+        {
+            return Err(FlashError::InMemory);
+        }
         let device_bytes = match self.is_device {
             true => ioctl_blksszget(self.file).map_err(io::Error::from)?.into(),
             false => check_file(self.file, self.settings)?,
@@ -444,4 +450,12 @@ fn fit_device(length: u64, size_bytes: u64) -> Result<(), FlashError> {
         return Err(FlashError::DeviceTooSmall { length, size_bytes });
     }
     Ok(())
+}
+
+/// Whether a block device is one of brd's or of zram's.
+pub(super) fn is_ram_disk(number: u64) -> bool {
+    const RAMDISK_MAJOR: u32 = 1;
+    let (major, minor) = (major(number), minor(number));
+    major == RAMDISK_MAJOR
+        || Path::new(&format!("/sys/dev/block/{major}:{minor}/comp_algorithm")).exists()
 }

@@ -372,6 +372,21 @@ fn in_file_system(mount: &str, test: impl FnOnce(&mut Scratch) + std::panic::Unw
 }
 
 #[test]
+fn a_ram_disk_is_refused_outside_a_trial() {
+    assert!(open::is_ram_disk(rustix::fs::makedev(1, 0)));
+    let Ok(number) = fs::read_to_string("/sys/class/zram-control/hot_add") else {
+        return skip("root and zram");
+    };
+    let (name, mut scratch) = (format!("zram{}", number.trim()), Scratch::new());
+    fs::write(format!("/sys/block/{name}/disksize"), SIZE.to_string()).unwrap();
+    (scratch.settings.path, scratch.settings.may_be_in_memory) =
+        (format!("/dev/{name}").into(), false);
+    let refusal = scratch.open().err();
+    fs::write("/sys/class/zram-control/hot_remove", number).ok();
+    assert!(matches!(refusal, Some(FlashError::InMemory)), "{refusal:?}");
+}
+
+#[test]
 fn a_file_without_direct_io_is_refused() {
     in_file_system("mount -t ramfs none $0", |scratch| {
         assert!(matches!(Drive::new(scratch.open().unwrap()), Err(FlashError::NoDirectIo(512))));
