@@ -205,6 +205,10 @@ pub enum Error {
     #[error("{0} is still running: evacuate it and stop its daemon before retiring it")]
     StillRunning(HostId),
     #[error(
+        "no host is taking over {0}'s disks yet, so there is nothing to excuse: run `tandem host failover {0}`, and repeat this if they say `waiting`"
+    )]
+    NothingToExcuse(HostId),
+    #[error(
         "{host}'s key is revoked, but not yet everywhere. Mend this, and repeat the command:{}",
         lines(findings)
     )]

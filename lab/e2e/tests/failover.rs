@@ -427,3 +427,13 @@ fn after_a_power_cut_a_busy_disk_goes_on_without_a_host_that_is_excused() -> Res
     assert!(guest.read(0, 64 << 10)? == data("d0"));
     Ok(())
 }
+
+#[test]
+fn an_excuse_that_comes_before_any_takeover_does_not_pass_for_done() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    dirty_disks(&cluster, 1)?;
+    cluster.kill_together(&["h1", "h2", "h3"])?;
+    let refusal = cluster.run(&["host", "excuse", "h1"]).err().context("it succeeded")?;
+    ensure!(format!("{refusal:#}").contains("nothing to excuse"), "{refusal:#}");
+    Ok(())
+}

@@ -6,8 +6,8 @@ use tandem_protocol::DiskState;
 use tokio::time::{sleep, timeout};
 
 use super::{Operator, POLL, TIMEOUT};
-use crate::error::Result;
-use crate::view::State;
+use crate::error::{Error, Result};
+use crate::view::{ClusterView, DiskView, HostState, State};
 
 impl Operator {
     /// Tells the takeovers that wait for `host` that no other host has old flash. Returns when none waits for it.
@@ -15,12 +15,25 @@ impl Operator {
         self.require_commit("`host excuse`").await?;
         self.client(host).await?;
         self.advise("Those disks lack more than one host, so the others may not have all of their writes. `tandem disk show` names the hosts to start");
+        let mut has_excused = false;
         loop {
-            let mut disks = self.status().await?.disks;
-            disks.retain(|it| {
+            let view = self.status().await?;
+            let disks = Vec::from_iter(view.disks.iter().filter(|it| {
                 it.state == State::Reported(DiskState::Waiting) && it.waiting_for.contains(&host)
-            });
-            let Some(first) = disks.first() else { return Ok(()) };
+            }));
+            let Some(first) = disks.first() else {
+                let is_left = |it: &DiskView| it.state == State::Unknown && it.owner == Some(host);
+                match view.disks.iter().find(|it| may_yet_wait(&view, it, host)) {
+                    Some(disk) => self.note(format!("{} may yet wait for {host}", disk.name)),
+                    None if !has_excused && view.disks.iter().any(is_left) => {
+                        return Err(Error::NothingToExcuse(host));
+                    }
+                    None => return Ok(()),
+                }
+                sleep(POLL).await;
+                continue;
+            };
+            has_excused = true;
             self.note(format!(
                 "disks that wait for {host}: {}, such as {}",
                 disks.len(),
@@ -37,4 +50,14 @@ impl Operator {
             sleep(POLL).await;
         }
     }
+}
+
+/// Whether a takeover of a disk that `host` has held is about to begin, or has yet to say whom it lacks.
+fn may_yet_wait(view: &ClusterView, disk: &DiskView, host: HostId) -> bool {
+    let owner_runs = view.hosts.iter().any(|it| {
+        Some(it.name) == disk.owner && it.name != host && (it.up || it.state == HostState::Starting)
+    });
+    disk.holders.contains(&host)
+        && (disk.state == State::Reported(DiskState::Recovering)
+            || (disk.state == State::Unknown && owner_runs))
 }
