@@ -61,7 +61,7 @@ it failed every operation. Its guest waited 1.4 s at most, and the flash was rai
 
 ## Small formats with dense data
 
-The cramfs image is now left alone too: more than 4 KiB of unexplained sectors in a row, before the first segment, count as another format. `flash_that_data_was_copied_over…` has two such cases.
-Noise over two adjacent pages there now keeps the drive out until they are zeroed.
+The cramfs image is now left alone too: more than 20 KiB of unexplained sectors in a row, from the first byte on, count as another format. `flash_that_data_was_copied_over…` has that case.
 
-What is left is data of 4 KiB or less, with no known signature and under 64 zeros in each sector. That is byte for byte what one rotten page looks like, which must cost nothing.
+A limit of one page, anywhere before the first segment, was tried first. Two fault tests then failed: they require that 17 KiB of noise at the start, and noise that builds up in the unused pages, cost nothing.
+Dense data of 20 KiB or less, with no known signature, is byte for byte such noise. It is still overwritten.

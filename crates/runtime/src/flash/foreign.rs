@@ -199,15 +199,8 @@ mod tests {
     #[test]
     fn flash_that_data_was_copied_over_is_left_alone_wherever_that_lies() {
         let (mib, all_but_last) = (1 << 20, SIZE - COPY_BYTES);
-        let ranges = [
-            0..4608,
-            0..30 << 10,
-            0..64 << 10,
-            0..mib,
-            0..all_but_last,
-            2 * mib..4 * mib,
-            7 * mib..SIZE,
-        ];
+        let ranges =
+            [0..30 << 10, 0..64 << 10, 0..mib, 0..all_but_last, 2 * mib..4 * mib, 7 * mib..SIZE];
         for range in ranges {
             let scratch = used_flash();
             scratch.overwrite(range.start, &vec![7; (range.end - range.start) as usize]);

@@ -1,0 +1,39 @@
+"""A host is stopped, and its drive is reused for a small cramfs image but stays in its config. The
+next start writes over that image. In the control the drive gets ext4, and is left alone.
+
+Cause: 18 KB of dense data at the drive's start look like rot, and the drive's other superblock is
+intact. See journal/bugs/flash-overwrites-another-users-drive.md.
+
+Remedy: ask libblkid what a drive holds before mending its first superblock.
+"""
+# needs: cores=1 gib=1
+
+import random
+import subprocess
+
+from arrays import start_anyway
+from cluster import Cluster
+from common import finish, wait
+
+
+def is_overwritten(kind):
+    with Cluster(hosts=3, flash_size="64M") as c:
+        c.kill("h1")
+        files, image = c.dir / "files", c.dir / "image"
+        files.mkdir()
+        (files / "data").write_bytes(random.Random(1).randbytes(17702))
+        subprocess.run(
+            ["mkfs.cramfs", files, image]
+            if kind == "cramfs"
+            else ["mkfs.ext4", "-qd", files, image, "8M"],
+            check=True,
+        )
+        contents = image.read_bytes()
+        with open(c.flash("h1"), "r+b") as drive:
+            drive.write(contents)
+        start_anyway(c, "h1")
+        return wait(15, lambda: not c.flash("h1").read_bytes().startswith(contents))
+
+
+assert not is_overwritten("ext4"), "the control failed"
+finish(is_overwritten("cramfs"), "the daemon wrote over another user's file system")
