@@ -4,7 +4,8 @@ A tester of the drives copied a stopped host's flash file with plain `cp`. The d
 
 `cp` shares the file's blocks. XFS then asks for direct writes of whole blocks, since it puts smaller ones through the page cache. The daemon took that for the device's sector size.
 
-A better message was suggested, but guests would still have waited for an operator. The daemon now takes the sector size from the alignment of reads, and has XFS give the file its own blocks again before any record is written.
+Having XFS unshare the file with `fallocate` was tried. The call succeeded, but XFS went on asking for whole blocks.
+So the daemon now names the cause and the cure, and meanwhile runs without that drive, so that its guests are served.
 
-The test is `a_file_on_xfs_opens_after_a_copy_has_shared_its_blocks`. If the copy still exists, that start copies the whole file while guests wait. Without room for that, the host runs without flash.
+The test is `a_file_whose_blocks_a_copy_has_shared…`. The drive still needs an operator.
 Linux before 6.14 does not show the sharing, and nothing notices a copy that is made under a running daemon.

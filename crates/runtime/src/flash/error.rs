@@ -71,6 +71,11 @@ pub enum FlashError {
     )]
     NoDirectIo(u64),
     #[error(
+        "a copy has shared its blocks, so its file system no longer writes single sectors safely: \
+         copy it with `cp --reflink=never`, put that copy in its place, and restart the daemon"
+    )]
+    SharedBlocks,
+    #[error(
         "it is in memory, so a power cut would lose acknowledged writes: move it to a drive. Only a \
          trial, whose config has the test array's [array] section, may keep flash in memory"
     )]
@@ -181,6 +186,7 @@ impl FlashError {
             | Self::StillClaimed
             | Self::Hung(_)
             | Self::Unfinished
+            | Self::SharedBlocks
             | Self::Shrunk { .. }
             | Self::ReadOnly => true,
             // A drive that returns noise looks the same.

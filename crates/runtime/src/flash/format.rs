@@ -163,16 +163,6 @@ pub fn allocate(file: &File, size_bytes: u64, progress: &Progress) -> io::Result
     }
 }
 
-/// Gives a regular file blocks of its own, where it shares them with a copy. Its contents stay the same.
-pub fn unshare(file: &File, progress: &Progress) -> Result<(), FlashError> {
-    let size_bytes = file.metadata()?.len();
-    in_steps(0..size_bytes).try_for_each(|(offset, len)| {
-        progress.step()?;
-        fallocate(file, FallocateFlags::UNSHARE_RANGE, offset, len)
-            .map_err(|error| FlashError::NoRoom { size_bytes, error: error.into() })
-    })
-}
-
 /// The offset and length for each call of `fallocate`.
 fn in_steps(bytes: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
     let offsets = bytes.clone().step_by(FALLOCATE_STEP_BYTES as usize);

@@ -90,9 +90,6 @@ impl Medium {
         let drive = Access::blocking(&file);
         let opening = Opening { file: &file, drive: &drive, is_device, host, settings, progress };
         let (superblock, is_new) = opening.prepare(purpose)?;
-        if has_shared_blocks(&file) {
-            format::unshare(&file, progress)?;
-        }
         format::label(&file);
         // A host reports what it reads as durable, and the last run may have died in mid-write.
         file.sync_all()?;
@@ -168,6 +165,7 @@ fn check_file(file: &File, settings: &FlashSettings) -> Result<u64, FlashError> 
     match format::is_in_memory(file) {
         true if settings.may_be_in_memory => Ok(0),
         true => Err(FlashError::InMemory),
+        false if has_shared_blocks(file) => Err(FlashError::SharedBlocks),
         false => direct_io_alignment(file, settings.sector_bytes),
     }
 }

@@ -412,7 +412,7 @@ fn a_file_system_that_only_pretends_to_have_direct_io_is_refused_before_anything
 }
 
 #[test]
-fn a_file_on_xfs_opens_after_a_copy_has_shared_its_blocks() {
+fn a_file_whose_blocks_a_copy_has_shared_is_left_out_until_it_is_copied_in_full() {
     let image = Scratch::new();
     File::create(&image.settings.path).unwrap().set_len(320 << 20).unwrap();
     in_file_system(
@@ -427,8 +427,14 @@ fn a_file_on_xfs_opens_after_a_copy_has_shared_its_blocks() {
                     .unwrap()
                     .success()
             );
-            let medium = scratch.open().unwrap();
-            assert!(medium.superblock == before && !device::has_shared_blocks(&medium.file));
+            if !device::has_shared_blocks(&scratch.file()) {
+                return skip("Linux 6.14");
+            }
+            let refusal = scratch.open().err().unwrap();
+            assert!(matches!(refusal, FlashError::SharedBlocks) && refusal.is_device_failure());
+            let contents = fs::read(path).unwrap();
+            fs::remove_file(path).and_then(|()| fs::write(path, contents)).unwrap();
+            assert_eq!(scratch.open().unwrap().superblock, before);
         },
     );
 }
