@@ -8,4 +8,4 @@ The entry keeps `has_timed_lease`, and a taker still waits 500 ms for it, becaus
 The tests are `a_removed_switch_is_refused_by_name_unless_it_is_off` and `a_taker_waits_out_a_timed_lease_and_has_none_itself`.
 
 Those who used it lose [what it gained](../read-proof.md): 13 µs of a hit's median, and hits without a trip to the array on write-through disks.
-A taker that had the setting also waited after a recovery, in case a host that was given up had a lease which no ledger showed. That guess went with the setting. So turn it off on all hosts of 0.4.0 before the upgrade.
+Until format 3 is committed, a takeover after a recovery waits those 500 ms too, since the recovery may have missed the epoch of such an owner.
