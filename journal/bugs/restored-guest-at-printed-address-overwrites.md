@@ -36,3 +36,6 @@ The test is `a_guest_whose_printed_address_an_earlier_hook_passed_by_is_restored
 
 A tester of the clients gave a guest a qcow2 file whose backing image was a printed address. libvirt adds the backing chain after `prepare`, so `started` found a disk and no note, and refused every start.
 `prepare` now leaves that note for every guest, at no other cost. The test is `a_guest_starts_on_a_file_whose_backing_image_is_a_disk`.
+
+Checking Nova's guests was weighed, and not tried. Nova hot-plugs a volume without `--guest`, so a guest's first volume would have no ticket or a void one, and by reading its rightful migration would be refused.
+The hook could note the printed addresses to which it gave a ticket, and check only those. That would need a run on a whole OpenStack.
