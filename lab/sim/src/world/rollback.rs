@@ -57,9 +57,8 @@ impl World {
         [&volume.visible, &volume.durable].iter().all(|it| self.superblock_on(disk, it) == found)
     }
 
-    /// Whether hosts must mend [`Self::slip_volume_back`] now. They need not if the array has refused to
-    /// write the superblock, or the volume is of another size than its entry says. Format 1 has no
-    /// counter, so a write-through that it loses this way goes unnoticed.
+    /// Whether hosts must mend [`Self::slip_volume_back`] now. They need not if the volume is of another size
+    /// than its entry says.
     pub(crate) fn may_slip_back(&self, disk: DiskId) -> bool {
         let Some(volume) = self.array.volumes.get(&disk) else { return false };
         !self.needs_recovery()

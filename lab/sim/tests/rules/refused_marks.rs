@@ -152,6 +152,9 @@ fn a_full_pool_holds_up_no_drain_whose_writes_all_have_their_mark() -> Verdict {
         }
         world.inject(Fault::VolumeFull(DISK));
         world.require(OWNER, Command::Drain(DISK))?;
+        if writes_through {
+            world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+        }
     }
     Ok(())
 }
