@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use serde::Serialize;
 use tandem_admin::view::ClusterView;
 use tandem_protocol::units::{format_seconds, format_size, parse_duration, parse_size};
-use tandem_protocol::{Load, MAX_ARRAY_BYTES, Sizing, Tuning};
+use tandem_protocol::{Load, MAX_ARRAY_BYTES, Policy, Sizing, Tuning};
 
 use crate::global::Global;
 use crate::operate::look;
@@ -171,6 +171,10 @@ impl Args {
             let seen = outlooks().map(|it| it.array_writes_per_second).sum();
             self.array_iops = self.array_iops.or(positive(seen));
         }
+        // Write-throughs go first, and destage gets what is left.
+        let through = view.disks.iter().filter(|it| it.policy == Some(Policy::WriteThrough));
+        let taken: f64 = through.filter_map(|it| Some(it.outlook?.array_writes_per_second)).sum();
+        self.array_iops = self.array_iops.map(|all| (all - taken).max(all / 100.0));
         let sum = |of: fn(Load) -> f64| outlooks().filter_map(|it| it.load).map(of).sum::<f64>();
         let Some(runs) = Some(sum(|it| it.runs_per_second)).filter(|it| *it >= 1.0) else { return };
         let run_bytes = sum(|it| it.runs_per_second * it.run_bytes) / runs;
@@ -274,4 +278,25 @@ fn text(Answer { given, fullest_percent, advised_operation_bytes, peaks, .. }: &
         }
     };
     [verdict, inputs, table, advice].join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args as _, FromArgMatches};
+    use tandem_admin::view::DiskView;
+    use tandem_protocol::Outlook;
+
+    use super::*;
+
+    #[test]
+    fn what_write_through_disks_take_of_the_array_is_not_left_for_destage() {
+        let command = Args::augment_args(clap::Command::new("sizing"));
+        let given = command.get_matches_from(["sizing", "--array-iops", "1000"]);
+        let mut args = Args::from_arg_matches(&given).unwrap();
+        let outlook = Some(Outlook { array_writes_per_second: 300.0, ..Outlook::default() });
+        let disk = |policy| DiskView { policy: Some(policy), outlook, ..DiskView::default() };
+        let disks = [Policy::WriteBack, Policy::WriteThrough].map(disk).into();
+        args.fill_in(&ClusterView { disks, ..ClusterView::default() });
+        assert_eq!(args.array_iops, Some(700.0));
+    }
 }

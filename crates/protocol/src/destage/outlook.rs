@@ -124,7 +124,9 @@ impl Growth {
         let sum = |of: fn(&Load) -> f64| loads.iter().map(of).sum::<f64>();
         let even =
             sum(|it| it.runs_per_second * it.copy_bytes()) / sum(|it| it.log_bytes_per_second);
-        let array_writes: f64 = disks().map(|it| it.outlook.array_writes_per_second).sum();
+        // What a write-through disk takes of the array frees no flash.
+        let logging = disks().filter(|it| it.log_bytes > 0 || it.outlook.load.is_some());
+        let array_writes: f64 = logging.map(|it| it.outlook.array_writes_per_second).sum();
         let means = Means {
             log_capacity_bytes: capacity,
             array_writes_per_second: array_writes * luck.worth_of_a_write(1.0 - even),
