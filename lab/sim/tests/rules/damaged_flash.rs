@@ -205,3 +205,22 @@ pub fn a_mirror_restarts_with_known_rot(seed: u64) -> Verdict {
 fn known_rot_is_repaired_after_a_restart_in_either_format() -> Verdict {
     (0..6).try_for_each(a_mirror_restarts_with_known_rot)
 }
+
+/// The write's segment has no summary, so a start finds only the records that are intact.
+#[test]
+fn a_restart_does_not_forget_that_the_last_write_has_rotted() -> Verdict {
+    let mut world = scene(Layout::plain(2), 1)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.allow_loss();
+    world.inject(Fault::Wiped(OWNER));
+    world.inject_for(Fault::Down(MIRROR), ms(1));
+    world.run_for(secs(20))?;
+    world.rot_data(MIRROR, DISK, 0);
+    world.run_for(secs(20))?;
+    world.inject_for(Fault::Down(MIRROR), ms(1));
+    world.run_for(secs(1))?;
+    world.lift(Fault::Wiped(OWNER));
+    world.run_for(secs(10))?;
+    assert_eq!(world.state(DISK)?, Some(DiskState::Lost));
+    Ok(())
+}
