@@ -291,6 +291,9 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [attach-during-pool-migration-is-discarded.md](attach-during-pool-migration-is-discarded.md): A volume that was attached during its migration was discarded.
 - [attach-during-snapshot-reimage.md](attach-during-snapshot-reimage.md): An attach did not wait for a reimage from a snapshot.
 - [attach-overtakes-a-waiting-reimage.md](attach-overtakes-a-waiting-reimage.md): An attach overtook a reimage that waited for a copy.
+- [audit-passes-what-it-cannot-see.md](audit-passes-what-it-cannot-see.md): The audit's scenario `debt` proved nothing, and its checker passed two wrong histories.
+- [autostart-gives-up-at-a-leftover-migration.md](autostart-gives-up-at-a-leftover-migration.md): An autostart gave up at a leftover migration.
+- [bad-fence-sector-stops-every-login.md](bad-fence-sector-stops-every-login.md): One bad sector stopped every login.
 - [bad-ledger-page-makes-a-drive-old.md](bad-ledger-page-makes-a-drive-old.md): One bad page of a ledger made its drive an older copy.
 - [banned-neighbour-loses-its-lock.md](banned-neighbour-loses-its-lock.md): An idle image stayed without its lock after its client was banned.
 - [borrowed-pair-escapes-its-ending.md](borrowed-pair-escapes-its-ending.md): A LUN used sessions that no taker would end.
@@ -298,40 +301,71 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [bystander-takes-from-owner-without-etcd.md](bystander-takes-from-owner-without-etcd.md): A host that held nothing took a disk from a running owner.
 - [ceph-conf-aborts-the-daemon.md](ceph-conf-aborts-the-daemon.md): A bad ceph.conf aborted the daemon.
 - [change-freezes-a-cut-off-owner.md](change-freezes-a-cut-off-owner.md): A change froze an owner that was cut off from its log.
+- [copied-flash-file-stops-its-host.md](copied-flash-file-stops-its-host.md): A copy of a flash file on XFS kept its daemon from starting.
 - [crash-during-trims-blocks-changes.md](crash-during-trims-blocks-changes.md): A crash during trims held up every change of the disk.
 - [cut-at-switch-over-lets-a-stale-guest-win.md](cut-at-switch-over-lets-a-stale-guest-win.md): A cut at the switch-over let a stale guest win.
 - [cut-off-owner-never-makes-way.md](cut-off-owner-never-makes-way.md): An owner that was cut off from its log never made way.
+- [dead-arrival-takes-a-saved-guests-ticket.md](dead-arrival-takes-a-saved-guests-ticket.md): A dead arrival cost a saved guest its ticket.
+- [dead-destination-takes-a-live-guests-disk.md](dead-destination-takes-a-live-guests-disk.md): A disk's earlier migration passed for half of its group's.
 - [deleting-leftover-attachment-detaches-guest.md](deleting-leftover-attachment-detaches-guest.md): Deleting a leftover attachment detached the running guest.
+- [destroyed-copys-write-lands-later.md](destroyed-copys-write-lands-later.md): A destroyed copy's write landed on newer data.
 - [detach-forgets-a-forced-out-guest.md](detach-forgets-a-forced-out-guest.md): A detach made a host forget a guest that had been forced out.
 - [detach-misses-guest-whose-relay-died.md](detach-misses-guest-whose-relay-died.md): A detach without force succeeded under a guest whose relay had died.
 - [detached-disk-keeps-its-holders.md](detached-disk-keeps-its-holders.md): A detached disk kept its holders.
+- [detached-disk-waits-for-its-owners-path.md](detached-disk-waits-for-its-owners-path.md): A detached disk did not drain while its host had no path to the array.
 - [discard-writes-its-fence-into-the-data.md](discard-writes-its-fence-into-the-data.md): `disk remove --discard` wrote its fence into the data.
 - [draining-snapshots-block-every-attach.md](draining-snapshots-block-every-attach.md): Waiting snapshots stopped a back end's attaches.
+- [emptied-socket-folder-hides-a-guest.md](emptied-socket-folder-hides-a-guest.md): An emptied socket folder hid a forced-out guest.
 - [evacuated-host-is-still-needed.md](evacuated-host-is-still-needed.md): A takeover waited for a host that had been evacuated.
 - [failed-migration-aborts-the-previous-one.md](failed-migration-aborts-the-previous-one.md): A failed live migration aborted the one before it.
 - [failed-start-rewrites-a-numbered-guests-ticket.md](failed-start-rewrites-a-numbered-guests-ticket.md): A failed start overwrote the ticket of a guest whose name was a number.
+- [failover-clings-to-a-pathless-destination.md](failover-clings-to-a-pathless-destination.md): A fail-over kept to a destination that could not take the group.
+- [failover-from-old-host-stops-the-upgrade.md](failover-from-old-host-stops-the-upgrade.md): A fail-over from a host of 0.3.0 stopped the upgrade.
 - [failover-passes-over-the-destination.md](failover-passes-over-the-destination.md): A fail-over took a disk from the guest at its migration's destination.
 - [failover-picks-a-host-without-a-path.md](failover-picks-a-host-without-a-path.md): A fail-over gave disks to the one host that could not reach the array.
+- [failover-switches-off-the-journals-pacing.md](failover-switches-off-the-journals-pacing.md): After a fail-over without a mirror, overwrites stopped until the debt had drained.
+- [fifth-force-forgets-a-guest.md](fifth-force-forgets-a-guest.md): A fifth force made a disk forget its first old guest.
 - [first-host-without-array-stops-cinder.md](first-host-without-array-stops-cinder.md): One host's lost path to the array stopped a Cinder back end.
 - [force-after-slow-handover-does-nothing.md](force-after-slow-handover-does-nothing.md): A force after a slow handover shut nobody out.
+- [force-for-each-disk-ends-its-own-address.md](force-for-each-disk-ends-its-own-address.md): Forcing each disk of a group in turn ended the first one's new address.
 - [force-on-the-same-host-spares-the-group.md](force-on-the-same-host-spares-the-group.md): A force on a group's own host ended only one disk.
+- [forced-detach-waits-for-cut-off-host.md](forced-detach-waits-for-cut-off-host.md): A forced detach waited for a host that only etcd heard.
+- [full-in-says-never-while-flash-fills.md](full-in-says-never-while-flash-fills.md): `FULL IN` gave no warning while etcd or one volume was away.
 - [full-pool-keeps-an-unused-disk.md](full-pool-keeps-an-unused-disk.md): A disk that had never been opened could not be removed from a full pool.
+- [full-pool-lets-a-journaled-image-roll-back.md](full-pool-lets-a-journaled-image-roll-back.md): A journaled image was rolled back under its live owner.
 - [full-pool-zeroes-a-clones-data.md](full-pool-zeroes-a-clones-data.md): A full pool zeroed a clone's data, and broke librbd's journal.
 - [garbled-drive-is-removed-unrepaired.md](garbled-drive-is-removed-unrepaired.md): A drive with damaged records was removed before their repair.
+- [going-back-fails-large-requests.md](going-back-fails-large-requests.md): Going back to 0.3.0 failed a guest's large requests.
 - [group-moves-with-a-stopped-disk.md](group-moves-with-a-stopped-disk.md): A force moved a group although one of its volumes had gone back in time.
 - [guest-lost-its-second-cpus-timer.md](guest-lost-its-second-cpus-timer.md): An emulated guest lost its second CPU's timer while it booted.
+- [guests-note-outlives-its-use.md](guests-note-outlives-its-use.md): A guest's note kept a disk that the guest no longer had.
 - [half-arrived-group-is-split.md](half-arrived-group-is-split.md): A group that had half arrived was split.
 - [held-write-is-never-woken.md](held-write-is-never-woken.md): A held write was not woken when there was room again.
 - [hook-overlooks-a-single-quoted-path.md](hook-overlooks-a-single-quoted-path.md): The hook overlooked a disk that was given as JSON with single quotes.
+- [host-clings-to-stalled-etcd-member.md](host-clings-to-stalled-etcd-member.md): Hosts stayed with a member of etcd whose disk had hung.
+- [huge-setting-kills-the-daemon.md](huge-setting-kills-the-daemon.md): A huge tuning value killed the daemon.
 - [hung-block-device-holds-its-daemon.md](hung-block-device-holds-its-daemon.md): A hung block device kept its daemon from exiting.
+- [isolated-host-is-not-named.md](isolated-host-is-not-named.md): A host's trouble with etcd hid its other troubles.
 - [joining-drive-is-stranded.md](joining-drive-is-stranded.md): `host drive add` never returned if the other drive died meanwhile.
 - [late-drive-at-a-dismissed-path.md](late-drive-at-a-dismissed-path.md): A late drive was never taken in where another had been removed.
+- [late-drive-loses-to-a-removed-one.md](late-drive-loses-to-a-removed-one.md): A host gave up a drive that was only late.
 - [late-frame-stays-in-new-space.md](late-frame-stays-in-new-space.md): A late frame stayed in a grown disk's new space.
 - [late-ledger-keeps-a-missing-drive.md](late-ledger-keeps-a-missing-drive.md): A ledger that was read late kept a missing drive from leaving.
 - [listed-snapshot-passes-for-a-managed-save.md](listed-snapshot-passes-for-a-managed-save.md): A listed snapshot of memory passed for a managed save.
 - [migration-misses-an-attach.md](migration-misses-an-attach.md): A migration shrank a volume that was extended meanwhile.
+- [migration-takes-a-shared-disk.md](migration-takes-a-shared-disk.md): A migration took a shared disk from its other guest.
+- [moved-host-is-called-at-its-old-address.md](moved-host-is-called-at-its-old-address.md): A host that had moved was called at its old address.
+- [new-disk-repeats-a-chosen-serial.md](new-disk-repeats-a-chosen-serial.md): A new disk got the serial number that was chosen for another.
+- [new-limit-inherits-old-debt.md](new-limit-inherits-old-debt.md): A new limit inherited the debt of one that had been lifted.
 - [old-drive-wins-over-a-late-one.md](old-drive-wins-over-a-late-one.md): A replaced drive won over the real one, which was late.
+- [old-recover-undoes-unsharing.md](old-recover-undoes-unsharing.md): The recovery of 0.3.0 made a disk shared again.
+- [open-peer-port-passes-the-check.md](open-peer-port-passes-the-check.md): `certs check` and a revocation passed although etcd's peer port was open.
+- [partners-lack-a-third-domain.md](partners-lack-a-third-domain.md): Some hosts had no partner in a small third domain.
+- [peer-outage-freezes-a-serving-owner.md](peer-outage-freezes-a-serving-owner.md): An owner misjudged whether a holder could drain its disk.
+- [prompt-excuse-does-nothing.md](prompt-excuse-does-nothing.md): An early `host excuse` succeeded and did nothing.
 - [protected-before-etcd-knows.md](protected-before-etcd-knows.md): `underprotected_bytes` reached 0 before etcd knew.
+- [qemu-cannot-reach-another-socket-dir.md](qemu-cannot-reach-another-socket-dir.md): Under the packaged unit, QEMU could not reach another `socket_dir`.
+- [rbd-growth-uses-up-the-write-limit.md](rbd-growth-uses-up-the-write-limit.md): Growing an RBD image stopped its destage.
 - [rbd-lock-is-broken-without-a-ban.md](rbd-lock-is-broken-without-a-ban.md): An owner broke another program's lock without banning it.
 - [rbd-rollback-to-an-earlier-disks-stamp.md](rbd-rollback-to-an-earlier-disks-stamp.md): A roll-back to an earlier disk's stamp went unnoticed.
 - [rbd-stamp-overwrites-data.md](rbd-stamp-overwrites-data.md): An RBD image's stamp overwrote data past a wrong size.
@@ -341,35 +375,59 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [reads-wait-for-a-guest-that-reset-its-disk.md](reads-wait-for-a-guest-that-reset-its-disk.md): Reads waited without end for a guest that had reset its disk.
 - [rebuild-with-dirty-data-fails.md](rebuild-with-dirty-data-fails.md): A rebuild failed if its root volume had much dirty data.
 - [recover-forgets-a-forced-out-guest.md](recover-forgets-a-forced-out-guest.md): A recovery forgot the latest forced-out guest.
+- [recover-forgets-a-retirement.md](recover-forgets-a-retirement.md): A recovery forgot that a host was retired, for good.
+- [recover-succeeds-with-no-host.md](recover-succeeds-with-no-host.md): A recovery exited with 0 although etcd was empty and no host had answered.
 - [removal-drops-the-repaired-copy.md](removal-drops-the-repaired-copy.md): A removal dropped a host's only good copy of a record.
 - [removal-takes-the-last-good-drive.md](removal-takes-the-last-good-drive.md): A removal took a host's last good drive out of use.
 - [removal-takes-the-next-disk-of-that-name.md](removal-takes-the-next-disk-of-that-name.md): One removal removed two disks of the same name.
 - [remove-accepts-a-rolled-back-volume.md](remove-accepts-a-rolled-back-volume.md): `disk remove` called a volume that had lost writes a plain image.
 - [removed-drive-ousts-the-new-set.md](removed-drive-ousts-the-new-set.md): A removed drive came back once its set had been replaced.
+- [removed-drives-path-misleads-a-start.md](removed-drives-path-misleads-a-start.md): A blank drive is judged by its path.
+- [renamed-machine-uses-its-old-key.md](renamed-machine-uses-its-old-key.md): A machine that had joined as a new host used its old key.
 - [repeated-delete-discards-retyped-volume.md](repeated-delete-discards-retyped-volume.md): Deleting a retyped volume's old image discarded its live disk.
 - [repeated-force-cuts-off-the-new-guest.md](repeated-force-cuts-off-the-new-guest.md): A force that was repeated after a restart ended the rightful guest.
+- [replaced-owner-probes-a-removed-volume.md](replaced-owner-probes-a-removed-volume.md): A replaced caretaker probed the volume of a removed disk.
+- [replugged-disk-is-hung-up-on.md](replugged-disk-is-hung-up-on.md): The relay hung up on a disk that was plugged in again.
 - [reset-drive-is-never-reopened.md](reset-drive-is-never-reopened.md): A drive that came back as another device was never opened again.
+- [restart-forgets-a-rotten-last-write.md](restart-forgets-a-rotten-last-write.md): A restart forgot that the last write had rotted.
 - [restart-forgets-rot.md](restart-forgets-rot.md): A restart made a rotten copy count again.
+- [restore-takes-its-disks-by-force.md](restore-takes-its-disks-by-force.md): A restore took its disks by force, and so refused itself.
 - [restored-guest-at-printed-address-overwrites.md](restored-guest-at-printed-address-overwrites.md): A guest was restored unchecked if its disk was at a printed address.
+- [resumed-guest-cannot-plug-a-disk.md](resumed-guest-cannot-plug-a-disk.md): A resumed guest could not hot-plug a disk that was failed over.
+- [reused-lun-number-starves-the-new-disk.md](reused-lun-number-starves-the-new-disk.md): A disk whose LUN had gone kept cutting off the disk that had its number.
+- [rollback-while-stamps-are-refused.md](rollback-while-stamps-are-refused.md): A volume that refused or hid its stamps could go back unnoticed.
+- [rotten-inode-stops-the-daemon.md](rotten-inode-stops-the-daemon.md): A rotten inode, or a drive that had shrunk, kept its daemon from starting.
 - [saved-guest-resumes-on-a-restored-image.md](saved-guest-resumes-on-a-restored-image.md): A saved guest resumed on an image that had been restored.
 - [saved-guest-resumes-on-another-disk.md](saved-guest-resumes-on-another-disk.md): A saved guest resumed on another disk of the same name.
+- [second-checkpoint-uri-dies-in-a-restart.md](second-checkpoint-uri-dies-in-a-restart.md): A checkpoint's second URI went for good in a restart.
 - [second-plug-shuts-out-the-first-guest.md](second-plug-shuts-out-the-first-guest.md): A restart took a shared disk from the guest that had hot-plugged it first.
 - [second-qemu-behind-another-process.md](second-qemu-behind-another-process.md): A second QEMU was served if another process connected for it.
 - [simulated-operator-misjudges-drives.md](simulated-operator-misjudges-drives.md): Three mistakes of the simulator with several drives.
+- [sizing-overlooks-write-through-disks.md](sizing-overlooks-write-through-disks.md): `tandem sizing` overlooked write-through disks.
 - [skipped-segments-stay-unmarked.md](skipped-segments-stay-unmarked.md): Skipped segments never got their marks.
 - [slowed-drafts-expire.md](slowed-drafts-expire.md): A slowed disk's drafts expired, and crossed the link twice.
 - [smaller-drive-is-never-taken-back.md](smaller-drive-is-never-taken-back.md): A host's smaller drive was refused after being late once.
 - [snapshot-grows-with-later-extend.md](snapshot-grows-with-later-extend.md): A snapshot had the size of a later extend.
+- [stale-memory-is-restored-without-libvirt.md](stale-memory-is-restored-without-libvirt.md): Stale memory was restored without libvirt.
 - [stalled-host-carries-out-old-request.md](stalled-host-carries-out-old-request.md): A host that came back carried out a request that its caller had given up.
 - [stalled-lun-and-a-force-close-lio.md](stalled-lun-and-a-force-close-lio.md): With one LUN stalled, ending a host's sessions closed LIO to every host.
+- [standby-takes-from-owner-without-etcd.md](standby-takes-from-owner-without-etcd.md): A standby took the disk of an owner that its mirror still heard.
 - [stopping-guest-ends-anothers-migration.md](stopping-guest-ends-anothers-migration.md): The hook settled migrations wrongly when a guest stopped.
 - [stranded-owner-never-serves-again.md](stranded-owner-never-serves-again.md): An owner made way for a drain that nobody could do.
 - [suspect-drives-cannot-give-one-up.md](suspect-drives-cannot-give-one-up.md): A missing drive could not be given up while the others were suspect.
 - [takeover-awaits-a-dropped-frame.md](takeover-awaits-a-dropped-frame.md): A takeover waited for a frame that the array had dropped.
 - [takeover-cuts-rbd-rollback-short.md](takeover-cuts-rbd-rollback-short.md): A takeover cut an RBD roll-back short.
-- [two-seeds-hang.md](two-seeds-hang.md): Two seeds that hang.
+- [timed-lease-trusts-clocks.md](timed-lease-trusts-clocks.md): `timed_read_lease` let a replaced guest read stale data.
+- [trims-count-as-work.md](trims-count-as-work.md): A trim's length counted as work.
+- [two-seeds-hang.md](two-seeds-hang.md): Two seeds that hung.
+- [unmounted-flash-is-taken-for-blank.md](unmounted-flash-is-taken-for-blank.md): A flash file that was mounted late was taken for blank.
+- [unplugged-disk-admits-a-snapshot.md](unplugged-disk-admits-a-snapshot.md): An unplugged disk admitted a snapshot of memory.
 - [unreadable-superblock-drops-witnesses.md](unreadable-superblock-drops-witnesses.md): An owner forgot its witnesses when the superblock failed.
+- [waiting-drains-shut-the-admin-port.md](waiting-drains-shut-the-admin-port.md): Waiting drains took all of a host's admin connections.
+- [waits-that-guard-against-a-loss.md](waits-that-guard-against-a-loss.md): Three waits whose remedies would allow a loss.
 - [write-is-acknowledged-after-its-start-was-lost.md](write-is-acknowledged-after-its-start-was-lost.md): A write was acknowledged after its start was lost.
+- [write-outruns-a-failed-sync.md](write-outruns-a-failed-sync.md): One thread acknowledged a write just after another's sync had failed.
+- [write-through-is-lost-with-its-owner.md](write-through-is-lost-with-its-owner.md): A write-through was lost unnoticed together with its owner.
 
 ## The scripts, run again
 
