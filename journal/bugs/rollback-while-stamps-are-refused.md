@@ -45,3 +45,5 @@ A tester of the fix found three faults in it. Each has a test beside those above
 
 A trim that goes through is answered although a full pool refuses both places. A pool that redirects writes may have room for a stamp only after many trims, so a guest that sends one at a time would wait for ever.
 If the volume then goes back, the trimmed data returns. Counting the trim in the ledger alone would stop every such disk at its next login.
+
+A second reader saw a fix that is left to try: keep such trims' ranges in two ledgers, and repeat them at each login until a mark covers them.

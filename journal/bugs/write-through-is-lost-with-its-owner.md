@@ -32,9 +32,13 @@ Either can wait for about half a second if such a host has only just fallen sile
 ## Attack
 
 A tester of the fix cut the power, had the array lose the last write-through, and started a host that had not been told first. It became caretaker and stamped the volume before the others were back.
-A takeover now asks again once it has heard its members, and a caretaker with nothing to drain waits until a host that knows the counter has answered. The test is `the_first_host_to_boot_does_not_stamp…`.
+A takeover now asks again once it has heard its members, and a caretaker with nothing to drain waits while the owner and any of its partners are silent. The test is `the_first_host_to_boot_does_not_stamp…`.
 An attach does not wait for that, or a disk that has everything on the array would need an operator after any two deaths.
+
+At first any counter of that epoch ended the wait, and no drain did. A second tester showed that a former partner has an old counter, and that a drain hung. The tests are `nor_does_a_former_partner` and `a_drain_does_not_wait_for…`.
 
 ## What is left
 
 An owner that no peer answers still writes through, as promise 4 requires. If it then dies and the volume goes back, no host knows. The same holds for an attach while the owner and the peer are both silent, and until format 3 is committed.
+
+A second reader saw a fix that is left to try: keep in the entry the mark that a takeover found, and stop the disk when a returning host has a higher counter of that epoch.

@@ -20,7 +20,7 @@ use crate::task::Window;
 use crate::volume::counter::CounterSector;
 use crate::volume::stamp::Round;
 use crate::volume::superblock::JournalSuperblock;
-use crate::{ArrayOp, Entry, Stamp, Tenure, Time};
+use crate::{ArrayOp, Entry, Stamp, Time};
 
 /// How often the array must fail a write of the sector before stamps stand in for it.
 const TRIES: u32 = 3;
@@ -160,19 +160,14 @@ impl Owner {
     }
 
     /// Asks again before the epoch opens, since hosts may have started after the login. Returns those that
-    /// are still silent, if no host that knows the last epoch's counter has answered.
+    /// are still silent, and may know a higher counter than those that answer.
     pub async fn confirm_counter(&self) -> Vec<HostId> {
         let (counter, silent) = self.ask_peers_for_counter().await;
         if Some(counter) > self.counter.inherited.get() {
             self.counter.inherited.set(Some(counter));
             self.verify_volume().await;
         }
-        let is_known = |it: Tenure| {
-            it.host == self.node.me.host
-                || counter.max(self.node.ledger.counter(self.disk.id).unwrap_or_default()).epoch()
-                    >= it.epoch
-        };
-        if self.entry().owner.is_none_or(is_known) { Vec::new() } else { silent }
+        silent
     }
 
     /// A migration's source has told its counter already, unless this is `None`.

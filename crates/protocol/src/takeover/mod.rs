@@ -253,6 +253,7 @@ fn can_wait_at_no_cost(owner: &Owner, adoption: &Adoption) -> bool {
     entry.attachment.is_some_and(|it| it.host != owner.node.me.host)
         && entry.write_set.len() == 1
         && adoption.log.is_empty()
+        && owner.disk.waiting_commands.get() == 0
         && entry.migration.is_none()
         && entry.held_checkpoint().is_none()
 }

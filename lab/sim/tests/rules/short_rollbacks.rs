@@ -442,12 +442,38 @@ fn a_lost_write_through_from_before_a_takeover_also_stops_the_owner_after_next()
 fn the_first_host_to_boot_does_not_stamp_over_a_lost_write_through() -> Verdict {
     for first in [Node(1), Node(2)] {
         let mut world = written_through_since_snapshot(1)?;
-        (0..3).for_each(|node| world.inject(Fault::Down(Node(node))));
-        world.inject(Fault::VolumeRolledBack(DISK));
-        world.lift(Fault::Down(first));
-        world.run_for(secs(60))?;
-        (0..3).map(Node).filter(|it| *it != first).for_each(|it| world.lift(Fault::Down(it)));
-        stops_until_put_right(&mut world, OWNER)?;
+        stops_although_one_host_boots_early(&mut world, first)?;
     }
     Ok(())
+}
+
+#[test]
+fn nor_does_a_former_partner() -> Verdict {
+    for first in [Node(1), Node(2)] {
+        let mut world = with_snapshot(writing_through(), 1)?;
+        world.inject(Fault::Down(first));
+        world.run_for(secs(5))?;
+        world.write(OWNER, DISK, 0..8)?;
+        stops_although_one_host_boots_early(&mut world, first)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_drain_does_not_wait_for_hosts_that_may_know_a_counter() -> Verdict {
+    let mut world = World::new(writing_through(), 1);
+    world.attach(OWNER, DISK)?;
+    [OWNER, Node(2)].into_iter().for_each(|node| world.inject(Fault::Down(node)));
+    world.run_for(secs(60))?;
+    world.require(HEIR, Command::Drain(DISK))
+}
+
+fn stops_although_one_host_boots_early(world: &mut World, first: Node) -> Verdict {
+    world.heal();
+    (0..3).for_each(|node| world.inject(Fault::Down(Node(node))));
+    world.inject(Fault::VolumeRolledBack(DISK));
+    world.lift(Fault::Down(first));
+    world.run_for(secs(60))?;
+    (0..3).map(Node).filter(|it| *it != first).for_each(|it| world.lift(Fault::Down(it)));
+    stops_until_put_right(world, OWNER)
 }
