@@ -78,6 +78,8 @@ SCENARIOS = {
     # Data is logged again only while flash is nearly full. Guests at their full pace would keep it fuller than that.
     "debt": Scenario([in_debt, in_debt, owner_destroyed, *AMID[:4]], "times that flash was full, owners that logged data again", cluster={"hosts": 3, "flash_mib": 32, "array_iops": 200},
                      disks=({"span_mib": 96, "pace": 0.15},) * 2, load=("surges", "surges", "mixed")),
+    "deep-debt": Scenario([in_debt, in_debt, owner_destroyed, *AMID[:4]], "times that flash was full", cluster={"hosts": 3, "flash_mib": 32, "array_iops": 500},
+                          disks=({"span_mib": 96},) * 2, load=("surges", "surges", "mixed")),
     "compacting": Scenario([in_debt, in_debt, migrations, forced_attach, owner_alone], "owners that logged data again", (resize, retune),
                            {"hosts": 3, "flash_mib": 32, "array_iops": 100}, disks=({"span_mib": 24},), load=("surges", "surges", "trims")),
     "copies-and-faults": Scenario([*map(amid_copies, [outages, everything_killed, owner_alone, migrations_amid_outages, migrations, forced_attach_amid_outages, etcd_lost])],

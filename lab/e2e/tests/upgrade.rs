@@ -66,14 +66,16 @@ fn lose_etcd(cluster: &Cluster) -> Result<()> {
     cluster.start("etcd")
 }
 
-/// Waits for what the manual asks before each host. A busy machine makes a loaded cluster slow, which is no reason to wait.
+/// Waits until `status` has no problem but latency, which depends on the machine.
 fn wait_until_sound(cluster: &Cluster) -> Result<()> {
     wait_for("a sound cluster", || {
         let Err(failure) = cluster.run(&["status", "--check"]) else { return Ok(()) };
         let view: Value = tandem(cluster, &["--json", "status"])?.parse()?;
         let problems = view["problems"].as_array().context("there is no list of problems")?;
-        let is_slowness =
-            |it: &Value| it["code"].as_str().is_some_and(|it| it.starts_with("slow-"));
+        let is_slowness = |it: &Value| {
+            it["code"].as_str().is_some_and(|it| it.starts_with("slow-"))
+                && !it.to_string().contains("acknowledge no records")
+        };
         let is_only_slow = problems.iter().any(is_slowness)
             && problems.iter().all(|it| is_slowness(it) || it["severity"] == "notice");
         ensure!(is_only_slow, "{failure:#}: {problems:?}");
