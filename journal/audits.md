@@ -560,3 +560,23 @@ Second readers found these tests weaker than before:
 - The simulator clears an unmarked drive's skip map. This was not restored: it concerns only runs with a skip map.
 - The audit restarted a daemon that had no flash. It now waits for that daemon to exit by itself, and to say why. A round that was made to hide every drive passed that check three times.
 - `a_daemon_that_cannot_see_its_clients…` opens the disk read-only, since a hidden QEMU tool can no longer write beside a guest. It now checks that refusal, and that another tool does write beside the guest.
+
+## A second reading of the arguments that no fix is left
+
+A reader who had written none of them judged these at 4249b2be.
+
+| bug | verdict |
+| --- | --- |
+| A forced-out guest that is migrated by hand; too small a `--size`; the [three waits](bugs/waits-that-guard-against-a-loss.md) | Sound. |
+| A small erasure | Sound, unless one host's loss in a power cut may always need an operator. |
+| One `--job` twice | Sound while the scripts of 0.4.0 must keep working. |
+| A held write on an unreserved LUN | It cannot be prevented, but could raise an alarm. |
+| A guest at both ends | Left to try: keep the source's refusal in the entry, and send it the destination's revision. |
+| A guest that a migration by hand leaves running | Left to try: require `--from`. |
+| An unlisted snapshot of memory | Left to try: have the operator confirm a save that is not managed. |
+| Other VMMs | Left to try: count any unknown vhost-user client as a guest. Sound for NBD proxies. |
+| Flash in memory | Left to try: allow it only by an environment variable. |
+| A late request | Left to try: tie checkpoints and settings to the disk that was first read. |
+| A flatten on a full pool | Left to try: make a clone with snapshots wait for room. |
+
+The skip map's weaker test went with the skip map. The tests of upgrades no longer wait out warnings of latency, which depend on the machine.
