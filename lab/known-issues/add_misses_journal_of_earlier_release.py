@@ -12,22 +12,13 @@ Remedy: Reading every LUN whole, and refusing to attach such a disk, were tried 
 # needs: cores=1 gib=1
 
 import os
-import struct
 
 from cluster import Cluster
 from common import M, attach, connect, finish, read, say, tgt, write
 from etcd_tools import cli, empty_etcd
+from fences import copy_of_a_fence
 
 SIZE = 16 * M + 68 * 1024
-
-
-def copy_of_a_fence(crc=0xFFFFFFFF):
-    mark = b"TNDMFNC1" + struct.pack(">Q", 0x5400_0007_0000_0001)
-    for byte in mark:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
-    return mark + struct.pack(">I", crc ^ 0xFFFFFFFF)
 
 
 def reads(as_before):
@@ -41,7 +32,7 @@ def reads(as_before):
         if as_before:  # a disk keeps the place of a copy that it finds
             with open(lun, "r+b") as file:
                 file.seek(SIZE + 64 * M)
-                file.write(copy_of_a_fence())
+                file.write(copy_of_a_fence(epoch=7))
 
         def add(uri, size, *more):
             return cli(

@@ -15,6 +15,7 @@ import threading
 
 from cluster import Cluster
 from common import attach, connect, finish
+from nbd_guests import qemu_can_open, socket_of
 from shell_guest import Guest
 
 
@@ -40,11 +41,7 @@ with Cluster(hosts=3, flash_size="64M") as c:
     with Guest(c, "first", drive(uri)) as first:
         first.booted()
         assert first.disk_works()
-        with Guest(c, "direct", "") as direct:
-            server = {"type": "unix", "path": uri.split("socket=")[1]}
-            assert "error" in direct.qmp(
-                "blockdev-add", driver="nbd", export="d", server=server, **{"node-name": "d"}
-            ), "the control failed"
+        assert not qemu_can_open(c, "direct", socket_of(uri)), "the control failed"
         listener = socket.create_server(str(c.dir / "proxy"), family=socket.AF_UNIX)
         threading.Thread(target=proxy, args=(listener, connect(uri)), daemon=True).start()
         with Guest(c, "second", drive(f"nbd+unix:///?socket={c.dir}/proxy")) as second:
