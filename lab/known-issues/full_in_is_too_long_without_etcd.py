@@ -39,6 +39,6 @@ def excess(victim):
     return statistics.median(said / left for said, left in pairs)
 
 
-assert excess("array") < 2, "the control failed"
+assert excess("array") < 1.5, "the control failed"
 times = excess("etcd8")
-finish(times > 2, f"without etcd, FULL IN was {times:.1f} times too long")
+finish(times > 1.5, f"without etcd, FULL IN was {times:.1f} times too long")
