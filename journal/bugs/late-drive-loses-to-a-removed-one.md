@@ -11,3 +11,13 @@ The test is `no_set_is_founded_while_a_member_may_be_late…`.
 
 A host whose new drive has an old one's path, while another old drive is absent, cannot tell that from a late drive. It runs without flash until the operator deletes `drives.json`.
 The tester met that too, at a removed drive's path, and no message gave a way out. The log, `host drive add` and the manual now do.
+
+## A drive that could not be opened yet
+
+A tester of that fix had the late drive appear before its owner was set, and the disk said `lost` again. Only failures of a device counted as hiding a member, and a lack of access is not one.
+
+Now every error counts, except those that show what the path holds. The daemon exits with that path and its error, as it does for a listed drive, and systemd starts it again. The same test has these cases.
+
+A host that has no drive of its set left therefore does not start while such a path stays closed to it. The operator takes the path out of `flash`, or deletes `drives.json` if only that names it.
+
+The tester's second case still leaves the disk waiting, because it cuts the power 3 s after it has deleted a drive on each host. The disk waits for those just the same if access is never withheld. With them let go first, the case passes.

@@ -6,5 +6,18 @@ Any missing file counted as blank. Refusing to make missing folders would not he
 
 The daemon now notes each flash file's mount point in `mounts.json`, in its state directory. A missing file counts as absent while nothing is mounted there, so the host runs without it and takes it in when it appears.
 
-The test is `a_file_whose_file_system_is_not_mounted…`. An operator who gives such a file system up must make an empty file at the path, as the message says.
+The test is `a_file_whose_file_system_is_not_mounted…`.
 The first start of this release has no note yet, and nor has a host that has lost its state directory.
+
+## A sandbox or an earlier file hid the missing mount
+
+A tester of that fix got `lost` again in two ways. With `ReadWritePaths=`, systemd binds an empty mount point onto itself, and any mount passed for the right one. And the note was not read if an earlier file lay under the mount point, as 0.4.0 leaves after a late mount.
+
+The note now also has the inode number of the mount's root, which is compared whether or not a file is there. The watch for late flash compares it too, or an earlier file would bring restart after restart.
+The device number was rejected because it changes with the drives' names, and so does `f_fsid` on XFS. The ioctl for a file system's UUID needs Linux 6.9.
+
+The test is `neither_a_sandbox_nor_an_earlier_file…`.
+
+An operator who gives the file system up, or mounts one with another root there, must delete `mounts.json`, as the message says. That includes a first mount on a folder that the sandbox had bound.
+The way out used to be an empty file at the path, but a start that finds no room can leave one of those.
+Two file systems of one kind have the same root inode. So a replacement of the same kind needs no step, and a wrong one of that kind passes for a replacement.

@@ -25,7 +25,7 @@ use crate::data_thread::{DataThread, Role, Roster};
 use crate::doorbell::{self, Doorbell};
 use crate::event_loop::{EventLoop, FIRST_GUEST, FIRST_PEER, WAKE, Wiring};
 use crate::flash::device::Drive;
-use crate::flash::{Drives, FlashError, FlashKeeper, MakeDevice, Opener, ready_flash};
+use crate::flash::{Drives, FlashError, FlashKeeper, MakeDevice, Opener};
 use crate::guests::Guests;
 use crate::handle::{ControlMessage, Handle, RegistryCall};
 use crate::pacing::{Linger, Poller, scheduler};
@@ -65,6 +65,7 @@ pub struct Runtime {
     flash_keeper: FlashKeeper,
     /// The drives that may only be late.
     late_drives: Vec<FlashSettings>,
+    opener: Opener,
     listener: TcpListener,
     kept_sockets: SocketStore,
     relay: Option<Relay>,
@@ -92,7 +93,7 @@ impl Runtime {
             settings.has_bulk_thread.then(Inbox::new).transpose()?.unzip();
         let (publish, addresses) = watch::channel(Addresses::new());
         let handle = Handle::new(senders, bulk_sender, publish);
-        let flash_keeper = FlashKeeper::new(opener, found, handle.clone())?;
+        let flash_keeper = FlashKeeper::new(opener.clone(), found, handle.clone())?;
         Ok(Self {
             ledger: HostLedger::from_drives(identity, geometry, &drive_ledgers),
             drive_ledgers,
@@ -108,6 +109,7 @@ impl Runtime {
             bulk_inbox,
             flash_keeper,
             late_drives,
+            opener,
             listener: listen(address).map_err(|error| Error::Listen { address, error })?,
             kept_sockets,
             relay: None,
@@ -137,10 +139,10 @@ impl Runtime {
     pub fn late_flash(&self) -> io::Result<impl Future<Output = FlashId> + Send + use<>> {
         let (tell, told) = tokio::sync::oneshot::channel();
         if !self.late_drives.is_empty() {
-            let (host, drives) = (self.settings.name, self.late_drives.clone());
+            let (opener, drives) = (self.opener.clone(), self.late_drives.clone());
             std::thread::Builder::new().name("await-flash".into()).spawn(move || {
                 while !tell.is_closed() {
-                    if let Some(id) = drives.iter().find_map(|it| ready_flash(host, it)) {
+                    if let Some(id) = drives.iter().find_map(|it| opener.ready_flash(it)) {
                         return tell.send(id).unwrap_or_default();
                     }
                     std::thread::sleep(LOOK_FOR_FLASH_EVERY);

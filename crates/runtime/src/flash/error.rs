@@ -16,8 +16,8 @@ pub enum FlashError {
     #[error("there is no such device: check the path, and that the kernel sees the drive")]
     Absent,
     #[error(
-        "its file system is not mounted at {}: mount it; to give its records up instead, make an \
-         empty file at the path and restart the daemon", .0.display()
+        "its file system is not mounted at {}: mount it; if it has been replaced or is gone for \
+         good, delete mounts.json in the state directory and restart the daemon", .0.display()
     )]
     NotMounted(PathBuf),
     #[error(
@@ -196,6 +196,19 @@ impl FlashError {
             }
             _ => false,
         }
+    }
+
+    /// Whether the path could be examined, and has no drive of this host's that could keep its id.
+    pub(crate) fn rules_out_a_member(&self) -> bool {
+        matches!(
+            self,
+            Self::Blank
+                | Self::Damaged
+                | Self::Foreign
+                | Self::TakenOver { .. }
+                | Self::OtherHost(_)
+                | Self::NotADrive
+        )
     }
 
     /// Whether the flash is only late. A failing device is not, or it would bring restart after restart.

@@ -23,7 +23,7 @@ use std::time::Duration;
 pub use bay::{AddOptions, DriveSlot};
 pub use keeper::FlashKeeper;
 pub use start::Found;
-use tandem_log::HostId;
+use tandem_log::{FlashId, HostId};
 use tandem_protocol::{DriveConfig, DriveLedger};
 
 use self::hung::{Attempt, HungDevices};
@@ -31,7 +31,7 @@ use self::mounts::MountNote;
 use self::note::RosterNote;
 use super::device::{Drive, Poller, answers};
 use super::purpose::Purpose;
-use super::{FlashError, LedgerImage, Medium, Superblock, Watch, deadline};
+use super::{FlashError, LedgerImage, Medium, Superblock, Watch, deadline, ready_flash};
 use crate::{FlashSettings, Settings};
 
 /// How long one step of opening a drive may take. Guests wait meanwhile, but the first step can be
@@ -73,6 +73,12 @@ impl Opener {
             poller: Arc::default(),
             hung: HungDevices::default(),
         }
+    }
+
+    /// The id of the flash that a new start would find there.
+    pub fn ready_flash(&self, settings: &FlashSettings) -> Option<FlashId> {
+        self.mounts.refuse_if_unmounted(&settings.path).ok()?;
+        ready_flash(self.host, settings)
     }
 
     fn configured_paths(&self) -> impl Iterator<Item = &Path> {

@@ -1,11 +1,13 @@
-//! Tells a flash file that was deleted from one whose file system has yet to be mounted.
+//! Notices that a flash file's file system has yet to be mounted.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use serde::{Deserialize, Serialize};
 
 use super::note::write_durably;
 use crate::flash::FlashError;
@@ -17,18 +19,40 @@ pub struct MountNote {
     writing: Arc<Mutex<()>>,
 }
 
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Mount {
+    point: PathBuf,
+    /// Tells the file system from the folder under it, which a sandbox binds onto itself. Unlike a
+    /// device number, or the `f_fsid` that XFS makes of that, it is the same after a reboot.
+    root_inode: u64,
+}
+
 impl MountNote {
     pub fn new(state_dir: Option<&Path>) -> Self {
         Self { file: state_dir.map(|dir| dir.join("mounts.json")), ..Self::default() }
     }
 
     pub fn refuse_if_unmounted(&self, flash: &Path) -> Result<(), FlashError> {
-        let is_missing = |_: &&PathBuf| flash.try_exists().is_ok_and(|exists| !exists);
-        let Some(file) = self.file.as_ref().filter(is_missing) else { return Ok(()) };
-        let mount = read(file).map_err(FlashError::MountsUnknown)?.remove(flash);
-        match mount.filter(|it| !is_mount_point(it) && may_lead_to(flash, it)) {
-            Some(mount) => Err(FlashError::NotMounted(mount)),
-            None => Ok(()),
+        let Some(file) = &self.file else { return Ok(()) };
+        let is_missing = flash.try_exists().is_ok_and(|exists| !exists);
+        let mount = match read(file) {
+            Err(error) if is_missing => return Err(FlashError::MountsUnknown(error)),
+            mounts => mounts.unwrap_or_default().remove(flash),
+        };
+        // What has the note itself is mounted, even if it has been copied to another file system.
+        let has_the_note =
+            |it: &Mount| file.canonicalize().is_ok_and(|file| file.starts_with(&it.point));
+        let Some(mount) = mount.filter(|it| !has_the_note(it) && may_lead_to(flash, &it.point))
+        else {
+            return Ok(());
+        };
+        let has_its_root = match fs::metadata(&mount.point) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => false,
+            found => found?.ino() == mount.root_inode,
+        };
+        match has_its_root && (!is_missing || is_mount_point(&mount.point)) {
+            true => Ok(()),
+            false => Err(FlashError::NotMounted(mount.point)),
         }
     }
 
@@ -36,17 +60,20 @@ impl MountNote {
     pub fn record(&self, flash: &Path) -> io::Result<()> {
         let Some(file) = self.file.as_ref().filter(|_| flash.is_file()) else { return Ok(()) };
         let real = flash.canonicalize()?;
-        let Some(mount) = real.ancestors().find(|it| is_mount_point(it)) else { return Ok(()) };
+        let Some(point) = real.ancestors().skip(1).find(|it| is_mount_point(it)) else {
+            return Ok(());
+        };
+        let mount = Mount { point: point.into(), root_inode: fs::metadata(point)?.ino() };
         let _alone = self.writing.lock().expect("a panic ends the daemon");
         let mut mounts = read(file).unwrap_or_default();
-        if mounts.insert(flash.into(), mount.into()).as_deref() == Some(mount) {
+        if mounts.insert(flash.into(), mount.clone()) == Some(mount) {
             return Ok(());
         }
         write_durably(file, &mounts)
     }
 }
 
-fn read(file: &Path) -> io::Result<BTreeMap<PathBuf, PathBuf>> {
+fn read(file: &Path) -> io::Result<BTreeMap<PathBuf, Mount>> {
     match fs::read(file) {
         Err(error)
             if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) =>

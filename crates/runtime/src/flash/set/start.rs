@@ -146,9 +146,7 @@ impl<'a> Search<'a> {
     /// paths change. A path that only the note has counts until the config names a new drive.
     fn may_hide_a_member(&self, path: &Path, error: &FlashError) -> bool {
         let has_no_new_drive = || self.opener.configured_paths().all(|it| self.noted.knows(it));
-        error.is_device_failure()
-            && !matches!(error, FlashError::TakenOver { .. })
-            && (self.opener.is_configured(path) || has_no_new_drive())
+        !error.rules_out_a_member() && (self.opener.is_configured(path) || has_no_new_drive())
     }
 
     /// Whether the host may change its flash id, which other hosts take to mean that its records are
@@ -228,10 +226,18 @@ impl<'a> Search<'a> {
 
     /// A daemon runs without flash only if a device is at fault. It would hide any other mistake.
     fn without_flash(self, paths: &[&Path]) -> Result<Found, Error> {
+        let obstacle = self.errors.iter().find(|(path, error)| self.may_hide_a_member(path, error));
+        let obstacle = obstacle.map(|(path, _)| path.clone());
         let Self { opener, mut errors, .. } = self;
         errors.retain(|_, error| !matches!(error, FlashError::Blank | FlashError::Damaged));
+        if errors.keys().any(|path| !opener.is_configured(path)) {
+            tracing::error!(
+                "if the drives that the config does not list are gone for good, delete drives.json in the state directory, and restart the daemon"
+            );
+        }
         if !errors.values().any(FlashError::is_device_failure) {
             let mistake = paths.iter().find_map(|path| errors.remove_entry(*path));
+            let mistake = mistake.or_else(|| errors.remove_entry(&obstacle?));
             let all_removed = || (opener.configured[0].path.clone(), FlashError::NoDriveLeft);
             let (path, error) = mistake.unwrap_or_else(all_removed);
             return Err(Error::Flash { path, error });
@@ -241,11 +247,6 @@ impl<'a> Search<'a> {
                 path = %path.display(),
                 %error,
                 "starting without flash: guests are served from peers and the array",
-            );
-        }
-        if errors.keys().any(|path| !opener.is_configured(path)) {
-            tracing::error!(
-                "if the drives that the config does not list are gone for good, delete drives.json in the state directory, and restart the daemon"
             );
         }
         let (flash, sector_bytes) = (FlashId(crate::random()?), opener.configured[0].sector_bytes);

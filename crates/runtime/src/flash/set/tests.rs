@@ -182,6 +182,18 @@ fn no_set_is_founded_while_a_member_may_be_late_at_a_removed_or_an_unlisted_path
 
     note(path(&blank), false, ABSENT.as_ref());
     assert!(members(&[path(&blank)]).is_empty());
+
+    // Like a lack of access, this is no failure of a device, and it keeps root out too.
+    let closed = state.path().join("closed");
+    std::os::unix::fs::symlink(&closed, &closed).unwrap();
+    let is_refused = |paths: &[&Path]| {
+        let opener = Opener { note: RosterNote::new(Some(state.path())), ..opener(paths) };
+        matches!(opener.find_members(), Err(Error::Flash { path, .. }) if path == closed)
+    };
+    note(&closed, true, path(&blank));
+    assert!(is_refused(&[path(&blank), &closed]));
+    note(path(&blank), false, &closed);
+    assert!(is_refused(&[path(&blank)]));
     assert_eq!(members(&[path(&new)]), [path(&new)]);
 }
 
@@ -200,5 +212,36 @@ fn a_file_whose_file_system_is_not_mounted_is_waited_for_and_a_deleted_one_is_ma
     let while_mounted = (members(), fs::remove_file(&flash).is_ok(), members());
     assert!(run("umount --lazy $1") && while_mounted == (1, true, 1));
     assert!(members() == 0 && !flash.parent().unwrap().exists());
-    assert!(run("mkdir $1/tandem && touch $1/tandem/flash") && members() == 1);
+    fs::remove_file(state.path().join("mounts.json")).unwrap();
+    assert_eq!(members(), 1);
+}
+
+#[test]
+fn neither_a_sandbox_nor_an_earlier_file_passes_for_a_file_system_that_is_not_mounted() {
+    for has_earlier_file in [false, true] {
+        let [state, real, point] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let run = |script| {
+            let mut shell = std::process::Command::new("sh");
+            shell.args(["-c", script]).args([real.path(), point.path()]).status().unwrap().success()
+        };
+        let flash = point.path().join("flash");
+        let opener = Opener { mounts: MountNote::new(Some(state.path())), ..opener(&[&flash]) };
+        let is_used_and_ready = || {
+            let is_used = opener.find_members().is_ok_and(|it| !it.members.is_empty());
+            (is_used, opener.ready_flash(&opener.configured[0]).is_some())
+        };
+        assert!(!has_earlier_file || is_used_and_ready() == (true, true));
+        for (mount, is_real) in [
+            ("mount --bind $0 $1", true),
+            ("mount --bind $1 $1", false),
+            ("mount --bind $0 $1", true),
+        ] {
+            if !run(mount) {
+                return crate::flash::tests::skip("root");
+            }
+            let while_mounted = is_used_and_ready();
+            assert!(run("umount --lazy $1"));
+            assert_eq!((while_mounted, is_used_and_ready()), ((is_real, is_real), (false, false)));
+        }
+    }
 }
