@@ -9,3 +9,8 @@ So the daemon now names the cause and the cure, and meanwhile runs without that 
 
 The test is `a_file_whose_blocks_a_copy_has_shared…`. The drive still needs an operator.
 Linux before 6.14 does not show the sharing, and nothing notices a copy that is made under a running daemon.
+
+## Sectors of a whole block
+
+A tester of that fix upgraded hosts with `flash_sector_size = 4096` whose files had been copied. They ran without flash that 0.4.0 had used safely, because the check ignored the sector size.
+A file is now refused only if its writes need more than a sector. The test is `a_file_with_shared_blocks_is_used…`.

@@ -165,7 +165,7 @@ fn check_file(file: &File, settings: &FlashSettings) -> Result<u64, FlashError> 
     match format::is_in_memory(file) {
         true if settings.may_be_in_memory => Ok(0),
         true => Err(FlashError::InMemory),
-        false if has_shared_blocks(file) => Err(FlashError::SharedBlocks),
+        false if has_shared_blocks(file, settings.sector_bytes) => Err(FlashError::SharedBlocks),
         false => direct_io_alignment(file, settings.sector_bytes),
     }
 }

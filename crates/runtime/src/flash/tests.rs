@@ -412,6 +412,20 @@ fn a_file_system_that_only_pretends_to_have_direct_io_is_refused_before_anything
 }
 
 #[test]
+fn a_file_with_shared_blocks_is_used_if_its_sectors_are_whole_blocks() {
+    let image = Scratch::new();
+    File::create(&image.settings.path).unwrap().set_len(320 << 20).unwrap();
+    let mount = format!("mkfs.xfs -q {0:?} && mount -o loop {0:?} $0", image.settings.path);
+    in_file_system(&mount, |scratch| {
+        scratch.settings.sector_bytes = 4096;
+        let before = scratch.open().unwrap().superblock;
+        let copy = File::create(scratch.settings.path.with_extension("copy")).unwrap();
+        rustix::fs::ioctl_ficlone(copy, File::open(&scratch.settings.path).unwrap()).unwrap();
+        assert_eq!(scratch.open().unwrap().superblock, before);
+    });
+}
+
+#[test]
 fn a_file_whose_blocks_a_copy_has_shared_is_left_out_until_it_is_copied_in_full() {
     let image = Scratch::new();
     File::create(&image.settings.path).unwrap().set_len(320 << 20).unwrap();
@@ -427,7 +441,7 @@ fn a_file_whose_blocks_a_copy_has_shared_is_left_out_until_it_is_copied_in_full(
                     .unwrap()
                     .success()
             );
-            if !device::has_shared_blocks(&scratch.file()) {
+            if !device::has_shared_blocks(&scratch.file(), 512) {
                 return skip("Linux 6.14");
             }
             let refusal = scratch.open().err().unwrap();

@@ -263,9 +263,9 @@ fn stated_alignments(file: &File) -> Option<(u64, u64)> {
     Some((if read == 0 { write } else { read }.into(), write.into()))
 }
 
-/// Whether XFS writes less than a block of this file through the page cache, because `cp` has shared its blocks.
-pub fn has_shared_blocks(file: &File) -> bool {
-    stated_alignments(file).is_some_and(|(read, write)| read < write)
+/// Whether XFS writes a sector of this file through the page cache, because `cp` has shared its blocks.
+pub fn has_shared_blocks(file: &File, sector_bytes: u64) -> bool {
+    stated_alignments(file).is_some_and(|(read, write)| read.max(sector_bytes) < write)
 }
 
 /// Whether ext4 puts this file's data through its journal. Before Linux 6.1, `statx` does not show that.
