@@ -65,3 +65,5 @@ The cramfs image is now left alone too: more than 20 KiB of unexplained sectors 
 
 A limit of one page, anywhere before the first segment, was tried first. Two fault tests then failed: they require that 17 KiB of noise at the start, and noise that builds up in the unused pages, cost nothing.
 Dense data of 20 KiB or less, with no known signature, is byte for byte such noise. It is still overwritten.
+
+A second reader pointed out that cramfs has a magic. It is now among the signatures, which `a_signature_is_enough…` tests. The script asserts that a small cramfs image is left alone, and shows what is left with a gzip file.

@@ -1,10 +1,10 @@
-"""A host is stopped, and its drive is reused for a small cramfs image but stays in its config. The
-next start writes over that image. In the control the drive gets ext4, and is left alone.
+"""A host is stopped, and its drive is reused for a small gzip file but stays in its config. The
+next start writes over that. In the controls the drive gets ext4 or cramfs, and is left alone.
 
 Cause: 18 KB of dense data at the drive's start look like rot, and the drive's other superblock is
 intact. See journal/bugs/flash-overwrites-another-users-drive.md.
 
-Remedy: ask libblkid what a drive holds before mending its first superblock.
+Remedy: a signature for each such format. Data that has none cannot be told from rot.
 """
 # needs: cores=1 gib=1
 
@@ -22,12 +22,12 @@ def is_overwritten(kind):
         files, image = c.dir / "files", c.dir / "image"
         files.mkdir()
         (files / "data").write_bytes(random.Random(1).randbytes(17702))
-        subprocess.run(
-            ["mkfs.cramfs", files, image]
-            if kind == "cramfs"
-            else ["mkfs.ext4", "-qd", files, image, "8M"],
-            check=True,
-        )
+        tools = {
+            "ext4": ["mkfs.ext4", "-qd", files, image, "8M"],
+            "cramfs": ["mkfs.cramfs", files, image],
+            "gzip": ["tar", "-czf", image, "-C", files, "data"],
+        }
+        subprocess.run(tools[kind], check=True)
         contents = image.read_bytes()
         with open(c.flash("h1"), "r+b") as drive:
             drive.write(contents)
@@ -36,4 +36,5 @@ def is_overwritten(kind):
 
 
 assert not is_overwritten("ext4"), "the control failed"
-finish(is_overwritten("cramfs"), "the daemon wrote over another user's file system")
+assert not is_overwritten("cramfs"), "a known signature was overlooked"
+finish(is_overwritten("gzip"), "the daemon wrote over another user's data")

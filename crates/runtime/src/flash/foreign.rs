@@ -34,8 +34,9 @@ const NOISE_BYTES: u64 = 20 << 10;
 /// What a format is called, and the offset and bytes of its magic.
 type Signature = (&'static str, u64, &'static [u8]);
 
-const SIGNATURES_AT_START: [Signature; 14] = [
+const SIGNATURES_AT_START: [Signature; 15] = [
     ("an XFS file system", 0, b"XFSB"),
+    ("a cramfs file system", 0, b"\x45\x3d\xcd\x28"),
     ("a LUKS volume", 0, b"LUKS\xba\xbe"),
     ("a Ceph OSD", 0, b"bluestore block device"),
     ("a qcow2 image", 0, b"QFI\xfb"),
