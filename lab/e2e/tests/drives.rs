@@ -558,6 +558,34 @@ fn a_second_drive_waits_for_the_commit_and_then_joins_a_dirty_host() -> Result<(
     check(&cluster, 4, 1)
 }
 
+#[test]
+fn a_start_finds_a_large_drives_dirty_data_and_its_saved_cache() -> Result<()> {
+    const SEGMENTS: u64 = 10_000;
+    let builder = Cluster::builder(TANDEM).hosts(2).flash_size("64M").set("hold", "1h");
+    let cluster = builder.set("scrub_bytes_per_second", "0").up()?;
+    // Unlike the builder's devices, this one takes memory only where it is written.
+    let device = LoopDevice::new(cluster.dir(), SEGMENTS * 4 * MIB)?;
+    cluster.kill("h1")?;
+    cluster.edit_config(|config| {
+        config["hosts"]["h1"]["flash"] = device.path().display().to_string().into();
+        config["hosts"]["h1"]["flash_size"] = format!("{}M", SEGMENTS * 4).into();
+    })?;
+    cluster.start("h1")?;
+    write(&cluster, 9, 1)?;
+    cluster.drain("vm")?;
+    cluster.stop("h1")?;
+    cluster.start("h1")?;
+    check(&cluster, 9, 1)?;
+    ensure!(cluster.json::<Value>(&["disk", "show", "vm"])?["read_misses"] == 0);
+
+    write(&cluster, 9, 2)?;
+    cluster.kill_together(&["h1", "h2"])?;
+    cluster.wipe_flash("h2")?;
+    ["h2", "h1"].iter().try_for_each(|host| cluster.start(host))?;
+    cluster.wait_until_up("h1")?;
+    check(&cluster, 9, 2)
+}
+
 /// A drive that is added to a small one has small segments, and so has enough of them for the skip map of 0.4.0.
 #[test]
 fn a_large_drive_that_went_back_in_time_while_it_was_clean_keeps_later_writes() -> Result<()> {
