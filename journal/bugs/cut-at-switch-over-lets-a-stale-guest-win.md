@@ -64,9 +64,43 @@ If the source's daemon is down, any guest's first write waits for the hook, and 
 An emulated NBD guest of 256 MiB was migrated five times with each build, side by side, on debug builds and an overloaded machine. Its longest gap between two writes was 0.47 to 0.83 s before (median 0.67 s),
 and 0.76 to 1.36 s after (median 1.15 s). A larger guest's QEMU takes longer to exit, which was not measured.
 
+## The third fix: a later write ends the migration
+
+A tester of the second fix let the resumed guest write, and then unplug its disk. Or it was stopped after `--from`, without etcd, or without its daemon. After 20 s the source handed over, and the stale copy overwrote
+the newer data (129 acknowledged, 45 on disk). The source had taken a closed connection with a valid ticket for a departure.
+
+QEMU waits for its writes before a switch-over. So a write that reaches the source after it has refused an arrival proves that copy stale (`ShutOutStaleCopy`). At the copy's next request the source ends the intent, which no restart undoes.
+
+- The write counts when it reaches the host, so one that was in flight or held by a limit proves nothing. It does not wait for etcd.
+- The proof names the copy's ticket, since a rightful copy may follow under the same intent.
+- Unless the QEMU is the only client, the write may be a tool's. It then only keeps the disk until the hook or the operator speaks.
+- The end of the source's ticket now uses up `--from`, so that a guest which is stopped there without writing counts as stopped.
+
+The tests are `a_stale_copy_takes_the_disk_that_its_source_has_unplugged`, `a_tools_write_at_the_source_does_not_end_a_migration` and `a_guest_that_was_vouched_for_and_is_stopped_at_its_source_keeps_the_disk` in the simulator.
+The cost is that `migrate --finish` can no longer choose the stale copy, which gets errors.
+
+## A guest's disks were split
+
+The same tester gave the guest one disk of each kind. The vhost-user disk moved and the NBD disk stayed, so neither copy had both, and `--finish` overwrote the source's writes. Each disk had been judged alone.
+
+A source now hands over before its hook only if every disk of that QEMU has seen the guest leave, and a write to one disk shuts the copy out of all.
+The tester suggested the opposite, that one disk's knowledge should move them all. But an NBD disk is asked for only at the copy's first write, and the source may have acknowledged others by then.
+The test is `a_disk_follows_its_guest_at_once_only_if_all_of_its_disks_have_seen_it_leave`. The cost is that a guest with an NBD disk, or a device that it has never started, waits for the hook on all of its disks.
+
 ## What is left, and why
 
 libvirt leaves the guest at both ends, and the source's daemon then loses its lease before it has refused the destination's present daemon for 5 s. The destination sees what it would see if the source's host
 had died just after a good switch-over, which must need no operator. Over NBD the source has nothing to record beforehand, since it sees neither the switch-over nor the resumption.
 
 A source also hands over at once if it has heard nothing from etcd since before the destination's QEMU started, since it cannot know that the migration is libvirt's. The simulator showed that.
+
+A resumed guest's writes prove nothing if all of them come before the copy first asks for a disk. If that guest then unplugs the disk, or its end goes unreported, the copy still gets the disk.
+The proof is also lost if the source's daemon restarts before it has ended the intent.
+
+The tester found two waits that 0.4.0 did not have. Neither loses data, and their scripts are in `lab/known-issues`.
+
+- `lost_virsh_hangs_a_migrated_guest.py`: if virsh dies as an NBD guest starts at its destination, the source's copy stays paused, and the rightful guest's writes wait for `migrate --finish`. The runbook said to destroy the running copy, and is corrected.
+  Handing over when the source's QEMU goes without having written since the arrival would be unsound: a resumed guest may have written before a late arrival.
+- `post_copy_holds_every_write.py`: an NBD guest's writes wait for the whole post-copy phase (53 s at 2 MiB/s), since libvirt keeps the source's QEMU and calls no hook.
+
+In both, the daemon sees what it sees of a resumed guest that is idle. A fix would have to ask libvirt for the source's state, which was not tried.

@@ -29,6 +29,8 @@ pub enum Rule {
     VoidTicketFirst,
     /// Once a migration's destination has been silent, libvirt's guest does not take the disk by arriving there.
     DoubtLateArrival,
+    /// A write that a migration's source gets after it has refused an arrival keeps the disk from that copy of the guest.
+    ShutOutStaleCopy,
     /// A record commits only with all its copies, or in the journal.
     CommitWithCopies,
     /// Only committed records are shown to reads or destaged.

@@ -43,6 +43,7 @@ pub(crate) struct Common {
     pub relog_pace: Locked<crate::pace::Pacer>,
     pub batch: Locked<crate::owner::progress::Batch>,
     pub totals: Locked<Vec<Totals>>,
+    pub witnesses: Locked<crate::migration::Witnesses>,
 }
 
 /// A mutex that ignores poisoning, because a panic on any thread ends the daemon.
@@ -71,6 +72,7 @@ impl Shard {
             chores: Locked::default(),
             ledger: Locked::default(),
             copy_pace: Locked::default(),
+            witnesses: Locked::default(),
             relog_pace: Locked::default(),
             batch: Locked::default(),
             totals: Locked::new(vec![Totals::default(); count]),

@@ -9,7 +9,7 @@ use tandem_log::DiskId;
 use super::Disk;
 use crate::limits::CLIENTS_RETURN_WITHIN;
 use crate::node::{Node, Stage};
-use crate::{Action, Clients, DiskReport, Entry, Generation, Time};
+use crate::{Action, Clients, DiskReport, Entry, Generation, QemuId, Time};
 
 /// How long a disk's report mentions a process that was turned away.
 const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(600);
@@ -46,6 +46,8 @@ impl Disk {
     pub fn count_clients(self: &Rc<Self>, clients: Clients) {
         let was_closed = self.ticket_gate.is_closed();
         let before = self.clients.reported.replace(Some(clients));
+        let staying = clients.qemu.filter(|_| !clients.has_guest_left).map(|it| it.id);
+        self.node.shard.common().witnesses.lock().note_staying(self.id, staying);
         if before.is_none_or(|it| (it.generation, it.qemu) != (clients.generation, clients.qemu)) {
             before
                 .filter(|it| it.qemu.is_some())
@@ -94,9 +96,9 @@ impl Disk {
             .is_some_and(|it| it.has_guest_left)
     }
 
-    /// Whether a QEMU has this host's attachment.
-    pub fn has_qemu(&self) -> bool {
-        self.attached().and_then(|right| self.clients_at(right.generation)?.qemu).is_some()
+    /// The QEMU that has this host's attachment.
+    pub fn qemu(&self) -> Option<QemuId> {
+        self.attached().and_then(|right| self.clients_at(right.generation)?.qemu).map(|it| it.id)
     }
 }
 

@@ -265,6 +265,7 @@ impl Disk {
 
     fn withdraw(&self) {
         if self.export.take().is_some() {
+            self.node.shard.common().witnesses.lock().note_staying(self.id, None);
             self.node.act(Action::Withdraw(self.id));
         }
     }

@@ -182,6 +182,10 @@ pub(super) async fn execute(
         if let Resumption::End(ticket) = command {
             if entry.tickets.present() == Some(ticket) {
                 entry.tickets.end_run();
+                // Otherwise this guest would pass for one that had no ticket to end.
+                if let Some(intent) = entry.migration {
+                    entry.tickets.use_up_vouching(intent.generation);
+                }
             }
             return Ok(());
         }

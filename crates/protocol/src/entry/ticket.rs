@@ -100,7 +100,19 @@ impl Tickets {
 
     /// Whether the hook has admitted a guest under this intent.
     pub fn awaits_run_under(&self, generation: Generation) -> bool {
-        self.next.is_some_and(|run| run.generation == generation)
+        self.awaited_under(generation).is_some()
+    }
+
+    /// The ticket of that guest.
+    pub(crate) fn awaited_under(&self, generation: Generation) -> Option<Ticket> {
+        self.next.filter(|run| run.generation == generation).map(|run| run.ticket)
+    }
+
+    /// Forgets the operator's word for an intent, if a guest has been admitted under that.
+    pub(crate) fn use_up_vouching(&mut self, generation: Generation) {
+        if self.awaits_run_under(generation) && self.is_vouched_for(generation) {
+            self.change(|it| it.vouched = None);
+        }
     }
 
     pub(super) fn descends_from(&self, earlier: &Self) -> bool {

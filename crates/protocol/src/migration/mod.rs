@@ -16,4 +16,4 @@ mod volume;
 
 pub use self::destination::{forward, receive, seize};
 pub use self::source::{Follower, HandedOver, serve};
-pub use self::switch_over::SwitchOver;
+pub use self::switch_over::{SwitchOver, Witnesses};

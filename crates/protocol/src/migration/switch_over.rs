@@ -4,13 +4,19 @@
 //! that may run at the destination too. The copy there is then stale. So its arrival moves the disk only if the
 //! source knows that its own guest has left. Otherwise the disk moves when the migration is finished by a
 //! command, when the source's QEMU has gone without being stopped, or when its host is dead.
+//! A source whose guest writes after the arrival ends the migration.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
+
+use tandem_log::DiskId;
 
 use crate::disk::Disk;
 use crate::rules::{Rule, holds};
-use crate::{Attachment, Time};
+use crate::task::OnDrop;
+use crate::{Attachment, Entry, GuestRequest, QemuId, Ticket, Time, Urgency};
 
 /// A source that keeps the disk for this long after the arrival has probably resumed its guest.
 const SOURCE_ENDS_WITHIN: Duration = Duration::from_secs(5);
@@ -28,6 +34,62 @@ pub struct SwitchOver {
     rebuffed: Cell<Option<Attachment>>,
     /// At the source, once it has kept the disk: the last time at which the guest's QEMU may have been here.
     doubt: Cell<Option<(Attachment, Time)>>,
+    /// At the source: the run from which it has last kept the disk. Several may come under one intent.
+    refused: Cell<Option<Ticket>>,
+    /// The same, once any client has sent a write since.
+    outdated: Cell<Option<Ticket>>,
+    is_ending: Cell<bool>,
+}
+
+/// What a host's disks tell each other, on whichever shard, so that a guest's disks stay together.
+#[derive(Default)]
+pub struct Witnesses {
+    /// Each disk's QEMU, unless the disk has seen its guest leave.
+    staying: BTreeMap<DiskId, QemuId>,
+    /// The last run after whose arrival elsewhere each disk's QEMU has written here.
+    stale: BTreeMap<DiskId, Ticket>,
+}
+
+impl Witnesses {
+    pub fn note_staying(&mut self, disk: DiskId, qemu: Option<QemuId>) {
+        match qemu {
+            Some(qemu) => self.staying.insert(disk, qemu),
+            None => self.staying.remove(&disk),
+        };
+    }
+}
+
+/// Whether every disk of its QEMU has seen the guest leave. One over NBD never does.
+fn has_guest_left_all(disk: &Disk) -> bool {
+    let qemu = disk.qemu();
+    disk.has_guest_left()
+        && disk.node.shard.common().witnesses.lock().staying.values().all(|it| Some(*it) != qemu)
+}
+
+fn awaited_run(entry: &Entry) -> Option<Ticket> {
+    entry.tickets.awaited_under(entry.migration?.generation)
+}
+
+/// Ends the intent of a stale copy, so that no restart forgets what it is.
+fn shut_out(disk: &Rc<Disk>, run: Ticket) {
+    if disk.switch_over.is_ending.replace(true) {
+        return;
+    }
+    let (node, disk) = (&disk.node, disk.clone());
+    node.spawn(Urgency::Guest, async move {
+        let _done = OnDrop(|| disk.switch_over.is_ending.set(false));
+        let name = disk.entry().map(|it| it.spec.name.clone());
+        tracing::warn!(disk = name, "the guest runs on here: ending its migration");
+        // After a failure, the copy's next request tries again.
+        let ended = disk.update(|entry| {
+            if awaited_run(entry) == Some(run) && disk.switch_over.open_intent(&disk).is_some() {
+                entry.migration = None;
+                entry.decisions.count();
+            }
+            Ok(())
+        });
+        let _ = ended.await;
+    });
 }
 
 fn time_of(noted: &Cell<Option<(Attachment, Time)>>, intent: Attachment) -> Option<Time> {
@@ -88,17 +150,43 @@ impl SwitchOver {
         self.open_intent(disk) != Some(intent) || is_dead && !self.is_rebuffed(intent)
     }
 
+    /// Call this when a request reaches the host, and not when it is served. QEMU waits for its writes
+    /// before a switch-over, so one that it sends after the arrival is from a guest that was resumed.
+    pub fn note_request(&self, disk: &Disk, request: &GuestRequest) {
+        let Some(run) = self.refused.get() else { return };
+        if !request.op.is_write()
+            || disk.attached().is_none_or(|it| it.generation != request.generation)
+        {
+            return;
+        }
+        self.outdated.set(Some(run));
+        // Beside another client it may be a tool's, which must not cost a rightful guest its disks.
+        if disk.qemu().is_some() && disk.clients_of(request.generation) == 1 {
+            disk.node.shard.common().witnesses.lock().stale.insert(disk.id, run);
+            self.refused.take();
+        }
+    }
+
     /// The destination's guest has arrived. Returns whether this host gives it the disk.
-    pub(super) fn agrees_to_hand_over(&self, disk: &Disk) -> bool {
+    pub(super) fn agrees_to_hand_over(&self, disk: &Rc<Disk>) -> bool {
         let Some(intent) = disk.attached().and(self.open_intent(disk)) else { return true };
+        let run =
+            disk.entry().and_then(|it| awaited_run(&it)).filter(|_| holds(Rule::ShutOutStaleCopy));
+        let witnesses = &disk.node.shard.common().witnesses;
+        if let Some(run) = run.filter(|run| witnesses.lock().stale.values().any(|it| it == run)) {
+            shut_out(disk, run);
+            return false;
+        }
         let may_be_here = match time_of(&self.doubt, intent) {
-            Some(_) => disk.has_qemu(),
-            None => !disk.has_guest_left(),
+            Some(_) => disk.qemu().is_some(),
+            None => !has_guest_left_all(disk),
         };
         if may_be_here {
             self.doubt.set(Some((intent, disk.node.now())));
         }
-        !self.is_in_doubt(disk)
+        let is_kept = self.is_in_doubt(disk);
+        self.refused.set(run.filter(|_| is_kept));
+        !is_kept
     }
 
     /// Whether the source keeps the disk although the guest has arrived.
@@ -107,7 +195,8 @@ impl SwitchOver {
         // A guest that the operator has vouched for may have had no ticket to end.
         let was_stopped =
             entry.tickets.is_void() && !entry.tickets.is_vouched_for(intent.generation);
+        let is_outdated = self.outdated.get() == awaited_run(&entry);
         time_of(&self.doubt, intent)
-            .is_some_and(|at| disk.node.now() - at < HOOK_ENDS_WITHIN || was_stopped)
+            .is_some_and(|at| disk.node.now() - at < HOOK_ENDS_WITHIN || was_stopped || is_outdated)
     }
 }

@@ -121,6 +121,8 @@ needed! {
         VoidTicketFirst, a_tool_writes_while_a_guest_is_saved => OneOwner;
     a_guest_from_a_failed_switch_over_takes_the_disk:
         DoubtLateArrival, the_source_resumes_after_a_cut_at_the_switch_over => OneOwner;
+    a_stale_copy_takes_the_disk_that_its_source_has_unplugged:
+        ShutOutStaleCopy, the_source_writes_after_the_arrival_and_closes_the_disk => OneOwner;
     a_write_with_one_copy_is_noticed: CommitWithCopies, random_run => Protection;
     an_uncommitted_write_is_seen_and_unseen: ShowOnlyCommitted, random_run => LatestRead;
     a_damaged_draft_passes_for_a_copy: DraftMatchesRecord, a_draft_is_damaged => Protection;

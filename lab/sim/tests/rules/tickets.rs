@@ -155,6 +155,82 @@ fn a_source_hands_over_once_its_hook_has_said_that_the_guest_has_left() -> Verdi
     Ok(())
 }
 
+/// No hook ends its ticket. Meanwhile etcd is away, or the source's daemon restarts, or neither.
+pub fn the_source_writes_after_the_arrival_and_closes_the_disk(seed: u64) -> Verdict {
+    let (mut world, write) = guest_at_both_ends(seed)?;
+    if seed % 3 == 1 {
+        world.inject_for(Fault::RegistryCut(HOME), secs(40));
+    }
+    world.write(HOME, DISK, 0..8)?;
+    set_qemu(&mut world, HOME, None)?;
+    if seed % 3 == 2 {
+        world.run_for(secs(1))?;
+        world.inject_for(Fault::Down(HOME), secs(1));
+    }
+    let detail = "a stale copy of the guest has overwritten a later write".into();
+    match world.succeeds(write, secs(120))? {
+        true => Err(Violation { promise: Promise::OneOwner, detail }),
+        false => {
+            assert_eq!(world.entry(DISK).migration, None);
+            Ok(())
+        }
+    }
+}
+
+#[test]
+fn a_write_after_the_arrival_ends_the_migration_despite_an_outage_or_a_restart() -> Verdict {
+    (0..9).try_for_each(the_source_writes_after_the_arrival_and_closes_the_disk)
+}
+
+#[test]
+fn a_tools_write_at_the_source_does_not_end_a_migration() -> Verdict {
+    let (mut world, write) = guest_at_both_ends(1)?;
+    set_qemu(&mut world, HOME, None)?;
+    world.write(HOME, DISK, 8..16)?;
+    assert!(!world.succeeds(write, secs(60))?);
+    world.require(HOME, Command::Resumption(DISK, Resumption::Left))?;
+    assert!(world.succeeds(write, secs(1))?);
+    Ok(())
+}
+
+#[test]
+fn a_guest_that_was_vouched_for_and_is_stopped_at_its_source_keeps_the_disk() -> Verdict {
+    let (mut world, write) = guest_at_both_ends(1)?;
+    world.require(AWAY, Command::Resumption(DISK, Resumption::Vouch { from: None }))?;
+    set_qemu(&mut world, HOME, None)?;
+    world.require(HOME, Command::Resumption(DISK, Resumption::End(Ticket(1))))?;
+    assert!(!world.succeeds(write, secs(60))?);
+    Ok(())
+}
+
+#[test]
+fn a_disk_follows_its_guest_at_once_only_if_all_of_its_disks_have_seen_it_leave() -> Verdict {
+    const OTHER: DiskId = DiskId(2);
+    for (shards, has_seen) in [(1, false), (2, false), (2, true)] {
+        let mut layout = Layout::plain(3);
+        layout.disks.push(DiskLayout::new(2, 1 << 20));
+        layout.hosts[HOME.0].shards = shards;
+        let mut world = World::new(layout, 1);
+        world.attach(HOME, DISK)?;
+        world.attach(HOME, OTHER)?;
+        assert!(start(&mut world, HOME, 1, 0)?);
+        let qemu = ConnectedQemu { id: QemuId(1), is_incoming: false };
+        let other = world.connect(HOME, OTHER).expect("it is exported");
+        world.report_qemu(other, Some(qemu));
+        world.require(AWAY, Command::PrepareMigration(DISK))?;
+        assert!(start(&mut world, AWAY, 2, 1)?);
+        world.run_for(secs(1))?;
+        world.report_departure(world.connect(HOME, DISK).expect("it is exported"), qemu);
+        if has_seen {
+            world.report_departure(other, qemu);
+        }
+        world.run_for(ms(10))?;
+        let write = world.ask(world.connect(AWAY, DISK).expect("it is prepared"), Ask::Write(0..8));
+        assert_eq!(world.succeeds(write, secs(30))?, has_seen);
+    }
+    Ok(())
+}
+
 #[test]
 fn a_save_at_the_source_shuts_the_destinations_copy_out_and_keeps_its_ticket() -> Verdict {
     let (mut world, write) = cut_at_the_switch_over(1)?;
