@@ -10,10 +10,10 @@ use tandem_admin::{Error, Operator};
 use tandem_log::HostId;
 use tandem_protocol::{Attachment, Entry, LastRun, Refusal, Resumption, Ticket};
 
-use super::autostart::would_be_resumed;
 use super::domain::Domain;
 use super::ending::Ending;
 use super::origin;
+use super::snapshots::is_managed_save;
 use crate::global::Global;
 use crate::operate::{CHANGE_LIMIT, act_as_host};
 
@@ -150,7 +150,7 @@ impl Guest<'_> {
             Moment::Restoring { last } => {
                 let entry = operator.entry(disk).await?;
                 let last =
-                    last.filter(|it| !entry.tickets.is_unsaved(*it) || would_be_resumed(self.name));
+                    last.filter(|it| !entry.tickets.is_unsaved(*it) || is_managed_save(self.name));
                 entry.may_be_restored(self.last_run(&entry, last)).map_err(Error::Unusable)?;
                 self.check_identity(operator, &entry, true).await?;
             }

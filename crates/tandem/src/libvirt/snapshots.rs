@@ -18,7 +18,12 @@ const SNAPSHOTS: &str = "/var/lib/libvirt/qemu/snapshot";
 
 /// Whether the memory that comes with `ticket` could be a snapshot's. A managed save is always the end of its run.
 pub fn may_be_snapshot(guest: &str, ticket: Ticket) -> bool {
-    is_listed(guest, ticket) && !is_being_read(&managed_save(guest))
+    is_listed(guest, ticket) && !is_managed_save(guest)
+}
+
+/// Whether the memory that libvirt is restoring is the guest's managed save.
+pub fn is_managed_save(guest: &str) -> bool {
+    is_being_read(&managed_save(guest))
 }
 
 /// Whether this host's libvirt may list a snapshot of the memory of that run.
