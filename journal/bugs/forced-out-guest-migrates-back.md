@@ -95,6 +95,10 @@ A QEMU that once arrived has `-incoming` on its command line for life. So one th
 `--from` with the new guest's address let the old guest in, if the operator then sent that one. `--from` and `--resume` are now refused while a listed host says that its old QEMU runs. The same test covers that.
 The cost is that this QEMU must be stopped before the rightful guest can be vouched for.
 
+A tester then had the old guest unplug the disk while its daemon was down, and run on. The rightful guest could not be migrated until that unrelated guest was shut down. The restarted daemon cannot tell such a QEMU from one that has yet
+to reconnect, so the refusal stays. It now names a way out, `disk attach --unplugged-on HOST`, which takes that host off the list for good. The test is `the_operator_can_say_that_a_forced_out_guest_has_unplugged_the_disk`.
+Unlike in 0.4.0, this case still needs the operator, as `lab/known-issues/former_guest_blocks_its_successors_migration.py` shows.
+
 Refusing while a listed host is *silent* would close the rest, and was rejected. That is the state after every fail-over, and the only one that `--from` exists for. No guest of a dead host could be migrated,
 by hand or by OpenStack, until that host was repaired or retired.
 

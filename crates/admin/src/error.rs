@@ -147,7 +147,7 @@ pub enum Error {
     )]
     StaleAddress(String),
     #[error(
-        "a QEMU that lost disk {name} by force still runs on {host}, and its guest could be the one that comes. Stop that QEMU, and repeat the command"
+        "a QEMU that lost disk {name} by force still runs on {host}, and its guest could be the one that comes. Stop that QEMU, and repeat the command. If its guest has unplugged the disk, you can instead repeat the disk's `tandem disk attach` with `--unplugged-on {host}`"
     )]
     OldGuestRuns { name: String, host: HostId },
     #[error(

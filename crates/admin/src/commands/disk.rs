@@ -82,6 +82,9 @@ pub enum DiskCommand {
         /// Vouch that nothing has written to it since the memory that is restored next was saved
         #[arg(long)]
         resume: bool,
+        /// Vouch that the guest on this host which lost the disk by force has since unplugged it
+        #[arg(long, value_name = "HOST", conflicts_with = "force")]
+        unplugged_on: Option<HostId>,
         /// Let this running guest hot-plug the disk at its fixed address. The disk joins that guest's group
         #[arg(long, value_name = "DOMAIN", conflicts_with = "resume")]
         guest: Option<String>,
@@ -281,6 +284,7 @@ impl DiskCommand {
                 accept_loss,
                 accept_restore,
                 resume,
+                unplugged_on,
                 guest,
                 size,
             } => {
@@ -290,6 +294,10 @@ impl DiskCommand {
                 let how =
                     Overrides { force, accept_loss, accept_restore, size, ..Overrides::default() };
                 let sockets = operator.attach_with_group(&name, host, how).await?;
+                if let Some(old) = unplugged_on {
+                    let gone = tandem_protocol::Resumption::OldGuestsGone(vec![old]);
+                    operator.decide_resumption(&name, host, gone).await?;
+                }
                 if resume {
                     operator.note_done(format!(
                         "{name} is attached to {host}, but no guest may resume yet"

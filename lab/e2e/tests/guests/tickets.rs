@@ -586,3 +586,31 @@ fn a_snapshot_of_memory_is_not_restored_after_a_run_whose_end_no_hook_saw() -> R
     scene.h1.virsh("destroy example")?;
     expect_refusal(scene.h2.virsh(&go_back))
 }
+
+#[test]
+fn an_old_managed_save_does_not_admit_a_snapshot_of_memory() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    scene.h1.virsh("start example --paused")?;
+    wait_for("its ticket", || {
+        scene.h1.virsh("metadata example urn:tandem:libvirt:ticket:1 --live")
+    })?;
+    let go_back = snapshot_memory(&scene, "unlisted", "--no-metadata")?;
+    fs::write(scene.h1.path_of("/etc/libvirt/hooks/qemu.d/tandem"), "#!/bin/sh\n")?;
+    scene.h1.virsh("destroy example")?;
+    fs::write(scene.h2.path_of("/var/lib/libvirt/qemu/save/example.save"), "old")?;
+    expect_refusal(scene.h2.virsh(&go_back))
+}
+
+#[test]
+fn the_operator_can_say_that_a_forced_out_guest_has_unplugged_the_disk() -> Result<()> {
+    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    h1.virsh("start example --paused")?;
+    let present = cluster.force_attach(DISK, "h2")?;
+    let migrate = ["disk", "migrate", DISK, "--to", "h3", "--from", &present.nbd];
+    for host in ["h3", "h1"] {
+        let refusal = cluster.refusal(&migrate)?;
+        ensure!(refusal.contains("--unplugged-on h1"), "{refusal}");
+        cluster.run(&["disk", "attach", DISK, "--host", "h2", "--unplugged-on", host])?;
+    }
+    cluster.run(&migrate).map(drop)
+}
