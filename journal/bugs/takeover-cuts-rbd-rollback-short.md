@@ -34,7 +34,18 @@ A resize to the same size would write nothing, but the holder would carry it out
 
 Test: `a_program_that_gets_the_lock_just_after_a_login_has_looked_keeps_it` in `crates/array/src/rbd/image_lock.rs`.
 
-Cost: each login changes the image's header twice, a migration's switch-over too. That was not timed. A host that dies in between leaves the empty key `tandem.locking` until the next login.
+Cost: each login changes the image's header twice, a migration's switch-over too. That was not timed. A host that dies in between leaves the key `tandem.locking` until the next login.
+
+## A dead reader held up every login
+
+A tester of that fix killed a program that only had the image open. For 30 s, a fail-over took 10.7 s in place of 0.7 s. librbd tells every watcher of each change of metadata, and waits 5 s for a silent one.
+
+The two changes are now made on another thread. If they take over half a second, the login goes on once it has the lock and can read its own random value in the key.
+Having the lock is not enough, since librbd may still be replaying the image's journal. Removing the key later would only have halved the wait.
+
+Test: `the_lock_is_taken_without_waiting_for_a_watcher_that_has_died` in `crates/array/src/rbd/image_lock.rs`.
+
+Cost: beside a dead watcher, a login takes half a second longer, and the image cannot be closed in the 10 s after it.
 
 ## What is left
 

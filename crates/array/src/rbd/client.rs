@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::ptr::{null, null_mut};
 use std::sync::{Arc, Mutex, mpsc};
+use std::thread::JoinHandle;
 
 use rustix::io::Errno;
 
@@ -64,6 +65,8 @@ pub(super) struct Image {
     pub client: Arc<Client>,
     pub handle: Handle,
     pub when_full: WhenFull,
+    /// Threads that use the handle, which is closed only after they have ended.
+    pub borrowers: Mutex<Vec<JoinHandle<()>>>,
 }
 
 // SAFETY: any number of threads may use librados's handles at once.
@@ -350,7 +353,7 @@ impl Client {
         Fault::check("open the image", unsafe {
             open(pool, c_string(name).as_ptr(), &mut handle, null())
         })?;
-        Ok(Image { client: self.clone(), handle, when_full })
+        Ok(Image { client: self.clone(), handle, when_full, borrowers: Mutex::default() })
     }
 }
 
@@ -520,6 +523,8 @@ impl Image {
 
 impl Drop for Image {
     fn drop(&mut self) {
+        let borrowers = self.borrowers.get_mut().expect("no holder panics");
+        borrowers.drain(..).for_each(|thread| drop(thread.join()));
         // SAFETY: the handle is live. This waits for the requests that use it.
         unsafe { (self.client.api.rbd_close)(self.handle) };
     }

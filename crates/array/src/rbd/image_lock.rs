@@ -7,6 +7,9 @@
 
 use std::ffi::{CStr, CString};
 use std::ptr::null_mut;
+use std::sync::atomic::AtomicPtr;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use futures_executor::block_on;
 use rustix::io::Errno;
@@ -17,7 +20,7 @@ use super::fault::{Fault, unless_missing};
 use super::fence::ClientId;
 use super::full::WhenFull;
 use super::spare::SpareStamp;
-use super::{bans, full, groups, library};
+use super::{bans, full, groups, library, threads};
 
 const NAME: &CStr = c"rbd_lock";
 /// librbd's cookie is this, followed by the id of its watch.
@@ -80,13 +83,38 @@ fn take_if_free(connection: &Connection) -> Result<(), Fault> {
 
 /// Returns whether this handle has got the lock. librbd has no call that only tries it. But a change of metadata
 /// takes a lock that is free, and otherwise has the holder make the change, which cancels nothing.
+///
+/// After each change, librbd waits 5 s for any watcher that has died. So they are made on another thread, which
+/// is left to finish once the first has been stored. librbd calls the lock held earlier, while it replays a journal.
 fn try_taking(image: &Image) -> Result<bool, Fault> {
     const KEY: &CStr = c"tandem.locking";
-    // Only the lock matters. A full pool can refuse the change after that has been taken.
-    // SAFETY: the handle is live, and it copies the strings.
-    unsafe {
-        (image.client.api.rbd_metadata_set)(image.handle, KEY.as_ptr(), c"".as_ptr());
-        (image.client.api.rbd_metadata_remove)(image.handle, KEY.as_ptr());
+    const LOOK_EVERY: Duration = Duration::from_millis(500);
+    let (api, own) = (image.client.api, c_string(&fastrand::u64(..).to_string()));
+    let (handle, value, (done, has_ended)) =
+        (AtomicPtr::new(image.handle), own.clone(), mpsc::channel());
+    let change = move || {
+        let handle = handle.into_inner();
+        // Only the lock matters. A full pool can refuse the change after that has been taken.
+        // SAFETY: the handle outlives its borrowers, and it copies the strings.
+        unsafe {
+            (api.rbd_metadata_set)(handle, KEY.as_ptr(), value.as_ptr());
+            (api.rbd_metadata_remove)(handle, KEY.as_ptr());
+        }
+        let _ = done.send(());
+    };
+    image.borrowers.lock().expect("no holder panics").push(threads::spawn_joinable(change)?);
+    let is_stored = || {
+        let mut found = [0; 32];
+        // SAFETY: the handle is live, and the buffer has its stated size.
+        unsafe {
+            (api.rbd_metadata_get)(image.handle, KEY.as_ptr(), found.as_mut_ptr(), &mut found.len())
+        };
+        found.starts_with(own.as_bytes_with_nul())
+    };
+    while has_ended.recv_timeout(LOOK_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+        if is_stored() && is_held(image)? {
+            return Ok(true);
+        }
     }
     is_held(image)
 }
@@ -215,7 +243,9 @@ fn remove(objects: &SideObjects, holder: &Holder) -> Result<(), Fault> {
 
 #[cfg(test)]
 mod tests {
-    use tandem_cluster::harness::Ceph;
+    use std::process::{Command, Stdio};
+
+    use tandem_cluster::harness::{Ceph, wait_until};
 
     use super::*;
     use crate::rbd::uri::RbdImage;
@@ -235,6 +265,27 @@ mod tests {
         drop(other);
         take_if_free(&own).unwrap();
         assert!(own_watch(&own.objects).unwrap().is_some());
+        drop(own);
+        assert!(!ceph.run("rbd image-meta list vm").unwrap().contains("tandem"));
+    }
+
+    #[test]
+    fn the_lock_is_taken_without_waiting_for_a_watcher_that_has_died() {
+        let ceph = Ceph::start().unwrap();
+        let uri = ceph.create_image("vm", 4 << 20).unwrap();
+        let uri = RbdImage::parse(uri.trim_start_matches("rbd://"), None).unwrap();
+        let own = Connection::open(&uri, true).unwrap();
+        let mut reader = Command::new("rbd");
+        reader.args(["watch", "vm"]).env("CEPH_CONF", ceph.conf()).stdin(Stdio::piped());
+        let mut reader = reader.spawn().unwrap();
+        wait_until("its watch", || own.image.watchers().unwrap().len() == 2).unwrap();
+        reader.kill().unwrap();
+        reader.wait().unwrap();
+
+        take_if_free(&own).unwrap();
+        assert!(!own.image.borrowers.lock().unwrap()[0].is_finished());
+        block_on(own.image.write(0, vec![1; 512].into())).unwrap();
+        drop(own);
         assert!(!ceph.run("rbd image-meta list vm").unwrap().contains("tandem"));
     }
 }
