@@ -37,3 +37,16 @@ The first version zeroed nothing on the test array, which binds a token to its c
 
 The removal of a disk that has used its journal reads 64 MiB, and fences once more if it finds pieces. It goes on if they cannot be read or zeroed. An interrupted removal's zeros can be held up in the network, like its copy of the fence, and land later in the old journal's place.
 A wrapped journal that an earlier release gave back now needs `--force`. One that was never given back, as after `--discard` or on a copy of a LUN, needs that or `--accept-loss`.
+
+## A paused removal zeroed a later disk's data
+
+A tester of that fix paused `disk remove` in its read of 64 MiB, and repeated it. The LUN became a larger disk, and was given back. The first command woke, zeroed 60 KiB of the data, wrote its copy of the fence there, and succeeded.
+Nothing was checked between its swap in etcd and its writes.
+
+Each time before it takes the reservation, a removal now reads the copy of the fence, and then checks that the entry is unchanged. Under the reservation it reads that copy again.
+A repeat's copy fences it. If the copy has gone, it gives up its key and writes nothing. Each write also follows [a look at the reservation](swapped-lun-is-written.md).
+
+The test is `a_removal_that_is_paused_before_or_after_it_asks_etcd…` in `crates/array/tests/iscsi_errors.rs`. The cost is one or two more reads of etcd.
+
+Two cases are left, by reading. A command that is paused between a look and its write still sends that one write. And if the LUN had no copy of the fence to begin with,
+a pause between etcd's answer and the reservation goes unnoticed once the repeat's copy has been overwritten.

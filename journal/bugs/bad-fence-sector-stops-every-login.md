@@ -23,6 +23,16 @@ A second copy would also cover what is left. It needs a new layout of the LUN, a
 
 Such a disk's trims give no space back until it is removed and added again.
 
+## A passing error counted as a bad sector
+
+A tester of that fix failed all of a LUN's reads for 4 s during a login. tgt calls any failed read a medium error, so the intact copy counted as missing.
+A running disk then waited for etcd, and after a fail-over it unmapped no more.
+
+The sector is now bad only if it fails again between two reads that succeed, of a sector 8 MiB before it. If those fail too, so does the login, which is tried again. That costs three more reads at a bad sector.
+The test is `a_login_while_every_read_fails_does_not_take_the_copy_of_the_fence_for_bad`.
+
 ## What is left
 
-Logins still fail if the target has forgotten its keys too, or the sector takes no write. They also do on LIO, which reports a bad sector as it does a drive that is away.
+By reading, a drive that is away still passes for a bad sector if the target's cache has that other sector and lacks the copy.
+
+Logins still fail if the target has forgotten its keys too, or the sector takes no write, or that other sector is bad too. They also do on LIO, which reports a bad sector as it does a drive that is away.

@@ -37,6 +37,12 @@ That needs neither the limit of a second nor a count of the operations under way
 
 A write to a busy LUN now waits for one or two READ RESERVATIONs, of which one is under way at a time. The effect on destage was not measured.
 
+## A look before every command
+
+That look came once for each operation. A tester of the fix swapped the LUN during a long trim, whose remaining commands zeroed 15 MiB of the other LUN.
+The look is now made where commands are sent, so it also covers the copy of the fence and the trials of unmapping. Each command of a long trim costs one more round trip, which was not timed.
+The test is `each_command_of_a_long_trim_follows_a_look_at_the_reservation` in `crates/array/tests/iscsi_errors.rs`.
+
 ## What is left, and why
 
 A swap that happens between the look and the write's arrival cannot be seen: `still_open_a_write_that_is_on_its_way_during_a_swap…`. Only the target can close that, by the unit attention that the standard asks for.

@@ -398,20 +398,35 @@ impl ArrayAdmin {
     }
 
     /// Zeroes what [`Self::find_foreign_data`] would take for data in the journal of a disk at rest. `epoch` is
-    /// the one in which the volume is about to be given back.
-    pub async fn tidy_journal(&self, spec: &DiskSpec, epoch: Epoch) -> Result<(), AdminError> {
+    /// the one in which the volume is about to be given back. It asks `is_wanted` as [`Self::give_back`] does.
+    pub async fn tidy_journal(
+        &self,
+        spec: &DiskSpec,
+        epoch: Epoch,
+        is_wanted: impl Future<Output = bool>,
+    ) -> Result<(), AdminError> {
         let (backend, start) = (self.of(&spec.volume)?, spec.size_bytes);
         if backend.keeps_journal_apart() {
             return Ok(());
         }
         let parts = leftovers(&backend.read_spare(start..spec.journal_end()).await?.0);
         let parts = Vec::from_iter(parts.into_iter().map(|it| start + it.start..start + it.end));
-        if parts.is_empty() { Ok(()) } else { backend.zero(parts, epoch).await }
+        if parts.is_empty() {
+            return Ok(());
+        }
+        with_recheck((), is_wanted, |it| backend.zero(parts, epoch, it)).await
     }
 
     /// Lets other programs write to a volume again. `epoch` is one that no host will ever use.
-    pub async fn give_back(&self, volume: &Volume, epoch: Epoch) -> Result<(), AdminError> {
-        self.of(volume)?.give_back(epoch).await
+    /// A LUN's fence does not outlast a removal, so there it fails unless the removal still `is_wanted` after its login.
+    pub async fn give_back(
+        &self,
+        volume: &Volume,
+        epoch: Epoch,
+        is_wanted: impl Future<Output = bool>,
+    ) -> Result<(), AdminError> {
+        let backend = self.of(volume)?;
+        with_recheck((), is_wanted, |it| backend.give_back(epoch, it)).await
     }
 
     /// Deletes the journal of a disk that has been removed, if it is kept apart and would outlast the volume.

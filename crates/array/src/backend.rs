@@ -202,12 +202,17 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     async fn fence(&self, token: Token, may_place_copy: bool) -> Result<(), AdminError>;
 
     /// Durably zeroes parts of a journal that is on the volume, under a fence in `epoch`, which no host will ever use.
-    async fn zero(&self, _parts: Vec<Range<u64>>, _epoch: Epoch) -> Result<(), AdminError> {
+    async fn zero(
+        &self,
+        _parts: Vec<Range<u64>>,
+        _epoch: Epoch,
+        _: Recheck<()>,
+    ) -> Result<(), AdminError> {
         Ok(())
     }
 
     /// Lets other programs write to the volume again. `epoch` is one that no host will ever use.
-    async fn give_back(&self, epoch: Epoch) -> Result<(), AdminError>;
+    async fn give_back(&self, epoch: Epoch, recheck: Recheck<()>) -> Result<(), AdminError>;
 
     /// Deletes a journal that is kept apart, unless the volume has been fenced since `fence`.
     async fn erase_journal(&self, _fence: Token) -> Result<(), AdminError> {

@@ -9,13 +9,14 @@ use tandem_log::HostId;
 use tokio::sync::oneshot;
 
 /// Asks the caller, who may be on another thread.
-pub(crate) struct Recheck {
+pub(crate) struct Recheck<Name = HostId> {
     /// The name under which the disk's entry lists the command. Its session must be one of that name's.
-    pub listed_as: HostId,
+    /// A removal is not listed, and has `()`.
+    pub listed_as: Name,
     ask: oneshot::Sender<oneshot::Sender<bool>>,
 }
 
-impl Recheck {
+impl<Name> Recheck<Name> {
     pub async fn passes(self) -> bool {
         let (answer, answered) = oneshot::channel();
         self.ask.send(answer).is_ok() && answered.await == Ok(true)
@@ -23,10 +24,10 @@ impl Recheck {
 }
 
 /// Does `work`. Only if that asks is `is_wanted` run.
-pub(crate) async fn with_recheck<F: Future>(
-    listed_as: HostId,
+pub(crate) async fn with_recheck<Name, F: Future>(
+    listed_as: Name,
     is_wanted: impl Future<Output = bool>,
-    work: impl FnOnce(Recheck) -> F,
+    work: impl FnOnce(Recheck<Name>) -> F,
 ) -> F::Output {
     let (ask, asked) = oneshot::channel::<oneshot::Sender<bool>>();
     let answer = async {

@@ -114,7 +114,7 @@ fn a_lun_can_be_added_again_only_once_it_is_given_back() {
     host.run(token(6, 2), write(0, 1, 512)).unwrap();
 
     for _ in 0..2 {
-        block_on(admin().give_back(&lun.volume, Epoch(7))).unwrap();
+        block_on(admin().give_back(&lun.volume, Epoch(7), async { true })).unwrap();
     }
     assert!(host.run(token(6, 2), write(0, 2, 512)).is_err());
     assert_eq!(adopt(&lun.san.uri(), true).unwrap().fence_epoch, Epoch(7));

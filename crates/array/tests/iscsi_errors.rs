@@ -204,6 +204,53 @@ fn a_lun_that_was_just_swapped_in_under_a_busy_session_is_not_written() {
 }
 
 #[test]
+fn each_command_of_a_long_trim_follows_a_look_at_the_reservation() {
+    let (mut scene, (sent, opcodes)) = (Scene::new(), mpsc::channel());
+    scene.play(move |cdb| sent.send(cdb[0]).ok().and(None));
+    let trim = ArrayOp::Zero { offset: 0, len: 8 << 20, unmap: false, durable: false };
+    scene.host.run(token(1, 0), trim).unwrap();
+    let opcodes = Vec::from_iter(opcodes.try_iter());
+    let writes = |run: &[u8]| run.iter().filter(|it| [WRITE, WRITE_SAME].contains(it)).count();
+    assert!(writes(&opcodes) > 1);
+    assert_eq!(opcodes.split(|it| *it == RESERVE_IN).map(writes).max(), Some(1));
+}
+
+#[test]
+fn a_login_while_every_read_fails_does_not_take_the_copy_of_the_fence_for_bad() {
+    let mut scene = Scene::new();
+    scene.play(|cdb| (cdb[0] == READ).then_some(Answer::Sense(0x70, 3, 0x1100)));
+    let refusal = format!("{:?}", scene.host.run(token(2, 0), ArrayOp::Fence));
+    assert!(refusal.contains("its drive is away"), "{refusal}");
+    scene.answer_once(READ, Answer::Sense(0x70, 3, 0x1100));
+    scene.host.run(token(2, 1), ArrayOp::Fence).unwrap();
+}
+
+#[test]
+fn a_removal_that_is_paused_before_or_after_it_asks_etcd_spares_the_luns_next_data() {
+    for is_before in [true, false] {
+        let (scene, admin) = (Scene::with_room(512), ArrayAdmin::new(ClientOptions::default()));
+        let lun = File::options().read(true).write(true).open(scene.san.lun_path()).unwrap();
+        let pause = async || {
+            admin.give_back(&scene.volume, tandem_log::Epoch(3), async { true }).await.unwrap();
+            lun.write_all_at(&[7; 512], DISK_BYTES + JOURNAL_BYTES).unwrap();
+        };
+        if is_before {
+            block_on(pause());
+        }
+        let is_wanted = async {
+            if !is_before {
+                pause().await;
+            }
+            !is_before
+        };
+        block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2), is_wanted)).unwrap_err();
+        let mut sector = [0; 512];
+        lun.read_exact_at(&mut sector, DISK_BYTES + JOURNAL_BYTES).unwrap();
+        assert_eq!(sector, [7; 512]);
+    }
+}
+
+#[test]
 fn no_flush_succeeds_on_a_session_that_has_had_a_deferred_error() {
     let (mut scene, token) = (Scene::new(), token(1, 0));
     scene.host.run(token, write(0, 1, 4096)).unwrap();
@@ -299,7 +346,7 @@ fn no_later_owner_believes_an_unmap_on_a_lun_that_has_ignored_one() {
     }
 
     let admin = ArrayAdmin::new(ClientOptions::default());
-    block_on(admin.give_back(&scene.volume, tandem_log::Epoch(4))).unwrap();
+    block_on(admin.give_back(&scene.volume, tandem_log::Epoch(4), async { true })).unwrap();
     scene.host.fence(token(5, 0));
     scene.play(|cdb| (cdb[..2] == [WRITE_SAME, 0]).then_some(Answer::Sense(0x70, 3, 0x0c00)));
     scene.host.run(token(5, 0), write(0, 1, 4096)).unwrap();
@@ -310,7 +357,7 @@ impl Scene {
     /// Has the LUN tried as `disk add` does, and then taken at epoch 3. Returns the warning.
     fn add_again(&mut self) -> Option<String> {
         let admin = ArrayAdmin::new(ClientOptions::default());
-        block_on(admin.give_back(&self.volume, tandem_log::Epoch(2))).unwrap();
+        block_on(admin.give_back(&self.volume, tandem_log::Epoch(2), async { true })).unwrap();
         let (volume, warning) =
             block_on(admin.try_unmapping(&self.spec(), async { true })).unwrap();
         self.host = Host::on(volume, ClientOptions::default());
@@ -355,7 +402,7 @@ fn a_trial_of_unmapping_spares_a_journal_and_is_not_taken_for_data_if_it_is_cut_
     let (admin, spec) = (ArrayAdmin::new(ClientOptions::default()), scene.spec());
     let header = RING_END - (64 << 10);
     scene.host.run(token(1, 0), write(header, 1, 512)).unwrap();
-    block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2))).unwrap();
+    block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2), async { true })).unwrap();
     scene.play(|cdb| (cdb[..2] == [WRITE_SAME, FLAG]).then_some(Answer::Good));
     assert_eq!(
         block_on(admin.try_unmapping(&spec, async { true })).unwrap(),
@@ -363,7 +410,7 @@ fn a_trial_of_unmapping_spares_a_journal_and_is_not_taken_for_data_if_it_is_cut_
     );
 
     let scene = Scene::with_room(2 << 20);
-    block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2))).unwrap();
+    block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2), async { true })).unwrap();
     let mut is_cut = false;
     scene.play(move |cdb| {
         is_cut |= cdb[0] == WRITE_SAME;
@@ -382,7 +429,7 @@ fn a_disk_add_that_is_overtaken_by_an_owner_writes_nothing_although_the_lun_forg
     let admin = ArrayAdmin::new(ClientOptions::default());
     for is_trial in [true, false] {
         let mut scene = Scene::with_room(2 << 20);
-        block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2))).unwrap();
+        block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2), async { true })).unwrap();
         let (entry, (seen, writes)) = (Entry::new(scene.spec()), mpsc::channel());
         let overtake = async {
             scene.host.fence(token(3, 0));
@@ -404,7 +451,7 @@ fn a_disk_add_that_is_overtaken_by_an_owner_writes_nothing_although_the_lun_forg
 #[test]
 fn a_disk_add_writes_no_superblock_if_the_disk_has_come_into_use() {
     let (admin, scene) = (ArrayAdmin::new(ClientOptions::default()), Scene::with_room(2 << 20));
-    block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2))).unwrap();
+    block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2), async { true })).unwrap();
     for is_unused in [false, true] {
         let entry = Entry::new(scene.spec());
         let result = block_on(admin.write_first_superblock(&entry, async { is_unused }));
@@ -822,7 +869,7 @@ fn a_target_with_neither_abort_nor_reset_is_taken_only_after_its_restart_and_get
     scene.host.run(token(2, 2), durable_write()).unwrap();
     scene.san.restart().unwrap();
     let admin = ArrayAdmin::new(ClientOptions::default());
-    block_on(admin.give_back(&scene.volume, tandem_log::Epoch(3))).unwrap();
+    block_on(admin.give_back(&scene.volume, tandem_log::Epoch(3), async { true })).unwrap();
     let refusal = block_on(admin.adopt(&scene.volume, DISK_BYTES, true)).unwrap_err();
     assert!(refusal.to_string().contains("LOGICAL UNIT RESET"), "{refusal}");
 }

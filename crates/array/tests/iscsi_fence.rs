@@ -196,7 +196,7 @@ fn a_stale_owner_returns_to_a_lun_that_was_given_back(san: &San) {
     let volume = adopt(san);
     let [mut stale] = hosts(&volume);
     stale.fence(token(4, 0));
-    block_on(admin().give_back(&volume, Epoch(6))).unwrap();
+    block_on(admin().give_back(&volume, Epoch(6), async { true })).unwrap();
     assert_eq!(stale.run(token(4, 1), ArrayOp::Fence), Err(ArrayError::Fenced));
     assert!(has_no_owners_key(san));
     overwrite_mark(san, [7; 512]);
@@ -232,7 +232,7 @@ fn a_host_that_pauses_on_the_registrys_word_writes_nothing_to_a_lun_that_was_giv
     let forged = mark(&san);
     san.restart().unwrap();
     assert_eq!(stale.run(token(1, 1), ArrayOp::Fence), Err(ArrayError::FirstFence));
-    block_on(admin().give_back(&volume, Epoch(3))).unwrap();
+    block_on(admin().give_back(&volume, Epoch(3), async { true })).unwrap();
     overwrite_mark(&san, forged);
 
     assert_eq!(stale.run(token(1, 1), ArrayOp::Probe), Err(ArrayError::FirstFence));

@@ -60,11 +60,11 @@ fn hold_writes(old: &mut Host, connection: u64, valve: &Valve) {
 
 /// Takes the reservation away, and lets through all that was held.
 fn deliver_without_a_reservation(volume: &Volume, valve: &Valve) {
-    block_on(admin().give_back(volume, Epoch(9))).unwrap();
+    block_on(admin().give_back(volume, Epoch(9), async { true })).unwrap();
     valve.allow(usize::MAX);
     wait_until("the old session's end", || valve.is_drained()).unwrap();
     // This waits for whatever the target still runs.
-    block_on(admin().give_back(volume, Epoch(10))).unwrap();
+    block_on(admin().give_back(volume, Epoch(10), async { true })).unwrap();
 }
 
 /// After each of its own reconnections, a host on LIO is in its other session.

@@ -140,7 +140,7 @@ fn an_image_that_cannot_be_fenced_is_refused_and_nothing_changes() {
     host.fence(token(6, 2));
     is_refused(&uri, "it is open at");
     for _ in 0..2 {
-        block_on(admin().give_back(&volume, Epoch(7))).unwrap();
+        block_on(admin().give_back(&volume, Epoch(7), async { true })).unwrap();
     }
     assert_eq!(host.run(token(6, 2), ArrayOp::Probe), Err(ArrayError::Fenced));
     assert_eq!(block_on(admin().inspect(&uri.parse().unwrap())).unwrap().fence.epoch, Epoch(7));

@@ -447,6 +447,26 @@ impl Operator {
         }
     }
 
+    /// Opens a disk's volume to other programs. Returns false if it has stopped because the entry has changed.
+    async fn give_back(&self, disk: &Disk, is_sound: bool) -> Result<bool> {
+        let (array, Entry { spec, epoch, .. }) = (self.array(), &disk.entry);
+        let is_current = || async {
+            matches!(self.find(&spec.name).await, Ok(Some(now)) if now.revision == disk.revision)
+        };
+        if is_sound && disk.entry.journal_head > 0 {
+            // A bad sector or a full pool must not keep the disk. The next `disk add` then refuses.
+            self.note("the array has not answered");
+            let _ = array.tidy_journal(spec, *epoch, is_current()).await;
+        }
+        self.ask_array(|| async {
+            match array.give_back(&spec.volume, *epoch, is_current()).await {
+                Err(_) if !is_current().await => Ok(false),
+                result => result.map(|()| true),
+            }
+        })
+        .await
+    }
+
     /// Forgets a disk that is at rest. Its volume stays, as a plain image, and is opened to other
     /// programs unless `keep_fence`. Returns false if it had been removed before, in whichever way.
     pub async fn remove(&self, name: &str, keep_fence: bool) -> Result<bool> {
@@ -510,14 +530,9 @@ impl Operator {
                     Ok(revision) => disk.revision = revision,
                     Err(_) => continue,
                 }
-                let array = self.array();
-                if is_sound && disk.entry.journal_head > 0 {
-                    // A bad sector or a full pool must not keep the disk. The next `disk add` then refuses.
-                    self.note("the array has not answered");
-                    let _ = array.tidy_journal(&disk.entry.spec, disk.entry.epoch).await;
+                if !self.give_back(&disk, is_sound).await? {
+                    continue;
                 }
-                self.ask_array(|| array.give_back(&disk.entry.spec.volume, disk.entry.epoch))
-                    .await?;
             }
             is_removed_now = self.with_retries(|| self.registry.remove(&disk)).await?;
             self.announce_removal(disk.entry.spec.id).await?;

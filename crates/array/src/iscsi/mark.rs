@@ -24,6 +24,8 @@ use super::uri::Lun;
 const MAGIC: &[u8; 8] = b"TNDMFNC1";
 /// The byte after the checksum.
 const IGNORES_UNMAP_AT: usize = 20;
+/// This far before the mark is a sector of the ring, which a target's cache is less likely to have than the mark.
+const CONTROL_DISTANCE_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy)]
 pub(super) struct Mark {
@@ -45,11 +47,21 @@ pub(super) async fn read(channel: &Channel, offset: u64) -> Result<Option<Key>, 
 }
 
 pub(super) async fn read_whole(channel: &Channel, offset: u64) -> Result<Option<Mark>, Fault> {
-    let sector = match channel.retry(&Command::read(offset, SECTOR_BYTES)).await {
-        Err(Fault::Medium(_)) => return Err(bad_sector(offset)),
-        sector => sector?,
-    };
-    decode(&sector)
+    let read = async |offset| channel.retry(&Command::read(offset, SECTOR_BYTES)).await;
+    // tgt calls any failed read a medium error. A bad sector fails between two reads of another that work.
+    for _ in 0..2 {
+        match read(offset).await {
+            Err(Fault::Medium(_)) => {}
+            sector => return decode(&sector?),
+        }
+        read(offset.saturating_sub(CONTROL_DISTANCE_BYTES)).await.map_err(|fault| match fault {
+            Fault::Medium(_) => Fault::Unusable(format!(
+                "its drive is away, or the copy of its fence, at byte {offset}, is on a bad sector among others: see docs/san.md"
+            )),
+            fault => fault,
+        })?;
+    }
+    Err(bad_sector(offset))
 }
 
 fn bad_sector(offset: u64) -> Fault {

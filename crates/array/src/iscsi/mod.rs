@@ -200,12 +200,17 @@ impl Backend for Lun {
         probe::fence(self.clone(), token, may_place_copy).await
     }
 
-    async fn zero(&self, parts: Vec<Range<u64>>, epoch: Epoch) -> Result<(), AdminError> {
-        probe::zero(self.clone(), parts, epoch).await
+    async fn zero(
+        &self,
+        parts: Vec<Range<u64>>,
+        epoch: Epoch,
+        recheck: Recheck<()>,
+    ) -> Result<(), AdminError> {
+        probe::zero(self.clone(), parts, epoch, recheck).await
     }
 
-    async fn give_back(&self, epoch: Epoch) -> Result<(), AdminError> {
-        probe::give_back(self.clone(), epoch).await
+    async fn give_back(&self, epoch: Epoch, recheck: Recheck<()>) -> Result<(), AdminError> {
+        probe::give_back(self.clone(), epoch, recheck).await
     }
 }
 

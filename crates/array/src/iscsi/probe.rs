@@ -251,7 +251,7 @@ pub(super) async fn try_unmapping(
 }
 
 /// Comes after the last command that is repeated at a unit attention, and before the first write.
-pub(super) async fn confirm_unused(recheck: Recheck) -> Result<(), Fault> {
+pub(super) async fn confirm_unused<Name>(recheck: Recheck<Name>) -> Result<(), Fault> {
     recheck.passes().await.then_some(()).ok_or(Fault::Lost("the disk has come into use".into()))
 }
 
@@ -395,16 +395,33 @@ pub(super) async fn fence(lun: Lun, token: Token, may_place_copy: bool) -> Resul
 }
 
 /// Takes the reservation under a key which says that the LUN is given back in `epoch`.
-async fn take_for_removal(lun: &Lun, epoch: Epoch) -> Result<Tenure, Fault> {
+///
+/// The command may have been paused while a repeat gave the LUN back. `recheck` shows that of a pause before it.
+/// After a later one, the mark is the repeat's, or has been overwritten.
+async fn take_for_removal(lun: &Lun, epoch: Epoch, recheck: Recheck<()>) -> Result<Tenure, Fault> {
     let channel = login(lun).await?;
     let mut keys = Registrar { channel: &channel, abort: false }.keys().await?;
-    keys.extend(mark::of(&channel, lun).await?);
-    Tenure::begin(lun, next_key(&keys, epoch)?.max(Key::of(Token::giving_back(epoch))?), true).await
+    let mark = mark::of(&channel, lun).await?;
+    keys.extend(mark);
+    confirm_unused(recheck).await?;
+    let key = next_key(&keys, epoch)?.max(Key::of(Token::giving_back(epoch))?);
+    let tenure = Tenure::begin(lun, key, false).await?;
+    if mark.is_some() && tenure.found_no_mark.get() {
+        Registrar { channel: &tenure.channel, abort: false }.register(Key::NONE).await?;
+        return Err(Fault::Lost("the copy of its fence has gone".into()));
+    }
+    tenure.complete().await?;
+    Ok(tenure)
 }
 
-pub(super) async fn zero(lun: Lun, parts: Vec<Range<u64>>, epoch: Epoch) -> Result<(), AdminError> {
+pub(super) async fn zero(
+    lun: Lun,
+    parts: Vec<Range<u64>>,
+    epoch: Epoch,
+    recheck: Recheck<()>,
+) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
-        let tenure = take_for_removal(lun, epoch).await?;
+        let tenure = take_for_removal(lun, epoch, recheck).await?;
         for Range { start: offset, end } in parts {
             tenure
                 .apply(ArrayOp::Zero { offset, len: end - offset, unmap: false, durable: true })
@@ -415,9 +432,13 @@ pub(super) async fn zero(lun: Lun, parts: Vec<Range<u64>>, epoch: Epoch) -> Resu
     .await
 }
 
-pub(super) async fn give_back(lun: Lun, epoch: Epoch) -> Result<(), AdminError> {
+pub(super) async fn give_back(
+    lun: Lun,
+    epoch: Epoch,
+    recheck: Recheck<()>,
+) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
-        let tenure = take_for_removal(lun, epoch).await?;
+        let tenure = take_for_removal(lun, epoch, recheck).await?;
         // The LUN's next disk tries unmapping afresh.
         tenure.rewrite_mark(Some(false)).await?;
         Registrar { channel: &tenure.channel, abort: false }.register(Key::NONE).await

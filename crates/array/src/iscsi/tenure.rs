@@ -293,7 +293,6 @@ impl Tenure {
         let mut read = Bytes::new();
         match op {
             ArrayOp::Write { offset, data, durable } => {
-                self.look_before_writing().await?;
                 self.beside_other_writes(self.write(offset, data)).await?;
                 // Nothing relies on the others until a flush has confirmed the reservation.
                 if !durable {
@@ -303,7 +302,6 @@ impl Tenure {
             }
             ArrayOp::Read { offset, len } => read = self.read(offset, len).await?,
             ArrayOp::Zero { offset, len, unmap, durable } => {
-                self.look_before_writing().await?;
                 // A resize's new space starts with the mark, which is zeroed after the switch.
                 let spared = if Some(offset) == self.mark_offset { SECTOR_BYTES } else { 0 };
                 let range = offset + spared.min(len)..offset + len;
@@ -606,6 +604,9 @@ impl Tenure {
 
     async fn send_beside_others(&self, command: &Command) -> Result<Bytes, Fault> {
         let _shared = self.sending.read().await;
+        if command.is_change() {
+            self.look_before_writing().await?;
+        }
         self.commands.update(|count| count + 1);
         self.watched(self.channel.run(command)).await
     }

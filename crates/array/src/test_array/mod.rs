@@ -19,6 +19,7 @@ use tandem_protocol::{
 use self::dial::dial;
 use self::link::ArrayConnection;
 use crate::backend::{Backend, HostResources, Session};
+use crate::recheck::Recheck;
 use crate::uri::{has_port, is_volume_name};
 use crate::wire::{self, Answer, Call, Request, Response};
 use crate::{AdminError, Adopted, ArrayStats, BadUri, ClientOptions, VolumeFault, VolumeInfo};
@@ -143,7 +144,12 @@ impl Backend for TestVolume {
         }
     }
 
-    async fn zero(&self, parts: Vec<Range<u64>>, epoch: Epoch) -> Result<(), AdminError> {
+    async fn zero(
+        &self,
+        parts: Vec<Range<u64>>,
+        epoch: Epoch,
+        _: Recheck<()>,
+    ) -> Result<(), AdminError> {
         let token = Token { epoch, connection: 0 };
         let zero = |Range { start: offset, end }| ArrayOp::Zero {
             offset,
@@ -159,7 +165,7 @@ impl Backend for TestVolume {
     }
 
     /// Its fence binds only Tandem's hosts, so there is nothing to undo.
-    async fn give_back(&self, _: Epoch) -> Result<(), AdminError> {
+    async fn give_back(&self, _: Epoch, _: Recheck<()>) -> Result<(), AdminError> {
         Ok(())
     }
 }
