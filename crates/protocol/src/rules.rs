@@ -313,7 +313,7 @@ thread_local!(static ALSO_WAIVED: std::cell::Cell<&'static [Rule]> = const { std
 #[cfg(feature = "sabotage")]
 pub fn allow_second_histories() {
     use Rule::*;
-    ALSO_WAIVED.set(&[
+    also_waive(&[
         NameBeforeCounting,
         TellEveryWitness,
         HearAWitness,
@@ -321,6 +321,12 @@ pub fn allow_second_histories() {
         ReadTwoPlaces,
         SeeTheMark,
     ]);
+}
+
+/// Takes these rules away too, whatever [`waive`] does, so that a story can test the defence behind them.
+#[cfg(feature = "sabotage")]
+pub fn also_waive(rules: &'static [Rule]) {
+    ALSO_WAIVED.set(rules);
 }
 
 /// Takes a rule away from every host on this thread, or gives it back.

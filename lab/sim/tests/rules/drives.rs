@@ -171,6 +171,8 @@ fn remove_a_rotten_last_copy(force: bool, seed: u64) -> Verdict<bool> {
 }
 
 pub fn a_drive_is_removed_with_a_rotten_last_copy(seed: u64) -> Verdict {
+    // The ledger's note of the rot would show the loss too, unless 0.4.0 has rewritten that ledger.
+    tandem_protocol::rules::also_waive(&[tandem_protocol::rules::Rule::RememberDamage]);
     remove_a_rotten_last_copy(false, seed).map(drop)
 }
 
