@@ -373,6 +373,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [read-only-disk-hangs-after-restart.md](read-only-disk-hangs-after-restart.md): A restart hung the reads of a disk that had been set read-only.
 - [read-only-flash-stops-the-daemon.md](read-only-flash-stops-the-daemon.md): Flash that had turned read-only kept its daemon from starting.
 - [reads-wait-for-a-guest-that-reset-its-disk.md](reads-wait-for-a-guest-that-reset-its-disk.md): Reads waited without end for a guest that had reset its disk.
+- [reapers-interrupt-one-another.md](reapers-interrupt-one-another.md): Reapers that run together interrupt one another.
 - [rebuild-with-dirty-data-fails.md](rebuild-with-dirty-data-fails.md): A rebuild failed if its root volume had much dirty data.
 - [recover-forgets-a-forced-out-guest.md](recover-forgets-a-forced-out-guest.md): A recovery forgot the latest forced-out guest.
 - [recover-forgets-a-retirement.md](recover-forgets-a-retirement.md): A recovery forgot that a host was retired, for good.

@@ -244,6 +244,10 @@ fn a_vmm_that_maps_faster_than_its_memory_is_freed_waits_alone() {
 #[test]
 fn memory_that_many_disks_have_yet_to_unmap_leaves_room_for_a_small_guest() {
     const LARGE_BYTES: u64 = (4 << 40) - MEMORY_BYTES;
+    // Reapers on several cores interrupt one another for each piece, which takes minutes in a busy VM.
+    let mut one_core = rustix::thread::CpuSet::new();
+    one_core.set(rustix::thread::sched_getcpu());
+    rustix::thread::sched_setaffinity(None, &one_core).unwrap();
     let _turn = take_address_space();
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());
