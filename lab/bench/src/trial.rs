@@ -513,8 +513,9 @@ mod tests {
 
     #[test]
     fn a_mostly_dirty_area_needs_many_more_writes_than_it_lacks_bytes() {
-        let to_write =
-            |area_bytes| Filling { dirty_bytes: 950, area_bytes, share: 1.0 }.bytes_to_write(1000);
+        let to_write = |area_bytes| {
+            Filling { dirty_bytes: 950, area_bytes, share: 1.0 }.bytes_to_write(1000, 0)
+        };
         assert!((100.0..101.0).contains(&to_write(1e6)));
         assert!((430.0..440.0).contains(&to_write(1300.0)));
     }
