@@ -8,7 +8,7 @@ use tandem_cluster::harness::Cluster;
 use crate::load::{Fate, Guest, Record};
 use crate::plan::{ARRAY_OPS_PER_SECOND, PEAK_WRITES_PER_SECOND, Plan};
 use crate::report::Figures;
-use crate::subject::array;
+use crate::subject::{array, cluster};
 
 pub struct Reading {
     written_bytes: u64,
@@ -22,7 +22,7 @@ pub struct Reading {
 
 impl Reading {
     pub fn take(cluster: &Cluster, guests: &[Guest]) -> Result<Self> {
-        let status = cluster.status()?;
+        let status = cluster::status(cluster)?;
         let disks = status["disks"].as_array().map_or(&[][..], Vec::as_slice);
         let total = |name| disks.iter().map(|disk| disk[name].as_u64()).sum();
         let dirty_with = |one: &Value| {

@@ -40,9 +40,9 @@ struct Filling {
 impl Filling {
     /// How much to write at random for `wanted` bytes to be dirty. The more of the area is dirty
     /// already, the fewer writes add to it.
-    fn bytes_to_write(&self, wanted: u64, round: usize) -> f64 {
-        // A little extra, since destage takes some away meanwhile. On a slow machine it takes more.
-        let aim = (wanted as f64 * (1.05 + 0.03 * round as f64)).min(self.area_bytes * 0.95);
+    fn bytes_to_write(&self, wanted: u64) -> f64 {
+        // A little extra, since destage takes some away meanwhile.
+        let aim = (wanted as f64 * 1.05).min(self.area_bytes * 0.95);
         let clean_now = self.area_bytes - self.dirty_bytes as f64;
         self.area_bytes * (clean_now / (self.area_bytes - aim)).max(1.0).ln()
     }
@@ -284,7 +284,7 @@ impl<'a> Trial<'a> {
             return self.prepare(|_| Some(flat_out(PEER_FILL_WRITES)));
         };
         let mut is_destaging = false;
-        for round in 0..FILL_ROUNDS {
+        for _ in 0..FILL_ROUNDS {
             let disks = cluster::disks(cluster)?;
             let mut hosts = vec![Filling::default(); self.plan.hosts];
             for seat in self.guests.iter().map(|guest| &guest.seat).filter(|seat| chosen(seat)) {
@@ -303,7 +303,7 @@ impl<'a> Trial<'a> {
             }
             let job = |seat: &Seat| {
                 let host = &hosts[seat.host];
-                let bytes = host.bytes_to_write(wanted, round) * seat.share / host.share;
+                let bytes = host.bytes_to_write(wanted) * seat.share / host.share;
                 let requests = (bytes / shape.mean_write_bytes()).ceil() as u64;
                 chosen(seat).then_some(flat_out(requests))
             };
@@ -513,9 +513,8 @@ mod tests {
 
     #[test]
     fn a_mostly_dirty_area_needs_many_more_writes_than_it_lacks_bytes() {
-        let to_write = |area_bytes| {
-            Filling { dirty_bytes: 950, area_bytes, share: 1.0 }.bytes_to_write(1000, 0)
-        };
+        let to_write =
+            |area_bytes| Filling { dirty_bytes: 950, area_bytes, share: 1.0 }.bytes_to_write(1000);
         assert!((100.0..101.0).contains(&to_write(1e6)));
         assert!((430.0..440.0).contains(&to_write(1300.0)));
     }

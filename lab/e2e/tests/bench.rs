@@ -14,15 +14,20 @@ fn bench(dir: &tempfile::TempDir, args: &str) -> Command {
     command
 }
 
-/// Also checks that every run completed writes without errors, and left nothing behind.
+/// Runs in memory, since a busy machine's own disk can be slower than the array that it is to outrun.
 fn runs(args: &str) -> Vec<Value> {
-    runs_in(tempfile::tempdir().unwrap(), args)
+    runs_in(in_memory(), &format!("{args} --flash-io mapped"))
+}
+
+fn on_disk() -> tempfile::TempDir {
+    tempfile::tempdir().unwrap()
 }
 
 fn in_memory() -> tempfile::TempDir {
     tempfile::tempdir_in("/dev/shm").unwrap()
 }
 
+/// Also checks that every run completed writes without errors, and left nothing behind.
 fn runs_in(dir: tempfile::TempDir, args: &str) -> Vec<Value> {
     let outcome: Value = serde_json::from_str(&run_tool(&mut bench(&dir, args)).unwrap()).unwrap();
     assert_eq!(std::fs::read_dir(&dir).unwrap().count(), 0);
@@ -47,7 +52,8 @@ fn a_cluster_starts_dirty_and_every_sector_is_checked() {
 fn traced_workloads_read_all_over_disks_that_were_written_beforehand() {
     for load in ["--workload mixed", "--workload database --front-end nbd"] {
         let args = format!("--disks 2 --rate 400 --duration 1s --flash-size 384M --cores 0 {load}");
-        let run = &runs(&format!("{args} --subjects tandem --array-iops 50"))[0];
+        // Without the hold, the fill must write faster than destage drains whole runs of blocks.
+        let run = &runs(&format!("{args} --subjects tandem --array-iops 50 --set hold=1h"))[0];
         let figures = &run["figures"];
         assert!(figures["least_dirty_share_at_start"].as_f64() > Some(0.05), "{run}");
         assert!(figures["read_hit_share"].as_f64() > Some(0.9), "{run}");
@@ -101,7 +107,8 @@ fn a_flooded_host_serves_every_guest_and_gives_up_neither_its_flash_nor_a_link()
     if !rustix::process::geteuid().is_root() {
         return skip("root, for loop devices and namespaces");
     }
-    let run = &runs("flood --duration 5s --flash-size 512M --hosts 3 --cores 0 --no-drain")[0];
+    let args = "flood --duration 5s --flash-size 512M --hosts 3 --cores 0 --no-drain";
+    let run = &runs_in(on_disk(), args)[0];
     let figures = &run["figures"];
     assert!(figures["flash_failures"] == 0 && figures["link_drops"] == 0, "{run}");
     assert!(figures["ram_beyond_index_most_bytes"].as_u64() < Some(512 << 20), "{run}");
@@ -151,7 +158,7 @@ fn a_cleanly_restarted_host_hits_as_before_unless_its_flash_is_older() {
 
 #[test]
 fn a_replayed_trace_has_its_misses_counted() {
-    let dir = tempfile::tempdir().unwrap();
+    let dir = on_disk();
     let requests = "0 W 0 8\n0 R 0 8\n0 R 800 8\n0 R 4000 8\n1 R 800 8\n";
     std::fs::write(dir.path().join("trace"), requests).unwrap();
     let printed = run_tool(&mut bench(&dir, "replay --requests trace --flash-size 128M --cores 0"));
@@ -170,7 +177,7 @@ fn every_operation_is_timed_and_the_array_ends_with_its_zeros() {
 
 #[test]
 fn a_run_can_be_traced() {
-    let dir = tempfile::tempdir().unwrap();
+    let dir = on_disk();
     let args = format!("{SMALL} --subjects tandem --dirty 0 --hosts 2 --trace 1s");
     let printed = String::from_utf8(bench(&dir, &args).output().unwrap().stderr).unwrap();
     assert_eq!(printed.matches("The slowest 1% of small writes").count(), 2, "{printed}");
@@ -187,7 +194,7 @@ fn the_floor_and_the_peers_are_measured_in_turn() {
 
 #[test]
 fn a_server_that_forgets_writes_fails_the_benchmark() {
-    let dir = tempfile::tempdir().unwrap();
+    let dir = on_disk();
     let mut forgetful = Command::new("nbdkit");
     forgetful.args(["--exit-with-parent", "-U", "socket", "-P", "pid", "null", "16M"]);
     let mut forgetful = forgetful.current_dir(&dir).stderr(Stdio::null()).spawn().unwrap();

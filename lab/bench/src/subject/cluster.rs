@@ -5,6 +5,7 @@ use std::fs::DirEntry;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use serde_json::Value;
 use tandem_admin::Config;
 use tandem_cluster::harness::{Attachment, Cluster, DiskView, TIMEOUT};
 use tandem_cluster::local::FlashIo;
@@ -17,6 +18,8 @@ use super::usage::{Server, stand_in_thread};
 use crate::args::FrontEnd;
 use crate::layout::Layout;
 use crate::plan::Plan;
+
+const STATUS_TRIES: usize = 10;
 
 pub fn start(plan: &Plan, layout: &Layout) -> Result<Cluster> {
     let (args, build) = (plan.args, &plan.args.build);
@@ -86,7 +89,7 @@ pub fn flash_path(cluster: &Cluster) -> Result<String> {
 
 /// The flash that a host has filled, with records that are needed or with clean data.
 pub fn used_bytes(cluster: &Cluster, host: &str) -> Result<u64> {
-    let status = cluster.status()?;
+    let status = status(cluster)?;
     let view = status["hosts"].as_array().into_iter().flatten().find(|it| it["name"] == host);
     let used = view.and_then(|it| Some(it["held_bytes"].as_u64()? + it["cached_bytes"].as_u64()?));
     used.with_context(|| format!("{host} does not say how full it is"))
@@ -111,9 +114,20 @@ pub fn servers(cluster: &Cluster) -> Result<Vec<Server>> {
     Ok(processes.map(|(name, member)| Server { name, pid: member.pid }).collect())
 }
 
+/// `status`, asked for again while a busy host is too slow to give its figures.
+pub fn status(cluster: &Cluster) -> Result<Value> {
+    for _ in 1..STATUS_TRIES {
+        let status = cluster.status()?;
+        if status["hosts"].as_array().into_iter().flatten().all(|it| it["state"] != "unreachable") {
+            return Ok(status);
+        }
+    }
+    cluster.status()
+}
+
 /// Every disk in `status`, by name.
 pub fn disks(cluster: &Cluster) -> Result<HashMap<String, DiskView>> {
-    let disks: Vec<DiskView> = serde_json::from_value(cluster.status()?["disks"].take())?;
+    let disks: Vec<DiskView> = serde_json::from_value(status(cluster)?["disks"].take())?;
     Ok(disks.into_iter().map(|disk| (disk.name.clone(), disk)).collect())
 }
 
