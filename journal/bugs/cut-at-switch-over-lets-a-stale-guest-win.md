@@ -87,20 +87,33 @@ A source now hands over before its hook only if every disk of that QEMU has seen
 The tester suggested the opposite, that one disk's knowledge should move them all. But an NBD disk is asked for only at the copy's first write, and the source may have acknowledged others by then.
 The test is `a_disk_follows_its_guest_at_once_only_if_all_of_its_disks_have_seen_it_leave`. The cost is that a guest with an NBD disk, or a device that it has never started, waits for the hook on all of its disks.
 
+## The fourth fix: the source asks libvirt
+
+The tester found two waits that 0.4.0 did not have. An NBD guest's writes waited for the whole post-copy phase (53 s at 2 MiB/s). And if virsh died as the guest started at its destination, they waited for `migrate --finish`.
+In both, libvirt keeps the source's QEMU and calls no hook, so the daemon saw what it sees of a resumed guest that is idle.
+
+A source that refuses an arrival now asks libvirt, on its read-only socket. It hands over if the guest is still paused for the migration, and no disk of that guest has had a write since the arrival.
+If the guest runs, the source ends the migration. That also shuts out a copy whose source had written only before it arrived, and no reboot of the source undoes it.
+An answer is ignored while libvirt waits for QEMU's monitor, since it may have just sent `cont`.
+
+| also weighed | why not |
+| --- | --- |
+| Hand over when the source's QEMU goes without having written since the arrival. | A resumed guest may have written before a late arrival. |
+| Have the source's hook leave a process that watches libvirt. | It would live as long as its guest, and no guest that 0.4.0 had started would have one. |
+| Have the destination's hook leave one for the migration. | The destination can see post-copy, but not that the source has stayed paused. |
+| Take QEMU's last flush for the switch-over. | A guest's own flush looks the same, and a resumption sends nothing. |
+
+NBD disks now move one by one while the source could still be resumed, which would have split a guest's disks again. So once one has been handed over, the others hold their writes and follow when asked (`DisksLeaveTogether`).
+They go on if the destination never takes that disk, or when their migration is aborted.
+
+The tests are in `lab/sim/tests/rules/switch_overs.rs`, and `a_disk_follows_its_guest_during_post_copy` has a real libvirtd.
+The cost is one run of `virsh` for each NBD disk that is written before the source's hook has run. If libvirt resumes a source after its disk has moved, that copy gets errors, as it did in 0.4.0.
+
 ## What is left, and why
 
-libvirt leaves the guest at both ends, and the source's daemon then loses its lease before it has refused the destination's present daemon for 5 s. The destination sees what it would see if the source's host
-had died just after a good switch-over, which must need no operator. Over NBD the source has nothing to record beforehand, since it sees neither the switch-over nor the resumption.
+The source learns of the switch-over only when the copy first asks for a disk. Until then, a resumed guest's writes look like those of a guest that is still being sent. So the copy gets the disk if it asks only after
+the source has lost its lease, or after the resumed guest has unplugged the disk or ended unreported. The destination then sees what it would see if the source's host or hook had died just after a good switch-over, which must need no operator.
 
 A source also hands over at once if it has heard nothing from etcd since before the destination's QEMU started, since it cannot know that the migration is libvirt's. The simulator showed that.
 
-A resumed guest's writes prove nothing if all of them come before the copy first asks for a disk. If that guest then unplugs the disk, or its end goes unreported, the copy still gets the disk.
-The proof is also lost if the source's daemon restarts before it has ended the intent.
-
-The tester found two waits that 0.4.0 did not have. Neither loses data, and their scripts are in `lab/known-issues`.
-
-- `lost_virsh_hangs_a_migrated_guest.py`: if virsh dies as an NBD guest starts at its destination, the source's copy stays paused, and the rightful guest's writes wait for `migrate --finish`. The runbook said to destroy the running copy, and is corrected.
-  Handing over when the source's QEMU goes without having written since the arrival would be unsound: a resumed guest may have written before a late arrival.
-- `post_copy_holds_every_write.py`: an NBD guest's writes wait for the whole post-copy phase (53 s at 2 MiB/s), since libvirt keeps the source's QEMU and calls no hook.
-
-In both, the daemon sees what it sees of a resumed guest that is idle. A fix would have to ask libvirt for the source's state, which was not tried.
+A rightful guest's first write waits for `migrate --finish` if the operator has destroyed a source's paused copy before then. libvirt no longer knows whether that copy had run.

@@ -81,6 +81,16 @@ impl Qemu {
         guest_name(&fs::read(format!("/proc/{}/cmdline", self.process.pid)).ok()?)
     }
 
+    /// Its `-uuid`, if that has only a UUID's characters. It can wait as [`Self::recognise`] does.
+    pub(crate) fn uuid(self) -> Option<String> {
+        let command_line = fs::read(format!("/proc/{}/cmdline", self.process.pid)).ok()?;
+        let value =
+            command_line.split(|&byte| byte == 0).skip_while(|it| *it != b"-uuid").nth(1)?;
+        let is_plain =
+            value.len() == 36 && value.iter().all(|it| it.is_ascii_hexdigit() || *it == b'-');
+        is_plain.then(|| String::from_utf8_lossy(value).into_owned())
+    }
+
     /// Describes it to the host. `boot_id` tells it from a process of an earlier boot.
     pub fn describe(self, boot_id: &str) -> ConnectedQemu {
         let name = format!("{boot_id} {} {}", self.process.pid, self.process.started.0);

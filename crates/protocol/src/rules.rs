@@ -31,6 +31,8 @@ pub enum Rule {
     DoubtLateArrival,
     /// A write that a migration's source gets after it has refused an arrival keeps the disk from that copy of the guest.
     ShutOutStaleCopy,
+    /// Once one disk has followed a guest that libvirt has migrated, its others take no write at the source, and follow too.
+    DisksLeaveTogether,
     /// A record commits only with all its copies, or in the journal.
     CommitWithCopies,
     /// Only committed records are shown to reads or destaged.

@@ -393,6 +393,7 @@ impl EventLoop {
             }
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),
+            Action::AskLibvirt { disk, run } => self.guests.ask_libvirt(disk, run),
             Action::WithdrawCheckpoint(disk) => self.guests.withdraw_checkpoint(disk),
             Action::Array { op, volume, disk, token, request } => {
                 self.control.defer(DeferredCall::Array { op, volume, disk, token, request });

@@ -61,6 +61,10 @@ impl Guests {
         self.frontends.attachments_with_qemu(disk)
     }
 
+    pub fn ask_libvirt(&mut self, disk: DiskId, run: tandem_protocol::Ticket) {
+        self.frontends.ask_libvirt(disk, run);
+    }
+
     pub fn withdraw(&mut self, disk: DiskId) {
         self.stopwatch.remove_disk(disk);
         self.unexported.remove(&(disk, false));
@@ -93,6 +97,9 @@ impl Guests {
         }
         while let Some(clients) = self.frontends.next_client_count() {
             take(clock::now(), Event::Clients(clients));
+        }
+        while let Some((disk, run, state)) = self.frontends.next_guest_state() {
+            take(clock::now(), Event::GuestState { disk, run, state });
         }
         while let Some((disk, reason)) = self.frontends.next_refusal() {
             take(clock::now(), Event::ClientRefused { disk, reason });

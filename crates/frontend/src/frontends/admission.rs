@@ -13,7 +13,6 @@ use tandem_protocol::{Export, Generation};
 use super::gate::{Admitted, Refusal};
 use super::hidden_guests::Behind;
 use super::lobby::Caller;
-use super::recogniser::Recognised;
 use super::{Client, Frontends, Role};
 use crate::connection::{Access, Connection, Hangup, Session};
 use crate::listener::{Protocol, Scope};
@@ -73,7 +72,7 @@ impl Frontends {
         let qemu = process.and_then(|it| self.known_qemu(disk, it, protocol));
         match process.filter(|it| it.is_seen() && qemu.is_none()) {
             Some(stranger) => {
-                self.recogniser.begin(disk, stranger)?;
+                self.begin_to_recognise(disk, stranger)?;
                 self.lobby.push_stranger(stranger, caller);
                 Ok(())
             }
@@ -86,7 +85,7 @@ impl Frontends {
 
     /// Judges the connections whose wait is over.
     pub(super) fn admit_from_lobby(&mut self) {
-        while let Some(Recognised { disk, process, program }) = self.recogniser.pop_finished() {
+        while let Some(((disk, process), program)) = self.recogniser.pop_finished() {
             self.client_recognised(disk, process, program);
             for caller in self.lobby.take_strangers(disk, process) {
                 self.end_wait(Caller { program, ..caller }, self.lobby.has_room(disk));

@@ -2,7 +2,7 @@
 
 use mio::net::UnixStream;
 use tandem_log::DiskId;
-use tandem_protocol::{Clients, ConnectedQemu, Generation};
+use tandem_protocol::{Clients, Generation};
 
 use super::hidden_guests::Behind;
 use super::{Client, Frontends};
@@ -47,19 +47,20 @@ impl Frontends {
                 generation: export.generation,
                 count,
                 awaited_pid,
-                qemu: self.sole_qemu(disk),
+                qemu: self
+                    .sole_qemu(disk)
+                    .map(|it| it.describe(self.directory.lock().log.boot_id())),
                 has_guest_left: self.present_clients(disk).any(|it| it.connection.has_guest_left()),
             });
         }
     }
 
     /// The one QEMU that has a disk's latest attachment. An older one can only be dying.
-    fn sole_qemu(&self, disk: DiskId) -> Option<ConnectedQemu> {
+    pub(super) fn sole_qemu(&self, disk: DiskId) -> Option<Qemu> {
         let qemus = self
             .qemus(disk)
             .filter(|it| it.process.is_seen() && !self.offers[&disk].export.is_shared);
-        let youngest = qemus.max_by_key(|it| it.process.started)?;
-        Some(youngest.describe(self.directory.lock().log.boot_id()))
+        qemus.max_by_key(|it| it.process.started)
     }
 
     /// The attachments of a disk, ended or not, whose QEMU still runs on this host. One that gets only
@@ -154,6 +155,14 @@ impl Frontends {
         }
     }
 
+    pub(super) fn begin_to_recognise(
+        &mut self,
+        disk: DiskId,
+        process: Process,
+    ) -> std::io::Result<()> {
+        self.recogniser.begin((disk, process), move || Program::of(process))
+    }
+
     /// Takes note of what a process which may be connected already has turned out to be.
     pub(super) fn client_recognised(&mut self, disk: DiskId, process: Process, program: Program) {
         if program == Program::Unknown {
@@ -198,7 +207,7 @@ impl Frontends {
                 let is_idle = client.connection.was_handed_over_idle();
                 let qemu = process.and_then(|it| self.known_qemu(disk, it, Protocol::VhostUser));
                 if let (Some(stranger), None) = (process, qemu)
-                    && let Err(error) = self.recogniser.begin(disk, stranger)
+                    && let Err(error) = self.begin_to_recognise(disk, stranger)
                 {
                     tracing::warn!(pid = stranger.pid, %error, "a VMM cannot be recognised");
                 }

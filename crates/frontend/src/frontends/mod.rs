@@ -4,13 +4,14 @@ mod absentees;
 mod admission;
 mod attendance;
 mod checkpoints;
+mod errands;
 mod exports;
 mod gate;
+mod guest_state;
 mod held_reads;
 mod hidden_guests;
 mod lobby;
 mod lookout;
-mod recogniser;
 mod run_queue;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,7 @@ use std::time::Instant;
 use std::{io, mem};
 
 use checkpoints::CheckpointOffer;
+use errands::Errands;
 use exports::{Listener, Offer, Patrol};
 pub use gate::NotAdmitted;
 use held_reads::HeldReads;
@@ -29,7 +31,6 @@ use lookout::Lookout;
 use mio::net::UnixStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use recogniser::Recogniser;
 use run_queue::RunQueue;
 use slab::Slab;
 use tandem_log::DiskId;
@@ -42,7 +43,7 @@ use crate::connection::{Connection, Hangup, Intake, Session, Unanswered};
 use crate::directory::SocketDirectory;
 use crate::listener::Protocol;
 use crate::process::Process;
-use crate::qemu::Qemu;
+use crate::qemu::{Program, Qemu};
 
 /// A poll stops after the connection that brings it to this many requests. Answers can then leave
 /// between batches however much is offered.
@@ -68,7 +69,8 @@ pub struct Frontends {
     /// Why each disk last refused a process, if the host has yet to be told.
     refusals: BTreeMap<DiskId, String>,
     lobby: Lobby,
-    recogniser: Recogniser,
+    recogniser: Errands<(DiskId, Process), Program>,
+    questions: Errands<DiskId, guest_state::Answer>,
     endpoints: Slab<Role>,
     /// The endpoints that need each kind of turn. Idle ones cost nothing.
     to_poll: RunQueue,
@@ -142,7 +144,8 @@ impl Frontends {
             registry: Rc::new(registry),
             wake_token: first_token,
             watch_token,
-            recogniser: Recogniser::new(watcher, spare_cores),
+            questions: Errands::new("libvirt", watcher.clone(), spare_cores),
+            recogniser: Errands::new("recogniser", watcher, spare_cores),
             directory_changed: true,
             budget: HostBudget::share(directory.shards()),
             directory,

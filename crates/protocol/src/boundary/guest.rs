@@ -102,6 +102,15 @@ pub struct ConnectedQemu {
     pub is_incoming: bool,
 }
 
+/// What libvirt says of the guest at a migration's source. Any other state proves nothing, and is not reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GuestState {
+    /// It was stopped for the switch-over, and has not run since.
+    SentAway,
+    /// It runs.
+    Running,
+}
+
 /// One request. Each gets exactly one answer. Requests in flight together are not ordered.
 #[derive(Clone, Debug)]
 pub struct GuestRequest {

@@ -91,6 +91,8 @@ pub enum Event {
     Guest(GuestRequest),
     /// A client has connected or gone.
     Clients(Clients),
+    /// Answers [`Action::AskLibvirt`], with a state that the guest had at some time after that action.
+    GuestState { disk: DiskId, run: crate::Ticket, state: GuestState },
     /// A process has been turned away at one of a disk's addresses.
     ClientRefused { disk: DiskId, reason: String },
     /// An earlier run exported this disk, last under this generation, and its guests may still be
@@ -167,6 +169,7 @@ impl Event {
             Self::Guest(GuestRequest { disk, .. })
             | Self::Clients(Clients { disk, .. })
             | Self::ClientRefused { disk, .. }
+            | Self::GuestState { disk, .. }
             | Self::LoginOutdated { disk, .. }
             | Self::FormerExport { disk, .. } => with(*disk),
             Self::Entry(stored) => with(stored.disk),
@@ -239,6 +242,8 @@ pub enum Action {
     Export(Export),
     /// No attachment of this disk is here any more. Guests that remain may be kept, to get errors.
     Withdraw(DiskId),
+    /// Ask libvirt about the disk's guest, whose `run` has arrived elsewhere. There may be no answer.
+    AskLibvirt { disk: DiskId, run: crate::Ticket },
     /// The disk's checkpoint has ended. Its clients may be kept, to get errors.
     WithdrawCheckpoint(DiskId),
     /// Completes [`Event::Command`].

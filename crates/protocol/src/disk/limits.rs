@@ -30,7 +30,9 @@ impl Disk {
             let result = Err(GuestError::ReadOnly);
             return self.node.act(Action::Answer { id: request.id, result });
         }
-        self.switch_over.note_request(self, &request);
+        if !self.switch_over.note_request(self, &request) {
+            return self.switch_over.hold(self, request);
+        }
         match self.rates() {
             Some(rates) if self.is_limited(&request) => self.admit_within(rates, request),
             _ => self.submit(request),

@@ -13,7 +13,9 @@ mod destination;
 mod source;
 mod switch_over;
 mod volume;
+mod witnesses;
 
 pub use self::destination::{forward, receive, seize};
 pub use self::source::{Follower, HandedOver, serve};
-pub use self::switch_over::{SwitchOver, Witnesses};
+pub use self::switch_over::SwitchOver;
+pub use self::witnesses::Witnesses;

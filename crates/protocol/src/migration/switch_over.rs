@@ -2,22 +2,22 @@
 //!
 //! If libvirt loses touch with the destination at the switch-over, it resumes the guest at the source, although
 //! that may run at the destination too. The copy there is then stale. So its arrival moves the disk only if the
-//! source knows that its own guest has left. Otherwise the disk moves when the migration is finished by a
-//! command, when the source's QEMU has gone without being stopped, or when its host is dead.
-//! A source whose guest writes after the arrival ends the migration.
+//! source knows that its own guest has left, from its stopped devices or from libvirt. Otherwise the disk moves when
+//! the migration is finished by a command, when the source's QEMU has gone without being stopped, or when its host is dead.
+//! A source whose guest runs after the arrival ends the migration.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tandem_log::DiskId;
-
+use super::witnesses::Finding;
 use crate::disk::Disk;
 use crate::rules::{Rule, holds};
 use crate::task::OnDrop;
-use crate::{Attachment, Entry, GuestRequest, QemuId, Ticket, Time, Urgency};
+use crate::{Action, Attachment, Entry, GuestRequest, Ticket, Time, Urgency};
 
+/// How often libvirt is asked again, and how often a held write looks whether another shard has freed it.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A source that keeps the disk for this long after the arrival has probably resumed its guest.
 const SOURCE_ENDS_WITHIN: Duration = Duration::from_secs(5);
 /// By then the hook has ended the ticket of a guest that was stopped, and did not migrate.
@@ -34,36 +34,9 @@ pub struct SwitchOver {
     rebuffed: Cell<Option<Attachment>>,
     /// At the source, once it has kept the disk: the last time at which the guest's QEMU may have been here.
     doubt: Cell<Option<(Attachment, Time)>>,
-    /// At the source: the run from which it has last kept the disk. Several may come under one intent.
-    refused: Cell<Option<Ticket>>,
-    /// The same, once any client has sent a write since.
-    outdated: Cell<Option<Ticket>>,
+    /// At the source: when libvirt may next be asked about the guest.
+    next_question: Cell<Time>,
     is_ending: Cell<bool>,
-}
-
-/// What a host's disks tell each other, on whichever shard, so that a guest's disks stay together.
-#[derive(Default)]
-pub struct Witnesses {
-    /// Each disk's QEMU, unless the disk has seen its guest leave.
-    staying: BTreeMap<DiskId, QemuId>,
-    /// The last run after whose arrival elsewhere each disk's QEMU has written here.
-    stale: BTreeMap<DiskId, Ticket>,
-}
-
-impl Witnesses {
-    pub fn note_staying(&mut self, disk: DiskId, qemu: Option<QemuId>) {
-        match qemu {
-            Some(qemu) => self.staying.insert(disk, qemu),
-            None => self.staying.remove(&disk),
-        };
-    }
-}
-
-/// Whether every disk of its QEMU has seen the guest leave. One over NBD never does.
-fn has_guest_left_all(disk: &Disk) -> bool {
-    let qemu = disk.qemu();
-    disk.has_guest_left()
-        && disk.node.shard.common().witnesses.lock().staying.values().all(|it| Some(*it) != qemu)
 }
 
 fn awaited_run(entry: &Entry) -> Option<Ticket> {
@@ -89,6 +62,19 @@ fn shut_out(disk: &Rc<Disk>, run: Ticket) {
             Ok(())
         });
         let _ = ended.await;
+    });
+}
+
+/// A handover that the destination does not complete must not hold up the guest's writes for ever.
+fn watch_for_return(disk: &Rc<Disk>, intent: Attachment, run: Ticket) {
+    let (node, disk) = (&disk.node, disk.clone());
+    let closing = disk.claim().map(|it| it.epoch);
+    node.spawn(Urgency::Guest, async move {
+        let is_back = || disk.serving().is_some_and(|it| Some(it.epoch) > closing);
+        disk.changed.until(|| is_back() || disk.attached().is_none()).await;
+        if disk.attached().is_some_and(|it| it.generation < intent.generation) {
+            disk.node.shard.common().witnesses.lock().note_return(disk.id, run);
+        }
     });
 }
 
@@ -152,41 +138,56 @@ impl SwitchOver {
 
     /// Call this when a request reaches the host, and not when it is served. QEMU waits for its writes
     /// before a switch-over, so one that it sends after the arrival is from a guest that was resumed.
-    pub fn note_request(&self, disk: &Disk, request: &GuestRequest) {
-        let Some(run) = self.refused.get() else { return };
-        if !request.op.is_write()
-            || disk.attached().is_none_or(|it| it.generation != request.generation)
-        {
-            return;
-        }
-        self.outdated.set(Some(run));
+    /// Returns whether the request may go on.
+    pub fn note_request(&self, disk: &Disk, request: &GuestRequest) -> bool {
+        let run = request.op.is_write().then(|| awaited_run(&*disk.entry()?));
+        let Some(run) = run.flatten() else { return true };
         // Beside another client it may be a tool's, which must not cost a rightful guest its disks.
-        if disk.qemu().is_some() && disk.clients_of(request.generation) == 1 {
-            disk.node.shard.common().witnesses.lock().stale.insert(disk.id, run);
-            self.refused.take();
-        }
+        let is_guests = disk.qemu().is_some() && disk.clients_of(request.generation) == 1;
+        disk.attached().is_none_or(|it| it.generation != request.generation)
+            || disk.node.shard.common().witnesses.lock().note_write(disk.id, run, is_guests)
+    }
+
+    /// Whether writes wait here, because another of the guest's disks has followed it.
+    pub fn holds_writes(&self, disk: &Disk) -> bool {
+        let run = disk.attached().and(disk.entry()).and_then(|it| awaited_run(&it));
+        run.is_some_and(|run| disk.node.shard.common().witnesses.lock().has_handed_over(run))
+    }
+
+    /// Keeps a write that may not go on, until this disk has moved too or its migration has ended.
+    #[cold]
+    pub fn hold(&self, disk: &Rc<Disk>, request: GuestRequest) {
+        let (node, disk) = (&disk.node, disk.clone());
+        node.spawn(Urgency::Guest, async move {
+            while disk.switch_over.holds_writes(&disk) {
+                disk.node.clock.within(RECHECK_INTERVAL, disk.changed.next()).await;
+            }
+            disk.admit(request);
+        });
     }
 
     /// The destination's guest has arrived. Returns whether this host gives it the disk.
     pub(super) fn agrees_to_hand_over(&self, disk: &Rc<Disk>) -> bool {
-        let Some(intent) = disk.attached().and(self.open_intent(disk)) else { return true };
-        let run =
-            disk.entry().and_then(|it| awaited_run(&it)).filter(|_| holds(Rule::ShutOutStaleCopy));
-        let witnesses = &disk.node.shard.common().witnesses;
-        if let Some(run) = run.filter(|run| witnesses.lock().stale.values().any(|it| it == run)) {
-            shut_out(disk, run);
-            return false;
+        let run = disk.attached().and(disk.entry()).and_then(|it| awaited_run(&it));
+        let Some((intent, run)) = self.open_intent(disk).zip(run) else { return true };
+        let (now, is_first) = (disk.node.now(), time_of(&self.doubt, intent).is_none());
+        let left = disk.qemu().filter(|_| is_first && disk.has_guest_left());
+        let finding = disk.node.shard.common().witnesses.lock().judge(disk.id, run, left);
+        match finding {
+            Finding::Rightful => watch_for_return(disk, intent, run),
+            Finding::Stale => shut_out(disk, run),
+            Finding::Unknown => {
+                if is_first || disk.qemu().is_some() {
+                    self.doubt.set(Some((intent, now)));
+                }
+                if disk.qemu().is_some() && now >= self.next_question.get() {
+                    self.next_question.set(now + RECHECK_INTERVAL);
+                    disk.node.act(Action::AskLibvirt { disk: disk.id, run });
+                }
+                return !self.is_in_doubt(disk);
+            }
         }
-        let may_be_here = match time_of(&self.doubt, intent) {
-            Some(_) => disk.qemu().is_some(),
-            None => !has_guest_left_all(disk),
-        };
-        if may_be_here {
-            self.doubt.set(Some((intent, disk.node.now())));
-        }
-        let is_kept = self.is_in_doubt(disk);
-        self.refused.set(run.filter(|_| is_kept));
-        !is_kept
+        finding == Finding::Rightful
     }
 
     /// Whether the source keeps the disk although the guest has arrived.
@@ -195,7 +196,8 @@ impl SwitchOver {
         // A guest that the operator has vouched for may have had no ticket to end.
         let was_stopped =
             entry.tickets.is_void() && !entry.tickets.is_vouched_for(intent.generation);
-        let is_outdated = self.outdated.get() == awaited_run(&entry);
+        let witnesses = &disk.node.shard.common().witnesses;
+        let is_outdated = awaited_run(&entry).is_some_and(|run| witnesses.lock().is_outdated(run));
         time_of(&self.doubt, intent)
             .is_some_and(|at| disk.node.now() - at < HOOK_ENDS_WITHIN || was_stopped || is_outdated)
     }

@@ -145,7 +145,8 @@ impl Owner {
         let detail = detail.or_else(|| {
             let why = "its guest has arrived at another host, but libvirt has not said that it has left this one; if it \
                        is at both ends, stop one of them, and then run `disk migrate` with `--finish` or `--abort`";
-            self.disk.switch_over.is_in_doubt(&self.disk).then(|| why.into())
+            let switch_over = &self.disk.switch_over;
+            (switch_over.is_in_doubt(&self.disk) || switch_over.holds_writes(&self.disk)).then(|| why.into())
         });
         if self.disk.attached().is_none() {
             (DiskState::Caretaker, detail)

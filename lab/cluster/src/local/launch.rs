@@ -53,6 +53,9 @@ pub(super) fn launch(
         }
     }
     command.env("STATE_DIRECTORY", dir.state_directory(service));
+    // A test may run a libvirtd for this host there. The machine's own is none of the cluster's business.
+    let libvirt = dir.path().join(format!("{service}/run/libvirt/libvirt-sock-ro"));
+    command.env("LIBVIRT_DEFAULT_URI", format!("qemu+unix:///system?socket={}", libvirt.display()));
 
     let log = dir.log(service);
     let log_start_bytes = log.metadata().map_or(0, |file| file.len());

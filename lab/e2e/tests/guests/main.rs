@@ -12,6 +12,7 @@ mod qmp;
 mod random_migrations;
 mod sharing;
 mod stale;
+mod switch_overs;
 mod tickets;
 mod trim;
 mod vm;

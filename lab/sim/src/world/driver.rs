@@ -394,6 +394,7 @@ impl World {
                 self.guests.disconnect(by, disk);
                 self.reconnect_stale_vm(by, disk);
             }
+            Action::AskLibvirt { disk, run } => self.ask_libvirt(by, disk, run),
             Action::Probe(_) => unreachable!("the simulator asks for no probes"),
             Action::Compute { op, work } => {
                 work.run();

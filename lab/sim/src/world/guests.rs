@@ -9,7 +9,7 @@ use fastrand::Rng;
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::{
     Clients, ConnectedQemu, Event, Export, Generation, GuestError, GuestId, GuestOp, GuestRequest,
-    Time,
+    GuestState, Ticket, Time,
 };
 use tracing::debug;
 
@@ -68,6 +68,8 @@ pub trait Workload {
 pub(crate) struct Guests {
     workload: Option<Box<dyn Workload>>,
     vms: Vec<Vm>,
+    /// What libvirt says of any guest, and how long its answer takes.
+    libvirt: Option<(GuestState, Duration)>,
     /// The VM behind each request that one made.
     askers: BTreeMap<GuestId, usize>,
     /// What has been answered since somebody last asked, once anybody has.
@@ -156,6 +158,17 @@ impl World {
     /// Tells a host that this QEMU has stopped its vhost-user device for a migration's switch-over.
     pub fn report_departure(&mut self, like: Connection, qemu: ConnectedQemu) {
         self.report_clients(like, 1, Some(qemu), true);
+    }
+
+    /// From now on libvirt gives this state to any host that asks, with this delay.
+    pub fn set_guest_state(&mut self, state: GuestState, delay: Duration) {
+        self.guests.libvirt = Some((state, delay));
+    }
+
+    pub(super) fn ask_libvirt(&mut self, by: Process, disk: DiskId, run: Ticket) {
+        if let Some((state, delay)) = self.guests.libvirt {
+            self.agenda.after(delay, Step::Deliver(by, Event::GuestState { disk, run, state }));
+        }
     }
 
     fn report_clients(

@@ -17,6 +17,7 @@ mod relog;
 mod saved_cache;
 mod short_rollbacks;
 mod stories;
+mod switch_overs;
 mod tickets;
 mod timed_lease;
 mod unfinished_writes;
@@ -35,6 +36,7 @@ use relog::*;
 use saved_cache::*;
 use short_rollbacks::*;
 use stories::*;
+use switch_overs::*;
 use tandem_protocol::rules::{Rule, waive};
 use tandem_sim::{Promise, Verdict};
 use tickets::*;
@@ -123,6 +125,8 @@ needed! {
         DoubtLateArrival, the_source_resumes_after_a_cut_at_the_switch_over => OneOwner;
     a_stale_copy_takes_the_disk_that_its_source_has_unplugged:
         ShutOutStaleCopy, the_source_writes_after_the_arrival_and_closes_the_disk => OneOwner;
+    a_guests_disks_are_split_between_its_two_copies:
+        DisksLeaveTogether, the_source_resumes_after_one_disk_has_left => OneOwner;
     a_write_with_one_copy_is_noticed: CommitWithCopies, random_run => Protection;
     an_uncommitted_write_is_seen_and_unseen: ShowOnlyCommitted, random_run => LatestRead;
     a_damaged_draft_passes_for_a_copy: DraftMatchesRecord, a_draft_is_damaged => Protection;

@@ -1,0 +1,118 @@
+//! What a migration's source knows of a guest from all of its disks, so that those stay together.
+//!
+//! The disks may be on different shards. A write and a handover are each judged under this one lock, so
+//! that no disk acknowledges a write after the switch-over while another follows the guest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tandem_log::DiskId;
+
+use crate::rules::{Rule, holds};
+use crate::{GuestState, QemuId, Ticket};
+
+/// What one disk has seen since a run of its guest arrived at another host.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fact {
+    /// That run has asked for the disk, so the switch-over is past.
+    Asked,
+    /// libvirt has said since then that the guest here is still stopped for the switch-over.
+    Stopped,
+    /// Some client has sent a write since then.
+    Written,
+    /// The guest here has run since then.
+    Resumed,
+    /// The disk has followed that run, or is about to.
+    HandedOver,
+}
+
+/// Whether a run that has arrived elsewhere gets a disk.
+#[derive(PartialEq, Eq)]
+pub(super) enum Finding {
+    Rightful,
+    Stale,
+    Unknown,
+}
+
+/// The facts of all of a host's disks.
+#[derive(Default)]
+pub struct Witnesses {
+    /// Each disk's QEMU, unless the disk has seen its guest leave.
+    staying: BTreeMap<DiskId, QemuId>,
+    /// By the run's ticket. A disk keeps only those of the last run that it has heard of.
+    facts: BTreeSet<(u64, Fact, DiskId)>,
+}
+
+impl Witnesses {
+    pub fn note_staying(&mut self, disk: DiskId, qemu: Option<QemuId>) {
+        match qemu {
+            Some(qemu) => self.staying.insert(disk, qemu),
+            None => self.staying.remove(&disk),
+        };
+    }
+
+    /// `run` asks for `disk`. `left` is the QEMU whose guest that disk has seen leave, which one over NBD never does.
+    pub(super) fn judge(&mut self, disk: DiskId, run: Ticket, left: Option<QemuId>) -> Finding {
+        self.note(disk, run, Fact::Asked);
+        let is_stopped = self.has(run, Fact::Stopped)
+            || left.is_some_and(|qemu| self.staying.values().all(|it| *it != qemu));
+        if self.has(run, Fact::Resumed) {
+            Finding::Stale
+        } else if self.has_handed_over(run) || is_stopped && !self.is_outdated(run) {
+            self.note(disk, run, Fact::HandedOver);
+            Finding::Rightful
+        } else {
+            Finding::Unknown
+        }
+    }
+
+    /// A write has reached `disk`. Returns whether it may be served.
+    pub(super) fn note_write(&mut self, disk: DiskId, run: Ticket, is_guests: bool) -> bool {
+        if self.has_handed_over(run) {
+            return false;
+        }
+        if self.has(run, Fact::Asked) && holds(Rule::ShutOutStaleCopy) {
+            self.note(disk, run, Fact::Written);
+            if is_guests {
+                self.note(disk, run, Fact::Resumed);
+            }
+        }
+        true
+    }
+
+    /// libvirt has answered a question that was put after `run` had asked for `disk`.
+    pub fn note_state(&mut self, disk: DiskId, run: Ticket, state: GuestState) {
+        // A late answer about an earlier run must not displace the facts of the present one.
+        if self.facts.contains(&(run.0, Fact::Asked, disk)) && !self.has_handed_over(run) {
+            let is_running = state == GuestState::Running;
+            self.note(disk, run, if is_running { Fact::Resumed } else { Fact::Stopped });
+        }
+    }
+
+    /// The destination did not take `disk` after all, and this host serves it again.
+    pub(super) fn note_return(&mut self, disk: DiskId, run: Ticket) {
+        self.facts.remove(&(run.0, Fact::HandedOver, disk));
+    }
+
+    /// Whether any disk has followed `run`.
+    pub(super) fn has_handed_over(&self, run: Ticket) -> bool {
+        self.has(run, Fact::HandedOver) && holds(Rule::DisksLeaveTogether)
+    }
+
+    /// Whether any disk has had a write that `run` knows nothing of.
+    pub(super) fn is_outdated(&self, run: Ticket) -> bool {
+        self.has(run, Fact::Written)
+    }
+
+    fn has(&self, run: Ticket, fact: Fact) -> bool {
+        self.facts
+            .range((run.0, fact, DiskId(0))..=(run.0, fact, DiskId(u64::MAX)))
+            .next()
+            .is_some()
+    }
+
+    fn note(&mut self, disk: DiskId, run: Ticket, fact: Fact) {
+        if self.facts.insert((run.0, fact, disk)) {
+            self.facts.retain(|it| it.2 != disk || it.0 == run.0);
+        }
+    }
+}

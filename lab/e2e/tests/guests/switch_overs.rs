@@ -1,0 +1,42 @@
+//! An NBD guest writes at its destination although libvirt keeps its source's QEMU, and runs no hook there.
+
+use anyhow::{Result, ensure};
+use tandem_cluster::harness::{TIMEOUT, wait_for};
+use tandem_guest::Client;
+
+use crate::image::Image;
+use crate::libvirt::*;
+
+#[test]
+fn a_disk_follows_its_guest_during_post_copy() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let domain = write_domain(&Image::build(cluster.dir())?, NBD_EXAMPLE)?;
+    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+    h1.virsh(&format!("create {domain}"))?;
+    h1.expect_work()?;
+    h1.virsh("migrate-setspeed example 1")?;
+    let write_meanwhile = || {
+        wait_for("post-copy to be possible", || {
+            ensure!(h1.virsh("domjobinfo example")?.contains("Data processed"));
+            h1.virsh("migrate-postcopy example")
+        })?;
+        wait_for("the guest to run at h2", || expect_state(&h2, "running"))?;
+        // The guest's own first write may wait long for its pages.
+        Client::connect(&cluster.migrate(DISK, "h2")?.nbd, TIMEOUT)?.write(100 << 20, &[1; 512])?;
+        expect_state(&h1, "paused (post-copy)")
+    };
+    std::thread::scope(|scope| {
+        let moving =
+            scope.spawn(|| h1.migrate_with("--live --postcopy --postcopy-bandwidth 1", &h2));
+        let written = write_meanwhile();
+        let hurried = h1.virsh("migrate-setspeed example 4096 --postcopy");
+        written.and(hurried).and(moving.join().expect("it does not panic"))
+    })?;
+    h2.expect_work()
+}
+
+fn expect_state(host: &Libvirtd, expected: &str) -> Result<()> {
+    let state = host.virsh("domstate example --reason")?;
+    ensure!(state.starts_with(expected), "{state}");
+    Ok(())
+}

@@ -1,0 +1,125 @@
+//! A migration's source asks libvirt about its guest, whose two disks are both over NBD.
+
+use tandem_log::DiskId;
+use tandem_protocol::{
+    Command, ConnectedQemu, GuestId, GuestState, LastRun, QemuId, Resumption, Ticket,
+};
+use tandem_sim::{
+    Ask, DiskLayout, Fault, Layout, Node, Promise, TIMEOUT, Verdict, Violation, World, ms, secs,
+};
+
+const DISKS: [DiskId; 2] = [DiskId(1), DiskId(2)];
+const HOME: Node = Node(0);
+const AWAY: Node = Node(1);
+
+/// Starts the QEMU of the guest's run `number`.
+fn start(world: &mut World, node: Node, number: u64) -> Verdict {
+    for disk in DISKS {
+        let qemu = ConnectedQemu { id: QemuId(number), is_incoming: number > 1 };
+        world.report_qemu(world.connect(node, disk).expect("it is exported"), Some(qemu));
+        let last = LastRun { ticket: Some(Ticket(number - 1)), ..LastRun::default() };
+        let step = Resumption::Start { ticket: Ticket(number), last };
+        world.require(node, Command::Resumption(disk, step))?;
+    }
+    world.run_for(secs(1))
+}
+
+/// The guest runs at home, and the destination's QEMU is about to start.
+fn prepared(seed: u64) -> Verdict<World> {
+    let mut layout = Layout::plain(3);
+    layout.disks.push(DiskLayout::new(2, 1 << 20));
+    layout.hosts[HOME.0].shards = [1, 2][seed as usize % 2];
+    let mut world = World::new(layout, seed);
+    for disk in DISKS {
+        world.attach(HOME, disk)?;
+    }
+    start(&mut world, HOME, 1)?;
+    for disk in DISKS {
+        world.write(HOME, disk, 0..8)?;
+        world.require(AWAY, Command::PrepareMigration(disk))?;
+    }
+    Ok(world)
+}
+
+fn migrating(seed: u64) -> Verdict<World> {
+    let mut world = prepared(seed)?;
+    start(&mut world, AWAY, 2).map(|()| world)
+}
+
+fn begin_write(world: &mut World, node: Node, disk: DiskId) -> GuestId {
+    world.ask(world.connect(node, disk).expect("it is exported"), Ask::Write(0..8))
+}
+
+fn forbid(has_happened: bool, what: &str) -> Verdict {
+    match has_happened {
+        true => Err(Violation { promise: Promise::OneOwner, detail: what.into() }),
+        false => Ok(()),
+    }
+}
+
+pub fn the_source_resumes_after_one_disk_has_left(seed: u64) -> Verdict {
+    let mut world = migrating(seed)?;
+    world.set_guest_state(GuestState::SentAway, ms(50));
+    world.write(AWAY, DISKS[0], 0..8)?;
+    world.set_guest_state(GuestState::Running, ms(50));
+    let write = begin_write(&mut world, HOME, DISKS[1]);
+    forbid(
+        world.succeeds(write, secs(30))?,
+        "each copy of a guest has written to one of its disks",
+    )?;
+    world.write(AWAY, DISKS[1], 0..8)?;
+    world.run_for(secs(1))?;
+    assert!(world.answer(write).is_some_and(|it| it.0.is_err()));
+    Ok(())
+}
+
+#[test]
+fn every_disk_follows_a_guest_that_libvirt_has_sent_away_while_its_qemu_stays() -> Verdict {
+    (0..4).try_for_each(the_source_resumes_after_one_disk_has_left)
+}
+
+#[test]
+fn a_write_to_either_disk_overrules_an_answer_of_libvirts_that_is_on_its_way() -> Verdict {
+    for seed in 0..8 {
+        let mut world = migrating(seed)?;
+        let written = DISKS[seed as usize / 2 % 2];
+        world.set_guest_state(GuestState::SentAway, secs(2));
+        let stale = begin_write(&mut world, AWAY, DISKS[0]);
+        world.run_for(secs(1))?;
+        if seed >= 4 {
+            // The write may then be a tool's.
+            world.count_clients(world.connect(HOME, written).expect("it is exported"), 2);
+        }
+        world.write(HOME, written, 0..8)?;
+        assert!(!world.succeeds(stale, secs(60))?);
+    }
+    Ok(())
+}
+
+/// The resumed guest has written only before its stale copy did.
+#[test]
+fn a_copy_is_shut_out_for_good_once_libvirt_has_said_that_its_source_runs() -> Verdict {
+    let mut world = migrating(1)?;
+    world.set_guest_state(GuestState::Running, ms(50));
+    let stale = begin_write(&mut world, AWAY, DISKS[0]);
+    world.run_for(secs(1))?;
+    world.inject(Fault::Destroyed(HOME));
+    assert!(!world.succeeds(stale, secs(120))?);
+    Ok(())
+}
+
+#[test]
+fn a_destination_that_never_takes_its_first_disk_holds_up_no_write_at_the_source() -> Verdict {
+    for seed in 0..2 {
+        let mut world = migrating(seed)?;
+        world.set_guest_state(GuestState::SentAway, ms(50));
+        world.inject(Fault::RegistryCut(AWAY));
+        begin_write(&mut world, AWAY, DISKS[0]);
+        world.run_for(ms(300))?;
+        world.inject(Fault::Destroyed(AWAY));
+        let held = begin_write(&mut world, HOME, DISKS[1]);
+        assert!(!world.succeeds(held, ms(100))? && world.succeeds(held, TIMEOUT)?);
+        world.write(HOME, DISKS[0], 0..8)?;
+    }
+    Ok(())
+}
