@@ -73,3 +73,38 @@ fn a_finish_or_an_abort_spares_the_next_migration() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn an_abort_waits_until_the_source_or_the_destination_knows_of_it() -> Result<()> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(3).flash_size("64M").netns().up()?;
+    cluster.create_disk("vm", "16M")?;
+    let mut source = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    let mut destination = Client::connect(&cluster.migrate("vm", "h2")?.nbd, TIMEOUT)?;
+    // Without the array, h3 cannot end the wait by taking the disk over.
+    cluster.cut(&["h3"], &["array"])?;
+    cluster.cut(&["h1", "h2"], &["etcd"])?;
+    let abort = ["disk", "migrate", "vm", "--abort"];
+    // The repeat finds no intent, and so no destination to ask.
+    for _ in 0..2 {
+        cluster.waits_for(&abort, "may still answer reads")?;
+    }
+    cluster.heal()?;
+    cluster.run(&abort)?;
+    assert!(destination.read(0, 4096).is_err() && destination.write(0, &[1; 4096]).is_err());
+    Ok(source.write(0, &[2; 4096])?)
+}
+
+#[test]
+fn an_abort_and_its_repeat_do_without_a_dead_source() -> Result<()> {
+    let cluster = attached_disk()?;
+    cluster.migrate("vm", "h2")?;
+    // No takeover can end the wait.
+    cluster.pause("array")?;
+    cluster.kill("h1")?;
+    for _ in 0..2 {
+        cluster.run(&["disk", "migrate", "vm", "--abort"])?;
+    }
+    assert_eq!(entry(&cluster)?.migration, None);
+    Ok(())
+}

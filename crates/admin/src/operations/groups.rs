@@ -138,7 +138,7 @@ impl Operator {
                 return Err(Error::AlreadyMoved(to));
             }
             // The disk that is named goes last, so that a repeat still finds the same destination.
-            let others = group[1..].iter().filter(|it| going_to(it) == Some(to));
+            let others = group[1..].iter().filter(|it| going_to(it).is_none_or(|it| it == to));
             try_join_all(others.map(|it| self.abort_intent(&it.spec.name, it.migration))).await?;
         }
         self.abort_intent(name, group[0].migration).await

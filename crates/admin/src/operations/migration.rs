@@ -3,16 +3,18 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use serde::de::IgnoredAny;
 use tandem_log::HostId;
-use tandem_protocol::{Attachment, Entry};
+use tandem_protocol::{Attachment, Decisions, Entry};
 use tandem_registry::Disk;
 use tokio::time::{sleep, timeout};
 
+use super::guests_disks::attached_to;
 use super::owner_routing::Step;
 use super::{Operator, POLL};
 use crate::Error;
-use crate::api::{CallError, Overrides, Sockets, Verb};
+use crate::api::{CallError, Overrides, ProblemCode, Sockets, Verb};
 use crate::error::Result;
 
 /// An abort is one compare-and-swap. A host that takes longer is passed over, and asked again last.
@@ -66,7 +68,7 @@ impl Operator {
 
     /// Forgets the intent, if there is one. Returns the host that the disk is attached to.
     ///
-    /// The destination is asked if it is up, so that it answers with errors once this returns.
+    /// Once this returns, the destination serves no request.
     pub async fn abort_migration(&self, name: &str) -> Result<Option<HostId>> {
         self.advise(ABORT_ADVICE);
         self.abort_intent(name, self.entry(name).await?.migration).await
@@ -80,21 +82,18 @@ impl Operator {
     ) -> Result<Option<HostId>> {
         self.overtake_late_swaps(name).await?;
         let mut entry = self.disk(name).await?.entry;
-        let mut tried = BTreeSet::new();
+        let (mut tried, mut informed) = (BTreeSet::new(), BTreeSet::new());
         while meant.is_some() && entry.migration == meant {
             match self.any_live_host(&entry, &tried).await? {
                 Some(host) => {
                     tried.insert(host);
                     self.note(format!("{host} has not answered"));
-                    let client = self.client(host).await?;
-                    let (verb, overrides) = (Verb::AbortMigration, Overrides::default());
-                    let call =
-                        client.command::<IgnoredAny>(name, verb, overrides, Some(entry.decisions));
-                    if let Ok(Err(error)) = timeout(ABORT_TIMEOUT, call).await {
-                        if matches!(&error, CallError::Answered(it) if it.is_overtaken()) {
+                    match self.ask_to_abort(host, name, entry.decisions).await? {
+                        Ok(()) => drop(informed.insert(host)),
+                        Err(CallError::Answered(it)) if it.is_overtaken() => {
                             tried.remove(&host);
                         }
-                        self.note(error);
+                        Err(error) => self.note(error),
                     }
                 }
                 None => {
@@ -108,7 +107,70 @@ impl Operator {
             (Some(right), Some(intent)) if right.host == intent.host => {
                 Err(Error::AlreadyMoved(intent.host))
             }
-            (attachment, _) => Ok(attachment.map(|right| right.host)),
+            (attachment, _) => {
+                self.await_last_forwarded_read(&entry, meant, informed).await?;
+                Ok(attachment.map(|right| right.host))
+            }
         }
+    }
+
+    /// A destination's reads go to the disk's owner, and are answered for as long as neither host has heard from
+    /// etcd. So this waits until one of them has read `aborted` or a later entry, or the owner has been replaced.
+    /// An entry does not say where an earlier abort's destination was, so without `intent` it may be any host.
+    async fn await_last_forwarded_read(
+        &self,
+        aborted: &Entry,
+        intent: Option<Attachment>,
+        mut informed: BTreeSet<HostId>,
+    ) -> Result<()> {
+        let had_intent = aborted.attachment.is_some_and(|it| it.generation < aborted.generation);
+        let Some(owner) = aborted.owner.map(|it| it.host).filter(|_| had_intent) else {
+            return Ok(());
+        };
+        let mut destinations = BTreeSet::from_iter(intent.map(|it| it.host));
+        if intent.is_none() {
+            let mut fleet = self.with_retries(|| self.registry.fleet()).await?;
+            // An owner that is not the source is a caretaker, and may be the destination too.
+            fleet.retain(|host, it| attached_to(aborted) != Some(*host) && !it.record.is_retired());
+            destinations.extend(fleet.into_keys());
+        }
+        // With a count that is over, a host reads the entry and aborts nothing.
+        let (name, as_of) = (&aborted.spec.name, Decisions(aborted.decisions.0.wrapping_sub(1)));
+        let tell = async |host| -> Result<_> {
+            Ok(match self.ask_to_abort(host, name, as_of).await? {
+                Err(CallError::Answered(it)) if it.code == ProblemCode::Unavailable => None,
+                Err(CallError::Silent(_)) => None,
+                _ => Some(host),
+            })
+        };
+        let sides = [BTreeSet::from([owner]), destinations];
+        for side in sides.iter().cycle() {
+            if sides.iter().any(|it| it.is_subset(&informed))
+                || self.entry(name).await?.owner != aborted.owner
+            {
+                break;
+            }
+            self.note(format!(
+                "the migration is called off, but neither {owner} nor the destination has heard of that, so the destination may still answer reads"
+            ));
+            let told = try_join_all(side.difference(&informed).map(|host| tell(*host))).await?;
+            if told.contains(&None) {
+                sleep(POLL).await;
+            }
+            informed.extend(told.into_iter().flatten());
+        }
+        Ok(())
+    }
+
+    async fn ask_to_abort(
+        &self,
+        host: HostId,
+        name: &str,
+        as_of: Decisions,
+    ) -> Result<std::result::Result<(), CallError>> {
+        let client = self.client(host).await?;
+        let call = client.command(name, Verb::AbortMigration, Overrides::default(), Some(as_of));
+        let silent = |_| Err(CallError::Silent(format!("{host} has not answered")));
+        Ok(timeout(ABORT_TIMEOUT, call).await.unwrap_or_else(silent).map(|IgnoredAny| ()))
     }
 }
