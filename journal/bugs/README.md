@@ -308,6 +308,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [cut-at-switch-over-lets-a-stale-guest-win.md](cut-at-switch-over-lets-a-stale-guest-win.md): A cut at the switch-over let a stale guest win.
 - [cut-off-owner-never-makes-way.md](cut-off-owner-never-makes-way.md): An owner that was cut off from its log never made way.
 - [dead-arrival-takes-a-saved-guests-ticket.md](dead-arrival-takes-a-saved-guests-ticket.md): A dead arrival cost a saved guest its ticket.
+- [dead-clients-writes-hold-up-reads.md](dead-clients-writes-hold-up-reads.md): A dead client's writes behind a limit held up every other client.
 - [dead-destination-takes-a-live-guests-disk.md](dead-destination-takes-a-live-guests-disk.md): A disk's earlier migration passed for half of its group's.
 - [deleting-leftover-attachment-detaches-guest.md](deleting-leftover-attachment-detaches-guest.md): Deleting a leftover attachment detached the running guest.
 - [destroyed-copys-write-lands-later.md](destroyed-copys-write-lands-later.md): A destroyed copy's write landed on newer data.

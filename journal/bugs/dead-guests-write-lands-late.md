@@ -20,7 +20,7 @@ Every request waits for them.
 
 ## Cost
 
-After a connection has gone with writes in flight, the disk's reads and flushes wait until those are answered. That is at most one window of each class, at the disk's write limit if it has one.
+After a connection has gone with writes in flight, the disk's reads and flushes wait until those are answered. That is at most one window of each class. Those that a limit still holds [are dropped](dead-clients-writes-hold-up-reads.md).
 
 ## Attack
 

@@ -4,11 +4,11 @@
 //! then pays in full. So a request that is larger than the burst goes too, and the mean rate is exact. See
 //! journal/limits.md.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::timings::HeldTime;
-use crate::{Cause, DiskSpec, GuestOp, GuestRequest, Slowdown, Time, Timings};
+use crate::{Cause, DiskSpec, GuestId, GuestOp, GuestRequest, Slowdown, Time, Timings};
 
 /// A read or a write counts once for each started piece of this size.
 const OPERATION_BYTES: u64 = 32 << 10;
@@ -83,6 +83,14 @@ impl Limiter {
         self.waiting[WRITES].pop_front().map(|(_, request)| request)
     }
 
+    /// Removes these requests unpaid, and returns those that were waiting.
+    pub fn remove(&mut self, requests: &BTreeSet<GuestId>) -> Vec<GuestId> {
+        let ids = self.waiting.iter().flatten().map(|(_, request)| request.id);
+        let removed = ids.filter(|id| requests.contains(id)).collect();
+        self.waiting.iter_mut().for_each(|it| it.retain(|(_, it)| !requests.contains(&it.id)));
+        removed
+    }
+
     /// Takes the oldest request that may go now, and charges for it.
     pub fn next(&mut self, now: Time, rates: Rates) -> Next {
         let paid_at = self.fill(now, rates);
@@ -153,7 +161,7 @@ mod tests {
     use tandem_log::DiskId;
 
     use super::*;
-    use crate::{Generation, GuestId};
+    use crate::Generation;
 
     const SECOND: Duration = Duration::from_secs(1);
 

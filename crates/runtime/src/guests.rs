@@ -104,7 +104,10 @@ impl Guests {
         while let Some((disk, reason)) = self.frontends.next_refusal() {
             take(clock::now(), Event::ClientRefused { disk, reason });
         }
-        self.pass_on_requests(now, take);
+        self.pass_on_requests(now, &mut take);
+        while let Some((disk, requests)) = self.frontends.next_abandoned() {
+            take(clock::now(), Event::Abandoned { disk, requests });
+        }
         busy
     }
 

@@ -3,11 +3,11 @@
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tandem_admin::Config;
-use tandem_cluster::harness::{Cluster, TIMEOUT, run_tool};
-use tandem_guest::{Address, Client};
+use tandem_cluster::harness::{Cluster, TIMEOUT, run_tool, wait_for};
+use tandem_guest::{Address, Client, Request};
 
 fn scrape(cluster: &Cluster) -> Result<String> {
     let config = Config::load(&cluster.config_path())?;
@@ -62,5 +62,37 @@ fn both_front_ends_share_a_disks_limits_and_its_metrics() -> Result<()> {
     cluster.run(&["host", "reload", "h1"])?;
     let page = scrape(&cluster)?;
     assert!(!page.contains(r#"disk="vm",op="#) && page.contains("tandem_disk_dirty_bytes{"));
+    Ok(())
+}
+
+#[test]
+fn a_dead_clients_write_behind_a_limit_holds_up_nobody_and_never_lands() -> Result<()> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("64M").up()?;
+    for disk in ["nbd", "vhost"] {
+        cluster.create_disk(disk, "16M")?;
+        cluster.run(&["disk", "set", disk, "--write-limit", "1"])?;
+        let sockets = cluster.attach(disk, "h1")?;
+        let address = match disk {
+            "nbd" => sockets.nbd.parse()?,
+            _ => Address::VhostUser { socket: sockets.vhost_user.context("no socket")? },
+        };
+        let mut writer = Client::open(&address, TIMEOUT)?;
+        // This uses up the limit for over four minutes.
+        Client::connect(&sockets.nbd, TIMEOUT)?.write(0, &vec![1; 8 << 20])?;
+        writer.submit(0, Request::Write { offset: 0, data: &[2; 512], fua: false })?;
+        wait_for("the limit to hold that write", || {
+            writer.poll(|_| panic!("the write passed its limit"))?;
+            let shown: Value = cluster.json(&["disk", "show", disk])?;
+            ensure!(shown["slow"].to_string().contains("its write limit holds"), "{shown}");
+            Ok(())
+        })?;
+        drop(writer);
+
+        let mut next = Client::open(&address, TIMEOUT)?;
+        assert_eq!(next.read(0, 512)?, [1; 512]);
+        cluster.run(&["disk", "set", disk, "--write-limit", "0"])?;
+        next.write(512, &[3; 512])?;
+        assert_eq!(next.read(0, 512)?, [1; 512]);
+    }
     Ok(())
 }

@@ -66,6 +66,8 @@ pub struct Frontends {
     checkpoints: BTreeMap<DiskId, CheckpointOffer>,
     /// The disks whose clients have come or gone since the host was last told.
     recount: BTreeSet<DiskId>,
+    /// The disks that a client has left with requests unanswered, if the host has yet to be told.
+    deserted: BTreeSet<DiskId>,
     /// Why each disk last refused a process, if the host has yet to be told.
     refusals: BTreeMap<DiskId, String>,
     lobby: Lobby,
@@ -154,6 +156,7 @@ impl Frontends {
             patrol: Patrol::default(),
             checkpoints: BTreeMap::new(),
             recount: BTreeSet::new(),
+            deserted: BTreeSet::new(),
             refusals: BTreeMap::new(),
             endpoints: Slab::new(),
             to_poll: RunQueue::default(),
@@ -283,6 +286,13 @@ impl Frontends {
         self.refusals.pop_first()
     }
 
+    /// A disk that a client has left with requests unanswered, and every request that has no client.
+    pub fn next_abandoned(&mut self) -> Option<(DiskId, BTreeSet<GuestId>)> {
+        let disk = self.deserted.pop_first()?;
+        let orphans = self.unanswered.iter().filter(|(_, it)| it.permit.is_orphan());
+        Some((disk, orphans.map(|(id, _)| GuestId(id as u64)).collect()))
+    }
+
     /// Queues the answer to a request from [`Self::poll`]. Every request must get exactly one.
     pub fn answer(&mut self, id: GuestId, result: Result<ReadData, GuestError>) {
         let Some(mut request) = self.unanswered.try_remove(id.0 as usize) else {
@@ -364,6 +374,9 @@ impl Frontends {
     fn hang_up(&mut self, key: usize, hangup: &Hangup) {
         let Role::Client(mut client) = self.remove(key) else { return };
         client.connection.dismiss();
+        if !client.session.budget.is_unused() {
+            self.deserted.insert(client.session.export.disk);
+        }
         let (disk, protocol) = (&client.session.export.name, client.protocol);
         if let Some(offer) = self.offers.get_mut(&client.session.export.disk) {
             offer.clients.retain(|&other| other != key);

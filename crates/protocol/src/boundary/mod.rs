@@ -9,6 +9,7 @@ mod read_data;
 mod registry;
 mod timings;
 
+use std::collections::BTreeSet;
 use std::ops::{Add, Sub};
 use std::sync::Arc;
 use std::time::Duration;
@@ -89,6 +90,8 @@ impl std::fmt::Debug for Computation {
 pub enum Event {
     /// A guest asks for something.
     Guest(GuestRequest),
+    /// These unanswered requests' clients have gone. The host may fail those that it has not begun.
+    Abandoned { disk: DiskId, requests: BTreeSet<GuestId> },
     /// A client has connected or gone.
     Clients(Clients),
     /// Answers [`Action::AskLibvirt`], with a state that the guest had at some time after that action.
@@ -167,6 +170,7 @@ impl Event {
         let with = |disk| Recipient::Shard(shard_of(disk, count));
         match self {
             Self::Guest(GuestRequest { disk, .. })
+            | Self::Abandoned { disk, .. }
             | Self::Clients(Clients { disk, .. })
             | Self::ClientRefused { disk, .. }
             | Self::GuestState { disk, .. }

@@ -1,6 +1,7 @@
 //! Where every new request of a guest meets its disk's limits, whichever front end it came by.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use super::Disk;
@@ -13,7 +14,7 @@ use crate::*;
 pub struct LimitGate {
     limiter: RefCell<Limiter>,
     has_task: Cell<bool>,
-    /// A request has come that may be due before the one that the task waits for.
+    /// The request that is due first may no longer be the one that the task waits for.
     arrived: task::Signal,
 }
 
@@ -37,6 +38,16 @@ impl Disk {
             Some(rates) if self.is_limited(&request) => self.admit_within(rates, request),
             _ => self.submit(request),
         }
+    }
+
+    /// Fails those of these requests that still wait for a limit. Their clients have gone, and every
+    /// other client waits for their answers.
+    pub fn drop_limited(&self, abandoned: &BTreeSet<GuestId>) {
+        let dropped = self.limit_gate.limiter.borrow_mut().remove(abandoned);
+        for id in dropped {
+            self.node.act(Action::Answer { id, result: Err(GuestError::Moved) });
+        }
+        self.limit_gate.arrived.notify();
     }
 
     pub(super) fn forget_lifted_limits(&self) {

@@ -215,9 +215,12 @@ impl World {
         id
     }
 
-    /// Tells the checkers that a request's client has exited.
+    /// Tells the checkers and the host that a request's client has exited.
     pub fn abandon_request(&mut self, id: GuestId) {
         self.promises.abandon(id);
+        let Connection { process, disk, .. } = self.promises.request(id).connection;
+        let event = Event::Abandoned { disk, requests: [id].into() };
+        self.agenda.after(Duration::ZERO, Step::Deliver(process, event));
     }
 
     /// A request's answer and how long it took, once it has one.

@@ -108,3 +108,17 @@ fn a_new_limit_does_not_inherit_the_debt_of_one_that_was_lifted() -> Verdict {
     }
     Ok(())
 }
+
+#[test]
+fn a_dead_clients_requests_leave_the_queue_unpaid_and_another_clients_stay() -> Verdict {
+    let mut world = attached(|it| it.write_limit = Some(1))?;
+    let writes = ask(&mut world, LIMITED, 100, small_write);
+    world.run_for(ms(100))?;
+    let (live, dead) = (writes[99], &writes[2..99]);
+    dead.iter().for_each(|&id| world.abandon_request(id));
+    world.run_for(ms(100))?;
+    assert!(dead.iter().all(|&id| world.answer(id).is_some_and(|(result, _)| result.is_err())));
+    assert!(world.answer(live).is_none());
+    assert!(world.succeeds(live, secs(2))?);
+    Ok(())
+}
