@@ -19,10 +19,6 @@ fn runs(args: &str) -> Vec<Value> {
     runs_in(in_memory(), &format!("{args} --flash-io mapped"))
 }
 
-fn on_disk() -> tempfile::TempDir {
-    tempfile::tempdir().unwrap()
-}
-
 fn in_memory() -> tempfile::TempDir {
     tempfile::tempdir_in("/dev/shm").unwrap()
 }
@@ -108,7 +104,7 @@ fn a_flooded_host_serves_every_guest_and_gives_up_neither_its_flash_nor_a_link()
         return skip("root, for loop devices and namespaces");
     }
     let args = "flood --duration 5s --flash-size 512M --hosts 3 --cores 0 --no-drain";
-    let run = &runs_in(on_disk(), args)[0];
+    let run = &runs_in(tempfile::tempdir().unwrap(), args)[0];
     let figures = &run["figures"];
     assert!(figures["flash_failures"] == 0 && figures["link_drops"] == 0, "{run}");
     assert!(figures["ram_beyond_index_most_bytes"].as_u64() < Some(512 << 20), "{run}");
@@ -158,7 +154,7 @@ fn a_cleanly_restarted_host_hits_as_before_unless_its_flash_is_older() {
 
 #[test]
 fn a_replayed_trace_has_its_misses_counted() {
-    let dir = on_disk();
+    let dir = in_memory();
     let requests = "0 W 0 8\n0 R 0 8\n0 R 800 8\n0 R 4000 8\n1 R 800 8\n";
     std::fs::write(dir.path().join("trace"), requests).unwrap();
     let printed = run_tool(&mut bench(&dir, "replay --requests trace --flash-size 128M --cores 0"));
@@ -177,8 +173,10 @@ fn every_operation_is_timed_and_the_array_ends_with_its_zeros() {
 
 #[test]
 fn a_run_can_be_traced() {
-    let dir = on_disk();
-    let args = format!("{SMALL} --subjects tandem --dirty 0 --hosts 2 --trace 1s");
+    let dir = in_memory();
+    // The load must outlast the start of the commands that trace it.
+    let longer = SMALL.replace("--duration 1s", "--duration 10s");
+    let args = format!("{longer} --subjects tandem --dirty 0 --hosts 2 --trace 1s --flash-io mapped");
     let printed = String::from_utf8(bench(&dir, &args).output().unwrap().stderr).unwrap();
     assert_eq!(printed.matches("The slowest 1% of small writes").count(), 2, "{printed}");
 }
@@ -194,7 +192,7 @@ fn the_floor_and_the_peers_are_measured_in_turn() {
 
 #[test]
 fn a_server_that_forgets_writes_fails_the_benchmark() {
-    let dir = on_disk();
+    let dir = in_memory();
     let mut forgetful = Command::new("nbdkit");
     forgetful.args(["--exit-with-parent", "-U", "socket", "-P", "pid", "null", "16M"]);
     let mut forgetful = forgetful.current_dir(&dir).stderr(Stdio::null()).spawn().unwrap();
