@@ -109,6 +109,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [bugs/README.md](bugs/README.md): one file for each bug that was worked on, and what became of the scripts that showed them.
 - [exceptions.md](exceptions.md): what became of each exception to the promises, and which promises the fixes have narrowed.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): latency, migrations and fail-overs, before and after the fixes of the known bugs.
+- [contradictions.md](contradictions.md): where the documents of 0.4.0 disagreed, and how each was settled.
 - [separate-machines.md](separate-machines.md): power cuts, a slow network and 240 hosts, and the herd that they found.
 - [power-cuts.md](power-cuts.md): fault tests through io_uring on drives that lose unsynced writes, and the broken builds that they catch.
 - [forgotten-histories.md](forgotten-histories.md): the last failing seeds, a denser mix of faults, and what a recovery can do about a past that nobody remembers.

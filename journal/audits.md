@@ -125,7 +125,7 @@ Neither run found a lost write or a wrong read. [The scripts of the known bugs](
 and `recover` waited for it. Nothing was lost. 03e211f3 still had that bug, and its run merely did not meet it. It was [fixed afterwards](bugs/empty-host-exits-to-rejoin.md).
 One round with the same seed passed at 9c914ee3, but a seed does not fix the timing, so it may not have met the case.
 
-**Seed 430029514 made a disk say `lost` although nothing was. This is open.** Two hosts that did not hold the disk were wiped. 5 ms later a caretaker, which did not know that, listed both in the
+**Seed 430029514 made a disk say `lost` although nothing was.** It was [fixed later](bugs/lost-although-owner-answers.md). Two hosts that did not hold the disk were wiped. 5 ms later a caretaker, which did not know that, listed both in the
 write set of its new epoch. It had no guest, and destaged everything. When the attached host came back and took over, the caretaker answered from the same run, with its flash intact. But the takeover counted
 two lost members of a write set with two copies, and asked for `--accept-loss`. [The promises](../docs/promises.md) admit this for a device that dies just as it joins a write set. The simulator
 excuses it only if the swap that lists the host was already on its way. An owner that is still running knows where its acknowledged writes end, and could say so when it seals. That has not been tried.
@@ -422,7 +422,7 @@ The second run was of those four seeds, once, with memory to spare and load aver
 | 14,000 | 127e49ee | none |
 | 48,000 | 11646bb9 | none |
 | 12,000 | 4ecd4627 | none |
-| 66,000 | f6d062d4 | [441126843](bugs/write-spans-accepted-loss.md) and [441152179](bugs/adopted-frame-is-awaited-for-ever.md). Both are open. |
+| 66,000 | f6d062d4 | [441126843](bugs/write-spans-accepted-loss.md) and [441152179](bugs/adopted-frame-is-awaited-for-ever.md). Both were fixed later. |
 
 That is 162,000, where 500,000 on the final code were the aim. Seeds from 441,166,000 to 449,999,999 are unused.
 

@@ -16,7 +16,7 @@ A link that dropped large packets was not named. An owner that had lost its peer
 Reads need a verdict, since a timer on every direct read would cost every hit. The probe that each heartbeat makes is timed instead. A slow read is then raced against a holder, and not given up.
 Cached data that has left the log has no second copy, and still waits for a slow drive. The array would answer in 4 ms, but a host's share of it is 625 reads a second. It is used only once a probe has been out for 200 ms.
 
-Destage at first never went round. With a drive of 20 or 300 ms at the guest's own host, the audit's longest wait was then 42 s, and it was 4.6 s in the one round since. A wait of 41 s while *another* host's drive was slow remained. Its cause is not known.
+Destage at first never went round. With a drive of 20 or 300 ms at the guest's own host, the audit's longest wait was then 42 s, and it was 4.6 s in the one round since. A wait of 41 s while *another* host's drive was slow remained. That turned out to be [the audit's own](audits.md).
 
 ## A holder
 

@@ -319,7 +319,7 @@ async fn note_removal(
 
 /// Let this host's takeovers go on without a host that stays off
 ///
-/// `tandem host excuse` tells every host this. The caller vouches that no other host's flash is an older copy.
+/// `tandem host excuse` tells every host this. The caller vouches that neither etcd nor any other host's flash is an older copy.
 #[utoipa::path(
     post,
     path = "/v1/excuses/{host}",
