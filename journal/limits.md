@@ -20,7 +20,7 @@ or a saved guest could be restored while a tool's write was still waiting. A dis
 The first sketch kept the time up to which a disk had paid, as the old pacer did. With a burst that goes wrong when a limit changes: what was spent at a million a second would be repaid at the new rate. So a bucket counts tokens,
 and its debt is at most one request. A request pays after it goes. Waiting for its tokens first would never let through a request that is larger than the burst.
 
-That has a cost. A small write could pass between the records of a limited large one, and now it waits until the large one is paid for: 64 ms behind a MiB, at 500 writes a second.
+That has a cost. A small write could pass between the records of a limited large one, and now it waits until the large one is paid for: 64 ms behind a MiB, at 500 writes a second. That was [mended later](bugs/small-write-waits-for-a-large-one.md).
 
 Two simulator stories used the old limit to space out repeated writes. They now use a slow link.
 

@@ -410,6 +410,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [sizing-overlooks-write-through-disks.md](sizing-overlooks-write-through-disks.md): `tandem sizing` overlooked write-through disks.
 - [skipped-segments-stay-unmarked.md](skipped-segments-stay-unmarked.md): Skipped segments never got their marks.
 - [slowed-drafts-expire.md](slowed-drafts-expire.md): A slowed disk's drafts expired, and crossed the link twice.
+- [small-write-waits-for-a-large-one.md](small-write-waits-for-a-large-one.md): Under a limit, a small write waited until a large one was paid for.
 - [smaller-drive-is-never-taken-back.md](smaller-drive-is-never-taken-back.md): A host's smaller drive was refused after being late once.
 - [snapshot-grows-with-later-extend.md](snapshot-grows-with-later-extend.md): A snapshot had the size of a later extend.
 - [stale-memory-is-restored-without-libvirt.md](stale-memory-is-restored-without-libvirt.md): Stale memory was restored without libvirt.

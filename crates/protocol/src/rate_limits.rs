@@ -1,14 +1,16 @@
 //! Holding a disk's requests to the operator's limits on reads, writes and bytes.
 //!
 //! Each limit is a token bucket that may go into debt. A request goes when none of its buckets is in debt, and
-//! then pays in full. So a request that is larger than the burst goes too, and the mean rate is exact. See
-//! journal/limits.md.
+//! then pays in full. So a request that is larger than the burst goes too, and the mean rate is exact. Small and
+//! large requests have separate queues and debts, so that neither waits for the other. See journal/limits.md.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::timings::HeldTime;
-use crate::{Cause, DiskSpec, GuestId, GuestOp, GuestRequest, Slowdown, Time, Timings};
+use crate::{
+    Cause, DiskSpec, GuestId, GuestOp, GuestRequest, SMALL_REQUEST_BYTES, Slowdown, Time, Timings,
+};
 
 /// A read or a write counts once for each started piece of this size.
 const OPERATION_BYTES: u64 = 32 << 10;
@@ -18,6 +20,9 @@ const LEAST_BURST: Duration = Duration::from_millis(10);
 const READS: usize = 0;
 const WRITES: usize = 1;
 const BYTES: usize = 2;
+
+const SMALL: usize = 0;
+const LARGE: usize = 1;
 
 /// What a disk may do each second, by bucket, and for how long it may save that up.
 #[derive(Clone, Copy, Default)]
@@ -38,8 +43,39 @@ impl Rates {
 #[derive(Default)]
 struct Bucket {
     /// `None` while it has no limit, so that a new limit begins with a full bucket.
-    tokens: Option<f64>,
+    saved: Option<f64>,
+    /// By size.
+    debts: [f64; 2],
     held: HeldTime,
+}
+
+impl Bucket {
+    fn charge(&mut self, size: usize, cost: f64) {
+        if let Some(saved) = &mut self.saved {
+            self.debts[size] += (cost - *saved).max(0.0);
+            *saved = (*saved - cost).max(0.0);
+        }
+    }
+
+    /// The two debts get equal parts, and what they leave is saved.
+    fn earn(&mut self, mut tokens: f64, most_saved: f64) {
+        let part = (tokens / 2.0).min(self.debts[SMALL]).min(self.debts[LARGE]);
+        tokens -= 2.0 * part;
+        for debt in &mut self.debts {
+            let more = tokens.min(*debt - part);
+            (*debt, tokens) = (*debt - part - more, tokens - more);
+        }
+        self.saved = Some(self.saved.map_or(most_saved, |it| (it + tokens).min(most_saved)));
+    }
+
+    /// What it must earn until each debt is paid.
+    fn shortfalls(&self) -> [f64; 2] {
+        self.debts.map(|own| self.debts.iter().map(|it| it.min(own)).sum())
+    }
+
+    fn lift(&mut self) {
+        (self.saved, self.debts) = Default::default();
+    }
 }
 
 /// One disk's buckets, and the requests that wait for them.
@@ -47,8 +83,8 @@ struct Bucket {
 pub struct Limiter {
     buckets: [Bucket; 3],
     filled_at: Time,
-    /// The reads and the writes, each with its place in the order of arrival.
-    waiting: [VecDeque<(u64, GuestRequest)>; 2],
+    /// The reads and the writes, by size, each with its place in the order of arrival.
+    waiting: [[VecDeque<(u64, GuestRequest)>; 2]; 2],
     arrivals: u64,
 }
 
@@ -71,67 +107,70 @@ fn classify(op: &GuestOp) -> (usize, u64) {
 impl Limiter {
     pub fn push(&mut self, request: GuestRequest) {
         self.arrivals += 1;
-        self.waiting[classify(&request.op).0].push_back((self.arrivals, request));
+        let (kind, bytes) = classify(&request.op);
+        let size = if bytes > SMALL_REQUEST_BYTES { LARGE } else { SMALL };
+        self.waiting[kind][size].push_back((self.arrivals, request));
     }
 
     pub fn has_writes(&self) -> bool {
-        !self.waiting[WRITES].is_empty()
+        self.waiting[WRITES].iter().any(|it| !it.is_empty())
     }
 
-    /// Takes the oldest write, whatever the limits say.
+    /// Takes a write, whatever the limits say.
     pub fn take_write(&mut self) -> Option<GuestRequest> {
-        self.waiting[WRITES].pop_front().map(|(_, request)| request)
+        self.waiting[WRITES].iter_mut().find_map(VecDeque::pop_front).map(|(_, request)| request)
     }
 
     /// Removes these requests unpaid, and returns those that were waiting.
     pub fn remove(&mut self, requests: &BTreeSet<GuestId>) -> Vec<GuestId> {
-        let ids = self.waiting.iter().flatten().map(|(_, request)| request.id);
+        let ids = self.waiting.iter().flatten().flatten().map(|(_, request)| request.id);
         let removed = ids.filter(|id| requests.contains(id)).collect();
-        self.waiting.iter_mut().for_each(|it| it.retain(|(_, it)| !requests.contains(&it.id)));
+        for queue in self.waiting.as_flattened_mut() {
+            queue.retain(|(_, it)| !requests.contains(&it.id));
+        }
         removed
     }
 
     /// Takes the oldest request that may go now, and charges for it.
     pub fn next(&mut self, now: Time, rates: Rates) -> Next {
         let paid_at = self.fill(now, rates);
-        let heads = [READS, WRITES].into_iter().filter_map(|kind| {
-            let (arrival, _) = self.waiting[kind].front()?;
-            Some((paid_at[kind].max(paid_at[BYTES]), *arrival, kind))
+        let queues = [READS, WRITES].into_iter().flat_map(|kind| [(kind, SMALL), (kind, LARGE)]);
+        let heads = queues.filter_map(|(kind, size)| {
+            let (arrival, _) = self.waiting[kind][size].front()?;
+            Some((paid_at[kind][size].max(paid_at[BYTES][size]), *arrival, kind, size))
         });
-        let Some((due, _, kind)) = heads.min() else { return Next::Nothing };
+        let Some((due, _, kind, size)) = heads.clone().min() else { return Next::Nothing };
         if due > now {
-            for (at, bucket) in self.buckets.iter_mut().enumerate() {
-                if at == BYTES || !self.waiting[at].is_empty() {
-                    bucket.held.hold(now, paid_at[at]);
+            for (.., kind, size) in heads {
+                for at in [kind, BYTES] {
+                    self.buckets[at].held.hold(now, paid_at[at][size]);
                 }
             }
             return Next::WaitUntil(due);
         }
-        let (_, request) = self.waiting[kind].pop_front().expect("it has a head");
+        let (_, request) = self.waiting[kind][size].pop_front().expect("it has a head");
         let (_, bytes) = classify(&request.op);
         for (at, cost) in [(kind, bytes.div_ceil(OPERATION_BYTES).max(1)), (BYTES, bytes)] {
-            self.buckets[at].tokens.iter_mut().for_each(|tokens| *tokens -= cost as f64);
+            self.buckets[at].charge(size, cost as f64);
         }
         Next::Request(request)
     }
 
-    /// Drops the debt of each bucket that has no limit now.
+    /// Drops the debts of each bucket that has no limit now.
     pub fn forget_lifted(&mut self, rates: Rates) {
-        for (bucket, rate) in self.buckets.iter_mut().zip(rates.per_second) {
-            bucket.tokens = rate.and(bucket.tokens);
-        }
+        let all = self.buckets.iter_mut().zip(rates.per_second);
+        all.filter(|(_, rate)| rate.is_none()).for_each(|(bucket, _)| bucket.lift());
     }
 
-    /// Adds what each bucket has earned. Returns when each will be out of debt.
-    fn fill(&mut self, now: Time, rates: Rates) -> [Time; 3] {
+    /// Adds what each bucket has earned. Returns when each of its debts will be paid.
+    fn fill(&mut self, now: Time, rates: Rates) -> [[Time; 2]; 3] {
         let seconds = (now - std::mem::replace(&mut self.filled_at, now)).as_secs_f64();
+        self.forget_lifted(rates);
         std::array::from_fn(|at| {
-            let (rate, tokens) = (rates.per_second[at], &mut self.buckets[at].tokens);
-            let before = tokens.take().unwrap_or(f64::INFINITY);
-            let Some(rate) = rate.map(|it| it as f64) else { return now };
-            let left =
-                *tokens.insert((before + rate * seconds).min(rate * rates.burst.as_secs_f64()));
-            now + Duration::from_secs_f64(left.min(0.0).abs() / rate)
+            let Some(rate) = rates.per_second[at].map(|it| it as f64) else { return [now; 2] };
+            let bucket = &mut self.buckets[at];
+            bucket.earn(rate * seconds, rate * rates.burst.as_secs_f64());
+            bucket.shortfalls().map(|it| now + Duration::from_secs_f64(it / rate))
         })
     }
 

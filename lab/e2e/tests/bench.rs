@@ -176,7 +176,8 @@ fn a_run_can_be_traced() {
     let dir = in_memory();
     // The load must outlast the start of the commands that trace it.
     let longer = SMALL.replace("--duration 1s", "--duration 10s");
-    let args = format!("{longer} --subjects tandem --dirty 0 --hosts 2 --trace 1s --flash-io mapped");
+    let args =
+        format!("{longer} --subjects tandem --dirty 0 --hosts 2 --trace 1s --flash-io mapped");
     let printed = String::from_utf8(bench(&dir, &args).output().unwrap().stderr).unwrap();
     assert_eq!(printed.matches("The slowest 1% of small writes").count(), 2, "{printed}");
 }

@@ -122,3 +122,24 @@ fn a_dead_clients_requests_leave_the_queue_unpaid_and_another_clients_stay() -> 
     assert!(world.succeeds(live, secs(2))?);
     Ok(())
 }
+
+#[test]
+fn small_and_large_writes_pass_each_other_and_share_one_limit() -> Verdict {
+    let limit: fn(&mut DiskSpec) = |it| (it.write_limit, it.burst_millis) = (Some(10), Some(0));
+    // Each counts as sixteen.
+    let large_write = |_| Ask::Write(1024..2048);
+
+    let mut world = attached(limit)?;
+    ask(&mut world, LIMITED, 10, large_write);
+    world.run_for(ms(100))?;
+    assert!(time_for(&mut world, LIMITED, 1, small_write)? < ms(10));
+    let took = time_for(&mut world, LIMITED, 50, small_write)?;
+    assert!((ms(9900)..ms(10_100)).contains(&took), "{took:?}");
+
+    let mut world = attached(limit)?;
+    ask(&mut world, LIMITED, 1000, small_write);
+    world.run_for(ms(100))?;
+    let took = time_for(&mut world, LIMITED, 6, large_write)?;
+    assert!((ms(15_800)..ms(16_200)).contains(&took), "{took:?}");
+    Ok(())
+}
