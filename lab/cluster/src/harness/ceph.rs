@@ -237,20 +237,23 @@ impl Ceph {
         )?)
     }
 
-    /// The local ports of a process's connections to it.
-    pub fn ports_of(&self, pid: u32) -> Result<BTreeSet<u16>> {
+    /// A process's connections to it, each as its own port and the daemon's. The first alone is not enough, since
+    /// the kernel can give the same one to a connection between two OSDs.
+    pub fn ports_of(&self, pid: u32) -> Result<BTreeSet<(u16, u16)>> {
         let sockets =
             run_tool(Command::new("ss").args(["-Htnp", "dst", &self.address.to_string()]))?;
+        let port = |line: &str, column| {
+            line.split_whitespace().nth(column)?.rsplit_once(':')?.1.parse().ok()
+        };
         let owned = sockets.lines().filter(|line| line.contains(&format!("pid={pid},")));
-        Ok(owned
-            .filter_map(|line| line.split_whitespace().nth(3)?.rsplit_once(':')?.1.parse().ok())
-            .collect())
+        Ok(owned.filter_map(|line| port(line, 3).zip(port(line, 4))).collect())
     }
 
-    /// Holds in the network whatever is sent to it from these ports. Only root can.
-    pub fn hold(&self, ports: &BTreeSet<u16>) -> Result<Hold> {
-        let ports: Vec<_> = ports.iter().map(u16::to_string).collect();
-        let matches = format!("ip daddr {} tcp sport {{ {} }}", self.address, ports.join(", "));
+    /// Holds in the network whatever is sent to it over these connections. Only root can.
+    pub fn hold(&self, ports: &BTreeSet<(u16, u16)>) -> Result<Hold> {
+        let pairs = Vec::from_iter(ports.iter().map(|(from, to)| format!("{from} . {to}")));
+        let (address, pairs) = (self.address, pairs.join(", "));
+        let matches = format!("ip daddr {address} tcp sport . tcp dport {{ {pairs} }}");
         Hold::new(&format!("{matches} ip length > 4096 counter; {matches} drop"))
     }
 
