@@ -7,7 +7,6 @@ use std::convert::Infallible;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::ptr::{null, null_mut};
 use std::sync::{Arc, Mutex, mpsc};
-use std::thread::JoinHandle;
 
 use rustix::io::Errno;
 
@@ -65,8 +64,6 @@ pub(super) struct Image {
     pub client: Arc<Client>,
     pub handle: Handle,
     pub when_full: WhenFull,
-    /// Threads that use the handle, which is closed only after they have ended.
-    pub borrowers: Mutex<Vec<JoinHandle<()>>>,
 }
 
 // SAFETY: any number of threads may use librados's handles at once.
@@ -353,7 +350,7 @@ impl Client {
         Fault::check("open the image", unsafe {
             open(pool, c_string(name).as_ptr(), &mut handle, null())
         })?;
-        Ok(Image { client: self.clone(), handle, when_full, borrowers: Mutex::default() })
+        Ok(Image { client: self.clone(), handle, when_full })
     }
 }
 
@@ -498,11 +495,16 @@ impl Image {
     /// Gives it at least this size. That shrinks an image which has become larger without this handle's
     /// hearing of it, so only the fence's holder may call this.
     pub(super) fn grow(&self, size_bytes: u64) -> Result<(), Fault> {
-        unsafe extern "C" fn ignore_progress(_: u64, _: u64, _: *mut c_void) -> c_int {
-            0
-        }
         if self.size_bytes()? >= size_bytes {
             return Ok(());
+        }
+        self.resize_without_shrinking(size_bytes)
+    }
+
+    /// The lock's holder does it, and refuses a size that is below the one that it knows.
+    pub(super) fn resize_without_shrinking(&self, size_bytes: u64) -> Result<(), Fault> {
+        unsafe extern "C" fn ignore_progress(_: u64, _: u64, _: *mut c_void) -> c_int {
+            0
         }
         // SAFETY: the handle is live, and the callback uses no argument.
         let code = unsafe {
@@ -523,8 +525,6 @@ impl Image {
 
 impl Drop for Image {
     fn drop(&mut self) {
-        let borrowers = self.borrowers.get_mut().expect("no holder panics");
-        borrowers.drain(..).for_each(|thread| drop(thread.join()));
         // SAFETY: the handle is live. This waits for the requests that use it.
         unsafe { (self.client.api.rbd_close)(self.handle) };
     }

@@ -7,9 +7,6 @@
 
 use std::ffi::{CStr, CString};
 use std::ptr::null_mut;
-use std::sync::atomic::AtomicPtr;
-use std::sync::mpsc;
-use std::time::Duration;
 
 use futures_executor::block_on;
 use rustix::io::Errno;
@@ -18,9 +15,8 @@ use super::client::{Image, c_string};
 use super::connection::{Connection, SideObjects};
 use super::fault::{Fault, unless_missing};
 use super::fence::ClientId;
-use super::full::WhenFull;
 use super::spare::SpareStamp;
-use super::{bans, full, groups, library, threads};
+use super::{bans, full, groups, library};
 
 const NAME: &CStr = c"rbd_lock";
 /// librbd's cookie is this, followed by the id of its watch.
@@ -61,10 +57,7 @@ pub(super) fn take(connection: &Connection) -> Result<(), Fault> {
 /// Another program may have taken the lock since it was seen to be free, and then keeps it.
 fn take_if_free(connection: &Connection) -> Result<(), Fault> {
     let Connection { image, objects, .. } = connection;
-    // A try appends to an image's journal, which a full pool must not fail.
-    let may_try = image.when_full != WhenFull::IsNotSent || !image.is_journaled()?;
-    if may_try
-        && !try_taking(image)?
+    if !try_taking(image)?
         && let Some(other) = holder(objects)?
     {
         return Err(Fault::LockInUse(other.address));
@@ -81,41 +74,11 @@ fn take_if_free(connection: &Connection) -> Result<(), Fault> {
     }
 }
 
-/// Returns whether this handle has got the lock. librbd has no call that only tries it. But a change of metadata
-/// takes a lock that is free, and otherwise has the holder make the change, which cancels nothing.
-///
-/// After each change, librbd waits 5 s for any watcher that has died. So they are made on another thread, which
-/// is left to finish once the first has been stored. librbd calls the lock held earlier, while it replays a journal.
+/// Returns whether this handle has got the lock. librbd has no call that only tries it. But a resize takes a lock
+/// that is free, and is otherwise left to the holder, which cancels nothing. Either refuses this one, and so
+/// writes nothing, not even to the image's journal.
 fn try_taking(image: &Image) -> Result<bool, Fault> {
-    const KEY: &CStr = c"tandem.locking";
-    const LOOK_EVERY: Duration = Duration::from_millis(500);
-    let (api, own) = (image.client.api, c_string(&fastrand::u64(..).to_string()));
-    let (handle, value, (done, has_ended)) =
-        (AtomicPtr::new(image.handle), own.clone(), mpsc::channel());
-    let change = move || {
-        let handle = handle.into_inner();
-        // Only the lock matters. A full pool can refuse the change after that has been taken.
-        // SAFETY: the handle outlives its borrowers, and it copies the strings.
-        unsafe {
-            (api.rbd_metadata_set)(handle, KEY.as_ptr(), value.as_ptr());
-            (api.rbd_metadata_remove)(handle, KEY.as_ptr());
-        }
-        let _ = done.send(());
-    };
-    image.borrowers.lock().expect("no holder panics").push(threads::spawn_joinable(change)?);
-    let is_stored = || {
-        let mut found = [0; 32];
-        // SAFETY: the handle is live, and the buffer has its stated size.
-        unsafe {
-            (api.rbd_metadata_get)(image.handle, KEY.as_ptr(), found.as_mut_ptr(), &mut found.len())
-        };
-        found.starts_with(own.as_bytes_with_nul())
-    };
-    while has_ended.recv_timeout(LOOK_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
-        if is_stored() && is_held(image)? {
-            return Ok(true);
-        }
-    }
+    let _ = image.resize_without_shrinking(image.size_bytes()?.saturating_sub(1));
     is_held(image)
 }
 
@@ -243,49 +206,56 @@ fn remove(objects: &SideObjects, holder: &Holder) -> Result<(), Fault> {
 
 #[cfg(test)]
 mod tests {
-    use std::process::{Command, Stdio};
-
-    use tandem_cluster::harness::{Ceph, wait_until};
+    use tandem_cluster::harness::Ceph;
 
     use super::*;
+    use crate::rbd::full::WhenFull;
     use crate::rbd::uri::RbdImage;
+
+    fn open(ceph: &Ceph) -> Connection {
+        let uri = RbdImage::parse(ceph.uri("vm").trim_start_matches("rbd://"), None).unwrap();
+        Connection::open(&uri, true).unwrap()
+    }
+
+    fn leaves_the_lock_to_a_program_that_has_just_got_it(ceph: &Ceph, own: &Connection) {
+        // Like a roll-back, this takes a lock that librbd gives to whoever asks for it.
+        let other = open(ceph);
+        block_on(other.image.write(0, vec![1; 512].into())).unwrap();
+        let address = other.objects.client.address().unwrap();
+        assert_eq!(take_if_free(own), Err(Fault::LockInUse(address.clone())));
+        assert_eq!(ceph.lock_holder("vm").unwrap(), Some(address));
+
+        drop(other);
+        take_if_free(own).unwrap();
+        assert!(own_watch(&own.objects).unwrap().is_some());
+        assert_eq!(own.image.size_bytes(), Ok(4 << 20));
+    }
 
     #[test]
     fn a_program_that_gets_the_lock_just_after_a_login_has_looked_keeps_it() {
         let ceph = Ceph::start().unwrap();
-        let uri = ceph.create_image("vm", 4 << 20).unwrap();
-        let uri = RbdImage::parse(uri.trim_start_matches("rbd://"), None).unwrap();
-        let [own, other] = [(); 2].map(|()| Connection::open(&uri, true).unwrap());
-        // Like a roll-back, this takes a lock that librbd gives to whoever asks for it.
-        block_on(other.image.write(0, vec![1; 512].into())).unwrap();
-        let address = other.objects.client.address().unwrap();
-        assert_eq!(take_if_free(&own), Err(Fault::LockInUse(address.clone())));
-        assert_eq!(ceph.lock_holder("vm").unwrap(), Some(address));
-
-        drop(other);
-        take_if_free(&own).unwrap();
-        assert!(own_watch(&own.objects).unwrap().is_some());
-        drop(own);
-        assert!(!ceph.run("rbd image-meta list vm").unwrap().contains("tandem"));
+        ceph.create_image("vm", 4 << 20).unwrap();
+        leaves_the_lock_to_a_program_that_has_just_got_it(&ceph, &open(&ceph));
     }
 
     #[test]
-    fn the_lock_is_taken_without_waiting_for_a_watcher_that_has_died() {
+    fn it_keeps_it_from_a_journaled_images_login_that_began_on_a_full_pool_too() {
         let ceph = Ceph::start().unwrap();
-        let uri = ceph.create_image("vm", 4 << 20).unwrap();
-        let uri = RbdImage::parse(uri.trim_start_matches("rbd://"), None).unwrap();
-        let own = Connection::open(&uri, true).unwrap();
-        let mut reader = Command::new("rbd");
-        reader.args(["watch", "vm"]).env("CEPH_CONF", ceph.conf()).stdin(Stdio::piped());
-        let mut reader = reader.spawn().unwrap();
-        wait_until("its watch", || own.image.watchers().unwrap().len() == 2).unwrap();
-        reader.kill().unwrap();
-        reader.wait().unwrap();
+        ceph.run("rbd create vm --size 4M --image-feature exclusive-lock,journaling").unwrap();
+        ceph.set_full(true).unwrap();
+        let own = open(&ceph);
+        assert!(own.image.when_full == WhenFull::IsNotSent);
+        ceph.set_full(false).unwrap();
+        leaves_the_lock_to_a_program_that_has_just_got_it(&ceph, &own);
+    }
 
-        take_if_free(&own).unwrap();
-        assert!(!own.image.borrowers.lock().unwrap()[0].is_finished());
-        block_on(own.image.write(0, vec![1; 512].into())).unwrap();
-        drop(own);
-        assert!(!ceph.run("rbd image-meta list vm").unwrap().contains("tandem"));
+    /// After a change, librbd would wait 5 s for any watcher that has died. A journal records each.
+    #[test]
+    fn the_lock_is_taken_without_changing_the_image() {
+        let ceph = Ceph::start().unwrap();
+        ceph.run("rbd create vm --size 4M --image-feature exclusive-lock,journaling").unwrap();
+        take_if_free(&open(&ceph)).unwrap();
+        let objects = ceph.run("rados -p rbd ls").unwrap();
+        assert!(objects.contains("journal.") && !objects.contains("journal_data."), "{objects}");
     }
 }

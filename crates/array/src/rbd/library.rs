@@ -103,9 +103,6 @@ library! {
     rbd_watchers_list_cleanup(*mut Watcher, usize);
     rbd_lock_acquire(Handle, c_int) -> c_int;
     rbd_is_exclusive_lock_owner(Handle, *mut c_int) -> c_int;
-    rbd_metadata_get(Handle, *const c_char, *mut u8, *mut usize) -> c_int;
-    rbd_metadata_set(Handle, *const c_char, *const c_char) -> c_int;
-    rbd_metadata_remove(Handle, *const c_char) -> c_int;
     rbd_resize2(Handle, u64, bool, Progress, *mut c_void) -> c_int;
     rbd_aio_create_completion(*mut c_void, Callback, *mut Handle) -> c_int;
     rbd_aio_get_return_value(Handle) -> isize;

@@ -126,10 +126,18 @@ impl OpenImage {
         threads::quickly(move || (work(&held.connection.image), turn).0).await
     }
 
+    /// Does work that may block for long, beside the image's other calls. It goes on if this is dropped.
+    pub(super) async fn on_own_thread<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Held) -> Result<T, Fault> + Send + 'static,
+    ) -> Result<T, Fault> {
+        let held = self.held.clone().expect("it has not been dropped");
+        threads::on_own_thread(move || work(&held)).await
+    }
+
     /// Keeps the image's lock alive on a full pool, with a [`SpareWatch`].
     pub(super) async fn cover_lock(&self) -> Result<(), Fault> {
-        let held = self.held.clone().expect("it has not been dropped");
-        threads::on_own_thread(move || {
+        self.on_own_thread(|held| {
             let mut spare = lock(&held.spare_watch);
             if spare.is_none() {
                 *spare = SpareWatch::open(&held.connection)?;
@@ -141,8 +149,7 @@ impl OpenImage {
 
     /// Undoes [`Self::cover_lock`]. Returns false if that takes a new login.
     pub(super) async fn uncover_lock(&self) -> Result<bool, Fault> {
-        let held = self.held.clone().expect("it has not been dropped");
-        threads::on_own_thread(move || {
+        self.on_own_thread(|held| {
             let mut spare = lock(&held.spare_watch);
             let is_back = spare.as_ref().map_or(Ok(true), |it| it.give_back(&held.connection))?;
             spare.take_if(|_| is_back);

@@ -18,10 +18,9 @@ use super::connection::Connection;
 use super::fault::Fault;
 use super::fence::{self, Record};
 use super::full::{ASK_EVERY, WhenFull, Writer, may_fail_a_trim};
-use super::open_image::OpenImage;
+use super::open_image::{Held, OpenImage};
 use super::spare::{SPARE_BYTES, SpareStamp};
-use super::threads::{self, on_own_thread};
-use super::{bans, image_lock};
+use super::{bans, image_lock, threads};
 
 /// librbd may hold a blocklisted client's requests for ever, so one that waits looks at the fence this often.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -66,43 +65,49 @@ impl Tenure {
     ) -> Result<Self, Fault> {
         let own = Record { token, holder: Some(open.status.id.clone()) };
         let own = open.status.record.get_or_init(|| own).clone();
-        let (open, own, waits_for_room) = on_own_thread(move || {
-            open.connection.image.check_size(journal_offset)?;
+        let record = own.clone();
+        open.on_own_thread(move |Held { connection, status, .. }| {
+            connection.image.check_size(journal_offset)?;
             // An owner's last client will never let go if it was banned for another image's sake.
-            let is_banned = token.number() > 0 && open.connection.objects.is_holder_banned()?;
+            let is_banned = token.number() > 0 && connection.objects.is_holder_banned()?;
             let grace = if is_banned { Duration::ZERO } else { grace };
-            open.connection.take(&own, grace).inspect_err(|fault| open.status.seat.note(fault))?;
-            let waits_for_room = match image_lock::take(&open.connection)
-                .inspect_err(|fault| open.status.seat.note(fault))
-            {
-                // A full pool must not stop reads. No roll-back can be written to it either.
-                Err(fault @ Fault::Failed(..)) if fault.is_no_space() => true,
-                taken => taken.map(|()| open.connection.image.when_full == WhenFull::IsNotSent)?,
-            };
-            Ok((open, own, waits_for_room))
+            connection.take(&record, grace).inspect_err(|fault| status.seat.note(fault))
         })
         .await?;
-        let spare = SpareStamp::load(&open.connection, journal_offset, has_spare).await?.into();
-        let (client, seat) = (open.connection.objects.client.clone(), open.status.seat.clone());
-        let id = open.status.id.clone();
+        let tenure = Self {
+            open,
+            own,
+            journal_offset,
+            spare: Mutex::default(),
+            is_stamp_owed: false.into(),
+            added: Cell::default(),
+            confirmed_at: Instant::now().into(),
+            looking: Mutex::default(),
+            writer: Writer::default(),
+            waits_for_room: false,
+        };
+        let taken = tenure.watched(tenure.take_lock()).await;
+        let Held { connection, status, .. } = &*tenure.open;
+        let waits_for_room = !taken.inspect_err(|fault| status.seat.note(fault))?;
+        let spare = SpareStamp::load(connection, journal_offset, has_spare).await?.into();
+        let (client, seat) = (connection.objects.client.clone(), status.seat.clone());
+        let id = status.id.clone();
         threads::spawn(move || {
             if let Err(fault) = bans::collect(&client, &id) {
                 tracing::debug!(%fault, "cannot collect entries of Ceph's blocklist");
             }
             drop((client, seat));
         })?;
-        Ok(Self {
-            open,
-            own,
-            journal_offset,
-            spare,
-            is_stamp_owed: false.into(),
-            added: Cell::default(),
-            confirmed_at: Instant::now().into(),
-            looking: Mutex::default(),
-            writer: Writer::default(),
-            waits_for_room,
-        })
+        Ok(Self { spare, waits_for_room, ..tenure })
+    }
+
+    /// Takes the image's lock, and returns whether this login can write.
+    async fn take_lock(&self) -> Result<bool, Fault> {
+        match self.open.on_own_thread(|held| image_lock::take(&held.connection)).await {
+            // A full pool must not stop reads. No roll-back can be written to it either.
+            Err(fault @ Fault::Failed(..)) if fault.is_no_space() => Ok(false),
+            taken => taken.map(|()| self.open.connection.image.when_full != WhenFull::IsNotSent),
+        }
     }
 
     /// The size of the disk and its journal.
@@ -117,11 +122,7 @@ impl Tenure {
             if fence::needs_confirming_first(&request) {
                 self.confirm().await?;
             }
-            let data = tokio::select! {
-                biased;
-                data = self.send_within_image(request) => data?,
-                Err(fault) = self.watch() => return Err(fault),
-            };
+            let data = self.watched(self.send_within_image(request)).await?;
             if needs_confirming {
                 self.confirm().await?;
             }
@@ -351,6 +352,15 @@ impl Tenure {
             if self.open.uncover_lock().await != Ok(true) {
                 return;
             }
+        }
+    }
+
+    /// Waits for a call into librbd, but only while the fence is this client's.
+    async fn watched<T>(&self, call: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
+        tokio::select! {
+            biased;
+            result = call => result,
+            Err(fault) = self.watch() => Err(fault),
         }
     }
 

@@ -1,7 +1,6 @@
 //! Making calls into Ceph that block, with no thread for an image that is idle.
 
 use std::sync::LazyLock;
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
@@ -45,12 +44,6 @@ pub(super) async fn on_own_thread<T: Send + 'static>(
 }
 
 pub(super) fn spawn(work: impl FnOnce() + Send + 'static) -> Result<(), Fault> {
-    spawn_joinable(work).map(drop)
-}
-
-pub(super) fn spawn_joinable(
-    work: impl FnOnce() + Send + 'static,
-) -> Result<JoinHandle<()>, Fault> {
     let thread = std::thread::Builder::new().name("rbd".into()).spawn(work);
-    thread.map_err(|error| Fault::Unusable(format!("cannot start a thread: {error}")))
+    thread.map(drop).map_err(|error| Fault::Unusable(format!("cannot start a thread: {error}")))
 }
