@@ -9,7 +9,7 @@ use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use common::images::{DISK_BYTES, add, host_on};
-use common::{Host, token};
+use common::{Host, token, write};
 use tandem_cluster::harness::{Ceph, KillOnDrop, run_tool, wait_for, wait_until};
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{ArrayOp, JOURNAL_BYTES, Token};
@@ -133,6 +133,53 @@ fn a_roll_back_to_an_earlier_disks_stamp_is_noticed() {
         let own = log_in(&mut host, 2);
         assert!(has_gone_back(&mut host, own), "{name}");
     }
+}
+
+#[test]
+fn the_roll_back_of_an_image_without_a_stamp_is_noticed_until_it_is_accepted() {
+    let ceph = Ceph::start().unwrap();
+    ceph.create_image("vm", DISK_BYTES).unwrap();
+    let mut host = stamp(&ceph, "vm", 1);
+    ceph.run("rbd snap create vm@old").unwrap();
+    host.fence(token(2, 0));
+    host.run(token(2, 0), write(4096, 1, 512)).unwrap();
+    stamp_under(&ceph, "vm", &mut host, token(2, 0), 1);
+    // An owner that writes no data passes the samples on.
+    stamp_under(&ceph, "vm", &mut host, token(3, 0), 1);
+
+    ceph.run("rbd snap rollback vm@old").unwrap();
+    for epoch in [4, 5] {
+        host.fence(token(epoch, 0));
+        assert!(has_gone_back(&mut host, token(epoch, 0)));
+    }
+    write_superblock(&mut host, token(5, 0));
+    host.fence(token(6, 0));
+    assert!(!has_gone_back(&mut host, token(6, 0)));
+}
+
+#[test]
+fn an_owners_own_changes_do_not_pass_for_a_roll_back_even_if_it_knows_of_no_samples() {
+    let ceph = Ceph::start().unwrap();
+    ceph.create_image("vm", DISK_BYTES).unwrap();
+    let (mut host, _) = host_on(&add(&ceph, "vm"));
+    let own = log_in(&mut host, 1);
+    (0..3).for_each(|block| drop(host.run(own, write(block * 4096, 1, 4096)).unwrap()));
+    write_superblock(&mut host, own);
+    host.run(own, write(4096 + 512, 2, 512)).unwrap();
+    host.run(own, ArrayOp::Zero { offset: 8192, len: 512, unmap: true, durable: false }).unwrap();
+    let own = log_in(&mut host, 2);
+    assert!(!has_gone_back(&mut host, own));
+    stamp_under(&ceph, "vm", &mut host, own, 1);
+
+    // This is what an owner of release 0.4.0 does.
+    let objects = ceph.run("rados -p rbd ls").unwrap();
+    let fence = objects.lines().find(|it| it.starts_with("tandem_fence.")).unwrap();
+    let mut take = Command::new("rados");
+    take.arg("-c").arg(ceph.conf()).args(["-p", "rbd", "setxattr", fence]);
+    run_tool(take.args(["tandem.fence", "TNDMRBD1 3 0"])).unwrap();
+    ceph.run("rbd bench --io-type write --io-size 4K --io-total 4K vm").unwrap();
+    let own = log_in(&mut host, 4);
+    assert!(!has_gone_back(&mut host, own));
 }
 
 #[test]

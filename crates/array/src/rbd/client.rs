@@ -241,14 +241,13 @@ impl Client {
         Fault::check("get the OSD map", code).map(drop)
     }
 
-    /// Sets an attribute if it is `old` or, without that, if the object does not exist. Returns
-    /// whether it did.
-    pub(super) fn replace_attribute(
+    /// Sets attributes if the one with this `name` is `old` or, without that, if the object does not exist.
+    /// Returns whether it did.
+    pub(super) fn set_attributes_if(
         &self,
         object: &CStr,
-        name: &CStr,
-        old: Option<&str>,
-        new: &str,
+        (name, old): (&CStr, Option<&str>),
+        new: &[(&CStr, &str)],
     ) -> Result<bool, Fault> {
         let (api, name) = (self.api, name.as_ptr());
         // SAFETY: the operation copies what it is given, and is released once.
@@ -264,7 +263,9 @@ impl Client {
                 ),
                 None => (api.rados_write_op_create)(op, library::CREATE_EXCLUSIVE, null()),
             }
-            (api.rados_write_op_setxattr)(op, name, new.as_ptr().cast(), new.len());
+            for (name, text) in new {
+                (api.rados_write_op_setxattr)(op, name.as_ptr(), text.as_ptr().cast(), text.len());
+            }
             let code = (api.rados_write_op_operate)(op, self.pool, object.as_ptr(), null_mut(), 0);
             (api.rados_release_write_op)(op);
             code

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_executor::block_on;
+use rustix::io::Errno;
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{JOURNAL_BYTES, VolumeId};
 
@@ -15,10 +16,11 @@ use super::fault::{Fault, unless_missing};
 use super::fence::{self, ClientId, Cluster, Record};
 use super::spare::RECORD_OFFSET;
 use super::uri::RbdImage;
-use super::{bans, groups, image_lock};
+use super::{bans, groups, image_lock, samples};
 use crate::journal_area::is_zeros;
 
 const FENCE_ATTRIBUTE: &CStr = c"tandem.fence";
+const SAMPLES_ATTRIBUTE: &CStr = c"tandem.samples";
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const JOURNAL_OBJECT_BYTES: u64 = 4 << 20;
 
@@ -107,7 +109,36 @@ impl SideObjects {
     /// Blocks. Gives an image that has never been fenced the lowest fence.
     pub(super) fn create_fence(&self) -> Result<(), Fault> {
         let lowest = Record { token: Default::default(), holder: None }.to_string();
-        self.client.replace_attribute(&self.fence, FENCE_ATTRIBUTE, None, &lowest).map(drop)
+        self.set_if_fence_is(None, &[(FENCE_ATTRIBUTE, &lowest)]).map(drop)
+    }
+
+    fn set_if_fence_is(&self, old: Option<&str>, new: &[(&CStr, &str)]) -> Result<bool, Fault> {
+        self.client.set_attributes_if(&self.fence, (FENCE_ATTRIBUTE, old), new)
+    }
+
+    /// The text of the image's [`samples`].
+    pub(super) async fn read_samples(&self) -> Result<String, Fault> {
+        match self.client.read_attribute(&self.fence, SAMPLES_ATTRIBUTE).await {
+            Err(fault) if fault.is(Errno::NODATA) => Ok(String::new()),
+            text => text.map(Option::unwrap_or_default),
+        }
+    }
+
+    /// Blocks. Replaces that text, if the fence is still `own`.
+    pub(super) fn store_samples(&self, own: &Record, text: &str) -> Result<(), Fault> {
+        if self.set_if_fence_is(Some(&own.to_string()), &[(SAMPLES_ATTRIBUTE, text)])? {
+            return Ok(());
+        }
+        block_on(self.confirm(own)).and(Err(Fault::Fenced))
+    }
+
+    /// The record never returns to a token, so finding it to be `own` proves that it was so all along.
+    pub(super) async fn confirm(&self, own: &Record) -> Result<(), Fault> {
+        match self.read_fence().await? {
+            Some(record) if record == *own => Ok(()),
+            Some(record) if record.token > own.token => Err(Fault::Fenced),
+            _ => Err(Fault::Unusable("its fence has been removed".into())),
+        }
     }
 
     /// Blocks. Whether the fence names a client that is on the blocklist.
@@ -120,7 +151,7 @@ impl SideObjects {
 
     /// Blocks. It is a write that can change nothing, so it shows only whether this client may write.
     pub(super) fn try_writing(&self) -> Result<(), Fault> {
-        self.client.replace_attribute(&self.fence, FENCE_ATTRIBUTE, Some("never"), "").map(drop)
+        self.set_if_fence_is(Some("never"), &[(FENCE_ATTRIBUTE, "")]).map(drop)
     }
 
     /// Blocks. The image has been closed.
@@ -202,8 +233,12 @@ impl Cluster for Blocking<'_> {
     }
 
     async fn replace(&self, old: Option<&Record>, new: &Record) -> Result<bool, Fault> {
-        let (SideObjects { client, fence, .. }, old) = (self.objects, old.map(Record::to_string));
-        client.replace_attribute(fence, FENCE_ATTRIBUTE, old.as_deref(), &new.to_string())
+        // The old holder can store no more of them by now.
+        let from = old.map(|it| it.token).unwrap_or_default();
+        let samples = samples::carry_over(&self.objects.read_samples().await?, from, new.token);
+        let (old, new) = (old.map(Record::to_string), new.to_string());
+        let both = [(FENCE_ATTRIBUTE, &*new), (SAMPLES_ATTRIBUTE, &samples)];
+        self.objects.set_if_fence_is(old.as_deref(), &both)
     }
 
     async fn blocklist(&self, banned: &ClientId) -> Result<(), Fault> {

@@ -16,6 +16,7 @@ mod library;
 mod open_image;
 mod probe;
 mod removal;
+mod samples;
 mod sharing;
 mod spare;
 mod spare_watch;

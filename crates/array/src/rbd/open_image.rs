@@ -121,9 +121,17 @@ impl OpenImage {
         &self,
         work: impl FnOnce(&Image) -> Result<T, Fault> + Send + 'static,
     ) -> Result<T, Fault> {
+        self.call_with_all(|held| work(&held.connection.image)).await
+    }
+
+    /// The same, for one that needs more than the image. It ends before the next begins, even if this is dropped.
+    pub(super) async fn call_with_all<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Held) -> Result<T, Fault> + Send + 'static,
+    ) -> Result<T, Fault> {
         let turn = self.calling.clone().lock_owned().await;
         let held = self.held.clone().expect("it has not been dropped");
-        threads::quickly(move || (work(&held.connection.image), turn).0).await
+        threads::quickly(move || (work(&held), turn).0).await
     }
 
     /// Does work that may block for long, beside the image's other calls. It goes on if this is dropped.

@@ -123,6 +123,8 @@ pub(super) fn check_size(uri: &RbdImage, disk_bytes: u64, may_restore: bool) -> 
     }
     let connection = Connection { image, objects, identity };
     image_lock::take(&connection)?;
+    // The operator has accepted zeros in place of what they may describe.
+    connection.objects.store_samples(&own, "")?;
     connection.image.grow(disk_bytes)?;
     let Connection { objects, .. } = { connection };
     let result = objects.let_go(&own, true);

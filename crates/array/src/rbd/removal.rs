@@ -32,6 +32,7 @@ pub(super) fn erase_under(
     let own = Record { token, holder: Some(presence.id.clone()) };
     connection.take(&own, GRACE)?;
     erase(&connection)?;
+    connection.objects.store_samples(&own, "")?;
     let Connection { objects, .. } = { connection };
     let result = objects.let_go(&own, true);
     drop((objects, presence));

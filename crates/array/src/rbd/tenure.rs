@@ -7,18 +7,21 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
 use tandem_log::SECTOR_BYTES;
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{ArrayOp, JOURNAL_BYTES, Token};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
+use super::aio::Change;
 use super::client::Image;
 use super::connection::Connection;
 use super::fault::Fault;
 use super::fence::{self, Record};
 use super::full::{ASK_EVERY, WhenFull, Writer, may_fail_a_trim};
 use super::open_image::{Held, OpenImage};
+use super::samples::Samples;
 use super::spare::{SPARE_BYTES, SpareStamp};
 use super::{bans, image_lock, threads};
 
@@ -41,7 +44,9 @@ pub(crate) struct Tenure {
     journal_offset: u64,
     /// Held while the stamp is compared or written.
     spare: Mutex<Option<SpareStamp>>,
-    /// This client has changed the disk's data since it last wrote that stamp.
+    /// Only an image without a stamp has these.
+    samples: Option<Samples>,
+    /// This client has changed the disk's data since it last wrote the stamp.
     is_stamp_owed: Cell<bool>,
     /// The start and the end of the space that this client has last added to the image. That reads as zeros,
     /// and zeroing it would use up the image's limit on writes.
@@ -79,6 +84,7 @@ impl Tenure {
             own,
             journal_offset,
             spare: Mutex::default(),
+            samples: None,
             is_stamp_owed: false.into(),
             added: Cell::default(),
             confirmed_at: Instant::now().into(),
@@ -89,7 +95,9 @@ impl Tenure {
         let taken = tenure.watched(tenure.take_lock()).await;
         let Held { connection, status, .. } = &*tenure.open;
         let waits_for_room = !taken.inspect_err(|fault| status.seat.note(fault))?;
-        let spare = SpareStamp::load(connection, journal_offset, has_spare).await?.into();
+        let spare = SpareStamp::load(connection, journal_offset, has_spare).await?;
+        let compare = tenure.watched(Samples::load(connection, journal_offset, token));
+        let samples = OptionFuture::from(spare.is_none().then_some(compare)).await.transpose()?;
         let (client, seat) = (connection.objects.client.clone(), status.seat.clone());
         let id = status.id.clone();
         threads::spawn(move || {
@@ -98,7 +106,7 @@ impl Tenure {
             }
             drop((client, seat));
         })?;
-        Ok(Self { spare, waits_for_room, ..tenure })
+        Ok(Self { spare: spare.into(), samples, waits_for_room, ..tenure })
     }
 
     /// Takes the image's lock, and returns whether this login can write.
@@ -186,6 +194,11 @@ impl Tenure {
                             self.raise_before_superblock(stamp).await?;
                         }
                     }
+                    if in_journal.start >= SUPERBLOCK_START
+                        && let Some(samples) = &self.samples
+                    {
+                        samples.store_before_superblock(&self.open).await?;
+                    }
                     objects.write_journal(in_journal.start, data).await
                 })
                 .await?;
@@ -227,11 +240,9 @@ impl Tenure {
         Ok(read)
     }
 
-    /// A guest reads what a durable write covers from the image, and must not see that change once the write
-    /// has failed. It reads what destage writes from flash.
     async fn write(&self, offset: u64, data: Bytes, is_durable: bool) -> Result<(), Fault> {
-        let hidden = offset..offset + if is_durable { data.len() as u64 } else { 0 };
-        self.writer.send(&self.open, (false, hidden), |image| image.write(offset, data)).await
+        let change = (offset..offset + data.len() as u64, Some(&*data));
+        self.change_image(change, (false, is_durable), |it| it.write(offset, data.clone())).await
     }
 
     async fn zero(
@@ -241,8 +252,24 @@ impl Tenure {
         unmap: bool,
         is_durable: bool,
     ) -> Result<(), Fault> {
-        let hidden = offset..offset + if is_durable { len as u64 } else { 0 };
-        self.writer.send(&self.open, (unmap, hidden), |image| image.zero(offset, len, unmap)).await
+        let change = (offset..offset + len as u64, None);
+        self.change_image(change, (unmap, is_durable), |it| it.zero(offset, len, unmap)).await
+    }
+
+    /// A guest reads what a durable write covers from the image, and must not see that change once the write
+    /// has failed. It reads what destage writes from flash.
+    async fn change_image(
+        &self,
+        (bytes, data): (Range<u64>, Option<&[u8]>),
+        (is_trim, is_durable): (bool, bool),
+        start: impl FnOnce(&Image) -> Change,
+    ) -> Result<(), Fault> {
+        let hidden = if is_durable { bytes.clone() } else { 0..0 };
+        let sent = self.writer.send(&self.open, (is_trim, hidden), start);
+        match &self.samples {
+            Some(samples) => samples.around(&self.open, (bytes, data), sent).await,
+            None => sent.await,
+        }
     }
 
     /// A call that a full pool held back would hold up the image's reads.
@@ -255,7 +282,9 @@ impl Tenure {
     }
 
     async fn is_rolled_back(&self, spare: Option<SpareStamp>) -> Result<bool, Fault> {
-        let Some(stamp) = spare else { return Ok(false) };
+        let Some(stamp) = spare else {
+            return Ok(self.samples.as_ref().is_some_and(Samples::has_gone_back));
+        };
         stamp.is_missing(&self.open.connection, self.open.call(Image::size_bytes).await?).await
     }
 
@@ -382,15 +411,9 @@ impl Tenure {
         Ok(())
     }
 
-    /// The record never returns to a token, so finding it ours proves that it was so all along.
     async fn confirm(&self) -> Result<(), Fault> {
-        match self.open.connection.objects.read_fence().await? {
-            Some(record) if record == self.own => {
-                self.confirmed_at.set(Instant::now());
-                Ok(())
-            }
-            Some(record) if record.token > self.own.token => Err(Fault::Fenced),
-            _ => Err(Fault::Unusable("its fence has been removed".into())),
-        }
+        self.open.connection.objects.confirm(&self.own).await?;
+        self.confirmed_at.set(Instant::now());
+        Ok(())
     }
 }
