@@ -91,8 +91,7 @@ impl ArrayAdmin {
         disk_bytes: u64,
         allow_preempt_without_abort: bool,
     ) -> Result<Adopted, AdminError> {
-        let journal = disk_bytes..disk_bytes + volume.journal_bytes;
-        self.of(volume)?.adopt(journal, allow_preempt_without_abort).await
+        self.of(volume)?.adopt(journal_of(volume, disk_bytes), allow_preempt_without_abort).await
     }
 
     /// If an earlier disk's reservation keeps [`adopt`](Self::adopt) out, returns the volume as a disk of
@@ -102,7 +101,7 @@ impl ArrayAdmin {
         volume: &Volume,
         disk_bytes: u64,
     ) -> Result<Option<Volume>, AdminError> {
-        self.of(volume)?.lay_out_if_reserved(disk_bytes..disk_bytes + volume.journal_bytes).await
+        self.of(volume)?.lay_out_if_reserved(journal_of(volume, disk_bytes)).await
     }
 
     /// Returns a new disk's volume with a note of whether it zeroes what it unmaps, and a warning if not.
@@ -150,8 +149,9 @@ impl ArrayAdmin {
         disk_bytes: u64,
         allow_preempt_without_abort: bool,
     ) -> Result<Adopted, AdminError> {
-        let journal = disk_bytes..disk_bytes + volume.journal_bytes;
-        self.of(volume)?.adopt_reserved(journal, allow_preempt_without_abort).await
+        self.of(volume)?
+            .adopt_reserved(journal_of(volume, disk_bytes), allow_preempt_without_abort)
+            .await
     }
 
     /// The fences that earlier disks of other sizes have left on a LUN, which outlast its reservation. A
@@ -191,7 +191,7 @@ impl ArrayAdmin {
         disk_bytes: u64,
         is_unfinished: bool,
     ) -> Result<Option<ForeignData>, AdminError> {
-        let journal = disk_bytes..disk_bytes + volume.journal_bytes;
+        let journal = journal_of(volume, disk_bytes);
         let backend = self.of(volume)?;
         if backend.keeps_journal_apart() {
             return Ok(None);
@@ -454,6 +454,10 @@ impl ArrayAdmin {
     fn of(&self, volume: &Volume) -> Result<Box<dyn Backend>, BadUri> {
         backend::of(volume, &self.options)
     }
+}
+
+fn journal_of(volume: &Volume, disk_bytes: u64) -> Range<u64> {
+    disk_bytes..disk_bytes + volume.journal_bytes
 }
 
 async fn in_time<T>(
