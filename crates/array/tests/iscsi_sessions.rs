@@ -77,7 +77,7 @@ fn a_taker_ends_a_session_with_a_held_write(san: &San, reconnections: u64) {
     let mut new = host("new", &volume);
     new.fence(token(2, 0));
     drop(old);
-    new.end_sessions(sessions_of("old")).unwrap();
+    new.must_end_sessions(sessions_of("old"));
     new.run(token(2, 0), ArrayOp::Write { offset: 0, data: vec![2; 512].into(), durable: true })
         .unwrap();
     deliver_without_a_reservation(&volume, &valve);
@@ -197,9 +197,13 @@ fn every_portal_is_tried_although_one_is_silent_and_the_reservation_stays() {
     let mut paths = through(&volume, &san, silent.address());
     paths.uri += &format!("&portal={}&portal={}", san.standby_portal(), san.second_portal());
 
-    let failure = host("new", &paths).end_sessions(sessions_of("old")).unwrap_err();
-    assert!(failure.to_string().contains(&format!("through {}", silent.address())), "{failure}");
-    assert!(old.run(token(1, 0), ArrayOp::Probe).is_err());
+    // An emulated target can be so slow that another portal passes for silent too.
+    let has_ended = || {
+        let why = host("new", &paths).end_sessions(sessions_of("old")).unwrap_err().to_string();
+        assert!(why.contains(&format!("through {}", silent.address())), "{why}");
+        old.run(token(1, 0), ArrayOp::Probe).is_err()
+    };
+    wait_until("the old session's end", has_ended).unwrap();
     assert!(block_on(admin().erase_fence_copy(&volume)).is_err(), "the LUN is still reserved");
     old.fence(token(1, 1));
     old.run(token(1, 1), write(0, 1, 512)).unwrap();

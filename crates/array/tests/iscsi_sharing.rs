@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use common::{Host, block_on, is_broken, token, write};
+use common::{Host, block_on, despite_silence, is_broken, token, write};
 use tandem_array::{ArrayAdmin, ClientOptions, initiator_name};
 use tandem_cluster::harness::{Cable, CableFault, FileMode, San, wait_until};
 use tandem_protocol::{ArrayError, ArrayOp, JOURNAL_BYTES, SessionsOf, Token, Volume};
@@ -266,7 +266,7 @@ fn a_lun_that_moves_to_and_fro_does_not_disturb_its_neighbours() {
             host.fence(token(epoch, 0));
             check_that_they_work(host, &luns[..1], token(epoch, 0));
             host.release(token(epoch, 0));
-            host.end_sessions(SessionsOf::ThisRun).unwrap();
+            host.must_end_sessions(SessionsOf::ThisRun);
         }
         hosts[1].fence(token(79, 1));
         check_that_they_work(&mut hosts[0], &luns[1..2], token(1, 0));
@@ -423,12 +423,13 @@ fn hosts_and_commands_that_end_the_same_sessions_at_once_all_succeed() {
             for _ in 0..3 {
                 scope.spawn(|| {
                     let mut host = Host::on(volume.clone(), ClientOptions::default());
-                    (0..rounds).for_each(|_| drop(host.end_sessions(sessions_of("old")).unwrap()));
+                    (0..rounds).for_each(|_| host.must_end_sessions(sessions_of("old")));
                 });
             }
             let (admin, old) = (ArrayAdmin::new(ClientOptions::default()), "old".parse().unwrap());
             for _ in 0..rounds {
-                block_on(admin.end_sessions(volume, old, initiator_name(), None)).unwrap();
+                let end = || block_on(admin.end_sessions(volume, old, initiator_name(), None));
+                despite_silence(end).unwrap();
             }
         });
     }

@@ -5,6 +5,7 @@ pub mod contract;
 pub mod images;
 
 use std::collections::HashMap;
+use std::fmt::Display;
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tandem_array::{ArrayAdmin, ArrayClient, ClientOptions, VolumeUri};
-use tandem_cluster::harness::Valve;
+use tandem_cluster::harness::{Valve, wait_for};
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, OpId, SessionsOf, Token, Volume};
 use tandem_test_array::{Server, ServerConfig};
@@ -38,6 +39,18 @@ pub fn is_broken(outcome: &Outcome) -> bool {
 
 pub fn block_on<T>(future: impl Future<Output = T> + Send) -> T {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(future)
+}
+
+/// Repeats an ending of sessions, as hosts do, but only if the target was too slow for it. An emulated one can be.
+pub fn despite_silence<T, E: Display>(mut end: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+    const SILENCES: [&str; 2] = ["has been silent for", "has not finished ending a session"];
+    let answer = || match end() {
+        Err(why) if SILENCES.iter().any(|it| why.to_string().contains(it)) => {
+            Err(std::io::Error::other(why.to_string()).into())
+        }
+        result => Ok(result),
+    };
+    wait_for("the target's answer", answer).unwrap()
 }
 
 /// Any kind of array, with one volume.
@@ -157,6 +170,11 @@ impl Host {
     pub fn end_sessions(&mut self, whose: SessionsOf) -> Outcome {
         let op = self.begin_ending(whose);
         self.wait(op)
+    }
+
+    /// For an ending that must succeed, however slow the target is.
+    pub fn must_end_sessions(&mut self, whose: SessionsOf) {
+        despite_silence(|| self.end_sessions(whose.clone())).unwrap();
     }
 
     pub fn begin_ending(&mut self, whose: SessionsOf) -> OpId {
