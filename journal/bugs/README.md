@@ -306,6 +306,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [copied-flash-file-stops-its-host.md](copied-flash-file-stops-its-host.md): A copy of a flash file on XFS kept its daemon from starting.
 - [crash-during-trims-blocks-changes.md](crash-during-trims-blocks-changes.md): A crash during trims held up every change of the disk.
 - [cut-at-switch-over-lets-a-stale-guest-win.md](cut-at-switch-over-lets-a-stale-guest-win.md): A cut at the switch-over let a stale guest win.
+- [hook-gives-a-stale-copy-the-disk.md](hook-gives-a-stale-copy-the-disk.md): The hook gave a stale copy the disk.
 - [cut-off-owner-never-makes-way.md](cut-off-owner-never-makes-way.md): An owner that was cut off from its log never made way.
 - [dead-arrival-takes-a-saved-guests-ticket.md](dead-arrival-takes-a-saved-guests-ticket.md): A dead arrival cost a saved guest its ticket.
 - [dead-clients-writes-hold-up-reads.md](dead-clients-writes-hold-up-reads.md): A dead client's writes behind a limit held up every other client.

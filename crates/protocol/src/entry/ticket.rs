@@ -236,6 +236,13 @@ impl Entry {
         self.tickets.were_issued() && !self.spec.is_shared
     }
 
+    /// Whether the guest of a migrating disk has ended at the source, or somebody has written there since it went.
+    /// A copy at the destination may then be stale. A guest that was vouched for may have had no ticket to end.
+    pub fn was_stopped_at_source(&self) -> bool {
+        self.tickets.is_void()
+            && self.migration.is_some_and(|it| !self.tickets.is_vouched_for(it.generation))
+    }
+
     /// Whether a guest may be restored from saved memory, on the host that has the disk.
     pub fn may_be_restored(&self, last: LastRun) -> Result<(), Refusal> {
         self.may_resume(last, Some(self.attachment.map_or(Generation::NONE, |it| it.generation)))
@@ -246,7 +253,8 @@ impl Entry {
     pub fn may_resume(&self, last: LastRun, generation: Option<Generation>) -> Result<(), Refusal> {
         let tickets = &self.tickets;
         let is_live = |run: &Run| {
-            self.attachment.iter().chain(&self.migration).any(|it| it.generation == run.generation)
+            let intent = self.migration.filter(|_| !self.was_stopped_at_source());
+            self.attachment.iter().chain(&intent).any(|it| it.generation == run.generation)
         };
         let mut runs = tickets.valid().into_iter().chain(tickets.next.filter(is_live));
         let own = runs.find(|run| Some(run.ticket) == last.ticket);

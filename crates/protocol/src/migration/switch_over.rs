@@ -193,9 +193,7 @@ impl SwitchOver {
     /// Whether the source keeps the disk although the guest has arrived.
     pub fn is_in_doubt(&self, disk: &Disk) -> bool {
         let Some((intent, entry)) = self.open_intent(disk).zip(disk.entry()) else { return false };
-        // A guest that the operator has vouched for may have had no ticket to end.
-        let was_stopped =
-            entry.tickets.is_void() && !entry.tickets.is_vouched_for(intent.generation);
+        let was_stopped = entry.was_stopped_at_source();
         let witnesses = &disk.node.shard.common().witnesses;
         let is_outdated = awaited_run(&entry).is_some_and(|run| witnesses.lock().is_outdated(run));
         time_of(&self.doubt, intent)

@@ -300,14 +300,18 @@ async fn settle(
     }
     let has_arrived = match ending {
         // A guest that has only read since it moved has not yet taken the disk along, and its ticket would end with the intent.
-        _ if here == to => ending == Ending::Saved && !operator.is_in_use_at(from, &entry).await?,
+        _ if here == to => {
+            ending == Ending::Saved
+                && !entry.was_stopped_at_source()
+                && !operator.is_in_use_at(from, &entry).await?
+        }
         // It was running here, so any copy at the destination is stale.
         Ending::Saved => {
             operator.decide_resumption(disk, here, Resumption::Saved).await?;
             return Ok(false);
         }
         // That copy may be the rightful one or stale, which only the daemons can judge.
-        Ending::Stopped => return Ok(true),
+        Ending::Stopped | Ending::Failed => return Ok(true),
         Ending::Migrated | Ending::Unknown => {
             operator.report_departure(disk, here).await;
             true

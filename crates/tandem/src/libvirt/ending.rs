@@ -11,7 +11,9 @@ pub enum Ending {
     Migrated,
     /// Its memory is gone.
     Stopped,
-    /// It may never have begun.
+    /// It never began, or libvirt lost it. Either way it was not sent anywhere.
+    Failed,
+    /// The log does not say.
     Unknown,
 }
 
@@ -27,7 +29,8 @@ impl Ending {
             Some((_, "saved")) => Self::Saved,
             Some((_, "migrated")) => Self::Migrated,
             Some((_, "shutdown" | "destroyed" | "crashed" | "from-snapshot")) => Self::Stopped,
-            _ => Self::Unknown,
+            Some(_) => Self::Failed,
+            None => Self::Unknown,
         }
     }
 }
@@ -43,6 +46,6 @@ mod tests {
         assert_eq!([&earlier, ""].map(Ending::in_log), [Unknown; 2]);
         let reasons = ["saved", "migrated", "failed", "shutdown", "crashed"];
         let endings = reasons.map(|reason| Ending::in_log(&format!("{earlier}{end}{reason}\n")));
-        assert_eq!(endings, [Saved, Migrated, Unknown, Stopped, Stopped]);
+        assert_eq!(endings, [Saved, Migrated, Failed, Stopped, Stopped]);
     }
 }

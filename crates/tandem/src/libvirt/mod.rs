@@ -141,9 +141,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         {
             let ticket = ticket.unwrap_or_else(ticket::new);
             note_run(ticket, false)?;
+            // First, so that the `release` after a refusal does not pass for the end of a guest.
+            leave(Note::Prepared { ticket, last, is_arrival: true })?;
             follow(Moment::Arriving { last, from })?;
-            followed.gather(Purpose::Arrival, Some(ticket))?;
-            leave(Note::Prepared { ticket, last, is_arrival: true })
+            followed.gather(Purpose::Arrival, Some(ticket))
         }
         ("prepare", note) => {
             let ticket = ticket::new();
@@ -183,7 +184,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         (_, Some(Note::Refused)) => Ok(()),
         // A guest that never started still has the ticket of the memory that it was to be given.
         (_, Some(Note::Prepared { .. })) => {
-            follow(Moment::Gone { spent: None, ending: Ending::Unknown }).map(drop)
+            follow(Moment::Gone { spent: None, ending: Ending::Failed }).map(drop)
         }
         _ => {
             let ending = Ending::of(guest);

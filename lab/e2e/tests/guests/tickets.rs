@@ -614,3 +614,29 @@ fn the_operator_can_say_that_a_forced_out_guest_has_unplugged_the_disk() -> Resu
     }
     cluster.run(&migrate).map(drop)
 }
+
+/// Leaves an idle guest at h2 and its disk at h1, whose hook hears that the guest there ended for `reason`.
+fn migrate_and_report(Scene { h1, h2, .. }: &Scene, reason: &str) -> Result<()> {
+    h1.virsh("start example --paused")?;
+    wait_for("its ticket", || h1.virsh("metadata example urn:tandem:libvirt:ticket:1 --live"))?;
+    let hook = h1.path_of("/etc/libvirt/hooks/qemu.d/aa");
+    let edit =
+        format!("sed -i s/reason=migrated/reason={reason}/ /var/log/libvirt/qemu/example.log");
+    fs::write(&hook, format!("#!/bin/sh\ncat >/dev/null\n{edit}\n"))?;
+    fs::set_permissions(&hook, fs::Permissions::from_mode(0o755))?;
+    h1.migrate_to(h2)?;
+    Ok(fs::remove_file(hook)?)
+}
+
+#[test]
+fn a_copy_whose_source_was_stopped_gets_the_disk_neither_by_a_way_back_nor_by_a_save() -> Result<()>
+{
+    let scene = Scene::new(NBD_EXAMPLE)?;
+    let Scene { h1, h2, cluster } = &scene;
+    migrate_and_report(&scene, "destroyed")?;
+    assert!(h2.migrate_to(h1).is_err());
+    assert_eq!(cluster.show(DISK)?.owner.as_deref(), Some("h1"));
+    h2.virsh("save example /run/saved")?;
+    expect_refusal(h2.virsh("restore /run/saved"))?;
+    expect_settled_at(cluster, "h1")
+}

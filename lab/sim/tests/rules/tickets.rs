@@ -408,3 +408,11 @@ fn a_restore_that_no_stamp_shows_ends_a_saved_guests_ticket_and_not_its_successo
     assert!(start(&mut world, HOME, 3, 1)?);
     Ok(())
 }
+
+#[test]
+fn a_copy_whose_source_was_stopped_has_no_ticket_to_resume_with() -> Verdict {
+    let (mut world, _) = guest_at_both_ends(1)?;
+    world.require(HOME, Command::Resumption(DISK, Resumption::End(Ticket(1))))?;
+    assert!(!start(&mut world, AWAY, 3, 2)?);
+    Ok(())
+}
