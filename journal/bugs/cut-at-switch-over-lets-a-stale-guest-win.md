@@ -109,11 +109,16 @@ They go on if the destination never takes that disk, or when their migration is 
 The tests are in `lab/sim/tests/rules/switch_overs.rs`, and `a_disk_follows_its_guest_during_post_copy` has a real libvirtd.
 The cost is one run of `virsh` for each NBD disk that is written before the source's hook has run. If libvirt resumes a source after its disk has moved, that copy gets errors, as it did in 0.4.0.
 
+## A source that was cut off from etcd
+
+It handed over at once, since it could not know that the migration was libvirt's. The simulator showed that. In format 3 the destination's request names the run, so such a source judges it like any other.
+Sending the destination's revision would have made a rightful guest wait until the source had etcd again. The test is `a_source_without_etcd_hands_over_only_if_its_guest_has_left`.
+Each disk is told only when the copy asks for it, so a write to another disk before then goes unnoticed.
+
 ## What is left, and why
 
 The source learns of the switch-over only when the copy first asks for a disk. Until then, a resumed guest's writes look like those of a guest that is still being sent. So the copy gets the disk if it asks only after
 the source has lost its lease, or after the resumed guest has unplugged the disk or ended unreported. The destination then sees what it would see if the source's host or hook had died just after a good switch-over, which must need no operator.
-
-A source also hands over at once if it has heard nothing from etcd since before the destination's QEMU started, since it cannot know that the migration is libvirt's. The simulator showed that.
+Keeping every refusal in the entry would not help there, since there has been none. It would also make that operator necessary, because every NBD guest is refused until libvirt has answered.
 
 A rightful guest's first write waits for `migrate --finish` if the operator has destroyed a source's paused copy before then. libvirt no longer knows whether that copy had run.

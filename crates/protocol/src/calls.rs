@@ -89,7 +89,12 @@ fn load(request: &Request, urgency: Urgency) -> Option<(Traffic, u64)> {
         Request::Checkpoint(_, range) => Some((Traffic::Checkpoints, range.bytes())),
         // Each reply is one page, and its caller has asked for only a few at a time.
         Request::Holder(_, HolderRequest::Seal(_))
-        | Request::Source(_, SourceRequest::Follow { .. } | SourceRequest::LookUp(..)) => None,
+        | Request::Source(
+            _,
+            SourceRequest::Follow { .. }
+            | SourceRequest::HandOverTo { .. }
+            | SourceRequest::LookUp(..),
+        ) => None,
         // The records travel in the callee's own window, as `Lend`.
         Request::Holder(_, HolderRequest::Copy { .. }) => Some((Traffic::Copies, 0)),
         Request::HasRepaired { .. } | Request::NoteCounter(_) | Request::Hears(_) => None,

@@ -91,7 +91,13 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
         let is_caretaker = disk.entry().and_then(|it| Some(it.attachment?.host)) != source(disk);
         let hand_over = had_arrived && !(is_caretaker && disk.switch_over.is_rebuffed(intent));
         let urgency = if hand_over { Urgency::Guest } else { Urgency::Background };
-        let request = SourceRequest::Follow { after, hand_over };
+        let request = match disk.entry().and_then(|it| it.tickets.awaited_under(intent.generation))
+        {
+            Some(run) if hand_over && node.has_third_format() => {
+                SourceRequest::HandOverTo { after, run }
+            }
+            _ => SourceRequest::Follow { after, hand_over },
+        };
         match next_changes(disk, intent, urgency, request).await {
             Ok((source, Changes { step, patches, has_more, closed })) => {
                 apply(&mut index, patches).await;

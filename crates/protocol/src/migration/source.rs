@@ -100,6 +100,10 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
                     .map_or(Reply::Damaged, |data| Reply::Bytes(data.into_bytes())),
             )
         }
+        SourceRequest::HandOverTo { after, run } => {
+            disk.switch_over.note_claimant(from, run);
+            Box::pin(serve(disk, from, SourceRequest::Follow { after, hand_over: true })).await
+        }
         SourceRequest::Follow { after, hand_over } => {
             intended().await?;
             let owner = disk.claim().filter(|owner| owner.may_close())?;

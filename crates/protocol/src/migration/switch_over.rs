@@ -34,13 +34,11 @@ pub struct SwitchOver {
     rebuffed: Cell<Option<Attachment>>,
     /// At the source, once it has kept the disk: the last time at which the guest's QEMU may have been here.
     doubt: Cell<Option<(Attachment, Time)>>,
+    /// At the source: the run that the destination has last named.
+    claimant: Cell<Option<(Attachment, Ticket)>>,
     /// At the source: when libvirt may next be asked about the guest.
     next_question: Cell<Time>,
     is_ending: Cell<bool>,
-}
-
-fn awaited_run(entry: &Entry) -> Option<Ticket> {
-    entry.tickets.awaited_under(entry.migration?.generation)
 }
 
 /// Ends the intent of a stale copy, so that no restart forgets what it is.
@@ -55,7 +53,9 @@ fn shut_out(disk: &Rc<Disk>, run: Ticket) {
         tracing::warn!(disk = name, "the guest runs on here: ending its migration");
         // After a failure, the copy's next request tries again.
         let ended = disk.update(|entry| {
-            if awaited_run(entry) == Some(run) && disk.switch_over.open_intent(&disk).is_some() {
+            if disk.switch_over.awaited_run(entry) == Some(run)
+                && disk.switch_over.open_intent(&disk).is_some()
+            {
                 entry.migration = None;
                 entry.decisions.count();
             }
@@ -78,14 +78,14 @@ fn watch_for_return(disk: &Rc<Disk>, intent: Attachment, run: Ticket) {
     });
 }
 
-fn time_of(noted: &Cell<Option<(Attachment, Time)>>, intent: Attachment) -> Option<Time> {
+fn noted_for<T: Copy>(noted: &Cell<Option<(Attachment, T)>>, intent: Attachment) -> Option<T> {
     noted.get().filter(|it| it.0 == intent).map(|it| it.1)
 }
 
 impl SwitchOver {
     /// Returns whether that is news.
     pub fn note_arrival(&self, intent: Attachment, now: Time) -> bool {
-        let known = time_of(&self.arrival, intent);
+        let known = noted_for(&self.arrival, intent);
         self.arrival.set(Some((intent, known.unwrap_or(now))));
         known.is_none()
     }
@@ -99,7 +99,7 @@ impl SwitchOver {
     }
 
     pub fn has_arrived(&self, intent: Attachment) -> bool {
-        time_of(&self.arrival, intent).is_some()
+        noted_for(&self.arrival, intent).is_some()
     }
 
     pub fn note_finish(&self, intent: Attachment) {
@@ -110,16 +110,26 @@ impl SwitchOver {
         self.finished.get() == Some(intent)
     }
 
+    pub(super) fn note_claimant(&self, intent: Attachment, run: Ticket) {
+        self.claimant.set(Some((intent, run)));
+    }
+
+    /// The run that libvirt has brought to the destination. A source that is cut off from etcd has only that host's word.
+    fn awaited_run(&self, entry: &Entry) -> Option<Ticket> {
+        let intent = entry.migration?;
+        entry.tickets.awaited_under(intent.generation).or(noted_for(&self.claimant, intent))
+    }
+
     /// The disk's migration, if libvirt makes it and nobody has said how it ended.
     fn open_intent(&self, disk: &Disk) -> Option<Attachment> {
         let entry = disk.entry().filter(|_| holds(Rule::DoubtLateArrival))?;
         let intent = entry.migration.filter(|it| !self.is_finished(*it))?;
-        entry.tickets.awaits_run_under(intent.generation).then_some(intent)
+        self.awaited_run(&entry).and(Some(intent))
     }
 
     /// The source has answered a request for the disk, and has kept it.
     pub(super) fn note_refusal(&self, intent: Attachment, now: Time) {
-        if time_of(&self.arrival, intent).is_some_and(|at| now - at > SOURCE_ENDS_WITHIN) {
+        if noted_for(&self.arrival, intent).is_some_and(|at| now - at > SOURCE_ENDS_WITHIN) {
             self.rebuffed.set(Some(intent));
         }
     }
@@ -140,7 +150,7 @@ impl SwitchOver {
     /// before a switch-over, so one that it sends after the arrival is from a guest that was resumed.
     /// Returns whether the request may go on.
     pub fn note_request(&self, disk: &Disk, request: &GuestRequest) -> bool {
-        let run = request.op.is_write().then(|| awaited_run(&*disk.entry()?));
+        let run = request.op.is_write().then(|| self.awaited_run(&*disk.entry()?));
         let Some(run) = run.flatten() else { return true };
         // Beside another client it may be a tool's, which must not cost a rightful guest its disks.
         let is_guests = disk.qemu().is_some() && disk.clients_of(request.generation) == 1;
@@ -150,7 +160,7 @@ impl SwitchOver {
 
     /// Whether writes wait here, because another of the guest's disks has followed it.
     pub fn holds_writes(&self, disk: &Disk) -> bool {
-        let run = disk.attached().and(disk.entry()).and_then(|it| awaited_run(&it));
+        let run = disk.attached().and(disk.entry()).and_then(|it| self.awaited_run(&it));
         run.is_some_and(|run| disk.node.shard.common().witnesses.lock().has_handed_over(run))
     }
 
@@ -168,9 +178,9 @@ impl SwitchOver {
 
     /// The destination's guest has arrived. Returns whether this host gives it the disk.
     pub(super) fn agrees_to_hand_over(&self, disk: &Rc<Disk>) -> bool {
-        let run = disk.attached().and(disk.entry()).and_then(|it| awaited_run(&it));
+        let run = disk.attached().and(disk.entry()).and_then(|it| self.awaited_run(&it));
         let Some((intent, run)) = self.open_intent(disk).zip(run) else { return true };
-        let (now, is_first) = (disk.node.now(), time_of(&self.doubt, intent).is_none());
+        let (now, is_first) = (disk.node.now(), noted_for(&self.doubt, intent).is_none());
         let left = disk.qemu().filter(|_| is_first && disk.has_guest_left());
         let finding = disk.node.shard.common().witnesses.lock().judge(disk.id, run, left);
         match finding {
@@ -195,8 +205,9 @@ impl SwitchOver {
         let Some((intent, entry)) = self.open_intent(disk).zip(disk.entry()) else { return false };
         let was_stopped = entry.was_stopped_at_source();
         let witnesses = &disk.node.shard.common().witnesses;
-        let is_outdated = awaited_run(&entry).is_some_and(|run| witnesses.lock().is_outdated(run));
-        time_of(&self.doubt, intent)
+        let is_outdated =
+            self.awaited_run(&entry).is_some_and(|run| witnesses.lock().is_outdated(run));
+        noted_for(&self.doubt, intent)
             .is_some_and(|at| disk.node.now() - at < HOOK_ENDS_WITHIN || was_stopped || is_outdated)
     }
 }

@@ -123,3 +123,17 @@ fn a_destination_that_never_takes_its_first_disk_holds_up_no_write_at_the_source
     }
     Ok(())
 }
+
+#[test]
+fn a_source_without_etcd_hands_over_only_if_its_guest_has_left() -> Verdict {
+    for state in [GuestState::SentAway, GuestState::Running] {
+        let mut world = prepared(1)?;
+        world.run_for(secs(1))?;
+        world.inject(Fault::RegistryCut(HOME));
+        start(&mut world, AWAY, 2)?;
+        world.set_guest_state(state, ms(50));
+        let write = begin_write(&mut world, AWAY, DISKS[0]);
+        assert_eq!(world.succeeds(write, secs(60))?, state == GuestState::SentAway);
+    }
+    Ok(())
+}
