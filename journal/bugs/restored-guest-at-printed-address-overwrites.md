@@ -21,7 +21,6 @@ The simulator has `a_hot_plugged_disk_that_has_never_had_a_ticket_takes_its_gues
 ## Cost
 
 Such a guest now needs etcd to start. One that started with no disk of Tandem's, and was given one without `--guest`, needs `disk attach --resume` to be restored.
-Nova's guests are still not checked. Nova hot-plugs every volume in that way, and Cinder keeps a suspended instance's volumes from other users.
 
 ## A guest that 0.4.0 had saved was refused
 
@@ -37,5 +36,12 @@ The test is `a_guest_whose_printed_address_an_earlier_hook_passed_by_is_restored
 A tester of the clients gave a guest a qcow2 file whose backing image was a printed address. libvirt adds the backing chain after `prepare`, so `started` found a disk and no note, and refused every start.
 `prepare` now leaves that note for every guest, at no other cost. The test is `a_guest_starts_on_a_file_whose_backing_image_is_a_disk`.
 
-Checking Nova's guests was weighed, and not tried. Nova hot-plugs a volume without `--guest`, so a guest's first volume would have no ticket or a void one, and by reading its rightful migration would be refused.
-The hook could note the printed addresses to which it gave a ticket, and check only those. That would need a run on a whole OpenStack.
+## Nova's guests
+
+They were left unchecked at first. Nova hot-plugs a volume without `--guest`, so it would have had no ticket or a void one, and its guest's rightful migration would have been refused.
+Noting which addresses had been given a ticket would have missed every hot-plugged volume.
+
+A volume now gets its ticket when the guest is saved, if the guest's address is still the attachment's, and the hook checks only restores (`libvirt/nova.rs`). Boots, hot-plugs and migrations are as they were.
+The test is `a_volume_is_checked_when_a_guest_of_novas_is_restored`. It has libvirt and Nova's metadata, and no OpenStack.
+
+A resume and its first write now need etcd. If etcd or the daemon is away for 30 s at a save, the resume is refused until `disk attach --resume`, or goes unchecked if the volume has never had a ticket.

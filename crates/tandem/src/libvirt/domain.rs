@@ -94,8 +94,16 @@ impl Domain {
 
     /// The file names of those attachments' own sockets that are the hook's to check.
     pub fn printed_in(&self, socket_dir: &Path) -> BTreeSet<String> {
-        let disks = self.disks.iter().filter(|_| !self.is_novas);
-        disks.filter_map(|disk| sockets::printed_at(&disk.socket, socket_dir)).collect()
+        self.own_sockets_in(socket_dir).filter(|_| !self.is_novas).collect()
+    }
+
+    /// The file names of those that are Cinder's.
+    pub fn volumes_in(&self, socket_dir: &Path) -> BTreeSet<String> {
+        self.own_sockets_in(socket_dir).filter(|_| self.is_novas).collect()
+    }
+
+    fn own_sockets_in(&self, socket_dir: &Path) -> impl Iterator<Item = String> {
+        self.disks.iter().filter_map(|disk| sockets::printed_at(&disk.socket, socket_dir))
     }
 }
 

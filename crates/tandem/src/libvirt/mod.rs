@@ -12,6 +12,7 @@ mod forced;
 mod identities;
 mod metadata;
 mod note;
+mod nova;
 mod origin;
 mod snapshots;
 mod sockets;
@@ -73,8 +74,13 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let (guest, socket_dir) = (args.guest.as_str(), &config.host(host)?.socket_dir);
     let disks: BTreeSet<_> = domain.disks_in(socket_dir).map(|(name, _)| name).collect();
     let printed = domain.printed_in(socket_dir);
+    let volumes = nova::follow(global, host, socket_dir, &domain, &args.operation);
     if disks.is_empty() && printed.is_empty() {
-        return follow_without_disks();
+        return volumes.and(follow_without_disks());
+    }
+    // A save that goes unreported costs at most a refusal, and the other disks must still be released.
+    if args.operation != "release" {
+        volumes?;
     }
 
     let followed = Guest { global, name: guest, here: host, disks, printed, domain: &domain };

@@ -276,7 +276,19 @@ fn expect_restores_until_a_write(h1: &Libvirtd, address: &Attachment) -> Result<
 
 #[test]
 fn a_disk_at_its_printed_address_is_checked_when_its_guest_is_restored() -> Result<()> {
-    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    checks_a_printed_address(VHOST_USER_EXAMPLE)
+}
+
+#[test]
+fn a_volume_is_checked_when_a_guest_of_novas_is_restored() -> Result<()> {
+    let nova = "<nova:instance xmlns:nova='http://openstack.org/xmlns/libvirt/nova/1.1'/>";
+    checks_a_printed_address(
+        &VHOST_USER_EXAMPLE.replace("</name>", &format!("</name><metadata>{nova}</metadata>")),
+    )
+}
+
+fn checks_a_printed_address(example: &str) -> Result<()> {
+    let Scene { h1, cluster, .. } = &Scene::new(example)?;
     let (address, socket) = printed_socket_of_new_disk(cluster)?;
     let (domain, fixed) = (cluster.dir().join("printed.xml"), format!("/run/tandem/{DISK}.vhost"));
     fs::write(&domain, h1.virsh("dumpxml example")?.replace(&fixed, &socket))?;
