@@ -294,6 +294,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [attach-overtakes-a-waiting-reimage.md](attach-overtakes-a-waiting-reimage.md): An attach overtook a reimage that waited for a copy.
 - [audit-passes-what-it-cannot-see.md](audit-passes-what-it-cannot-see.md): The audit's scenario `debt` proved nothing, and its checker passed two wrong histories.
 - [autostart-gives-up-at-a-leftover-migration.md](autostart-gives-up-at-a-leftover-migration.md): An autostart gave up at a leftover migration.
+- [replaced-program-drops-an-autostart.md](replaced-program-drops-an-autostart.md): An upgrade during a hook's wait dropped an autostart.
 - [bad-fence-sector-stops-every-login.md](bad-fence-sector-stops-every-login.md): One bad sector stopped every login.
 - [bad-ledger-page-makes-a-drive-old.md](bad-ledger-page-makes-a-drive-old.md): One bad page of a ledger made its drive an older copy.
 - [banned-neighbour-loses-its-lock.md](banned-neighbour-loses-its-lock.md): An idle image stayed without its lock after its client was banned.

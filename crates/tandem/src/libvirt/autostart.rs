@@ -99,8 +99,9 @@ fn wait(marks: &Path, guest: &str, mut attach: impl FnMut() -> Result<()>) -> Re
 
 /// Starts that process. libvirt waits for the end of a hook's output, so it shares none.
 pub fn leave_waiter(config: &Path, host: HostId, guest: &str, xml: &str) -> io::Result<()> {
-    let mut command = Command::new(std::env::current_exe()?);
-    command.arg("--config").arg(config);
+    // An upgrade may have replaced the program's file while the hook waited.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("tandem").arg("--config").arg(config);
     command.args(["libvirt-hook", "--host", host.as_str(), "--", guest, OPERATION]);
     command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
     command.spawn()?.stdin.take().expect("it is piped").write_all(xml.as_bytes())

@@ -78,6 +78,16 @@ impl Libvirtd {
         format!("/proc/{}/root{file}", self.process.id()).into()
     }
 
+    /// From now on the hook runs from a file that is gone, as it is after an upgrade.
+    fn delete_program_under_each_hook(&self) -> Result<()> {
+        let (path, link) = (self.root.join("bin/tandem"), format!("{TANDEM}.{}.$$", self.pid()));
+        let run =
+            format!("ln {TANDEM} {link} && exec 9<{link} && rm {link} && exec /proc/self/fd/9");
+        fs::remove_file(&path)?;
+        fs::write(&path, format!("#!/bin/sh\n{run} \"$@\"\n"))?;
+        Ok(fs::set_permissions(path, fs::metadata(TANDEM)?.permissions())?)
+    }
+
     /// What `tandem doctor` says on this libvirtd's machine.
     fn doctor(&self) -> Result<String> {
         let pid = self.process.id();
@@ -358,6 +368,7 @@ fn autostarts_once_etcd_is_back(cluster: Cluster) -> Result<()> {
     let h1 = Libvirtd::start(&cluster, "h1")?;
     h1.virsh(&format!("define {domain}"))?;
     h1.virsh("autostart example")?;
+    h1.delete_program_under_each_hook()?;
     cluster.kill("etcd")?;
     let refusal = h1.virsh("start example").err().context("it started without etcd")?.to_string();
     assert!(refusal.contains("after 30s") && refusal.contains("will be started"), "{refusal}");
