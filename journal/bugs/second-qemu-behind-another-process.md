@@ -39,7 +39,7 @@ They can only read beside a guest, and no guest starts while one of them has the
 Nothing shows such a guest while it has no connection, which is after a restart of the daemon over NBD, and after the relay's death over vhost-user. Another guest can get in then, and the first waits until that has gone.
 Cloud Hypervisor, crosvm and Firecracker are now known by their programs' names (`another_vmm_counts_as_a_qemu`), though none has been run against Tandem.
 
-Any other VMM, and a proxy that speaks NBD itself and asks for no block status, still count as tools. Such a proxy is an unknown program that opens the disk and writes, and so is any tool of the user's own.
+Any other VMM that uses NBD, and a proxy that speaks NBD itself and asks for no block status, still count as tools. Such a proxy is an unknown program that opens the disk and writes, and so is any tool of the user's own.
 The two can send the same bytes from the same interpreter. A rule that refuses the one refuses the other, and the manual promises that tools are served beside a guest.
 
 ## A backup took a guest's place
@@ -49,3 +49,9 @@ That command line now counts as a tool's. The test is `qemu_nbd_takes_a_guests_p
 
 A reader behind a proxy, and a read-only `qemu-storage-daemon`, still take the place if they come first. NBD does not show that a client means only to read.
 Giving the place at the first write was rejected: a second guest could then take the disk from a running one that has only read since it connected.
+
+## Any other VMM over vhost-user
+
+A VMM of no known name, which offers no eventfd for errors, was served beside the disk's guest. Any unknown program that sets a vhost-user ring up now counts as a guest, with all of its connections.
+This adds to the recognition of QEMU's set-up, and so has neither fault of the first option above. The test is `a_vmm_of_no_known_name_is_one_guest_like_any_other`, in the same file.
+The cost is that a vhost-user tool of the user's own is no longer served beside a guest. It can use NBD, or the disk can be shared.

@@ -181,6 +181,8 @@ pub struct Intake<'a> {
     pub may_have_other_rings: bool,
     /// The client is setting the connection up as QEMU does, whichever process has made it.
     pub speaks_like_qemu: bool,
+    /// The client is setting a vhost-user ring up, as any VMM does.
+    pub sets_a_ring_up: bool,
 }
 
 impl Intake<'_> {

@@ -19,6 +19,18 @@ pub(super) enum Guest {
     Known(Qemu),
     /// A [hidden](super::hidden_guests) one, with the process that has connected for it.
     Behind(Option<Process>),
+    /// That of an unknown program which uses vhost-user.
+    InVmm(Process),
+}
+
+impl Guest {
+    /// A relay's hand-over does not say of which kind a hidden guest is.
+    fn is_same_vmm(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::InVmm(vmm), Self::InVmm(it) | Self::Behind(Some(it))) => vmm == it,
+            _ => false,
+        }
+    }
 }
 
 impl fmt::Display for Guest {
@@ -26,6 +38,7 @@ impl fmt::Display for Guest {
         match self {
             Self::Known(qemu) => qemu.fmt(f),
             Self::Behind(Some(it)) if it.is_seen() => write!(f, "a QEMU behind process {}", it.pid),
+            Self::InVmm(it) => write!(f, "the vhost-user client in process {}", it.pid),
             Self::Behind(_) => f.write_str("a QEMU that the daemon cannot see in /proc"),
         }
     }
@@ -167,7 +180,14 @@ impl Frontends {
         if export.is_shared {
             return Ok(());
         }
-        if let Some(holder) = self.present_clients(disk).find_map(Client::hidden_guest) {
+        // The relay may have yet to report that a VMM has hung up.
+        let has_hung_up =
+            |it: &Client| it.relayed.as_ref().is_some_and(|vmm| process::has_hung_up(&**vmm));
+        let hidden = self
+            .present_clients(disk)
+            .filter(|it| !has_hung_up(it))
+            .filter_map(Client::hidden_guest);
+        if let Some(holder) = { hidden }.find(|it| !newcomer.is_same_vmm(*it)) {
             return Err(Refusal::InUse { name: export.name.clone(), newcomer, holder });
         }
         if let Some(qemu) = self.qemus(disk).find(|it| !it.process.is_dying()) {
@@ -178,7 +198,9 @@ impl Frontends {
             });
         }
         // A killed QEMU closes its sockets last, and what is left in its rings must not be served now.
-        let dying = self.present_clients(disk).filter(|it| it.qemu.is_some());
+        let dying = self
+            .present_clients(disk)
+            .filter(|it| it.qemu.is_some() || it.hidden_guest().is_some() && has_hung_up(it));
         for key in Vec::from_iter(dying.map(|it| it.session.key)) {
             self.evict(key, &Hangup::Io(io::Error::other("its QEMU has been killed")));
         }

@@ -2,6 +2,8 @@
 //!
 //! Only the way in which QEMU sets a connection up shows such a guest. One process may connect for
 //! several, so each connection counts as a guest of its own, for as long as it is open.
+//!
+//! Any other unknown program that uses vhost-user is taken for a VMM. All of its connections are one guest's.
 
 use std::io;
 
@@ -9,6 +11,7 @@ use super::gate::Guest;
 use super::{Client, Frontends};
 use crate::connection::{Access, Hangup};
 use crate::listener::Protocol;
+use crate::process::Process;
 use crate::qemu::Program;
 
 /// Whom the process that has made a connection stands in for.
@@ -18,38 +21,47 @@ pub(super) enum Behind {
     Nobody,
     Unknown,
     Guest,
+    OwnGuest,
 }
 
 impl Behind {
     pub fn of(program: Program) -> Self {
         if program == Program::Unknown { Self::Unknown } else { Self::Nobody }
     }
+
+    fn guest_of(self, process: Option<Process>) -> Option<Guest> {
+        match self {
+            Self::Nobody | Self::Unknown => None,
+            Self::Guest => Some(Guest::Behind(process)),
+            Self::OwnGuest => Some(process.map_or(Guest::Behind(None), Guest::InVmm)),
+        }
+    }
 }
 
 impl Client {
     pub(super) fn hidden_guest(&self) -> Option<Guest> {
-        let is_one = self.behind == Behind::Guest && self.qemu.is_none() && !self.is_evicted;
-        is_one.then_some(Guest::Behind(self.process))
+        let guest = self.behind.guest_of(self.process)?;
+        (self.qemu.is_none() && !self.is_evicted).then_some(guest)
     }
 }
 
 impl Frontends {
-    /// Judges a connection that is being set up as QEMU does it, and has yet to make a request.
+    /// Judges a connection that is being set up as for a guest of this `kind`, and has yet to make a request.
     #[cold]
-    pub(super) fn judge_hidden_guest(&mut self, key: usize) {
+    pub(super) fn judge_hidden_guest(&mut self, key: usize, kind: Behind) {
         let Some(client) = self.client(key).filter(|it| it.behind == Behind::Unknown) else {
             return;
         };
         client.behind = Behind::Nobody;
         let (disk, generation) = (client.session.export.disk, client.generation());
-        let newcomer = Guest::Behind(client.process);
+        let Some(newcomer) = kind.guest_of(client.process) else { return };
         if generation != self.offers[&disk].export.generation {
             return;
         }
         let verdict = self.require_sole_guest(disk, newcomer);
         let client = self.client(key).expect("only a killed QEMU gives way");
         match verdict {
-            Ok(()) => client.behind = Behind::Guest,
+            Ok(()) => client.behind = kind,
             // It may be a backup. A QEMU that wants to write gives up on a read-only export.
             Err(refusal) if client.protocol == Protocol::Nbd => {
                 client.session.access = Access::ReadOnly;

@@ -1,6 +1,6 @@
 //! Connections that have been accepted, and wait to be judged.
 //!
-//! Each first waits for its process to be [recognised](super::recogniser). A QEMU may then wait a
+//! Each first waits for its process to be [recognised](super::errands). A QEMU may then wait a
 //! moment for the disk's last one to go. One that has been told to quit takes some time over it, and
 //! its successor may be quicker.
 

@@ -242,18 +242,22 @@ impl Frontends {
             has_device_changed,
             may_have_other_rings,
             speaks_like_qemu,
+            sets_a_ring_up: false,
         };
         let outcome = client.connection.poll(&client.session, &mut intake);
         if intake.may_have_other_rings {
             self.lookout.watch(key, client.connection.watch_rings());
         }
-        let Intake { has_device_changed, speaks_like_qemu, .. } = intake;
+        let Intake { has_device_changed, speaks_like_qemu, sets_a_ring_up, .. } = intake;
         if has_device_changed {
             self.device_changed(key);
         }
         self.conclude(key, outcome);
-        if speaks_like_qemu {
-            self.judge_hidden_guest(key);
+        if speaks_like_qemu || sets_a_ring_up {
+            self.judge_hidden_guest(
+                key,
+                if speaks_like_qemu { Behind::Guest } else { Behind::OwnGuest },
+            );
         }
         // A write whose next part cannot be copied ends without an answer.
         self.review_held_reads(key);

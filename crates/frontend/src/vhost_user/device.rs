@@ -59,6 +59,8 @@ pub struct Device {
     pub has_left: bool,
     /// The VMM has just offered an eventfd for a ring's errors, as QEMU does when it creates a device.
     pub was_offered_error_event: bool,
+    /// The VMM has just given a ring its size, which comes before any request.
+    pub was_given_a_ring: bool,
     /// It has been sent `RESET_OWNER`.
     pub was_reset: bool,
     /// Its rings have started, but only a request will prove that the guest runs.
@@ -86,6 +88,7 @@ impl Device {
             arrived: false,
             has_left: false,
             was_offered_error_event: false,
+            was_given_a_ring: false,
             was_reset: false,
             awaits_guest: false,
             broken: false,

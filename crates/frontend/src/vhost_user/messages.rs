@@ -128,6 +128,7 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn set_vring_num(&mut self, index: u32, size: u32) -> Result<()> {
+        self.was_given_a_ring = true;
         self.slot(index)?.size = size.try_into().map_err(|_| Error::InvalidParam)?;
         Ok(())
     }

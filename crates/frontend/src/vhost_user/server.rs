@@ -75,6 +75,7 @@ impl Connection for Server {
         let had_message = control.poll(device, is_empty)?;
         intake.may_have_other_rings = had_message;
         intake.speaks_like_qemu = std::mem::take(&mut device.was_offered_error_event);
+        intake.sets_a_ring_up = std::mem::take(&mut device.was_given_a_ring);
         let mut progressed = had_message;
         if device.arrived
             && let Some(permit) = session.budget.admit(Class::SmallRead, 0)

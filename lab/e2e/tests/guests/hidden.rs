@@ -85,3 +85,27 @@ pub fn qemu_nbd_takes_a_guests_place_only_if_it_can_write(site: &Site) -> Result
     boot_plainly()?.kill()?;
     wait_for("the disk to be free", || site.boot_hidden()).map(drop)
 }
+
+/// This process is that VMM.
+#[test]
+fn a_vmm_of_no_known_name_is_one_guest_like_any_other() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let socket = site.at_h1.vhost_user.as_ref().context("there is no socket")?;
+        let start_vmm = || {
+            let mut vmm = Client::connect(&socket.display().to_string(), TIMEOUT)?;
+            vmm.write(100 << 20, &[1; 512])?;
+            anyhow::Ok(vmm)
+        };
+        let boot = || site.machine("churn").boot_paused(&site.at_h1);
+        let mut devices = [start_vmm()?, start_vmm()?];
+        assert!(boot().is_err(), "a QEMU was served beside it");
+        site.cluster.kill("h1")?;
+        site.cluster.start("h1")?;
+        devices.iter_mut().try_for_each(|it| it.write(100 << 20, &[2; 512]))?;
+        drop(devices);
+
+        let _qemu = wait_for("the disk to be free", boot)?;
+        assert!(start_vmm().is_err(), "it was served beside a QEMU");
+        site.wait_for_note("was refused, because QEMU process")
+    })
+}
