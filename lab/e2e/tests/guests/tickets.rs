@@ -628,8 +628,11 @@ fn the_operator_can_say_that_a_forced_out_guest_has_unplugged_the_disk() -> Resu
 }
 
 /// Leaves an idle guest at h2 and its disk at h1, whose hook hears that the guest there ended for `reason`.
-fn migrate_and_report(Scene { h1, h2, .. }: &Scene, reason: &str) -> Result<()> {
-    h1.virsh("start example --paused")?;
+fn migrate_and_report(Scene { h1, h2, cluster }: &Scene, reason: &str) -> Result<()> {
+    // QEMU aborts if it saves a guest that has stayed paused since it arrived.
+    let idle = cluster.dir().join("idle.xml");
+    fs::write(&idle, h1.virsh("dumpxml example")?.replace("job=churn", "job=true"))?;
+    h1.virsh(&format!("create {}", idle.display()))?;
     wait_for("its ticket", || h1.virsh("metadata example urn:tandem:libvirt:ticket:1 --live"))?;
     let hook = h1.path_of("/etc/libvirt/hooks/qemu.d/aa");
     let edit =
