@@ -296,6 +296,8 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [autostart-gives-up-at-a-leftover-migration.md](autostart-gives-up-at-a-leftover-migration.md): An autostart gave up at a leftover migration.
 - [replaced-program-drops-an-autostart.md](replaced-program-drops-an-autostart.md): An upgrade during a hook's wait dropped an autostart.
 - [bad-fence-sector-stops-every-login.md](bad-fence-sector-stops-every-login.md): One bad sector stopped every login.
+- [tests-child-closes-a-lingering-socket.md](tests-child-closes-a-lingering-socket.md): A test's child hung on a socket that lingers.
+- [internal-snapshot-is-reverted-unchecked.md](internal-snapshot-is-reverted-unchecked.md): A guest went back to an internal snapshot unchecked.
 - [bad-ledger-page-makes-a-drive-old.md](bad-ledger-page-makes-a-drive-old.md): One bad page of a ledger made its drive an older copy.
 - [banned-neighbour-loses-its-lock.md](banned-neighbour-loses-its-lock.md): An idle image stayed without its lock after its client was banned.
 - [benchmark-cannot-fill-a-slow-machines-cache.md](benchmark-cannot-fill-a-slow-machines-cache.md): A test of the benchmark needed a fast machine.

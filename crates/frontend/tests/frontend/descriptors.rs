@@ -5,12 +5,13 @@ use std::mem::MaybeUninit;
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use rustix::io::Errno;
 use rustix::net::sockopt::set_socket_linger;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, send, sendmsg};
-use tandem_frontend::Addresses;
+use tandem_frontend::{Addresses, until_next_tick};
 use tempfile::tempdir;
 use vhost::vhost_user::message::FrontendReq;
 use virtio_bindings::virtio_blk::{VIRTIO_BLK_S_OK, VIRTIO_BLK_T_FLUSH};
@@ -18,7 +19,6 @@ use virtio_bindings::virtio_blk::{VIRTIO_BLK_S_OK, VIRTIO_BLK_T_FLUSH};
 use crate::memory_host::{MemoryHost, State, TIMEOUT, wait_until};
 use crate::raw_nbd::{READ, RawNbd, header};
 use crate::raw_vhost::Guest;
-use crate::sockets::a_new_process_can_write;
 
 /// Sends one byte with the only reference to a TCP socket that lingers for as long as the returned
 /// listener lives. Nobody may read `socket` meanwhile, or the last close could be this function's.
@@ -111,7 +111,12 @@ fn a_stale_clients_descriptors_do_not_keep_the_rightful_guest_from_the_fixed_add
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());
     host.export("a", 2);
-    let address = Addresses::fixed(dir.path(), "a").nbd_socket;
+    let Addresses { nbd_socket: address, nbd_uri, .. } = Addresses::fixed(dir.path(), "a");
+    // A child that began later would inherit the sockets that linger, and could be the last to close one.
+    std::thread::sleep(until_next_tick());
+    let mut rightful = Command::new("sh");
+    rightful.args(["-c", r#"read go && exec qemu-io -f raw -c 'write 0 512' "$0""#, &nbd_uri]);
+    let mut rightful = rightful.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
     let attack = |count| {
         let address = address.clone();
         host.with(move |_| {
@@ -120,14 +125,13 @@ fn a_stale_clients_descriptors_do_not_keep_the_rightful_guest_from_the_fixed_add
         })
     };
     let _lingers: Vec<_> = (0..600).map(attack).collect();
-    let path = dir.path().to_owned();
-    let rightful = std::thread::spawn(move || a_new_process_can_write(&path));
+    rightful.stdin.take().unwrap().write_all(b"\n").unwrap();
     wait_until("the rightful guest is served", || {
         // A daemon's timers wake its loop now and then.
         host.with(|_| ());
-        rightful.is_finished()
+        rightful.try_wait().unwrap().is_some()
     });
-    assert!(rightful.join().unwrap());
+    assert!(rightful.wait().unwrap().success());
 }
 
 #[test]
