@@ -155,6 +155,12 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         ("prepare", note) => {
             let ticket = ticket::new();
             let prepared = followed.await_daemon().and_then(|()| {
+                if last.is_none()
+                    && domain.ticket.is_some_and(|it| snapshots::is_listed_as_internal(guest, it))
+                {
+                    follow(Moment::Restoring { last })
+                        .context("the definition is that of a snapshot of memory")?;
+                }
                 note_run(ticket, note == Some(Note::Restoring { last: domain.ticket }))?;
                 followed.gather(Purpose::Boot, Some(ticket))?;
                 let entries = follow(Moment::Booting)?;

@@ -16,6 +16,10 @@ use super::autostart::managed_save;
 /// Where libvirt describes each guest's snapshots.
 const SNAPSHOTS: &str = "/var/lib/libvirt/qemu/snapshot";
 
+/// Picks snapshots by what libvirt says of their memory.
+type Kinds = fn(&str) -> bool;
+const ANY_MEMORY: Kinds = |kind| kind != "no";
+
 /// Whether the memory that comes with `ticket` could be a snapshot's. A managed save is always the end of its run.
 pub fn may_be_snapshot(guest: &str, ticket: Ticket) -> bool {
     is_listed(guest, ticket) && !is_managed_save(guest)
@@ -28,15 +32,21 @@ pub fn is_managed_save(guest: &str) -> bool {
 
 /// Whether this host's libvirt may list a snapshot of the memory of that run.
 pub fn is_listed(guest: &str, ticket: Ticket) -> bool {
-    may_be_listed(&Path::new(SNAPSHOTS).join(guest), ticket)
+    may_be_listed(&Path::new(SNAPSHOTS).join(guest), ticket, ANY_MEMORY)
+}
+
+/// The same for a snapshot whose memory is inside an image. A newer libvirt loads that through QEMU's
+/// monitor, so neither a call of the hook nor QEMU's command line tells it from a boot.
+pub fn is_listed_as_internal(guest: &str, ticket: Ticket) -> bool {
+    may_be_listed(&Path::new(SNAPSHOTS).join(guest), ticket, |kind| kind == "internal")
 }
 
 /// A description that cannot be read may be of that run.
-fn may_be_listed(folder: &Path, ticket: Ticket) -> bool {
+fn may_be_listed(folder: &Path, ticket: Ticket, kinds: Kinds) -> bool {
     let is_there = |error: io::Error| error.kind() != ErrorKind::NotFound;
     let may_have_it = |file: io::Result<fs::DirEntry>| {
         let xml = file.and_then(|it| fs::read_to_string(it.path()));
-        xml.map_or_else(is_there, |xml| has_memory_of(&xml, ticket))
+        xml.map_or_else(is_there, |xml| has_memory_of(&xml, ticket, kinds))
     };
     fs::read_dir(folder).map_or_else(is_there, |mut files| files.any(may_have_it))
 }
@@ -54,10 +64,10 @@ fn is_being_read(file: &Path) -> bool {
     open.any(|descriptor| fs::read_link(descriptor).is_ok_and(|it| it == file))
 }
 
-fn has_memory_of(snapshot: &str, ticket: Ticket) -> bool {
+fn has_memory_of(snapshot: &str, ticket: Ticket, kinds: Kinds) -> bool {
     let has_memory = |document: Document<'_>| {
         let memory = document.root_element().children().find(|it| it.has_tag_name("memory"));
-        memory.is_some_and(|it| it.attribute("snapshot") != Some("no"))
+        memory.is_some_and(|it| it.attribute("snapshot").is_none_or(kinds))
     };
     snapshot.contains(&ticket.to_string()) && Document::parse(snapshot).map_or(true, has_memory)
 }
@@ -71,7 +81,7 @@ mod tests {
         let counts = |memory, ticket| {
             let domain = format!("<domain><memory>1</memory><t>{}</t></domain>", Ticket(1));
             let xml = format!("<s><memory snapshot='{memory}'/>{domain}</s>");
-            has_memory_of(&xml, Ticket(ticket))
+            has_memory_of(&xml, Ticket(ticket), ANY_MEMORY)
         };
         assert!(counts("external", 1) && counts("internal", 1));
         assert!(!counts("no", 1) && !counts("external", 2));
@@ -80,9 +90,9 @@ mod tests {
     #[test]
     fn a_list_that_cannot_be_read_is_not_an_empty_one() {
         let dir = tempfile::tempdir().unwrap();
-        assert!(!may_be_listed(&dir.path().join("none"), Ticket(1)));
-        assert!(!may_be_listed(dir.path(), Ticket(1)));
+        assert!(!may_be_listed(&dir.path().join("none"), Ticket(1), ANY_MEMORY));
+        assert!(!may_be_listed(dir.path(), Ticket(1), ANY_MEMORY));
         fs::write(dir.path().join("garbled.xml"), [0xff]).unwrap();
-        assert!(may_be_listed(dir.path(), Ticket(1)));
+        assert!(may_be_listed(dir.path(), Ticket(1), ANY_MEMORY));
     }
 }

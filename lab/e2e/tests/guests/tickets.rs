@@ -655,3 +655,24 @@ fn a_copy_whose_source_was_stopped_gets_the_disk_neither_by_a_way_back_nor_by_a_
     expect_refusal(h2.virsh("restore /run/saved"))?;
     expect_settled_at(cluster, "h1")
 }
+
+/// libvirt 11 goes back to an internal snapshot with the calls and the command line of this boot.
+#[test]
+fn the_definition_of_an_internal_snapshot_starts_only_if_the_operator_vouches() -> Result<()> {
+    let Scene { h1, cluster, .. } = &Scene::new(NBD_EXAMPLE)?;
+    h1.virsh("start example --paused")?;
+    wait_for("its ticket", || h1.virsh("metadata example urn:tandem:libvirt:ticket:1 --live"))?;
+    let (running, file) =
+        (h1.virsh("dumpxml example --migratable")?, cluster.dir().join("old.xml"));
+    fs::write(&file, &running)?;
+    let list = h1.path_of("/var/lib/libvirt/qemu/snapshot/example");
+    fs::create_dir_all(&list)?;
+    fs::write(list.join("old.xml"), format!("<s><memory snapshot='internal'/>{running}</s>"))?;
+    h1.virsh("destroy example")?;
+    let go_back = format!("create {} --paused", file.display());
+    expect_refusal(h1.virsh(&go_back))?;
+    h1.virsh("start example --paused")?;
+    h1.virsh("destroy example")?;
+    cluster.run(&["disk", "attach", DISK, "--host", "h1", "--resume"])?;
+    h1.virsh(&go_back).map(drop)
+}
