@@ -411,7 +411,8 @@ fn a_restore_that_no_stamp_shows_ends_a_saved_guests_ticket_and_not_its_successo
 
 #[test]
 fn a_copy_whose_source_was_stopped_has_no_ticket_to_resume_with() -> Verdict {
-    let (mut world, _) = guest_at_both_ends(1)?;
+    let (mut world, write) = guest_at_both_ends(1)?;
+    world.abandon_request(write);
     world.require(HOME, Command::Resumption(DISK, Resumption::End(Ticket(1))))?;
     assert!(!start(&mut world, AWAY, 3, 2)?);
     Ok(())
