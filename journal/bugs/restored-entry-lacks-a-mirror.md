@@ -111,4 +111,16 @@ The scene at the top of this page acknowledges no write that the old mirror lack
 
 - `host evacuate` does not wait for the superblock. If the array is away meanwhile and the owner then dies, the takeover waits for the evacuated host, although the new mirror has all the data. The same holds for a disk at rest whose host is off.
   Waiting would stop all maintenance while the array is away.
-- By reading only: a witness that is no longer a member may drop its record when its ledger is full. And an owner takes its witnesses from what it reads, so a refused write that the array later forgets can bring older ones back. Either matters only if etcd is restored too.
+- By reading only, a full ledger could drop a witness's record, and [a refused write could hide witnesses](unreadable-superblock-drops-witnesses.md). Both have been mended since.
+
+## A witness with a full ledger
+
+A witness that was no longer a member had no role in the disk, so its ledger could drop the record for room. After a restart it then vouched for a restored entry.
+A witness that is in service now stays a holder until the superblock no longer names it, and is listed again when it is back from an evacuation (`WitnessesStayHolders`). The story is `a_witness_drops_its_record_for_room`.
+The cost is that a disk may list a former mirror until its next stamp. An evacuated host still loses its role, and takes no new records while it is evacuated.
+
+## Why the other two cases have no fix
+
+`still_open_a_volume_that_goes_back_with_the_registry…` and `still_open_a_witness_whose_flash_goes_back…` in `lab/sim/tests/rules/witnesses.rs` show them.
+In each, etcd, the volume and the heir's flash are all as they were at one earlier moment, and every host that knows better is down. So the heir sees exactly what it would if the owner had died at that moment.
+Whatever makes it wait here makes it wait there, and then one host's death needs an operator.

@@ -42,7 +42,17 @@ A new epoch or write set costs one more write of a slot. Only the first attachme
 A restart waits for the array if that refuses writes and one place of the superblock cannot be read too.
 The format keeps its number, since earlier releases ignore the list. They do not write it, so a disk has this protection only once its owner is upgraded.
 
-## What is left
+## Two partly refused writes
 
-The version's sector has no room for a list. Suppose that it alone took one write, and the cache shows a later refused write there but in neither slot. The next claim then misses the first write's witnesses.
-That matters only if etcd is also restored to just that version. No run has shown it.
+The version's sector had no list. If it alone took one write, and the cache showed a later refused write there but in neither slot, the next claim missed the first write's witnesses.
+That was found by reading. A story then showed an acknowledged write lost after a restore of etcd, and showed the same for a slot of which the cache keeps only a part.
+
+| rule | what it does | story |
+| --- | --- | --- |
+| `ListInVersionSector` | The sector has the list too, after the version, or a flag if that does not fit. It counts only while no slot shows that write. | `a_restart_believes_a_refused_version` |
+| `DoubtTornSlot` | A claim that finds a torn slot notes that anything may be under it, and its own writes list that note. While its writes meet medium errors, no witnesses then stand in. | `a_restart_overlooks_what_is_under_a_torn_slot` |
+
+A first try doubted the tear only once a write had failed. By then the cache showed that write in its place, and the next read forgot the doubt.
+A tear is not doubted on a full pool, which tears slots all the time. That takes it that an array does not show, and later take back, a part of a write that it has refused for want of space.
+
+The cost is that a restart waits for the array if two of the three places cannot be written and a slot is torn, or if the list did not fit. Earlier releases ignore the end of the sector, and leave zeros there, which are an empty list.

@@ -220,6 +220,12 @@ pub enum Rule {
     KeepUnseenWitnesses,
     /// A slot lists the versions that it may be hiding, and the next owner tells their witnesses too.
     ListHiddenVersions,
+    /// So does the version's sector.
+    ListInVersionSector,
+    /// A slot that is torn while sectors are bad may hide any version, so no witnesses stand in for the superblock.
+    DoubtTornSlot,
+    /// A witness that is in service stays a holder, so that its ledger keeps the disk.
+    WitnessesStayHolders,
     /// A takeover goes on only once one of the hosts that the superblock names has answered.
     HearAWitness,
     /// A new member, or the owner's returning flash, counts only once the superblock has an entry that lists

@@ -9,7 +9,7 @@ use super::{Owner, Phase};
 use crate::message::Request;
 use crate::rules::{Rule, holds};
 use crate::task::either;
-use crate::{Entry, Identity, LogVersion, Refusal};
+use crate::{Entry, Holder, Identity, LogVersion, Refusal};
 
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 
@@ -64,7 +64,8 @@ impl Owner {
 
     /// The witnesses that have not been retired, or `None` if they cannot stand in for the superblock.
     fn witnesses_to_tell(&self, entry: &Entry) -> Option<Vec<HostId>> {
-        let (witnesses, fleet) = (self.witnesses().to_tell(entry)?, self.node.fleet.borrow());
+        let witnesses = self.witnesses().to_tell(entry, self.superblock.has_bad_sectors.get())?;
+        let fleet = self.node.fleet.borrow();
         let may_return = |it: &&Identity| !fleet.is_retired(it.host, it.flash);
         Some(witnesses.iter().filter(may_return).map(|it| it.host).collect())
     }
@@ -77,6 +78,23 @@ impl Owner {
                 || fleet.takes_duty(it.host)
                 || fleet.is_retired(it.host, it.flash)
         })
+    }
+
+    /// The witnesses to list as holders, since a full ledger drops disks in which its host has no role. An
+    /// evacuation waits for every entry that lists its host, so that host stays only while it is needed.
+    pub(super) fn witnesses_to_list(&self, write_set: &[Identity]) -> Vec<Holder> {
+        let (needed, fleet) = (self.needed_witnesses(write_set), self.node.fleet.borrow());
+        let stays = |it: &&Identity| {
+            let may_fill = fleet.in_service(it.host) && holds(Rule::WitnessesStayHolders);
+            let has_ledger =
+                fleet.last_flash(it.host) == Some(it.flash) && !fleet.is_host_retired(it.host);
+            (may_fill && has_ledger) || (needed.contains(&it.host) && fleet.is_live(it.host))
+        };
+        self.witnesses()
+            .named()
+            .filter(stays)
+            .map(|it| Holder { host: it.host, flash: it.flash })
+            .collect()
     }
 
     /// Waits until the ledger of every witness has the entry as it is now, or a later one. Returns a

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tandem_log::{DiskId, SECTOR_BYTES, checksum};
+use tandem_log::{DiskId, Epoch, SECTOR_BYTES, checksum};
 
 use crate::entry::soundness::MAX_COUNT;
 use crate::limits::MAX_WRITE_SET;
@@ -41,6 +41,11 @@ impl EntryVersion {
         Self { disk, log, attachment: Some(Generation::NONE), write_set, owner_is_flashless }
     }
 
+    /// The same for whatever lies under a torn slot, should only the array's cache be torn.
+    pub fn under_tear(disk: DiskId) -> Self {
+        Self { log: LogVersion { opened: Epoch(1), ..Default::default() }, ..Self::unknown(disk) }
+    }
+
     /// Whether both are of one epoch, and name the same hosts.
     pub fn has_members_of(&self, other: &Self) -> bool {
         self.log.opened == other.log.opened && self.witnesses() == other.witnesses()
@@ -62,10 +67,30 @@ impl EntryVersion {
         let is_given_up = entry.rebuilt && entry.log.changes > self.log.changes;
         !is_given_up && !entry.has_version(self.log, self.write_set.first())
     }
+}
 
-    pub fn encode(&self) -> Bytes {
+/// What the sector holds. Earlier releases read only the version, and leave zeros after it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionSector {
+    pub version: EntryVersion,
+    lacks_room_for_list: bool,
+    hidden: Vec<EntryVersion>,
+}
+
+impl VersionSector {
+    /// The versions that the volume may still have if only the array's cache has this write, unless they did not fit.
+    pub fn hidden(&self) -> Option<&[EntryVersion]> {
+        (!self.lacks_room_for_list).then_some(&self.hidden)
+    }
+
+    pub fn encode(version: &EntryVersion, hidden: Vec<EntryVersion>) -> Bytes {
         let mut sector = vec![0; SECTOR_BYTES as usize];
-        postcard::to_slice(self, &mut sector[8..]).expect("the largest write set fits");
+        let whole = Self { version: version.clone(), lacks_room_for_list: false, hidden };
+        if postcard::to_slice(&whole, &mut sector[8..]).is_err() {
+            let short = Self { lacks_room_for_list: true, hidden: Vec::new(), ..whole };
+            sector.fill(0);
+            postcard::to_slice(&short, &mut sector[8..]).expect("the largest write set fits");
+        }
         let sum = checksum(&sector[8..]).to_le_bytes();
         sector[..8].copy_from_slice(&[MAGIC, sum].concat());
         sector.into()
@@ -76,13 +101,13 @@ impl EntryVersion {
         let (sum, rest) = sector.strip_prefix(&MAGIC)?.split_first_chunk()?;
         let rest = Some(rest).filter(|rest| u32::from_le_bytes(*sum) == checksum(rest))?;
         // A recovery counts on from here.
-        postcard::from_bytes(rest).ok().filter(|it: &Self| it.log.changes < MAX_COUNT / 2)
+        postcard::from_bytes(rest).ok().filter(|it: &Self| it.version.log.changes < MAX_COUNT / 2)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tandem_log::{Epoch, FlashId, Seq};
+    use tandem_log::{FlashId, Seq};
 
     use super::*;
     use crate::Incarnation;
@@ -101,10 +126,21 @@ mod tests {
             write_set: vec![member; MAX_WRITE_SET],
             owner_is_flashless: true,
         };
-        let mut sector = version.encode().to_vec();
-        assert_eq!(EntryVersion::decode(&sector), Some(version));
+        let mut sector = VersionSector::encode(&version, vec![version.clone(); 2]).to_vec();
+        let found = VersionSector::decode(&sector).unwrap();
+        assert_eq!((&found.version, found.hidden()), (&version, None));
         sector[100] ^= 1;
-        assert_eq!(EntryVersion::decode(&sector), None);
+        assert_eq!(VersionSector::decode(&sector), None);
+    }
+
+    #[test]
+    fn a_release_without_lists_reads_the_sector_and_writes_an_empty_list() {
+        let version = EntryVersion::of(&attached_entry());
+        let listing = VersionSector::encode(&version, vec![version.clone()]);
+        assert_eq!(postcard::from_bytes(&listing[8..]), Ok(version.clone()));
+        let mut earlier = [0; SECTOR_BYTES as usize - 8];
+        postcard::to_slice(&version, &mut earlier).unwrap();
+        assert_eq!(VersionSector::encode(&version, Vec::new())[8..], earlier);
     }
 
     #[test]

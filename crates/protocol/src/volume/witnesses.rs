@@ -5,7 +5,7 @@
 //! takeover from a restored entry meets either a later superblock or a later ledger.
 //!
 //! An array's cache can show a write that it has refused, and later show the old data again. So a read does
-//! not tell which versions a takeover may find. Each slot therefore lists the versions that it may be hiding,
+//! not tell which versions a takeover may find. Each place therefore lists the versions that it may be hiding,
 //! and only a write that two places have taken ends the need to tell their witnesses.
 
 use std::collections::BTreeSet;
@@ -37,9 +37,12 @@ impl Witnesses {
     pub fn read(superblock: &JournalSuperblock, spec: &DiskSpec) -> Self {
         let mut all = Self::found(superblock.versions(spec));
         if holds(Rule::ListHiddenVersions) {
-            let unknown = [EntryVersion::unknown(spec.id)];
-            let hidden = superblock.hidden_versions(spec).unwrap_or(&unknown);
-            hidden.iter().cloned().for_each(|version| all.add(version));
+            let unknown = || vec![EntryVersion::unknown(spec.id)];
+            let hidden = superblock.hidden_versions(spec).unwrap_or_else(unknown);
+            hidden.into_iter().for_each(|version| all.add(version));
+        }
+        if superblock.is_harmed() && holds(Rule::DoubtTornSlot) {
+            all.add(EntryVersion::under_tear(spec.id));
         }
         all
     }
@@ -95,6 +98,11 @@ impl Witnesses {
         if is_binding { newest } else { &[] }
     }
 
+    /// Every host that a takeover might believe.
+    pub fn named(&self) -> impl Iterator<Item = &Identity> {
+        self.0.iter().flat_map(EntryVersion::witnesses)
+    }
+
     /// Those that have left, and that a takeover might wait for after as many deaths as `copies` allows for.
     pub fn still_needed(&self, copies: usize, is_there: impl Fn(&Identity) -> bool) -> Vec<HostId> {
         let is_short = |named: &&[Identity]| {
@@ -109,24 +117,25 @@ impl Witnesses {
     /// Another attachment may follow a detach. A write set of the owner alone acknowledges nothing without
     /// the superblock, so it need not bind anybody. The owner of the superblock's own epoch is left out, since
     /// its flash may have failed: a takeover believes only that very run of it.
-    pub fn to_tell(&self, entry: &Entry) -> Option<Vec<Identity>> {
+    ///
+    /// A full pool tears slots all the time, and a cache keeps only a write that its drive has failed. So a tear
+    /// counts only if the superblock `has_bad_sectors`.
+    pub fn to_tell(&self, entry: &Entry, has_bad_sectors: bool) -> Option<Vec<Identity>> {
+        let tear = EntryVersion::under_tear(entry.spec.id);
+        let versions = || self.0.iter().filter(|it| has_bad_sectors || **it != tear);
         let (attachment, owner) =
             (entry.attachment.map(|it| it.generation), entry.write_set.first());
         let is_enough = |it: &EntryVersion| {
             it.attachment == attachment
                 && (it.witnesses().len() >= entry.spec.copies || entry.write_set.len() == 1)
         };
-        let mut hosts = Vec::from_iter(self.0.iter().flat_map(EntryVersion::witnesses).copied());
-        if self
-            .0
-            .iter()
-            .all(|it| it.log.opened == entry.log.opened && it.write_set.first() == owner)
-        {
+        let mut hosts = Vec::from_iter(versions().flat_map(EntryVersion::witnesses).copied());
+        if versions().all(|it| it.log.opened == entry.log.opened && it.write_set.first() == owner) {
             hosts.retain(|it| Some(it) != owner);
         }
         hosts.sort_by_key(|it| (it.host, it.flash));
         hosts.dedup_by_key(|it| (it.host, it.flash));
-        (!self.0.is_empty() && self.0.iter().all(is_enough)).then_some(hosts)
+        (versions().next().is_some() && versions().all(is_enough)).then_some(hosts)
     }
 }
 
@@ -161,7 +170,7 @@ mod tests {
     #[test]
     fn an_owner_tells_whoever_a_taker_may_ask_after_reading_any_two_places() {
         let [oldest, older, newest] = [entry(1, &[1, 2]), entry(2, &[3, 4]), entry(3, &[4, 5])];
-        let told = found(&[&older, &newest, &oldest]).to_tell(&newest);
+        let told = found(&[&older, &newest, &oldest]).to_tell(&newest, false);
         assert_eq!(told, Some(hosts(&[3, 4, 5])));
         assert_eq!(found(&[&oldest, &older]).to_hear(&oldest), hosts(&[3, 4]));
         assert_eq!(found(&[&newest, &oldest]).to_hear(&oldest), hosts(&[4, 5]));
@@ -171,10 +180,10 @@ mod tests {
     fn too_few_witnesses_bind_nobody_and_so_vouch_for_no_mirror() {
         let (alone, mirrored) = (entry(1, &[1]), entry(2, &[1, 2]));
         assert_eq!(found(&[&alone]).to_hear(&alone), []);
-        assert_eq!(found(&[&alone]).to_tell(&alone), Some(Vec::new()));
-        assert_eq!(found(&[&mirrored]).to_tell(&mirrored), Some(hosts(&[2])));
-        assert_eq!(found(&[&alone]).to_tell(&mirrored), None);
-        assert_eq!(found(&[]).to_tell(&alone), None);
+        assert_eq!(found(&[&alone]).to_tell(&alone, false), Some(Vec::new()));
+        assert_eq!(found(&[&mirrored]).to_tell(&mirrored, false), Some(hosts(&[2])));
+        assert_eq!(found(&[&alone]).to_tell(&mirrored, false), None);
+        assert_eq!(found(&[]).to_tell(&alone, false), None);
     }
 
     #[test]
@@ -183,7 +192,7 @@ mod tests {
             let mut sent = Witnesses::default();
             write_sets.iter().for_each(|it| sent.add(EntryVersion::of(&entry(1, it))));
             let last = entry(2, &[1, 99]);
-            Witnesses(sent.hidden_by(&EntryVersion::of(&last))).to_tell(&last)
+            Witnesses(sent.hidden_by(&EntryVersion::of(&last))).to_tell(&last, false)
         };
         let pairs = (2..9).flat_map(|one| (one + 1..9).map(move |other| vec![1, one, other]));
         assert_eq!(hidden_after(pairs.collect()), Some(hosts(&[2, 3, 4, 5, 6, 7, 8])));
@@ -197,6 +206,6 @@ mod tests {
         let mut later = Entry { attachment: None, holders: Vec::new(), ..attached.clone() };
         assert_eq!(found(&[&attached]).to_hear(&later), []);
         later.attachment = Some(later.new_attachment(attached.write_set[0].host));
-        assert_eq!(found(&[&attached]).to_tell(&later), None);
+        assert_eq!(found(&[&attached]).to_tell(&later, false), None);
     }
 }

@@ -37,6 +37,11 @@ impl World {
     /// superblock as the volume, so hosts cannot notice this, and must mend it.
     pub fn slip_volume_back(&mut self, disk: DiskId) {
         assert!(self.is_snapshot_recent(disk), "the superblock has been written since the copy");
+        self.restore_volume(disk);
+    }
+
+    /// The same for a copy of any age.
+    pub fn restore_volume(&mut self, disk: DiskId) {
         info!("d{}'s volume slips back to its copy", disk.0);
         self.array.volume(disk).keep_snapshot();
         self.array.break_sessions(disk, &mut self.agenda);

@@ -17,7 +17,7 @@ pub fn scene(seed: u64, hosts: u16) -> Verdict<(World, Node)> {
     scene_in(Layout::plain(hosts), seed)
 }
 
-fn scene_in(layout: Layout, seed: u64) -> Verdict<(World, Node)> {
+pub fn scene_in(layout: Layout, seed: u64) -> Verdict<(World, Node)> {
     scene_from(Seq(0), layout, seed)
 }
 

@@ -257,6 +257,12 @@ needed! {
         KeepUnseenWitnesses, a_mirror_is_replaced_while_the_superblock_fails => LatestRead;
     a_restart_believes_a_refused_superblock:
         ListHiddenVersions, the_array_shows_an_opening_that_it_has_refused => LatestRead;
+    a_restart_believes_a_refused_version:
+        ListInVersionSector, a_refused_write_hides_the_versions_sector => LatestRead;
+    a_restart_overlooks_what_is_under_a_torn_slot:
+        DoubtTornSlot, a_slot_is_torn_only_in_the_arrays_cache => LatestRead;
+    a_witness_drops_its_record_for_room:
+        WitnessesStayHolders, a_witness_has_a_full_ledger => LatestRead;
     a_stranger_that_asks_nobody_opens_a_restored_entry:
         HearAWitness, every_witness_of_a_refused_opening_is_down => LatestRead;
     a_dropped_mirror_opens_a_restored_entry:

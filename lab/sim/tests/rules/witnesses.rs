@@ -1,11 +1,15 @@
 //! Scenes in which a restored registry would start a second history, but for the superblock and its witnesses.
 
+use std::ops::Range;
+
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
-use tandem_protocol::{Command, Unproved};
-use tandem_sim::{Ask, Fault, Node, Verdict, World, ms, secs};
+use tandem_protocol::{Command, DiskSpec, Policy, Unproved};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, Promise, Verdict, World, ms, secs};
 
-use crate::lost_registry::{climb_past_the_fence, scene, spoil_superblock, strangers, try_at};
+use crate::lost_registry::{
+    climb_past_the_fence, scene, scene_in, spoil_superblock, strangers, try_at,
+};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -30,9 +34,19 @@ fn spoil_places(world: &mut World, which: &[usize], fault: Fault) {
 /// have changed the entry, but the checkers forgive nothing for that.
 fn go_on_without(world: &mut World, down: &[Node], heir: Node) -> Verdict {
     down.iter().for_each(|node| world.inject(Fault::Down(*node)));
+    let fence = world.entry(DISK).epoch;
     world.inject(Fault::RegistryRestored);
     [Fault::RegistryCut(heir), Fault::Isolated(heir)].into_iter().for_each(|it| world.lift(it));
     if world.entry(DISK).owner.is_none() {
+        // Each start without the array uses up an epoch.
+        for _ in world.entry(DISK).epoch.0 + 1..fence.0 {
+            world.inject(Fault::ArrayCut(heir));
+            world.command(heir, FORCE);
+            world.run_for(secs(1))?;
+            world.inject_for(Fault::Down(heir), ms(1));
+            world.lift(Fault::WatchStalls(heir));
+            world.run_for(secs(1))?;
+        }
         climb_past_the_fence(world, heir)?;
     }
     world.command(heir, FORCE);
@@ -172,6 +186,15 @@ pub fn two_places_of_the_superblock_go_bad(seed: u64) -> Verdict {
     [[0, 1], [0, 2], [1, 2]].iter().try_for_each(|places| the_superblock_goes_bad(seed, places))
 }
 
+fn snapshot_at_rest(world: &mut World) -> Verdict {
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.inject(Fault::ShutDown(OWNER));
+    world.run_for(secs(5))?;
+    assert!(world.entry(DISK).is_at_rest());
+    world.snapshot_registry();
+    Ok(())
+}
+
 /// The snapshot has a drained disk whose owner has shut down. That starts again while the superblock cannot be
 /// written, which is mended before the restore. The heir has no part in the disk, and needs no record of it.
 fn a_refused_opening(seed: u64, is_mirror_apart: bool, is_cached: bool) -> Verdict {
@@ -180,11 +203,7 @@ fn a_refused_opening(seed: u64, is_mirror_apart: bool, is_cached: bool) -> Verdi
         world.cache_failed_writes(DISK);
     }
     let [heir, spare] = strangers(mirror);
-    world.require(OWNER, Command::Drain(DISK))?;
-    world.inject(Fault::ShutDown(OWNER));
-    world.run_for(secs(5))?;
-    assert!(world.entry(DISK).is_at_rest());
-    world.snapshot_registry();
+    snapshot_at_rest(&mut world)?;
     set_apart(&mut world, heir);
     if is_mirror_apart {
         set_apart(&mut world, mirror);
@@ -215,6 +234,121 @@ pub fn the_array_shows_an_opening_that_it_has_refused(seed: u64) -> Verdict {
 
 pub fn every_witness_of_a_refused_opening_is_down(seed: u64) -> Verdict {
     a_refused_opening(seed, false, false)
+}
+
+/// Only the `place` takes the write that names the heir. The array's cache then shows a refused opening that the
+/// heir never hears of, but for the `dropped` bytes, and the owner restarts once more.
+fn one_place_names_the_heir(
+    seed: u64,
+    place: usize,
+    dropped: fn(&DiskSpec) -> Range<u64>,
+) -> Verdict {
+    let (mut world, first_mirror) = scene(seed, 4)?;
+    spoil_places(&mut world, &[(place + 1) % 3, (place + 2) % 3], Fault::UnwritableSectors(DISK));
+    world.set_evacuating(first_mirror, true);
+    world.run_for(secs(10))?;
+    let heir = Node::of(world.entry(DISK).write_set[1].host);
+    let spare = Node(6 - heir.0 - first_mirror.0);
+    snapshot_at_rest(&mut world)?;
+    set_apart(&mut world, heir);
+    spoil_places(&mut world, &[place], Fault::UnwritableSectors(DISK));
+    world.cache_failed_writes(DISK);
+    world.lift(Fault::ShutDown(OWNER));
+    world.run_for(secs(20))?;
+    world.inject_for(Fault::Down(OWNER), secs(1));
+    world.run_for(ms(500))?;
+    world.drop_cached(DISK, dropped(&world.entry(DISK).spec));
+    world.run_for(secs(20))?;
+    try_at(&mut world, OWNER, Ask::Write(8..16))?;
+    [OWNER, first_mirror, spare].into_iter().for_each(|node| world.inject(Fault::Down(node)));
+    world.lift(Fault::UnwritableSectors(DISK));
+    world.inject_for(Fault::ArrayPowerLoss, ms(10));
+    go_on_without(&mut world, &[], heir)
+}
+
+pub fn a_refused_write_hides_the_versions_sector(seed: u64) -> Verdict {
+    one_place_names_the_heir(seed, 2, |spec| {
+        JournalSuperblock::extent(spec).start..JournalSuperblock::counter_sector(spec).start
+    })
+}
+
+pub fn a_slot_is_torn_only_in_the_arrays_cache(seed: u64) -> Verdict {
+    one_place_names_the_heir(seed, 0, |spec| {
+        JournalSuperblock::extent(spec).start + SECTOR_BYTES..JournalSuperblock::extent(spec).end
+    })
+}
+
+/// The witness is no member of the refused opening. Its full ledger then takes a peer's disks, whose entries are
+/// from before the snapshot, and so show no restore.
+pub fn a_witness_has_a_full_ledger(seed: u64) -> Verdict {
+    let mut layout = Layout::plain(4);
+    layout.disks.extend((2..=200).map(|number| DiskLayout::new(number, 64 << 10)));
+    layout.disks[1..].iter_mut().for_each(|disk| disk.spec.policy = Policy::WriteThrough);
+    let (mut world, witness) = scene_in(layout, seed)?;
+    let ([mirror, peer], disks) = (strangers(witness), world.disks());
+    snapshot_at_rest(&mut world)?;
+    for &disk in &disks[20..] {
+        world.attach(witness, disk)?;
+        world.require(witness, Command::Detach { disk, force: true })?;
+    }
+    world.set_evacuating(witness, true);
+    world.run_for(secs(1))?;
+    disks[1..20].iter().try_for_each(|disk| world.attach(peer, *disk))?;
+    world.set_evacuating(peer, true);
+    world.run_for(secs(120))?;
+    world.snapshot_registry();
+
+    spoil_places(&mut world, &[0, 1, 2], Fault::UnwritableSectors(DISK));
+    world.lift(Fault::ShutDown(OWNER));
+    world.write(OWNER, DISK, 8..16)?;
+    world.set_evacuating(witness, false);
+    world.run_for(secs(5))?;
+    [OWNER, mirror].into_iter().for_each(|node| world.inject(Fault::Down(node)));
+    world.run_for(secs(3))?;
+    world.inject(Fault::Down(peer));
+    world.inject(Fault::RegistryCut(witness));
+    world.inject_for(Fault::Down(witness), ms(1));
+    world.run_for(secs(1))?;
+    go_on_without(&mut world, &[], witness)
+}
+
+fn reads_old_data(story: Verdict) {
+    let broken = story.expect_err("the bug is fixed");
+    assert_eq!(broken.promise, Promise::LatestRead, "{broken}");
+}
+
+/// The heir sees just what it would if the owner had died at the snapshot: see
+/// `journal/bugs/restored-entry-lacks-a-mirror.md`.
+#[test]
+fn still_open_a_volume_that_goes_back_with_the_registry_hides_a_new_mirror() -> Verdict {
+    let (mut world, mirror) = scene(1, 3)?;
+    world.snapshot_volume(DISK);
+    set_apart(&mut world, mirror);
+    world.run_for(secs(3))?;
+    world.write(OWNER, DISK, 8..16)?;
+    world.restore_volume(DISK);
+    reads_old_data(go_on_without(&mut world, &[OWNER, Node(3 - mirror.0)], mirror));
+    Ok(())
+}
+
+/// Here it sees just what it would if the owner had never started again.
+#[test]
+fn still_open_a_witness_whose_flash_goes_back_with_the_registry_hides_a_refused_opening() -> Verdict
+{
+    let (mut world, mirror) = scene(1, 3)?;
+    snapshot_at_rest(&mut world)?;
+    world.snapshot(mirror);
+    spoil_places(&mut world, &[0, 1, 2], Fault::UnwritableSectors(DISK));
+    world.lift(Fault::ShutDown(OWNER));
+    world.write(OWNER, DISK, 8..16)?;
+    [OWNER, Node(3 - mirror.0)].into_iter().for_each(|node| world.inject(Fault::Down(node)));
+    world.lift(Fault::UnwritableSectors(DISK));
+    world.inject(Fault::RolledBack(mirror));
+    world.inject(Fault::RegistryRestored);
+    world.lift(Fault::RolledBack(mirror));
+    world.run_for(secs(5))?;
+    reads_old_data(go_on_without(&mut world, &[], mirror));
+    Ok(())
 }
 
 /// A recovery skips only what the fence shows of takeovers that it cannot see. None of them can have served.
