@@ -41,9 +41,19 @@ A tester of the fix found three faults in it. Each has a test beside those above
 | On a full pool, a drain waited for a stamp although every write had its mark, and each trim waited for a refusal. | Only destage and a resize's zeros need a new mark. |
 | An owner relied on a counter's sector that it had found unreadable, so its next login needed the operator. | It then stamps too. |
 
-## What is left
+## Trims on a full pool
 
-A trim that goes through is answered although a full pool refuses both places. A pool that redirects writes may have room for a stamp only after many trims, so a guest that sends one at a time would wait for ever.
-If the volume then goes back, the trimmed data returns. Counting the trim in the ledger alone would stop every such disk at its next login.
+At first a trim that went through was answered although a full pool refused both places, because a pool that redirects writes may have room for a stamp only after many trims. If the volume then went back, the trimmed data returned.
 
-A second reader saw a fix that is left to try: keep such trims' ranges in two ledgers, and repeat them at each login until a mark covers them.
+| way | outcome |
+| --- | --- |
+| Count the trim in the ledger alone. | Not built. It would stop every such disk at its next login. |
+| Keep the ranges in two ledgers, and repeat them at each login, as a second reader proposed. | Not built. One `fstrim` sends more ranges than a ledger holds, so it too must end in a wait. A disk also writes through just when no second ledger is in reach. |
+| Keep one sector that the last trim changed, and read it at each login. | Not built. Finding one means reading each range before it is trimmed. |
+| Treat the trim like any other write-through. | Chosen. It removes the exception. |
+
+The trim still goes to the array and frees its space. It is answered once the array has taken a mark.
+`a_volume_that_goes_back_does_not_undo_a_trim_on_a_full_pool` read the old data without that.
+
+The cost falls on a disk that has the write-through policy, or lacks mirrors or room, while its pool refuses overwrites. Its trims now wait, as its writes already did, so its guest cannot free the pool with a long series of them.
+Trims that go into the log are answered and destaged as before.

@@ -96,15 +96,13 @@ impl Counter {
 impl Owner {
     /// Counts a write that has become durable in `round`, so that it can be answered. If this fails, nothing
     /// would show that the volume had lost that write, so it must be made again.
-    pub(super) async fn count_write(&self, round: Round, is_trim: bool) -> Result<(), Failure> {
+    pub(super) async fn count_write(&self, round: Round) -> Result<(), Failure> {
         self.note_unlogged_write();
         if !holds(Rule::CountBeforeAnswering) {
             return Ok(());
         }
         let mark = match self.write_counter_sector().await {
             Ok(_) if self.counter.is_hidden.get() => self.stamp_in_place_of_counter().await?,
-            // A full pool may refuse every mark until further trims have given it room.
-            Err(Failure::Rejected) if is_trim => return Ok(()),
             Err(Failure::Medium | Failure::Rejected) if !holds(Rule::MarkOrWait) => return Ok(()),
             Err(Failure::Medium | Failure::Rejected) => self.stamp_in_place_of_counter().await?,
             counter => counter?,

@@ -123,7 +123,7 @@ impl Owner {
                 let round = self.stamping.round();
                 self.write_timed(write.clone(), priority).await?;
                 listed = None;
-                self.count_write(round, payload.kind == Kind::Zero).await
+                self.count_write(round).await
             };
             self.with_priority(priority, work).await
         };

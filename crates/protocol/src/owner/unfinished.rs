@@ -184,7 +184,7 @@ impl Owner {
             false => Payload { range: range.clone(), kind: Kind::Data, data: data.slice(..bytes) },
         };
         let has_room = match self.attempt(payload.to_request(true)).await {
-            Ok(_) => return self.count_write(round, false).await.ok().map(|()| range),
+            Ok(_) => return self.count_write(round).await.ok().map(|()| range),
             Err(Failure::Disconnected) => false,
             Err(Failure::Medium) => self.can_commit(),
             // An array that refuses the write would refuse the journal's too.

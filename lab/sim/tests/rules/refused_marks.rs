@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
-use tandem_protocol::{Command, DiskState};
+use tandem_protocol::{Command, DiskState, GuestId};
 use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 use crate::short_rollbacks::{
@@ -128,18 +128,39 @@ fn the_operator_can_vouch_for_a_hidden_stamp_and_the_guest_goes_on() -> Verdict 
     Ok(())
 }
 
-/// A pool may get room only from further trims: see `journal/bugs/rollback-while-stamps-are-refused.md`.
-#[test]
-fn still_open_a_trim_on_a_full_pool_is_answered_without_a_mark() -> Verdict {
-    let mut world = with_snapshot(writing_through(), 1)?;
+fn trim_on_a_full_pool(layout: Layout) -> Verdict<(World, GuestId)> {
+    let mut world = with_snapshot(layout, 1)?;
+    world.inject(Fault::Isolated(OWNER));
+    world.run_for(secs(3))?;
     world.write(OWNER, DISK, 8..16)?;
     // Every third request for zeros has them allocated.
     world.read(OWNER, DISK, 8..16)?;
+    world.snapshot_volume(DISK);
     world.let_trims_pass(DISK);
     world.inject(Fault::VolumeFull(DISK));
     let trim = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Zero(0..8));
-    assert!(world.succeeds(trim, TIMEOUT)?, "the bug is fixed");
-    Ok(())
+    world.run_for(secs(30))?;
+    assert!(world.has_changed_since_snapshot(DISK, 0..8), "the trim has freed nothing");
+    Ok((world, trim))
+}
+
+#[test]
+fn a_volume_that_goes_back_does_not_undo_a_trim_on_a_full_pool() -> Verdict {
+    let (mut world, trim) = trim_on_a_full_pool(writing_through())?;
+    world.restore_volume(DISK);
+    world.heal();
+    assert!(world.succeeds(trim, TIMEOUT)?);
+    world.attach(HEIR, DISK)?;
+    world.read(HEIR, DISK, 0..8)
+}
+
+#[test]
+fn a_trim_that_gets_no_mark_waits_if_its_disk_has_no_mirror_either() -> Verdict {
+    let (mut world, trim) = trim_on_a_full_pool(Layout::plain(3))?;
+    assert!(world.answer(trim).is_none());
+    world.heal();
+    assert!(world.succeeds(trim, TIMEOUT)?);
+    world.read_back(OWNER, DISK)
 }
 
 #[test]
