@@ -45,4 +45,6 @@ and a checkpoint was asked for. Every read, census and drained volume was right.
 
 No write-through now begins without a connection to the array. The write stays queued until that or a mirror is back. One that was in flight when the array went goes into the log, under its lock, as soon as write-back works.
 That one may still land, but only before the next fence, and nothing is destaged before that fence. The range is dirty meanwhile, so no read looks at the array. The test is `a_write_through_that_finds_the_array_away…` in `lab/sim/tests/sick_parts.rs`.
-A write that was already waiting for destage to release its range, in the milliseconds before the array went, still waits for the array.
+
+A write that was already waiting for destage to release its range, in the milliseconds before the array went, goes into the log too, a record at a time. It needs no lock, because nothing of that part has been sent to the array:
+it is just like a write that was still queued. `so_does_one_that_was_waiting_for_destage_as_the_array_went` failed without that.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tandem_log::DiskId;
 use tandem_protocol::{Cause, Command, Tuning};
-use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs, us};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -197,5 +197,35 @@ fn so_does_one_beside_dirty_data() -> Verdict {
     world.run_for(secs(2))?;
     world.lift(Fault::Isolated(OWNER));
     assert!(world.succeeds(write, secs(10))?);
+    Ok(())
+}
+
+/// Destage has the lock on some block while it waits for its turn at the array.
+#[test]
+fn so_does_one_that_was_waiting_for_destage_as_the_array_went() -> Verdict {
+    for (ask, sectors) in [(Ask::Write as fn(_) -> _, 8), (Ask::Zero, 100)] {
+        let mut world = scene(0)?;
+        world.inject_for(Fault::ArrayDown, secs(2));
+        world.inject(Fault::Isolated(OWNER));
+        let before = world.totals().array_write_ops;
+        while world.totals().array_write_ops < before + 10 {
+            assert!(world.now().0 < TIMEOUT.as_nanos() as u64, "nothing is destaged");
+            world.run_for(us(100))?;
+        }
+        world.inject(Fault::ArrayStalls(OWNER));
+        let guest = world.connect(OWNER, DISK).expect("it is attached");
+        let starts = (0..BLOCKS).map(|at| block(at).start);
+        let writes = Vec::from_iter(starts.map(|at| world.ask(guest, ask(at..at + sectors))));
+        world.run_for(ms(20))?;
+        world.inject(Fault::ArrayDown);
+        world.run_for(secs(1))?;
+        world.lift(Fault::Isolated(OWNER));
+        for write in writes {
+            assert!(world.succeeds(write, secs(10))?);
+        }
+        world.heal();
+        world.attach(Node(1), DISK)?;
+        (0..BLOCKS).try_for_each(|at| world.read(Node(1), DISK, at * 256..at * 256 + 128))?;
+    }
     Ok(())
 }

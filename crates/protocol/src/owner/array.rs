@@ -300,6 +300,11 @@ impl Owner {
         self.array.changed.until(|| self.array.fenced.get()).await;
     }
 
+    /// Waits until there is no connection.
+    pub async fn disconnected(&self) {
+        self.array.changed.until(|| !self.array.fenced.get()).await;
+    }
+
     /// A flush vouches for a write that failed or was abandoned only once that has been fenced. A
     /// takeover's login does both.
     pub async fn flush_all_that_landed(&self) {

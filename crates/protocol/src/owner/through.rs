@@ -64,8 +64,25 @@ impl Owner {
             (true, Priority::AheadOfDestage) => MAX_ARRAY_BYTES / SECTOR_BYTES,
             (true, Priority::BesideDestage) => OPERATION_SECTORS,
         };
-        for part in cut(whole.range.clone(), limit) {
-            let lock = self.lock_for_write_through(&part).await;
+        let mut unwritten = whole.range.clone();
+        while let Some(part) = cut(unwritten.clone(), limit).next() {
+            // Destage keeps its locks while the array is away, and a write to the log needs none.
+            let has_only_log = || {
+                !self.array.is_fenced()
+                    && self.log_takes_writes()
+                    && self.takes_writes()
+                    && self.write_path().has_room_to_append()
+            };
+            let only_log_is_left = async {
+                self.disconnected().await;
+                self.changed.until(has_only_log).await;
+            };
+            let Some(lock) = unless(only_log_is_left, self.lock_for_write_through(&part)).await
+            else {
+                unwritten.start = self.log_start_of(&whole, payload.slice(part)).await;
+                continue;
+            };
+            unwritten.start = part.end;
             let stored = self.write_in_place(payload.slice(part.clone()), priority, &lock).await;
 
             let mut rest = part;
@@ -82,6 +99,27 @@ impl Owner {
                 }
             }
         }
+    }
+
+    fn log_takes_writes(&self) -> bool {
+        self.entry().spec.policy == Policy::WriteBack
+            && self.write_path().check_write_back().is_ok()
+    }
+
+    /// Logs one record of a part that the array has never been sent, just as admission would have. Returns
+    /// where that ends, once the rest may follow.
+    async fn log_start_of(&self, whole: &WritePart, part: Payload) -> Sector {
+        let first = match part.has_data() {
+            true => cut(part.range.clone(), MAX_DATA_SECTORS).next().expect("no part is empty"),
+            false => self.index.borrow().first_step(part.range.clone()),
+        };
+        let Payload { range, kind, data } = part.slice(first);
+        let rest = whole.piece(range.end..whole.range.end);
+        self.write_path().append(kind, range.clone(), &data, Waiter::Guest(whole.piece(range)));
+        if !rest.range.is_empty() {
+            self.progress.until(|| self.writes.borrow().admission.is_next_to_finish(&rest)).await;
+        }
+        rest.range.start
     }
 
     /// Makes the index, and any takeover, look to the array for a range that was written in place.
@@ -107,10 +145,7 @@ impl Owner {
         let write = payload.to_request(true);
         let (mut backoff, mut is_in_log) = (Backoff::default(), false);
         let mut listed = None;
-        let log_takes_it = || {
-            self.entry().spec.policy == Policy::WriteBack
-                && self.write_path().check_write_back().is_ok()
-        };
+        let log_takes_it = || self.log_takes_writes();
         let mut attempt = async || {
             unless(self.changed.until(|| !self.array.is_fenced() && log_takes_it()), self.fenced())
                 .await

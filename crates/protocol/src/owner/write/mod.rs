@@ -194,7 +194,7 @@ impl WritePath<'_> {
         owner.spawn(Urgency::Guest, |owner| owner.write_through(part, payload, priority));
     }
 
-    /// Appends a record that is not a guest's write.
+    /// Appends a record that does not come straight from admission.
     pub fn append(&mut self, kind: Kind, range: Range<Sector>, data: &[u8], waiter: Waiter) {
         self.push(Record::new(self.next_header(kind, range), data), None, waiter);
     }

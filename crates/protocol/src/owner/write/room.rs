@@ -67,7 +67,7 @@ impl WritePath<'_> {
             return Route::Wait(why.into(), None);
         }
         self.state.timings.fell_back(now, why);
-        // From here it can go either way, but not once it waits for the lock on its range.
+        // From here it can go either way, and keeps its turn and its pace.
         if !self.owner.array.is_fenced() {
             return Route::Wait(why.into(), None);
         }
