@@ -48,13 +48,23 @@ The first version took the relay's hand-over for a second arrival, and ended the
 `crates/frontend/tests/frontend/company.rs` has the tests, and `after_a_restart_a_tool_reads_once_the_vhost_user_guest_has_resumed_or_exited` uses a real guest.
 With one client, a read's answer tests a counter, and a write's answer tests that no read is held. That was not timed.
 
+## A checkpoint
+
+Only the front ends held reads back, so one checkpoint showed the start of a write, the next a tool's overwrite, and the disk then the write again.
+A checkpoint is now made only once no client has writes to repeat, and its command answers only once each write of which it has a part has been answered.
+`a_checkpoint_waits_for_a_guest_that_has_writes_to_repeat` and `a_checkpoint_is_given_out_only_once…` in `lab/sim/tests/checkpoints.rs` each failed without that.
+The cost is that a backup waits whenever a tool's read would, and for the rest of a large write or trim.
+
 ## What is left
 
 An NBD client that sends an unanswered write again after a reconnection cannot be told from one that makes a new write of the same bytes, which must take effect.
 Others cannot wait for it either, because QEMU's NBD client stays away until its guest's next request. `lab/known-issues/unanswered_write_takes_effect_twice.py` shows that.
 
 The same holds for a guest that migrates away from a dead daemon, since the destination has no record of it, and for a VMM outside the daemon's PID namespace, whose exit the daemon could not see.
-A checkpoint, and a read that a migration's destination forwards, may have the first try of a write.
+A checkpoint that a caretaker makes while the daemon is down may have the first try of a write, for the same reason.
+
+So may a read that a migration's destination forwards (`still_open_a_forwarded_read…` in `lab/sim/tests/checkpoints.rs`). Its reader is usually the awaited guest itself, whose source never resumes, so that wait would hang it.
+A write at the destination ends the source's attachment. So the write can come back only if one tool reads there while another writes at the source.
 
 A guest that is paused, or resets or unplugs its device, while its daemon is down is still awaited. Others' reads then wait until the device runs again, its QEMU exits, or the disk is attached anew.
 

@@ -385,3 +385,54 @@ fn a_checkpoint_is_not_stored_once_a_later_command_has_been_counted() -> Verdict
     assert!(stored > 0 && refused > 0, "the cuts must span the command: {stored}, {refused}");
     Ok(())
 }
+
+fn with_a_write_to_repeat() -> Verdict<World> {
+    let mut world = World::new(Layout::plain(3), 1);
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.await_repeats(world.connect(OWNER, DISK).expect("it is attached"), Some(7));
+    world.run_for(secs(1))?;
+    Ok(world)
+}
+
+#[test]
+fn a_checkpoint_waits_for_a_guest_that_has_writes_to_repeat() -> Verdict {
+    let mut world = with_a_write_to_repeat()?;
+    let command = world.command(OWNER, checkpoint(false)).expect("the owner runs");
+    world.run_for(secs(10))?;
+    assert_eq!((world.result(command), world.entry(DISK).checkpoint), (None, None));
+    world.await_repeats(world.connect(OWNER, DISK).expect("it is attached"), None);
+    assert!(world.run_until(secs(1), |it| Ok(it.result(command).is_some_and(Result::is_ok)))?);
+    Ok(())
+}
+
+/// The reader may be that very guest: see `journal/bugs/unanswered-write-takes-effect-twice.md`.
+#[test]
+fn still_open_a_forwarded_read_does_not_wait_for_such_a_guest() -> Verdict {
+    let mut world = with_a_write_to_repeat()?;
+    world.require(Node(1), Command::PrepareMigration(DISK))?;
+    world.read(Node(1), DISK, 0..8)
+}
+
+#[test]
+fn a_checkpoint_is_given_out_only_once_each_write_that_it_has_a_part_of_is_answered() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.hosts[OWNER.0].tuning.large_write_window_bytes = 1;
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    let guest = world.connect(OWNER, DISK).expect("it is attached");
+    let write = world.ask(guest, Ask::Write(0..1024));
+    while world.disk_report(DISK)?.and_then(|it| it.figures?.dirty_bytes) == Some(0) {
+        world.run_for(us(10))?;
+    }
+    [Fault::Isolated(OWNER), Fault::ArrayCut(OWNER)].into_iter().for_each(|it| world.inject(it));
+    let command = world.command(OWNER, checkpoint(false)).expect("the owner runs");
+    world.run_for(ms(200))?;
+    assert!(world.answer(write).is_none() && world.entry(DISK).checkpoint.is_some());
+    assert_eq!(world.result(command), None);
+    world.lift(Fault::Isolated(OWNER));
+    assert!(world.run_until(TIMEOUT, |it| Ok(it.result(command).is_some_and(Result::is_ok)))?);
+    assert!(world.answer(write).is_some());
+    Ok(())
+}

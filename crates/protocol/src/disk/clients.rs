@@ -32,8 +32,8 @@ impl Disk {
     pub(super) fn add_notes_on_clients(&self, report: &mut DiskReport) {
         let awaited = self.clients.reported.get().and_then(|it| it.awaited_pid).map(|pid| {
             format!(
-                "other clients' reads wait until process {pid} has repeated the vhost-user writes \
-                 that it had in flight; let its guest run, or stop it"
+                "checkpoints and other clients' reads wait until process {pid} has repeated the \
+                 vhost-user writes that it had in flight; let its guest run, or stop it"
             )
         });
         let refusal = self.clients.refused.borrow().clone();
@@ -46,6 +46,9 @@ impl Disk {
     pub fn count_clients(self: &Rc<Self>, clients: Clients) {
         let was_closed = self.ticket_gate.is_closed();
         let before = self.clients.reported.replace(Some(clients));
+        if before.and_then(|it| it.awaited_pid) != clients.awaited_pid {
+            self.changed.notify();
+        }
         let staying = clients.qemu.filter(|_| !clients.has_guest_left).map(|it| it.id);
         self.node.shard.common().witnesses.lock().note_staying(self.id, staying);
         if before.is_none_or(|it| (it.generation, it.qemu) != (clients.generation, clients.qemu)) {
@@ -67,6 +70,12 @@ impl Disk {
         if generation == self.former_export.get() {
             self.clients.back_by.set(self.node.now() + CLIENTS_RETURN_WITHIN);
         }
+    }
+
+    /// Waits until no client has writes from before a restart that it has yet to repeat.
+    pub async fn writes_repeated(&self) {
+        let awaited = || self.clients_at(self.attached()?.generation)?.awaited_pid;
+        self.changed.until(|| awaited().is_none()).await;
     }
 
     /// Waits until a count of zero means that there are no clients.

@@ -102,6 +102,7 @@ impl Owner {
         seconds: u64,
         job: JobName,
     ) -> Result<Checkpoint, Refusal> {
+        self.disk.writes_repeated().await;
         // An image leaves to the array what the log lacks.
         self.unfinished.settled().await;
         // One may be on its way into the entry, or out of it.
@@ -119,6 +120,8 @@ impl Owner {
             }
             None => self.make_checkpoint(as_of, seconds, job)?,
         };
+        // A restart has a guest repeat all of an unanswered write, so nobody may learn of a part of one.
+        let begun = Vec::from_iter(self.writes.borrow().admission.begun());
         let is_stored = || self.entry().checkpoint.is_some_and(|it| it.id == id);
         self.changed.until(|| is_stored() || self.image().is_none_or(|it| it.id != id)).await;
         is_stored().then_some(()).ok_or(Refusal::ChangedMeanwhile)?;
@@ -127,6 +130,9 @@ impl Owner {
             checkpoint.into_iter().for_each(|it| it.seconds_left = it.seconds_left.max(seconds));
         })
         .await?;
+        let are_answered = || !self.writes.borrow().admission.begun().any(|it| begun.contains(&it));
+        unless(self.changed.until(|| self.held(id).is_err()), self.progress.until(are_answered))
+            .await;
         self.held(id)
     }
 

@@ -286,6 +286,12 @@ impl Admission {
         resumed.any(|write| write.finished.max(range.start) < write.tried.min(range.end))
     }
 
+    /// The unanswered writes of which a part may have taken effect, each by its number of arrival.
+    pub fn begun(&self) -> impl Iterator<Item = u64> {
+        let writes = self.writes.iter().map(|(_, write)| write);
+        writes.filter(|it| it.finished.max(it.tried) > it.range.start).map(|it| it.arrival)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.writes.is_empty()
     }

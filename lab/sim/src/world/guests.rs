@@ -189,6 +189,14 @@ impl World {
         self.agenda.after(Duration::ZERO, Step::Deliver(like.process, Event::Clients(clients)));
     }
 
+    /// Says which process, if any, has yet to repeat the writes that it had in flight at a restart.
+    pub fn await_repeats(&mut self, like: Connection, awaited_pid: Option<i32>) {
+        let (disk, generation) = (like.disk, like.stamp);
+        let clients =
+            Clients { disk, generation, count: 0, qemu: None, has_guest_left: false, awaited_pid };
+        self.agenda.after(Duration::ZERO, Step::Deliver(like.process, Event::Clients(clients)));
+    }
+
     /// Sends a request.
     pub fn ask(&mut self, connection: Connection, ask: Ask) -> GuestId {
         let Connection { process, disk, generation, stamp } = connection;
