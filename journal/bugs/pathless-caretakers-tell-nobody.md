@@ -36,3 +36,10 @@ On six real hosts, the owner was killed while its holders and monitors lacked th
 In all ten cases a forced attach before the recovery failed, and every write was read back after it.
 
 With a path on only one of the five survivors, that one had the disk after 31, 45 and 151 s. In another such run it did not have it when the script gave up, after 150 s. That is the cost above: each of the others may have two turns first.
+
+## Going straight to a host with a path
+
+A caretaker that gives way now asks the holders and 16 other hosts whether they find the volume, and claims the log in the name of one that does. A live taker keeps the others in line away, and they remind it of its claim,
+as they do after a swap that landed late. If that host gets no login either, it gives way in turn. If none has a path, the old order applies. This needs format 3.
+
+`an_orphan_goes_straight_to_the_only_host_with_a_path` failed without it. The cost is one more epoch, up to 2 s, and a read of etcd and a look at the array by each host that is asked.

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use tandem_log::DiskId;
-use tandem_protocol::{Command, GuestId, Policy, Refusal, TAKEOVER_GRACE, Tuning};
-use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_protocol::{
+    Action, Command, GuestId, Policy, Refusal, RegistryOp, TAKEOVER_GRACE, Tuning,
+};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Trap, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const SOURCE: Node = Node(0);
@@ -108,6 +110,25 @@ fn a_caretaker_that_gives_way_tells_a_host_that_has_not_heard_of_the_disk() -> V
     pathless.into_iter().for_each(|node| world.inject(Fault::ArrayCut(node)));
     world.inject(Fault::Down(SOURCE));
     world.check_drain()
+}
+
+#[test]
+fn an_orphan_goes_straight_to_the_only_host_with_a_path() -> Verdict {
+    for survivor in (1..8).map(Node) {
+        let (mut world, _) = dirty_disk(8, 1)?;
+        (1..8)
+            .map(Node)
+            .filter(|it| *it != survivor)
+            .for_each(|it| world.inject(Fault::ArrayCut(it)));
+        world.inject(Fault::Down(SOURCE));
+        let owner = |world: &World| world.entry(DISK).owner.map(|it| it.host);
+        assert!(
+            world.run_until(secs(30), |it| Ok(owner(it) == Some(survivor.id())))?,
+            "{survivor:?}"
+        );
+        world.check_drain()?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -337,4 +358,20 @@ fn a_change_is_refused_just_after_a_cut_too() -> Verdict {
     let resize = world.grow_volume(DISK, 4 << 20);
     assert!(matches!(world.order(heir, resize)?, Err(Refusal::NotChanged(_))));
     world.write(heir, DISK, 0..8)
+}
+
+/// See `journal/bugs/change-freezes-a-cut-off-owner.md`.
+#[test]
+fn still_open_a_cut_as_a_change_closes_the_epoch_stops_the_disk() -> Verdict {
+    let (mut world, heir) = cut_off_after_a_takeover()?;
+    world.heal();
+    let bait = |action: &Action| matches!(action, Action::Registry { request: RegistryOp::CompareAndSwap { entry, .. }, .. } if entry.owner.is_none());
+    world.set_trap(Trap { bait, before: true, fault: Fault::Isolated, lasts: secs(120) });
+    let resize = world.grow_volume(DISK, 4 << 20);
+    world.command(heir, resize);
+    world.run_for(secs(20))?;
+    let write = world.ask(world.connect(heir, DISK).expect("it is attached"), Ask::Write(0..8));
+    assert!(!world.succeeds(write, secs(60))?, "the bug is fixed");
+    assert!(world.succeeds(write, TIMEOUT)?);
+    Ok(())
 }

@@ -7,12 +7,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tandem_log::HostId;
+use tandem_log::{DiskId, HostId};
 
 use super::Disk;
 use crate::fleet::Fleet;
 use crate::limits::HEARTBEAT;
-use crate::message::{Body, Request};
+use crate::message::{Body, Reply, Request};
 use crate::node::Node;
 use crate::owner::{Owner, Phase};
 use crate::task::either;
@@ -24,6 +24,8 @@ const TURN: Duration = Duration::from_secs(1);
 /// How long a caretaker first tries to log in, before it gives way to another.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 const MOST_DOUBLINGS: u32 = 8;
+/// How many hosts with no role in its disk a caretaker asks for a path, each time that it gives way.
+const ASKED_FOR_A_PATH: usize = 16;
 /// How many hosts look for each absent host's disks.
 const MONITORS: usize = 2;
 /// How many of those disks a shard takes over at a time. After a power cut, the first hosts to boot
@@ -98,6 +100,7 @@ impl Disk {
             }
             self.node.clock.tick(TURN).await;
         }
+        let successor = self.find_host_with_path(times).await;
         // This task ends with the claim.
         self.tell_outsiders(1 + times as usize);
         let withdrawn = self.update(|entry| {
@@ -105,13 +108,34 @@ impl Disk {
                 return Err(Refusal::NotOwner);
             }
             self.gave_way.set((entry.log.opened, times + 1));
-            entry.taker = None;
+            match successor {
+                // That keeps the others in line away, and they remind it of its claim.
+                Some(host) => entry.claim(host),
+                None => entry.taker = None,
+            }
             Ok(())
         });
         let _ = withdrawn.await;
     }
 
-    /// The same for a claim that has opened its epoch, has no guest, and then loses its path. An open epoch
+    /// Asks the holders and some other hosts which of them can reach the volume. The others change each time.
+    async fn find_host_with_path(&self, times: u32) -> Option<HostId> {
+        let (node, entry) = (&self.node, self.entry().filter(|_| self.node.has_third_format())?);
+        let mut hosts = node.fleet.borrow().on_duty_around(node.me.host);
+        hosts.retain(|host| *host != node.me.host);
+        let (mut hosts, others): (Vec<_>, Vec<_>) =
+            hosts.into_iter().partition(|it| entry.concerns(*it));
+        hosts.extend(
+            others.chunks(ASKED_FOR_A_PATH).cycle().nth(times as usize).unwrap_or_default(),
+        );
+        let answers = join_all(hosts.iter().map(|it| self.ask(*it, Request::FindVolume))).await;
+        let found = Vec::from_iter(answers.into_iter().flatten().map(|it| it.host));
+        // A host may find the volume and still get no login, so no two must keep it between them.
+        let among = if times == 0 { found.get(..1)? } else { &found };
+        node.rng.borrow_mut().choice(among).copied()
+    }
+
+    /// Gives way too for a claim that has opened its epoch, has no guest, and then loses its path. An open epoch
     /// can repair the log without the array, so it stays unless some holder has a path.
     pub async fn hand_drain_on_without_array(self: Rc<Self>, owner: Rc<Owner>) {
         let node = &self.node;
@@ -204,6 +228,18 @@ impl Disk {
             }
         }
     }
+}
+
+/// Tells a caretaker whether this host can reach a volume. To follow the disk would put it in line, path or not.
+pub async fn find_volume(node: &Node, id: DiskId) -> Option<Reply> {
+    let spec = match node.known_disk(id).and_then(|disk| disk.watched_entry()) {
+        Some(entry) => entry.spec.clone(),
+        None => match node.registry(RegistryOp::Get(id)).await {
+            RegistryReply::Current(stored) => stored.entry.filter(|it| !it.removed)?.spec,
+            _ => return None,
+        },
+    };
+    node.finds_volume(&spec).await.then_some(Reply::Done)
 }
 
 /// Returns once every owner that has this host in its write set answers a ping.
