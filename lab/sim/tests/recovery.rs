@@ -206,6 +206,26 @@ fn a_dead_owners_write_of_the_superblock_cannot_land_after_the_recovery_has_read
     world.read_back(mirror, DISK)
 }
 
+#[test]
+fn an_owner_that_has_slept_through_a_removal_only_probes_the_volume() -> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(30))?;
+    [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated, Fault::Paused]
+        .into_iter()
+        .for_each(|it| world.inject(it(OWNER)));
+    world.attach(Node(1), DISK)?;
+    world.require(Node(1), Command::Detach { disk: DISK, force: true })?;
+    world.remove(DISK, Afterlife::Kept, &[]);
+    world.inject(Fault::RegistryEmptied);
+    world.lift(Fault::Paused(OWNER));
+    world.run_for(secs(120))?;
+    world.heal();
+    world.recover(true)?;
+    assert!(world.entry(DISK).removed);
+    Ok(())
+}
+
 /// The mirror is down from before the disk is detached, so its ledger has the disk attached and dirty.
 #[test]
 fn a_volume_that_was_given_back_is_left_alone_although_no_ledger_has_heard_of_that() -> Verdict {

@@ -21,7 +21,7 @@ pub enum Afterlife {
 
 impl World {
     /// Removes a disk that is detached and at rest. Only the hosts in `told` hear of that at once. From
-    /// then on, any request to its volume breaks a promise.
+    /// then on, any request to its volume breaks a promise, but for those by which an earlier claim finds out.
     pub fn remove(&mut self, disk: DiskId, afterlife: Afterlife, told: &[Node]) {
         info!("operator: removes d{}, whose volume is then {afterlife:?}; tells {told:?}", disk.0);
         let mut entry = self.entry(disk).clone();
