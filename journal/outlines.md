@@ -58,6 +58,7 @@ still takes up to 31 ms, and we do not know why. In one trace the source's shard
 
 ## What is left
 
-- A holder that is silent during the load still makes every read of older data wait, and not only reads of its records.
+- A holder that is silent during the load still makes every read of older data wait, and not only reads of its records. Only that holder knows which blocks its records are of, so no read of the array or of an earlier record can be answered.
+  Blocks that later records cover could be, if the load went on past the gap. `still_open_a_silent_holder…` in `lab/sim/tests/index_load.rs` shows the wait.
 - The figures are for aligned 4 KiB writes all over each disk. Parts of blocks sort more slowly, and a disk whose writes all fall in one region of 4 GiB gains nothing from the order of sorting.
 - The index that a source keeps after a handover does not count towards its budget.

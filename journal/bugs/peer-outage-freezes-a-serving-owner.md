@@ -17,3 +17,4 @@ A drain that needs several holders begins 5 s later, and takes two more writes o
 ## What is left
 
 All of the guest's requests still wait while a holder drains its disk.
+The fence lets one host write to the volume, and an owner without peers has nowhere else to make a write durable. So it could serve only by taking turns with the caretaker, or if records went through etcd. Neither has been tried.

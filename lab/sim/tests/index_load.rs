@@ -188,6 +188,15 @@ fn a_summary_out_of_reach_makes_reads_wait_and_says_for_whom() -> Verdict {
     world.read_back(heir, DISK)
 }
 
+/// The heir has the log's last record itself: see `journal/outlines.md`.
+#[test]
+fn still_open_a_silent_holder_holds_up_reads_of_records_that_others_have() -> Verdict {
+    let mut scene = scene_with(|world, mirror| world.inject(Fault::Down(mirror)))?;
+    let read = ask(&mut scene.world, scene.heir, Ask::Read(64..72));
+    assert!(!scene.world.succeeds(read, 4 * LOAD)?, "the bug is fixed");
+    Ok(())
+}
+
 #[test]
 fn a_summary_that_is_gone_for_good_is_a_loss_that_the_operator_must_accept() -> Verdict {
     let Scene { mut world, heir, .. } = scene_with(|world, mirror| {
