@@ -318,6 +318,8 @@ fn a_late_drive_is_taken_in_without_a_restart() -> Result<()> {
     wait_until_the_disk_waits_for_h1(&cluster)?;
     fs::rename(&away, &added)?;
     check(&cluster, 4, 1)?;
+    // Until then the drive has the only copies, and its host would rightly miss it for ever.
+    cluster.wait_for_disk("vm", "all copies", |it| it.underprotected_bytes == Some(0))?;
 
     // A path that is not in the config may lead to anybody's drive after a reboot.
     cluster.stop("h1")?;
