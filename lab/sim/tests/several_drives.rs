@@ -351,3 +351,28 @@ fn an_idle_host_whose_last_ledger_frame_rots_has_all_its_drives_after_a_restart(
     }
     panic!("no drive ever looked old");
 }
+
+#[test]
+fn a_missing_drive_is_let_go_although_it_had_rot_of_a_disk_that_has_left() -> Verdict {
+    for seed in 0..6 {
+        let mut layout = Layout::plain(3);
+        layout.hosts.iter_mut().for_each(|it| (it.drives, it.tuning.hold) = (2, secs(3600)));
+        let mut world = World::new(layout, seed);
+        world.attach(OWNER, DISK)?;
+        world.run_for(secs(1))?;
+        world.write(OWNER, DISK, 0..8)?;
+        let mirror = Node::of(world.entry(DISK).write_set[1].host);
+        let bay = newest_bay(&world, mirror);
+        // The mirror's ledger notes the rot, and nobody can repair it.
+        (0..3).for_each(|node| world.inject(Fault::ArrayCut(Node(node))));
+        world.inject(Fault::Down(OWNER));
+        world.rot_data(mirror, DISK, 0);
+        world.run_for(secs(20))?;
+        world.inject(Fault::Down(mirror));
+        world.inject(Fault::Drive(Dies, mirror, bay));
+        world.set_evacuating(mirror, true);
+        world.heal();
+        world.check_drives()?;
+    }
+    Ok(())
+}

@@ -24,7 +24,7 @@ use crate::message::{Reply, Request};
 use crate::node::Node;
 use crate::rules::{Rule, holds};
 use crate::task::{OnDrop, yield_now};
-use crate::{DriveIndex, Identity, Urgency};
+use crate::{DriveIndex, Entry, Identity, Urgency};
 
 const ASK_OWNER_EVERY: Duration = Duration::from_secs(1);
 const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -163,11 +163,16 @@ impl Node {
 }
 
 impl Disk {
-    async fn does_without_absent_drives(&self) -> bool {
+    async fn does_without_absent_drives(self: &Rc<Self>) -> bool {
         let node = &self.node;
         let away_until = node.holder.store.borrow().away_until(self.id);
-        let Some(entry) = self.watched_entry() else { return away_until == Seq(0) };
-        if entry.removed || entry.holders.iter().all(|it| it.host != node.me.host) {
+        let has_left =
+            |entry: &Entry| entry.removed || entry.holders.iter().all(|it| it.host != node.me.host);
+        let Some(entry) = self.watched_entry() else {
+            // Without a watch, no watermark would ever pass the damage that this host remembers.
+            return away_until == Seq(0) || self.refresh().await.is_ok_and(|it| has_left(&it));
+        };
+        if has_left(&entry) {
             return true;
         }
         let Some(owner) = entry.owner else { return entry.watermark >= entry.committed };
