@@ -16,7 +16,7 @@ pub const MAX_DRIVE_PATH_BYTES: usize = 255;
 /// A removed drive that has been forgotten passes for a member if it returns. That costs a wait.
 const MOST_REMOVED: usize = 64;
 
-/// Every drive that a host has had, in the order in which they joined.
+/// Every drive that a host has had, in the order in which they joined or took another's path.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     drives: Vec<RosterEntry>,
@@ -159,8 +159,12 @@ impl Roster {
         self.get_mut(id).into_iter().for_each(|it| it.is_dismissed = true);
     }
 
+    /// Makes a drive the last one at a path.
     pub(crate) fn set_path(&mut self, id: DriveId, path: &str) {
-        self.get_mut(id).into_iter().for_each(|it| it.path = Some(path.to_owned()));
+        let Some(place) = self.drives.iter().position(|it| it.id == id) else { return };
+        self.drives[place].path = Some(path.to_owned());
+        let last = self.drives.iter().rposition(|it| it.path.as_deref() == Some(path));
+        self.drives[place..=last.unwrap_or(place)].rotate_left(1);
     }
 
     pub(crate) fn note_sent(&mut self, id: DriveId, serial: u64) {
@@ -233,6 +237,17 @@ mod tests {
             [A, B].into_iter().for_each(|id| roster.raise(id, DriveStage::Removed));
             assert_eq!(roster.wanted_paths().contains("/slot"), is_wanted);
         }
+    }
+
+    #[test]
+    fn the_last_drive_at_a_path_need_not_be_the_last_that_joined() {
+        let older = with(&[(A, "/a"), (B, "/slot")]);
+        let mut roster = older.clone();
+        roster.set_path(A, "/slot");
+        [A, B].into_iter().for_each(|id| roster.raise(id, DriveStage::Removed));
+        roster.dismiss(A);
+        roster.merge(&older);
+        assert!(roster.is_dismissed("/slot"));
     }
 
     #[test]

@@ -68,6 +68,7 @@ impl Copies {
 
     pub fn set_path(&mut self, id: DriveId, path: String) {
         self.roster.set_path(id, &path);
+        self.paths.retain(|_, it| *it != path);
         self.paths.insert(id, path);
     }
 
