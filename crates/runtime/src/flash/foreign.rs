@@ -34,7 +34,14 @@ const NOISE_BYTES: u64 = 20 << 10;
 /// What a format is called, and the offset and bytes of its magic.
 type Signature = (&'static str, u64, &'static [u8]);
 
-const SIGNATURES_AT_START: [Signature; 15] = [
+const SIGNATURES_AT_START: [Signature; 22] = [
+    ("a gzip file", 0, b"\x1f\x8b\x08"),
+    ("an xz file", 0, b"\xfd7zXZ\0"),
+    ("a Zstandard file", 0, b"\x28\xb5\x2f\xfd"),
+    ("a bzip2 file", 4, b"1AY&SY"),
+    ("a zip archive", 0, b"PK\x03\x04"),
+    ("a file that OpenSSL has encrypted", 0, b"Salted__"),
+    ("a SquashFS file system", 0, b"hsqs"),
     ("an XFS file system", 0, b"XFSB"),
     ("a cramfs file system", 0, b"\x45\x3d\xcd\x28"),
     ("a LUKS volume", 0, b"LUKS\xba\xbe"),
@@ -248,6 +255,7 @@ mod tests {
             "mkswap $0",
             "mkswap --pagesize 16384 $0",
             "mkfs.bfs $0",
+            "seq 99999 | gzip | head -c 16384 1<>$0",
             "echo label:sun | sfdisk --wipe never $0",
             "echo start=2048 | sfdisk --wipe never $0",
             "echo label:gpt | sfdisk --wipe never $0",
