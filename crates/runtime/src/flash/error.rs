@@ -71,8 +71,8 @@ pub enum FlashError {
     )]
     NoDirectIo(u64),
     #[error(
-        "a copy has shared its blocks, so its file system no longer writes single sectors safely: \
-         copy it with `cp --reflink=never`, put that copy in its place, and restart the daemon"
+        "a copy shares its blocks, so its file system no longer writes single sectors safely: \
+         delete the copy or move it to another file system, and restart the daemon"
     )]
     SharedBlocks,
     #[error(

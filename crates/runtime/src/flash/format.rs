@@ -163,6 +163,14 @@ pub fn allocate(file: &File, size_bytes: u64, progress: &Progress) -> io::Result
     }
 }
 
+/// Has XFS notice that no copy shares a file's blocks any more. It looks whenever it is asked to unshare
+/// any part, provided that the file has been written back since it was last dirty, which no `fsync` does.
+pub fn forget_deleted_copies(file: &File) -> io::Result<()> {
+    let unshare =
+        || fallocate(file, FallocateFlags::UNSHARE_RANGE | FallocateFlags::KEEP_SIZE, 0, 1);
+    Ok(rustix::fs::syncfs(file).and_then(|()| unshare())?)
+}
+
 /// The offset and length for each call of `fallocate`.
 fn in_steps(bytes: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
     let offsets = bytes.clone().step_by(FALLOCATE_STEP_BYTES as usize);

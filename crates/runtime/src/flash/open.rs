@@ -87,6 +87,10 @@ impl Medium {
             refuse_unless_flash_of(host, path)?;
         }
         let file = claim(path, is_device, progress)?;
+        if has_shared_blocks(&file, settings.sector_bytes) {
+            // If this fails, the file is refused as one that still has a copy.
+            format::forget_deleted_copies(&file).ok();
+        }
         let drive = Access::blocking(&file);
         let opening = Opening { file: &file, drive: &drive, is_device, host, settings, progress };
         let (superblock, is_new) = opening.prepare(purpose)?;

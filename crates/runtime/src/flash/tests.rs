@@ -426,7 +426,7 @@ fn a_file_with_shared_blocks_is_used_if_its_sectors_are_whole_blocks() {
 }
 
 #[test]
-fn a_file_whose_blocks_a_copy_has_shared_is_left_out_until_it_is_copied_in_full() {
+fn a_file_whose_blocks_a_copy_has_shared_is_left_out_until_the_copy_is_gone() {
     let image = Scratch::new();
     File::create(&image.settings.path).unwrap().set_len(320 << 20).unwrap();
     in_file_system(
@@ -446,8 +446,8 @@ fn a_file_whose_blocks_a_copy_has_shared_is_left_out_until_it_is_copied_in_full(
             }
             let refusal = scratch.open().err().unwrap();
             assert!(matches!(refusal, FlashError::SharedBlocks) && refusal.is_device_failure());
-            let contents = fs::read(path).unwrap();
-            fs::remove_file(path).and_then(|()| fs::write(path, contents)).unwrap();
+            // XFS would free a deleted file's blocks a moment later.
+            File::create(path.with_extension("copy")).unwrap();
             assert_eq!(scratch.open().unwrap().superblock, before);
         },
     );
