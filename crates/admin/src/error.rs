@@ -195,7 +195,7 @@ pub enum Error {
     )]
     NoSuchDrive { host: HostId, name: String },
     #[error(
-        "none of {0}'s drives works, so none can record a new one: put the new drive in its `flash` setting in place of the others, and restart its daemon"
+        "none of {0}'s drives works, so none can record a new one: put the new drive in its `flash` setting in place of the others, and restart its daemon. If the path is that of a removed drive, first delete drives.json in its state directory"
     )]
     NoWorkingDrive(HostId),
     #[error(

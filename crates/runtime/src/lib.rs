@@ -29,7 +29,8 @@ pub mod trace;
 
 pub use flash::device::check_io_uring;
 pub use flash::{
-    AddOptions, DriveSlot, FlashContents, FlashError, FlashKeeper, Superblock, examine_flash,
+    AddOptions, DriveSlot, FlashContents, FlashError, FlashKeeper, MountNote, Superblock,
+    examine_flash,
 };
 pub use handle::{Handle, RegistryCall, Stopped, Trace};
 pub use latency::{DiskTraffic, Latencies};

@@ -17,7 +17,7 @@ pub enum FlashError {
     Absent,
     #[error(
         "its file system is not mounted at {}: mount it; if it has been replaced or is gone for \
-         good, delete mounts.json in the state directory and restart the daemon", .0.display()
+         good, correct /etc/fstab, delete mounts.json in the state directory and restart the daemon", .0.display()
     )]
     NotMounted(PathBuf),
     #[error(
@@ -208,6 +208,7 @@ impl FlashError {
                 | Self::TakenOver { .. }
                 | Self::OtherHost(_)
                 | Self::NotADrive
+                | Self::Removed
         )
     }
 

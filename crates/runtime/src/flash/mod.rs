@@ -25,7 +25,7 @@ pub use error::FlashError;
 pub use format::is_blank;
 pub use ledger::LedgerImage;
 pub use open::{FlashContents, Medium, examine_flash, ready_flash};
-pub use set::{AddOptions, DriveSlot, FlashKeeper, Opener};
+pub use set::{AddOptions, DriveSlot, FlashKeeper, MountNote, Opener};
 pub use superblock::{SEGMENTS_OFFSET, Superblock};
 use tandem_protocol::{FlashFailed, FlashOp, OpId, Time, Urgency};
 pub use watch::{Request, Watch};

@@ -9,7 +9,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{Advice, fadvise, ioctl_blksszget, major, minor};
-use tandem_log::{FlashId, HostId};
+use tandem_log::{DriveId, FlashId, HostId};
 
 use super::deadline::Progress;
 use super::device::{Access, direct_io_alignment, has_shared_blocks};
@@ -35,6 +35,14 @@ fn refuse_unless_flash_of(host: HostId, path: &Path) -> Result<(), FlashError> {
         None if !format::was_flash(&file) => Err(FlashError::Foreign),
         _ => Ok(()),
     }
+}
+
+/// The id of the drive at a path. It claims nothing and writes nothing.
+pub(super) fn drive_at(path: &Path) -> Option<DriveId> {
+    let kind = fs::metadata(path).ok()?.file_type();
+    let file = (kind.is_file() || kind.is_block_device()).then(|| File::open(path))?.ok()?;
+    let (found, _) = Superblock::find(&Access::blocking(&file)).ok()??;
+    Some(found.drive)
 }
 
 /// Formatted flash that this process alone has open. Whoever writes to it must sync.

@@ -16,7 +16,7 @@ use tandem_protocol::{
 };
 use tokio::sync::{oneshot, watch};
 
-use super::note::{Noted, is_dismissed};
+use super::note::{Noted, dismissed_drives, is_dismissed};
 use super::reopen::{OpenNode, Reopener};
 use super::start::standing;
 use super::{Found, OpenDrive, Opener, config_of, node_at, text_of};
@@ -216,7 +216,8 @@ impl Bay {
                 Some(&it.path) == path.as_ref() && it.requests.is_none() && it.drive.is_some()
             };
             let stuck = state.opened.iter().any(is_stuck).then(|| FlashError::Unfinished.into());
-            DriveSlot { id, path, is_open: false, error: error.or(stuck) }
+            let never_tried = self.set.is_none().then(|| FlashError::RunWithoutFlash.into());
+            DriveSlot { id, path, is_open: false, error: error.or(stuck).or(never_tried) }
         };
         let mut slots = Vec::from_iter(state.in_use().map(|it| DriveSlot {
             id: Some(it.id),
@@ -367,7 +368,9 @@ impl Bay {
 
         let mut settings = self.opener.settings_for(path);
         settings.size_bytes = asked.and_then(|it| it.size_bytes).or(settings.size_bytes);
-        match self.opener.open(&settings, Purpose::Follow) {
+        let mut dismissed = dismissed_drives(roster, &self.dismissed);
+        dismissed.retain(|_| asked.is_none());
+        match self.opener.open_unless_dismissed(&settings, Purpose::Follow, dismissed) {
             Ok(drive) if drive.superblock.flash != set.flash => {
                 let theirs = drive.ledger.as_ref().map(|it| it.bound_to().or(cluster));
                 (theirs == Some(cluster)).then_some(()).ok_or(FlashError::OtherCluster)?;

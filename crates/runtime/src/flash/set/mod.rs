@@ -22,14 +22,15 @@ use std::time::Duration;
 
 pub use bay::{AddOptions, DriveSlot};
 pub use keeper::FlashKeeper;
+pub use mounts::MountNote;
 pub use start::Found;
-use tandem_log::{FlashId, HostId};
+use tandem_log::{DriveId, FlashId, HostId};
 use tandem_protocol::{DriveConfig, DriveLedger};
 
 use self::hung::{Attempt, HungDevices};
-use self::mounts::MountNote;
 use self::note::RosterNote;
 use super::device::{Drive, Poller, answers};
+use super::open::drive_at;
 use super::purpose::Purpose;
 use super::{FlashError, LedgerImage, Medium, Superblock, Watch, deadline, ready_flash};
 use crate::{FlashSettings, Settings};
@@ -94,6 +95,16 @@ impl Opener {
     }
 
     fn open(&self, settings: &FlashSettings, purpose: Purpose) -> Result<OpenDrive, FlashError> {
+        self.open_unless_dismissed(settings, purpose, Vec::new())
+    }
+
+    /// Opening a drive writes to it, and one that the operator has removed is no longer the host's.
+    fn open_unless_dismissed(
+        &self,
+        settings: &FlashSettings,
+        purpose: Purpose,
+        dismissed: Vec<DriveId>,
+    ) -> Result<OpenDrive, FlashError> {
         let (Self { host, poller, hung, mounts, .. }, settings) = (self.clone(), settings.clone());
         let path = settings.path.clone();
         let attempt = Attempt::default();
@@ -108,6 +119,11 @@ impl Opener {
                 return Err(FlashError::Unfinished);
             }
             mounts.refuse_if_unmounted(&settings.path)?;
+            if !dismissed.is_empty()
+                && drive_at(&settings.path).is_some_and(|it| dismissed.contains(&it))
+            {
+                return Err(FlashError::Removed);
+            }
             let medium = Medium::open(host, &settings, purpose, progress)?;
             if let Err(error) = mounts.record(&settings.path) {
                 tracing::warn!(%error, "cannot note which file system the flash is on");

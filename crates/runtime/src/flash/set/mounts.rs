@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statfs, statvfs, statx};
 use serde::{Deserialize, Serialize};
 
 use super::note::write_durably;
@@ -16,6 +17,8 @@ use crate::flash::FlashError;
 #[derive(Clone, Default)]
 pub struct MountNote {
     file: Option<PathBuf>,
+    /// Speaks for the files that the note lacks, as after an upgrade.
+    pub(super) fstab: PathBuf,
     writing: Arc<Mutex<()>>,
 }
 
@@ -25,13 +28,19 @@ struct Mount {
     /// Tells the file system from the folder under it, which a sandbox binds onto itself. Unlike a
     /// device number, or the `f_fsid` that XFS makes of that, it is the same after a reboot.
     root_inode: u64,
+    /// Tells it from another file system of its kind, whose root has the same inode.
+    #[serde(default)]
+    file_system: Option<u64>,
 }
 
 impl MountNote {
+    /// Without a state directory, nothing is noted or refused.
     pub fn new(state_dir: Option<&Path>) -> Self {
-        Self { file: state_dir.map(|dir| dir.join("mounts.json")), ..Self::default() }
+        let file = state_dir.map(|dir| dir.join("mounts.json"));
+        Self { file, fstab: "/etc/fstab".into(), writing: Arc::default() }
     }
 
+    /// Fails unless the path leads to the file system that the flash should be on.
     pub fn refuse_if_unmounted(&self, flash: &Path) -> Result<(), FlashError> {
         let Some(file) = &self.file else { return Ok(()) };
         let is_missing = flash.try_exists().is_ok_and(|exists| !exists);
@@ -39,6 +48,11 @@ impl MountNote {
             Err(error) if is_missing => return Err(FlashError::MountsUnknown(error)),
             mounts => mounts.unwrap_or_default().remove(flash),
         };
+        if mount.is_none() && is_missing {
+            return self
+                .unmounted_in_fstab(flash)
+                .map_or(Ok(()), |it| Err(FlashError::NotMounted(it)));
+        }
         // What has the note itself is mounted, even if it has been copied to another file system.
         let has_the_note =
             |it: &Mount| file.canonicalize().is_ok_and(|file| file.starts_with(&it.point));
@@ -50,20 +64,35 @@ impl MountNote {
             Err(error) if error.kind() == io::ErrorKind::NotFound => false,
             found => found?.ino() == mount.root_inode,
         };
-        match has_its_root && (!is_missing || is_mount_point(&mount.point)) {
-            true => Ok(()),
-            false => Err(FlashError::NotMounted(mount.point)),
-        }
+        let is_mounted = match mount.file_system {
+            Some(id) => file_system_at(&mount.point) == Some(id),
+            None => !is_missing || is_mount_point(&mount.point) == Some(true),
+        };
+        (has_its_root && is_mounted).then_some(()).ok_or(FlashError::NotMounted(mount.point))
+    }
+
+    fn unmounted_in_fstab(&self, flash: &Path) -> Option<PathBuf> {
+        let table = fs::read_to_string(&self.fstab).ok()?;
+        let real = flash.ancestors().find_map(|it| it.canonicalize().ok())?;
+        let rows = table.lines().filter(|it| !it.trim_start().starts_with('#'));
+        rows.filter_map(|it| {
+            Some(PathBuf::from(it.split_whitespace().nth(1)?.replace("\\040", " ")))
+        })
+        .filter(|point| point.parent().is_some())
+        .filter(|point| flash.starts_with(point) || real.starts_with(point))
+        .find(|point| !point.exists() || is_mount_point(point) == Some(false))
     }
 
     /// Call it before the flash takes a record.
     pub fn record(&self, flash: &Path) -> io::Result<()> {
         let Some(file) = self.file.as_ref().filter(|_| flash.is_file()) else { return Ok(()) };
         let real = flash.canonicalize()?;
-        let Some(point) = real.ancestors().skip(1).find(|it| is_mount_point(it)) else {
+        let Some(point) = real.ancestors().skip(1).find(|it| is_mount_point(it) == Some(true))
+        else {
             return Ok(());
         };
-        let mount = Mount { point: point.into(), root_inode: fs::metadata(point)?.ino() };
+        let (root_inode, file_system) = (fs::metadata(point)?.ino(), file_system_at(point));
+        let mount = Mount { point: point.into(), root_inode, file_system };
         let _alone = self.writing.lock().expect("a panic ends the daemon");
         let mut mounts = read(file).unwrap_or_default();
         if mounts.insert(flash.into(), mount.clone()) == Some(mount) {
@@ -84,9 +113,24 @@ fn read(file: &Path) -> io::Result<BTreeMap<PathBuf, Mount>> {
     }
 }
 
-fn is_mount_point(path: &Path) -> bool {
-    statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
-        .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+/// `None` if the kernel does not say.
+fn is_mount_point(path: &Path) -> Option<bool> {
+    let found = statx(CWD, path, AtFlags::empty(), StatxFlags::empty()).ok()?;
+    let has_it = |attributes: StatxAttributes| attributes.contains(StatxAttributes::MOUNT_ROOT);
+    has_it(found.stx_attributes_mask).then(|| has_it(found.stx_attributes))
+}
+
+/// A number that a file system gets when it is made, and keeps through reboots.
+fn file_system_at(point: &Path) -> Option<u64> {
+    match statfs(point).ok()?.f_type {
+        // These make it of their UUID.
+        libc::EXT4_SUPER_MAGIC | libc::BTRFS_SUPER_MAGIC => Some(statvfs(point).ok()?.f_fsid),
+        libc::XFS_SUPER_MAGIC => {
+            let made = fs::metadata(point).and_then(|it| it.created()).ok()?;
+            Some(made.duration_since(UNIX_EPOCH).ok()?.as_nanos() as u64)
+        }
+        _ => None,
+    }
 }
 
 /// False once the operator has pointed a link in the path elsewhere.

@@ -44,10 +44,6 @@ impl Noted {
         self.drives().any(|it| it.path == Some(text_of(path)))
     }
 
-    pub fn has_dismissed(&self, drive: DriveId) -> bool {
-        self.drives().any(|it| it.id == drive && it.is_dismissed)
-    }
-
     pub fn is_dismissed(&self, path: &Path) -> bool {
         is_dismissed(&self.roster, &self.dismissed, path)
     }
@@ -58,6 +54,11 @@ pub fn is_dismissed(roster: &Roster, earlier: &[RosterEntry], path: &Path) -> bo
     let path = text_of(path);
     let has_path = |drives: &[RosterEntry]| drives.iter().any(|it| it.path.as_ref() == Some(&path));
     roster.is_dismissed(&path) || (has_path(earlier) && !has_path(roster.entries()))
+}
+
+/// The drives that the operator removed, from this set or from an `earlier` one.
+pub fn dismissed_drives(roster: &Roster, earlier: &[RosterEntry]) -> Vec<DriveId> {
+    earlier.iter().chain(roster.entries()).filter(|it| it.is_dismissed).map(|it| it.id).collect()
 }
 
 impl RosterNote {

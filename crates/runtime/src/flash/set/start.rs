@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use tandem_log::{FlashId, Geometry};
 use tandem_protocol::{DriveConfig, DriveLedger, Roster, RosterEntry, Standing};
 
-use super::note::Noted;
+use super::note::{Noted, dismissed_drives};
 use super::{OpenDrive, Opener, config_of, node_at};
 use crate::flash::purpose::Purpose;
 use crate::flash::{FlashError, Superblock};
@@ -86,10 +86,11 @@ impl Opener {
 
 impl<'a> Search<'a> {
     fn open_all(&mut self, paths: Vec<PathBuf>) {
-        let opener = self.opener;
+        let (opener, noted) = (self.opener, &self.noted);
         let open = |path: PathBuf| {
             let purpose = if opener.is_configured(&path) { Purpose::Keep } else { Purpose::Follow };
-            (opener.open(&opener.settings_for(&path), purpose), path)
+            let dismissed = dismissed_drives(&noted.roster, &noted.dismissed);
+            (opener.open_unless_dismissed(&opener.settings_for(&path), purpose, dismissed), path)
         };
         std::thread::scope(|scope| {
             for thread in Vec::from_iter(paths.into_iter().map(|it| scope.spawn(move || open(it))))
@@ -135,9 +136,9 @@ impl<'a> Search<'a> {
 
     /// The configured paths that should have a drive.
     fn wanted_paths(&self) -> Vec<&'a Path> {
-        let is_wanted = |path: &&Path| match self.intact.iter().find(|it| it.path == *path) {
-            Some(drive) if self.noted.has_dismissed(drive.superblock.drive) => false,
-            _ => !self.noted.is_dismissed(path),
+        let is_wanted = |path: &&Path| {
+            !matches!(self.errors.get(*path), Some(FlashError::Removed))
+                && !self.noted.is_dismissed(path)
         };
         self.opener.configured_paths().filter(is_wanted).collect()
     }
@@ -160,10 +161,8 @@ impl<'a> Search<'a> {
     /// The set to run with, of those that have a member here. That is the one whose ledger is newest,
     /// since release 0.3.0 changes sets without a note. The note decides where the ledgers cannot.
     fn newest_set(&self) -> Result<Option<FlashId>, Error> {
-        let members = self.intact.iter().filter(|it| {
-            is_member(&self.roster(it.superblock.flash), it)
-                && self.noted.dismissed.iter().all(|gone| gone.id != it.superblock.drive)
-        });
+        let members =
+            self.intact.iter().filter(|it| is_member(&self.roster(it.superblock.flash), it));
         let is_noted = |drive: &OpenDrive| drive.superblock.flash == self.noted.flash;
         let rank = |it: &&OpenDrive| {
             let position = it.ledger.as_ref().map(DriveLedger::position);
@@ -229,7 +228,9 @@ impl<'a> Search<'a> {
         let obstacle = self.errors.iter().find(|(path, error)| self.may_hide_a_member(path, error));
         let obstacle = obstacle.map(|(path, _)| path.clone());
         let Self { opener, mut errors, .. } = self;
-        errors.retain(|_, error| !matches!(error, FlashError::Blank | FlashError::Damaged));
+        errors.retain(|_, error| {
+            !matches!(error, FlashError::Blank | FlashError::Damaged | FlashError::Removed)
+        });
         if errors.keys().any(|path| !opener.is_configured(path)) {
             tracing::error!(
                 "if the drives that the config does not list are gone for good, delete drives.json in the state directory, and restart the daemon"

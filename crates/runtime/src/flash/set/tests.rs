@@ -1,6 +1,7 @@
 //! What a start does before any roster exists. The end-to-end tests have the rest.
 
 use std::os::unix::fs::FileExt;
+use std::time::UNIX_EPOCH;
 
 use super::*;
 use crate::Error;
@@ -143,8 +144,11 @@ fn a_drive_that_was_removed_stays_out_of_every_later_set_erased_or_not() {
         if is_erased {
             fs::write(removed, "").unwrap();
         }
+        let untouched = fs::File::open(removed).unwrap();
+        untouched.set_modified(UNIX_EPOCH).unwrap();
         assert_eq!(members_with_note(state.path(), &[removed, other]), [other]);
         assert_eq!(members_with_note(state.path(), &[other, removed]), [other]);
+        assert_eq!(untouched.metadata().unwrap().modified().unwrap(), UNIX_EPOCH);
         fs::remove_file(other).unwrap();
     }
 }
@@ -197,13 +201,14 @@ fn no_set_is_founded_while_a_member_may_be_late_at_a_removed_or_an_unlisted_path
     assert_eq!(members(&[path(&new)]), [path(&new)]);
 }
 
+fn shell(script: &str, args: [&Path; 2]) -> bool {
+    std::process::Command::new("sh").args(["-c", script]).args(args).status().unwrap().success()
+}
+
 #[test]
 fn a_file_whose_file_system_is_not_mounted_is_waited_for_and_a_deleted_one_is_made_anew() {
     let [state, real, point] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-    let run = |script| {
-        let mut shell = std::process::Command::new("sh");
-        shell.args(["-c", script]).args([real.path(), point.path()]).status().unwrap().success()
-    };
+    let run = |script| shell(script, [real.path(), point.path()]);
     if !run("mount --bind $0 $1") {
         return crate::flash::tests::skip("root");
     }
@@ -220,10 +225,7 @@ fn a_file_whose_file_system_is_not_mounted_is_waited_for_and_a_deleted_one_is_ma
 fn neither_a_sandbox_nor_an_earlier_file_passes_for_a_file_system_that_is_not_mounted() {
     for has_earlier_file in [false, true] {
         let [state, real, point] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-        let run = |script| {
-            let mut shell = std::process::Command::new("sh");
-            shell.args(["-c", script]).args([real.path(), point.path()]).status().unwrap().success()
-        };
+        let run = |script| shell(script, [real.path(), point.path()]);
         let flash = point.path().join("flash");
         let opener = Opener { mounts: MountNote::new(Some(state.path())), ..opener(&[&flash]) };
         let is_used_and_ready = || {
@@ -243,5 +245,41 @@ fn neither_a_sandbox_nor_an_earlier_file_passes_for_a_file_system_that_is_not_mo
             assert!(run("umount --lazy $1"));
             assert_eq!((while_mounted, is_used_and_ready()), ((is_real, is_real), (false, false)));
         }
+    }
+}
+
+#[test]
+fn another_file_system_of_the_same_kind_does_not_pass_for_the_one_with_the_flash() {
+    for make in
+        ["truncate -s 32M $0 $1 && mkfs=mkfs.ext4", "truncate -s 320M $0 $1 && mkfs=mkfs.xfs"]
+    {
+        let [state, point] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [real, other] = ["real", "other"].map(|name| state.path().join(name));
+        if !shell(&format!("{make} && $mkfs -q $0 && $mkfs -q $1"), [&real, &other]) {
+            return crate::flash::tests::skip("e2fsprogs and xfsprogs");
+        }
+        let flash = point.path().join("flash");
+        for (image, is_real) in [(&real, true), (&other, false), (&real, true)] {
+            if !shell("mount -o loop $0 $1", [image, point.path()]) {
+                return crate::flash::tests::skip("root and loop devices");
+            }
+            let outcome = (members_with_note(state.path(), &[&flash]).len() == 1, flash.exists());
+            assert!(shell("umount --lazy $1", [image, point.path()]));
+            assert_eq!(outcome, (is_real, is_real), "{make}");
+        }
+    }
+}
+
+#[test]
+fn a_first_start_makes_no_file_where_fstab_has_a_file_system_that_is_not_mounted() {
+    let [state, point] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let flash = point.path().join("tandem/flash");
+    let mut opener = Opener { mounts: MountNote::new(Some(state.path())), ..opener(&[&flash]) };
+    opener.mounts.fstab = state.path().join("fstab");
+    for (source, is_used) in [("LABEL=flash", false), ("#LABEL=flash", true)] {
+        let table = format!("LABEL=root / ext4\n{source} {} xfs nofail", point.path().display());
+        fs::write(&opener.mounts.fstab, table).unwrap();
+        let members = opener.find_members().unwrap().members;
+        assert_eq!((!members.is_empty(), flash.exists()), (is_used, is_used));
     }
 }
