@@ -14,7 +14,8 @@ fn cluster() -> Result<Cluster> {
 /// Waits until one of h1's findings has this check, this verdict and these words.
 fn expect(cluster: &Cluster, check: &str, verdict: &str, words: &str) -> Result<()> {
     wait_for(&format!("{check} to say {words}"), || {
-        let output = cluster.command(&["doctor", "--host", "h1", "--json"]).output()?;
+        let mut doctor = cluster.command(&["doctor", "--host", "h1", "--json"]);
+        let output = doctor.env("STATE_DIRECTORY", cluster.dir().join("state/h1")).output()?;
         let findings = serde_json::from_slice::<Value>(&output.stdout)?["findings"].take();
         let all = || findings.as_array().into_iter().flatten();
         assert_eq!(output.status.success(), all().all(|it| it["verdict"] != "failed"));
@@ -157,4 +158,13 @@ fn flash_in_memory_is_refused_except_beside_the_test_array() -> Result<()> {
     ensure!(cluster.start("h1").is_err(), "h1 has started");
     ensure!(cluster.log("h1")?.contains("a power cut would lose acknowledged writes"));
     Ok(())
+}
+
+#[test]
+fn it_does_not_call_flash_blank_whose_file_system_is_not_mounted() -> Result<()> {
+    let cluster = cluster()?;
+    let note = r#"{ "/tandem-mount/flash": { "point": "/tandem-mount", "root_inode": 2 } }"#;
+    fs::write(cluster.dir().join("state/h1/mounts.json"), note)?;
+    set(&cluster, "flash", "/tandem-mount/flash")?;
+    expect(&cluster, "flash", "failed", "is not mounted at /tandem-mount")
 }

@@ -14,6 +14,7 @@ mod watchdog;
 use std::convert::Infallible;
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, mpsc};
 
@@ -56,6 +57,11 @@ fn start_afresh(cores: &CpuSet) -> anyhow::Result<Infallible> {
     Err(program.exec().into())
 }
 
+/// The unit's `StateDirectory`, as systemd names it.
+pub fn state_dir() -> Option<PathBuf> {
+    std::env::split_paths(&std::env::var_os("STATE_DIRECTORY")?).next()
+}
+
 fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
     let config = global.load_config()?;
     let section = config.host(host)?;
@@ -81,9 +87,7 @@ fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
         listen,
         flash: section.flash_settings(&config),
         socket_dir: section.socket_dir.clone(),
-        // This is how systemd names the unit's `StateDirectory`.
-        state_dir: std::env::var_os("STATE_DIRECTORY")
-            .and_then(|list| std::env::split_paths(&list).next()),
+        state_dir: state_dir(),
         credentials: credentials.clone(),
         tuning: config.tuning,
         polling: section.polling,

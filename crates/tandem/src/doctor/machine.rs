@@ -10,11 +10,13 @@ use rustix::thread::{Pid, sched_getaffinity};
 use tandem_admin::problems::{count, some_of};
 use tandem_admin::units::format_size;
 use tandem_frontend::Addresses;
-use tandem_runtime::{FlashContents, FlashSettings, check_io_uring, examine_flash};
+use tandem_runtime::{FlashContents, FlashSettings, MountNote, check_io_uring, examine_flash};
 
 use super::{Finding, Subject, failed, is_denied, ok, refused, warning};
 use crate::daemon::cores::{Machine, Placement, confine_to};
 
+/// The `StateDirectory` of tandem-host.service.
+const UNITS_STATE_DIR: &str = "/var/lib/tandem";
 /// The magic numbers of tmpfs and ramfs.
 const IN_MEMORY: [u64; 2] = [0x0102_1994, 0x8584_58f6];
 
@@ -78,7 +80,9 @@ pub fn flash(subject: &Subject) -> Vec<Finding> {
 fn drive(subject: &Subject, settings: &FlashSettings) -> Vec<Finding> {
     let Subject { name, section, .. } = subject;
     let (path, shown) = (&settings.path, settings.path.display());
-    let mut findings = vec![match examine_flash(*name, settings) {
+    let state_dir = crate::daemon::state_dir().unwrap_or(UNITS_STATE_DIR.into());
+    let mounted = MountNote::new(Some(&state_dir)).refuse_if_unmounted(path);
+    let mut findings = vec![match mounted.and_then(|()| examine_flash(*name, settings)) {
         Err(error) => return vec![refused(format!("{shown}: {error}"))],
         Ok(FlashContents::Formatted(bytes)) => {
             ok(format!("{shown} is {name}'s, with {}", format_size(bytes)))
