@@ -171,6 +171,7 @@ class Site:
         file = self.etc(n) / "host.env"
         return {
             **os.environ,
+            "TANDEM_FLASH_IN_MEMORY": "1",
             "TANDEM_CONFIG": str(self.etc(n) / "tandem.toml"),
             **(dict([file.read_text().strip().split("=")]) if file.exists() else {}),
         }

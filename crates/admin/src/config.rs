@@ -21,6 +21,10 @@ use tandem_tls::{Credentials, Role, TlsError};
 use crate::flash_paths;
 use crate::units::{deserialize_size, time};
 
+/// The variable that, if it is 1, lets a trial keep flash in memory. It is no setting, because a trial's
+/// config gets copied to real hosts.
+pub const FLASH_IN_MEMORY: &str = "TANDEM_FLASH_IN_MEMORY";
+
 /// What concerns the whole cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Documented, DocumentedFields)]
 #[serde(deny_unknown_fields)]
@@ -170,7 +174,8 @@ impl HostSection {
             path: path.clone(),
             size_bytes: self.flash_size,
             sector_bytes: self.flash_sector_size,
-            may_be_in_memory: config.array.is_some(),
+            may_be_in_memory: config.array.is_some()
+                && std::env::var_os(FLASH_IN_MEMORY).is_some_and(|it| it == "1"),
             latency: self.flash_latency,
             stand_in: self.flash_stand_in,
         }))

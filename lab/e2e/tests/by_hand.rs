@@ -7,6 +7,7 @@ use std::process::Command;
 
 use anyhow::{Result, bail, ensure};
 use serde_json::Value;
+use tandem_admin::config::FLASH_IN_MEMORY;
 use tandem_cluster::etcd::{Ensemble, Member};
 use tandem_cluster::harness::{KillOnDrop, TIMEOUT, run_tool, wait_guarded};
 use tandem_guest::Client;
@@ -43,7 +44,10 @@ impl Daemons {
 
 fn tandem(dir: &Path, line: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_e2e-tandem"));
-    command.env("TANDEM_CONFIG", dir.join("tandem.toml")).args(line.split(' '));
+    command
+        .env("TANDEM_CONFIG", dir.join("tandem.toml"))
+        .env(FLASH_IN_MEMORY, "1")
+        .args(line.split(' '));
     command
 }
 

@@ -3,9 +3,10 @@
 use std::fs;
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::Value;
-use tandem_cluster::harness::{Cluster, wait_for};
+use tandem_admin::config::FLASH_IN_MEMORY;
+use tandem_cluster::harness::{Cluster, KillOnDrop, wait_for};
 
 fn cluster() -> Result<Cluster> {
     Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).hosts(2).flash_size("32M").up()
@@ -97,7 +98,8 @@ fn findings_after(cluster: &Cluster, mistake: &str) -> Result<Vec<String>> {
     );
     let mut unshare = Command::new("unshare");
     unshare.args(["--mount", "sh", "-ec", &script, env!("CARGO_BIN_EXE_e2e-tandem")]);
-    let output = unshare.arg(cluster.dir().join("machines/h1.tar")).output()?;
+    let output =
+        unshare.env(FLASH_IN_MEMORY, "1").arg(cluster.dir().join("machines/h1.tar")).output()?;
     ensure!(!output.stdout.is_empty(), "{output:?}");
     let findings = serde_json::from_slice::<Value>(&output.stdout)?["findings"].take();
     let found = findings.as_array().into_iter().flatten().filter_map(|it| it["found"].as_str());
@@ -148,11 +150,18 @@ fn a_host_with_another_sector_size_is_refused_until_the_whole_cluster_has_it() -
 }
 
 #[test]
-fn flash_in_memory_is_refused_except_beside_the_test_array() -> Result<()> {
+fn flash_in_memory_is_refused_except_in_a_trial_that_asks_for_it() -> Result<()> {
     let (cluster, memory) = (cluster()?, tempfile::tempdir_in("/dev/shm")?);
     cluster.kill("h1")?;
     set(&cluster, "flash", &*memory.path().join("flash").to_string_lossy())?;
     expect(&cluster, "flash", "warning", "it is in memory")?;
+    let log = cluster.dir().join("by-hand.log");
+    let mut by_hand = cluster.command(&["host", "run", "h1"]);
+    by_hand.env_remove(FLASH_IN_MEMORY).stderr(fs::File::create(&log)?);
+    let mut daemon = KillOnDrop(by_hand.spawn()?);
+    wait_for("a refusal", || daemon.try_wait()?.context("h1 runs"))?;
+    ensure!(fs::read_to_string(log)?.contains("a power cut would lose acknowledged writes"));
+
     cluster.edit_config(|config| drop(config.remove("array")))?;
     expect(&cluster, "flash", "failed", "it is in memory")?;
     ensure!(cluster.start("h1").is_err(), "h1 has started");

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use busy_guests::{HOSTS, tandem, under_load};
 use serde_json::Value;
+use tandem_admin::config::FLASH_IN_MEMORY;
 use tandem_cluster::harness::{Cluster, DiskView, San, TIMEOUT, wait_for, wait_until};
 use tandem_guest::Client;
 use tandem_protocol::FORMATS;
@@ -310,7 +311,11 @@ fn flash_of_another_cluster_commits_no_upgrade_in_a_recovery() -> Result<()> {
     }
     std::fs::write(cluster.flash_path("h4")?, std::fs::read(other.flash_path("h4")?)?)?;
     let mut daemon = std::process::Command::new(TANDEM);
-    daemon.arg("--config").arg(cluster.config_path()).args(["host", "run", "h4"]);
+    daemon
+        .arg("--config")
+        .arg(cluster.config_path())
+        .args(["host", "run", "h4"])
+        .env(FLASH_IN_MEMORY, "1");
     let _daemon = tandem_cluster::harness::KillOnDrop(daemon.spawn()?);
     let status = || tandem(&cluster, &["--json", "status"]).unwrap_or_default();
     wait_until("h4 to answer", || status().contains("this flash is foreign"))?;

@@ -77,7 +77,8 @@ pub enum FlashError {
     SharedBlocks,
     #[error(
         "it is in memory, so a power cut would lose acknowledged writes: move it to a drive. Only a \
-         trial, whose config has the test array's [array] section, may keep flash in memory"
+         trial, whose config has the test array's [array] section and whose daemon has \
+         TANDEM_FLASH_IN_MEMORY=1, may keep flash in memory"
     )]
     InMemory,
     #[error(

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use tandem_admin::config::FLASH_IN_MEMORY;
 
 use super::{Cluster, wait_for};
 use crate::binaries::OVERRIDE_VARIABLE;
@@ -75,6 +76,7 @@ impl Cluster {
     /// `tandem ARGS` for this cluster, not yet started.
     pub fn command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(&self.binary);
+        command.env(FLASH_IN_MEMORY, "1");
         command.env("TANDEM_CONFIG", self.config_path()).args(args).stdin(Stdio::null());
         command
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use tandem_admin::Config;
+use tandem_admin::config::FLASH_IN_MEMORY;
 use tandem_array::{ArrayAdmin, ClientOptions, VolumeFault, VolumeUri};
 use tandem_tls::Role;
 use tempfile::TempPath;
@@ -130,7 +131,7 @@ impl Cluster {
             .context("the daemon needs namespaces of its own: run this test as root")?;
         let mut command = Command::new("setpriv");
         command.args("--pdeathsig KILL unshare --pid --mount-proc --kill-child".split(' '));
-        command.arg(&self.binary).args(["host", "run", host, "--config"]);
+        command.arg(&self.binary).env(FLASH_IN_MEMORY, "1").args(["host", "run", host, "--config"]);
         let daemon = KillOnDrop(command.arg(self.config_path()).stdin(Stdio::null()).spawn()?);
         self.wait_until_up(host)?;
         Ok(daemon)

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
+use tandem_admin::config::FLASH_IN_MEMORY;
 use tempfile::TempDir;
 use toml::Table;
 
@@ -80,7 +81,7 @@ impl Cluster {
             command.args(["netns", "exec", &netns]).arg(&self.binary);
         }
         command.args(["host", "run", host, "--config"]).arg(path("tandem.toml"));
-        command.env_remove("NOTIFY_SOCKET").env_remove("TANDEM_LOG");
+        command.env_remove("NOTIFY_SOCKET").env_remove("TANDEM_LOG").env(FLASH_IN_MEMORY, "1");
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(path("log"))?);
         Ok(Twin { process: KillOnDrop(command.spawn()?), dir })
     }

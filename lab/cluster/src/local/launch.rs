@@ -6,6 +6,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail};
 use tandem_admin::Config;
+use tandem_admin::config::FLASH_IN_MEMORY;
 
 use super::dir::{ClusterDir, State};
 use super::service::{ETCD_PEER_PORT, ETCD_PORT};
@@ -52,7 +53,7 @@ pub(super) fn launch(
             command.env_remove(name);
         }
     }
-    command.env("STATE_DIRECTORY", dir.state_directory(service));
+    command.env("STATE_DIRECTORY", dir.state_directory(service)).env(FLASH_IN_MEMORY, "1");
     // A test may run a libvirtd for this host there. The machine's own is none of the cluster's business.
     let libvirt = dir.path().join(format!("{service}/run/libvirt/libvirt-sock-ro"));
     command.env("LIBVIRT_DEFAULT_URI", format!("qemu+unix:///system?socket={}", libvirt.display()));
