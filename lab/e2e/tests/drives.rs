@@ -5,6 +5,7 @@ mod busy_guests;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, symlink};
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +14,7 @@ use serde_json::Value;
 use tandem_admin::api::DriveState::{self, Failing, Missing, Old, Unused, Working};
 use tandem_admin::api::DriveStatus;
 use tandem_cluster::harness::{
-    Cluster, FaultyFile, FileMode, LoopDevice, TIMEOUT, wait_for, wait_until,
+    Cluster, FaultyFile, FileMode, LoopDevice, TIMEOUT, run_tool, wait_for, wait_until,
 };
 use tandem_guest::{Client, Stamp};
 
@@ -190,6 +191,19 @@ fn a_removal_moves_the_only_copy_to_the_other_drives() -> Result<()> {
     leave_h1_the_only_copy(&cluster, || Ok(fs::remove_file(old)?))?;
     check(&cluster, 6, 1)?;
     ensure!(!Path::new(old).exists(), "a removed drive was made again");
+    Ok(())
+}
+
+#[test]
+fn the_removal_of_a_working_drive_does_not_succeed_before_the_host_has_noted_it() -> Result<()> {
+    let cluster = cluster(2, 2)?;
+    let path = &paths(&cluster, "h1")?[1];
+    wait_for_drive(&cluster, "h1", path, Working)?;
+    // Nobody reads this pipe, so the next write of the note hangs.
+    let draft = cluster.dir().join("state/h1/drives.new");
+    wait_for("the pipe", || run_tool(Command::new("mkfifo").arg(&draft)))?;
+    let refusal = cluster.refusal(&["host", "drive", "remove", "h1", path, "--timeout", "8s"])?;
+    ensure!(refusal.contains("gave up after"), "{refusal}");
     Ok(())
 }
 

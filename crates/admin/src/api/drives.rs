@@ -77,8 +77,6 @@ impl DriveState {
 impl DriveStatus {
     fn new(slot: DriveSlot, reports: &[DriveReport]) -> Self {
         let report = reports.iter().find(|it| slot.is_open && Some(it.id) == slot.id);
-        let can_list =
-            |it: &DriveReport| it.stage == Some(DriveStage::Member) && it.state.is_working();
         let (state, detail) = match (report, slot.error.as_deref()) {
             (Some(report), _) => match report.state {
                 FlashState::Suspect(why) | FlashState::Failed(why) => {
@@ -86,7 +84,9 @@ impl DriveStatus {
                 }
                 FlashState::Working if report.is_leaving => (DriveState::Leaving, None),
                 FlashState::Working if report.is_read => (DriveState::Working, None),
-                FlashState::Working if report.stage.is_none() && !reports.iter().any(can_list) => {
+                FlashState::Working
+                    if report.stage.is_none() && !reports.iter().any(is_working_member) =>
+                {
                     (DriveState::Unused, Some(CANNOT_JOIN.into()))
                 }
                 FlashState::Working => (DriveState::Starting, None),
@@ -112,6 +112,10 @@ impl DriveStatus {
     pub fn name(&self) -> &str {
         self.path.as_ref().or(self.id.as_ref()).map_or("", String::as_str)
     }
+}
+
+fn is_working_member(drive: &DriveReport) -> bool {
+    drive.stage == Some(DriveStage::Member) && drive.state.is_working()
 }
 
 fn describe(error: &FlashError) -> String {
@@ -205,13 +209,16 @@ pub(super) async fn add(
 ))]
 pub(super) async fn remove(State(daemon): State<Arc<Daemon>>, body: Bytes) -> Answer<Json<String>> {
     let DriveRemoval { drive: name, force } = from_json(&body)?;
-    daemon.report().await?;
+    let drives = daemon.report().await?.drives;
     let drive = daemon.drive_named(name).await?;
     if !daemon.flash.can_start_without(drive) {
         return Err(Error::OtherDrivesUnlisted(daemon.host).into());
     }
     daemon.handle.command(Command::RemoveDrive { drive, force }).await??;
-    daemon.flash.closed(drive).await;
+    daemon
+        .flash
+        .closed(drive, drives.iter().any(|it| it.id == drive && is_working_member(it)))
+        .await;
     Ok(Json(drive.to_string()))
 }
 

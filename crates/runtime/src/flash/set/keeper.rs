@@ -21,7 +21,7 @@ use crate::flash::{FlashError, Request};
 
 /// How long the news of a format waits for a device that does not answer.
 const RAISE_LIMIT: Duration = Duration::from_secs(10);
-/// How long a removal waits for the drive to be closed. One that hangs never is.
+/// How long a removal waits for a drive that had failed to be closed. One that hangs never is.
 const CLOSE_LIMIT: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(20);
 
@@ -153,14 +153,15 @@ impl FlashKeeper {
             || others.any(|it| self.0.opener.is_configured(&it.path))
     }
 
-    /// Waits a little until a drive that the operator has removed is free for others to use.
-    pub async fn closed(&self, id: DriveId) {
+    /// Waits until a drive that the operator has removed is free for others to use. For one that was
+    /// not working, it waits only a little.
+    pub async fn closed(&self, id: DriveId, was_working: bool) {
         let is_open = || self.0.state().opened.iter().any(|it| it.id == id && !it.is_closed);
         let closing = async {
             while is_open() || self.0.state().has_yet_to_note_dismissal(id) {
                 sleep(POLL).await;
             }
         };
-        timeout(CLOSE_LIMIT, closing).await.ok();
+        timeout(if was_working { Duration::MAX } else { CLOSE_LIMIT }, closing).await.ok();
     }
 }
