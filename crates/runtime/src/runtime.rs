@@ -79,7 +79,10 @@ impl Runtime {
     pub fn open(settings: Settings) -> Result<Self, Error> {
         let kept_sockets = SocketStore::from_systemd();
         let opener = Opener::new(&settings);
-        let found = opener.find_members()?;
+        let found = match settings.is_flash_retired {
+            true => opener.no_members(Default::default())?,
+            false => opener.find_members()?,
+        };
         let (flash, geometry, drives) = (found.flash, found.geometry, found.configs());
         let (drive_ledgers, late_drives) = (found.ledgers(), found.late_drives(&opener));
         let memory = rustix::system::sysinfo();

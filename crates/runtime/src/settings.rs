@@ -18,6 +18,8 @@ pub struct Settings {
     pub listen: SocketAddr,
     /// The drives in its config. There is at least one, and they differ only in their paths.
     pub flash: Vec<FlashSettings>,
+    /// If so, no drive is opened, and the host runs without flash.
+    pub is_flash_retired: bool,
     /// Where its disks' sockets are made.
     pub socket_dir: PathBuf,
     /// A directory that outlasts a reboot. No data depends on it.

@@ -36,6 +36,7 @@ impl Daemon {
             listen: ([127, 0, 0, 1], 0).into(),
             flash: vec![flash],
             state_dir: None,
+            is_flash_retired: false,
             socket_dir: dir.join("sockets"),
             credentials: None,
             tuning: Tuning::default(),

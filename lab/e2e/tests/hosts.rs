@@ -190,17 +190,42 @@ fn late_flash_stops_no_guest_while_the_array_is_away() -> Result<()> {
     the_restart_for_late_flash_waits_for("array")
 }
 
-#[test]
-fn a_retired_device_that_comes_back_brings_no_restart() -> Result<()> {
+/// Returns the cluster, in which h1 is down, and what brings the device back.
+fn retire_an_absent_device() -> Result<(Cluster, impl FnOnce() -> std::io::Result<()>)> {
     let (cluster, _guest) = dirty_cluster()?;
     cluster.kill("h1")?;
     let (flash, aside) = (cluster.flash_path("h1")?, cluster.dir().join("aside"));
     std::fs::rename(&flash, &aside)?;
     std::os::unix::fs::symlink(format!("/dev/tandem-test-{}", fastrand::u64(..)), &flash)?;
     wait_for("the retirement", || cluster.run(&["host", "retire", "h1", "--keep-key"]))?;
+    Ok((cluster, || std::fs::rename(aside, flash)))
+}
+
+#[test]
+fn a_retired_device_that_comes_back_while_etcd_is_away_is_left_out() -> Result<()> {
+    let (cluster, bring_back) = retire_an_absent_device()?;
+    cluster.kill("etcd")?;
+    let log = cluster.dir().join("by-hand.log");
+    let mut daemon = cluster.command(&["host", "run", "h1"]);
+    let _daemon = KillOnDrop(daemon.stderr(std::fs::File::create(&log)?).spawn()?);
+    let wait_for_log = |words| {
+        wait_until(words, || std::fs::read_to_string(&log).is_ok_and(|it| it.contains(words)))
+    };
+    wait_for_log("starting without flash")?;
+    bring_back()?;
+    wait_for_log("can be opened now")?;
+    cluster.start("etcd")?;
+    cluster.wait_until_up("h1")?;
+    wait_for_log("was retired")?;
+    wait_for("the guest's data", || reads_back(&cluster))
+}
+
+#[test]
+fn a_retired_device_that_comes_back_brings_no_restart() -> Result<()> {
+    let (cluster, bring_back) = retire_an_absent_device()?;
     cluster.start("h1")?;
     reads_back(&cluster)?;
-    std::fs::rename(&aside, &flash)?;
+    bring_back()?;
     wait_until("h1 to see its flash", || {
         cluster.log("h1").is_ok_and(|log| log.contains("the flash can be opened now"))
     })?;

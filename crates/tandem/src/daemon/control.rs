@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use futures_util::future::{OptionFuture, join_all};
+use futures_util::FutureExt;
+use futures_util::future::join_all;
 use sd_notify::NotifyState;
 use tandem_admin::api::{self, Daemon};
 use tandem_admin::settings::RunningConfig;
@@ -21,6 +22,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use super::afresh::Afresh;
 use super::peers::AddressBook;
 use super::watchdog::{self, DataPath};
 
@@ -29,18 +31,6 @@ const FLEET_PAUSE: Duration = Duration::from_millis(50);
 const READINESS_POLL: Duration = Duration::from_millis(20);
 /// How often a daemon that has left its restart for later looks again.
 const RESTART_POLL: Duration = Duration::from_secs(2);
-
-/// Ends a run that has not joined the cluster, so that the next can open one more drive.
-#[derive(Debug)]
-pub struct LateDrive;
-
-impl std::fmt::Display for LateDrive {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("a drive that was missing can be opened now, so the daemon starts afresh")
-    }
-}
-
-impl std::error::Error for LateDrive {}
 
 pub struct Control {
     pub host: HostId,
@@ -105,10 +95,7 @@ impl Control {
             ledger_at_start: control.ledger.clone(),
         });
         let _admin = serve_admin_api(listener, daemon.clone())?;
-        let (late_flash, late_member) = match control.record.flashes.is_empty() {
-            true => (Some(late_flash), None),
-            false => (None, Some(late_flash)),
-        };
+        let (late_flash, has_flash) = (late_flash.shared(), !control.record.flashes.is_empty());
         let membership = async {
             let (bound, newest) = (control.ledger.last_cluster(), control.ledger.position());
             let join = async {
@@ -118,8 +105,18 @@ impl Control {
             };
             // Only a host that runs can take in a drive, and a recovery of etcd may be waiting for this one.
             let format = tokio::select! {
-                format = join => format?,
-                Some(_) = OptionFuture::from(late_member) => return Err(LateDrive.into()),
+                format = join => format,
+                _ = late_flash.clone() => {
+                    return Err(if has_flash { Afresh::LateDrive } else { Afresh::LateFlash }.into());
+                }
+            };
+            let format = match format {
+                Err(tandem_registry::Error::Retired { .. })
+                    if Afresh::LateFlash.began_this_run() =>
+                {
+                    return Err(Afresh::RetiredFlash.into());
+                }
+                format => format?,
             };
             if newest == Default::default() && format < control.flash.format() {
                 control.flash.forget_format().await?;
@@ -140,13 +137,11 @@ impl Control {
             tokio::join!(reloads, announce_readiness(&daemon));
         };
         let restart = async {
-            let Some(late_flash) = late_flash else { return std::future::pending().await };
-            let flash = late_flash.await;
+            // Only the fleet says which flash is retired.
+            told.subscribe().wait_for(|fleet| !fleet.is_empty()).await.ok();
+            let flash = late_flash.clone().await;
             let mut told_why = None;
-            // Until it has joined, it serves nobody.
-            while !told.borrow().is_empty()
-                && let Some(why) = daemon.reason_not_to_restart(flash).await
-            {
+            while let Some(why) = daemon.reason_not_to_restart(flash).await {
                 if told_why.replace(why) != Some(why) {
                     tracing::warn!(
                         "the flash can be opened now, but the restart for it waits: {why}"
@@ -159,7 +154,7 @@ impl Control {
         let shutdown = async {
             tokio::select! {
                 () = stop_signal => {}
-                () = restart => {}
+                () = restart, if !has_flash => {}
             }
             if !told.borrow().is_empty() {
                 control.close_epochs().await;

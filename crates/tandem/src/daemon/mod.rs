@@ -1,6 +1,7 @@
 //! `tandem host run`: the data path on the main thread and one more for each further shard, and
 //! all else beside it.
 
+mod afresh;
 mod control;
 pub mod cores;
 mod drive_stages;
@@ -11,16 +12,13 @@ mod process;
 pub mod relay;
 mod watchdog;
 
-use std::convert::Infallible;
 use std::net::TcpListener;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::Command;
 use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 pub use process::{prepare_process, raise_file_limit};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::sched_getaffinity;
 use tandem_admin::config::listen_address;
 use tandem_admin::settings::RunningConfig;
 use tandem_log::HostId;
@@ -28,7 +26,8 @@ use tandem_registry::{Run, Watches};
 use tandem_runtime::{Runtime, Settings};
 use tandem_tls::{Credentials, Role};
 
-use self::control::{Control, LateDrive};
+use self::afresh::Afresh;
+use self::control::Control;
 use crate::global::Global;
 use crate::operate::block_on;
 
@@ -36,25 +35,13 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     let cores = sched_getaffinity(None).context("cannot tell which cores this process has")?;
     let Err(error) = serve(global, host) else { return Ok(()) };
     if matches!(error.downcast_ref(), Some(tandem_registry::Error::MustRejoin))
-        || error.is::<LateDrive>()
+        || error.is::<Afresh>()
     {
         eprintln!("tandem: {error}");
-        let Err(failure) = start_afresh(&cores);
+        let Err(failure) = afresh::start(&cores, error.downcast_ref());
         return Err(failure.context("cannot start afresh; start the daemon again"));
     }
     Err(error)
-}
-
-/// Replaces this process with a new run of its program. It keeps its pid, so it needs no supervisor.
-fn start_afresh(cores: &CpuSet) -> anyhow::Result<Infallible> {
-    sched_setaffinity(None, cores)?;
-    let mut program = Command::new(std::env::current_exe()?);
-    program.args(std::env::args_os().skip(1));
-    // The descriptors that these describe have been closed.
-    for name in ["LISTEN_PID", "LISTEN_FDS", "LISTEN_FDNAMES"] {
-        program.env_remove(name);
-    }
-    Err(program.exec().into())
 }
 
 /// The unit's `StateDirectory`, as systemd names it.
@@ -86,6 +73,7 @@ fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
         name: host,
         listen,
         flash: section.flash_settings(&config),
+        is_flash_retired: Afresh::RetiredFlash.began_this_run(),
         socket_dir: section.socket_dir.clone(),
         state_dir: state_dir(),
         credentials: credentials.clone(),

@@ -82,6 +82,14 @@ impl Opener {
             None => search.found_set(),
         }
     }
+
+    /// What a run without flash starts with.
+    pub fn no_members(&self, errors: BTreeMap<PathBuf, FlashError>) -> Result<Found, Error> {
+        let (flash, sector_bytes) = (FlashId(crate::random()?), self.configured[0].sector_bytes);
+        let geometry = Superblock::new(flash, self.host, NOMINAL_BYTES, sector_bytes).geometry;
+        let (members, roster, dismissed) = Default::default();
+        Ok(Found { flash, geometry, members, roster, dismissed, errors })
+    }
 }
 
 impl<'a> Search<'a> {
@@ -250,10 +258,7 @@ impl<'a> Search<'a> {
                 "starting without flash: guests are served from peers and the array",
             );
         }
-        let (flash, sector_bytes) = (FlashId(crate::random()?), opener.configured[0].sector_bytes);
-        let geometry = Superblock::new(flash, opener.host, NOMINAL_BYTES, sector_bytes).geometry;
-        let (members, roster, dismissed) = Default::default();
-        Ok(Found { flash, geometry, members, roster, dismissed, errors })
+        opener.no_members(errors)
     }
 }
 
