@@ -205,19 +205,13 @@ fn retire_an_absent_device() -> Result<(Cluster, impl FnOnce() -> std::io::Resul
 fn a_retired_device_that_comes_back_while_etcd_is_away_is_left_out() -> Result<()> {
     let (cluster, bring_back) = retire_an_absent_device()?;
     cluster.kill("etcd")?;
-    let log = cluster.dir().join("by-hand.log");
-    let mut daemon = cluster.command(&["host", "run", "h1"]);
-    let _daemon = KillOnDrop(daemon.stderr(std::fs::File::create(&log)?).spawn()?);
-    let wait_for_log = |words| {
-        wait_until(words, || std::fs::read_to_string(&log).is_ok_and(|it| it.contains(words)))
-    };
-    wait_for_log("starting without flash")?;
+    let h1 = Supervised::start_h1(&cluster)?;
+    h1.wait_for("STATUS=waiting for etcd, and reading the flash")?;
     bring_back()?;
-    wait_for_log("can be opened now")?;
+    h1.wait_for("FDSTOREREMOVE=1\nFDNAME=kept")?;
     cluster.start("etcd")?;
-    cluster.wait_until_up("h1")?;
-    wait_for_log("was retired")?;
-    wait_for("the guest's data", || reads_back(&cluster))
+    h1.wait_for("READY=1")?;
+    reads_back(&cluster)
 }
 
 #[test]
@@ -256,6 +250,13 @@ struct Supervised {
 
 impl Supervised {
     fn restart_h1(cluster: &Cluster) -> Result<Self> {
+        cluster.kill("h1")?;
+        let this = Self::start_h1(cluster)?;
+        this.wait_for("READY=1")?;
+        Ok(this)
+    }
+
+    fn start_h1(cluster: &Cluster) -> Result<Self> {
         let path = cluster.dir().join("notify");
         let (socket, (sender, messages)) = (UnixDatagram::bind(&path)?, mpsc::channel());
         std::thread::spawn(move || -> Option<()> {
@@ -265,12 +266,10 @@ impl Supervised {
                 sender.send(String::from_utf8_lossy(&bytes[..len]).trim().to_owned()).ok()?;
             }
         });
-        cluster.kill("h1")?;
         let mut command = cluster.command(&["host", "run", "h1"]);
+        command.env("LISTEN_FDNAMES", "kept");
         let daemon = KillOnDrop(command.env("NOTIFY_SOCKET", path).stdout(Stdio::null()).spawn()?);
-        let this = Self { daemon, messages };
-        this.wait_for("READY=1")?;
-        Ok(this)
+        Ok(Self { daemon, messages })
     }
 
     /// Fails if the daemon first asks to be restarted.

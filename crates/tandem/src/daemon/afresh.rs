@@ -5,6 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use rustix::thread::{CpuSet, sched_setaffinity};
+use sd_notify::NotifyState;
 
 /// Tells the new run why it was started.
 const REASON_VARIABLE: &str = "TANDEM_STARTED_AFRESH";
@@ -50,6 +51,10 @@ pub fn start(cores: &CpuSet, reason: Option<&Afresh>) -> anyhow::Result<Infallib
     // The descriptors that the first three describe have been closed.
     for name in ["LISTEN_PID", "LISTEN_FDS", "LISTEN_FDNAMES", REASON_VARIABLE] {
         program.env_remove(name);
+    }
+    // Guests would wait for ever in the backlog of a socket that only systemd still has.
+    for name in std::env::var("LISTEN_FDNAMES").iter().flat_map(|it| it.split(':')) {
+        sd_notify::notify(&[NotifyState::FdStoreRemove, NotifyState::FdName(name)])?;
     }
     program.envs(reason.map(|it| (REASON_VARIABLE, format!("{it:?}"))));
     Err(program.exec().into())
