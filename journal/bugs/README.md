@@ -186,7 +186,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [migrated-guest-misses-resize.md](migrated-guest-misses-resize.md): A paused guest that was migrated was never told that its disk had grown. **It is still open before QEMU 9.0.**
 - [mirror-without-etcd-still-counts.md](mirror-without-etcd-still-counts.md): A mirror without etcd counted as a copy, and blocked every takeover.
 - [outage-of-etcd-ends-write-back.md](outage-of-etcd-ends-write-back.md): With etcd away, an owner that had once missed its mirrors never used them again. **It is still open if etcd fails in mid-drop.**
-- [retired-device-stops-its-host.md](retired-device-stops-its-host.md): A retired device that came back took its host down. **It is still open for a host that has not joined.**
+- [retired-device-stops-its-host.md](retired-device-stops-its-host.md): A retired device that came back took its host down.
 - [slow-zeroing-drive-never-starts.md](slow-zeroing-drive-never-starts.md): A drive that writes its zeros never got through its first start.
 - [stalled-flash-stays-uncounted.md](stalled-flash-stays-uncounted.md): With etcd away, an owner's flash never counted again after a stall.
 - [takeover-waits-for-unwritable-superblock.md](takeover-waits-for-unwritable-superblock.md): A takeover waited for a superblock that could not be written, although a mirror had room.
@@ -357,6 +357,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [late-drive-at-a-dismissed-path.md](late-drive-at-a-dismissed-path.md): A late drive was never taken in where another had been removed.
 - [late-drive-loses-to-a-removed-one.md](late-drive-loses-to-a-removed-one.md): A host gave up a drive that was only late.
 - [late-frame-stays-in-new-space.md](late-frame-stays-in-new-space.md): A late frame stayed in a grown disk's new space.
+- [late-drives-test-erases-the-only-copy.md](late-drives-test-erases-the-only-copy.md): The test of a late drive erased the only copy.
 - [late-ledger-keeps-a-missing-drive.md](late-ledger-keeps-a-missing-drive.md): A ledger that was read late kept a missing drive from leaving.
 - [listed-snapshot-passes-for-a-managed-save.md](listed-snapshot-passes-for-a-managed-save.md): A listed snapshot of memory passed for a managed save.
 - [migration-misses-an-attach.md](migration-misses-an-attach.md): A migration shrank a volume that was extended meanwhile.
@@ -386,6 +387,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [recover-forgets-a-retirement.md](recover-forgets-a-retirement.md): A recovery forgot that a host was retired, for good.
 - [recover-succeeds-with-no-host.md](recover-succeeds-with-no-host.md): A recovery exited with 0 although etcd was empty and no host had answered.
 - [removal-drops-the-repaired-copy.md](removal-drops-the-repaired-copy.md): A removal dropped a host's only good copy of a record.
+- [remembered-damage-keeps-a-missing-drive.md](remembered-damage-keeps-a-missing-drive.md): Damage of a disk that had left kept a missing drive from leaving.
 - [removal-takes-the-last-good-drive.md](removal-takes-the-last-good-drive.md): A removal took a host's last good drive out of use.
 - [removal-takes-the-next-disk-of-that-name.md](removal-takes-the-next-disk-of-that-name.md): One removal removed two disks of the same name.
 - [remove-accepts-a-rolled-back-volume.md](remove-accepts-a-rolled-back-volume.md): `disk remove` called a volume that had lost writes a plain image.
@@ -423,6 +425,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [standby-takes-from-owner-without-etcd.md](standby-takes-from-owner-without-etcd.md): A standby took the disk of an owner that its mirror still heard.
 - [stopping-guest-ends-anothers-migration.md](stopping-guest-ends-anothers-migration.md): The hook settled migrations wrongly when a guest stopped.
 - [stranded-owner-never-serves-again.md](stranded-owner-never-serves-again.md): An owner made way for a drain that nobody could do.
+- [start-writes-to-a-removed-drive.md](start-writes-to-a-removed-drive.md): A start wrote to a drive that had been removed.
 - [suspect-drives-cannot-give-one-up.md](suspect-drives-cannot-give-one-up.md): A missing drive could not be given up while the others were suspect.
 - [takeover-awaits-a-dropped-frame.md](takeover-awaits-a-dropped-frame.md): A takeover waited for a frame that the array had dropped.
 - [takeover-cuts-rbd-rollback-short.md](takeover-cuts-rbd-rollback-short.md): A takeover cut an RBD roll-back short.

@@ -16,7 +16,7 @@ they have an `[array]` section for the test array, which the manual tells everyb
 
 ## Fix
 
-Without that section, the daemon and `doctor` refuse a flash file on tmpfs. A production config that has kept the section still gets only the warning. A RAM disk of brd or zram is refused in the same way, which `a_ram_disk_is_refused_outside_a_trial` tests.
+Without that section, the daemon and `doctor` refuse a flash file on tmpfs. A RAM disk of brd or zram is refused in the same way, which `a_ram_disk_is_refused_outside_a_trial` tests.
 
 ## The flash's other warnings
 
@@ -31,13 +31,17 @@ The only setting that weakens anything is `scrub_bytes_per_second = 0`, and the 
 
 ## Test
 
-`flash_in_memory_is_refused_except_beside_the_test_array` in `lab/e2e/tests/doctor.rs`.
+`flash_in_memory_is_refused_except_in_a_trial_that_asks_for_it` in `lab/e2e/tests/doctor.rs`.
 
 ## Cost
 
 Such a host does not start until its file has been moved to a drive, where it keeps its id and its records.
 
-## What is left
+## A config that had kept the section
 
-A config that has `[array]` may still keep flash in memory for a disk on a real array. Counting such copies only for the test array's disks would end that. But every local cluster with iSCSI or Ceph is just such a config,
-so those would need a new setting, which the older releases that share their file refuse. It has not been tried.
+A reader pointed out that a trial's config gets copied to real hosts, `[array]` and all. A disk on a real LUN then acknowledged writes from tmpfs.
+
+The daemon now also needs `TANDEM_FLASH_IN_MEMORY=1`, which the lab gives to the daemons that it starts. A variable does not travel with the config, and the older releases that share the file ignore it.
+Counting such copies only for the test array's disks was rejected, because local clusters test iSCSI and Ceph too. The same test starts a daemon without the variable.
+
+A trial that is run by hand with flash in memory must set it. A loop device or an overlay on top of memory is not recognised, any more than a drive that ignores flushes.

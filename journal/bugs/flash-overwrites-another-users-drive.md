@@ -66,4 +66,11 @@ The cramfs image is now left alone too: more than 20 KiB of unexplained sectors 
 A limit of one page, anywhere before the first segment, was tried first. Two fault tests then failed: they require that 17 KiB of noise at the start, and noise that builds up in the unused pages, cost nothing.
 Dense data of 20 KiB or less, with no known signature, is byte for byte such noise. It is still overwritten.
 
-A second reader pointed out that cramfs has a magic. It is now among the signatures, which `a_signature_is_enough…` tests. The script asserts that a small cramfs image is left alone, and shows what is left with a gzip file.
+A second reader pointed out that cramfs has a magic. It is now among the signatures, which `a_signature_is_enough…` tests. The script asserts that a small cramfs image is left alone.
+
+## Compressed files, and why the rest stays
+
+gzip, xz, Zstandard, bzip2, zip, SquashFS and OpenSSL's encrypted files now have signatures too. `what_real_tools_make…` has a gzip file, which was overwritten before.
+
+What remains is 20 KiB or less with no known signature, such as a raw key or plain dm-crypt, and the script now shows that. No rule on the drive's bytes can spare it: the same bytes arise from rot, which must cost nothing.
+Going on with the drive but leaving those bytes alone was considered. They cover the first superblock, which would then never be mended, so the next rot at the other end would cost the drive.

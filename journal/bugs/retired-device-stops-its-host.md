@@ -27,5 +27,12 @@ None. A start that has another cause still refuses the device until it is erased
 
 A tester brought the device back with etcd up, paused and killed. The daemon ran on, and its guest was served. One that was not retired still brought a restart.
 
-**It is still open for a daemon that has not joined,** as when it starts while etcd is down. That cannot know what is retired, and must restart for late flash, since a recovery may need its ledger. It then refuses every start until the device is erased:
-[`retired_device_returns_before_joining`](../../lab/known-issues/retired_device_returns_before_joining.py). A fix would have every start go on without retired flash. That was not tried.
+## A daemon that had not joined
+
+One that starts while etcd is down cannot know what is retired, and must restart for late flash, since a recovery may need its ledger. Every start was then refused until the device was erased.
+
+Such a daemon now replaces itself with a new run, and tells that why. If etcd then refuses the flash as retired, it replaces itself once more, with a run that opens no drive. Letting every start do that was rejected, because a retired machine that is switched on must stay out.
+
+Reading that code showed another fault. A run that replaces itself cannot pass on the sockets that systemd has kept, and a guest in the backlog of one would have waited for ever. systemd is now told to close them. That wait was not produced under a real systemd.
+
+The test of both is `a_retired_device_that_comes_back_while_etcd_is_away_is_left_out`. Guests that were waiting on such a socket connect again.

@@ -7,7 +7,6 @@ Any missing file counted as blank. Refusing to make missing folders would not he
 The daemon now notes each flash file's mount point in `mounts.json`, in its state directory. A missing file counts as absent while nothing is mounted there, so the host runs without it and takes it in when it appears.
 
 The test is `a_file_whose_file_system_is_not_mounted…`.
-The first start of this release has no note yet, and nor has a host that has lost its state directory.
 
 ## A sandbox or an earlier file hid the missing mount
 
@@ -20,4 +19,18 @@ The test is `neither_a_sandbox_nor_an_earlier_file…`.
 
 An operator who gives the file system up, or mounts one with another root there, must delete `mounts.json`, as the message says. That includes a first mount on a folder that the sandbox had bound.
 The way out used to be an empty file at the path, but a start that finds no room can leave one of those.
-Two file systems of one kind have the same root inode. So a replacement of the same kind needs no step, and a wrong one of that kind passes for a replacement.
+
+## Another file system of the same kind, and a first start
+
+Two file systems of one kind have the same root inode, so a wrong one passed for the right one, and got a new flash file. The note now also has a number that `mkfs` chose: `f_fsid` on ext4 and Btrfs, which make it of their UUID,
+and the root's time of birth on XFS, which is exact to a microsecond. ext4's is only exact to a second, so that would not do there. The test is `another_file_system_of_the_same_kind…`, on ext4 and XFS. Btrfs was not run.
+
+The first start of this release has no note, and nor has a host that has lost its state directory. A missing file that the note lacks is now waited for if `/etc/fstab` has a file system above it that is not mounted.
+The test is `a_first_start_makes_no_file_where_fstab…`. Waiting for every missing file of a host that an earlier release had run was rejected: a host whose flash is erased as it is upgraded would need an operator, and 0.3.0 leaves no sign that it ran.
+
+The cost is that any new file system at the mount point needs `mounts.json` deleted. Until then the host runs without that drive. A machine that makes its file system anew at each boot must delete it at each boot.
+
+## What is left, and why
+
+With no note, nothing on the machine tells a late mount from a deleted file if only a script or a mount unit makes it, or if a sandbox has bound the empty mount point.
+`still_open_a_first_start…` in `crates/runtime/src/flash/set/tests.rs` shows that. Other kinds of file system are still compared by their root's inode alone.

@@ -1,10 +1,10 @@
 """A host's flash is a file on XFS, and somebody copies it with a plain `cp`. At its next start the
-host runs without its intact flash, even if the copy has been deleted. The control copies with
+host runs without its intact flash, for as long as the copy is there. The control copies with
 `--reflink=never`. It needs xfsprogs, and Linux 6.14 or later.
 
 Cause: `cp` shares the file's blocks, and XFS then no longer writes single sectors of it directly.
 
-Remedy: put a full copy in the file's place, as `host drive list` advises.
+Remedy: delete the copy, as `host drive list` advises.
 """
 # needs: cores=1 gib=1
 
@@ -30,7 +30,6 @@ def is_left_out(reflink):
             assert wait(20, lambda: all_work(c, "h1", 1))
             stop(c, "h1")
             subprocess.run(["cp", f"--reflink={reflink}", top / "flash", top / "copy"], check=True)
-            (top / "copy").unlink()
             c.start("h1")
             works = wait(15, lambda: all_work(c, "h1", 1))
             say([(it["state"], it["detail"]) for it in drives(c, "h1")])
@@ -41,4 +40,4 @@ def is_left_out(reflink):
 
 
 assert not is_left_out("never"), "the control failed"
-finish(is_left_out("auto"), "a host left its intact flash out, because the file was once copied")
+finish(is_left_out("auto"), "a host left its intact flash out, because the file has a copy")

@@ -1,10 +1,10 @@
-"""A host is stopped, and its drive is reused for a small gzip file but stays in its config. The
-next start writes over that. In the controls the drive gets ext4 or cramfs, and is left alone.
+"""A host is stopped, and its drive is reused for a little raw ciphertext but stays in its config. The
+next start writes over that. In the controls the drive gets ext4, cramfs or gzip, and is left alone.
 
 Cause: 18 KB of dense data at the drive's start look like rot, and the drive's other superblock is
 intact. See journal/bugs/flash-overwrites-another-users-drive.md.
 
-Remedy: a signature for each such format. Data that has none cannot be told from rot.
+Remedy: none. Data that has no signature cannot be told from rot.
 """
 # needs: cores=1 gib=1
 
@@ -26,6 +26,7 @@ def is_overwritten(kind):
             "ext4": ["mkfs.ext4", "-qd", files, image, "8M"],
             "cramfs": ["mkfs.cramfs", files, image],
             "gzip": ["tar", "-czf", image, "-C", files, "data"],
+            "raw": ["cp", files / "data", image],
         }
         subprocess.run(tools[kind], check=True)
         contents = image.read_bytes()
@@ -37,4 +38,5 @@ def is_overwritten(kind):
 
 assert not is_overwritten("ext4"), "the control failed"
 assert not is_overwritten("cramfs"), "a known signature was overlooked"
-finish(is_overwritten("gzip"), "the daemon wrote over another user's data")
+assert not is_overwritten("gzip"), "a known signature was overlooked"
+finish(is_overwritten("raw"), "the daemon wrote over another user's data")

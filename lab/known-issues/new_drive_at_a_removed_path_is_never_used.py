@@ -1,8 +1,8 @@
 """A host's first drive is taken out with `host drive remove`. Later its other drive dies. As the
 manual says, the operator puts in a blank drive, lists only that, and restarts the daemon. The new
 drive has the first one's path, as /dev/nvme0n1 or a flash file would. The daemon runs without flash
-at every start, and calls the drive `starting` for ever. `host drive add` is refused, and advises
-what has just been done. In the control the new drive has another path.
+at every start, and `host drive add` is refused, until the operator deletes drives.json as they
+advise. In the control the new drive has another path.
 
 Breaks: docs/drives.md ("If no drive of a host's set is left, replace the drives and restart its
 daemon. The host then joins as an empty one"), DRV18 and F8. DRV9's way out cannot be taken.
@@ -10,8 +10,7 @@ daemon. The host then joins as an empty one"), DRV18 and F8. DRV9's way out cann
 Cause: `Search::wanted_paths` (crates/runtime/src/flash/set/start.rs) drops the path that
 drives.json has as dismissed, so `found_set` has no founder.
 
-Remedy: Found a set on a blank drive at a dismissed path if the config lists no other. Or else
-name drives.json in the message.
+Remedy: none that is safe. See journal/bugs/removed-drives-path-misleads-a-start.md.
 """
 # needs: cores=1 gib=1
 

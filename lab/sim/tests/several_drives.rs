@@ -365,7 +365,7 @@ fn a_missing_drive_is_let_go_although_it_had_rot_of_a_disk_that_has_left() -> Ve
         let bay = newest_bay(&world, mirror);
         // The mirror's ledger notes the rot, and nobody can repair it.
         (0..3).for_each(|node| world.inject(Fault::ArrayCut(Node(node))));
-        world.inject(Fault::Down(OWNER));
+        world.inject(Fault::Paused(OWNER));
         world.rot_data(mirror, DISK, 0);
         world.run_for(secs(20))?;
         world.inject(Fault::Down(mirror));

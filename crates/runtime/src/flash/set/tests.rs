@@ -283,3 +283,16 @@ fn a_first_start_makes_no_file_where_fstab_has_a_file_system_that_is_not_mounted
         assert_eq!((!members.is_empty(), flash.exists()), (is_used, is_used));
     }
 }
+
+/// A known issue. Neither a note nor fstab says that a file system belongs there.
+#[test]
+fn still_open_a_first_start_takes_a_file_for_blank_that_a_script_has_yet_to_mount() {
+    let [state, real, point] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let flash = point.path().join("flash");
+    if !shell("mount --bind $0 $1", [real.path(), point.path()]) {
+        return crate::flash::tests::skip("root");
+    }
+    let of_the_last_release = members(&[&flash]).len();
+    assert!(shell("umount --lazy $1", [real.path(), point.path()]));
+    assert_eq!((of_the_last_release, members_with_note(state.path(), &[&flash]).len()), (1, 1));
+}
