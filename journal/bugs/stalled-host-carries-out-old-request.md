@@ -59,7 +59,23 @@ A tester of the fixes kept a connection open through a stall of etcd. Its next c
 Giving an idle connection the new lease would admit a request that the network had held through the outage. So the host now refuses with 503 before it enters the id, and the same request succeeds when it is sent again.
 The test is `a_connection_that_has_outlived_a_lease…`.
 
+## Settings, checkpoints and hosts' commands
+
+These kept to their disk's id, but read everything else afresh. So a `disk set --read-only` that had waited undid a later `--read-only=false`. A checkpoint was made after its release, and kept the next job out.
+
+| option | verdict |
+| --- | --- |
+| Fail if the value has changed since the first read. | It misses a later command that sets the old value. |
+| Fail if any such command has come since. | Two callers that set different limits at once would fail each other. |
+| Fail then only if no request for the operation is waiting for its answer. | Chosen. While its caller waits, the two commands overlap, and either order is right. |
+
+Each compares what its rivals always change: the version of the settings, the last resize, the count of decisions, the checkpoint's id, or the revision of the host's record.
+`disk set`, `host evacuate` and `host resume` therefore write to etcd even if they change nothing. A drive has no such number, so its commands ask their host a second time only for a caller that waits.
+
+The tests are `an_overtaken_…` in `lab/e2e/tests/api.rs`. The cost is one more write for `disk set`. A caller that only polls gets `unavailable` if its operation is overtaken, and must send it again.
+
 ## What is left, and why
 
 If a caller leaves its first request open, or the network loses its close, the stalled host still carries that request out. The host receives the same bytes as from a caller that has sent the command just now, for the new disk, and that one must be obeyed.
-The same goes for an operation that was answered with 202 while etcd took over 1 s, and that nobody cancels. A checkpoint, a setting or a host's command that has made its first read is not tied to what it read, and can land late.
+The same goes for an operation that was answered with 202 while etcd took over 1 s, and that nobody cancels. A command for a drive names only a path, so its first call can land late too.
+Only the caller can tell the two requests apart. Making every request name its disk's id would do that, but would refuse every caller that follows the last release's manual.

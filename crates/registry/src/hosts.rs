@@ -159,19 +159,33 @@ impl Registry {
         host: HostId,
         change: impl Fn(Option<HostRecord>) -> Option<HostRecord>,
     ) -> Result<Option<HostRecord>> {
-        let key = self.keys().record(host);
         loop {
-            let found = self.read(&*key, None).await?.take_kvs().pop();
-            let old = found.as_ref().map(decode).transpose()?;
+            let (old, revision) = self.host_record(host).await?.unzip();
             let Some(new) = change(old.clone()).filter(|new| Some(new) != old.as_ref()) else {
                 return Ok(old);
             };
-            let revision = Revision(found.map_or(0, |pair| pair.mod_revision().cast_unsigned()));
-            let put = TxnOp::put(&*key, encode(&new), None);
-            let swap = Txn::new().when([unchanged(&key, revision)]).and_then([put]);
-            if self.transact(swap).await?.succeeded() {
+            if self.swap_host_record(host, revision.unwrap_or(Revision(0)), &new).await? {
                 return Ok(Some(new));
             }
         }
+    }
+
+    /// A host's record, and the revision at which it was last written.
+    pub async fn host_record(&self, host: HostId) -> Result<Option<(HostRecord, Revision)>> {
+        let found = self.read(&*self.keys().record(host), None).await?.take_kvs().pop();
+        found.map(|it| Ok((decode(&it)?, Revision(it.mod_revision().cast_unsigned())))).transpose()
+    }
+
+    /// Writes a host's record, unless it has been written since `revision`. Returns whether it did.
+    pub async fn swap_host_record(
+        &self,
+        host: HostId,
+        revision: Revision,
+        new: &HostRecord,
+    ) -> Result<bool> {
+        let key = self.keys().record(host);
+        let put = TxnOp::put(&*key, encode(new), None);
+        let swap = Txn::new().when([unchanged(&key, revision)]).and_then([put]);
+        Ok(self.transact(swap).await?.succeeded())
     }
 }

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use rustls::{ClientConnection, StreamOwned};
 use serde_json::{Value, json};
-use tandem_admin::api::{Overrides, Verb};
+use tandem_admin::api::{CallError, Overrides, Verb};
 use tandem_admin::{Config, Operator};
 use tandem_cluster::harness::{Ceph, Cluster, KillOnDrop, San, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
@@ -398,6 +398,21 @@ fn a_bad_request_is_refused_with_its_cause_even_while_etcd_is_down() -> Result<(
     Ok(())
 }
 
+/// Asks h1 for drains of `vm`, whose array is paused, until it has turned one away.
+async fn fill_with_drains(operator: &Operator) -> Result<JoinSet<Result<Value, CallError>>> {
+    let (client, mut drains) = (operator.client("h1".parse()?).await?, JoinSet::new());
+    for _ in 0..300 {
+        let caller = client.clone();
+        drains.spawn(async move {
+            caller.command::<Value>("vm", Verb::Drain, Overrides::default(), None).await
+        });
+        operator.within(TIMEOUT, operator.await_host(client.host)).await?;
+    }
+    let first = drains.join_next().await.context("no drain")??;
+    ensure!(first.is_err(), "a drain has ended without the array");
+    Ok(drains)
+}
+
 #[test]
 fn drains_that_wait_leave_room_for_other_requests() -> Result<()> {
     let cluster = cluster()?;
@@ -406,16 +421,7 @@ fn drains_that_wait_leave_room_for_other_requests() -> Result<()> {
     cluster.pause("array")?;
     let operator = Operator::new(api.config)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let (client, mut drains) = (operator.client("h1".parse()?).await?, JoinSet::new());
-        for _ in 0..300 {
-            let caller = client.clone();
-            drains.spawn(async move {
-                caller.command::<Value>("vm", Verb::Drain, Overrides::default(), None).await
-            });
-            operator.within(TIMEOUT, operator.await_host(client.host)).await?;
-        }
-        let first = drains.join_next().await.context("no drain")??;
-        ensure!(first.is_err(), "a drain has ended without the array");
+        let _waiting = fill_with_drains(&operator).await?;
         cluster.resume("array")?;
         Ok(operator.within(TIMEOUT, operator.drain("vm")).await?)
     })
@@ -493,5 +499,66 @@ fn a_host_with_a_new_address_is_found_by_those_that_have_the_old_config() -> Res
         let status = serde_json::to_value(runtime.block_on(on_h1.status())?)?;
         ensure!(status["hosts"][2]["state"] == "up", "{status}");
         Ok(())
+    })
+}
+
+/// Leaves `request` waiting at h4, which keeps its lease but reaches neither h1 nor the array, while `later` runs.
+/// h1 has the disk `vm`, and h2 has `web`.
+fn overtake(request: Value, later: &[&str]) -> Result<Cluster> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(4).flash_size("64M").netns().up()?;
+    for (disk, host) in [("vm", "h1"), ("web", "h2")] {
+        cluster.create_disk(disk, "16M")?;
+        cluster.attach(disk, host)?;
+    }
+    let api = Api::new(&cluster, "h4", "control")?;
+    cluster.cut(&["h4"], &["h1", "array"])?;
+    wait_for("the operation to get past etcd", || {
+        let (status, operation) = api.put("late?wait=0", &request)?;
+        let waiting = operation["progress"]["waiting"].as_str().unwrap_or_default();
+        // On a busy machine the lease may lapse, which ends the operation in the same way.
+        ensure!(status == 422 || !(waiting.is_empty() || waiting.contains("etcd")), "{operation}");
+        Ok(())
+    })?;
+    cluster.run(later)?;
+    cluster.heal()?;
+    let (_, ended) = api.call("GET", "/v1/operations/late?wait=1h", &[])?;
+    ensure!(ended["error"]["code"] == "unavailable", "{ended}");
+    Ok(cluster)
+}
+
+#[test]
+fn an_overtaken_setting_is_not_made_late() -> Result<()> {
+    let set = json!({ "command": "disk set", "name": ["vm", "web"], "read_only": true });
+    let cluster = overtake(set, &["disk", "set", "web", "--read-only=false"])?;
+    Ok(Client::connect(&cluster.attach("web", "h2")?.nbd, TIMEOUT)?.write(0, &[1; 512])?)
+}
+
+#[test]
+fn an_overtaken_checkpoint_is_not_made_late() -> Result<()> {
+    let make = json!({ "command": "disk checkpoint", "name": "vm", "job": "one" });
+    let cluster = overtake(make, &["disk", "checkpoint", "vm", "--job", "one", "--release"])?;
+    cluster.run(&["disk", "checkpoint", "vm", "--job", "two"]).map(drop)
+}
+
+#[test]
+fn an_overtaken_resize_is_not_made_late() -> Result<()> {
+    let grow = json!({ "command": "disk resize", "name": "web", "size": "32M" });
+    let keep = ["disk", "resize", "web", "--size", "16M"];
+    overtake(grow, &keep)?.run(&keep).map(drop)
+}
+
+#[test]
+fn settings_whose_callers_wait_all_succeed_side_by_side() -> Result<()> {
+    let cluster = cluster()?;
+    cluster.create_disk("vm", "16M")?;
+    let api = &Api::new(&cluster, "h4", "control")?;
+    // A lease that lapses on a busy machine fails a round.
+    wait_for("a round without a failure", || {
+        std::thread::scope(|scope| {
+            let set = |weight| json!({ "command": "disk set", "name": ["vm"], "weight": weight });
+            let all = Vec::from_iter((1..=8).map(|it| scope.spawn(move || api.run(set(it)))));
+            all.into_iter().try_for_each(|it| it.join().expect("it does not panic").map(drop))
+        })
     })
 }

@@ -1,10 +1,10 @@
-//! Whether anybody still waits for an operation that has yet to read the entries that it will act on.
+//! Whether anybody still waits for an operation.
 //!
 //! A request can lie in a stalled host's socket while its caller hangs up, sends it to another host and goes on.
 //! What the operation reads after that may be a later disk or attachment.
 
 use std::os::fd::OwnedFd;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::sync::watch;
@@ -33,11 +33,31 @@ enum State {
 
 /// The callers of one operation. A repeated request adds one.
 #[derive(Clone)]
-pub(crate) struct Callers(watch::Sender<State>);
+pub(crate) struct Callers {
+    state: watch::Sender<State>,
+    /// Those whose requests have yet to be answered.
+    waiting: watch::Sender<Vec<Weak<CallerSocket>>>,
+}
 
 impl Callers {
     pub(super) fn new(first: CallerSocket) -> Self {
-        Self(watch::Sender::new(State::Unanswered(vec![first])))
+        let state = watch::Sender::new(State::Unanswered(vec![first]));
+        Self { state, waiting: watch::Sender::default() }
+    }
+
+    /// Counts a caller as waiting for its answer, until the result is dropped.
+    pub(super) fn note_waiting(&self, socket: CallerSocket) -> Arc<CallerSocket> {
+        let socket = Arc::new(socket);
+        self.waiting.send_modify(|all| {
+            all.retain(|it| it.strong_count() > 0);
+            all.push(Arc::downgrade(&socket));
+        });
+        socket
+    }
+
+    /// Whether a request for the operation is unanswered, and its connection open.
+    pub fn are_waiting(&self) -> bool {
+        self.waiting.borrow().iter().filter_map(Weak::upgrade).any(|it| it.is_open())
     }
 
     /// Returns false if the operation has been abandoned.
@@ -70,11 +90,11 @@ impl Callers {
     }
 
     pub(super) async fn until_decided(&self) {
-        self.0.subscribe().wait_for(|it| !matches!(it, State::Unanswered(_))).await.ok();
+        self.state.subscribe().wait_for(|it| !matches!(it, State::Unanswered(_))).await.ok();
     }
 
     fn update(&self, change: impl FnOnce(&mut State)) -> bool {
-        self.0.send_modify(change);
-        !matches!(*self.0.borrow(), State::Abandoned)
+        self.state.send_modify(change);
+        !matches!(*self.state.borrow(), State::Abandoned)
     }
 }

@@ -115,7 +115,8 @@ pub(super) async fn begin_as(
         let why = "this host has been out of touch with etcd since it last answered on this connection: send the request again if it is still wanted";
         return Err(Problem::unavailable(why));
     }
-    let (operation, callers, is_new) = table.enter(&id, caller, &fields, socket)?;
+    let (operation, callers, is_new) = table.enter(&id, caller, &fields, socket.clone())?;
+    let _waiting = callers.note_waiting(socket);
     if is_new {
         // A volume's URI may have a password.
         let shown = serde_json::Value::from_iter(fields.into_iter().filter(|it| it.0 != "volume"));

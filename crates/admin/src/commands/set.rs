@@ -104,6 +104,7 @@ impl Changes {
                 operator.require_commit(option).await?;
             }
         }
+        try_join_all(names.iter().map(|name| operator.announce_settings(name))).await?;
         if let Some(group) = &self.group {
             operator.set_group(&names, Some(group.as_str()).filter(|it| !it.is_empty())).await?;
         }

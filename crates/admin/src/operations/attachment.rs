@@ -153,19 +153,7 @@ impl Operator {
         }
     }
 
-    /// Asks for something that decides where a disk is, and that only a caller who is still there gets.
-    pub(super) async fn insist<T: DeserializeOwned>(
-        &self,
-        host: HostId,
-        name: &str,
-        verb: Verb,
-        overrides: Overrides,
-    ) -> Result<T> {
-        self.insist_unless(|_| false, host, name, verb, overrides).await
-    }
-
-    /// Like [`Self::insist`], but fails once `is_superseded`. That is asked of the very entry whose count of
-    /// decisions is sent, so the host acts on no other.
+    /// Like [`Self::insist`], but fails once `is_superseded`.
     pub(super) async fn insist_unless<T: DeserializeOwned>(
         &self,
         is_superseded: impl Fn(&Entry) -> bool,
@@ -174,11 +162,26 @@ impl Operator {
         verb: Verb,
         overrides: Overrides,
     ) -> Result<T> {
+        let check = |now: &Entry| match is_superseded(now) {
+            true => Err(Error::Superseded(name.to_owned())),
+            false => Ok(()),
+        };
+        self.insist(check, host, name, verb, overrides).await
+    }
+
+    /// Asks for something that only a caller who is still there gets. `check` is given the very entry whose count
+    /// of decisions is sent, so the host acts on no other.
+    pub(super) async fn insist<T: DeserializeOwned>(
+        &self,
+        check: impl Fn(&Entry) -> Result<()>,
+        host: HostId,
+        name: &str,
+        verb: Verb,
+        overrides: Overrides,
+    ) -> Result<T> {
         loop {
             let entry = self.entry(name).await?;
-            if is_superseded(&entry) {
-                return Err(Error::Superseded(name.to_owned()));
-            }
+            check(&entry)?;
             match self.retry(host, name, verb, overrides, Some(entry.decisions)).await {
                 Err(Error::Refused { problem, .. }) if problem.is_overtaken() => {}
                 answer => return answer,

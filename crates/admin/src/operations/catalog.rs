@@ -680,7 +680,7 @@ impl Operator {
             }
             match self.with_retries(|| self.registry.insert(&entry)).await? {
                 Insertion::Made => {
-                    self.meant.borrow_mut().insert(new.name.clone(), entry.spec.id);
+                    self.meant.borrow_mut().insert(new.name.clone(), entry.clone());
                     return Ok(entry.spec);
                 }
                 Insertion::NameTaken => {}

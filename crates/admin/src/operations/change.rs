@@ -134,10 +134,28 @@ impl Operator {
         }
     }
 
-    /// Tries to give a disk the settings of `new`. Whatever came of it, the next reading shows.
-    pub(super) async fn swap_settings(&self, disk: &Disk, mut new: Entry) -> Result<()> {
+    /// Comes first in `disk set`, so that an earlier one can tell that it is overtaken even if this changes nothing.
+    pub(crate) async fn announce_settings(&self, name: &str) -> Result<()> {
+        loop {
+            let disk = self.disk(name).await?;
+            let is_usable = disk.entry.why_stopped().is_none() && disk.entry.spec.has_journal();
+            if !is_usable || self.swap_settings(&disk, disk.entry.clone()).await? {
+                return Ok(());
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Tries to give a disk the settings of `new`, and returns whether that is known to have happened.
+    pub(super) async fn swap_settings(&self, disk: &Disk, mut new: Entry) -> Result<bool> {
+        self.keep_to(&disk.entry, |it| it.settings_version)?;
         new.note_new_settings(disk.revision);
-        self.with_retries(|| self.registry.compare_and_swap(disk.revision, &new)).await.map(drop)
+        let swap =
+            self.with_retries(|| self.registry.compare_and_swap(disk.revision, &new)).await?;
+        if swap.is_ok() {
+            self.note_own_change(&new.spec.name, |it| it.settings_version = new.settings_version);
+        }
+        Ok(swap.is_ok())
     }
 
     /// Gets a disk's settings into ledgers in two fault domains, since no host follows a detached disk.
@@ -235,9 +253,16 @@ impl Operator {
                 return Ok(revision);
             }
             change.applied_to(&entry.spec).map_err(Error::Unusable)?;
+            match change {
+                Change::Protection { .. } => {
+                    self.keep_to(&entry, |it| (it.settings_version, it.last_set))?
+                }
+                Change::Growth(_) => self.keep_to(&entry, |it| it.last_resize)?,
+            }
             change.announce_in(&mut entry, revision);
             let swap = self.with_retries(|| self.registry.compare_and_swap(revision, &entry));
             if swap.await?.is_ok() {
+                self.note_own_change(name, |it| change.announce_in(it, revision));
                 return Ok(revision);
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::de::IgnoredAny;
 use tandem_log::HostId;
-use tandem_protocol::{Breakage, JobName, Refusal};
+use tandem_protocol::{Breakage, Entry, JobName, Refusal};
 use tandem_registry::{Disk, Label};
 use tokio::time::sleep;
 
@@ -39,7 +39,12 @@ impl Operator {
         };
         let ask = async |host| {
             self.repeat_detached_release(name, host).await?;
-            let sockets = self.insist::<Sockets>(host, name, Verb::Checkpoint, how).await?;
+            // A release counts as a decision even if it finds no checkpoint.
+            let check = |now: &Entry| match now.checkpoint {
+                Some(it) if it.is_held() => Ok(()),
+                _ => self.keep_to(now, |it| it.decisions),
+            };
+            let sockets: Sockets = self.insist(check, host, name, Verb::Checkpoint, how).await?;
             self.keep_export(name, host).await.map(|()| sockets)
         };
         Ok(self.route(name, route, ask).await?.expect("only a host's answer ends it").nbd)
@@ -85,7 +90,9 @@ impl Operator {
         // So may a request for a checkpoint, which the next job would be given.
         self.overtake_late_swaps(name).await?;
         let (asked_for, unconfirmed) = (Cell::new(None), Cell::new(None));
+        let check = |now: &Entry| self.keep_to(now, |it| it.checkpoint.map(|it| it.id));
         let route = async |disk: &Disk| {
+            check(&disk.entry)?;
             let id = disk.entry.checkpoint.map(|it| it.id);
             let Some(outcome) = disk.entry.outcome_of_release(job) else {
                 asked_for.set(id);
@@ -106,7 +113,7 @@ impl Operator {
         };
         let how = Overrides { job, ..Overrides::default() };
         let verb = Verb::ReleaseCheckpoint;
-        let ask = async |host| self.insist::<IgnoredAny>(host, name, verb, how).await;
+        let ask = async |host| self.insist::<IgnoredAny>(check, host, name, verb, how).await;
         self.route(name, route, ask).await?;
         let Some(disk) = unconfirmed.take() else { return Ok(()) };
         if disk.entry.checkpoint.is_none() {

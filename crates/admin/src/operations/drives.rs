@@ -62,6 +62,8 @@ impl Operator {
                 Err(error) => self.note(error),
             }
             sleep(5 * POLL).await;
+            // Nothing shows whether another command has put a new drive at that path meanwhile.
+            self.require_waiting_caller()?;
         }
     }
 }

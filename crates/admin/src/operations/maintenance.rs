@@ -27,7 +27,25 @@ impl Operator {
     /// Keeps new duty from `host`, until it is [resumed](Self::resume).
     pub async fn take_out_of_service(&self, host: HostId) -> Result<()> {
         self.era().await?;
-        self.amend(host, |record| record.evacuating = true).await.map(drop)
+        self.set_evacuating(host, true).await.map(drop)
+    }
+
+    /// It writes the record even if that does not change, so that no earlier command's swap can land afterwards.
+    async fn set_evacuating(&self, host: HostId, evacuating: bool) -> Result<HostRecord> {
+        let mut is_overtaken = false;
+        loop {
+            let found = self.with_retries(|| self.registry.host_record(host)).await?;
+            let (old, revision) = found.ok_or(Error::NoSuchHost(host))?;
+            match is_overtaken {
+                true if old.evacuating == evacuating => return Ok(old),
+                true => self.require_waiting_caller()?,
+                false => is_overtaken = true,
+            }
+            let new = HostRecord { evacuating, ..old };
+            if self.with_retries(|| self.registry.swap_host_record(host, revision, &new)).await? {
+                return Ok(new);
+            }
+        }
     }
 
     /// Returns when `host`, which is out of service, can be switched off with nothing underprotected.
@@ -120,7 +138,7 @@ impl Operator {
 
     /// Lets an evacuated host take mirror duty again.
     pub async fn resume(&self, host: HostId) -> Result<()> {
-        let record = self.amend(host, |record| record.evacuating = false).await?;
+        let record = self.set_evacuating(host, false).await?;
         if record.is_retired() { Err(Error::Retired(host)) } else { Ok(()) }
     }
 

@@ -19,6 +19,7 @@ mod keys;
 mod ledgers;
 mod maintenance;
 mod migration;
+mod overtaking;
 mod owner_routing;
 mod record;
 mod recovery;
@@ -43,7 +44,7 @@ pub use keys::{Finding, Flaw, RotationStep};
 pub use reload::HostReload;
 pub use start::{Purpose, Start};
 pub(crate) use taking::{Attempt, Taking, attempt_all};
-use tandem_log::{DiskId, HostId};
+use tandem_log::HostId;
 use tandem_protocol::{Entry, Era, SECOND_FORMAT, THIRD_FORMAT};
 use tandem_registry::{Disk, HostLease, Label, Registry};
 use tandem_tls::{Credentials, Role};
@@ -79,8 +80,8 @@ pub struct Operator {
     advice: Cell<&'static str>,
     /// What the present operation has done that stands even if it goes on to fail.
     done: RefCell<Option<String>>,
-    /// The disk that the present operation first found under each name.
-    meant: RefCell<BTreeMap<String, DiskId>>,
+    /// The entry that the present operation first found under each name.
+    meant: RefCell<BTreeMap<String, Entry>>,
     /// See [`Self::stop_with`].
     ties: OnceCell<(HostLease, Callers)>,
 }
@@ -252,28 +253,14 @@ impl Operator {
     }
 
     /// Whether this is the first disk of its name that the present operation has met.
-    fn is_meant(&self, Entry { spec, .. }: &Entry) -> bool {
-        *self.meant.borrow_mut().entry(spec.name.clone()).or_insert(spec.id) == spec.id
+    fn is_meant(&self, entry: &Entry) -> bool {
+        let mut meant = self.meant.borrow_mut();
+        meant.entry(entry.spec.name.clone()).or_insert_with(|| entry.clone()).spec.id
+            == entry.spec.id
     }
 
     async fn entries_with(&self, label: Label<'_>) -> Result<Vec<Disk>> {
         self.believe(|| self.registry.entries_with(label)).await
-    }
-
-    /// Comes first in a command that may find nothing to do. An interrupted command can still wait at a
-    /// host, or its swap be on the way to etcd. Once the count has moved, that has landed or never will.
-    async fn overtake_late_swaps(&self, name: &str) -> Result<()> {
-        let Disk { mut entry, mut revision } = self.disk(name).await?;
-        let read = entry.decisions;
-        while entry.decisions == read && entry.why_stopped().is_none() && entry.spec.has_journal() {
-            entry.decisions.count();
-            let swap = self.with_retries(|| self.registry.compare_and_swap(revision, &entry));
-            if swap.await?.is_err() {
-                sleep(POLL).await;
-                Disk { entry, revision } = self.disk(name).await?;
-            }
-        }
-        Ok(())
     }
 
     /// Every disk for which `host` has a role.
