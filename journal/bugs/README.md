@@ -423,6 +423,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [stalled-host-carries-out-old-request.md](stalled-host-carries-out-old-request.md): A host that came back carried out a request that its caller had given up.
 - [stalled-lun-and-a-force-close-lio.md](stalled-lun-and-a-force-close-lio.md): With one LUN stalled, ending a host's sessions closed LIO to every host.
 - [standby-takes-from-owner-without-etcd.md](standby-takes-from-owner-without-etcd.md): A standby took the disk of an owner that its mirror still heard.
+- [status-piles-up-forecasts.md](status-piles-up-forecasts.md): Repeated calls of `status` piled up forecasts.
 - [stopping-guest-ends-anothers-migration.md](stopping-guest-ends-anothers-migration.md): The hook settled migrations wrongly when a guest stopped.
 - [stranded-owner-never-serves-again.md](stranded-owner-never-serves-again.md): An owner made way for a drain that nobody could do.
 - [start-writes-to-a-removed-drive.md](start-writes-to-a-removed-drive.md): A start wrote to a drive that had been removed.

@@ -5,11 +5,15 @@ A tester of overload asked for a drain of each of one host's 270 disks while the
 At most half of the connections may now wait for the array: drains, detaches and `checkpoint --to-array`. Further ones are answered with `unavailable`, and their commands ask again every second.
 A detach that is turned away still ends its attachment first. Cutting a drain short after a few seconds was not chosen, since its repeat must also destage what was written meanwhile, and might never end.
 
-The test is `drains_that_wait_leave_room_for_other_requests` in `lab/e2e/tests/api.rs`. The 129th drain begins only when another has ended. Attaches and resizes that wait are not bounded.
+The test is `drains_that_wait_leave_room_for_other_requests` in `lab/e2e/tests/api.rs`. Attaches and resizes that wait are not bounded.
 
 With only that, 150 drains still made the host look unreachable on three overloaded cores. Each waiting command asked it for two reports every 400 ms, to say what it waited for. That pause now grows to 4 s, so a long wait's progress is that much older.
 
-## Still open: one stalled volume takes all the places
+## One stalled volume took all the places
 
-A tester of that fix left 130 drains waiting for one stalled volume. A drain of a healthy disk on that host then timed out, since the 128 places are the whole host's. No fix was tried. A limit for each disk is the likely one.
-`lab/known-issues/stalled_drains_hold_up_other_disks.py` shows it.
+A tester of that fix left 130 drains waiting for one stalled volume. A drain of a healthy disk on that host then timed out, since the 128 places are the whole host's.
+
+A place is now only the right to keep a connection. A command that finds none begins all the same, and its caller comes back for the answer with the number that it first sent. The host drops it if nobody has asked for 15 s.
+A limit for each disk was not chosen: 128 disks on a stalled array would still hold up one on another array.
+
+The test is `a_drain_that_finds_no_room_to_wait…` in `lab/e2e/tests/api.rs`. Such a command ends up to a second late. One from an earlier release sends no number, and still waits for a place.

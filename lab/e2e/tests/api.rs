@@ -562,3 +562,23 @@ fn settings_whose_callers_wait_all_succeed_side_by_side() -> Result<()> {
         })
     })
 }
+
+#[test]
+fn a_drain_that_finds_no_room_to_wait_is_carried_out_all_the_same() -> Result<()> {
+    let (san, cluster) = (San::tgt(128 << 20)?, cluster()?);
+    let (api, lun) = (Api::new(&cluster, "h1", "admin")?, san.uri());
+    cluster.create_disk("vm", "16M")?;
+    let risk = "--allow-preempt-without-abort";
+    cluster.run(&["disk", "add", "well", "--volume", &lun, "--size", "16M", risk])?;
+    for disk in ["vm", "well"] {
+        Client::connect(&cluster.attach(disk, "h1")?.nbd, TIMEOUT)?.write(0, &[7; 4096])?;
+    }
+    cluster.pause("array")?;
+    let operator = Operator::new(api.config)?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let _waiting = fill_with_drains(&operator).await?;
+        anyhow::Ok(operator.within(TIMEOUT, operator.drain("well")).await?)
+    })?;
+    assert!(std::fs::read(san.lun_path())?.starts_with(&[7; 4096]));
+    Ok(())
+}

@@ -23,6 +23,7 @@ use super::steps::{STEP_HEADER, Step, StepToken};
 use super::{
     AS_OF_HEADER, DriveRemoval, DriveStatus, FORMAT_HEADER, HostStatus, LatencyReport,
     LedgerAnswer, NO_WAIT_HEADER, NewDrive, Overrides, Problem, Sockets, TraceReport, Verb,
+    WAIT_ID_HEADER,
 };
 use crate::operations::{Attempt, Start, Taking};
 use crate::settings::Reload;
@@ -251,6 +252,7 @@ impl HostClient {
             keep_for_seconds,
             job,
             no_wait,
+            wait_id,
         } = overrides;
         let verb = serde_json::json!(verb);
         let verb = verb.as_str().unwrap_or_default();
@@ -263,6 +265,7 @@ impl HostClient {
         path.extend(keep_for_seconds.map(|seconds| format!("&keep_for_seconds={seconds}")));
         path.extend(job.map(|name| format!("&job={}", String::from(name))));
         let mut headers = as_of_header(as_of);
+        headers.extend(wait_id.map(|id| (HeaderName::from_static(WAIT_ID_HEADER), id.into())));
         if no_wait {
             headers.insert(NO_WAIT_HEADER, HeaderValue::from_static("true"));
         }

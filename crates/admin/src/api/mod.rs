@@ -5,6 +5,7 @@ mod access;
 pub(crate) mod callers;
 mod client;
 mod disk_size;
+mod drains;
 mod drives;
 mod errands;
 mod guests;
@@ -17,6 +18,7 @@ mod operation_table;
 mod operations;
 mod problem;
 mod recent_forces;
+mod reports;
 mod restart;
 mod resumption;
 mod routes;
@@ -36,6 +38,7 @@ pub use drives::{DriveRemoval, DriveState, DriveStatus, NewDrive};
 pub use errands::OPERATIONS_THREAD;
 pub use latency::{Buckets, LatencyReport};
 pub use listener::serve;
+pub use reports::Reports;
 pub use routes::{Daemon, openapi};
 use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, HostId};
@@ -148,7 +151,13 @@ pub struct Overrides {
     /// Answer a detach before the disk has drained. It travels as the header [`NO_WAIT_HEADER`].
     #[serde(skip)]
     pub no_wait: bool,
+    /// Lets a command that waits for the array go on between the requests that have this number.
+    #[serde(skip)]
+    pub wait_id: Option<u64>,
 }
+
+/// Carries [`Overrides::wait_id`]. A host of an earlier release ignores it.
+const WAIT_ID_HEADER: &str = "tandem-wait-id";
 
 /// Carries the count of [`Command::AsOf`]. A host of an earlier release would refuse it in the query.
 const AS_OF_HEADER: &str = "tandem-as-of";
@@ -157,7 +166,7 @@ const AS_OF_HEADER: &str = "tandem-as-of";
 const FORMAT_HEADER: &str = "tandem-format";
 /// The refusal after which a command asks again only slowly.
 pub(crate) const TOO_MANY_DRAINS: &str =
-    "too many commands wait for its drains, so this one waits its turn";
+    "too many commands wait for its drains, so this one must ask again";
 
 /// Carries [`Overrides::no_wait`]. A host of release 0.3.0 ignores it, and answers after the drain.
 pub const NO_WAIT_HEADER: &str = "tandem-no-wait";

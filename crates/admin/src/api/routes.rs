@@ -20,13 +20,14 @@ use tandem_protocol::{
 use tandem_registry::{Disk, Fleet, HostRecord, Registry};
 use tandem_runtime::{FlashKeeper, Handle, Stopped};
 use tandem_tls::{Credentials, Role};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::access::{forbidden, guard, host_may_command};
+use super::drains::Drains;
 use super::errands::Errands;
 use super::openapi::Preamble;
 use super::operation_table::OperationTable;
@@ -40,9 +41,6 @@ use crate::settings::{Reload, RunningConfig};
 
 pub(super) const ASK_AGAIN: &str = "The host is stopping, or cannot reach etcd. Ask again.";
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The requests that may wait for the array at once. Each keeps a connection, and the others need some too.
-static DRAINS: Semaphore = Semaphore::const_new(super::listener::MAX_CONNECTIONS / 2);
 
 /// The running host that the API speaks for.
 pub struct Daemon {
@@ -69,6 +67,8 @@ pub struct Daemon {
     pub credentials: Option<Credentials>,
     /// What its flash held. Nothing changes that until the host has joined.
     pub ledger_at_start: HostLedger,
+    /// Shares one report among the callers that wait for it.
+    pub reports: super::Reports,
 }
 
 #[derive(Default, serde::Deserialize)]
@@ -133,6 +133,7 @@ pub(super) fn router(daemon: Arc<Daemon>) -> Router {
     Router::from(documented_routes().with_state(daemon.clone()))
         .layer(Extension(steps))
         .layer(Extension(errands))
+        .layer(Extension(Arc::new(Drains::new(super::listener::MAX_CONNECTIONS / 2))))
         .layer(Extension(Arc::new(OperationTable::default())))
         .layer(axum::extract::DefaultBodyLimit::disable())
         .layer(axum::middleware::from_fn(input::check))
@@ -251,7 +252,7 @@ async fn ledger(
     body: Bytes,
 ) -> Answer<Json<LedgerAnswer>> {
     let format = daemon.flash.format();
-    let callers = headers.get(FORMAT_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    let callers = number_in(&headers, FORMAT_HEADER);
     // An older recovery would leave etcd with the wrong format, and would not merge the newer fields.
     // That of 0.3.0 lacks settings which can be changed even before a commit.
     if freeze > 0 && callers.unwrap_or(FIRST_FORMAT) < format.max(SECOND_FORMAT) {
@@ -411,6 +412,7 @@ async fn log_command(body: Bytes) -> Answer<Json<Empty>> {
 async fn command(
     State(daemon): State<Arc<Daemon>>,
     Extension(caller): Extension<Role>,
+    Extension(drains): Extension<Arc<Drains>>,
     Path((name, verb)): Path<(String, Verb)>,
     Query(overrides): Query<Overrides>,
     headers: HeaderMap,
@@ -435,23 +437,34 @@ async fn command(
     let is_repeat = verb == Verb::Attach && daemon.has_noted_force(&entry);
     let overrides = Overrides { force: overrides.force && !is_repeat, ..overrides };
     let disk = entry.spec.id;
-    let drains =
+    let waits =
         verb == Verb::Drain || (verb == Verb::Detach && !overrides.no_wait) || overrides.to_array;
-    let Ok(_place) = (drains && !entry.is_at_rest()).then(|| DRAINS.try_acquire()).transpose()
-    else {
-        // A detach still ends access at once, and its drain needs no connection.
-        if verb == Verb::Detach && entry.attachment.is_some() {
-            let end = Command::EndAttachment { disk, force: overrides.force };
-            daemon.carry_out(as_of(&headers, end), &name, disk).await?;
-        }
-        return Err(Problem::unavailable(super::TOO_MANY_DRAINS));
-    };
-    daemon.carry_out(as_of(&headers, verb.command(disk, overrides)?), &name, disk).await
+    let command = as_of(&headers, verb.command(disk, overrides)?);
+    if let Some(id) = number_in(&headers, super::WAIT_ID_HEADER).filter(|_| waits) {
+        let work = async move { daemon.export_by(command, &name, disk).await };
+        return drains.join((disk, id), work).await.map(done);
+    }
+    let place = (waits && !entry.is_at_rest()).then(|| drains.place()).transpose();
+    // A detach still ends access at once, and its drain needs no connection.
+    if place.is_err() && verb == Verb::Detach && entry.attachment.is_some() {
+        let end = Command::EndAttachment { disk, force: overrides.force };
+        daemon.carry_out(as_of(&headers, end), &name, disk).await?;
+    }
+    let _place = place?;
+    daemon.carry_out(command, &name, disk).await
+}
+
+fn done(sockets: Option<Sockets>) -> Response {
+    Json(sockets.map_or(Done::Empty(Empty {}), Done::Sockets)).into_response()
+}
+
+fn number_in<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Option<T> {
+    headers.get(name)?.to_str().ok()?.parse().ok()
 }
 
 /// A caller that gives no count is not held to one, since it would not know to ask again.
 pub(super) fn as_of(headers: &HeaderMap, command: Command) -> Command {
-    match headers.get(AS_OF_HEADER).and_then(|it| it.to_str().ok()?.parse().ok()) {
+    match number_in(headers, AS_OF_HEADER) {
         Some(count) => Command::AsOf(Decisions(count), command.into()),
         None => command,
     }
@@ -578,8 +591,7 @@ impl Daemon {
         name: &str,
         disk: DiskId,
     ) -> Answer<Response> {
-        let sockets = self.export_by(command, name, disk).await?;
-        Ok(Json(sockets.map_or(Done::Empty(Empty {}), Done::Sockets)).into_response())
+        self.export_by(command, name, disk).await.map(done)
     }
 
     /// Carries out a command, and returns the sockets that it has exported the disk at, if any.
@@ -635,17 +647,14 @@ impl Daemon {
             fleet.iter().filter(|(_, it)| it.record.evacuating).map(|(host, _)| *host).collect()
         };
         self.ask(self.handle.command(Command::ProbeReplicas)).await?;
-        let mut report = match self.ask(self.handle.command(Command::Report)).await? {
-            Some(Ok(Outcome::Report(mut report))) => {
-                let has_registry = self.registry.trouble().is_none() && !self.registry.is_halted();
-                let forecast = tokio::task::spawn_blocking(move || {
-                    report.forecast(has_registry);
-                    report
-                });
-                forecast.await.expect("a forecast does not panic")
-            }
-            _ => HostReport::default(),
+        let gather = async {
+            Ok(match self.ask(self.handle.command(Command::Report)).await? {
+                Some(Ok(Outcome::Report(report))) => Some(report),
+                _ => None,
+            })
         };
+        let has_registry = self.registry.trouble().is_none() && !self.registry.is_halted();
+        let mut report = self.reports.fresh(gather, move |it| it.forecast(has_registry)).await?;
         for (export, why) in self.ask(self.handle.failed_exports()).await?.unwrap_or_default() {
             if let Some(disk) = report.disks.iter_mut().find(|it| it.disk == export.disk) {
                 disk.detail.get_or_insert_with(|| self.no_sockets(&why));

@@ -96,6 +96,8 @@ impl Operator {
         as_of: Option<Decisions>,
     ) -> Result<T> {
         let for_the_owner = matches!(verb, Verb::Drain | Verb::Detach);
+        let wait_id = Some(getrandom::u64().expect("the kernel has randomness"));
+        let overrides = Overrides { wait_id, ..overrides };
         let call = async |client: &HostClient| client.command(name, verb, overrides, as_of).await;
         self.retry_call(host, name, for_the_owner, call).await
     }
@@ -123,7 +125,7 @@ impl Operator {
             };
             lacks_path =
                 matches!(&error, CallError::Answered(it) if it.code == ProblemCode::NoPath);
-            let waits_its_turn =
+            let has_no_place =
                 matches!(&error, CallError::Answered(it) if it.message == TOO_MANY_DRAINS);
             match error {
                 CallError::Answered(problem) if !may_pass(problem.code, for_the_owner) => {
@@ -132,8 +134,8 @@ impl Operator {
                 CallError::Answered(problem) => self.note(format!("{host}: {}", problem.message)),
                 CallError::Silent(why) => self.note(why),
             }
-            // Hundreds of commands may be waiting their turn at one host.
-            sleep(if waits_its_turn { 10 * POLL } else { POLL }).await;
+            // Hundreds of commands may be asking again at one host.
+            sleep(if has_no_place { 10 * POLL } else { POLL }).await;
         }
     }
 

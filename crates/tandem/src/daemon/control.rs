@@ -93,6 +93,7 @@ impl Control {
             config: control.config.clone(),
             credentials: control.credentials.clone(),
             ledger_at_start: control.ledger.clone(),
+            reports: Default::default(),
         });
         let _admin = serve_admin_api(listener, daemon.clone())?;
         let (late_flash, has_flash) = (late_flash.shared(), !control.record.flashes.is_empty());
