@@ -128,6 +128,19 @@ impl Problem {
     }
 }
 
+/// The worst problem's severity. With `ignore_slowness`, those that only make guests slower do not count.
+pub fn worst(view: &ClusterView, ignore_slowness: bool) -> Option<Severity> {
+    // A link that names no peer is not slow but broken: no mirror acknowledges anything.
+    let mut slowdowns = view.disks.iter().flat_map(|it| &it.slow);
+    let has_broken_link = slowdowns.any(|it| it.cause == Cause::Link && it.peer.is_none());
+    let counts = |problem: &&Problem| match problem.code {
+        Kind::FullCache | Kind::SlowFlash | Kind::SlowArray => !ignore_slowness,
+        Kind::SlowLink => !ignore_slowness || has_broken_link,
+        _ => true,
+    };
+    view.problems.iter().filter(counts).map(|it| it.severity).max()
+}
+
 /// Every problem, the most severe first.
 pub fn find(view: &ClusterView) -> Vec<Problem> {
     let mut all: Vec<_> = Kind::VARIANTS.iter().filter_map(|kind| of_kind(view, *kind)).collect();
@@ -518,6 +531,24 @@ mod tests {
             view.disks.push(DiskView { stale_sessions: listed, ..DiskView::default() });
             assert_eq!(of_kind(&view, Kind::StaleSessions).unwrap().severity, severity);
         }
+    }
+
+    #[test]
+    fn slowness_can_be_ignored_but_not_a_broken_link_or_a_host_that_is_down() {
+        let judge = |mut view: ClusterView, cause, peer| {
+            let slow = vec![tandem_protocol::Slowdown { cause, peer, detail: String::new() }];
+            let state = State::Reported(DiskState::WriteBack);
+            view.disks.push(DiskView { slow, state, ..DiskView::default() });
+            let view = view.with_problems();
+            [false, true].map(|ignore| worst(&view, ignore) == Some(Severity::Warning))
+        };
+        let (up, peer) = (|| cluster(|_| HostState::Up), "h1".parse().ok());
+        for cause in [Cause::FullCache, Cause::MirrorFlash, Cause::Link, Cause::Array] {
+            assert_eq!(judge(up(), cause, peer), [true, false]);
+            let one_down = cluster(|n| if n == 0 { HostState::Down } else { HostState::Up });
+            assert_eq!(judge(one_down, cause, peer), [true, true]);
+        }
+        assert_eq!(judge(up(), Cause::Link, None), [true, true]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! `tandem status`: what is wrong, and then a summary, on one screen whatever the cluster's size.
 
-use tandem_admin::problems::{Problem, Severity, count, tally};
+use tandem_admin::problems::{Problem, Severity, count, tally, worst};
 use tandem_admin::view::{ClusterView, DiskView};
 use tandem_protocol::units::format_seconds;
 
@@ -22,12 +22,15 @@ pub struct Args {
     /// Exit with 1 if there is a warning, 2 if something is critical, and 3 if nothing can be known
     #[arg(long)]
     pub check: bool,
+    /// With --check: do not fail for slow flash, links or arrays, or for a full cache
+    #[arg(long, requires = "check")]
+    ignore_slowness: bool,
 }
 
 pub fn run(global: &Global, args: &Args) -> anyhow::Result<u8> {
     let view = look(global, async |operator| operator.status_with_members().await)?;
     global.print(&view, text)?;
-    Ok(match view.problems.iter().map(|it| it.severity).max().filter(|_| args.check) {
+    Ok(match worst(&view, args.ignore_slowness).filter(|_| args.check) {
         Some(Severity::Critical) => 2,
         Some(Severity::Warning) => 1,
         Some(Severity::Notice) | None => 0,

@@ -55,7 +55,8 @@ fn wait_for_drive(
 }
 
 fn wait_until_sound(cluster: &Cluster) -> Result<()> {
-    wait_for("a sound cluster", || cluster.run(&["status", "--check"])).map(drop)
+    wait_for("a sound cluster", || cluster.run(&["status", "--check", "--ignore-slowness"]))
+        .map(drop)
 }
 
 fn wait_for_log(cluster: &Cluster, words: &str) -> Result<()> {

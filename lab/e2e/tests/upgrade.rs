@@ -69,19 +69,8 @@ fn lose_etcd(cluster: &Cluster) -> Result<()> {
 
 /// Waits until `status` has no problem but latency, which depends on the machine.
 fn wait_until_sound(cluster: &Cluster) -> Result<()> {
-    wait_for("a sound cluster", || {
-        let Err(failure) = cluster.run(&["status", "--check"]) else { return Ok(()) };
-        let view: Value = tandem(cluster, &["--json", "status"])?.parse()?;
-        let problems = view["problems"].as_array().context("there is no list of problems")?;
-        let is_slowness = |it: &Value| {
-            it["code"].as_str().is_some_and(|it| it.starts_with("slow-"))
-                && !it.to_string().contains("acknowledge no records")
-        };
-        let is_only_slow = problems.iter().any(is_slowness)
-            && problems.iter().all(|it| is_slowness(it) || it["severity"] == "notice");
-        ensure!(is_only_slow, "{failure:#}: {problems:?}");
-        Ok(())
-    })
+    wait_for("a sound cluster", || cluster.run(&["status", "--check", "--ignore-slowness"]))
+        .map(drop)
 }
 
 fn start(tandem: &Path) -> Result<Cluster> {
@@ -181,7 +170,7 @@ fn blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade(
         }
     }
     ensure!(format(&cluster)? == from.format);
-    wait_for("a sound cluster", || cluster.run(&["status", "--check"]))?;
+    wait_until_sound(&cluster)?;
     cluster.stop("h3")?;
     cluster.start_as("h3", old)?;
     cluster.wait_until_up("h3")?;
