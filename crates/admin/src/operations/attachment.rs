@@ -7,7 +7,7 @@ use tandem_protocol::{Decisions, Entry, Token};
 use tandem_registry::Disk;
 use tokio::time::{sleep, timeout};
 
-use super::catalog::ARRAY_LAST_CALL;
+use super::array::ARRAY_LAST_CALL;
 use super::owner_routing::Step;
 use super::{Operator, POLL};
 use crate::Error;

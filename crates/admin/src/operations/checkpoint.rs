@@ -11,8 +11,8 @@ use tandem_registry::{Disk, Label};
 use tokio::time::sleep;
 
 use super::Operator;
+use super::array::ARRAY_LAST_CALL;
 use super::attachment::{ask_the_owner, has_lost_its_fence};
-use super::catalog::ARRAY_LAST_CALL;
 use super::ledgers::PAUSE;
 use super::owner_routing::Step;
 use crate::Error;

@@ -4,8 +4,9 @@
 //! While one waits, others can replace what it is about. So an operation keeps to the disk, the attachment and
 //! the intent that it found first, and fails with [`Error::Superseded`] where it would change a later one.
 
+mod adding;
+mod array;
 mod attachment;
-mod catalog;
 mod change;
 mod checkpoint;
 mod detach;
@@ -24,9 +25,11 @@ mod owner_routing;
 mod record;
 mod recovery;
 mod reload;
+mod removal;
 mod resumption;
 mod serial;
 mod sessions;
+mod settings;
 mod silence;
 mod start;
 mod survey;
@@ -37,11 +40,12 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-pub use catalog::{AddRisks, ForgottenDisk, Limits, NewDisk};
+pub use adding::{AddRisks, ForgottenDisk, NewDisk};
 pub use failover::{Failover, MovedDisk};
 pub use groups::GroupSockets;
 pub use keys::{Finding, Flaw, RotationStep};
 pub use reload::HostReload;
+pub use settings::Limits;
 pub use start::{Purpose, Start};
 pub(crate) use taking::{Attempt, Taking, attempt_all};
 use tandem_log::HostId;

@@ -1,32 +1,20 @@
-//! Making, changing and removing disks.
+//! Making a disk, of a new volume or of one that exists.
 
 use std::path::Path;
-use std::time::Duration;
 
-use futures_util::future::join_all;
-use tandem_array::{
-    AdminError, ArrayAdmin, ClientOptions, ForeignData, VolumeInfo, VolumeUri, initiator_name,
-};
+use tandem_array::{AdminError, ForeignData, VolumeInfo, VolumeUri, initiator_name};
 use tandem_log::{DiskId, Epoch, SECTOR_BYTES};
 use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{
-    Decisions, DiskSpec, Entry, JOURNAL_BYTES, LAST_EPOCH, MAX_DISK_BYTES, Policy, Token, Unproved,
-    Volume,
+    Decisions, DiskSpec, Entry, JOURNAL_BYTES, LAST_EPOCH, MAX_DISK_BYTES, Policy, Token, Volume,
 };
 use tandem_registry::{Disk, Insertion, Label};
-use tokio::time::{sleep, timeout};
 
-use super::attachment::has_lost_its_fence;
-use super::{Operator, POLL, TIMEOUT};
+use super::Operator;
 use crate::Error;
-use crate::api::{CallError, HostClient, ProblemCode};
 use crate::error::{MAKE_FINDABLE, Result};
 
 const MAX_NAME_BYTES: usize = 64;
-const LONGEST_ARRAY_PAUSE: Duration = Duration::from_secs(1);
-/// How long a command that can do without the array waits for it.
-pub(super) const ARRAY_LAST_CALL: Duration = Duration::from_secs(5);
-const BEING_DISCARDED: &str = "`disk remove --discard` has begun, and must be repeated if it was interrupted. To keep the disk";
 
 /// What the operator chooses for every new disk.
 #[derive(Clone, Debug)]
@@ -57,25 +45,6 @@ pub enum ForgottenDisk {
     Recover,
     /// The volume is taken as it is, without that disk's dirty data.
     AcceptLoss,
-}
-
-/// Changes to a disk's limits. `None` leaves one as it is.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Limits {
-    /// The most writes a second, or `Some(None)` for no limit.
-    pub write_limit: Option<Option<u32>>,
-    /// The same for reads.
-    pub read_limit: Option<Option<u32>>,
-    /// The same for bytes.
-    pub bandwidth_limit: Option<Option<u64>>,
-    /// For how long it may save up what those allow.
-    pub burst_millis: Option<u32>,
-    /// Its share of flash and of the array.
-    pub weight: Option<u32>,
-    /// Whether several QEMUs may use it at once.
-    pub is_shared: Option<bool>,
-    /// Whether clients' writes are refused.
-    pub is_read_only: Option<bool>,
 }
 
 impl NewDisk {
@@ -447,218 +416,6 @@ impl Operator {
         }
     }
 
-    /// Opens a disk's volume to other programs. Returns false if it has stopped because the entry has changed.
-    async fn give_back(&self, disk: &Disk, is_sound: bool) -> Result<bool> {
-        let (array, Entry { spec, epoch, .. }) = (self.array(), &disk.entry);
-        let is_current = || async {
-            matches!(self.find(&spec.name).await, Ok(Some(now)) if now.revision == disk.revision)
-        };
-        if is_sound && disk.entry.journal_head > 0 {
-            // A bad sector or a full pool must not keep the disk. The next `disk add` then refuses.
-            self.note("the array has not answered");
-            let _ = array.tidy_journal(spec, *epoch, is_current()).await;
-        }
-        self.ask_array(|| async {
-            match array.give_back(&spec.volume, *epoch, is_current()).await {
-                Err(_) if !is_current().await => Ok(false),
-                result => result.map(|()| true),
-            }
-        })
-        .await
-    }
-
-    /// Forgets a disk that is at rest. Its volume stays, as a plain image, and is opened to other
-    /// programs unless `keep_fence`. Returns false if it had been removed before, in whichever way.
-    pub async fn remove(&self, name: &str, keep_fence: bool) -> Result<bool> {
-        let mut is_removed_now = false;
-        while let Some(mut disk) = self.find(name).await? {
-            // An entry that is not sound says nothing of its log, except that no host has any of it.
-            let is_sound = disk.entry.check().is_ok();
-            let is_unused = disk.entry.attachment.is_none()
-                && if is_sound { disk.entry.is_at_rest() } else { disk.entry.holders.is_empty() };
-            if !is_unused {
-                let stopped = disk.entry.why_stopped().filter(|_| !is_sound);
-                let stopped = stopped.map(|reason| Error::Stopped { name: name.into(), reason });
-                return Err(stopped.unwrap_or(Error::InUse(name.to_owned())));
-            }
-            if let Some(reason) = disk.entry.stopped {
-                return Err(Error::Stopped { name: name.to_owned(), reason });
-            }
-            let mut gives_back = !keep_fence;
-            // This comes before the epoch is raised, or a repeat would find the fence in order.
-            if is_sound && disk.entry.spec.has_journal() {
-                let confirming = self.confirm_at_rest(&disk);
-                let confirmed = match keep_fence {
-                    false => confirming.await,
-                    // The array may be gone for good. Then the hosts must bear the entry out.
-                    true => match timeout(ARRAY_LAST_CALL, confirming).await {
-                        Err(_) | Ok(Err(Error::Volume(_))) => {
-                            self.confirm_by_ledgers().await.map(|()| Some(VolumeFacts::default()))
-                        }
-                        Ok(answer) => answer,
-                    },
-                };
-                let Some(facts) = confirmed? else { continue };
-                // Only the entry shows that the volume lacks acknowledged writes. A place with neither a fence
-                // nor a superblock shows nothing, since a resize that the entry lacks may have moved both.
-                let has_no_fence = has_lost_its_fence(&facts, &disk.entry);
-                if !has_no_fence || facts.superblock.entry(&disk.entry.spec).is_some() {
-                    facts
-                        .superblock
-                        .check_stamp(&disk.entry, disk.entry.stamp)
-                        .map_err(Error::Unusable)?;
-                }
-                if has_no_fence {
-                    self.confirm_by_ledgers().await?;
-                    // There is no reservation to end, and a copy of the fence might land in data.
-                    gives_back = false;
-                }
-            }
-            if !keep_fence && disk.entry.check_counts().is_err() {
-                return Err(Error::UnsoundEntry(name.to_owned()));
-            }
-            if !keep_fence {
-                self.end_listed_sessions(&disk.entry).await?;
-            }
-            if gives_back {
-                // An epoch of our own outranks every old owner, and yields to an attach that races.
-                disk.entry.epoch.0 += 1;
-                match self
-                    .with_retries(|| self.registry.compare_and_swap(disk.revision, &disk.entry))
-                    .await?
-                {
-                    Ok(revision) => disk.revision = revision,
-                    Err(_) => continue,
-                }
-                if !self.give_back(&disk, is_sound).await? {
-                    continue;
-                }
-            }
-            is_removed_now = self.with_retries(|| self.registry.remove(&disk)).await?;
-            self.announce_removal(disk.entry.spec.id).await?;
-            if is_removed_now && gives_back {
-                let (array, fence) = (self.array(), Token::giving_back(disk.entry.epoch));
-                self.note("the disk has been removed, but the array has not deleted its journal");
-                self.ask_array(|| array.erase_journal(&disk.entry.spec.volume, fence)).await?;
-            }
-        }
-        self.confirm_removed(name, is_removed_now).await.map(|()| is_removed_now)
-    }
-
-    /// Forgets a disk in any state, with its attachment and its dirty data. It is for one whose volume
-    /// is gone, and which can therefore never come to rest.
-    pub async fn discard(&self, name: &str) -> Result<()> {
-        let mut is_removed_now = false;
-        while let Some(mut disk) = self.find(name).await? {
-            // A tombstone has no URI, so the fence comes before it, or a repeat could not raise it. The
-            // disk is stopped first: an owner that met the fence would otherwise suspect etcd.
-            if disk.entry.why_stopped().is_none() {
-                disk.entry.stopped = Some(BEING_DISCARDED.into());
-                let stop = || self.registry.compare_and_swap(disk.revision, &disk.entry);
-                match self.with_retries(stop).await? {
-                    Ok(revision) => disk.revision = revision,
-                    // No swap can change an entry of another era.
-                    Err(now) if now.revision == disk.revision => {}
-                    Err(_) => continue,
-                }
-            }
-            // No later disk could climb over a fence at an impossible epoch.
-            let is_countable = disk.entry.check_counts().is_ok();
-            disk.entry.epoch.0 += u64::from(is_countable);
-            // A fence writes a LUN's copy of it. If a recovery doubts the volume, that may land in data.
-            let mut doubts = disk.entry.doubt.iter().flat_map(|it| &it.reasons);
-            let may_fence = is_countable && doubts.all(Unproved::is_possible_loss);
-            let (array, volume) = (self.array(), &disk.entry.spec.volume);
-            let fence = Token { epoch: disk.entry.epoch, connection: 0 };
-            if may_fence {
-                // If the volume is there after all, this shuts out an owner that is cut off from etcd.
-                self.note("the array has not answered");
-                let _ = timeout(ARRAY_LAST_CALL, array.fence_without_new_copy(volume, fence)).await;
-            }
-            is_removed_now = self.with_retries(|| self.registry.remove(&disk)).await?;
-            if is_removed_now {
-                self.announce_removal(disk.entry.spec.id).await?;
-            }
-            if is_removed_now && may_fence {
-                let _ = timeout(ARRAY_LAST_CALL, array.erase_journal(volume, fence)).await;
-            }
-        }
-        self.confirm_removed(name, is_removed_now).await
-    }
-
-    /// Only a tombstone shows that a disk was removed. Its name is also missing from an etcd that was
-    /// emptied, and in which new flash has founded a cluster. And an old tombstone is all that a restored
-    /// etcd has of a name that has been used again since.
-    async fn confirm_removed(&self, name: &str, is_removed_now: bool) -> Result<()> {
-        if is_removed_now {
-            return Ok(());
-        }
-        let is_removed = self.times_removed(name).await? > 0;
-        is_removed.then_some(()).ok_or_else(|| Error::NoSuchDisk(name.to_owned()))?;
-        self.confirm_by_ledgers().await
-    }
-
-    async fn times_removed(&self, name: &str) -> Result<usize> {
-        Ok(self.entries_with(Label::Name(name)).await?.iter().filter(|it| it.entry.removed).count())
-    }
-
-    /// Puts the tombstone in the ledgers, so that no recovery brings the disk back. A host that does not
-    /// answer looks for it later.
-    async fn announce_removal(&self, disk: DiskId) -> Result<()> {
-        let mut calls = Vec::new();
-        for (host, member) in self.with_retries(|| self.registry.fleet()).await? {
-            if member.live {
-                let client = self.client(host).await?;
-                calls.push(timeout(TIMEOUT, async move { client.note_removal(disk).await }));
-            }
-        }
-        join_all(calls).await;
-        Ok(())
-    }
-
-    /// Changes a disk's limits. Its owner follows within moments, and has done so if the disk is to be read-only.
-    pub async fn set_limits(&self, name: &str, limits: Limits) -> Result<DiskSpec> {
-        let change = |Entry { spec, .. }: &mut Entry| {
-            spec.write_limit = limits.write_limit.unwrap_or(spec.write_limit);
-            spec.read_limit = limits.read_limit.unwrap_or(spec.read_limit);
-            spec.bandwidth_limit = limits.bandwidth_limit.unwrap_or(spec.bandwidth_limit);
-            spec.burst_millis = limits.burst_millis.or(spec.burst_millis);
-            spec.weight = limits.weight.unwrap_or(spec.weight).max(1);
-            spec.is_shared = limits.is_shared.unwrap_or(spec.is_shared);
-            spec.is_read_only = limits.is_read_only.unwrap_or(spec.is_read_only);
-        };
-        let spec = self.change_settings(name, change).await?;
-        if limits.is_read_only.is_some() {
-            let entry = self.entry(name).await?;
-            for right in entry.attachment.iter().chain(&entry.migration) {
-                let call = async |client: &HostClient| match client.record(spec.id).await {
-                    // It has read the entry, even if its ledger does not take that.
-                    Err(CallError::Answered(it)) if it.code == ProblemCode::Conflict => Ok(()),
-                    answer => answer,
-                };
-                self.retry_call(right.host, name, false, call).await?;
-            }
-        }
-        Ok(spec)
-    }
-
-    pub(super) async fn change_settings(
-        &self,
-        name: &str,
-        change: impl Fn(&mut Entry),
-    ) -> Result<DiskSpec> {
-        self.overtake_late_swaps(name).await?;
-        loop {
-            let disk = self.disk(name).await?;
-            let mut entry = disk.entry.clone();
-            change(&mut entry);
-            if entry == disk.entry {
-                return self.record_settings(&entry).await.map(|()| entry.spec);
-            }
-            self.swap_settings(&disk, entry).await?;
-        }
-    }
-
     /// The volume is prepared first, so that no entry ever names one that does not exist.
     async fn register(
         &self,
@@ -693,28 +450,6 @@ impl Operator {
         }
     }
 
-    /// Repeats a call to the array until it is answered.
-    pub(super) async fn ask_array<T, F>(&self, call: impl Fn() -> F) -> Result<T>
-    where
-        F: Future<Output = std::result::Result<T, AdminError>>,
-    {
-        let (mut pause, before) = (POLL, self.progress.borrow().clone());
-        if before.waiting == super::FIRST_WAIT {
-            self.note("the array has not answered");
-        }
-        loop {
-            match call().await {
-                Err(error @ AdminError::Unreachable { .. }) => self.note(error),
-                result => {
-                    self.progress.send_replace(before);
-                    return result.map_err(Error::Volume);
-                }
-            }
-            sleep(pause).await;
-            pause = (pause * 2).min(LONGEST_ARRAY_PAUSE);
-        }
-    }
-
     /// Reads a URI, or the path of a raw file in the test array's folder.
     fn locate(&self, volume: &str) -> Result<VolumeUri> {
         let path = Path::new(volume.strip_prefix("file://").unwrap_or(volume));
@@ -726,10 +461,5 @@ impl Operator {
             return Ok(VolumeUri::test(&array.address, name)?);
         }
         Ok(volume.parse()?)
-    }
-
-    pub(super) fn array(&self) -> ArrayAdmin {
-        let credentials = self.credentials.clone();
-        ArrayAdmin::new(ClientOptions { credentials, ..ClientOptions::default() })
     }
 }

@@ -1,0 +1,187 @@
+//! Removing a disk, and giving its volume back.
+
+use futures_util::future::join_all;
+use tandem_log::DiskId;
+use tandem_protocol::recovery::VolumeFacts;
+use tandem_protocol::{Entry, Token, Unproved};
+use tandem_registry::{Disk, Label};
+use tokio::time::timeout;
+
+use super::array::ARRAY_LAST_CALL;
+use super::attachment::has_lost_its_fence;
+use super::{Operator, TIMEOUT};
+use crate::Error;
+use crate::error::Result;
+
+const BEING_DISCARDED: &str = "`disk remove --discard` has begun, and must be repeated if it was interrupted. To keep the disk";
+
+impl Operator {
+    /// Opens a disk's volume to other programs. Returns false if it has stopped because the entry has changed.
+    async fn give_back(&self, disk: &Disk, is_sound: bool) -> Result<bool> {
+        let (array, Entry { spec, epoch, .. }) = (self.array(), &disk.entry);
+        let is_current = || async {
+            matches!(self.find(&spec.name).await, Ok(Some(now)) if now.revision == disk.revision)
+        };
+        if is_sound && disk.entry.journal_head > 0 {
+            // A bad sector or a full pool must not keep the disk. The next `disk add` then refuses.
+            self.note("the array has not answered");
+            let _ = array.tidy_journal(spec, *epoch, is_current()).await;
+        }
+        self.ask_array(|| async {
+            match array.give_back(&spec.volume, *epoch, is_current()).await {
+                Err(_) if !is_current().await => Ok(false),
+                result => result.map(|()| true),
+            }
+        })
+        .await
+    }
+
+    /// Forgets a disk that is at rest. Its volume stays, as a plain image, and is opened to other
+    /// programs unless `keep_fence`. Returns false if it had been removed before, in whichever way.
+    pub async fn remove(&self, name: &str, keep_fence: bool) -> Result<bool> {
+        let mut is_removed_now = false;
+        while let Some(mut disk) = self.find(name).await? {
+            // An entry that is not sound says nothing of its log, except that no host has any of it.
+            let is_sound = disk.entry.check().is_ok();
+            let is_unused = disk.entry.attachment.is_none()
+                && if is_sound { disk.entry.is_at_rest() } else { disk.entry.holders.is_empty() };
+            if !is_unused {
+                let stopped = disk.entry.why_stopped().filter(|_| !is_sound);
+                let stopped = stopped.map(|reason| Error::Stopped { name: name.into(), reason });
+                return Err(stopped.unwrap_or(Error::InUse(name.to_owned())));
+            }
+            if let Some(reason) = disk.entry.stopped {
+                return Err(Error::Stopped { name: name.to_owned(), reason });
+            }
+            let mut gives_back = !keep_fence;
+            // This comes before the epoch is raised, or a repeat would find the fence in order.
+            if is_sound && disk.entry.spec.has_journal() {
+                let confirming = self.confirm_at_rest(&disk);
+                let confirmed = match keep_fence {
+                    false => confirming.await,
+                    // The array may be gone for good. Then the hosts must bear the entry out.
+                    true => match timeout(ARRAY_LAST_CALL, confirming).await {
+                        Err(_) | Ok(Err(Error::Volume(_))) => {
+                            self.confirm_by_ledgers().await.map(|()| Some(VolumeFacts::default()))
+                        }
+                        Ok(answer) => answer,
+                    },
+                };
+                let Some(facts) = confirmed? else { continue };
+                // Only the entry shows that the volume lacks acknowledged writes. A place with neither a fence
+                // nor a superblock shows nothing, since a resize that the entry lacks may have moved both.
+                let has_no_fence = has_lost_its_fence(&facts, &disk.entry);
+                if !has_no_fence || facts.superblock.entry(&disk.entry.spec).is_some() {
+                    facts
+                        .superblock
+                        .check_stamp(&disk.entry, disk.entry.stamp)
+                        .map_err(Error::Unusable)?;
+                }
+                if has_no_fence {
+                    self.confirm_by_ledgers().await?;
+                    // There is no reservation to end, and a copy of the fence might land in data.
+                    gives_back = false;
+                }
+            }
+            if !keep_fence && disk.entry.check_counts().is_err() {
+                return Err(Error::UnsoundEntry(name.to_owned()));
+            }
+            if !keep_fence {
+                self.end_listed_sessions(&disk.entry).await?;
+            }
+            if gives_back {
+                // An epoch of our own outranks every old owner, and yields to an attach that races.
+                disk.entry.epoch.0 += 1;
+                match self
+                    .with_retries(|| self.registry.compare_and_swap(disk.revision, &disk.entry))
+                    .await?
+                {
+                    Ok(revision) => disk.revision = revision,
+                    Err(_) => continue,
+                }
+                if !self.give_back(&disk, is_sound).await? {
+                    continue;
+                }
+            }
+            is_removed_now = self.with_retries(|| self.registry.remove(&disk)).await?;
+            self.announce_removal(disk.entry.spec.id).await?;
+            if is_removed_now && gives_back {
+                let (array, fence) = (self.array(), Token::giving_back(disk.entry.epoch));
+                self.note("the disk has been removed, but the array has not deleted its journal");
+                self.ask_array(|| array.erase_journal(&disk.entry.spec.volume, fence)).await?;
+            }
+        }
+        self.confirm_removed(name, is_removed_now).await.map(|()| is_removed_now)
+    }
+
+    /// Forgets a disk in any state, with its attachment and its dirty data. It is for one whose volume
+    /// is gone, and which can therefore never come to rest.
+    pub async fn discard(&self, name: &str) -> Result<()> {
+        let mut is_removed_now = false;
+        while let Some(mut disk) = self.find(name).await? {
+            // A tombstone has no URI, so the fence comes before it, or a repeat could not raise it. The
+            // disk is stopped first: an owner that met the fence would otherwise suspect etcd.
+            if disk.entry.why_stopped().is_none() {
+                disk.entry.stopped = Some(BEING_DISCARDED.into());
+                let stop = || self.registry.compare_and_swap(disk.revision, &disk.entry);
+                match self.with_retries(stop).await? {
+                    Ok(revision) => disk.revision = revision,
+                    // No swap can change an entry of another era.
+                    Err(now) if now.revision == disk.revision => {}
+                    Err(_) => continue,
+                }
+            }
+            // No later disk could climb over a fence at an impossible epoch.
+            let is_countable = disk.entry.check_counts().is_ok();
+            disk.entry.epoch.0 += u64::from(is_countable);
+            // A fence writes a LUN's copy of it. If a recovery doubts the volume, that may land in data.
+            let mut doubts = disk.entry.doubt.iter().flat_map(|it| &it.reasons);
+            let may_fence = is_countable && doubts.all(Unproved::is_possible_loss);
+            let (array, volume) = (self.array(), &disk.entry.spec.volume);
+            let fence = Token { epoch: disk.entry.epoch, connection: 0 };
+            if may_fence {
+                // If the volume is there after all, this shuts out an owner that is cut off from etcd.
+                self.note("the array has not answered");
+                let _ = timeout(ARRAY_LAST_CALL, array.fence_without_new_copy(volume, fence)).await;
+            }
+            is_removed_now = self.with_retries(|| self.registry.remove(&disk)).await?;
+            if is_removed_now {
+                self.announce_removal(disk.entry.spec.id).await?;
+            }
+            if is_removed_now && may_fence {
+                let _ = timeout(ARRAY_LAST_CALL, array.erase_journal(volume, fence)).await;
+            }
+        }
+        self.confirm_removed(name, is_removed_now).await
+    }
+
+    /// Only a tombstone shows that a disk was removed. Its name is also missing from an etcd that was
+    /// emptied, and in which new flash has founded a cluster. And an old tombstone is all that a restored
+    /// etcd has of a name that has been used again since.
+    async fn confirm_removed(&self, name: &str, is_removed_now: bool) -> Result<()> {
+        if is_removed_now {
+            return Ok(());
+        }
+        let is_removed = self.times_removed(name).await? > 0;
+        is_removed.then_some(()).ok_or_else(|| Error::NoSuchDisk(name.to_owned()))?;
+        self.confirm_by_ledgers().await
+    }
+
+    pub(super) async fn times_removed(&self, name: &str) -> Result<usize> {
+        Ok(self.entries_with(Label::Name(name)).await?.iter().filter(|it| it.entry.removed).count())
+    }
+
+    /// Puts the tombstone in the ledgers, so that no recovery brings the disk back. A host that does not
+    /// answer looks for it later.
+    async fn announce_removal(&self, disk: DiskId) -> Result<()> {
+        let mut calls = Vec::new();
+        for (host, member) in self.with_retries(|| self.registry.fleet()).await? {
+            if member.live {
+                let client = self.client(host).await?;
+                calls.push(timeout(TIMEOUT, async move { client.note_removal(disk).await }));
+            }
+        }
+        join_all(calls).await;
+        Ok(())
+    }
+}
