@@ -299,6 +299,8 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [tests-child-closes-a-lingering-socket.md](tests-child-closes-a-lingering-socket.md): A test's child hung on a socket that lingers.
 - [internal-snapshot-is-reverted-unchecked.md](internal-snapshot-is-reverted-unchecked.md): A guest went back to an internal snapshot unchecked.
 - [bad-ledger-page-makes-a-drive-old.md](bad-ledger-page-makes-a-drive-old.md): One bad page of a ledger made its drive an older copy.
+- [novas-stale-copy-takes-the-disk.md](novas-stale-copy-takes-the-disk.md): Under OpenStack, a stale copy took the disk.
+- [evacuated-server-cannot-resume.md](evacuated-server-cannot-resume.md): An evacuated server could not resume.
 - [banned-neighbour-loses-its-lock.md](banned-neighbour-loses-its-lock.md): An idle image stayed without its lock after its client was banned.
 - [benchmark-cannot-fill-a-slow-machines-cache.md](benchmark-cannot-fill-a-slow-machines-cache.md): A test of the benchmark needed a fast machine.
 - [borrowed-pair-escapes-its-ending.md](borrowed-pair-escapes-its-ending.md): A LUN used sessions that no taker would end.

@@ -265,7 +265,7 @@ fn may_arrive(
 }
 
 /// After a force, the daemon takes an incoming QEMU only if somebody checks its guest. The hook does.
-async fn admit_incoming(operator: &Operator, entry: &Entry, here: HostId) -> Result<(), Error> {
+pub async fn admit_incoming(operator: &Operator, entry: &Entry, here: HostId) -> Result<(), Error> {
     if entry.forced_out.hosts().is_empty() {
         return Ok(());
     }

@@ -7,6 +7,7 @@ mod hidden;
 mod image;
 mod libvirt;
 mod long_migrations;
+mod nova;
 mod pacemaker;
 mod qmp;
 mod random_migrations;

@@ -281,10 +281,7 @@ fn a_disk_at_its_printed_address_is_checked_when_its_guest_is_restored() -> Resu
 
 #[test]
 fn a_volume_is_checked_when_a_guest_of_novas_is_restored() -> Result<()> {
-    let nova = "<nova:instance xmlns:nova='http://openstack.org/xmlns/libvirt/nova/1.1'/>";
-    checks_a_printed_address(
-        &VHOST_USER_EXAMPLE.replace("</name>", &format!("</name><metadata>{nova}</metadata>")),
-    )
+    checks_a_printed_address(&crate::nova::with_metadata(VHOST_USER_EXAMPLE))
 }
 
 fn checks_a_printed_address(example: &str) -> Result<()> {

@@ -1,0 +1,62 @@
+//! Guests that have Nova's metadata, and whose disks are handled as Cinder does it.
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use tandem_cluster::harness::{Attachment, TIMEOUT, wait_for};
+use tandem_guest::Client;
+
+use crate::image::Image;
+use crate::libvirt::*;
+
+pub fn with_metadata(example: &str) -> String {
+    let nova = "<nova:instance xmlns:nova='http://openstack.org/xmlns/libvirt/nova/1.1'/>";
+    example.replace("</name>", &format!("</name><metadata>{nova}</metadata>"))
+}
+
+/// The printed address as a guest's definition has it, without its extension.
+fn stem_of(address: &Attachment) -> Result<String> {
+    let stem = address.vhost_user.as_ref().and_then(|it| it.file_stem()).context("no socket")?;
+    Ok(format!("/run/tandem/{}", stem.display()))
+}
+
+fn start_paused(host: &Libvirtd, image: &Image, address: &Attachment) -> Result<()> {
+    let example =
+        with_metadata(NBD_EXAMPLE).replace(&format!("/run/tandem/{DISK}"), &stem_of(address)?);
+    host.virsh(&format!("create {} --paused", write_domain(image, &example)?))?;
+    wait_for("its ticket", || host.virsh("metadata example urn:tandem:libvirt:ticket:1 --live"))
+        .map(drop)
+}
+
+#[test]
+fn a_copy_at_the_destination_does_not_take_a_volume_from_a_guest_that_runs_on() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+    let (old, dir) = (cluster.attach(DISK, "h1")?, cluster.dir().display());
+    start_paused(&h1, &Image::build(cluster.dir())?, &old)?;
+    let new: Attachment =
+        cluster.json(&["disk", "migrate", DISK, "--to", "h2", "--from", &old.nbd])?;
+    let moved = h1.virsh("dumpxml example --migratable")?.replace(&stem_of(&old)?, &stem_of(&new)?);
+    fs::write(format!("{dir}/moved.xml"), moved)?;
+    // This leaves the guest at both ends, as a switch-over does whose last answer is lost.
+    h1.virsh(&format!("snapshot-create-as example copy --memspec {dir}/memory --no-metadata"))?;
+    h2.virsh(&format!("restore {dir}/memory --xml {dir}/moved.xml --paused"))?;
+    h1.virsh("resume example")?;
+    h1.expect_work()?;
+
+    let written = Client::connect(&new.nbd, TIMEOUT)?.write(0, &[1; 512]);
+    ensure!(written.is_err(), "the copy has taken the volume");
+    expect_settled_at(&cluster, "h1")?;
+    h1.expect_work()
+}
+
+#[test]
+fn an_evacuated_guest_is_suspended_and_resumed_while_its_old_host_stays_dead() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let h2 = Libvirtd::start(&cluster, "h2")?;
+    cluster.attach(DISK, "h1")?;
+    cluster.kill("h1")?;
+    start_paused(&h2, &Image::build(cluster.dir())?, &cluster.force_attach(DISK, "h2")?)?;
+    h2.virsh("save example /run/saved")?;
+    h2.virsh("restore /run/saved").map(drop)
+}
