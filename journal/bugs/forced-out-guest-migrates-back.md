@@ -97,7 +97,11 @@ The cost is that this QEMU must be stopped before the rightful guest can be vouc
 
 A tester then had the old guest unplug the disk while its daemon was down, and run on. The rightful guest could not be migrated until that unrelated guest was shut down. The restarted daemon cannot tell such a QEMU from one that has yet
 to reconnect, so the refusal stays. It now names a way out, `disk attach --unplugged-on HOST`, which takes that host off the list for good. The test is `the_operator_can_say_that_a_forced_out_guest_has_unplugged_the_disk`.
-Unlike in 0.4.0, this case still needs the operator, as `lab/known-issues/former_guest_blocks_its_successors_migration.py` shows.
+The daemon now also asks libvirt for that guest's running definition, and reports no old guest if nothing in it could be the disk. So OpenStack needs no operator for this.
+The test is `a_forced_out_guest_that_unplugs_the_disk_unseen_does_not_hold_its_successor_back`.
+
+Without libvirt the case still needs the operator, unlike in 0.4.0, as `lab/known-issues/former_guest_blocks_its_successors_migration.py` shows. Looking for the QEMU's old socket would prove nothing:
+QEMU also closes that when a request finds it broken, and may connect again at any later request. Only its monitor knows, and that is not the daemon's to use.
 
 Refusing while a listed host is *silent* would close the rest, and was rejected. That is the state after every fail-over, and the only one that `--from` exists for. No guest of a dead host could be migrated,
 by hand or by OpenStack, until that host was repaired or retired.

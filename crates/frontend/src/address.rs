@@ -83,13 +83,18 @@ pub fn shortcut(socket_dir: &Path) -> PathBuf {
 ///
 /// A checkpoint's id is random, and needs no tag.
 pub(crate) fn attachment_stem(name: &str, disk: DiskId, generation: Generation) -> String {
-    let mut label = stem(name);
-    label.truncate(LABEL_BYTES);
-    let tag = disk_tag(disk);
+    let (label, tag) = (label(name), disk_tag(disk));
     match generation.is_checkpoint() {
         true => format!("{label}@{:x}{CHECKPOINT_SUFFIX}", generation.0),
         false => format!("{label}@{}-{tag}", generation.0),
     }
+}
+
+/// What the file name of each of the disk's sockets begins with.
+pub(crate) fn label(name: &str) -> String {
+    let mut label = stem(name);
+    label.truncate(LABEL_BYTES);
+    label
 }
 
 /// Tells a disk from any other of the same name. It is a one-way hash, because the disk's id must stay

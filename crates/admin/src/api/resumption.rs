@@ -1,18 +1,25 @@
 //! The requests that decide which guest may resume with a disk.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use axum::{Extension, Json};
+use tandem_frontend::has_unplugged;
 use tandem_protocol::Command;
 use tandem_tls::Role;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use super::access::{forbidden, host_may_decide};
 use super::routes::{ASK_AGAIN, Answer, as_of};
 use super::{Daemon, Problem, ProblemCode};
+
+/// After this the guest counts as still having the disk. A later answer would make the host pass for silent.
+const LIBVIRT_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// Say which guest may resume with a disk on this host
 ///
@@ -74,5 +81,17 @@ pub(super) async fn has_old_qemu(
         let mut rights = entry.attachment.iter().chain(&entry.migration);
         rights.any(|it| (it.host, it.generation) == (daemon.host, generation))
     };
-    Ok(Json(!found.into_iter().all(is_present)))
+    for generation in found.into_iter().filter(|it| !is_present(*it)) {
+        // This daemon has not seen a guest unplug the disk while it was down.
+        let guests = daemon.ask(daemon.handle.guests_of(entry.spec.id, generation)).await?;
+        let (guests, name) = (guests.unwrap_or_default(), entry.spec.name.clone());
+        let is_free = move || {
+            !guests.is_empty()
+                && guests.iter().all(|it| it.is_some_and(|qemu| has_unplugged(qemu, &name)))
+        };
+        if !matches!(timeout(LIBVIRT_TIMEOUT, spawn_blocking(is_free)).await, Ok(Ok(true))) {
+            return Ok(Json(true));
+        }
+    }
+    Ok(Json(false))
 }

@@ -673,3 +673,26 @@ fn the_definition_of_an_internal_snapshot_starts_only_if_the_operator_vouches() 
     cluster.run(&["disk", "attach", DISK, "--host", "h1", "--resume"])?;
     h1.virsh(&go_back).map(drop)
 }
+
+#[test]
+fn a_forced_out_guest_that_unplugs_the_disk_unseen_does_not_hold_its_successor_back() -> Result<()>
+{
+    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    cluster.create_disk("data", "16M")?;
+    // Over NBD, QEMU does not reconnect while the disk is idle.
+    let file = cluster.dir().join("data.xml");
+    let disk = "<disk type='network' device='disk'><driver name='qemu' type='raw'/>
+        <source protocol='nbd' name='data'><host transport='unix' socket='/run/tandem/data.nbd'/></source>
+        <target dev='vdb' bus='virtio'/></disk>";
+    fs::write(&file, disk)?;
+    h1.virsh(&format!("attach-device example {} --config", file.display()))?;
+    h1.virsh("start example")?;
+    h1.expect_work()?;
+    cluster.kill("h1")?;
+    let present = cluster.force_attach("data", "h2")?;
+    cluster.start("h1")?;
+    cluster.wait_until_up("h1")?;
+    unplug_data(h1)?;
+    let migrate = ["disk", "migrate", "data", "--to", "h3", "--from", &present.nbd];
+    wait_for("libvirt's answer", || cluster.run(&migrate)).map(drop)
+}
