@@ -303,6 +303,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [evacuated-server-cannot-resume.md](evacuated-server-cannot-resume.md): An evacuated server could not resume.
 - [banned-neighbour-loses-its-lock.md](banned-neighbour-loses-its-lock.md): An idle image stayed without its lock after its client was banned.
 - [benchmark-cannot-fill-a-slow-machines-cache.md](benchmark-cannot-fill-a-slow-machines-cache.md): A test of the benchmark needed a fast machine.
+- [failover-gives-a-stale-copy-the-disk.md](failover-gives-a-stale-copy-the-disk.md): A fail-over gave a stale copy the disk.
 - [borrowed-pair-escapes-its-ending.md](borrowed-pair-escapes-its-ending.md): A LUN used sessions that no taker would end.
 - [both-copies-stay-in-one-rack.md](both-copies-stay-in-one-rack.md): Both copies stayed in one rack.
 - [bystander-takes-from-owner-without-etcd.md](bystander-takes-from-owner-without-etcd.md): A host that held nothing took a disk from a running owner.

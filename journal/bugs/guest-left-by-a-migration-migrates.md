@@ -138,6 +138,7 @@ The cost is a swap at each save, and `disk attach --resume` after a `virsh save`
 
 What is left is a run that did end in a save. Its two images come with the same definition, and libvirt names neither file to the hook. Requiring `--resume` for every `virsh restore` would close that, but vouching also lifts the check for others' writes,
 which is the likelier harm. So that would lose more data than it saved.
+A separate confirmation that keeps that check was weighed too, and not built. It would name no file, so the operator who takes the snapshot for the save would give it all the same, and every `virsh restore` would need it.
 
 A tester of that fix left an old managed save of the guest on the restoring host, and the snapshot was admitted (55 writes acknowledged, 8 on disk). The hook had asked only whether such a file exists.
 It now asks whether libvirt is reading it. The test is `an_old_managed_save_does_not_admit_a_snapshot_of_memory`.

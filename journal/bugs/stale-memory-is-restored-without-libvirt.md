@@ -32,3 +32,10 @@ Each restore by hand needs one more command for each disk. So does a hot-plug in
 
 A shared disk is exempt, since its guests expect others' writes. And a source's QEMU that was left running after a migration by hand can be migrated again without `--from`.
 Listing each source like a forced-out host would refuse the rightful guest's next migration whenever its last host is switched off, which is the usual state in maintenance.
+
+Two more ways were weighed, and neither was built.
+
+| way | verdict |
+| --- | --- |
+| Check a shared disk too. | Its other guests write while one is saved, so the check would refuse every rightful restore, and their next write would use `--resume` up. A guest that is only paused overwrites the same write, with no restore to refuse. Only the guests' own locking can order their writes. |
+| Require `--from` for every migration by hand. | It would work for a guest at a printed address, and is still left to try. It breaks every script of 0.4.0 that leaves the option out, and `--from` would have to vouch for the rest of the group. |
