@@ -31,6 +31,11 @@ Three tests at the end of `crates/registry/tests/registry.rs`, and `a_host_with_
 
 Each join reads the hosts' records once more.
 
+## After a power cut
+
+A wrong host was admitted if it started while all the others were down, because that is how a cluster changes its size. But the manual has every disk detached first. So a size that no host's record has is now refused while any disk is attached.
+The test is `another_sector_size_is_refused_after_a_power_cut_if_a_disk_is_attached`. Only such a join reads the disks.
+
 ## What is left
 
-A wrong host is admitted if it starts while all the others are down, or while half of them still run 0.3.0, which does not state its size. It is refused at its next start, unless it is one of only two hosts.
+With every disk detached and every host down, a mistake looks just like the first step of that change. So a wrong host is admitted then, or while half of them still run 0.3.0, which does not state its size. It is refused at its next start, unless it is one of only two hosts.

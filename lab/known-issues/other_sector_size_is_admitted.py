@@ -2,7 +2,7 @@
 It is admitted, and stays up when the other returns, although they cannot mirror for each other. If
 the other is up, it is refused.
 
-Cause: a host is refused only if most of the running hosts differ from it. See
+Cause: with no disk attached, that is also how a whole cluster changes its size. See
 journal/bugs/other-sector-size-shows-as-up.md.
 
 Remedy: record the cluster's sector size in etcd.

@@ -24,8 +24,23 @@ impl Registry {
             return Ok(None);
         }
         let (fleet, read_at) = self.fleet_and_revision().await?;
+        if let Some(refusal) = refusal_of_a_new_size(host, fresh, &fleet)
+            && self.disks().await?.iter().any(|it| it.entry.attachment.is_some())
+        {
+            return Err(refusal);
+        }
         Ok(check(host, fresh, &fleet)?.then(|| self.has_no_record_newer_than(read_at)))
     }
+}
+
+/// `None` unless `fresh` would be the first record with its size. A cluster changes that only once every
+/// disk is detached, so at any other time this is a mistake, even if all other hosts are down.
+fn refusal_of_a_new_size(host: HostId, fresh: &HostRecord, fleet: &Fleet) -> Option<Error> {
+    let ours = fresh.flash_sector_size?;
+    let hosts = || fleet.iter().filter(|(_, it)| !it.record.is_retired());
+    hosts().all(|(_, it)| it.record.flash_sector_size.unwrap_or(ours) != ours).then_some(())?;
+    let (other, it) = hosts().find(|(name, _)| **name != host)?;
+    Some(Error::OtherSectorSize { ours, other: *other, theirs: it.record.flash_sector_size? })
 }
 
 /// Fails if most hosts have another size than `fresh`, and one of those is running.

@@ -150,6 +150,24 @@ fn a_host_with_another_sector_size_is_refused_until_the_whole_cluster_has_it() -
 }
 
 #[test]
+fn another_sector_size_is_refused_after_a_power_cut_if_a_disk_is_attached() -> Result<()> {
+    let cluster = cluster()?;
+    cluster.create_disk("vm", "16M")?;
+    cluster.attach("vm", "h2")?;
+    cluster.kill_together(&["h1", "h2"])?;
+    wait_for("the leases to lapse", || {
+        let hosts = cluster.status()?["hosts"].take();
+        ensure!((0..2).all(|it| hosts[it]["registered"] == false), "{hosts}");
+        Ok(())
+    })?;
+    cluster.wipe_flash("h1")?;
+    set(&cluster, "flash_sector_size", 4096)?;
+    ensure!(cluster.start("h1").is_err(), "h1 has joined");
+    ensure!(cluster.log("h1")?.contains("is 4096, but the cluster's is 512"));
+    Ok(())
+}
+
+#[test]
 fn flash_in_memory_is_refused_except_in_a_trial_that_asks_for_it() -> Result<()> {
     let (cluster, memory) = (cluster()?, tempfile::tempdir_in("/dev/shm")?);
     cluster.kill("h1")?;
