@@ -309,6 +309,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [bystander-takes-from-owner-without-etcd.md](bystander-takes-from-owner-without-etcd.md): A host that held nothing took a disk from a running owner.
 - [ceph-conf-aborts-the-daemon.md](ceph-conf-aborts-the-daemon.md): A bad ceph.conf aborted the daemon.
 - [change-freezes-a-cut-off-owner.md](change-freezes-a-cut-off-owner.md): A change froze an owner that was cut off from its log.
+- [caretakers-test-outwaits-hold.md](caretakers-test-outwaits-hold.md): A caretaker's test waited for less than `hold`.
 - [copied-flash-file-stops-its-host.md](copied-flash-file-stops-its-host.md): A copy of a flash file on XFS kept its daemon from starting.
 - [crash-during-trims-blocks-changes.md](crash-during-trims-blocks-changes.md): A crash during trims held up every change of the disk.
 - [cut-at-switch-over-lets-a-stale-guest-win.md](cut-at-switch-over-lets-a-stale-guest-win.md): A cut at the switch-over let a stale guest win.

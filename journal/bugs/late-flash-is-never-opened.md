@@ -37,3 +37,8 @@ answers, waits on this host for this flash. The tests are `late_flash_stops_no_g
 An outage that begins during the restart still stops the guests. And while one served disk's volume is gone for good, a disk that waits for this flash on *another* host waits for the operator to restart this daemon.
 
 No loop of restarts was found by reading: another needs the device to be absent again at the next start. The look at the path used to claim whatever device was there, once a second. It now claims only this host's flash.
+
+## Why a lost volume still puts the restart off
+
+No wait proves that a volume is gone for good, and a restart would stop a guest that still runs on its mirrors. The log gives the reason, and the operator can restart the daemon.
+The real remedy is to take flash up without a restart. A run's identity has its flash's id, in every write set and every handshake, so that is a redesign. It has not been tried.

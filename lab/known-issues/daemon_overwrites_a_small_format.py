@@ -1,7 +1,7 @@
 """A host is stopped, and its drive is reused for a little raw ciphertext but stays in its config. The
 next start writes over that. In the controls the drive gets ext4, cramfs or gzip, and is left alone.
 
-Cause: 18 KB of dense data at the drive's start look like rot, and the drive's other superblock is
+Cause: 16 KiB of dense data at the drive's start look like rot, and the drive's other superblock is
 intact. See journal/bugs/flash-overwrites-another-users-drive.md.
 
 Remedy: none. Data that has no signature cannot be told from rot.
@@ -26,7 +26,7 @@ def is_overwritten(kind):
             "ext4": ["mkfs.ext4", "-qd", files, image, "8M"],
             "cramfs": ["mkfs.cramfs", files, image],
             "gzip": ["tar", "-czf", image, "-C", files, "data"],
-            "raw": ["cp", files / "data", image],
+            "raw": ["dd", f"if={files}/data", f"of={image}", "count=32", "status=none"],
         }
         subprocess.run(tools[kind], check=True)
         contents = image.read_bytes()

@@ -372,6 +372,14 @@ fn a_missing_drive_is_let_go_although_it_had_rot_of_a_disk_that_has_left() -> Ve
         world.inject(Fault::Drive(Dies, mirror, bay));
         world.set_evacuating(mirror, true);
         world.heal();
+        // It recalls the rot for the owner. It is no holder any more when it can next let a drive go.
+        let has_opened = |world: &mut World| {
+            Ok(world.entry(DISK).write_set.iter().all(|it| it.host != mirror.id()))
+        };
+        assert!(world.run_until(TIMEOUT, has_opened)?);
+        (0..2).for_each(|bay| world.inject(Fault::Drive(IsUnrecognisable, mirror, bay)));
+        world.run_for(secs(10))?;
+        world.heal();
         world.check_drives()?;
     }
     Ok(())

@@ -253,7 +253,7 @@ fn another_file_system_of_the_same_kind_does_not_pass_for_the_one_with_the_flash
     for make in
         ["truncate -s 32M $0 $1 && mkfs=mkfs.ext4", "truncate -s 320M $0 $1 && mkfs=mkfs.xfs"]
     {
-        let [state, point] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [state, point] = [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
         let [real, other] = ["real", "other"].map(|name| state.path().join(name));
         if !shell(&format!("{make} && $mkfs -q $0 && $mkfs -q $1"), [&real, &other]) {
             return crate::flash::tests::skip("e2fsprogs and xfsprogs");
