@@ -84,7 +84,8 @@ impl Cluster {
     /// `tandem-lab ARGS` for this cluster, not yet started.
     pub fn lab_command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(&self.lab);
-        command.env(OVERRIDE_VARIABLE, &self.binary);
+        // An earlier release's lab does not set the second, but passes it on.
+        command.env(OVERRIDE_VARIABLE, &self.binary).env(FLASH_IN_MEMORY, "1");
         command.env("TANDEM_CONFIG", self.config_path()).args(args).stdin(Stdio::null());
         command
     }
