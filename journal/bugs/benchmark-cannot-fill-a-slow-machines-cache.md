@@ -13,3 +13,8 @@ Now that test sets `hold=1h`, so nothing drains during its fill, and its asserti
 A second cause showed on one starved core: a host was too slow for `status`, so the run had no figures. The benchmark now asks again.
 
 This costs the product nothing.
+
+## The same elsewhere
+
+The suite was then run with its temporary folder on a disk of 40 writes a second. One more test of the benchmark failed, 13 or more of the registry, five of the set of drives, and one on LIO.
+etcd, LUNs and the test array now keep their files in memory, as local clusters already did. The tests of flash stay on a real file system, which is what they test.

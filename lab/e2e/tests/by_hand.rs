@@ -62,7 +62,7 @@ fn free_ports() -> impl Iterator<Item = u16> {
 
 #[test]
 fn hosts_known_only_by_name_find_each_other_and_mirror() -> Result<()> {
-    let scratch = tempfile::tempdir()?;
+    let scratch = tandem_cluster::harness::scratch()?;
     let (dir, mut ports) = (scratch.path(), free_ports());
     let mut address = || format!("localhost:{}", ports.next().unwrap_or_default());
     let (etcd, etcd_peer) = (address(), address());

@@ -234,7 +234,7 @@ pub struct TestArray {
 
 impl TestArray {
     pub fn start(iops: u64, latency: Duration) -> Self {
-        let dir = tempfile::tempdir().unwrap();
+        let dir = tandem_cluster::harness::scratch().unwrap();
         let mut config = ServerConfig {
             operation_bytes: 64 << 10,
             listen: "127.0.0.1:0".parse().unwrap(),

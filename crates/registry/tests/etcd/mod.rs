@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
 use tandem_cluster::etcd::{Ensemble, Member};
-use tandem_cluster::harness::{FaultyFile, FileMode, wait_until};
+use tandem_cluster::harness::{FaultyFile, FileMode, scratch, wait_until};
 use tandem_registry::{Registry, Settings};
 use tempfile::TempDir;
 
@@ -21,7 +21,7 @@ pub struct Etcd {
 impl Etcd {
     pub fn start(members: usize) -> Self {
         let network = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(1..));
-        let dir = TempDir::new().unwrap();
+        let dir = scratch().unwrap();
         let member = |index: usize| Member {
             name: format!("m{index}"),
             client_address: format!("{network}.{}:7579", index + 1),

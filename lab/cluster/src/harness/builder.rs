@@ -174,6 +174,11 @@ pub(super) fn new_dir(parent: &Path) -> Result<TempDir> {
     dir.with_context(|| format!("cannot make a directory in {}", parent.display()))
 }
 
+/// A folder for a server that syncs, in memory if there is room. A busy machine's disk can take seconds for that.
+pub fn scratch() -> Result<TempDir> {
+    new_dir(&scratch_dir())
+}
+
 pub(super) fn scratch_dir() -> PathBuf {
     let memory = Path::new(MEMORY_DIR);
     match rustix::fs::statvfs(memory) {

@@ -11,7 +11,6 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::builder::{new_dir, scratch_dir};
 use super::{KillOnDrop, run_tool, wait_for};
 use crate::roster::Member;
 
@@ -47,8 +46,7 @@ impl Ceph {
     }
 
     fn start_at(address: IpAddr, netns: Option<String>) -> Result<Self> {
-        let mut ceph =
-            Self { daemons: BTreeMap::new(), address, netns, dir: new_dir(&scratch_dir())? };
+        let mut ceph = Self { daemons: BTreeMap::new(), address, netns, dir: super::scratch()? };
         let (id, dir) = (uuid(), ceph.dir.path().display().to_string());
         let (monitor, first_port) = (format!("[v2:{address}:3300]"), fastrand::u16(10_000..20_000));
         let config = format!(

@@ -38,7 +38,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
 
-pub use builder::Builder;
+pub use builder::{Builder, scratch};
 pub use cable::{Cable, CableFault};
 pub use ceph::Ceph;
 pub use child::KillOnDrop;

@@ -56,7 +56,7 @@ impl San {
             TcpListener::bind(SocketAddr::from((address, 0)))?.local_addr()
         };
         let portals = [portal()?, portal()?, portal()?];
-        let (dir, password) = (tempfile::tempdir()?, Self::PASSWORD.to_owned());
+        let (dir, password) = (super::scratch()?, Self::PASSWORD.to_owned());
         let mut san = Self { dir, script, portals, number, password, process: None };
         if let Some(logs) = super::test_logs::new_folder()? {
             std::os::unix::fs::symlink(logs.join("target.log"), san.dir.path().join("log"))?;
