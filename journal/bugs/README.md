@@ -294,10 +294,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [attach-overtakes-a-waiting-reimage.md](attach-overtakes-a-waiting-reimage.md): An attach overtook a reimage that waited for a copy.
 - [audit-passes-what-it-cannot-see.md](audit-passes-what-it-cannot-see.md): The audit's scenario `debt` proved nothing, and its checker passed two wrong histories.
 - [autostart-gives-up-at-a-leftover-migration.md](autostart-gives-up-at-a-leftover-migration.md): An autostart gave up at a leftover migration.
-- [replaced-program-drops-an-autostart.md](replaced-program-drops-an-autostart.md): An upgrade during a hook's wait dropped an autostart.
 - [bad-fence-sector-stops-every-login.md](bad-fence-sector-stops-every-login.md): One bad sector stopped every login.
-- [tests-child-closes-a-lingering-socket.md](tests-child-closes-a-lingering-socket.md): A test's child hung on a socket that lingers.
-- [internal-snapshot-is-reverted-unchecked.md](internal-snapshot-is-reverted-unchecked.md): A guest went back to an internal snapshot unchecked.
 - [bad-ledger-page-makes-a-drive-old.md](bad-ledger-page-makes-a-drive-old.md): One bad page of a ledger made its drive an older copy.
 - [novas-stale-copy-takes-the-disk.md](novas-stale-copy-takes-the-disk.md): Under OpenStack, a stale copy took the disk.
 - [evacuated-server-cannot-resume.md](evacuated-server-cannot-resume.md): An evacuated server could not resume.
@@ -313,7 +310,6 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [copied-flash-file-stops-its-host.md](copied-flash-file-stops-its-host.md): A copy of a flash file on XFS kept its daemon from starting.
 - [crash-during-trims-blocks-changes.md](crash-during-trims-blocks-changes.md): A crash during trims held up every change of the disk.
 - [cut-at-switch-over-lets-a-stale-guest-win.md](cut-at-switch-over-lets-a-stale-guest-win.md): A cut at the switch-over let a stale guest win.
-- [hook-gives-a-stale-copy-the-disk.md](hook-gives-a-stale-copy-the-disk.md): The hook gave a stale copy the disk.
 - [cut-off-owner-never-makes-way.md](cut-off-owner-never-makes-way.md): An owner that was cut off from its log never made way.
 - [dead-arrival-takes-a-saved-guests-ticket.md](dead-arrival-takes-a-saved-guests-ticket.md): A dead arrival cost a saved guest its ticket.
 - [dead-clients-writes-hold-up-reads.md](dead-clients-writes-hold-up-reads.md): A dead client's writes behind a limit held up every other client.
@@ -341,6 +337,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [force-for-each-disk-ends-its-own-address.md](force-for-each-disk-ends-its-own-address.md): Forcing each disk of a group in turn ended the first one's new address.
 - [force-on-the-same-host-spares-the-group.md](force-on-the-same-host-spares-the-group.md): A force on a group's own host ended only one disk.
 - [forced-detach-waits-for-cut-off-host.md](forced-detach-waits-for-cut-off-host.md): A forced detach waited for a host that only etcd heard.
+- [forced-out-guest-uses-up-the-limit.md](forced-out-guest-uses-up-the-limit.md): A forced-out guest's queue used up its successor's limit.
 - [full-in-says-never-while-flash-fills.md](full-in-says-never-while-flash-fills.md): `FULL IN` gave no warning while etcd or one volume was away.
 - [full-pool-keeps-an-unused-disk.md](full-pool-keeps-an-unused-disk.md): A disk that had never been opened could not be removed from a full pool.
 - [full-pool-lets-a-journaled-image-roll-back.md](full-pool-lets-a-journaled-image-roll-back.md): A journaled image was rolled back under its live owner.
@@ -352,16 +349,18 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [guests-note-outlives-its-use.md](guests-note-outlives-its-use.md): A guest's note kept a disk that the guest no longer had.
 - [half-arrived-group-is-split.md](half-arrived-group-is-split.md): A group that had half arrived was split.
 - [held-write-is-never-woken.md](held-write-is-never-woken.md): A held write was not woken when there was room again.
+- [hook-gives-a-stale-copy-the-disk.md](hook-gives-a-stale-copy-the-disk.md): The hook gave a stale copy the disk.
 - [hook-overlooks-a-single-quoted-path.md](hook-overlooks-a-single-quoted-path.md): The hook overlooked a disk that was given as JSON with single quotes.
 - [host-clings-to-stalled-etcd-member.md](host-clings-to-stalled-etcd-member.md): Hosts stayed with a member of etcd whose disk had hung.
 - [huge-setting-kills-the-daemon.md](huge-setting-kills-the-daemon.md): A huge tuning value killed the daemon.
 - [hung-block-device-holds-its-daemon.md](hung-block-device-holds-its-daemon.md): A hung block device kept its daemon from exiting.
+- [internal-snapshot-is-reverted-unchecked.md](internal-snapshot-is-reverted-unchecked.md): A guest went back to an internal snapshot unchecked.
 - [isolated-host-is-not-named.md](isolated-host-is-not-named.md): A host's trouble with etcd hid its other troubles.
 - [joining-drive-is-stranded.md](joining-drive-is-stranded.md): `host drive add` never returned if the other drive died meanwhile.
 - [late-drive-at-a-dismissed-path.md](late-drive-at-a-dismissed-path.md): A late drive was never taken in where another had been removed.
 - [late-drive-loses-to-a-removed-one.md](late-drive-loses-to-a-removed-one.md): A host gave up a drive that was only late.
-- [late-frame-stays-in-new-space.md](late-frame-stays-in-new-space.md): A late frame stayed in a grown disk's new space.
 - [late-drives-test-erases-the-only-copy.md](late-drives-test-erases-the-only-copy.md): The test of a late drive erased the only copy.
+- [late-frame-stays-in-new-space.md](late-frame-stays-in-new-space.md): A late frame stayed in a grown disk's new space.
 - [late-ledger-keeps-a-missing-drive.md](late-ledger-keeps-a-missing-drive.md): A ledger that was read late kept a missing drive from leaving.
 - [listed-snapshot-passes-for-a-managed-save.md](listed-snapshot-passes-for-a-managed-save.md): A listed snapshot of memory passed for a managed save.
 - [migration-misses-an-attach.md](migration-misses-an-attach.md): A migration shrank a volume that was extended meanwhile.
@@ -390,8 +389,8 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [recover-forgets-a-forced-out-guest.md](recover-forgets-a-forced-out-guest.md): A recovery forgot the latest forced-out guest.
 - [recover-forgets-a-retirement.md](recover-forgets-a-retirement.md): A recovery forgot that a host was retired, for good.
 - [recover-succeeds-with-no-host.md](recover-succeeds-with-no-host.md): A recovery exited with 0 although etcd was empty and no host had answered.
-- [removal-drops-the-repaired-copy.md](removal-drops-the-repaired-copy.md): A removal dropped a host's only good copy of a record.
 - [remembered-damage-keeps-a-missing-drive.md](remembered-damage-keeps-a-missing-drive.md): Damage of a disk that had left kept a missing drive from leaving.
+- [removal-drops-the-repaired-copy.md](removal-drops-the-repaired-copy.md): A removal dropped a host's only good copy of a record.
 - [removal-takes-the-last-good-drive.md](removal-takes-the-last-good-drive.md): A removal took a host's last good drive out of use.
 - [removal-takes-the-next-disk-of-that-name.md](removal-takes-the-next-disk-of-that-name.md): One removal removed two disks of the same name.
 - [remove-accepts-a-rolled-back-volume.md](remove-accepts-a-rolled-back-volume.md): `disk remove` called a volume that had lost writes a plain image.
@@ -401,6 +400,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [repeated-delete-discards-retyped-volume.md](repeated-delete-discards-retyped-volume.md): Deleting a retyped volume's old image discarded its live disk.
 - [repeated-force-cuts-off-the-new-guest.md](repeated-force-cuts-off-the-new-guest.md): A force that was repeated after a restart ended the rightful guest.
 - [replaced-owner-probes-a-removed-volume.md](replaced-owner-probes-a-removed-volume.md): A replaced caretaker probed the volume of a removed disk.
+- [replaced-program-drops-an-autostart.md](replaced-program-drops-an-autostart.md): An upgrade during a hook's wait dropped an autostart.
 - [replugged-disk-is-hung-up-on.md](replugged-disk-is-hung-up-on.md): The relay hung up on a disk that was plugged in again.
 - [reset-drive-is-never-reopened.md](reset-drive-is-never-reopened.md): A drive that came back as another device was never opened again.
 - [restart-forgets-a-rotten-last-write.md](restart-forgets-a-rotten-last-write.md): A restart forgot that the last write had rotted.
@@ -427,13 +427,14 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [stalled-host-carries-out-old-request.md](stalled-host-carries-out-old-request.md): A host that came back carried out a request that its caller had given up.
 - [stalled-lun-and-a-force-close-lio.md](stalled-lun-and-a-force-close-lio.md): With one LUN stalled, ending a host's sessions closed LIO to every host.
 - [standby-takes-from-owner-without-etcd.md](standby-takes-from-owner-without-etcd.md): A standby took the disk of an owner that its mirror still heard.
+- [start-writes-to-a-removed-drive.md](start-writes-to-a-removed-drive.md): A start wrote to a drive that had been removed.
 - [status-piles-up-forecasts.md](status-piles-up-forecasts.md): Repeated calls of `status` piled up forecasts.
 - [stopping-guest-ends-anothers-migration.md](stopping-guest-ends-anothers-migration.md): The hook settled migrations wrongly when a guest stopped.
 - [stranded-owner-never-serves-again.md](stranded-owner-never-serves-again.md): An owner made way for a drain that nobody could do.
-- [start-writes-to-a-removed-drive.md](start-writes-to-a-removed-drive.md): A start wrote to a drive that had been removed.
 - [suspect-drives-cannot-give-one-up.md](suspect-drives-cannot-give-one-up.md): A missing drive could not be given up while the others were suspect.
 - [takeover-awaits-a-dropped-frame.md](takeover-awaits-a-dropped-frame.md): A takeover waited for a frame that the array had dropped.
 - [takeover-cuts-rbd-rollback-short.md](takeover-cuts-rbd-rollback-short.md): A takeover cut an RBD roll-back short.
+- [tests-child-closes-a-lingering-socket.md](tests-child-closes-a-lingering-socket.md): A test's child hung on a socket that lingers.
 - [timed-lease-trusts-clocks.md](timed-lease-trusts-clocks.md): `timed_read_lease` let a replaced guest read stale data.
 - [trims-count-as-work.md](trims-count-as-work.md): A trim's length counted as work.
 - [two-seeds-hang.md](two-seeds-hang.md): Two seeds that hung.

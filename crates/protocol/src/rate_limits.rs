@@ -4,13 +4,11 @@
 //! then pays in full. So a request that is larger than the burst goes too, and the mean rate is exact. Small and
 //! large requests have separate queues and debts, so that neither waits for the other. See journal/limits.md.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::timings::HeldTime;
-use crate::{
-    Cause, DiskSpec, GuestId, GuestOp, GuestRequest, SMALL_REQUEST_BYTES, Slowdown, Time, Timings,
-};
+use crate::{Cause, DiskSpec, GuestOp, GuestRequest, SMALL_REQUEST_BYTES, Slowdown, Time, Timings};
 
 /// A read or a write counts once for each started piece of this size.
 const OPERATION_BYTES: u64 = 32 << 10;
@@ -121,12 +119,13 @@ impl Limiter {
         self.waiting[WRITES].iter_mut().find_map(VecDeque::pop_front).map(|(_, request)| request)
     }
 
-    /// Removes these requests unpaid, and returns those that were waiting.
-    pub fn remove(&mut self, requests: &BTreeSet<GuestId>) -> Vec<GuestId> {
-        let ids = self.waiting.iter().flatten().flatten().map(|(_, request)| request.id);
-        let removed = ids.filter(|id| requests.contains(id)).collect();
+    /// Takes the chosen requests out, unpaid.
+    pub fn remove(&mut self, is_chosen: impl Fn(&GuestRequest) -> bool) -> Vec<GuestRequest> {
+        let mut removed = Vec::new();
         for queue in self.waiting.as_flattened_mut() {
-            queue.retain(|(_, it)| !requests.contains(&it.id));
+            let chosen;
+            (chosen, *queue) = queue.drain(..).partition(|(_, it)| is_chosen(it));
+            removed.extend(chosen.into_iter().map(|(_, request)| request));
         }
         removed
     }
@@ -200,7 +199,7 @@ mod tests {
     use tandem_log::DiskId;
 
     use super::*;
-    use crate::Generation;
+    use crate::{Generation, GuestId};
 
     const SECOND: Duration = Duration::from_secs(1);
 

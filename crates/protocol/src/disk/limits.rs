@@ -43,8 +43,8 @@ impl Disk {
     /// Fails those of these requests that still wait for a limit. Their clients have gone, and every
     /// other client waits for their answers.
     pub fn drop_limited(&self, abandoned: &BTreeSet<GuestId>) {
-        let dropped = self.limit_gate.limiter.borrow_mut().remove(abandoned);
-        for id in dropped {
+        let dropped = self.limit_gate.limiter.borrow_mut().remove(|it| abandoned.contains(&it.id));
+        for GuestRequest { id, .. } in dropped {
             self.node.act(Action::Answer { id, result: Err(GuestError::Moved) });
         }
         self.limit_gate.arrived.notify();
@@ -66,8 +66,11 @@ impl Disk {
             GuestOp::Write { .. } | GuestOp::Zero { .. } => !self.ticket_gate.is_closed(),
             _ => false,
         };
-        let right = self.attached().or(self.incoming());
-        counts && right.is_some_and(|it| it.generation == request.generation)
+        counts && self.limited_generation() == Some(request.generation)
+    }
+
+    fn limited_generation(&self) -> Option<Generation> {
+        self.attached().or(self.incoming()).map(|it| it.generation)
     }
 
     #[inline(never)]
@@ -88,10 +91,17 @@ impl Disk {
 
     async fn release_in_time(self: Rc<Self>) {
         let gate = &self.limit_gate;
+        let mut last_seen = None;
         loop {
             let changed = either(self.changed.next(), gate.arrived.next());
-            // Once the disk has moved away, its requests only have errors to wait for.
-            let rates = self.attached().or(self.incoming()).and(self.rates()).unwrap_or_default();
+            let generation = self.limited_generation();
+            if last_seen.replace(generation) != Some(generation) {
+                // Once an attachment has ended, its requests only have errors to wait for.
+                let ended =
+                    gate.limiter.borrow_mut().remove(|it| Some(it.generation) != generation);
+                ended.into_iter().for_each(|request| self.submit(request));
+            }
+            let rates = self.rates().unwrap_or_default();
             // The command that has made the disk read-only waits for its last writes.
             let write = self.is_read_only().then(|| gate.limiter.borrow_mut().take_write());
             let next = write.flatten().map(Next::Request);

@@ -143,3 +143,14 @@ fn small_and_large_writes_pass_each_other_and_share_one_limit() -> Verdict {
     assert!((ms(15_800)..ms(16_200)).contains(&took), "{took:?}");
     Ok(())
 }
+
+#[test]
+fn a_forced_out_guests_queue_does_not_use_up_its_successors_limit() -> Verdict {
+    let mut world = attached(|it| it.read_limit = Some(1))?;
+    let reads = ask(&mut world, LIMITED, 100, small_read);
+    world.run_for(ms(100))?;
+    world.require(OWNER, Command::Attach { disk: LIMITED, force: true, accept_loss: false })?;
+    assert!(time_for(&mut world, LIMITED, 1, small_read)? < secs(2));
+    assert!(world.answer(reads[99]).is_some_and(|(result, _)| result.is_err()));
+    Ok(())
+}
