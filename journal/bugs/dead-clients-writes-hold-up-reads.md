@@ -10,3 +10,5 @@ Letting them pass at once was rejected: a client could then escape its limit by 
 The tests are `a_dead_clients_requests_leave_the_queue_unpaid…` in the simulator, and `a_dead_clients_write_behind_a_limit_holds_up_nobody_and_never_lands` over both front ends.
 
 It costs one pass over a shard's unanswered requests when a client leaves with some in flight. That was not measured.
+
+A tester of the fix saw one more cost. An NBD client that asks to disconnect, and closes its socket without waiting for its answers, now loses the unanswered writes that a limit holds. Those still in its socket were always dropped.
