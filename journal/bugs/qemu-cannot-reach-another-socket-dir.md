@@ -20,7 +20,7 @@ The daemon sets the mode of each folder that it has made. One that exists keeps 
 
 None.
 
-## What is left
+## The long path
 
-The long path, which `qemu_cannot_reach_another_socket_dir` in `lab/known-issues` shows, and of which `tandem doctor` warns. The link could be in `/run/tandem`. But a daemon that is run by hand may be unable to write there,
-and libvirt's hook must work out the same path as the daemon without asking it. That was not built.
+The link is now in `/run/tandem` if systemd has given the daemon that folder. A daemon that is run by hand may be unable to write there, and keeps its link in `/tmp`. libvirt's hook knows both.
+The test is `under_the_packaged_unit_a_long_address_avoids_the_private_tmp` in `crates/frontend/tests/frontend/sockets.rs`.

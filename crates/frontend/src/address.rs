@@ -19,6 +19,9 @@ const MAX_STEM_BYTES: usize = 70;
 /// How much of a disk's name is in an attachment's address. It is there only for people to read.
 const LABEL_BYTES: usize = 32;
 
+/// The folder that systemd makes for the packaged unit.
+const RUNTIME_DIRECTORY: &str = "/run/tandem";
+
 const CHECKPOINT_SUFFIX: &str = "-checkpoint";
 
 /// What a guest connects to.
@@ -75,8 +78,18 @@ pub fn is_address_of(address: &str, name: &str, disk: DiskId, generation: Genera
 /// The symbolic link to `socket_dir` that a host makes if that path is too long for a socket.
 /// Whoever removes the directory may remove this too.
 pub fn shortcut(socket_dir: &Path) -> PathBuf {
+    let [under_unit, by_hand] = shortcuts(socket_dir);
+    // The packaged unit's `/tmp` is private.
+    let has_folder =
+        std::env::var_os("RUNTIME_DIRECTORY").is_some_and(|it| it == RUNTIME_DIRECTORY);
+    if has_folder { under_unit } else { by_hand }
+}
+
+/// Where that link is if the packaged unit runs the daemon, and otherwise. The two are equally long.
+pub fn shortcuts(socket_dir: &Path) -> [PathBuf; 2] {
     let normal: PathBuf = socket_dir.components().collect();
-    PathBuf::from(format!("/tmp/tandem-{}", digest(normal.as_os_str().as_bytes())))
+    let digest = digest(normal.as_os_str().as_bytes());
+    [format!("{RUNTIME_DIRECTORY}/{digest}").into(), format!("/tmp/tandem-{digest}").into()]
 }
 
 /// `NAME@GENERATION-TAG`. No [`stem`] has an `@`, so this is never another disk's fixed address.

@@ -242,3 +242,16 @@ fn a_shard_that_sleeps_hears_that_its_former_export_has_a_namesake() {
     wait_until("it listens", || UnixStream::connect(&stale.nbd_socket).is_ok());
     assert_eq!(RawNbd::open_at(&stale).write(0, &[1; 512]), EIO);
 }
+
+/// It runs itself again, in the environment that systemd gives the daemon.
+#[test]
+fn under_the_packaged_unit_a_long_address_avoids_the_private_tmp() {
+    if std::env::var_os("RUNTIME_DIRECTORY").is_some_and(|it| it == "/run/tandem") {
+        let socket = Addresses::fixed(Path::new(&"/d".repeat(100)), "a").nbd_socket;
+        return assert!(socket.starts_with("/run/tandem"), "{socket:?}");
+    }
+    let mut again = Command::new(std::env::current_exe().unwrap());
+    again.arg("under_the_packaged_unit").env("RUNTIME_DIRECTORY", "/run/tandem");
+    let said = String::from_utf8(again.output().unwrap().stdout).unwrap();
+    assert!(said.contains("ok. 1 passed"), "{said}");
+}

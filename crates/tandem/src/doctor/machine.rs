@@ -178,7 +178,7 @@ pub fn sockets(subject: &Subject) -> Vec<Finding> {
         findings.push(warning(found, "give every host the same"));
     }
     if !Addresses::fixed(dir, "disk").vhost_user.starts_with(dir) {
-        let found = "that path is too long for a socket, so guests reach it by a link in /tmp";
+        let found = "that path is too long for a socket, so guests reach it by a link";
         findings.push(warning(found, "choose a shorter one, such as /run/tandem"));
     }
     let mounts = fs::read_to_string("/proc/mounts").unwrap_or_default();

@@ -5,7 +5,7 @@ use std::iter::successors;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use tandem_frontend::{Addresses, shortcut};
+use tandem_frontend::{Addresses, shortcuts};
 
 /// Linux follows no more symbolic links than this in one path.
 const MOST_LINKS: usize = 40;
@@ -17,12 +17,8 @@ pub fn disk_at(socket: &Path, socket_dir: &Path) -> Option<String> {
     successors(Some(socket.to_owned()), |it| link_target(it)).take(MOST_LINKS).find_map(|path| {
         let name = path.file_stem()?.to_str()?;
         let Addresses { nbd_socket, vhost_user, .. } = Addresses::fixed(socket_dir, name);
-        // The fixed path goes through a shortcut if `socket_dir` is too long for a socket.
-        let leads_to = |fixed: &PathBuf| {
-            *fixed == path
-                || fixed.file_name() == path.file_name()
-                    && path.parent().and_then(locate) == locate(socket_dir)
-        };
+        let leads_to =
+            |fixed: &PathBuf| fixed.file_name() == path.file_name() && is_in(&path, socket_dir);
         [nbd_socket, vhost_user].iter().any(leads_to).then(|| name.to_owned())
     })
 }
@@ -31,12 +27,17 @@ pub fn disk_at(socket: &Path, socket_dir: &Path) -> Option<String> {
 pub fn printed_at(socket: &Path, socket_dir: &Path) -> Option<String> {
     let mut paths = successors(Some(socket.to_owned()), |it| link_target(it)).take(MOST_LINKS);
     let printed = paths.find_map(|path| {
-        let (folder, file) = (path.parent()?, path.file_name()?.to_str()?);
-        let is_printed = file.contains('@')
-            && (folder == shortcut(socket_dir) || locate(folder) == locate(socket_dir));
-        is_printed.then(|| file.to_owned())
+        let file = path.file_name()?.to_str()?;
+        (file.contains('@') && is_in(&path, socket_dir)).then(|| file.to_owned())
     });
     printed.filter(|_| disk_at(socket, socket_dir).is_none())
+}
+
+/// A path goes through a shortcut if `socket_dir` is too long for a socket.
+fn is_in(socket: &Path, socket_dir: &Path) -> bool {
+    socket.parent().is_some_and(|folder| {
+        shortcuts(socket_dir).iter().any(|it| it == folder) || locate(folder) == locate(socket_dir)
+    })
 }
 
 fn link_target(path: &Path) -> Option<PathBuf> {
