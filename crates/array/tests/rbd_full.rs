@@ -201,3 +201,17 @@ fn a_journaled_images_lock_stays_alive_if_its_osd_restarts_on_a_full_pool() {
     wait_until("room", || host.run(next, write(512, 2, 512)).is_ok()).unwrap();
     assert!(host.read(next, 0, 1024) == [[1; 512], [2; 512]].concat());
 }
+
+/// Once an OSD has restarted on a full pool, it is too late to open one.
+#[test]
+fn a_journaled_image_has_its_spare_watch_before_its_pool_fills() {
+    let ceph = Ceph::start().unwrap();
+    ceph.create_image("vm", DISK_BYTES).unwrap();
+    ceph.run("rbd feature enable vm journaling").unwrap();
+    let (mut host, _) = host_on(&add(&ceph, "vm"));
+    host.fence(token(1, 0));
+    let owner = ceph.lock_holder("vm").unwrap().unwrap();
+    assert_eq!(ceph.run("rbd status vm").unwrap().matches(&owner).count(), 2);
+    ceph.run("rbd snap create vm@backup").unwrap();
+    host.run(token(1, 0), write(0, 1, 512)).unwrap();
+}

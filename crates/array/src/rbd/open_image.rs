@@ -12,7 +12,7 @@ use super::client::Image;
 use super::connection::{Connection, SideObjects};
 use super::fault::Fault;
 use super::fence::{ClientId, Record};
-use super::full::may_fail_a_trim;
+use super::full::{WhenFull, may_fail_a_trim};
 use super::sharing::{Clients, Seat};
 use super::spare_watch::SpareWatch;
 use super::uri::RbdImage;
@@ -41,7 +41,7 @@ pub(super) struct OpenImage {
 /// Dropping it blocks. The image is closed before the status is dropped.
 pub(super) struct Held {
     pub connection: Connection,
-    spare_watch: std::sync::Mutex<Option<SpareWatch>>,
+    spare_watch: Option<std::sync::Mutex<SpareWatch>>,
     pub status: Status,
 }
 
@@ -98,6 +98,11 @@ impl Opener {
         let connection = Connection::open_on(client.clone(), &self.uri, true);
         let connection = connection.inspect_err(|fault| seat.note(fault))?;
         connection.image.check_settings()?;
+        // A mere clone logs in again on a full pool instead.
+        let needs_spare =
+            connection.image.when_full == WhenFull::Waits && !may_fail_a_trim(&connection.image)?;
+        let spare_watch = needs_spare.then(|| SpareWatch::open(&connection)).transpose()?;
+        let spare_watch = spare_watch.map(Into::into);
         let status = Status {
             id: presence.id.clone(),
             record: OnceLock::new(),
@@ -106,7 +111,7 @@ impl Opener {
             seat,
             _keep_alive: self.keep_alive.clone(),
         };
-        let (calling, asking, spare_watch) = Default::default();
+        let (calling, asking) = Default::default();
         Ok(OpenImage {
             held: Some(Held { connection, spare_watch, status }.into()),
             calling,
@@ -143,14 +148,10 @@ impl OpenImage {
         threads::on_own_thread(move || work(&held)).await
     }
 
-    /// Keeps the image's lock alive on a full pool, with a [`SpareWatch`].
+    /// Keeps the image's lock alive on a full pool, if it has a [`SpareWatch`].
     pub(super) async fn cover_lock(&self) -> Result<(), Fault> {
         self.on_own_thread(|held| {
-            let mut spare = lock(&held.spare_watch);
-            if spare.is_none() {
-                *spare = SpareWatch::open(&held.connection)?;
-            }
-            spare.iter().try_for_each(|it| it.cover(&held.connection))
+            held.spare_watch.iter().try_for_each(|it| lock(it).cover(&held.connection))
         })
         .await
     }
@@ -158,10 +159,7 @@ impl OpenImage {
     /// Undoes [`Self::cover_lock`]. Returns false if that takes a new login.
     pub(super) async fn uncover_lock(&self) -> Result<bool, Fault> {
         self.on_own_thread(|held| {
-            let mut spare = lock(&held.spare_watch);
-            let is_back = spare.as_ref().map_or(Ok(true), |it| it.give_back(&held.connection))?;
-            spare.take_if(|_| is_back);
-            Ok(is_back)
+            held.spare_watch.as_ref().map_or(Ok(true), |it| lock(it).give_back(&held.connection))
         })
         .await
     }

@@ -14,25 +14,25 @@ use super::image_lock;
 pub(super) struct SpareWatch {
     /// It gets no request.
     image: Image,
-    /// The watch under which librbd took the lock.
-    first_watch: u64,
+    /// The watch under which librbd has the lock, while that names the spare.
+    first_watch: Option<u64>,
 }
 
 impl SpareWatch {
-    /// Returns `None` if this client lacks the lock.
-    pub(super) fn open(connection: &Connection) -> Result<Option<Self>, Fault> {
+    /// This must come before the pool fills. librbd opens no image while the renewal of a watch is held back.
+    pub(super) fn open(connection: &Connection) -> Result<Self, Fault> {
         let (objects, client) = (&connection.objects, &connection.objects.client);
-        let Some(first_watch) = image_lock::own_watch(objects)? else { return Ok(None) };
         let image =
             client.open_with(client.api.rbd_open_by_id, &objects.image_id, WhenFull::IsNotSent)?;
-        Ok(Some(Self { image, first_watch }))
+        Ok(Self { image, first_watch: None })
     }
 
     /// Has the lock name the spare watch. librbd may replace that watch, so this is repeated.
-    pub(super) fn cover(&self, connection: &Connection) -> Result<(), Fault> {
+    pub(super) fn cover(&mut self, connection: &Connection) -> Result<(), Fault> {
         let Some(named) = image_lock::own_watch(&connection.objects)? else { return Ok(()) };
+        let first_watch = *self.first_watch.get_or_insert(named);
         let mut spares = self.image.own_watches()?;
-        spares.retain(|it| *it != self.first_watch);
+        spares.retain(|it| *it != first_watch);
         match spares.first() {
             Some(&spare) if !spares.contains(&named) => {
                 image_lock::name_watch(&connection.objects, named, spare)
@@ -43,12 +43,14 @@ impl SpareWatch {
 
     /// Has the lock name the first watch again, and returns whether that has lasted. If it has not, librbd
     /// takes the lock for another handle's, and the host must log in again.
-    pub(super) fn give_back(&self, connection: &Connection) -> Result<bool, Fault> {
+    pub(super) fn give_back(&mut self, connection: &Connection) -> Result<bool, Fault> {
+        let Some(first_watch) = self.first_watch else { return Ok(true) };
         let Some(named) = image_lock::own_watch(&connection.objects)? else { return Ok(false) };
-        let has_lasted = self.image.own_watches()?.contains(&self.first_watch);
-        if has_lasted && named != self.first_watch {
-            image_lock::name_watch(&connection.objects, named, self.first_watch)?;
+        let has_lasted = self.image.own_watches()?.contains(&first_watch);
+        if has_lasted && named != first_watch {
+            image_lock::name_watch(&connection.objects, named, first_watch)?;
         }
+        self.first_watch.take_if(|_| has_lasted);
         Ok(has_lasted)
     }
 }
