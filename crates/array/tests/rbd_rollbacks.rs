@@ -183,6 +183,23 @@ fn an_owners_own_changes_do_not_pass_for_a_roll_back_even_if_it_knows_of_no_samp
 }
 
 #[test]
+fn a_roll_back_that_has_not_reached_the_stamp_is_noticed_without_its_lock() {
+    let ceph = Ceph::start().unwrap();
+    ceph.create_image("vm", 2 * DISK_BYTES).unwrap();
+    let (mut host, _) = host_on(&add(&ceph, "vm"));
+    let own = log_in(&mut host, 1);
+    (0..64).for_each(|n| drop(host.run(own, write(n * DISK_BYTES / 64, 1, 512)).unwrap()));
+    stamp_under(&ceph, "vm", &mut host, own, 1);
+
+    // This is a roll-back's first step, if its snapshot is empty.
+    let objects = ceph.run("rados -p rbd ls").unwrap();
+    let first = objects.lines().filter(|it| it.starts_with("rbd_data.")).min().unwrap();
+    ceph.run(&format!("rados -p rbd rm {first}")).unwrap();
+    let own = log_in(&mut host, 2);
+    assert!(has_gone_back(&mut host, own));
+}
+
+#[test]
 fn a_host_is_told_of_each_idle_image_whose_client_was_banned_for_anothers_sake() {
     let ceph = Ceph::start().unwrap();
     let volume = |n| {

@@ -1,5 +1,5 @@
 //! Checksums of an owner's last writes, by which the next notices `rbd snap rollback` of an image that has no
-//! room for a [stamp](super::spare).
+//! room for a [stamp](super::spare), or one that ended before it had reached the stamp.
 //!
 //! They are stored before each write of the superblock, and one is withdrawn before any of its bytes is written
 //! again. So each stored sample is true of the image at all times, unless another program has changed that.
@@ -76,10 +76,11 @@ pub(super) struct Samples {
 impl Samples {
     /// Compares the image with the samples that `fence` has inherited.
     pub(super) async fn load(
-        Connection { image, objects, .. }: &Connection,
+        connection: &Connection,
         disk_bytes: u64,
         fence: Token,
     ) -> Result<Self, Fault> {
+        let Connection { image, objects, .. } = connection;
         let text = objects.read_samples().await?;
         let words = text.strip_prefix(&heading(fence)).unwrap_or_default().split_whitespace();
         let mut stored = Vec::from_iter(words.filter_map(Sample::parse));
@@ -173,7 +174,13 @@ impl Recent {
     fn finish(&mut self, id: u64, sample: Option<Sample>) {
         if let Some((_, false)) = self.changes.remove(&id) {
             self.samples.extend(sample);
-            self.samples.drain(..self.samples.len().saturating_sub(MAX_SAMPLES));
+        }
+        if self.samples.len() > MAX_SAMPLES {
+            // A roll-back goes upwards. So the older half is for writes that lie below all later ones.
+            let all = &self.samples;
+            let is_undercut = |n: &usize| all[n + 1..].iter().any(|it| it.offset < all[*n].offset);
+            let least_useful = (0..MAX_SAMPLES / 2).find(is_undercut).unwrap_or(MAX_SAMPLES / 2);
+            self.samples.remove(least_useful);
         }
     }
 }
@@ -181,6 +188,17 @@ impl Recent {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_lowest_write_is_kept_beside_the_latest() {
+        let mut recent = Recent::default();
+        for offset in [9000, 0].into_iter().chain((20..100).rev().map(|it| it * 512)) {
+            let id = recent.begin(offset..offset + 512);
+            recent.finish(id, Some(Sample::of(offset, &[1; 512])));
+        }
+        let kept = recent.samples.iter().map(|it| it.offset / 512);
+        assert!(kept.eq([0].into_iter().chain((20..31).rev())));
+    }
 
     #[test]
     fn writes_that_overlap_in_place_and_time_leave_no_sample() {

@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::future::OptionFuture;
 use tandem_log::SECTOR_BYTES;
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{ArrayOp, JOURNAL_BYTES, Token};
@@ -44,8 +43,7 @@ pub(crate) struct Tenure {
     journal_offset: u64,
     /// Held while the stamp is compared or written.
     spare: Mutex<Option<SpareStamp>>,
-    /// Only an image without a stamp has these.
-    samples: Option<Samples>,
+    samples: Samples,
     /// This client has changed the disk's data since it last wrote the stamp.
     is_stamp_owed: Cell<bool>,
     /// The start and the end of the space that this client has last added to the image. That reads as zeros,
@@ -84,7 +82,7 @@ impl Tenure {
             own,
             journal_offset,
             spare: Mutex::default(),
-            samples: None,
+            samples: Samples::default(),
             is_stamp_owed: false.into(),
             added: Cell::default(),
             confirmed_at: Instant::now().into(),
@@ -96,8 +94,7 @@ impl Tenure {
         let Held { connection, status, .. } = &*tenure.open;
         let waits_for_room = !taken.inspect_err(|fault| status.seat.note(fault))?;
         let spare = SpareStamp::load(connection, journal_offset, has_spare).await?;
-        let compare = tenure.watched(Samples::load(connection, journal_offset, token));
-        let samples = OptionFuture::from(spare.is_none().then_some(compare)).await.transpose()?;
+        let samples = tenure.watched(Samples::load(connection, journal_offset, token)).await?;
         let (client, seat) = (connection.objects.client.clone(), status.seat.clone());
         let id = status.id.clone();
         threads::spawn(move || {
@@ -194,10 +191,8 @@ impl Tenure {
                             self.raise_before_superblock(stamp).await?;
                         }
                     }
-                    if in_journal.start >= SUPERBLOCK_START
-                        && let Some(samples) = &self.samples
-                    {
-                        samples.store_before_superblock(&self.open).await?;
+                    if in_journal.start >= SUPERBLOCK_START {
+                        self.samples.store_before_superblock(&self.open).await?;
                     }
                     objects.write_journal(in_journal.start, data).await
                 })
@@ -266,10 +261,8 @@ impl Tenure {
     ) -> Result<(), Fault> {
         let hidden = if is_durable { bytes.clone() } else { 0..0 };
         let sent = self.writer.send(&self.open, (is_trim, hidden), start);
-        match &self.samples {
-            Some(samples) => samples.around(&self.open, (bytes, data), sent).await,
-            None => sent.await,
-        }
+        let disks_data = data.filter(|_| bytes.start < self.journal_offset);
+        self.samples.around(&self.open, (bytes, disks_data), sent).await
     }
 
     /// A call that a full pool held back would hold up the image's reads.
@@ -282,9 +275,10 @@ impl Tenure {
     }
 
     async fn is_rolled_back(&self, spare: Option<SpareStamp>) -> Result<bool, Fault> {
-        let Some(stamp) = spare else {
-            return Ok(self.samples.as_ref().is_some_and(Samples::has_gone_back));
-        };
+        if self.samples.has_gone_back() {
+            return Ok(true);
+        }
+        let Some(stamp) = spare else { return Ok(false) };
         stamp.is_missing(&self.open.connection, self.open.call(Image::size_bytes).await?).await
     }
 
