@@ -232,6 +232,13 @@ impl ArrayAdmin {
         Ok(VolumeFacts { keeps_journal_apart, ..facts })
     }
 
+    /// The same for a disk whose stamp is to be checked, and that has no owner to do so.
+    pub async fn read_facts_at_rest(&self, spec: &DiskSpec) -> Result<VolumeFacts, AdminError> {
+        let (mut facts, backend) = (self.read_facts(spec).await?, self.of(&spec.volume)?);
+        facts.superblock.has_lost_its_data = backend.has_gone_back_alone(spec.size_bytes).await?;
+        Ok(facts)
+    }
+
     /// Reads all that lies past a disk's journal, from the end, for the superblock of a larger disk that
     /// has opened a later epoch than `after`. Returns that disk. Its guest had this journal's place.
     pub async fn find_larger_disk(

@@ -214,6 +214,11 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     /// Lets other programs write to the volume again. `epoch` is one that no host will ever use.
     async fn give_back(&self, epoch: Epoch, recheck: Recheck<()>) -> Result<(), AdminError>;
 
+    /// Whether a disk's data has gone back in time without its journal, which is kept apart. No owner may be writing.
+    async fn has_gone_back_alone(&self, _disk_bytes: u64) -> Result<bool, AdminError> {
+        Ok(false)
+    }
+
     /// Deletes a journal that is kept apart, unless the volume has been fenced since `fence`.
     async fn erase_journal(&self, _fence: Token) -> Result<(), AdminError> {
         Ok(())

@@ -199,7 +199,7 @@ impl Daemon {
         self.check_path_to(&entry.spec.volume).await.map_err(decline)?;
         // The volume may have been put right since, with no owner to notice.
         if entry.rolled_back_to.is_some() {
-            let facts = self.array().read_facts(&entry.spec).await;
+            let facts = self.array().read_facts_at_rest(&entry.spec).await;
             let superblock = facts.map_err(|it| decline(Problem::unavailable(it)))?.superblock;
             superblock.check_stamp(entry, entry.stamp).map_err(|it| decline(it.into()))?;
         }

@@ -51,7 +51,7 @@ impl Operator {
     pub(super) async fn confirm_at_rest(&self, disk: &Disk) -> Result<Option<VolumeFacts>> {
         let (array, Entry { spec, epoch, log, .. }) = (self.array(), &disk.entry);
         self.note("the array has not answered");
-        let facts = self.ask_array(|| array.read_facts(spec)).await?;
+        let facts = self.ask_array(|| array.read_facts_at_rest(spec)).await?;
         let on_volume = facts.superblock.entry(spec);
         if facts.fence.epoch <= *epoch
             && on_volume.is_none_or(|it| log.descends_from(it.log))

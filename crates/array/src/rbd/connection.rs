@@ -196,6 +196,11 @@ impl SideObjects {
         Ok(())
     }
 
+    /// Blocks.
+    pub(super) fn remove_stamps_record(&self) -> Result<(), Fault> {
+        self.client.remove(&self.journal_object(RECORD_OFFSET / JOURNAL_OBJECT_BYTES))
+    }
+
     /// Blocks. Deletes all of the journal's objects.
     pub(super) fn remove_journal(&self) -> Result<(), Fault> {
         let mut objects = self.journal_pieces(0..RECORD_OFFSET + 1);

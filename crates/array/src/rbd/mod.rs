@@ -39,7 +39,6 @@ use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, Growth, Token, Volume};
 use tokio::task::JoinSet;
 
-use self::connection::Connection;
 use self::fault::Fault;
 use self::open_image::Opener;
 pub(crate) use self::sharing::Clients;
@@ -90,16 +89,14 @@ impl Backend for RbdImage {
         self.administer(|uri| probe::adopt(uri, journal)).await
     }
 
-    /// An image needs no superblock. It gets its fence's object now, since a full pool could not make that.
+    /// An image needs no superblock.
     async fn write_first_superblock(
         &self,
         _: [u64; 2],
         _: Bytes,
         _: Recheck,
     ) -> Result<bool, AdminError> {
-        self.administer(|uri| Connection::open(uri, false)?.objects.create_fence())
-            .await
-            .map(|()| false)
+        self.administer(probe::prepare_for_new_disk).await.map(|()| false)
     }
 
     /// The owner grows the image, under its fence.
@@ -121,6 +118,10 @@ impl Backend for RbdImage {
         extents: [Range<u64>; 2],
     ) -> Result<(Token, [Option<Bytes>; 2]), AdminError> {
         self.administer(|uri| probe::peek(uri, extents)).await
+    }
+
+    async fn has_gone_back_alone(&self, disk_bytes: u64) -> Result<bool, AdminError> {
+        self.administer(move |uri| probe::has_gone_back(uri, disk_bytes)).await
     }
 
     async fn fence(&self, token: Token, _: bool) -> Result<(), AdminError> {

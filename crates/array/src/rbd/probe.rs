@@ -14,6 +14,8 @@ use super::fault::Fault;
 use super::fence::{GRACE, Record};
 use super::full::WhenFull;
 use super::removal::erase_under;
+use super::samples::Samples;
+use super::spare::SpareStamp;
 use super::uri::RbdImage;
 use super::{groups, image_lock};
 use crate::{Adopted, VolumeInfo};
@@ -142,6 +144,30 @@ pub(super) fn peek(
         *read = Some(block_on(connection.objects.read_journal(in_journal))?.into());
     }
     Ok((token_of(&connection)?, bytes))
+}
+
+/// Compares the image with its stamp and its samples. The answer holds only if no owner writes meanwhile.
+pub(super) fn has_gone_back(uri: &RbdImage, disk_bytes: u64) -> Result<bool, Fault> {
+    let connection = &Connection::open(uri, false)?;
+    let (image_bytes, fence) = (connection.image.size_bytes()?, token_of(connection)?);
+    block_on(async {
+        if let Some(stamp) = SpareStamp::load(connection, disk_bytes, false).await?
+            && stamp.is_missing(connection, image_bytes).await?
+        {
+            return Ok(true);
+        }
+        Ok(Samples::load(connection, disk_bytes.min(image_bytes), fence).await?.has_gone_back())
+    })
+}
+
+/// Gives a new disk's image its fence's object, since a full pool could not make that later. An earlier disk's
+/// stamp would have the owner grow an image that has no room for one.
+pub(super) fn prepare_for_new_disk(uri: &RbdImage) -> Result<(), Fault> {
+    let Connection { objects, .. } = Connection::open(uri, false)?;
+    if !uri.has_spare {
+        objects.remove_stamps_record()?;
+    }
+    objects.create_fence()
 }
 
 /// The client may leave a mark, so its machine must be able to tell that it has not ended.

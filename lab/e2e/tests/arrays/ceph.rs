@@ -247,6 +247,9 @@ fn an_image_cannot_be_rolled_back_under_its_owner_even_if_that_has_not_written()
 
     cluster.force_detach("vm")?;
     wait_for("the lock to be let go", || ceph.run("rbd snap rollback --no-progress vm@old"))?;
+    for verb in ["drain", "remove"] {
+        assert!(cluster.refusal(&["disk", verb, "vm"])?.contains("gone back in time"), "{verb}");
+    }
     Ok(())
 }
 
@@ -279,6 +282,23 @@ fn the_roll_back_of_an_image_with_room_past_its_disk_stops_that_disk() -> Result
     assert!(image.len() == 17 << 20 && image[4096..].iter().all(|byte| *byte == 0));
     ceph.run("rbd object-map check --no-progress vm")?;
     assert!(!ceph.run("rbd info vm")?.contains("invalid"));
+    Ok(())
+}
+
+#[test]
+fn an_earlier_disks_stamp_does_not_grow_the_image_of_the_next() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
+    let uri = ceph.create_image("vm", 9 << 20)?;
+    for name in ["with-stamp", "without"] {
+        cluster.run(&["disk", "add", name, "--volume", &uri, "--size", "8M", "--accept-loss"])?;
+        Client::connect(&cluster.attach(name, "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+        cluster.force_detach(name)?;
+        if name == "with-stamp" {
+            cluster.run(&["disk", "remove", name, "--keep-fence"])?;
+            wait_for("a shrink", || ceph.run("rbd resize vm --size 8M --allow-shrink"))?;
+        }
+    }
+    assert_eq!(fs::read(ceph.export("vm")?)?.len(), 8 << 20);
     Ok(())
 }
 
