@@ -66,7 +66,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [rbd-ban-expires.md](rbd-ban-expires.md): A ban that another program had made expired under a new owner.
 - [rbd-new-space-is-not-zeros.md](rbd-new-space-is-not-zeros.md): A resize gave the guest whatever lay past its disk.
 - [rbd-resize-shrinks-image.md](rbd-resize-shrinks-image.md): A late `disk resize` cut an image short.
-- [rbd-rollback-goes-unnoticed.md](rbd-rollback-goes-unnoticed.md): The roll-back of an RBD image goes unnoticed. **It is still open for an image that has no stamp and no live owner.**
+- [rbd-rollback-goes-unnoticed.md](rbd-rollback-goes-unnoticed.md): The roll-back of an RBD image goes unnoticed. **It is still open for an image that has no stamp, if no sampled write goes back.**
 - [recover-wedges-grown-rbd-disk.md](recover-wedges-grown-rbd-disk.md): A recovery looked for a grown RBD disk's journal in the wrong place.
 - [recovered-disk-has-its-old-size.md](recovered-disk-has-its-old-size.md): A disk that was brought back after a resize had its old size.
 - [missing-fence-confirms-restored-entry.md](missing-fence-confirms-restored-entry.md): A LUN that showed no fence passed for one that bore a restored entry out.
@@ -433,6 +433,9 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [stranded-owner-never-serves-again.md](stranded-owner-never-serves-again.md): An owner made way for a drain that nobody could do.
 - [suspect-drives-cannot-give-one-up.md](suspect-drives-cannot-give-one-up.md): A missing drive could not be given up while the others were suspect.
 - [takeover-awaits-a-dropped-frame.md](takeover-awaits-a-dropped-frame.md): A takeover waited for a frame that the array had dropped.
+- [remove-accepts-a-rolled-back-rbd-image.md](remove-accepts-a-rolled-back-rbd-image.md): `disk remove` accepted a rolled-back RBD image.
+- [kept-stamp-grows-the-next-disks-image.md](kept-stamp-grows-the-next-disks-image.md): An earlier disk's stamp grew the next disk's image.
+- [contract-test-hangs-on-ceph.md](contract-test-hangs-on-ceph.md): The test of the arrays' contract hung on Ceph.
 - [takeover-cuts-rbd-rollback-short.md](takeover-cuts-rbd-rollback-short.md): A takeover cut an RBD roll-back short.
 - [tests-child-closes-a-lingering-socket.md](tests-child-closes-a-lingering-socket.md): A test's child hung on a socket that lingers.
 - [timed-lease-trusts-clocks.md](timed-lease-trusts-clocks.md): `timed_read_lease` let a replaced guest read stale data.

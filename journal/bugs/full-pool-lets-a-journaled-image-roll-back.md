@@ -1,7 +1,5 @@
 # A journaled image was rolled back under its live owner
 
-**It is narrowed, and [still open](#what-is-left)** for an OSD that restarts within about 15 s of the pool's filling.
-
 ## How it showed
 
 It was found by reading [an earlier fix](full-pool-zeroes-a-clones-data.md), which caused it, and then reproduced at 84210b9e. The pool of an attached, journaled clone was filled, and its OSD was restarted.
@@ -36,10 +34,13 @@ The cause was not shown. The guess is that the monitors call no pool full while 
 
 While its pool is full, such an image reads its lock and its watches each second. After a restart of its OSD, its requests wait for up to about 10 s more once there is room.
 
+## An OSD that restarted first
+
+If the OSD restarted a second after the pool had filled, no spare watch came. librbd's log showed the second opening stand still after it had read the pool's metadata, for as long as the pool held back the first watch's renewal.
+The spare is now opened at the login, and only the cookie changes on a full pool. That costs such an image a third opening at each login.
+
+Test: `a_journaled_image_has_its_spare_watch_before_its_pool_fills`.
+
 ## What is left
 
-The script that first reproduced it still shows it: `lab/known-issues/journaled_image_rolls_back_under_its_owner.py`. It restarts the OSD a second after the pool has filled, and no spare watch comes in the next 50 s.
-The same script with a wait for the spare watch before the restart had its roll-back refused. The guess is that a call on the first handle, or the second opening, waits behind the first watch's renewal.
-Opening the spare watch at the login is the next thing to try.
-
-As at any login, the lock is free for a moment. Only [a stamp](rbd-rollback-goes-unnoticed.md) shows a roll-back that begins then.
+As at any login, the lock is free for a moment. Only [a stamp or a sample](rbd-rollback-goes-unnoticed.md) shows a roll-back that begins then.

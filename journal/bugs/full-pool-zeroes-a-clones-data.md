@@ -52,6 +52,7 @@ and hear of the room before the empty write that follows it. The image must have
 | --- | --- |
 | Have the owner decline that work | librbd does whatever is asked of the lock's holder, and has no call to decline. |
 | Go without the lock on a full pool | Trims need the lock, and a roll-back that waits for room would get it. |
+| Have a clone with snapshots wait for room | Its `rbd snap rm` would hang again, which is how such a pool gets room, and its guest could not read after any ban of its shared client. A snapshot can also be made after the login. |
 | Turn `FULL_TRY` off once the image is open | librbd copies the pool's handle at the opening, with its flags. |
 
 Renewing a watch is a write too. The same tester restarted an OSD on a full pool, which left a clone without its watch. A roll-back that was waiting for room then won, while the owner's link stalled.

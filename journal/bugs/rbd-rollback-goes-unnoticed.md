@@ -1,6 +1,6 @@
 # The roll-back of an RBD image goes unnoticed
 
-**It is narrowed** by [a lock and a stamp](#the-lock-and-a-stamp-past-the-disk). An earlier fix was undone because it damaged snapshots.
+**It is narrowed** by [a lock and a stamp](#the-lock-and-a-stamp-past-the-disk), and by [samples](#samples). An earlier fix was undone because it damaged snapshots.
 
 ## How it showed
 
@@ -41,7 +41,7 @@ The first could be avoided by leaving migrating images without stamps. The secon
 
 ## Test
 
-`lab/known-issues/rbd_rollback_goes_unnoticed.py` shows the bug. `an_object_that_the_guest_does_not_write_is_left_as_its_snapshot_has_it` in `lab/e2e/tests/arrays/ceph.rs` is the second case above, and fails with the attribute.
+`lab/known-issues/rbd_rollback_goes_unnoticed.py` shows what is left of the bug. `an_object_that_the_guest_does_not_write_is_left_as_its_snapshot_has_it` in `lab/e2e/tests/arrays/ceph.rs` is the second case above, and fails with the attribute.
 
 ## Cost
 
@@ -63,8 +63,6 @@ No image is grown to make that room. Other programs, such as a cloud's volume se
 Tests: `an_image_cannot_be_rolled_back_under_its_owner_even_if_that_has_not_written` and `the_roll_back_of_an_image_with_room_past_its_disk_stops_that_disk` in `lab/e2e/tests/arrays/ceph.rs`.
 
 Cost: a login waits for the lock, which the first write did before. That was not timed. With a stamp, each write of a slot takes two more writes, and each read of the superblock one more read.
-
-What is left: an image with no room past its disk is rolled back while no live owner holds its lock. Nothing of Tandem's then goes back. The script shows that.
 
 ## Attack on the lock and the stamp
 
@@ -94,3 +92,23 @@ These held on Ceph 16.2, with one OSD:
 | Refuse a new disk whose image has no room for a stamp | It is sound for new disks, and leaves existing ones as they are. It breaks the manual's `disk add`. Cinder takes an image's size for its volume's in each snapshot, clone, backup and upload, so its driver would have to change all of those. |
 | Stop a disk whose owner's lock another program has broken | `rbd snap create` breaks a dead owner's lock too. One death during a backup would then need an operator. It shows nothing after an orderly shutdown. |
 | Record the RADOS versions of some of the image's objects, which only reads them | The owner's own writes, `rbd flatten` and `rbd sparsify` change them too. The only way on from a false alarm is `--accept-restore`, which drops acknowledged writes. |
+
+## Samples
+
+The digest of a destaged block was rejected above, and has now been built: `rbd/samples.rs`. Unlike a refusal of images without room, it also protects the disks that exist, and changes no image's size.
+
+| objection | answer |
+| --- | --- |
+| Each overwrite must first withdraw the digest. | It does. Only a write of the superblock adds samples, so at most twelve writes in between pay for that. |
+| An owner of 0.4.0 withdraws nothing. | Samples count only under the fence's token, and only this release carries them over when it moves the fence. |
+| A rightful write to a detached image raises an alarm. | It can. But that disk is at rest, so `--accept-restore` drops nothing. |
+
+A tester of the tools found that `disk set --copies` frees the lock between two logins, so that a roll-back in a loop got in under a running guest. The next login now stops that disk.
+The lock is still free for that moment: each token needs a client of its own, and librbd cannot hand a lock to a chosen one.
+
+Tests: `the_roll_back_of_an_image_without_a_stamp_is_noticed_until_it_is_accepted` and `an_owners_own_changes_do_not_pass_for_a_roll_back…` in `crates/array/tests/rbd_rollbacks.rs`.
+
+Cost: a login, and so a migration's switch-over, reads an attribute twice and up to twelve blocks at once, and waits for their OSDs. A write of the superblock that follows new data writes an attribute first. None of that was timed.
+
+What is left: on an image without a stamp, a roll-back that changes no sampled byte. It may undo only trims, or follow an owner of an earlier release, or one that died after it had overwritten all of its samples. The script shows the first.
+Samples of trims would push out the useful ones, since most trimmed space is zeros in the snapshot too.

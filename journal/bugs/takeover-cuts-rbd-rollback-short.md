@@ -47,7 +47,21 @@ Test: `the_lock_is_taken_without_waiting_for_a_watcher_that_has_died` in `crates
 
 Cost: beside a dead watcher, a login takes half a second longer, and the image cannot be closed in the 10 s after it.
 
+## A try that writes nothing
+
+A journaled image that was opened on a full pool did not try the lock first, since a change of metadata would append to its journal. So its login could still cancel a roll-back.
+A login now asks for a size of one byte less, and forbids shrinking. librbd takes a free lock or asks the holder, and either refuses before it journals or announces anything.
+That replaces both fixes above, with their key and their thread, and their costs are gone.
+
+Tests: `it_keeps_it_from_a_journaled_images_login_that_began_on_a_full_pool_too`, and `the_lock_is_taken_without_changing_the_image` in place of the test with a dead watcher.
+
+## A snapshot hid half a roll-back
+
+A tester of the tools killed a roll-back half-way, and then made a snapshot, which broke and freed the dead program's lock. The disk opened with old data at its start.
+An image with a stamp now has [samples](rbd-rollback-goes-unnoticed.md#samples) too. A roll-back goes upwards, so half of them are kept for writes that lie below all later ones.
+
+Test: `a_roll_back_that_has_not_reached_the_stamp_is_noticed_without_its_lock`.
+
 ## What is left
 
-If a third program breaks a dead roll-back's lock first, no evidence remains. A journaled image that was opened on a full pool does not try first, since that would append to its journal.
-The pool would have to get room, and a roll-back to begin, within that login. Both are from reading.
+Half a roll-back whose lock has been freed goes unnoticed if it has changed no sampled byte.

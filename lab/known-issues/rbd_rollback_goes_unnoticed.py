@@ -1,6 +1,6 @@
-"""An RBD image that has no room past its disk is rolled back to a snapshot while its owner is dead. The next owner serves the older data, and nothing says so. It needs Ceph.
+"""An RBD image that has no room past its disk is rolled back to a snapshot while its owner is dead, which undoes only a trim. The next owner serves the older data, and nothing says so. It needs Ceph.
 
-Cause: All of the image is the guest's, so the stamp is in an object of Tandem's own, which a roll-back leaves as it is. Only a live owner's lock keeps a roll-back out.
+Cause: All of the image is the guest's, so the stamp is in an object of Tandem's own, which a roll-back leaves as it is. Only writes are sampled.
 Remedy: None is known, except to add the disk with a --size that leaves room for a stamp. See journal/bugs/rbd-rollback-goes-unnoticed.md."""
 # needs: cores=1 gib=1
 from arrays import *
@@ -9,7 +9,7 @@ with Ceph() as ceph, Cluster(hosts=3, flash_size="64M") as c:
     c.run("disk", "add", "d", "--volume", ceph.image("d", "32M"), timeout=60)
     guest = connect(attach(c, "h1"))
     assert write(guest, 0, b"A") == 0; c.run("disk", "drain", "d"); ceph.run("rbd snap create d@old")
-    assert write(guest, 0, b"B") == 0; c.run("disk", "drain", "d"); assert wait(30, lambda: show(c)["log_bytes"] == 0)
+    assert guest.request("trim", 0, 4 * K)[0] == 0; c.run("disk", "drain", "d"); assert wait(30, lambda: show(c)["log_bytes"] == 0)
     c.kill(*c.hosts); assert wait(120, lambda: "failed" not in ceph.run("rbd snap rollback --no-progress d@old", check=False))    # once Ceph has given the owner up
     assert ceph.export("d")[:1] == b"A"
     for host in c.hosts: c.start(host)
