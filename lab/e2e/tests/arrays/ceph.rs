@@ -110,7 +110,8 @@ fn an_owner_whose_writes_are_held_in_the_network_cannot_change_the_image_after_a
     let write_all =
         |guest: &mut Client, fill| (0..16).try_for_each(|n| guest.write(n << 22, &[fill; 1 << 16]));
     let mut stale = Client::connect(&add(&cluster, &ceph, "vm")?, TIMEOUT)?;
-    write_all(&mut stale, 1)?;
+    // This makes the objects. In the same place, the withdrawal of its samples would be held before any data.
+    (0..16).try_for_each(|n| stale.write((n << 22) + (1 << 20), &[1; 1 << 16]))?;
     cluster.drain("vm")?;
     write_all(&mut stale, 2)?;
     let pid = cluster.process("h1")?.pid;
