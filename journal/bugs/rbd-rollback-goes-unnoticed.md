@@ -106,6 +106,8 @@ The digest of a destaged block was rejected above, and has now been built: `rbd/
 A tester of the tools found that `disk set --copies` frees the lock between two logins, so that a roll-back in a loop got in under a running guest. The next login now stops that disk.
 The lock is still free for that moment: each token needs a client of its own, and librbd cannot hand a lock to a chosen one.
 
+A tester of the samples rolled back to before a resize. The `disk resize` that restored the size erased them all, and now keeps those below the cut. That tester also hid a roll-back with one trim over the last twelve writes. The lowest writes are now kept too.
+
 Tests: `the_roll_back_of_an_image_without_a_stamp_is_noticed_until_it_is_accepted` and `an_owners_own_changes_do_not_pass_for_a_roll_back…` in `crates/array/tests/rbd_rollbacks.rs`.
 
 Cost: a login, and so a migration's switch-over, reads an attribute twice and up to twelve blocks at once, and waits for their OSDs. A write of the superblock that follows new data writes an attribute first. None of that was timed.

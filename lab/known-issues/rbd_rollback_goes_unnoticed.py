@@ -3,7 +3,10 @@
 Cause: All of the image is the guest's, so the stamp is in an object of Tandem's own, which a roll-back leaves as it is. Only writes are sampled.
 Remedy: None is known, except to add the disk with a --size that leaves room for a stamp. See journal/bugs/rbd-rollback-goes-unnoticed.md."""
 # needs: cores=1 gib=1
+import nbd
 from arrays import *
+
+nbd.COMMANDS["trim"] = 4
 
 with Ceph() as ceph, Cluster(hosts=3, flash_size="64M") as c:
     c.run("disk", "add", "d", "--volume", ceph.image("d", "32M"), timeout=60)

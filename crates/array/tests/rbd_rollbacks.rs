@@ -9,7 +9,8 @@ use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use common::images::{DISK_BYTES, add, host_on};
-use common::{Host, token, write};
+use common::{Host, block_on, token, write};
+use tandem_array::{ArrayAdmin, ClientOptions};
 use tandem_cluster::harness::{Ceph, KillOnDrop, run_tool, wait_for, wait_until};
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{ArrayOp, JOURNAL_BYTES, Token};
@@ -148,6 +149,10 @@ fn the_roll_back_of_an_image_without_a_stamp_is_noticed_until_it_is_accepted() {
     stamp_under(&ceph, "vm", &mut host, token(3, 0), 1);
 
     ceph.run("rbd snap rollback vm@old").unwrap();
+    // A snapshot from before a resize is smaller, and giving the image its size again must hide nothing.
+    ceph.run("rbd resize vm --size 8M --allow-shrink").unwrap();
+    let admin = ArrayAdmin::new(ClientOptions::default());
+    block_on(admin.check_size(&add(&ceph, "vm"), DISK_BYTES, true)).unwrap();
     for epoch in [4, 5] {
         host.fence(token(epoch, 0));
         assert!(has_gone_back(&mut host, token(epoch, 0)));

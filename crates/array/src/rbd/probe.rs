@@ -14,7 +14,7 @@ use super::fault::Fault;
 use super::fence::{GRACE, Record};
 use super::full::WhenFull;
 use super::removal::erase_under;
-use super::samples::Samples;
+use super::samples::{self, Samples};
 use super::spare::SpareStamp;
 use super::uri::RbdImage;
 use super::{groups, image_lock};
@@ -125,8 +125,10 @@ pub(super) fn check_size(uri: &RbdImage, disk_bytes: u64, may_restore: bool) -> 
     }
     let connection = Connection { image, objects, identity };
     image_lock::take(&connection)?;
-    // The operator has accepted zeros in place of what they may describe.
-    connection.objects.store_samples(&own, "")?;
+    // The rest show whether it was a roll-back that shrank the image.
+    let stored = block_on(connection.objects.read_samples())?;
+    let rest = samples::cut_at(&stored, connection.image.size_bytes()?);
+    connection.objects.store_samples(&own, &rest)?;
     connection.image.grow(disk_bytes)?;
     let Connection { objects, .. } = { connection };
     let result = objects.let_go(&own, true);
