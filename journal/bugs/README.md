@@ -436,6 +436,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [remove-accepts-a-rolled-back-rbd-image.md](remove-accepts-a-rolled-back-rbd-image.md): `disk remove` accepted a rolled-back RBD image.
 - [kept-stamp-grows-the-next-disks-image.md](kept-stamp-grows-the-next-disks-image.md): An earlier disk's stamp grew the next disk's image.
 - [contract-test-hangs-on-ceph.md](contract-test-hangs-on-ceph.md): The test of the arrays' contract hung on Ceph.
+- [regrown-rbd-image-loses-its-dirty-data.md](regrown-rbd-image-loses-its-dirty-data.md): A regrown RBD image opened only without its dirty data.
 - [takeover-cuts-rbd-rollback-short.md](takeover-cuts-rbd-rollback-short.md): A takeover cut an RBD roll-back short.
 - [tests-child-closes-a-lingering-socket.md](tests-child-closes-a-lingering-socket.md): A test's child hung on a socket that lingers.
 - [timed-lease-trusts-clocks.md](timed-lease-trusts-clocks.md): `timed_read_lease` let a replaced guest read stale data.

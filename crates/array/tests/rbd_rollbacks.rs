@@ -205,6 +205,23 @@ fn a_roll_back_that_has_not_reached_the_stamp_is_noticed_without_its_lock() {
 }
 
 #[test]
+fn a_shrink_that_a_login_has_reported_is_no_roll_back_whoever_undoes_it() {
+    let ceph = Ceph::start().unwrap();
+    ceph.create_image("vm", DISK_BYTES).unwrap();
+    let (mut host, _) = host_on(&add(&ceph, "vm"));
+    let own = log_in(&mut host, 1);
+    host.run(own, write(DISK_BYTES - 512, 1, 512)).unwrap();
+    stamp_under(&ceph, "vm", &mut host, own, 1);
+
+    ceph.run("rbd resize vm --size 8M --allow-shrink").unwrap();
+    let refusal = host.run(token(2, 0), ArrayOp::Fence).unwrap_err().to_string();
+    assert!(refusal.contains("smaller than its disk"), "{refusal}");
+    ceph.run(&format!("rbd resize vm --size {DISK_BYTES}B")).unwrap();
+    let own = log_in(&mut host, 3);
+    assert!(!has_gone_back(&mut host, own));
+}
+
+#[test]
 fn a_host_is_told_of_each_idle_image_whose_client_was_banned_for_anothers_sake() {
     let ceph = Ceph::start().unwrap();
     let volume = |n| {

@@ -65,6 +65,23 @@ impl Connection {
         Ok(Self { image, objects: SideObjects::of(client, image_id), identity })
     }
 
+    /// Blocks. Fails if the image is smaller than its disk. That reports the loss of its end, so the samples from
+    /// there go, or they would stop the disk once it had its size again. The rest still show a roll-back.
+    pub(super) fn check_size(&self, disk_bytes: u64) -> Result<(), Fault> {
+        let (SideObjects { client, fence, .. }, end) = (&self.objects, self.image.size_bytes()?);
+        if end >= disk_bytes {
+            return Ok(());
+        }
+        loop {
+            let old = block_on(self.objects.read_samples())?;
+            let new = samples::cut_at(&old, end);
+            let (from, to) = ((SAMPLES_ATTRIBUTE, Some(&*old)), [(SAMPLES_ATTRIBUTE, &*new)]);
+            if new == old || client.set_attributes_if(fence, from, &to)? {
+                return Err(Fault::Shrunk(disk_bytes));
+            }
+        }
+    }
+
     /// Blocks until `own` is the image's fence.
     pub(super) fn take(&self, own: &Record, grace: Duration) -> Result<(), Fault> {
         Ok(block_on(fence::take(&self.taker(grace), own))??)

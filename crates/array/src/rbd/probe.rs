@@ -14,7 +14,7 @@ use super::fault::Fault;
 use super::fence::{GRACE, Record};
 use super::full::WhenFull;
 use super::removal::erase_under;
-use super::samples::{self, Samples};
+use super::samples::Samples;
 use super::spare::SpareStamp;
 use super::uri::RbdImage;
 use super::{groups, image_lock};
@@ -107,7 +107,7 @@ fn try_fencing(winner: &Client, loser: &Connection) -> Result<(), Fault> {
 /// Refuses an image that has been made smaller than its disk or, if it `may_restore`, gives it that size again.
 /// No host can log in to such an image, so this is the only growth that its owner cannot do.
 pub(super) fn check_size(uri: &RbdImage, disk_bytes: u64, may_restore: bool) -> Result<(), Fault> {
-    match Connection::open(uri, false)?.image.check_size(disk_bytes) {
+    match Connection::open(uri, false)?.check_size(disk_bytes) {
         Err(Fault::Shrunk(_)) if may_restore => {}
         result => return result,
     }
@@ -125,10 +125,6 @@ pub(super) fn check_size(uri: &RbdImage, disk_bytes: u64, may_restore: bool) -> 
     }
     let connection = Connection { image, objects, identity };
     image_lock::take(&connection)?;
-    // The rest show whether it was a roll-back that shrank the image.
-    let stored = block_on(connection.objects.read_samples())?;
-    let rest = samples::cut_at(&stored, connection.image.size_bytes()?);
-    connection.objects.store_samples(&own, &rest)?;
     connection.image.grow(disk_bytes)?;
     let Connection { objects, .. } = { connection };
     let result = objects.let_go(&own, true);

@@ -64,7 +64,7 @@ pub(super) fn carry_over(stored: &str, from: Token, to: Token) -> String {
     heading(to) + stored.strip_prefix(&heading(from)).unwrap_or_default()
 }
 
-/// What to store once the operator has accepted the loss of all that lay past `end`.
+/// What to store once all that lay past `end` is known to be lost.
 pub(super) fn cut_at(stored: &str, end: u64) -> String {
     let is_kept = |word: &&str| Sample::parse(word).is_none_or(|it| it.bytes().end <= end);
     Vec::from_iter(stored.split(' ').filter(is_kept)).join(" ")

@@ -70,7 +70,7 @@ impl Tenure {
         let own = open.status.record.get_or_init(|| own).clone();
         let record = own.clone();
         open.on_own_thread(move |Held { connection, status, .. }| {
-            connection.image.check_size(journal_offset)?;
+            connection.check_size(journal_offset)?;
             // An owner's last client will never let go if it was banned for another image's sake.
             let is_banned = token.number() > 0 && connection.objects.is_holder_banned()?;
             let grace = if is_banned { Duration::ZERO } else { grace };
