@@ -55,6 +55,9 @@ A checkpoint is now made only once no client has writes to repeat, and its comma
 `a_checkpoint_waits_for_a_guest_that_has_writes_to_repeat` and `a_checkpoint_is_given_out_only_once…` in `lab/sim/tests/checkpoints.rs` each failed without that.
 The cost is that a backup waits whenever a tool's read would, and for the rest of a large write or trim.
 
+A tester of that fix found that a renewal waited too, so a paused guest broke a running backup. A renewal now goes on (`a_checkpoint_is_renewed_without_waiting…`).
+A command that a restart has cut short, once its checkpoint was stored, is repeated as a renewal. That checkpoint can still have a first try.
+
 ## What is left
 
 An NBD client that sends an unanswered write again after a reconnection cannot be told from one that makes a new write of the same bytes, which must take effect.

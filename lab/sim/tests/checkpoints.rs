@@ -406,6 +406,16 @@ fn a_checkpoint_waits_for_a_guest_that_has_writes_to_repeat() -> Verdict {
     Ok(())
 }
 
+#[test]
+fn a_checkpoint_is_renewed_without_waiting_for_such_a_guest() -> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
+    world.attach(OWNER, DISK)?;
+    world.require(OWNER, checkpoint(false))?;
+    world.await_repeats(world.connect(OWNER, DISK).expect("it is attached"), Some(7));
+    world.run_for(secs(1))?;
+    world.require(OWNER, checkpoint(false)).map(drop)
+}
+
 /// The reader may be that very guest: see `journal/bugs/unanswered-write-takes-effect-twice.md`.
 #[test]
 fn still_open_a_forwarded_read_does_not_wait_for_such_a_guest() -> Verdict {

@@ -102,7 +102,10 @@ impl Owner {
         seconds: u64,
         job: JobName,
     ) -> Result<Checkpoint, Refusal> {
-        self.disk.writes_repeated().await;
+        // One that is held would run out while its renewal waited.
+        if self.entry().held_checkpoint().is_none() {
+            self.disk.writes_repeated().await;
+        }
         // An image leaves to the array what the log lacks.
         self.unfinished.settled().await;
         // One may be on its way into the entry, or out of it.
