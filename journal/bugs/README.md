@@ -342,6 +342,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [full-pool-keeps-an-unused-disk.md](full-pool-keeps-an-unused-disk.md): A disk that had never been opened could not be removed from a full pool.
 - [full-pool-lets-a-journaled-image-roll-back.md](full-pool-lets-a-journaled-image-roll-back.md): A journaled image was rolled back under its live owner.
 - [full-pool-zeroes-a-clones-data.md](full-pool-zeroes-a-clones-data.md): A full pool zeroed a clone's data, and broke librbd's journal.
+- [drive-is-let-go-in-mid-survey.md](drive-is-let-go-in-mid-survey.md): A drive was let go in the middle of its survey.
 - [garbled-drive-is-removed-unrepaired.md](garbled-drive-is-removed-unrepaired.md): A drive with damaged records was removed before their repair.
 - [going-back-fails-large-requests.md](going-back-fails-large-requests.md): Going back to 0.3.0 failed a guest's large requests.
 - [group-moves-with-a-stopped-disk.md](group-moves-with-a-stopped-disk.md): A force moved a group although one of its volumes had gone back in time.

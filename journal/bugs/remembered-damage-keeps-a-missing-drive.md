@@ -1,6 +1,6 @@
 # Damage of a disk that had left kept a missing drive from leaving
 
-The simulator found it with seed 920060266: "h5 does not get its drives back".
+The simulator found it with seed 920060266: "h5 does not get its drives back". Seed 920091136 has the same cause.
 
 A host lets a drive go once no disk needs it. For a disk that it no longer watches, it asked only whether it knew of damaged records above the watermark. Its ledger remembered some, on the drive that had died.
 The owner had dropped the host from the holders, so the watch had ended, and the host never saw the watermark rise. It went on missing the drive, and so stayed silent or harmed in takeovers.

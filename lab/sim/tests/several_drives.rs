@@ -384,3 +384,20 @@ fn a_missing_drive_is_let_go_although_it_had_rot_of_a_disk_that_has_left() -> Ve
     }
     Ok(())
 }
+
+#[test]
+fn a_drive_is_not_let_go_however_long_its_survey_takes() -> Verdict {
+    let mut world = dirty_disk(4096, 0)?;
+    let (drive, mut tuning) = (world.drive_id(MIRROR, 0), Layout::plain(2).hosts[0].tuning);
+    tuning.repair_bytes_per_second = 16 << 10;
+    world.retune(MIRROR, tuning);
+    let records = world.record_offsets(MIRROR, DISK).into_iter();
+    let records = records.zip(world.record_bays(MIRROR, DISK)).filter(|(_, bay)| *bay == 0);
+    for (offset, _) in records.step_by(8) {
+        world.alter_flash(MIRROR, offset + 1024, |sector| sector.fill(7));
+    }
+    world.run_for(secs(900))?;
+    assert!(world.roster(MIRROR).is_member(drive), "it has joined again, with its survey undone");
+    assert!(world.report(MIRROR)?.expect("it runs").drives.iter().all(|it| it.state.is_working()));
+    Ok(())
+}

@@ -231,6 +231,8 @@ async fn release_if_absent(node: Rc<Node>, id: DriveId) {
         let release = async {
             if node.ledger.copies.borrow().has_read(id) {
                 node.clock.sleep(FAILED_DRIVE_GRACE).await;
+                // It would join again at once, and count as a copy with its survey undone.
+                node.changed.until(|| !node.is_surveying(id)).await;
             }
             test_another_drive(node, id).await;
             release(node, id, false).await
