@@ -69,8 +69,12 @@ fn lose_etcd(cluster: &Cluster) -> Result<()> {
 
 /// Waits until `status` has no problem but latency, which depends on the machine.
 fn wait_until_sound(cluster: &Cluster) -> Result<()> {
-    wait_for("a sound cluster", || cluster.run(&["status", "--check", "--ignore-slowness"]))
-        .map(drop)
+    wait_for("a sound cluster", || {
+        // The cluster's own command may be an earlier release's, which lacks that option.
+        let ignoring_slowness = |_| tandem(cluster, &["status", "--check", "--ignore-slowness"]);
+        cluster.run(&["status", "--check"]).or_else(ignoring_slowness)
+    })
+    .map(drop)
 }
 
 fn start(tandem: &Path) -> Result<Cluster> {
