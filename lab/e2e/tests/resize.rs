@@ -443,7 +443,8 @@ fn a_lun_that_shows_no_fence_does_not_bear_out_an_entry_from_before_a_resize() -
     cluster.waits_for(&["disk", "remove", "vm"], "h1, h2 do not give their ledgers")?;
     // The silence of one fault domain is not waited for.
     cluster.start("h2")?;
-    cluster.run(&["disk", "remove", "vm"])?;
+    let refusal = cluster.refusal(&["disk", "remove", "vm"])?;
+    ensure!(refusal.contains("gone back in time"), "{refusal}");
     assert_eq!(old_place_of_fence(&san)?, [0; 512]);
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use anyhow::Result;
-use tandem_cluster::harness::{Cluster, TIMEOUT};
+use tandem_cluster::harness::{Cluster, San, TIMEOUT};
 use tandem_guest::Client;
 
 fn cluster(stamp_interval: &str) -> Result<Cluster> {
@@ -80,5 +80,19 @@ fn a_disk_whose_volume_has_gone_back_is_not_removed_unless_it_is_discarded() -> 
         let refusal = cluster.refusal(&[&["disk", "remove", "vm"], flags].concat())?;
         assert!(refusal.contains("gone back in time"), "{refusal}");
     }
+    cluster.run(&["disk", "remove", "vm", "--discard"]).map(drop)
+}
+
+#[test]
+fn a_lun_that_has_gone_back_to_before_it_was_added_is_not_removed() -> Result<()> {
+    let (mut san, cluster) = (San::tgt(80 << 20)?, cluster("1h")?);
+    let risk = "--allow-preempt-without-abort";
+    cluster.run(&["disk", "add", "vm", "--size", "8M", "--volume", &san.uri(), risk])?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+    cluster.force_detach("vm")?;
+    fs::File::create(san.lun_path())?.set_len(80 << 20)?;
+    san.restart()?;
+    let refusal = cluster.refusal(&["disk", "remove", "vm"])?;
+    assert!(refusal.contains("gone back in time"), "{refusal}");
     cluster.run(&["disk", "remove", "vm", "--discard"]).map(drop)
 }

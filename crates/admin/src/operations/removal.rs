@@ -56,31 +56,29 @@ impl Operator {
             let mut gives_back = !keep_fence;
             // This comes before the epoch is raised, or a repeat would find the fence in order.
             if is_sound && disk.entry.spec.has_journal() {
-                let confirming = self.confirm_at_rest(&disk);
+                let (confirming, mut has_answered) = (self.confirm_at_rest(&disk), true);
                 let confirmed = match keep_fence {
                     false => confirming.await,
                     // The array may be gone for good. Then the hosts must bear the entry out.
                     true => match timeout(ARRAY_LAST_CALL, confirming).await {
                         Err(_) | Ok(Err(Error::Volume(_))) => {
+                            has_answered = false;
                             self.confirm_by_ledgers().await.map(|()| Some(VolumeFacts::default()))
                         }
                         Ok(answer) => answer,
                     },
                 };
                 let Some(facts) = confirmed? else { continue };
-                // Only the entry shows that the volume lacks acknowledged writes. A place with neither a fence
-                // nor a superblock shows nothing, since a resize that the entry lacks may have moved both.
-                let has_no_fence = has_lost_its_fence(&facts, &disk.entry);
-                if !has_no_fence || facts.superblock.entry(&disk.entry.spec).is_some() {
-                    facts
-                        .superblock
-                        .check_stamp(&disk.entry, disk.entry.stamp)
-                        .map_err(Error::Unusable)?;
-                }
-                if has_no_fence {
+                // A resize that the entry lacks may have moved the fence and the superblock.
+                if has_lost_its_fence(&facts, &disk.entry) {
                     self.confirm_by_ledgers().await?;
                     // There is no reservation to end, and a copy of the fence might land in data.
                     gives_back = false;
+                }
+                // Only the entry shows that the volume lacks acknowledged writes.
+                if has_answered {
+                    let stamp = facts.superblock.check_stamp(&disk.entry, disk.entry.stamp);
+                    stamp.map_err(Error::Unusable)?;
                 }
             }
             if !keep_fence && disk.entry.check_counts().is_err() {
