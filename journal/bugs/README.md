@@ -288,6 +288,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [add-accepts-unwritable-data-pool.md](add-accepts-unwritable-data-pool.md): `disk add` accepted an image whose data pool it could not write.
 - [add-overwrites-data-near-an-old-frame.md](add-overwrites-data-near-an-old-frame.md): `disk add` overlooked data near an old journal's frame.
 - [add-recover-ends-no-session.md](add-recover-ends-no-session.md): `disk add --recover` ended a reservation and no session.
+- [add-takes-another-volume-for-a-repeat.md](add-takes-another-volume-for-a-repeat.md): `disk add` took another volume for a repeat.
 - [arriving-lun-breaks-shared-session.md](arriving-lun-breaks-shared-session.md): An arriving LUN broke its neighbours' session.
 - [attach-during-pool-migration-is-discarded.md](attach-during-pool-migration-is-discarded.md): A volume that was attached during its migration was discarded.
 - [attach-during-snapshot-reimage.md](attach-during-snapshot-reimage.md): An attach did not wait for a reimage from a snapshot.

@@ -334,3 +334,17 @@ fn a_credible_superblock_in_a_removed_disks_data_is_not_offered_for_recovery() -
     cluster.run(&["disk", "add", "vm", "--volume", "vm.raw", "--size", "1M"])?;
     cluster.attach("vm", "h1").map(drop)
 }
+
+#[test]
+fn an_add_is_no_repeat_if_its_address_leads_to_another_volume() -> Result<()> {
+    let (mut san, cluster) = (tandem_cluster::harness::San::tgt(80 << 20)?, cluster()?);
+    let (uri, risk) = (san.uri(), "--allow-preempt-without-abort");
+    let add = ["disk", "add", "vm", "--size", "8M", "--volume", &uri, risk];
+    cluster.run(&add)?;
+    cluster.attach("vm", "h1")?;
+    cluster.run(&add)?;
+    san.restart_as(77)?;
+    let refusal = cluster.refusal(&add)?;
+    assert!(refusal.contains("another volume"), "{refusal}");
+    Ok(())
+}

@@ -429,7 +429,8 @@ impl Operator {
         let removed_before = self.times_removed(&new.name).await?;
         loop {
             if let Some(existing) = self.find(&new.name).await? {
-                return new.accept(existing.entry.spec, uri, size_bytes);
+                let spec = new.accept(existing.entry.spec, uri, size_bytes)?;
+                return self.check_same_volume(&spec, uri).await.map(|()| spec);
             }
             let entry = prepare().await?;
             if self.times_removed(&new.name).await? > removed_before {
@@ -447,6 +448,17 @@ impl Operator {
                     return Err(Error::SameVolume { user, identity });
                 }
             }
+        }
+    }
+
+    /// An address that reads the same can lead to another volume: one in another Ceph cluster, or one made anew.
+    async fn check_same_volume(&self, spec: &DiskSpec, given: &VolumeUri) -> Result<()> {
+        let Some(identity) = &spec.volume.identity else { return Ok(()) };
+        let uri = given.with_login_of(&spec.volume.uri.parse()?)?.with_login_of(given)?;
+        let array = self.array();
+        match self.ask_array(|| array.inspect(&uri)).await?.identity == *identity {
+            true => Ok(()),
+            false => Err(Error::Different { name: spec.name.clone(), field: "volume" }),
         }
     }
 
