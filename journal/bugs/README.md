@@ -295,6 +295,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [attach-overtakes-a-waiting-reimage.md](attach-overtakes-a-waiting-reimage.md): An attach overtook a reimage that waited for a copy.
 - [audit-passes-what-it-cannot-see.md](audit-passes-what-it-cannot-see.md): The audit's scenario `debt` proved nothing, and its checker passed two wrong histories.
 - [autostart-gives-up-at-a-leftover-migration.md](autostart-gives-up-at-a-leftover-migration.md): An autostart gave up at a leftover migration.
+- [failover-loops-on-an-unchecked-size.md](failover-loops-on-an-unchecked-size.md): A fail-over never ended if one disk always failed its check of size.
 - [remove-accepts-a-lun-from-before-its-add.md](remove-accepts-a-lun-from-before-its-add.md): `disk remove` accepted a LUN that had gone back to before it was added.
 - [replaced-program-drops-an-autostart.md](replaced-program-drops-an-autostart.md): An upgrade during a hook's wait dropped an autostart.
 - [bad-fence-sector-stops-every-login.md](bad-fence-sector-stops-every-login.md): One bad sector stopped every login.

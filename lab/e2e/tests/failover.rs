@@ -437,3 +437,24 @@ fn an_excuse_that_comes_before_any_takeover_does_not_pass_for_done() -> Result<(
     ensure!(format!("{refusal:#}").contains("nothing to excuse"), "{refusal:#}");
     Ok(())
 }
+
+#[test]
+fn a_disk_whose_size_no_host_can_check_does_not_hold_up_the_answer() -> Result<()> {
+    let (san, cluster) = (tandem_cluster::harness::San::tgt(200 << 20)?, hosts(3).up()?);
+    let risk = "--allow-preempt-without-abort";
+    cluster.run(&["disk", "add", "lun", "--size", "8M", "--volume", &san.uri(), risk])?;
+    drop((san, dirty_disks(&cluster, 1)?));
+    cluster.kill("h1")?;
+    // As a disk of release 0.3.0 is, if its first host has died before opening it.
+    cluster.edit_entry("lun", |entry| {
+        let (host, generation) = ("h1".parse().unwrap(), tandem_protocol::Generation(1));
+        entry.attachment = Some(tandem_protocol::Attachment { host, generation });
+        (entry.generation, entry.stamp) = (generation, Default::default());
+    })?;
+    let output =
+        cluster.command(&[&FAILOVER[..], &["--json", "--timeout", "2m"]].concat()).output()?;
+    let Failover { disks } = serde_json::from_slice(&output.stdout)?;
+    let outcomes = Vec::from_iter(disks.iter().map(|it| (&*it.name, it.nbd.is_some())));
+    assert_eq!(outcomes, [("d0", true), ("lun", false)], "{disks:?}");
+    Ok(())
+}

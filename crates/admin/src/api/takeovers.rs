@@ -95,7 +95,9 @@ impl Daemon {
         if let Some(paths) = paths.filter(|_| entry.attachment.is_some_and(|it| it.host == *from)) {
             paths.check(self, &entry.spec.volume).await.map_err(|it| self.decline(&entry, it))?;
         }
-        self.check_size(&entry, Overrides::default()).await?;
+        self.check_size(&entry, Overrides::default())
+            .await
+            .map_err(|it| self.decline(&entry, it))?;
         let take = Command::TakeFrom { disk: entry.spec.id, from: *from };
         Ok(vec![Command::AsOf(*as_of, take.into())])
     }
