@@ -299,6 +299,9 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [remove-accepts-a-lun-from-before-its-add.md](remove-accepts-a-lun-from-before-its-add.md): `disk remove` accepted a LUN that had gone back to before it was added.
 - [replaced-program-drops-an-autostart.md](replaced-program-drops-an-autostart.md): An upgrade during a hook's wait dropped an autostart.
 - [bad-fence-sector-stops-every-login.md](bad-fence-sector-stops-every-login.md): One bad sector stopped every login.
+- [retired-hosts-disk-raises-nothing.md](retired-hosts-disk-raises-nothing.md): A disk on a dead, retired host raised nothing in `status`.
+- [tests-child-closes-a-lingering-socket.md](tests-child-closes-a-lingering-socket.md): A test's child hung on a socket that lingers.
+- [internal-snapshot-is-reverted-unchecked.md](internal-snapshot-is-reverted-unchecked.md): A guest went back to an internal snapshot unchecked.
 - [bad-ledger-page-makes-a-drive-old.md](bad-ledger-page-makes-a-drive-old.md): One bad page of a ledger made its drive an older copy.
 - [novas-stale-copy-takes-the-disk.md](novas-stale-copy-takes-the-disk.md): Under OpenStack, a stale copy took the disk.
 - [evacuated-server-cannot-resume.md](evacuated-server-cannot-resume.md): An evacuated server could not resume.

@@ -391,7 +391,13 @@ fn domains_down(view: &ClusterView) -> Option<Problem> {
 
 fn hosts_down(view: &ClusterView) -> Option<Problem> {
     let dead = dead_domains(view);
-    let is_hit = |host: &HostView| host.state == HostState::Down && !is_in(host, &dead);
+    let is_hit = |host: &HostView| match host.state {
+        // A disk that it had closed shows no problem of its own.
+        HostState::Retired => {
+            !host.up && view.disks.iter().any(|it| it.attached_to == Some(host.name))
+        }
+        state => state == HostState::Down && !is_in(host, &dead),
+    };
     let down: Vec<_> = view.hosts.iter().filter(|host| is_hit(host)).collect();
     let domains = commonest_first(down.iter().filter_map(|host| host.domain.as_ref()));
     // Domains are worth naming when hosts that are down share them.
@@ -574,6 +580,14 @@ mod tests {
         });
         let found: Vec<_> = find(&view).iter().map(|it| (it.code, it.severity)).collect();
         assert_eq!(found, [(Kind::Maintenance, Severity::Notice)]);
+    }
+
+    #[test]
+    fn a_retired_host_is_down_while_a_disk_is_attached_to_it() {
+        let mut view = cluster(|n| if n == 0 { HostState::Retired } else { HostState::Up });
+        let attached_to = Some(view.hosts[0].name);
+        view.disks.push(DiskView { attached_to, state: State::Closed, ..DiskView::default() });
+        assert_eq!(summaries(&view), ["1 host down: h0"]);
     }
 
     #[test]
