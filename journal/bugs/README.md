@@ -454,6 +454,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [unplugged-disk-admits-a-snapshot.md](unplugged-disk-admits-a-snapshot.md): An unplugged disk admitted a snapshot of memory.
 - [unreadable-superblock-drops-witnesses.md](unreadable-superblock-drops-witnesses.md): An owner forgot its witnesses when the superblock failed.
 - [upgrade-loop-waits-for-slowness.md](upgrade-loop-waits-for-slowness.md): The manual's loop for upgrades never ended under heavy load.
+- [uri-with-a-nul-is-retried.md](uri-with-a-nul-is-retried.md): A URI with a NUL was tried until the time limit.
 - [waiting-drains-shut-the-admin-port.md](waiting-drains-shut-the-admin-port.md): Waiting drains took all of a host's admin connections.
 - [waits-that-guard-against-a-loss.md](waits-that-guard-against-a-loss.md): Three waits whose remedies would allow a loss.
 - [write-is-acknowledged-after-its-start-was-lost.md](write-is-acknowledged-after-its-start-was-lost.md): A write was acknowledged after its start was lost.

@@ -257,6 +257,7 @@ pub(crate) fn open(
     options: &ClientOptions,
 ) -> Result<Box<dyn Backend>, BadUri> {
     match uri.split_once("://") {
+        _ if uri.contains('\0') => Err(BadUri("has a NUL character")),
         Some(("tandem", rest)) => Ok(Box::new(TestVolume::parse(rest, identity, options)?)),
         Some(("iscsi", rest)) => Ok(Box::new(iscsi::Lun::parse(rest, identity)?)),
         Some(("rbd", rest)) => Ok(Box::new(RbdImage::parse(rest, identity)?)),
