@@ -36,7 +36,7 @@ impl Login {
 
 /// The list. It has at most one [`Login`] for each host, initiator name and lost portal.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Logins(Vec<Login>);
+pub struct Logins(pub(crate) Vec<Login>);
 
 impl Logins {
     /// Whether nobody is listed.

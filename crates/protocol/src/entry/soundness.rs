@@ -24,6 +24,10 @@ const MAX_ERA: Era = Era((1 << 29) - 1);
 /// A log that ends here can still be closed after a loss and a recovery without reaching the fills.
 const MAX_POSITION: Seq = Seq(Seq::FIRST_FILL.0 - 4 * SKIP_AFTER_LOSS_SECTORS);
 const MAX_JOURNAL_POSITION: u64 = 1 << 62;
+/// JSON can make each of these six bytes, which is still under half of a superblock's slot.
+const MAX_TEXT_BYTES: usize = 2048;
+/// Far more than the copies, standbys and witnesses of any disk.
+const MOST_MEMBERS: usize = 64;
 
 /// The part of an entry that no disk can have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -81,6 +85,8 @@ impl Entry {
         let mut pages = self.saved_cache.iter().map(|it| &it.pages);
         require(pages.all(|it| it.start <= it.end && it.end <= Seq::LIMIT), "saved cache")?;
         let members = &self.write_set;
+        require(self.owner.is_none() || !members.is_empty(), "write set")?;
+        self.check_lengths()?;
         let is_new = |at: usize| members[..at].iter().all(|it| it.host != members[at].host);
         require((0..members.len()).all(is_new), "write set")
     }
@@ -97,6 +103,18 @@ impl Entry {
         require(self.log.changes.max(self.log.opened_at) <= MAX_COUNT, "log version")?;
         require(self.era.max(floor.era) <= MAX_ERA, "era")?;
         require(self.stamp.is_sound() && self.counter.is_none_or(|it| it.is_sound()), "stamp")
+    }
+
+    /// Bounds what a superblock cannot leave out, so that it fits its slot.
+    fn check_lengths(&self) -> Result<(), Unsound> {
+        let DiskSpec { name, serial, group, volume, .. } = &self.spec;
+        let identity = volume.identity.as_ref().map(|it| &it.0);
+        require(self.write_set.len() <= MOST_MEMBERS, "write set")?;
+        let texts = [Some(name), serial.as_ref(), group.as_ref(), identity];
+        require(
+            texts.into_iter().flatten().map(String::len).sum::<usize>() <= MAX_TEXT_BYTES,
+            "name",
+        )
     }
 
     fn check_log(&self) -> Result<(), Unsound> {
@@ -127,6 +145,17 @@ impl Entry {
 mod tests {
     use super::*;
     use crate::recovery::tests::attached_entry;
+
+    #[test]
+    fn an_open_epoch_needs_a_write_set_and_a_name_must_fit_a_superblock() {
+        let flaws: [fn(&mut Entry); 2] =
+            [|it| it.write_set.clear(), |it| it.spec.name = "x".repeat(40_000)];
+        for flaw in flaws {
+            let mut entry = attached_entry();
+            flaw(&mut entry);
+            assert!(entry.check().is_err());
+        }
+    }
 
     #[test]
     fn an_entry_passes_at_each_bound_and_not_past_it() {
