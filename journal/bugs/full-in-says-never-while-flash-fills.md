@@ -7,4 +7,7 @@ The forecast replaces the measured trend by a model, which frees whatever it swe
 In those outages the host now keeps to its trend. Teaching the model both was not chosen, since growth is then a straight line anyway.
 The test is `flash_that_would_level_off…` in `lab/sim/tests/credit/forecasts.rs`. It gives the forecast reports of both outages.
 
-On real processes, every reading from 20% full now had a figure, but a rough one. With one volume away it was mostly under half of the real time. With etcd away it was three to five times too long, as 86 s for 24 s. The cause of that was not sought, and it is still open.
+On real processes, every reading from 20% full now had a figure, but a rough one. With one volume away it was mostly under half of the real time. With etcd away it was three to five times too long, as 86 s for 24 s.
+
+The trend counts what sweeps have written as freed, to smooth their lumps. Without etcd they go on writing, and free nothing. The host then uses the growth of its flash over the last ten seconds instead.
+The test is `without_the_registry_what_sweeps_have_written…` in `crates/protocol/src/destage/fill_rate.rs`.

@@ -390,6 +390,9 @@ pub struct HostReport {
     pub index_bytes: u64,
     /// The soonest that writers will be slowed, at the recent rate. `None` if the flash is not filling.
     pub seconds_to_full: Option<f64>,
+    /// The trend that [`Self::forecast`] uses instead while the registry is away.
+    #[serde(skip)]
+    pub seconds_to_full_without_freeing: Option<f64>,
     /// The latest that they will be. `None` if the flash may level off.
     #[serde(default)]
     pub seconds_to_full_at_most: Option<f64>,

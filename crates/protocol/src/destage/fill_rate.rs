@@ -85,6 +85,18 @@ impl FillRate {
         held.next().map_or(0, |now| held.fold(now, u64::max) - now)
     }
 
+    /// Like [`Self::seconds_for`], if what sweeps write is never freed.
+    pub fn seconds_without_freeing(&self, room_bytes: u64) -> Option<f64> {
+        let recent = self
+            .samples
+            .front()
+            .zip(self.samples.iter().take(FEWEST_SAMPLES + 1).min_by_key(|it| it.held_bytes));
+        recent.filter(|(now, lowest)| now.at > lowest.at).map(|(now, lowest)| {
+            (now.at - lowest.at).as_secs_f64() * room_bytes as f64
+                / (now.held_bytes - lowest.held_bytes) as f64
+        })
+    }
+
     /// How long it would take to use up `room_bytes`, if the flash is filling.
     pub fn seconds_for(&self, room_bytes: u64) -> Option<f64> {
         let (now, earlier) = (self.samples.front()?, self.samples.iter().skip(1));
@@ -127,6 +139,21 @@ mod tests {
             let seconds = forecast((0..now).map(sawtooth), 3000).unwrap();
             assert!((200..450).contains(&seconds), "{seconds} at {now}");
         }
+    }
+
+    #[test]
+    fn without_the_registry_what_sweeps_have_written_does_not_count_as_freed() {
+        let mut rate = FillRate::default();
+        for second in 0..20 {
+            rate.sample(Time(0) + Duration::from_secs(second), 10 * second, 9 * second, 0);
+        }
+        let mut report = crate::HostReport {
+            seconds_to_full: rate.seconds_for(300),
+            seconds_to_full_without_freeing: rate.seconds_without_freeing(300),
+            ..Default::default()
+        };
+        report.forecast(false);
+        assert!(report.seconds_to_full.is_some_and(|it| it <= 30.0), "{report:?}");
     }
 
     #[test]

@@ -51,6 +51,14 @@ pub struct Outlook {
 /// Replaces the trends in the report of a host that is filling with the earliest and latest times that the
 /// model gives.
 pub fn forecast_filling(report: &mut HostReport, has_registry: bool) {
+    // The trend counts what sweeps have written as freed, which takes the registry.
+    if let Some(seconds) = report.seconds_to_full_without_freeing.filter(|_| !has_registry) {
+        let trend = report.seconds_to_full.replace(seconds).filter(|it| *it > 0.0);
+        for disk in report.disks.iter_mut().filter_map(|it| it.figures.as_mut()) {
+            let share = disk.seconds_to_full.zip(trend).map_or(1.0, |(own, all)| own / all);
+            disk.seconds_to_full = Some(share * seconds);
+        }
+    }
     // The model frees whatever it sweeps, and shares the array among all disks.
     let lacks_array =
         |it: &DiskReport| it.slow.iter().any(|it| it.cause == Cause::ArrayUnreachable);
