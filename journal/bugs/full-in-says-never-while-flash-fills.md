@@ -11,3 +11,4 @@ On real processes, every reading from 20% full now had a figure, but a rough one
 
 The trend counts what sweeps have written as freed, to smooth their lumps. Without etcd they go on writing, and free nothing. The host then uses the growth of its flash over the last ten seconds instead.
 The test is `without_the_registry_what_sweeps_have_written…` in `crates/protocol/src/destage/fill_rate.rs`.
+On real processes it then said 8 s for 16. That is meant: a trend is halved, since it gives only the soonest time.

@@ -1,5 +1,5 @@
-"""A host dies, its disk is forced elsewhere, and the host is removed for good as upgrades.md says:
-retired, and deleted from the config. Later a power cut costs etcd its data, and `tandem recover`
+"""A host dies and is retired. Only then does a plain `attach --force` take its disk. The host
+is deleted from the config. Later a power cut costs etcd its data, and `tandem recover`
 succeeds. From then on every migration of that disk without `--from` has its incoming QEMU refused,
 because "a guest that was forced out may still run" on the retired host. The operator must repeat
 `host retire --keep-key`. In the control the daemons outlive etcd.
@@ -8,7 +8,7 @@ Cause: a retirement is only in etcd and in running daemons' memory, while `force
 ledgers. `unlist_departed_guests` (crates/admin/src/operations/resumption.rs) keeps a host that has
 no record.
 
-Remedy: keep retirements in the ledgers.
+Remedy: have a force list no host that is retired.
 """
 # needs: cores=1 gib=1
 
@@ -24,8 +24,8 @@ def is_admitted(power_cut):
     with Cluster(hosts=4, flash_size="64M") as c:
         fill(new_disk(c, "d", "h4"), 1, b"A")
         c.kill("h4")
-        attach(c, "h1", "--force")
         c.run("host", "retire", "h4", timeout=60)
+        attach(c, "h1", "--force")
         c.run("disk", "drain", "d")
         config, left = c.dir / "tandem.toml", c.hosts[:3]
         text, count = re.subn(r"(?ms)^\[hosts\.h4\].*?(?=^\[|\Z)", "", config.read_text())
