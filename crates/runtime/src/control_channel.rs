@@ -16,6 +16,7 @@ use crate::handle::{ControlMessage, Handle, RegistryCall, Reply};
 use crate::relief::Records;
 
 /// An action that another thread carries out.
+#[allow(clippy::large_enum_variant, reason = "a box would only add an allocation to each reply")]
 pub enum DeferredCall {
     Array { op: OpId, volume: Arc<Volume>, disk: DiskOnVolume, token: Token, request: ArrayOp },
     Find { op: OpId, volume: Arc<Volume> },
