@@ -283,6 +283,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 
 ## Worked on after e2158fff
 
+- [abort-and-set-believe-a-restored-etcd.md](abort-and-set-believe-a-restored-etcd.md): `--abort`, `--finish` and `disk set` believed a restored etcd.
 - [abort-returns-before-either-host-knows.md](abort-returns-before-either-host-knows.md): `disk migrate --abort` returned while the destination still answered reads.
 - [accepted-restore-waits-for-the-snapshots-hosts.md](accepted-restore-waits-for-the-snapshots-hosts.md): An accepted restore waited for the snapshot's hosts.
 - [add-accepts-unwritable-data-pool.md](add-accepts-unwritable-data-pool.md): `disk add` accepted an image whose data pool it could not write.

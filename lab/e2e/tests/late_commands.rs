@@ -108,3 +108,22 @@ fn an_abort_and_its_repeat_do_without_a_dead_source() -> Result<()> {
     assert_eq!(entry(&cluster)?.migration, None);
     Ok(())
 }
+
+#[test]
+fn a_restored_etcd_that_no_host_has_reached_is_not_believed() -> Result<()> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(2).flash_size("64M").netns().up()?;
+    cluster.create_disk("vm", "16M")?;
+    cluster.attach("vm", "h1")?;
+    let snapshot = cluster.snapshot_etcd()?;
+    cluster.migrate("vm", "h2")?;
+    cluster.cut(&["h1", "h2"], &["etcd"])?;
+    cluster.kill("etcd")?;
+    cluster.replace_etcd_data(Some(&snapshot))?;
+    cluster.start("etcd")?;
+    for [verb, flag] in [["migrate", "--abort"], ["migrate", "--finish"], ["set", "--weight=2"]] {
+        let refusal = cluster.refusal(&["disk", verb, "vm", flag])?;
+        ensure!(refusal.contains("tandem recover"), "{flag}: {refusal}");
+    }
+    Ok(())
+}

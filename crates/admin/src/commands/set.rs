@@ -104,6 +104,9 @@ impl Changes {
                 operator.require_commit(option).await?;
             }
         }
+        for name in &names {
+            operator.check_with_its_hosts(name).await?;
+        }
         try_join_all(names.iter().map(|name| operator.announce_settings(name))).await?;
         if let Some(group) = &self.group {
             operator.set_group(&names, Some(group.as_str()).filter(|it| !it.is_empty())).await?;

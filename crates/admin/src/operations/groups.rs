@@ -123,6 +123,7 @@ impl Operator {
     pub async fn finish_group_migration(&self, name: &str) -> Result<()> {
         self.advise(FINISH_ADVICE);
         let mut group = self.with_companions(name).await?;
+        self.confirm_lack_of_intent(&group[0]).await?;
         let to = going_to(&group[0]).or(arrived_at(&group[0]).filter(|_| group[0].has_arrived()));
         group.retain(|it| it.spec.name == name || (to.is_some() && going_to(it) == to));
         try_join_all(group.iter().map(|it| self.finish_migration_in(it))).await.map(drop)
@@ -133,6 +134,7 @@ impl Operator {
     pub async fn abort_group_migration(&self, name: &str) -> Result<Option<HostId>> {
         self.advise(ABORT_ADVICE);
         let group = self.with_companions(name).await?;
+        self.confirm_lack_of_intent(&group[0]).await?;
         if let Some(to) = group.iter().find_map(going_to) {
             if group.iter().any(|it| arrived_at(it) == Some(to)) {
                 return Err(Error::AlreadyMoved(to));
@@ -142,6 +144,15 @@ impl Operator {
             try_join_all(others.map(|it| self.abort_intent(&it.spec.name, it.migration))).await?;
         }
         self.abort_intent(name, group[0].migration).await
+    }
+
+    /// An etcd that was restored from before a migration shows nothing to finish or abort.
+    async fn confirm_lack_of_intent(&self, entry: &Entry) -> Result<()> {
+        let may_lack_it = entry.migration.is_none() && entry.attachment.is_some();
+        if may_lack_it && !self.check_with_its_hosts(&entry.spec.name).await? {
+            self.confirm_by_ledgers().await?;
+        }
+        Ok(())
     }
 
     /// A disk's entry, and then those of its group that the same guest has.

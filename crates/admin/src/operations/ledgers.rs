@@ -5,13 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use tandem_log::HostId;
 use tandem_protocol::Era;
 use tandem_protocol::recovery::{
     Facts, HostFacts, HostLedger, LedgerHealth, Options, RegistryFacts,
 };
-use tandem_registry::Fleet;
+use tandem_registry::{Disk, Fleet};
 use tandem_tls::{Credentials, Role};
 use tokio::time::{sleep, timeout};
 
@@ -35,6 +37,30 @@ impl Operator {
             }
             sleep(PAUSE).await;
         }
+    }
+
+    /// Comes first in a command that could succeed on etcd's word alone. It fails if the first of the disk's hosts
+    /// to answer knows a later entry than etcd. Returns whether any has answered.
+    pub(crate) async fn check_with_its_hosts(&self, name: &str) -> Result<bool> {
+        let found = self.entry(name).await?;
+        let hosts = BTreeSet::from_iter(found.hosts());
+        let mut answers =
+            FuturesUnordered::from_iter(hosts.into_iter().map(|it| self.ledger_of(it)));
+        while let Some(answer) = answers.next().await {
+            let mut records = answer.iter().flat_map(|it| &it.ledger.records);
+            let Some(known) = records.find(|it| it.entry.spec.id == found.spec.id) else {
+                continue;
+            };
+            let Disk { entry, revision } = self.disk(name).await?;
+            let entries = [(found.spec.id, (revision, entry))].into();
+            // The verdict reads every entry, so it is spared unless this one gives cause.
+            if (RegistryFacts { entries, ..Default::default() }).is_behind(known, self.era().await?)
+            {
+                self.compare_with(answer).await?;
+            }
+            return Ok(true);
+        }
+        Ok(false)
     }
 
     /// Asks each host once. A write that is only on flash is known to ledgers in two fault domains, so
