@@ -297,6 +297,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [audit-passes-what-it-cannot-see.md](audit-passes-what-it-cannot-see.md): The audit's scenario `debt` proved nothing, and its checker passed two wrong histories.
 - [autostart-gives-up-at-a-leftover-migration.md](autostart-gives-up-at-a-leftover-migration.md): An autostart gave up at a leftover migration.
 - [failover-loops-on-an-unchecked-size.md](failover-loops-on-an-unchecked-size.md): A fail-over never ended if one disk always failed its check of size.
+- [read-only-waits-for-a-dead-host.md](read-only-waits-for-a-dead-host.md): `disk set --read-only` and an abort waited for a host that no longer mattered.
 - [remove-accepts-a-lun-from-before-its-add.md](remove-accepts-a-lun-from-before-its-add.md): `disk remove` accepted a LUN that had gone back to before it was added.
 - [replaced-program-drops-an-autostart.md](replaced-program-drops-an-autostart.md): An upgrade during a hook's wait dropped an autostart.
 - [bad-fence-sector-stops-every-login.md](bad-fence-sector-stops-every-login.md): One bad sector stopped every login.

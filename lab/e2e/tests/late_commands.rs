@@ -127,3 +127,16 @@ fn a_restored_etcd_that_no_host_has_reached_is_not_believed() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn nothing_waits_for_a_destination_that_is_retired() -> Result<()> {
+    let cluster = attached_disk()?;
+    cluster.migrate("vm", "h2")?;
+    cluster.kill("h2")?;
+    cluster.run(&["host", "retire", "h2", "--keep-key"])?;
+    cluster.run(&["disk", "set", "vm", "--read-only"])?;
+    cluster.pause("array")?;
+    cluster.kill("h1")?;
+    cluster.run(&["disk", "migrate", "vm", "--abort"])?;
+    cluster.run(&["disk", "set", "vm", "--read-only=false"]).map(drop)
+}

@@ -127,13 +127,13 @@ impl Operator {
         let Some(owner) = aborted.owner.map(|it| it.host).filter(|_| had_intent) else {
             return Ok(());
         };
-        let mut destinations = BTreeSet::from_iter(intent.map(|it| it.host));
-        if intent.is_none() {
-            let mut fleet = self.with_retries(|| self.registry.fleet()).await?;
-            // An owner that is not the source is a caretaker, and may be the destination too.
-            fleet.retain(|host, it| attached_to(aborted) != Some(*host) && !it.record.is_retired());
-            destinations.extend(fleet.into_keys());
-        }
+        let mut fleet = self.with_retries(|| self.registry.fleet()).await?;
+        fleet.retain(|_, it| it.live || !it.record.is_retired());
+        // An owner that is not the source is a caretaker, and may be the destination too.
+        fleet.retain(|host, _| {
+            intent.map_or(attached_to(aborted) != Some(*host), |it| it.host == *host)
+        });
+        let destinations = BTreeSet::from_iter(fleet.into_keys());
         // With a count that is over, a host reads the entry and aborts nothing.
         let (name, as_of) = (&aborted.spec.name, Decisions(aborted.decisions.0.wrapping_sub(1)));
         let tell = async |host| -> Result<_> {

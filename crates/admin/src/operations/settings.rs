@@ -45,17 +45,43 @@ impl Operator {
         };
         let spec = self.change_settings(name, change).await?;
         if limits.is_read_only.is_some() {
-            let entry = self.entry(name).await?;
-            for right in entry.attachment.iter().chain(&entry.migration) {
-                let call = async |client: &HostClient| match client.record(spec.id).await {
-                    // It has read the entry, even if its ledger does not take that.
-                    Err(CallError::Answered(it)) if it.code == ProblemCode::Conflict => Ok(()),
-                    answer => answer,
-                };
-                self.retry_call(right.host, name, false, call).await?;
-            }
+            self.spread_read_only(&spec).await?;
         }
         Ok(spec)
+    }
+
+    /// Returns once each host that could take a write has read the entry. Which those are can change meanwhile.
+    async fn spread_read_only(&self, spec: &DiskSpec) -> Result<()> {
+        let mut told = BTreeSet::new();
+        loop {
+            let next = async || -> Result<_> {
+                let entry = self.entry(&spec.name).await?;
+                let mut fleet = self.with_retries(|| self.registry.fleet()).await?;
+                fleet.retain(|_, it| it.live || (spec.is_read_only && !it.record.is_retired()));
+                // An owner that has been forced out takes writes until its epoch has ended.
+                let owner = entry.attachment.and(entry.owner).map(|it| it.host);
+                let rights = entry.attachment.into_iter().chain(entry.migration);
+                let mut hosts = rights.map(|it| it.host).chain(owner);
+                Ok(hosts.find(|it| fleet.contains_key(it) && !told.contains(it)))
+            };
+            let Some(host) = next().await? else { return Ok(()) };
+            let call = async |client: &HostClient| match client.record(spec.id).await {
+                // It has read the entry, even if its ledger does not take that.
+                Err(CallError::Answered(it)) if it.code == ProblemCode::Conflict => Ok(()),
+                answer => answer,
+            };
+            let passed_over = async {
+                while next().await? == Some(host) {
+                    sleep(5 * POLL).await;
+                }
+                Ok(None)
+            };
+            let answered = tokio::select! {
+                answer = self.retry_call(host, &spec.name, false, call) => answer.map(|()| Some(host)),
+                nobody = passed_over => nobody,
+            };
+            told.extend(answered?);
+        }
     }
 
     pub(super) async fn change_settings(
