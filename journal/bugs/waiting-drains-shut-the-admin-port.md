@@ -17,3 +17,5 @@ A place is now only the right to keep a connection. A command that finds none be
 A limit for each disk was not chosen: 128 disks on a stalled array would still hold up one on another array.
 
 The test is `a_drain_that_finds_no_room_to_wait…` in `lab/e2e/tests/api.rs`. Such a command ends up to a second late. One from an earlier release sends no number, and still waits for a place.
+
+With [shared reports](status-piles-up-forecasts.md), 270 drains left the host `up` on four overloaded cores, but attaches there still took over 4 s. A command that has been turned away now asks for no reports, which each slow try had done afresh.

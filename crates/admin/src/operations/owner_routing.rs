@@ -113,19 +113,19 @@ impl Operator {
         let client = self.client(host).await?;
         self.with_retries(|| self.registry.cluster()).await?.era()?;
         self.note(format!("{host} has not answered"));
-        // The disk's state would not show that this is what the wait is for.
-        let mut lacks_path = false;
+        // The disk's state would not show that one of these is what the wait is for.
+        let (mut lacks_path, mut has_no_place) = (false, false);
         loop {
             let error = tokio::select! {
                 answer = call(&client) => match answer {
                     Ok(answer) => return Ok(answer),
                     Err(error) => error,
                 },
-                never = self.narrate(name, Some(host)), if !lacks_path => match never {},
+                never = self.narrate(name, Some(host)), if !lacks_path && !has_no_place => match never {},
             };
             lacks_path =
                 matches!(&error, CallError::Answered(it) if it.code == ProblemCode::NoPath);
-            let has_no_place =
+            has_no_place =
                 matches!(&error, CallError::Answered(it) if it.message == TOO_MANY_DRAINS);
             match error {
                 CallError::Answered(problem) if !may_pass(problem.code, for_the_owner) => {
