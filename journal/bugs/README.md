@@ -215,6 +215,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [late-ring-size-misplaces-the-mark.md](late-ring-size-misplaces-the-mark.md): A ring whose size followed its addresses had a migration's mark in the wrong place.
 - [ring-without-a-size.md](ring-without-a-size.md): A ring that had no size yet made the relay panic, and close that connection.
 - [second-preempt-locks-up-lio.md](second-preempt-locks-up-lio.md): A second PREEMPT AND ABORT locked up LIO.
+- [takeover-cut-short-never-ends-on-lio.md](takeover-cut-short-never-ends-on-lio.md): A takeover that a stall cut short never ended on LIO.
 - [slow-bad-page-in-ledger-delays-start.md](slow-bad-page-in-ledger-delays-start.md): A bad page in the ledger delayed its host's start by minutes.
 - [slow-bad-sector-blocks-start.md](slow-bad-sector-blocks-start.md): A sector that was slow to fail kept a host from reading its flash.
 - [slow-bad-sector-flaps-device.md](slow-bad-sector-flaps-device.md): A sector that was slow to fail took the device out of service at every read.

@@ -68,6 +68,33 @@ fn lio_survives_two_takeovers_while_only_its_writes_are_stalled() {
     take_over_twice_during_a_stall(San::lio(LUN_BYTES).unwrap(), FileMode::WritesHung);
 }
 
+/// The hosts have one initiator name, so the taker registers through both of its sessions.
+#[test]
+fn a_takeover_that_a_stall_cut_short_on_lio_ends_after_the_stall() {
+    let mut san = San::lio(LUN_BYTES).unwrap();
+    let drive = san.restart_on_faulty_drive().unwrap();
+    let [mut old, mut new] = hosts(&adopt(&san));
+    old.fence(token(1, 0));
+    drive.set(FileMode::WritesHung);
+    old.submit(token(1, 0), write(0, 1, 4096));
+    wait_until("a write in the drive", || drive.hung_operations() > 0).unwrap();
+    let cut_short = new.submit(token(2, 0), ArrayOp::Fence);
+    wait_until("the PREEMPT", || old.run(token(1, 0), ArrayOp::Probe).is_err()).unwrap();
+    let mut fence = new.submit(token(2, 1), ArrayOp::Fence);
+    assert!(new.wait(cut_short).is_err());
+
+    drive.set(FileMode::Working);
+    let mut own = token(2, 1);
+    while let Err(why) = new.wait(fence) {
+        assert!(own.connection < 20, "{why}");
+        own.connection += 1;
+        fence = new.submit(own, ArrayOp::Fence);
+    }
+    new.run(own, write(0, 2, 4096)).unwrap();
+    assert_eq!(old.run(token(1, 1), ArrayOp::Fence), Err(ArrayError::Fenced));
+    assert!(new.read(own, 0, 4096) == [2; 4096][..]);
+}
+
 #[test]
 fn without_abort_a_fence_waits_for_a_write_that_is_held_up_in_the_target() {
     let mut san = San::tgt(LUN_BYTES).unwrap();

@@ -2,12 +2,13 @@
 //!
 //! A token is a key, and the holder of the reservation may write. Three rules give the order:
 //!
-//! 1. A key is removed only by a PREEMPT that names it, from a higher key. So the highest key on
-//!    the LUN never falls, and a taker that wakes from a pause can displace only those below it.
+//! 1. Another's key is removed only by a PREEMPT that names it, from a higher key. So the holder's
+//!    key never falls, and a taker that wakes from a pause can displace only those below it.
 //! 2. A taker registers *before* the look that counts. Of any two takers, then, either the lower
 //!    sees the higher and stops, or the higher sees the lower and removes it.
 //! 3. No taker gives up its key, not even a loser. It may hold the reservation by then, and a LUN without
-//!    one takes writes from anybody.
+//!    one takes writes from anybody. Only one that has seen another hold it, since its own last
+//!    step, may give its key up to register anew.
 
 use tandem_log::Epoch;
 use tandem_protocol::Token;
@@ -62,6 +63,8 @@ pub(super) trait Reservations {
     /// The key that holds the reservation.
     async fn holder(&self) -> Result<Option<Key>, Fault>;
     async fn register(&self, own: Key) -> Result<(), Fault>;
+    /// Gives up `own`, and its reservation. A conflict unless it is still registered.
+    async fn unregister(&self, own: Key) -> Result<(), Fault>;
     /// A conflict unless `own` is still registered and there is no holder.
     async fn reserve(&self, own: Key) -> Result<(), Fault>;
     /// Removes `other`, and takes its reservation if it has it. A conflict unless both are there.
@@ -70,10 +73,10 @@ pub(super) trait Reservations {
 
 /// Takes the reservation for `own`. On success no lower key has it, or can ever get it.
 ///
-/// It gives up with a conflict if the LUN turns the same step down twice.
+/// It gives up with a conflict if the LUN turns the same step down twice, and it is still needed.
 pub(super) async fn take(lun: &impl Reservations, own: Key) -> Result<(), Fault> {
     lun.register(own).await?;
-    let mut turned_down = None;
+    let (mut turned_down, mut turned_down_twice) = (None, None);
     loop {
         let keys = keys_up_to(lun, own).await?;
         if !keys.contains(&own) {
@@ -83,14 +86,34 @@ pub(super) async fn take(lun: &impl Reservations, own: Key) -> Result<(), Fault>
         // The holder goes first, as only it can do harm.
         let lower = holder.into_iter().chain(keys).find(|&key| key < own);
         let step = match lower {
-            Some(lower) => lun.preempt(own, lower).await,
             None if holder == Some(own) => return Ok(()),
+            _ if turned_down_twice == Some(lower) => return Err(Fault::Conflict),
+            Some(lower) => lun.preempt(own, lower).await,
             None => lun.reserve(own).await,
         };
         match step {
-            Err(Fault::Conflict) if turned_down != Some(lower) => turned_down = Some(lower),
+            Err(Fault::Conflict) if turned_down != Some(lower) => {
+                turned_down = Some(lower);
+                register_anew(lun, own).await?;
+            }
+            Err(Fault::Conflict) => turned_down_twice = Some(lower),
             step => step?,
         }
+    }
+}
+
+/// Once LIO has removed a registration, it refuses the PREEMPTs of all others of that initiator name, until
+/// one is added. Giving a registered session another key adds none.
+async fn register_anew(lun: &impl Reservations, own: Key) -> Result<(), Fault> {
+    // A step that was sent twice may have made this the holder, although it ended in a conflict.
+    if lun.holder().await?.is_none_or(|holder| holder >= own) {
+        return Ok(());
+    }
+    match lun.unregister(own).await {
+        Ok(()) => lun.register(own).await,
+        // The next look tells why the key has gone.
+        Err(Fault::Conflict) => Ok(()),
+        Err(fault) => Err(fault),
     }
 }
 
@@ -109,9 +132,14 @@ pub(super) struct Registrar<'a> {
 }
 
 impl Registrar<'_> {
-    /// Registers `own`, and asks that the LUN keep its reservations through a power loss.
-    async fn register_durably(&self, own: Key) -> Result<(), Fault> {
-        self.change(Change::RegisterAndIgnoreExistingKey, Key::NONE, own, true).await
+    /// Changes this session's key, and has the LUN keep its reservations through a power loss if it can.
+    async fn replace_key(&self, change: Change, old: Key, new: Key) -> Result<(), Fault> {
+        match self.change(change, old, new, true).await {
+            Err(Fault::Unsupported(_) | Fault::Failed { .. } | Fault::Medium(_)) => {
+                self.change(change, old, new, false).await
+            }
+            result => result,
+        }
     }
 
     async fn change(
@@ -137,12 +165,11 @@ impl Reservations for Registrar<'_> {
     }
 
     async fn register(&self, own: Key) -> Result<(), Fault> {
-        match self.register_durably(own).await {
-            Err(Fault::Unsupported(_) | Fault::Failed { .. } | Fault::Medium(_)) => {
-                self.change(Change::RegisterAndIgnoreExistingKey, Key::NONE, own, false).await
-            }
-            result => result,
-        }
+        self.replace_key(Change::RegisterAndIgnoreExistingKey, Key::NONE, own).await
+    }
+
+    async fn unregister(&self, own: Key) -> Result<(), Fault> {
+        self.replace_key(Change::Register, own, Key::NONE).await
     }
 
     async fn reserve(&self, own: Key) -> Result<(), Fault> {

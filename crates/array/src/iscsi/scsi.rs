@@ -202,6 +202,7 @@ pub(super) enum Query {
 /// Service actions of PERSISTENT RESERVE OUT.
 #[derive(Clone, Copy)]
 pub(super) enum Change {
+    Register = 0,
     Reserve = 1,
     Preempt = 4,
     PreemptAndAbort = 5,

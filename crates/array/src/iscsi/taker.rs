@@ -87,6 +87,10 @@ impl Reservations for Taker<'_> {
         self.registrar.register(own).await
     }
 
+    async fn unregister(&self, own: Key) -> Result<(), Fault> {
+        self.registrar.unregister(own).await
+    }
+
     async fn reserve(&self, own: Key) -> Result<(), Fault> {
         self.registrar.reserve(own).await
     }

@@ -10,6 +10,10 @@ use super::*;
 struct Model {
     keys: RefCell<Vec<Key>>,
     holder: RefCell<Option<Key>>,
+    /// These cannot preempt the holder until they have registered anew, as on LIO.
+    overlooked: RefCell<Vec<Key>>,
+    /// These send each PREEMPT twice, and hear the second answer.
+    repeating: Vec<Key>,
 }
 
 /// Lets the others run.
@@ -46,6 +50,15 @@ impl Reservations for Model {
         Ok(())
     }
 
+    async fn unregister(&self, own: Key) -> Result<(), Fault> {
+        pause().await;
+        self.require(own)?;
+        self.keys.borrow_mut().retain(|&key| key != own);
+        self.overlooked.borrow_mut().retain(|&key| key != own);
+        self.holder.borrow_mut().take_if(|holder| *holder == own);
+        Ok(())
+    }
+
     async fn reserve(&self, own: Key) -> Result<(), Fault> {
         pause().await;
         self.require(own)?;
@@ -55,11 +68,14 @@ impl Reservations for Model {
     async fn preempt(&self, own: Key, other: Key) -> Result<(), Fault> {
         pause().await;
         self.require(own).and(self.require(other))?;
+        if *self.holder.borrow() == Some(other) && self.overlooked.borrow().contains(&own) {
+            return Err(Fault::Conflict);
+        }
         self.keys.borrow_mut().retain(|&key| key != other);
         if *self.holder.borrow() == Some(other) {
             self.holder.replace(Some(own));
         }
-        Ok(())
+        if self.repeating.contains(&own) { Err(Fault::Conflict) } else { Ok(()) }
     }
 }
 
@@ -68,8 +84,10 @@ fn race(
     seed: u64,
     take: impl AsyncFn(&Model, Key) -> Result<(), Fault>,
 ) -> Result<(), &'static str> {
-    let (mut random, lun) = (fastrand::Rng::with_seed(seed), Model::default());
+    let mut random = fastrand::Rng::with_seed(seed);
     let keys = [1, 2, 3, 4].map(|n| Key::of(Token { epoch: Epoch(n), connection: 9 - n }).unwrap());
+    let mut some = || keys.into_iter().filter(|_| random.u8(..4) == 0).collect::<Vec<_>>();
+    let lun = Model { overlooked: some().into(), repeating: some(), ..Model::default() };
     let mut takers: Vec<_> = keys.iter().map(|&key| (key, Box::pin(take(&lun, key)))).collect();
     let (mut winners, mut next) = (Vec::new(), 0);
     while !takers.is_empty() {
@@ -130,9 +148,7 @@ fn a_loser_that_unregisters_is_caught() {
     let tidy_up = async |lun: &Model, own| {
         let result = take(lun, own).await;
         if result.is_err() {
-            pause().await;
-            lun.keys.borrow_mut().retain(|&key| key != own);
-            lun.holder.borrow_mut().take_if(|holder| *holder == own);
+            let _ = lun.unregister(own).await;
         }
         result
     };
