@@ -309,6 +309,8 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [bad-ledger-page-makes-a-drive-old.md](bad-ledger-page-makes-a-drive-old.md): One bad page of a ledger made its drive an older copy.
 - [novas-stale-copy-takes-the-disk.md](novas-stale-copy-takes-the-disk.md): Under OpenStack, a stale copy took the disk.
 - [evacuated-server-cannot-resume.md](evacuated-server-cannot-resume.md): An evacuated server could not resume.
+- [reboot-uses-the-destinations-address.md](reboot-uses-the-destinations-address.md): A server could not reboot after an interrupted live migration.
+- [upload-blocks-a-live-migration.md](upload-blocks-a-live-migration.md): The manual promised a migration during an upload to Glance, which Cinder refuses.
 - [banned-neighbour-loses-its-lock.md](banned-neighbour-loses-its-lock.md): An idle image stayed without its lock after its client was banned.
 - [benchmark-cannot-fill-a-slow-machines-cache.md](benchmark-cannot-fill-a-slow-machines-cache.md): A test of the benchmark needed a fast machine.
 - [failover-gives-a-stale-copy-the-disk.md](failover-gives-a-stale-copy-the-disk.md): A fail-over gave a stale copy the disk.

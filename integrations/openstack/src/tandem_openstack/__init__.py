@@ -2,7 +2,7 @@
 
 # The `driver_volume_type` of an attachment that goes through Tandem.
 CONNECTION_TYPE = "tandem"
-# The key of a connector that has the compute host's name in Tandem.
+# The key of a connector, and of a connection, that has the compute host's name in Tandem.
 HOST_KEY = "tandem_host"
 # The two front ends, spelled as the keys of their addresses in Tandem's answers.
 VHOST_USER = "vhost_user"

@@ -1,8 +1,5 @@
 """The Nova driver against Nova's own code, so that a release which moves any of it is noticed."""
 
-import subprocess
-import sys
-from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
@@ -10,23 +7,11 @@ import pytest
 from lxml import etree
 from nova import objects
 from nova.compute import manager
-from nova.virt import driver as drivers
 from nova.virt.libvirt import config, migration
 from nova.virt.libvirt import driver as libvirt
 from oslo_config import cfg
 
 VOLUME = "0c0ffee0-0000-4000-8000-000000000001"
-
-
-@pytest.fixture(scope="module")
-def driver():
-    """It is loaded as nova-compute loads it, but does not connect to libvirt."""
-    objects.register_all()
-    subprocess.run([Path(sys.executable).with_name("tandem-link-nova")], check=True)
-    with mock.patch.object(libvirt.LibvirtDriver, "__init__", return_value=None):
-        driver = drivers.load_compute_driver(None, "tandem.Driver")
-    driver._host, driver.volume_drivers = SimpleNamespace(find_secret=lambda *_: None), {}
-    return driver
 
 
 def connection(front_end, host):

@@ -26,9 +26,12 @@ patches.apply()
 
 
 class Driver(driver.LibvirtDriver):
+    @property
+    def tandem_host(self) -> str:
+        return str(cfg.CONF.tandem.host or cfg.CONF.host.partition(".")[0])
+
     def get_volume_connector(self, instance: Any) -> Json:
-        host = cfg.CONF.tandem.host or cfg.CONF.host.partition(".")[0]
-        return {**super().get_volume_connector(instance), HOST_KEY: host}
+        return {**super().get_volume_connector(instance), HOST_KEY: self.tandem_host}
 
     def _get_guest_memory_backing_config(self, *args: Any, **kwargs: Any) -> Any:
         stock = super()._get_guest_memory_backing_config(*args, **kwargs)

@@ -1,6 +1,8 @@
 """The parts of Nova that no subclass can reach, and that are therefore replaced at start."""
 
+import logging
 import time
+from collections.abc import Callable
 from typing import Any
 
 from nova.compute import manager
@@ -8,10 +10,13 @@ from nova.virt.libvirt import config, driver, migration
 
 from .. import CAPTURED, CONNECTION_TYPE
 from ..api import Json
-from . import disks
+from . import attachments, disks
+
+LOG = logging.getLogger(__name__)
 
 _stock_destination_xml = migration.get_updated_guest_xml
 _stock_parse_disk = config.LibvirtConfigGuestDisk.parse_dom
+_stock_boot_with_host = manager.ComputeManager._resume_guests_state
 
 
 def _destination_xml(
@@ -40,8 +45,32 @@ def _wait_before_thawing(self: Any, context: Any, mapping: list[Json]) -> None:
             time.sleep(0.5)
 
 
+def _with_volumes_here(stock: Callable[..., Any]) -> Callable[..., Any]:
+    def step(self: Any, context: Any, instance: Any, *args: Any, **kwargs: Any) -> Any:
+        attachments.bring_back(self, context, instance)
+        return stock(self, context, instance, *args, **kwargs)
+
+    return step
+
+
+def _boot_with_host(self: Any, context: Any, instance: Any, net_info: Any) -> None:
+    """An exception from here would stop `nova-compute`."""
+    try:
+        attachments.bring_back(self, context, instance)
+    except Exception:
+        LOG.exception("cannot attach the volumes of server %s here", instance.uuid)
+        self._set_instance_obj_error_state(instance)
+    else:
+        _stock_boot_with_host(self, context, instance, net_info)
+
+
 def apply() -> None:
     driver.VOLUME_DRIVERS[CONNECTION_TYPE] = f"{disks.__name__}.Volumes"
     migration.get_updated_guest_xml = _destination_xml
     config.LibvirtConfigGuestDisk.parse_dom = _parse_disk
     manager.ComputeManager._wait_for_snapshots_completion = _wait_before_thawing
+    manager.ComputeManager._resume_guests_state = _boot_with_host
+    # Each other way to boot a server where it is calls one of these before it reads its volumes.
+    for name in ("_reboot_instance", "_power_on", "_get_rescue_image"):
+        stock = getattr(manager.ComputeManager, name)
+        setattr(manager.ComputeManager, name, _with_volumes_here(stock))

@@ -139,7 +139,7 @@ class Cached(driver.BaseVD):
         addresses = self._connect_to_tandem(volume, host, connector)
         records.make_unique(connector)
         data = {NBD: addresses[NBD], VHOST_USER: addresses[VHOST_USER], "discard": True}
-        data |= {"front_end": self._tandem_front_end, "volume_id": volume.id}
+        data |= {"front_end": self._tandem_front_end, "volume_id": volume.id, HOST_KEY: host}
         data["enforced_qos"] = list(self._qos_for_tandem(volume))
         return {"driver_volume_type": CONNECTION_TYPE, "data": data}
 

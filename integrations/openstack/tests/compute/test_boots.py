@@ -1,0 +1,102 @@
+"""A boot at the source of a live migration that Nova has forgotten. Cinder is a stand-in."""
+
+import json
+from unittest import mock
+
+import pytest
+from nova import exception, objects
+from nova.compute import manager
+from nova.volume import cinder
+from oslo_config import cfg
+
+SERVER = "0c0ffee0-0000-4000-8000-000000000002"
+
+
+class NovaGoesOn(Exception):
+    """Ends Nova's own function at its first step."""
+
+
+class Cinder:
+    def __init__(self):
+        self.hosts = {"source": "h1", "destination": "h2"}
+        self.mapping = objects.BlockDeviceMapping()
+        for name, field in self.mapping.fields.items():
+            if field.nullable:
+                setattr(self.mapping, name, None)
+        self.mapping.source_type = self.mapping.destination_type = "volume"
+        self.mapping.volume_id, self.mapping.no_device = "root", False
+        self.mapping.delete_on_termination = False
+        self.mapping.attachment_id = "destination"
+        self.mapping.connection_info = json.dumps({"data": {"tandem_host": "h2"}})
+
+    def volume(self, _):
+        listed = [{"attachment_id": it, "server_id": SERVER} for it in self.hosts]
+        return mock.Mock(attachments=listed)
+
+    def attachment_get(self, _, name):
+        return {"connection_info": {"data": {"tandem_host": self.hosts[name]}}}
+
+    def attachment_create(self, _, volume, server, connector, mountpoint):
+        assert set(self.hosts.values()) == {"h1"}, "this would be a migration, or a new guest"
+        self.hosts["new"] = connector["tandem_host"]
+        return {"id": "new"}
+
+    def attachment_complete(self, _, name):
+        assert name in self.hosts
+
+    def attachment_delete(self, _, name):
+        assert name != self.mapping.attachment_id, "Nova would forget the volume"
+        del self.hosts[name]
+
+
+@pytest.fixture
+def service(driver, monkeypatch):
+    cfg.CONF.set_override("host", "h1", "tandem")
+    api = Cinder()
+    service = mock.Mock(host="h1", driver=driver, volume_api=api)
+    service.network_api.get_instance_nw_info.side_effect = NovaGoesOn
+    service._delete_dangling_bdms.side_effect = NovaGoesOn
+    service._get_instance_block_device_info.side_effect = NovaGoesOn
+    for owner, name, answer in [
+        (type(driver).__base__, "get_volume_connector", {}),
+        (cinder, "cinderclient", mock.Mock(volumes=mock.Mock(get=api.volume))),
+        (objects.BlockDeviceMappingList, "get_by_instance_uuid", [api.mapping]),
+        (objects.BlockDeviceMapping, "save", None),
+        (objects.Instance, "get_by_uuid", mock.Mock(host="h1")),
+    ]:
+        monkeypatch.setattr(owner, name, mock.Mock(return_value=answer))
+    return service
+
+
+def call(service, step, *arguments):
+    getattr(manager.ComputeManager, step)(service, mock.Mock(), mock.Mock(uuid=SERVER), *arguments)
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        ("_reboot_instance", None, "HARD"),
+        ("_power_on",),
+        ("_resume_guests_state", None),
+        ("_get_rescue_image", "image"),
+    ],
+)
+def test_a_server_boots_with_an_attachment_of_its_own_host(service, step, monkeypatch):
+    monkeypatch.setattr(objects.ImageMeta, "from_image_ref", mock.Mock(side_effect=NovaGoesOn))
+    with pytest.raises(NovaGoesOn):
+        call(service, *step)
+    api = service.volume_api
+    assert (api.hosts, api.mapping.attachment_id) == ({"new": "h1"}, "new")
+    assert json.loads(api.mapping.connection_info)["data"] == {"tandem_host": "h1"}
+
+
+@pytest.mark.parametrize("lost", ["server", "attachment"])
+def test_a_host_that_the_server_has_left_takes_nothing(service, lost):
+    if lost == "server":
+        objects.Instance.get_by_uuid.return_value.host = "h2"
+    else:
+        del service.volume_api.hosts["source"]
+    with pytest.raises(exception.InvalidVolume, match="on another host"):
+        call(service, "_power_on")
+    api = service.volume_api
+    assert api.hosts[api.mapping.attachment_id] == "h2"
