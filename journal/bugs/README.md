@@ -313,13 +313,13 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [upload-blocks-a-live-migration.md](upload-blocks-a-live-migration.md): The manual promised a migration during an upload to Glance, which Cinder refuses.
 - [banned-neighbour-loses-its-lock.md](banned-neighbour-loses-its-lock.md): An idle image stayed without its lock after its client was banned.
 - [benchmark-cannot-fill-a-slow-machines-cache.md](benchmark-cannot-fill-a-slow-machines-cache.md): A test of the benchmark needed a fast machine.
-- [failover-gives-a-stale-copy-the-disk.md](failover-gives-a-stale-copy-the-disk.md): A fail-over gave a stale copy the disk.
 - [borrowed-pair-escapes-its-ending.md](borrowed-pair-escapes-its-ending.md): A LUN used sessions that no taker would end.
 - [both-copies-stay-in-one-rack.md](both-copies-stay-in-one-rack.md): Both copies stayed in one rack.
 - [bystander-takes-from-owner-without-etcd.md](bystander-takes-from-owner-without-etcd.md): A host that held nothing took a disk from a running owner.
+- [caretakers-test-outwaits-hold.md](caretakers-test-outwaits-hold.md): A caretaker's test waited for less than `hold`.
 - [ceph-conf-aborts-the-daemon.md](ceph-conf-aborts-the-daemon.md): A bad ceph.conf aborted the daemon.
 - [change-freezes-a-cut-off-owner.md](change-freezes-a-cut-off-owner.md): A change froze an owner that was cut off from its log.
-- [caretakers-test-outwaits-hold.md](caretakers-test-outwaits-hold.md): A caretaker's test waited for less than `hold`.
+- [contract-test-hangs-on-ceph.md](contract-test-hangs-on-ceph.md): The test of the arrays' contract hung on Ceph.
 - [copied-flash-file-stops-its-host.md](copied-flash-file-stops-its-host.md): A copy of a flash file on XFS kept its daemon from starting.
 - [crash-during-trims-blocks-changes.md](crash-during-trims-blocks-changes.md): A crash during trims held up every change of the disk.
 - [cut-at-switch-over-lets-a-stale-guest-win.md](cut-at-switch-over-lets-a-stale-guest-win.md): A cut at the switch-over let a stale guest win.
@@ -335,12 +335,15 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [detached-disk-waits-for-its-owners-path.md](detached-disk-waits-for-its-owners-path.md): A detached disk did not drain while its host had no path to the array.
 - [discard-writes-its-fence-into-the-data.md](discard-writes-its-fence-into-the-data.md): `disk remove --discard` wrote its fence into the data.
 - [draining-snapshots-block-every-attach.md](draining-snapshots-block-every-attach.md): Waiting snapshots stopped a back end's attaches.
+- [drive-is-let-go-in-mid-survey.md](drive-is-let-go-in-mid-survey.md): A drive was let go in the middle of its survey.
 - [emptied-socket-folder-hides-a-guest.md](emptied-socket-folder-hides-a-guest.md): An emptied socket folder hid a forced-out guest.
 - [evacuated-host-is-still-needed.md](evacuated-host-is-still-needed.md): A takeover waited for a host that had been evacuated.
+- [evacuated-server-cannot-resume.md](evacuated-server-cannot-resume.md): An evacuated server could not resume.
 - [failed-migration-aborts-the-previous-one.md](failed-migration-aborts-the-previous-one.md): A failed live migration aborted the one before it.
 - [failed-start-rewrites-a-numbered-guests-ticket.md](failed-start-rewrites-a-numbered-guests-ticket.md): A failed start overwrote the ticket of a guest whose name was a number.
 - [failover-clings-to-a-pathless-destination.md](failover-clings-to-a-pathless-destination.md): A fail-over kept to a destination that could not take the group.
 - [failover-from-old-host-stops-the-upgrade.md](failover-from-old-host-stops-the-upgrade.md): A fail-over from a host of 0.3.0 stopped the upgrade.
+- [failover-gives-a-stale-copy-the-disk.md](failover-gives-a-stale-copy-the-disk.md): A fail-over gave a stale copy the disk.
 - [failover-passes-over-the-destination.md](failover-passes-over-the-destination.md): A fail-over took a disk from the guest at its migration's destination.
 - [failover-picks-a-host-without-a-path.md](failover-picks-a-host-without-a-path.md): A fail-over gave disks to the one host that could not reach the array.
 - [failover-switches-off-the-journals-pacing.md](failover-switches-off-the-journals-pacing.md): After a fail-over without a mirror, overwrites stopped until the debt had drained.
@@ -355,7 +358,6 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [full-pool-keeps-an-unused-disk.md](full-pool-keeps-an-unused-disk.md): A disk that had never been opened could not be removed from a full pool.
 - [full-pool-lets-a-journaled-image-roll-back.md](full-pool-lets-a-journaled-image-roll-back.md): A journaled image was rolled back under its live owner.
 - [full-pool-zeroes-a-clones-data.md](full-pool-zeroes-a-clones-data.md): A full pool zeroed a clone's data, and broke librbd's journal.
-- [drive-is-let-go-in-mid-survey.md](drive-is-let-go-in-mid-survey.md): A drive was let go in the middle of its survey.
 - [garbled-drive-is-removed-unrepaired.md](garbled-drive-is-removed-unrepaired.md): A drive with damaged records was removed before their repair.
 - [going-back-fails-large-requests.md](going-back-fails-large-requests.md): Going back to 0.3.0 failed a guest's large requests.
 - [group-moves-with-a-stopped-disk.md](group-moves-with-a-stopped-disk.md): A force moved a group although one of its volumes had gone back in time.
@@ -371,6 +373,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [internal-snapshot-is-reverted-unchecked.md](internal-snapshot-is-reverted-unchecked.md): A guest went back to an internal snapshot unchecked.
 - [isolated-host-is-not-named.md](isolated-host-is-not-named.md): A host's trouble with etcd hid its other troubles.
 - [joining-drive-is-stranded.md](joining-drive-is-stranded.md): `host drive add` never returned if the other drive died meanwhile.
+- [kept-stamp-grows-the-next-disks-image.md](kept-stamp-grows-the-next-disks-image.md): An earlier disk's stamp grew the next disk's image.
 - [late-drive-at-a-dismissed-path.md](late-drive-at-a-dismissed-path.md): A late drive was never taken in where another had been removed.
 - [late-drive-loses-to-a-removed-one.md](late-drive-loses-to-a-removed-one.md): A host gave up a drive that was only late.
 - [late-drives-test-erases-the-only-copy.md](late-drives-test-erases-the-only-copy.md): The test of a late drive erased the only copy.
@@ -382,6 +385,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [moved-host-is-called-at-its-old-address.md](moved-host-is-called-at-its-old-address.md): A host that had moved was called at its old address.
 - [new-disk-repeats-a-chosen-serial.md](new-disk-repeats-a-chosen-serial.md): A new disk got the serial number that was chosen for another.
 - [new-limit-inherits-old-debt.md](new-limit-inherits-old-debt.md): A new limit inherited the debt of one that had been lifted.
+- [novas-stale-copy-takes-the-disk.md](novas-stale-copy-takes-the-disk.md): Under OpenStack, a stale copy took the disk.
 - [old-drive-wins-over-a-late-one.md](old-drive-wins-over-a-late-one.md): A replaced drive won over the real one, which was late.
 - [old-recover-undoes-unsharing.md](old-recover-undoes-unsharing.md): The recovery of 0.3.0 made a disk shared again.
 - [open-peer-port-passes-the-check.md](open-peer-port-passes-the-check.md): `certs check` and a revocation passed although etcd's peer port was open.
@@ -403,10 +407,13 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [recover-forgets-a-forced-out-guest.md](recover-forgets-a-forced-out-guest.md): A recovery forgot the latest forced-out guest.
 - [recover-forgets-a-retirement.md](recover-forgets-a-retirement.md): A recovery forgot that a host was retired, for good.
 - [recover-succeeds-with-no-host.md](recover-succeeds-with-no-host.md): A recovery exited with 0 although etcd was empty and no host had answered.
+- [regrown-rbd-image-loses-its-dirty-data.md](regrown-rbd-image-loses-its-dirty-data.md): A regrown RBD image opened only without its dirty data.
 - [remembered-damage-keeps-a-missing-drive.md](remembered-damage-keeps-a-missing-drive.md): Damage of a disk that had left kept a missing drive from leaving.
 - [removal-drops-the-repaired-copy.md](removal-drops-the-repaired-copy.md): A removal dropped a host's only good copy of a record.
+- [removal-of-a-hung-drive-never-returns.md](removal-of-a-hung-drive-never-returns.md): The removal of a drive that had just hung never returned.
 - [removal-takes-the-last-good-drive.md](removal-takes-the-last-good-drive.md): A removal took a host's last good drive out of use.
 - [removal-takes-the-next-disk-of-that-name.md](removal-takes-the-next-disk-of-that-name.md): One removal removed two disks of the same name.
+- [remove-accepts-a-rolled-back-rbd-image.md](remove-accepts-a-rolled-back-rbd-image.md): `disk remove` accepted a rolled-back RBD image.
 - [remove-accepts-a-rolled-back-volume.md](remove-accepts-a-rolled-back-volume.md): `disk remove` called a volume that had lost writes a plain image.
 - [removed-drive-ousts-the-new-set.md](removed-drive-ousts-the-new-set.md): A removed drive came back once its set had been replaced.
 - [removed-drives-path-misleads-a-start.md](removed-drives-path-misleads-a-start.md): A blank drive is judged by its path.
@@ -447,10 +454,6 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [stranded-owner-never-serves-again.md](stranded-owner-never-serves-again.md): An owner made way for a drain that nobody could do.
 - [suspect-drives-cannot-give-one-up.md](suspect-drives-cannot-give-one-up.md): A missing drive could not be given up while the others were suspect.
 - [takeover-awaits-a-dropped-frame.md](takeover-awaits-a-dropped-frame.md): A takeover waited for a frame that the array had dropped.
-- [remove-accepts-a-rolled-back-rbd-image.md](remove-accepts-a-rolled-back-rbd-image.md): `disk remove` accepted a rolled-back RBD image.
-- [kept-stamp-grows-the-next-disks-image.md](kept-stamp-grows-the-next-disks-image.md): An earlier disk's stamp grew the next disk's image.
-- [contract-test-hangs-on-ceph.md](contract-test-hangs-on-ceph.md): The test of the arrays' contract hung on Ceph.
-- [regrown-rbd-image-loses-its-dirty-data.md](regrown-rbd-image-loses-its-dirty-data.md): A regrown RBD image opened only without its dirty data.
 - [takeover-cuts-rbd-rollback-short.md](takeover-cuts-rbd-rollback-short.md): A takeover cut an RBD roll-back short.
 - [tests-child-closes-a-lingering-socket.md](tests-child-closes-a-lingering-socket.md): A test's child hung on a socket that lingers.
 - [timed-lease-trusts-clocks.md](timed-lease-trusts-clocks.md): `timed_read_lease` let a replaced guest read stale data.

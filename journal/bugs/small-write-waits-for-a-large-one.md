@@ -8,3 +8,5 @@ Admitting a large write record by record was the suggested remedy. That would ha
 The test is `small_and_large_writes_pass_each_other_and_share_one_limit` in the simulator.
 
 The cost is that a disk can be ahead of its limit by one small request more, and that a large request beside a stream of small ones can take twice as long to pay for.
+
+The test of a dead client held a small write behind a large one, so this fix broke it. It now holds a large one.

@@ -209,6 +209,22 @@ fn the_removal_of_a_working_drive_does_not_succeed_before_the_host_has_noted_it(
 }
 
 #[test]
+fn the_removal_of_a_drive_that_has_only_just_hung_returns() -> Result<()> {
+    let cluster = cluster(2, 2)?;
+    let paths = paths(&cluster, "h1")?;
+    wait_for_drive(&cluster, "h1", &paths[1], Working)?;
+    cluster.stop("h1")?;
+    let start = || cluster.start("h1");
+    let drive = FaultyFile::interpose(Path::new(&paths[0]), FileMode::Working, start)?;
+    paths.iter().try_for_each(|path| wait_for_drive(&cluster, "h1", path, Working).map(drop))?;
+    drive.set(FileMode::Hung);
+    cluster.run(&["host", "drive", "remove", "h1", &paths[0], "--force", "--timeout", "3m"])?;
+    let working = drives(&cluster, "h1")?.into_iter().filter(|it| it.state == Working);
+    ensure!(working.map(|it| it.path).eq([Some(paths[1].clone())]));
+    Ok(())
+}
+
+#[test]
 fn drives_are_recognised_at_other_paths() -> Result<()> {
     let cluster = cluster(2, 3)?;
     write(&cluster, 6, 1)?;

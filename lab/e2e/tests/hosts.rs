@@ -194,28 +194,64 @@ fn late_flash_stops_no_guest_while_the_array_is_away() -> Result<()> {
     the_restart_for_late_flash_waits_for("array")
 }
 
+/// Returns what brings the device back.
+fn unplug(path: std::path::PathBuf) -> Result<impl FnOnce() -> std::io::Result<()>> {
+    let aside = path.with_added_extension("aside");
+    std::fs::rename(&path, &aside)?;
+    std::os::unix::fs::symlink(format!("/dev/tandem-test-{}", fastrand::u64(..)), &path)?;
+    Ok(|| std::fs::rename(aside, path))
+}
+
 /// Returns the cluster, in which h1 is down, and what brings the device back.
 fn retire_an_absent_device() -> Result<(Cluster, impl FnOnce() -> std::io::Result<()>)> {
     let (cluster, _guest) = dirty_cluster()?;
     cluster.kill("h1")?;
-    let (flash, aside) = (cluster.flash_path("h1")?, cluster.dir().join("aside"));
-    std::fs::rename(&flash, &aside)?;
-    std::os::unix::fs::symlink(format!("/dev/tandem-test-{}", fastrand::u64(..)), &flash)?;
+    let bring_back = unplug(cluster.flash_path("h1")?)?;
     wait_for("the retirement", || cluster.run(&["host", "retire", "h1", "--keep-key"]))?;
-    Ok((cluster, || std::fs::rename(aside, flash)))
+    Ok((cluster, bring_back))
+}
+
+/// Starts h1 without its retired drives, and returns its daemon once that has joined and left them out.
+fn bring_back_while_etcd_is_away(
+    cluster: &Cluster,
+    returns: Vec<impl FnOnce() -> std::io::Result<()>>,
+) -> Result<KillOnDrop> {
+    cluster.kill("etcd")?;
+    let log = cluster.dir().join("by-hand.log");
+    let mut daemon = cluster.command(&["host", "run", "h1"]);
+    let daemon = KillOnDrop(daemon.stderr(std::fs::File::create(&log)?).spawn()?);
+    let count = |words| std::fs::read_to_string(&log).map_or(0, |it| it.matches(words).count());
+    wait_until("a start without flash", || count("starting without flash") > 0)?;
+    for (earlier, bring_back) in returns.into_iter().enumerate() {
+        bring_back()?;
+        wait_until("a fresh start", || count("so the daemon starts afresh") > earlier)?;
+        wait_until("a run with flash", || count("flash is a file in memory") > 0)?;
+    }
+    cluster.start("etcd")?;
+    cluster.wait_until_up("h1")?;
+    wait_until("the refusal", || count("was retired") > 0)?;
+    Ok(daemon)
 }
 
 #[test]
 fn a_retired_device_that_comes_back_while_etcd_is_away_is_left_out() -> Result<()> {
     let (cluster, bring_back) = retire_an_absent_device()?;
-    cluster.kill("etcd")?;
-    let h1 = Supervised::start_h1(&cluster)?;
-    h1.wait_for("STATUS=waiting for etcd, and reading the flash")?;
-    bring_back()?;
-    h1.wait_for("FDSTOREREMOVE=1\nFDNAME=kept")?;
-    cluster.start("etcd")?;
-    h1.wait_for("READY=1")?;
-    reads_back(&cluster)
+    let _daemon = bring_back_while_etcd_is_away(&cluster, vec![bring_back])?;
+    wait_for("the guest's data", || reads_back(&cluster))
+}
+
+#[test]
+fn retired_drives_that_come_back_one_by_one_while_etcd_is_away_are_left_out() -> Result<()> {
+    let cluster = Cluster::builder(TANDEM).drives(2).flash_size("32M").up()?;
+    let paths = cluster.process("h1")?.drives;
+    wait_until("both drives", || {
+        let list = cluster.run(&["host", "drive", "list", "h1"]);
+        list.is_ok_and(|it| it.matches("working").count() == 2)
+    })?;
+    cluster.stop("h1")?;
+    let returns = paths.into_iter().map(unplug).collect::<Result<Vec<_>>>()?;
+    wait_for("the retirement", || cluster.run(&["host", "retire", "h1", "--keep-key"]))?;
+    bring_back_while_etcd_is_away(&cluster, returns).map(drop)
 }
 
 #[test]

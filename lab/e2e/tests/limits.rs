@@ -77,9 +77,9 @@ fn a_dead_clients_write_behind_a_limit_holds_up_nobody_and_never_lands() -> Resu
             _ => Address::VhostUser { socket: sockets.vhost_user.context("no socket")? },
         };
         let mut writer = Client::open(&address, TIMEOUT)?;
-        // This uses up the limit for over four minutes.
+        // Large writes then wait for over four minutes.
         Client::connect(&sockets.nbd, TIMEOUT)?.write(0, &vec![1; 8 << 20])?;
-        writer.submit(0, Request::Write { offset: 0, data: &[2; 512], fua: false })?;
+        writer.submit(0, Request::Write { offset: 0, data: &[2; 32 << 10], fua: false })?;
         wait_for("the limit to hold that write", || {
             writer.poll(|_| panic!("the write passed its limit"))?;
             let shown: Value = cluster.json(&["disk", "show", disk])?;

@@ -15,7 +15,7 @@ const REASON_VARIABLE: &str = "TANDEM_STARTED_AFRESH";
 pub enum Afresh {
     /// The run lacked one of its drives.
     LateDrive,
-    /// The run had no flash, and could not ask whether the one that has appeared is retired.
+    /// The process began without flash, and could not ask whether the one that has appeared is retired.
     LateFlash,
     /// That flash is retired, so the next run leaves it out.
     RetiredFlash,

@@ -108,7 +108,8 @@ impl Control {
             let format = tokio::select! {
                 format = join => format,
                 _ = late_flash.clone() => {
-                    return Err(if has_flash { Afresh::LateDrive } else { Afresh::LateFlash }.into());
+                    let had_flash = has_flash && !Afresh::LateFlash.began_this_run();
+                    return Err(if had_flash { Afresh::LateDrive } else { Afresh::LateFlash }.into());
                 }
             };
             let format = match format {

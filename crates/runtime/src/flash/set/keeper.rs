@@ -23,6 +23,8 @@ use crate::flash::{FlashError, Request};
 const RAISE_LIMIT: Duration = Duration::from_secs(10);
 /// How long a removal waits for a drive that had failed to be closed. One that hangs never is.
 const CLOSE_LIMIT: Duration = Duration::from_secs(3);
+/// The same for one that seemed to work. An idle drive can hang unnoticed.
+const WORKING_CLOSE_LIMIT: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(20);
 
 /// Adds drives and describes them. It also keeps the cluster's format in their superblocks, where
@@ -162,6 +164,6 @@ impl FlashKeeper {
                 sleep(POLL).await;
             }
         };
-        timeout(if was_working { Duration::MAX } else { CLOSE_LIMIT }, closing).await.ok();
+        timeout(if was_working { WORKING_CLOSE_LIMIT } else { CLOSE_LIMIT }, closing).await.ok();
     }
 }
