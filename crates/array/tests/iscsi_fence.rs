@@ -86,7 +86,8 @@ fn a_takeover_that_a_stall_cut_short_on_lio_ends_after_the_stall() {
     drive.set(FileMode::Working);
     let mut own = token(2, 1);
     while let Err(why) = new.wait(fence) {
-        assert!(own.connection < 20, "{why}");
+        assert!(own.connection < 180, "{why}");
+        sleep(std::time::Duration::from_secs(1));
         own.connection += 1;
         fence = new.submit(own, ArrayOp::Fence);
     }

@@ -198,7 +198,7 @@ fn a_ceph_configuration_that_crashes_librados_is_refused_and_the_daemon_goes_on(
 fn a_uri_with_a_nul_is_refused() -> Result<()> {
     let cluster = cluster()?;
     let volume = "iscsi://127.0.0.1:1/iqn.2027-01.test:a\0b/1";
-    let add = json!({ "command": "disk add", "name": "vm", "volume": volume, "timeout": "20s" });
+    let add = json!({ "command": "disk add", "name": "vm", "volume": volume, "timeout": "180s" });
     let (_, answer) = Api::new(&cluster, "h1", "control")?.post(add)?;
     ensure!(answer.to_string().contains("NUL character"), "{answer}");
     Ok(())

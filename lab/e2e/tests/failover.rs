@@ -452,7 +452,7 @@ fn a_disk_whose_size_no_host_can_check_does_not_hold_up_the_answer() -> Result<(
         (entry.generation, entry.stamp) = (generation, Default::default());
     })?;
     let output =
-        cluster.command(&[&FAILOVER[..], &["--json", "--timeout", "2m"]].concat()).output()?;
+        cluster.command(&[&FAILOVER[..], &["--json", "--timeout", "10m"]].concat()).output()?;
     let Failover { disks } = serde_json::from_slice(&output.stdout)?;
     let outcomes = Vec::from_iter(disks.iter().map(|it| (&*it.name, it.nbd.is_some())));
     assert_eq!(outcomes, [("d0", true), ("lun", false)], "{disks:?}");

@@ -17,11 +17,7 @@ const BLOCK: [u8; 4096] = [7; 4096];
 
 /// A cluster with a disk `vm` on h1, whose one write stays dirty, and that disk's guest.
 fn dirty_cluster() -> Result<(Cluster, Client)> {
-    cluster_that_holds_a_write_for("1h")
-}
-
-fn cluster_that_holds_a_write_for(hold: &str) -> Result<(Cluster, Client)> {
-    let cluster = Cluster::builder(TANDEM).flash_size("32M").set("hold", hold).up()?;
+    let cluster = Cluster::builder(TANDEM).flash_size("32M").set("hold", "1h").up()?;
     cluster.create_disk("vm", "16M")?;
     let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     cluster.wait_for_disk("vm", "a mirror and a standby", |view| view.holders.len() == 3)?;
@@ -451,13 +447,17 @@ fn a_daemon_whose_flash_hangs_exits_when_it_is_asked_to() -> Result<()> {
 
 #[test]
 fn a_standby_that_is_restarted_beside_a_dead_owner_strands_nothing() -> Result<()> {
-    // A caretaker whose disk has all of its copies waits for `hold`, like any owner.
-    let (cluster, _guest) = cluster_that_holds_a_write_for("20s")?;
+    let (cluster, _guest) = dirty_cluster()?;
     let standby =
         cluster.wait_for_disk("vm", "its holders", |it| it.holders.len() == 3)?.holders[2].clone();
     cluster.kill("h1")?;
     cluster.stop(&standby)?;
     cluster.start(&standby)?;
+    // A caretaker whose disk has all of its copies waits for `hold`, like any owner.
+    cluster.edit_config(|config| config["tuning"]["hold"] = "1s".into())?;
+    for host in ["h2", "h3"] {
+        wait_for("a reload", || cluster.run(&["host", "reload", host]))?;
+    }
     // If the standby itself became the caretaker, it has drained the disk and closed it on its way down.
     cluster.wait_for_disk("vm", "a caretaker to drain it", |view| {
         matches!(&*view.state, "caretaker" | "closed") && view.dirty_bytes == Some(0)

@@ -116,7 +116,8 @@ fn a_restored_etcd_that_no_host_has_reached_is_not_believed() -> Result<()> {
     cluster.create_disk("vm", "16M")?;
     cluster.attach("vm", "h1")?;
     let snapshot = cluster.snapshot_etcd()?;
-    cluster.migrate("vm", "h2")?;
+    // A forwarded read shows that the source knows of the migration too.
+    Client::connect(&cluster.migrate("vm", "h2")?.nbd, TIMEOUT)?.read(0, 512)?;
     cluster.cut(&["h1", "h2"], &["etcd"])?;
     cluster.kill("etcd")?;
     cluster.replace_etcd_data(Some(&snapshot))?;

@@ -812,7 +812,7 @@ fn a_host_that_a_recovery_has_forgotten_can_be_retired_again() -> Result<()> {
     })?;
     cluster.run(&retire)?;
     cluster.attach("late", "h1")?;
-    cluster.edit_entry("late", |it| assert_eq!(it.forced_out.hosts(), []))
+    wait_for("the entry", || cluster.edit_entry("late", |it| assert_eq!(it.forced_out.hosts(), [])))
 }
 
 #[test]

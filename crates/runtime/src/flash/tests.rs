@@ -449,6 +449,9 @@ fn a_file_whose_blocks_a_copy_has_shared_is_left_out_until_the_copy_is_gone() {
             // XFS would free a deleted file's blocks a moment later.
             File::create(path.with_extension("copy")).unwrap();
             assert_eq!(scratch.open().unwrap().superblock, before);
+            let contents = fs::read(path).unwrap();
+            fs::remove_file(path).and_then(|()| fs::write(path, contents)).unwrap();
+            assert_eq!(scratch.open().unwrap().superblock, before);
         },
     );
 }

@@ -291,7 +291,8 @@ fn an_earlier_disks_stamp_does_not_grow_the_image_of_the_next() -> Result<()> {
     let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
     let uri = ceph.create_image("vm", 9 << 20)?;
     for name in ["with-stamp", "without"] {
-        cluster.run(&["disk", "add", name, "--volume", &uri, "--size", "8M", "--accept-loss"])?;
+        let add = ["disk", "add", name, "--volume", &uri, "--size", "8M", "--accept-loss"];
+        wait_for("the image to be closed", || cluster.run(&add))?;
         Client::connect(&cluster.attach(name, "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
         cluster.force_detach(name)?;
         if name == "with-stamp" {

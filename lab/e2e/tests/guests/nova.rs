@@ -44,7 +44,7 @@ fn a_copy_at_the_destination_does_not_take_a_volume_from_a_guest_that_runs_on() 
     h1.virsh("resume example")?;
     h1.expect_work()?;
 
-    let written = Client::connect(&new.nbd, TIMEOUT)?.write(0, &[1; 512]);
+    let written = Client::connect(&new.nbd, TIMEOUT).and_then(|mut it| it.write(0, &[1; 512]));
     ensure!(written.is_err(), "the copy has taken the volume");
     expect_settled_at(&cluster, "h1")?;
     h1.expect_work()

@@ -29,8 +29,9 @@ fn a_disk_follows_its_guest_during_post_copy() -> Result<()> {
         let moving =
             scope.spawn(|| h1.migrate_with("--live --postcopy --postcopy-bandwidth 1", &h2));
         let written = write_meanwhile();
-        let hurried = h1.virsh("migrate-setspeed example 4096 --postcopy");
-        written.and(hurried).and(moving.join().expect("it does not panic"))
+        // This fails if the copy has just ended.
+        h1.virsh("migrate-setspeed example 4096 --postcopy").ok();
+        written.and(moving.join().expect("it does not panic"))
     })?;
     h2.expect_work()
 }
