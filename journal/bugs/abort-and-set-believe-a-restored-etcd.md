@@ -10,3 +10,5 @@ The test is `a_restored_etcd_that_no_host_has_reached_is_not_believed` in `lab/e
 ## What is left
 
 `disk set` goes on if the restored entry names no host, or none of them answers, since settings must be possible in an outage. A recovery then keeps the settings of only one of the two histories. Merging them would need a version for each setting.
+
+A second reader found that only the first host to answer is asked. If only the destination knows of a migration, an abort still succeeds. That was not run. Asking every host would close it, at the price of a call to the whole fleet for each abort that finds nothing to do.

@@ -5,3 +5,5 @@ Found by reading. A host checks the size of a disk that has no stamp before it t
 The host now declines such a disk, as it does a group. After three rounds the command lists it with that reason. Before an upgrade from 0.3.0 is committed, it still waits.
 
 The test is `a_disk_whose_size_no_host_can_check…` in `lab/e2e/tests/failover.rs`.
+
+The fix is in a command, and adds nothing to a guest's requests.

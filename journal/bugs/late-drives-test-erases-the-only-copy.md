@@ -9,3 +9,5 @@ It passed 64 times with 16 copies on four busy cores, and 36 times with its daem
 141 and 169 of the 1,024 blocks on the mirror. With a wait for the repair, they passed in two of two. CI had not kept the owner's log.
 
 The test now waits until no byte is underprotected. Its checks are unchanged.
+
+The test suite found this, and the product is unchanged.

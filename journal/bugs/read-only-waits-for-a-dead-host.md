@@ -6,3 +6,5 @@ A tester of [the fix for aborts](abort-returns-before-either-host-knows.md) foun
 The setting now watches the entry while it calls. Neither command waits for a dead, retired host, and `--read-only=false` waits for none that is down.
 
 The test is `nothing_waits_for_a_destination_that_is_retired` in `lab/e2e/tests/late_commands.rs`.
+
+The fix is in a command, and adds nothing to a guest's requests.

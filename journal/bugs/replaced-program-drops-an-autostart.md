@@ -1,6 +1,6 @@
 # An upgrade during a hook's wait dropped an autostart
 
-Who found it was not recorded.
+Found while the hook's fixes were being tested.
 
 ## How it showed
 

@@ -8,3 +8,5 @@ The check now refuses such a name or write set. Refusing many logins would stop 
 Tests: `too_many_logins_for_a_slot_cost_it_no_holder` and `an_open_epoch_needs_a_write_set…` in `crates/protocol`.
 
 A forged entry can still overflow the slot, with thousands of strays or a huge initiator name. Whoever can write that has [a host's key](../exceptions.md).
+
+The cost is that `disk add --recover` does not know of the logins that a full superblock has left out.
