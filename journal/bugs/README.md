@@ -297,20 +297,8 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [attach-overtakes-a-waiting-reimage.md](attach-overtakes-a-waiting-reimage.md): An attach overtook a reimage that waited for a copy.
 - [audit-passes-what-it-cannot-see.md](audit-passes-what-it-cannot-see.md): The audit's scenario `debt` proved nothing, and its checker passed two wrong histories.
 - [autostart-gives-up-at-a-leftover-migration.md](autostart-gives-up-at-a-leftover-migration.md): An autostart gave up at a leftover migration.
-- [failover-loops-on-an-unchecked-size.md](failover-loops-on-an-unchecked-size.md): A fail-over never ended if one disk always failed its check of size.
-- [read-only-waits-for-a-dead-host.md](read-only-waits-for-a-dead-host.md): `disk set --read-only` and an abort waited for a host that no longer mattered.
-- [remove-accepts-a-lun-from-before-its-add.md](remove-accepts-a-lun-from-before-its-add.md): `disk remove` accepted a LUN that had gone back to before it was added.
-- [replaced-program-drops-an-autostart.md](replaced-program-drops-an-autostart.md): An upgrade during a hook's wait dropped an autostart.
 - [bad-fence-sector-stops-every-login.md](bad-fence-sector-stops-every-login.md): One bad sector stopped every login.
-- [retired-hosts-disk-raises-nothing.md](retired-hosts-disk-raises-nothing.md): A disk on a dead, retired host raised nothing in `status`.
-- [sound-entry-aborts-its-owner.md](sound-entry-aborts-its-owner.md): An entry that passed its check could abort its owner.
-- [tests-child-closes-a-lingering-socket.md](tests-child-closes-a-lingering-socket.md): A test's child hung on a socket that lingers.
-- [internal-snapshot-is-reverted-unchecked.md](internal-snapshot-is-reverted-unchecked.md): A guest went back to an internal snapshot unchecked.
 - [bad-ledger-page-makes-a-drive-old.md](bad-ledger-page-makes-a-drive-old.md): One bad page of a ledger made its drive an older copy.
-- [novas-stale-copy-takes-the-disk.md](novas-stale-copy-takes-the-disk.md): Under OpenStack, a stale copy took the disk.
-- [evacuated-server-cannot-resume.md](evacuated-server-cannot-resume.md): An evacuated server could not resume.
-- [reboot-uses-the-destinations-address.md](reboot-uses-the-destinations-address.md): A server could not reboot after an interrupted live migration.
-- [upload-blocks-a-live-migration.md](upload-blocks-a-live-migration.md): The manual promised a migration during an upload to Glance, which Cinder refuses.
 - [banned-neighbour-loses-its-lock.md](banned-neighbour-loses-its-lock.md): An idle image stayed without its lock after its client was banned.
 - [benchmark-cannot-fill-a-slow-machines-cache.md](benchmark-cannot-fill-a-slow-machines-cache.md): A test of the benchmark needed a fast machine.
 - [borrowed-pair-escapes-its-ending.md](borrowed-pair-escapes-its-ending.md): A LUN used sessions that no taker would end.
@@ -344,6 +332,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [failover-clings-to-a-pathless-destination.md](failover-clings-to-a-pathless-destination.md): A fail-over kept to a destination that could not take the group.
 - [failover-from-old-host-stops-the-upgrade.md](failover-from-old-host-stops-the-upgrade.md): A fail-over from a host of 0.3.0 stopped the upgrade.
 - [failover-gives-a-stale-copy-the-disk.md](failover-gives-a-stale-copy-the-disk.md): A fail-over gave a stale copy the disk.
+- [failover-loops-on-an-unchecked-size.md](failover-loops-on-an-unchecked-size.md): A fail-over never ended if one disk always failed its check of size.
 - [failover-passes-over-the-destination.md](failover-passes-over-the-destination.md): A fail-over took a disk from the guest at its migration's destination.
 - [failover-picks-a-host-without-a-path.md](failover-picks-a-host-without-a-path.md): A fail-over gave disks to the one host that could not reach the array.
 - [failover-switches-off-the-journals-pacing.md](failover-switches-off-the-journals-pacing.md): After a fail-over without a mirror, overwrites stopped until the debt had drained.
@@ -380,6 +369,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [late-frame-stays-in-new-space.md](late-frame-stays-in-new-space.md): A late frame stayed in a grown disk's new space.
 - [late-ledger-keeps-a-missing-drive.md](late-ledger-keeps-a-missing-drive.md): A ledger that was read late kept a missing drive from leaving.
 - [listed-snapshot-passes-for-a-managed-save.md](listed-snapshot-passes-for-a-managed-save.md): A listed snapshot of memory passed for a managed save.
+- [medium-errors-test-misses-its-warning.md](medium-errors-test-misses-its-warning.md): The test of a medium error missed its warning.
 - [migration-misses-an-attach.md](migration-misses-an-attach.md): A migration shrank a volume that was extended meanwhile.
 - [migration-takes-a-shared-disk.md](migration-takes-a-shared-disk.md): A migration took a shared disk from its other guest.
 - [moved-host-is-called-at-its-old-address.md](moved-host-is-called-at-its-old-address.md): A host that had moved was called at its old address.
@@ -401,8 +391,10 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [read-only-disk-changes-after-its-drain.md](read-only-disk-changes-after-its-drain.md): A read-only disk changed after its drain.
 - [read-only-disk-hangs-after-restart.md](read-only-disk-hangs-after-restart.md): A restart hung the reads of a disk that had been set read-only.
 - [read-only-flash-stops-the-daemon.md](read-only-flash-stops-the-daemon.md): Flash that had turned read-only kept its daemon from starting.
+- [read-only-waits-for-a-dead-host.md](read-only-waits-for-a-dead-host.md): `disk set --read-only` and an abort waited for a host that no longer mattered.
 - [reads-wait-for-a-guest-that-reset-its-disk.md](reads-wait-for-a-guest-that-reset-its-disk.md): Reads waited without end for a guest that had reset its disk.
 - [reapers-interrupt-one-another.md](reapers-interrupt-one-another.md): Reapers that run together interrupt one another.
+- [reboot-uses-the-destinations-address.md](reboot-uses-the-destinations-address.md): A server could not reboot after an interrupted live migration.
 - [rebuild-with-dirty-data-fails.md](rebuild-with-dirty-data-fails.md): A rebuild failed if its root volume had much dirty data.
 - [recover-forgets-a-forced-out-guest.md](recover-forgets-a-forced-out-guest.md): A recovery forgot the latest forced-out guest.
 - [recover-forgets-a-retirement.md](recover-forgets-a-retirement.md): A recovery forgot that a host was retired, for good.
@@ -413,6 +405,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [removal-of-a-hung-drive-never-returns.md](removal-of-a-hung-drive-never-returns.md): The removal of a drive that had just hung never returned.
 - [removal-takes-the-last-good-drive.md](removal-takes-the-last-good-drive.md): A removal took a host's last good drive out of use.
 - [removal-takes-the-next-disk-of-that-name.md](removal-takes-the-next-disk-of-that-name.md): One removal removed two disks of the same name.
+- [remove-accepts-a-lun-from-before-its-add.md](remove-accepts-a-lun-from-before-its-add.md): `disk remove` accepted a LUN that had gone back to before it was added.
 - [remove-accepts-a-rolled-back-rbd-image.md](remove-accepts-a-rolled-back-rbd-image.md): `disk remove` accepted a rolled-back RBD image.
 - [remove-accepts-a-rolled-back-volume.md](remove-accepts-a-rolled-back-volume.md): `disk remove` called a volume that had lost writes a plain image.
 - [removed-drive-ousts-the-new-set.md](removed-drive-ousts-the-new-set.md): A removed drive came back once its set had been replaced.
@@ -429,6 +422,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [restore-takes-its-disks-by-force.md](restore-takes-its-disks-by-force.md): A restore took its disks by force, and so refused itself.
 - [restored-guest-at-printed-address-overwrites.md](restored-guest-at-printed-address-overwrites.md): A guest was restored unchecked if its disk was at a printed address.
 - [resumed-guest-cannot-plug-a-disk.md](resumed-guest-cannot-plug-a-disk.md): A resumed guest could not hot-plug a disk that was failed over.
+- [retired-hosts-disk-raises-nothing.md](retired-hosts-disk-raises-nothing.md): A disk on a dead, retired host raised nothing in `status`.
 - [reused-lun-number-starves-the-new-disk.md](reused-lun-number-starves-the-new-disk.md): A disk whose LUN had gone kept cutting off the disk that had its number.
 - [rollback-while-stamps-are-refused.md](rollback-while-stamps-are-refused.md): A volume that refused or hid its stamps could go back unnoticed.
 - [rotten-inode-stops-the-daemon.md](rotten-inode-stops-the-daemon.md): A rotten inode, or a drive that had shrunk, kept its daemon from starting.
@@ -444,6 +438,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [small-write-waits-for-a-large-one.md](small-write-waits-for-a-large-one.md): Under a limit, a small write waited until a large one was paid for.
 - [smaller-drive-is-never-taken-back.md](smaller-drive-is-never-taken-back.md): A host's smaller drive was refused after being late once.
 - [snapshot-grows-with-later-extend.md](snapshot-grows-with-later-extend.md): A snapshot had the size of a later extend.
+- [sound-entry-aborts-its-owner.md](sound-entry-aborts-its-owner.md): An entry that passed its check could abort its owner.
 - [stale-memory-is-restored-without-libvirt.md](stale-memory-is-restored-without-libvirt.md): Stale memory was restored without libvirt.
 - [stalled-host-carries-out-old-request.md](stalled-host-carries-out-old-request.md): A host that came back carried out a request that its caller had given up.
 - [stalled-lun-and-a-force-close-lio.md](stalled-lun-and-a-force-close-lio.md): With one LUN stalled, ending a host's sessions closed LIO to every host.
@@ -463,6 +458,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [unplugged-disk-admits-a-snapshot.md](unplugged-disk-admits-a-snapshot.md): An unplugged disk admitted a snapshot of memory.
 - [unreadable-superblock-drops-witnesses.md](unreadable-superblock-drops-witnesses.md): An owner forgot its witnesses when the superblock failed.
 - [upgrade-loop-waits-for-slowness.md](upgrade-loop-waits-for-slowness.md): The manual's loop for upgrades never ended under heavy load.
+- [upload-blocks-a-live-migration.md](upload-blocks-a-live-migration.md): The manual promised a migration during an upload to Glance, which Cinder refuses.
 - [uri-with-a-nul-is-retried.md](uri-with-a-nul-is-retried.md): A URI with a NUL was tried until the time limit.
 - [waiting-drains-shut-the-admin-port.md](waiting-drains-shut-the-admin-port.md): Waiting drains took all of a host's admin connections.
 - [waits-that-guard-against-a-loss.md](waits-that-guard-against-a-loss.md): Three waits whose remedies would allow a loss.

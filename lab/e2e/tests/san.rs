@@ -719,7 +719,11 @@ fn a_medium_error_fails_one_read_and_stops_nothing_else() -> Result<()> {
     lun.set_len(last)?;
     assert!(guest.read(last, 512).is_err());
     assert_eq!(guest.read(last - 512, 512)?, [0; 512]);
-    assert!(cluster.log("h1")?.contains(&format!("512 bytes at {last}: medium error")));
+    // The superblock fails too, and only some of a disk's failures are logged.
+    wait_until("that read's warning", || {
+        assert!(guest.read(last, 512).is_err());
+        cluster.log("h1").is_ok_and(|it| it.contains(&format!("512 bytes at {last}: medium error")))
+    })?;
 
     lun.write_all_at(&rest, DISK_BYTES as u64)?;
     write_image(&mut guest, 1)?;
