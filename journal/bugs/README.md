@@ -360,6 +360,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [huge-setting-kills-the-daemon.md](huge-setting-kills-the-daemon.md): A huge tuning value killed the daemon.
 - [hung-block-device-holds-its-daemon.md](hung-block-device-holds-its-daemon.md): A hung block device kept its daemon from exiting.
 - [internal-snapshot-is-reverted-unchecked.md](internal-snapshot-is-reverted-unchecked.md): A guest went back to an internal snapshot unchecked.
+- [internal-snapshot-stops-a-plain-boot.md](internal-snapshot-stops-a-plain-boot.md): An internal snapshot stopped a plain boot.
 - [isolated-host-is-not-named.md](isolated-host-is-not-named.md): A host's trouble with etcd hid its other troubles.
 - [joining-drive-is-stranded.md](joining-drive-is-stranded.md): `host drive add` never returned if the other drive died meanwhile.
 - [kept-stamp-grows-the-next-disks-image.md](kept-stamp-grows-the-next-disks-image.md): An earlier disk's stamp grew the next disk's image.
@@ -375,6 +376,9 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [moved-host-is-called-at-its-old-address.md](moved-host-is-called-at-its-old-address.md): A host that had moved was called at its old address.
 - [new-disk-repeats-a-chosen-serial.md](new-disk-repeats-a-chosen-serial.md): A new disk got the serial number that was chosen for another.
 - [new-limit-inherits-old-debt.md](new-limit-inherits-old-debt.md): A new limit inherited the debt of one that had been lifted.
+- [new-run-at-the-source-admits-a-stale-copy.md](new-run-at-the-source-admits-a-stale-copy.md): A new run at the source let a stale copy take the disk.
+- [novas-resume-is-refused-unwritten.md](novas-resume-is-refused-unwritten.md): A server's resume is refused although nobody has written.
+- [novas-resumed-guest-waits-for-etcd.md](novas-resumed-guest-waits-for-etcd.md): A resumed server's first write waited for etcd.
 - [novas-stale-copy-takes-the-disk.md](novas-stale-copy-takes-the-disk.md): Under OpenStack, a stale copy took the disk.
 - [old-drive-wins-over-a-late-one.md](old-drive-wins-over-a-late-one.md): A replaced drive won over the real one, which was late.
 - [old-recover-undoes-unsharing.md](old-recover-undoes-unsharing.md): The recovery of 0.3.0 made a disk shared again.

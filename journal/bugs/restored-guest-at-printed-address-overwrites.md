@@ -44,4 +44,4 @@ Noting which addresses had been given a ticket would have missed every hot-plugg
 A volume now gets its ticket when the guest is saved, if the guest's address is still the attachment's, and the hook checks only restores (`libvirt/nova.rs`). Boots, hot-plugs and migrations are as they were.
 The test is `a_volume_is_checked_when_a_guest_of_novas_is_restored`. It has libvirt and Nova's metadata, and no OpenStack.
 
-A resume and its first write now need etcd. If etcd or the daemon is away for 30 s at a save, the resume is refused until `disk attach --resume`, or goes unchecked if the volume has never had a ticket.
+A resume now needs etcd. If etcd or the daemon is away for 30 s at a save, the resume is refused until `disk attach --resume`, or goes unchecked if the volume has never had a ticket.

@@ -180,7 +180,9 @@ pub(super) async fn execute(
             return Ok(());
         }
         if let Resumption::End(ticket) = command {
-            if entry.tickets.present() == Some(ticket) {
+            // A guest of Nova's migrates without a ticket.
+            let is_source = disk.attached().is_some() && has_copy(entry) && !entry.spec.is_shared;
+            if entry.tickets.present().map_or(is_source, |it| it == ticket) {
                 entry.tickets.end_run();
                 // Otherwise this guest would pass for one that had no ticket to end.
                 if let Some(intent) = entry.migration {
@@ -208,6 +210,11 @@ pub(super) async fn execute(
     .await
 }
 
+/// Whether libvirt has brought a guest to the destination of the disk's migration.
+fn has_copy(entry: &Entry) -> bool {
+    entry.migration.is_some_and(|it| entry.tickets.awaits_run_under(it.generation))
+}
+
 /// `right` is this host's attachment or intent, and `qemu` has that.
 fn apply(
     command: &Resumption,
@@ -217,6 +224,7 @@ fn apply(
     notes_saves: bool,
 ) -> Result<(), Refusal> {
     let (generation, is_attached) = (right.generation, entry.attachment == Some(right));
+    let had_copy = has_copy(entry);
     match *command {
         Resumption::Start { ticket, last } => {
             // The disk is shared, or its QEMU is not recognised. The guest would void its own ticket.
@@ -230,12 +238,7 @@ fn apply(
         Resumption::Confirm(ticket) => {
             entry.tickets.begin_next_if(|next| is_attached && next.ticket == ticket);
         }
-        Resumption::Saved => {
-            let has_copy = |it: &mut Attachment| entry.tickets.awaits_run_under(it.generation);
-            if is_attached && entry.migration.take_if(has_copy).is_some() {
-                entry.decisions.count();
-            }
-        }
+        Resumption::Saved => {}
         Resumption::Plug { ticket, qemu: plugger } => {
             if !is_attached {
                 return Err(Refusal::Migrating(right.host));
@@ -264,6 +267,11 @@ fn apply(
         | Resumption::Left => {
             unreachable!("it needs no attachment")
         }
+    }
+    // A save or a later run here makes the copy stale, and an intent that awaits no run admits anybody.
+    if is_attached && had_copy && (*command == Resumption::Saved || !has_copy(entry)) {
+        entry.migration = None;
+        entry.decisions.count();
     }
     Ok(())
 }

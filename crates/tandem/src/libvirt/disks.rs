@@ -18,7 +18,7 @@ use crate::global::Global;
 use crate::operate::{CHANGE_LIMIT, act_as_host};
 
 /// For a step that endangers nothing if it is left undone.
-const TIDYING_LIMIT: Duration = Duration::from_secs(15);
+pub const TIDYING_LIMIT: Duration = Duration::from_secs(15);
 
 /// A guest with disks of Tandem's, on this host.
 pub struct Guest<'a> {

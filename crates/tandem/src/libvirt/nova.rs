@@ -15,7 +15,7 @@ use tandem_frontend::Qemu;
 use tandem_log::HostId;
 use tandem_protocol::{LastRun, QemuId, Resumption, Ticket};
 
-use super::disks::admit_incoming;
+use super::disks::{TIDYING_LIMIT, admit_incoming};
 use super::domain::Domain;
 use super::ending::Ending;
 use super::{snapshots, ticket};
@@ -25,12 +25,16 @@ use crate::operate::act_as_host;
 const TIME_LIMIT: Duration = Duration::from_secs(30);
 /// The ticket is issued to no process, so anybody's write voids it.
 const NOBODY: QemuId = QemuId(0);
+/// Stands for the ticket of a run that began before the hook was installed. Its restore gets a real one.
+const FIRST_RUN: Ticket = Ticket(0);
 
 #[derive(Clone, Copy)]
 enum Moment {
     Restoring,
     /// QEMU has connected for this run.
     Started(Ticket),
+    /// Every volume has admitted it.
+    Admitted(Ticket),
     Gone(Ending),
 }
 
@@ -50,12 +54,12 @@ pub fn follow(
             Moment::Started(GuestRun::ticket_of(socket_dir, guest).unwrap_or_else(ticket::new))
         }
         "release" => match Ending::of(guest) {
-            ending @ (Ending::Saved | Ending::Migrated) => Moment::Gone(ending),
+            ending @ (Ending::Saved | Ending::Migrated | Ending::Stopped) => Moment::Gone(ending),
             _ => return Ok(()),
         },
         _ => return Ok(()),
     };
-    let follow_one = async |operator: &Operator, address: &str| {
+    let follow_one = async |operator: &Operator, address: &str, now: Moment| {
         // The guest can get only errors at an address that has ended.
         let Some(disk) = operator.disk_at_address(address, here).await? else { return Ok(()) };
         let decide = async |step| operator.decide_resumption(&disk, here, step).await;
@@ -63,16 +67,23 @@ pub fn follow(
         // A force would have ended the address.
         let last =
             |ticket| LastRun { ticket, times_forced: entry.times_forced, was_unchecked: false };
-        match (now, domain.ticket) {
+        let (present, to) = (entry.tickets.present(), entry.migration.map(|it| it.host));
+        match (now, domain.ticket.unwrap_or(FIRST_RUN)) {
             (Moment::Restoring, ticket) => {
-                let ticket = ticket.filter(|it| !snapshots::may_be_snapshot(guest, *it));
+                let ticket = Some(ticket).filter(|it| !snapshots::may_be_snapshot(guest, *it));
                 entry.may_be_restored(last(ticket)).map_err(Error::Unusable)?;
                 admit_incoming(operator, &entry, here).await?;
             }
-            (Moment::Started(ticket), _) if entry.migration.is_some_and(|it| it.host == here) => {
-                decide(Resumption::Start { ticket, last: last(entry.tickets.present()) }).await?;
+            (Moment::Started(ticket), _) if to == Some(here) || present.is_some() => {
+                decide(Resumption::Start { ticket, last: last(present) }).await?;
             }
-            (Moment::Gone(Ending::Saved), Some(ticket)) => {
+            (Moment::Admitted(ticket), _) if to != Some(here) && present.is_some() => {
+                decide(Resumption::Confirm(ticket)).await?
+            }
+            (Moment::Gone(Ending::Stopped), ticket) if to.is_some_and(|it| it != here) => {
+                decide(Resumption::End(present.unwrap_or(ticket))).await?
+            }
+            (Moment::Gone(Ending::Saved), ticket) => {
                 decide(Resumption::Plug { ticket, qemu: NOBODY }).await?
             }
             (Moment::Gone(Ending::Migrated), _) => operator.report_departure(&disk, here).await,
@@ -80,8 +91,18 @@ pub fn follow(
         }
         Ok(())
     };
-    act_as_host(global, here, TIME_LIMIT, async |operator: &Operator| {
-        join_all(volumes.iter().map(|it| follow_one(operator, it))).await.into_iter().collect()
-    })
-    .with_context(|| format!("the volumes of guest {guest}"))
+    let follow = |now| {
+        let is_tidying = matches!(now, Moment::Admitted(_) | Moment::Gone(Ending::Stopped));
+        let limit = if is_tidying { TIDYING_LIMIT } else { TIME_LIMIT };
+        act_as_host(global, here, limit, async |operator: &Operator| {
+            let outcomes = join_all(volumes.iter().map(|it| follow_one(operator, it, now))).await;
+            outcomes.into_iter().collect::<Result<(), Error>>()
+        })
+    };
+    follow(now).with_context(|| format!("the volumes of guest {guest}"))?;
+    if let Moment::Started(ticket) = now {
+        // If this fails, the guest's first write to each volume does the same.
+        follow(Moment::Admitted(ticket)).ok();
+    }
+    Ok(())
 }

@@ -65,11 +65,14 @@ fn is_being_read(file: &Path) -> bool {
 }
 
 fn has_memory_of(snapshot: &str, ticket: Ticket, kinds: Kinds) -> bool {
+    let ticket = ticket.to_string();
     let has_memory = |document: Document<'_>| {
-        let memory = document.root_element().children().find(|it| it.has_tag_name("memory"));
-        memory.is_some_and(|it| it.attribute("snapshot").is_none_or(kinds))
+        let part = |name| document.root_element().children().find(|it| it.has_tag_name(name));
+        // <inactiveDomain> is the stored definition, which may have any earlier run's ticket.
+        part("domain").is_none_or(|it| snapshot[it.range()].contains(&ticket))
+            && part("memory").is_some_and(|it| it.attribute("snapshot").is_none_or(kinds))
     };
-    snapshot.contains(&ticket.to_string()) && Document::parse(snapshot).map_or(true, has_memory)
+    snapshot.contains(&ticket) && Document::parse(snapshot).map_or(true, has_memory)
 }
 
 #[cfg(test)]
@@ -80,7 +83,8 @@ mod tests {
     fn only_a_snapshot_of_that_runs_memory_counts() {
         let counts = |memory, ticket| {
             let domain = format!("<domain><memory>1</memory><t>{}</t></domain>", Ticket(1));
-            let xml = format!("<s><memory snapshot='{memory}'/>{domain}</s>");
+            let stored = format!("<inactiveDomain><t>{}</t></inactiveDomain>", Ticket(2));
+            let xml = format!("<s><memory snapshot='{memory}'/>{domain}{stored}</s>");
             has_memory_of(&xml, Ticket(ticket), ANY_MEMORY)
         };
         assert!(counts("external", 1) && counts("internal", 1));

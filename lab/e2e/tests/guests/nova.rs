@@ -51,6 +51,21 @@ fn a_copy_at_the_destination_does_not_take_a_volume_from_a_guest_that_runs_on() 
 }
 
 #[test]
+fn a_guest_without_a_ticket_is_checked_and_its_resume_uses_up_the_save() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let h1 = Libvirtd::start(&cluster, "h1")?;
+    start_paused(&h1, &Image::build(cluster.dir())?, &cluster.attach(DISK, "h1")?)?;
+    h1.virsh("metadata example urn:tandem:libvirt:ticket:1 --live --remove")?;
+    h1.virsh("save example /run/saved")?;
+    h1.virsh("restore /run/saved")?;
+    // It has not written, so only the hook can have replaced the save's ticket.
+    h1.virsh("destroy example")?;
+    let refusal = h1.virsh("restore /run/saved").err().context("it was restored twice")?;
+    ensure!(format!("{refusal:#}").contains("present guest"), "{refusal:#}");
+    Ok(())
+}
+
+#[test]
 fn an_evacuated_guest_is_suspended_and_resumed_while_its_old_host_stays_dead() -> Result<()> {
     let cluster = cluster_with_disk()?;
     let h2 = Libvirtd::start(&cluster, "h2")?;

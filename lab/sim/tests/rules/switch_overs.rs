@@ -137,3 +137,44 @@ fn a_source_without_etcd_hands_over_only_if_its_guest_has_left() -> Verdict {
     }
     Ok(())
 }
+
+#[test]
+fn a_later_run_at_the_source_shuts_the_copy_out() -> Verdict {
+    let (ticket, id, disk) = (Ticket(3), QemuId(3), DISKS[0]);
+    let last = LastRun { ticket: Some(Ticket(1)), ..LastRun::default() };
+    let (start, plug) = (Resumption::Start { ticket, last }, Resumption::Plug { ticket, qemu: id });
+    for (step, is_incoming) in [(start.clone(), true), (start, false), (plug, false)] {
+        let mut world = migrating(1)?;
+        let qemu = ConnectedQemu { id, is_incoming };
+        world.report_qemu(world.connect(HOME, disk).expect("it is exported"), Some(qemu));
+        let copy = world.connect(AWAY, disk).expect("it is exported");
+        world.require(HOME, Command::Resumption(disk, step))?;
+        world.run_for(secs(1))?;
+        let stale = world.ask(copy, Ask::Write(0..8));
+        assert!(!world.succeeds(stale, secs(60))?);
+        world.write(HOME, disk, 0..8)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_copy_does_not_take_the_disk_of_a_stopped_guest_that_had_no_ticket() -> Verdict {
+    let (mut world, disk) = (World::new(Layout::plain(3), 1), DISKS[0]);
+    world.attach(HOME, disk)?;
+    world.require(AWAY, Command::PrepareMigration(disk))?;
+    let qemu = ConnectedQemu { id: QemuId(2), is_incoming: true };
+    world.report_qemu(world.connect(AWAY, disk).expect("it is exported"), Some(qemu));
+    for (node, step) in [
+        (AWAY, Resumption::Vouch { from: None }),
+        (AWAY, Resumption::Start { ticket: Ticket(2), last: LastRun::default() }),
+        (HOME, Resumption::End(Ticket(1))),
+    ] {
+        world.require(node, Command::Resumption(disk, step))?;
+        world.run_for(secs(1))?;
+    }
+    let write = begin_write(&mut world, AWAY, disk);
+    assert!(!world.succeeds(write, secs(60))?);
+    world.require(AWAY, Command::FinishMigration(disk))?;
+    assert!(world.succeeds(write, TIMEOUT)?);
+    Ok(())
+}
