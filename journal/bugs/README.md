@@ -324,6 +324,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [discard-writes-its-fence-into-the-data.md](discard-writes-its-fence-into-the-data.md): `disk remove --discard` wrote its fence into the data.
 - [draining-snapshots-block-every-attach.md](draining-snapshots-block-every-attach.md): Waiting snapshots stopped a back end's attaches.
 - [drive-is-let-go-in-mid-survey.md](drive-is-let-go-in-mid-survey.md): A drive was let go in the middle of its survey.
+- [dying-drives-scenario-starves-itself.md](dying-drives-scenario-starves-itself.md): The scenario of a dying drive stopped its own writes.
 - [emptied-socket-folder-hides-a-guest.md](emptied-socket-folder-hides-a-guest.md): An emptied socket folder hid a forced-out guest.
 - [evacuated-host-is-still-needed.md](evacuated-host-is-still-needed.md): A takeover waited for a host that had been evacuated.
 - [evacuated-server-cannot-resume.md](evacuated-server-cannot-resume.md): An evacuated server could not resume.

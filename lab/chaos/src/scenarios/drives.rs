@@ -54,6 +54,8 @@ fn disk_on_every_drive(trial: &mut Trial) -> Result<DiskId> {
 pub fn one_fails(trial: &mut Trial, mode: FileMode) -> Result<()> {
     trial.restart_on_faulty_flash("h2", FileMode::Working)?;
     let disk = dirty_disk(trial)?;
+    // Without the array, the guest's queue soon holds only misses, and it writes no more.
+    wait_for_records_on_every_drive(trial, "h2")?;
     trial.kill(&["array"])?;
     wait_for_records_on_every_drive(trial, "h2")?;
     trial.cluster.run(&["disk", "set", &trial.name(disk), "--write-limit", "100"])?;
