@@ -595,6 +595,8 @@ No tester has tried the fixes to the commands after the abort's, the later chang
 | --- | --- |
 | seeds 920064000 to 920094000, at 8c7aaa76 | 920091136 failed, as 920060266 had. Both pass now. |
 | seeds 920094000 to 920104000, at 67c074e9 | all passed |
+| seeds 920104000 to 920112000, at 04802652 | all passed |
+| the whole audit from seed 599380000, at 04802652 | 67 rounds and 25.5 million requests passed |
 | OpenStack's scenario for `nbd`, at 8c7aaa76 | all 27 steps passed; tempest and the other types were not run |
 | the steps of `make demo` and `make packages`, at 67c074e9 | passed |
 

@@ -87,3 +87,14 @@ The two worst runs with the fixes were also those in which its processors waited
 
 e2158fff and 84210b9e ran in turn on a machine that did nothing else: the peak load over vhost-user, for 4 s each time. The p99 of small writes was 230, 208 and 209 µs before, and 210, 225 and 219 µs after.
 The warm-ups gave 224 and 202. That is within the noise. The benchmark of migrations gave no result.
+
+## What the fixes up to 5af6e044 cost
+
+e2158fff and 5af6e044 ran in turn, three times each, on a machine with 32 cores that did nothing else. There was no warm-up, and no final drain.
+
+| `tandem-lab bench` | figure | e2158fff | 5af6e044 |
+| --- | --- | --- | --- |
+| `latency --workload peak --duration 4s` | small writes' p99 on the worst host, µs | 239, 221, 215 | 247, 219, 254 |
+| `migration --dirty 100M` | the longest wait of any request, ms | 63, 59, 43 | 33, 44, 67 |
+
+The median p99 is 12% higher, but the ranges overlap, so three runs do not show a cost. Ceph, iSCSI, write-through and libvirt were not timed.
