@@ -124,3 +124,7 @@ The cost is that a disk may list a former mirror until its next stamp. An evacua
 `still_open_a_volume_that_goes_back_with_the_registry…` and `still_open_a_witness_whose_flash_goes_back…` in `lab/sim/tests/rules/witnesses.rs` show them.
 In each, etcd, the volume and the heir's flash are all as they were at one earlier moment, and every host that knows better is down. So the heir sees exactly what it would if the owner had died at that moment.
 Whatever makes it wait here makes it wait there, and then one host's death needs an operator.
+
+A second reader proposed to close the second case from the other side: an epoch would not serve while the superblock refuses its opening. That was built, as one changed condition in `Owner::opening_recorded`, and the story no longer read old data, since its write was never answered.
+But a daemon's restart on a full pool then stopped its guests until the pool had room. `any_restart_on_a_full_pool_needs_no_operator` and `a_write_through_disk_is_read_after_a_restart_on_a_full_pool` failed, and so did eight other stories of refused openings, and one did not end.
+So it was not kept: one host's restart must need no operator.

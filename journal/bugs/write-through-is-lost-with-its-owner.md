@@ -41,10 +41,14 @@ At first any counter of that epoch ended the wait, and no drain did. A second te
 
 An owner that no peer answers still writes through, as promise 4 requires. If it then dies and the volume goes back, no host knows. The same holds for an attach while the owner and the peer are both silent, and until format 3 is committed.
 
-Two more fixes were looked at, and neither was kept. `still_open_a_recent_write_through…` in `lab/sim/tests/rules/short_rollbacks.rs` shows the bug.
+Three more fixes were looked at, and none was kept. `still_open_a_recent_write_through…` in `lab/sim/tests/rules/short_rollbacks.rs` shows the bug.
 
 **Put the counter in etcd when no peer has heard it.** This was built, and that story's disk then stopped as it should. But 100 writes of an owner without peers took 100 swaps, where they had taken none, and every disk does that in an outage of the peer network.
 With etcd away too they took 241 s against 0.9 s, and not waiting for it leaves the bug. An owner that reaches only the array has nowhere else to leave a trace, so no fix is complete while promise 4 stands.
+
+**Let writes share that swap, and pass etcd over for 10 s once it has been silent for 500 ms,** as a second reader proposed. This was built too, and the story's disk stopped. It ends the cost of an outage of etcd: 800 writes took 7.8 s of simulated time, against 7.2 s.
+But 800 writes still took 800 swaps at a depth of one, and 200 at a depth of eight. An outage of the peer network would thus send etcd tens of thousands of swaps a second from an array of 150,000 IOPS, and etcd [has fallen behind](../five-hundred-hosts.md) under far less.
+Hosts would then lose their leases to one fault, for the sake of a loss that takes three. A budget of swaps for each host would avoid that, but would leave the bug to every busy disk.
 
 **Keep in the entry the mark that a takeover found, and stop the disk when a returning host has a higher counter,** as a second reader proposed. This was not built. It does nothing if that host never returns, and otherwise the guest has read the old data by then.
 The stop would also have no harmless end: the right volume lacks the new owner's stamps, and `--accept-restore` gives up the writes that were acknowledged since.
