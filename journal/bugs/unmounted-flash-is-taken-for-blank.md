@@ -30,7 +30,21 @@ The test is `a_first_start_makes_no_file_where_fstab…`. Waiting for every miss
 
 The cost is that any new file system at the mount point needs `mounts.json` deleted. Until then the host runs without that drive. A machine that makes its file system anew at each boot must delete it at each boot.
 
+## A missing file needs proof
+
+That left every mount that only a script or a mount unit makes, a sandbox at a first start, and file systems with no such number. More ways to detect a mount would each have left another, so the rule was turned round.
+A start founds new flash on a missing file only if the note shows that the file's own file system is there, or if etcd has no flash of this host's that is not retired. Otherwise the host runs without flash, and restarts when the file appears.
+The same rule covers a file that was made under an empty mount point, and was then hidden by the mount.
+
+Only etcd can say that the host has had flash, since 0.3.0 and a 0.4.0 with one drive leave no note. Making the file first and deleting it if etcd objects was rejected: the mount can come between the two, and the real file would be deleted.
+
+The tests are `a_first_start_waits_for_a_missing_file…` and `a_first_start_makes_a_missing_file_anew…` in `lab/e2e/tests/hosts.rs`, and three from `a_host_that_has_had_flash…` on in `crates/runtime/src/flash/set/tests.rs`.
+
+The cost falls on a host whose file really is gone: one that is erased as it is upgraded, or reinstalled without `host retire`, or whose file is on a separate file system of another kind, such as F2FS.
+It serves its guests from other hosts' flash until the operator makes an empty file and restarts it. A new host whose flash is a file opens its admin port only once etcd has answered.
+
 ## What is left, and why
 
-With no note, nothing on the machine tells a late mount from a deleted file if only a script or a mount unit makes it, or if a sandbox has bound the empty mount point.
-`still_open_a_first_start…` in `crates/runtime/src/flash/set/tests.rs` shows that. Other kinds of file system are still compared by their root's inode alone.
+At a first start with no entry in `/etc/fstab`, two cases remain. etcd may have been emptied as well, and then nothing that the host can reach knows of its flash.
+Or an earlier release has met this bug, and has left a file of its own under the mount point. That is real flash of this host's, and the start takes it as it would take a drive that had been put back.
+`still_open_a_first_start…` in `crates/runtime/src/flash/set/tests.rs` shows both.

@@ -26,6 +26,7 @@ def is_left_out(reflink):
         try:
             c.flash("h1").unlink()
             c.flash("h1").symlink_to(top / "flash")
+            (top / "flash").touch()
             c.start("h1")
             assert wait(20, lambda: all_work(c, "h1", 1))
             stop(c, "h1")

@@ -44,7 +44,7 @@ impl Daemon {
             has_bulk_thread: true,
             shard_cores: vec![None; 3],
         };
-        let runtime = Runtime::open(settings).expect("a runtime");
+        let runtime = Runtime::open(settings, || false).expect("a runtime");
         let (identity, handle, replies) = (runtime.identity(), runtime.handle(), runtime.handle());
         handle.deliver(Event::Fleet(vec![HostInfo {
             host: identity.host,

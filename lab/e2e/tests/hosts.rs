@@ -159,6 +159,45 @@ fn a_daemon_whose_device_appears_late_stops_so_that_it_is_started_with_it() -> R
     restarts_with_flash(&cluster)
 }
 
+/// Leaves h1 as after an upgrade, before a script has mounted its flash. Returns where the file is.
+fn hide_the_file_from_a_first_start(cluster: &Cluster) -> Result<std::path::PathBuf> {
+    cluster.kill("h1")?;
+    let aside = cluster.flash_path("h1")?.with_added_extension("aside");
+    std::fs::rename(cluster.flash_path("h1")?, &aside)?;
+    std::fs::remove_dir_all(cluster.dir().join("state/h1"))?;
+    Ok(aside)
+}
+
+#[test]
+fn a_first_start_waits_for_a_missing_file_of_a_host_that_has_had_flash() -> Result<()> {
+    let (cluster, _guest) = dirty_cluster()?;
+    let (aside, flash) = (hide_the_file_from_a_first_start(&cluster)?, cluster.flash_path("h1")?);
+    cluster.start("h1")?;
+    ensure!(!flash.exists(), "h1 has made a new file");
+    serves_without_flash(&cluster)?;
+    std::fs::rename(aside, flash)?;
+    restarts_with_flash(&cluster)
+}
+
+#[test]
+fn a_first_start_makes_a_missing_file_anew_once_etcd_says_that_it_was_retired() -> Result<()> {
+    let (cluster, _guest) = dirty_cluster()?;
+    hide_the_file_from_a_first_start(&cluster)?;
+    wait_for("the retirement", || cluster.run(&["host", "retire", "h1", "--keep-key"]))?;
+    cluster.kill("etcd")?;
+    let (log, flash) = (cluster.dir().join("by-hand.log"), cluster.flash_path("h1")?);
+    let mut daemon = cluster.command(&["host", "run", "h1"]);
+    daemon.env("STATE_DIRECTORY", cluster.dir().join("state/h1"));
+    let _daemon = KillOnDrop(daemon.stderr(std::fs::File::create(&log)?).spawn()?);
+    let has_logged = |words| std::fs::read_to_string(&log).is_ok_and(|it| it.contains(words));
+    wait_until("the wait for etcd", || has_logged("waiting for etcd"))?;
+    ensure!(!flash.exists(), "h1 has made a new file");
+    cluster.start("etcd")?;
+    wait_until("h1 to be ready", || has_logged(" ready "))?;
+    ensure!(flash.exists() && !has_logged("without flash"));
+    wait_for("the guest's data", || reads_back(&cluster))
+}
+
 fn the_restart_for_late_flash_waits_for(service: &str) -> Result<()> {
     let (cluster, _guest) = dirty_cluster()?;
     cluster.kill("h1")?;

@@ -17,9 +17,15 @@ pub enum FlashError {
     Absent,
     #[error(
         "its file system is not mounted at {}: mount it; if it has been replaced or is gone for \
-         good, correct /etc/fstab, delete mounts.json in the state directory and restart the daemon", .0.display()
+         good, correct /etc/fstab, delete mounts.json in the state directory, make an empty file at \
+         the path that the daemon can write, and restart the daemon", .0.display()
     )]
     NotMounted(PathBuf),
+    #[error(
+        "it is missing, although this host has had flash: mount its file system; if it is gone for \
+         good, make an empty file at the path that the daemon can write, and restart the daemon"
+    )]
+    MayBeHidden,
     #[error(
         "it is missing, and mounts.json in the state directory cannot be read ({0}): mount its file \
          system; to give its records up instead, make an empty file at the path and restart the daemon"
@@ -183,6 +189,7 @@ impl FlashError {
         match self {
             Self::Absent
             | Self::NotMounted(_)
+            | Self::MayBeHidden
             | Self::MountsUnknown(_)
             | Self::StillClaimed
             | Self::Hung(_)
@@ -217,7 +224,11 @@ impl FlashError {
     pub(crate) fn may_pass(&self) -> bool {
         matches!(
             self,
-            Self::Absent | Self::NotMounted(_) | Self::MountsUnknown(_) | Self::StillClaimed
+            Self::Absent
+                | Self::NotMounted(_)
+                | Self::MayBeHidden
+                | Self::MountsUnknown(_)
+                | Self::StillClaimed
         )
     }
 }

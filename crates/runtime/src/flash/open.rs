@@ -210,12 +210,16 @@ fn directory(path: &Path) -> &Path {
 /// Whether creating `path` would make a file among the device nodes, where it would hide the
 /// device and be lost with the power.
 fn leads_into_dev(path: &Path) -> bool {
+    nearest_existing(path).is_some_and(|it| it.starts_with("/dev") && !it.starts_with("/dev/shm"))
+}
+
+/// What `path` leads to, or else the last folder on the way there.
+pub(super) fn nearest_existing(path: &Path) -> Option<PathBuf> {
     /// As many as the kernel follows.
     const MAX_LINKS: usize = 40;
     let follow = |link: &PathBuf| Some(directory(link).join(fs::read_link(link).ok()?));
     let target = std::iter::successors(Some(path.to_owned()), follow).take(MAX_LINKS).last();
-    let existing = target.and_then(|it| it.ancestors().find_map(|it| it.canonicalize().ok()));
-    existing.is_some_and(|it| it.starts_with("/dev") && !it.starts_with("/dev/shm"))
+    target?.ancestors().find_map(|it| it.canonicalize().ok())
 }
 
 fn claim(path: &Path, is_device: bool, progress: &Progress) -> Result<File, FlashError> {

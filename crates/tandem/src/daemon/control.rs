@@ -310,7 +310,7 @@ async fn announce_readiness(daemon: &Daemon) {
     notify(NotifyState::Ready);
 }
 
-fn notify(state: NotifyState<'_>) {
+pub fn notify(state: NotifyState<'_>) {
     if let Err(error) = sd_notify::notify(&[state]) {
         tracing::warn!(%error, "cannot notify systemd");
     }

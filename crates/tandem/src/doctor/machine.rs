@@ -81,14 +81,20 @@ fn drive(subject: &Subject, settings: &FlashSettings) -> Vec<Finding> {
     let Subject { name, section, .. } = subject;
     let (path, shown) = (&settings.path, settings.path.display());
     let state_dir = crate::daemon::state_dir().unwrap_or(UNITS_STATE_DIR.into());
-    let mounted = MountNote::new(Some(&state_dir)).refuse_if_unmounted(path);
+    let mounts = MountNote::new(Some(&state_dir));
+    let mounted = mounts.refuse_if_unmounted(path);
     let mut findings = vec![match mounted.and_then(|()| examine_flash(*name, settings)) {
         Err(error) => return vec![refused(format!("{shown}: {error}"))],
         Ok(FlashContents::Formatted(bytes)) => {
             ok(format!("{shown} is {name}'s, with {}", format_size(bytes)))
         }
         Ok(FlashContents::Blank(bytes)) => {
-            ok(format!("{shown} is blank, and the daemon will format {}", format_size(bytes)))
+            let unless = match mounts.may_be_hidden(path) {
+                true => format!(", but waits for it if {name} has had flash and has none left"),
+                false => String::new(),
+            };
+            let size = format_size(bytes);
+            ok(format!("{shown} is blank, and the daemon will format {size}{unless}"))
         }
         Ok(FlashContents::Damaged) => warning(
             format!("{shown} has lost both superblocks, or was partly erased"),

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::note::write_durably;
 use crate::flash::FlashError;
+use crate::flash::open::nearest_existing;
 
 /// A file in the state directory, with the mount point under which each flash file was last opened.
 #[derive(Clone, Default)]
@@ -31,6 +32,13 @@ struct Mount {
     /// Tells it from another file system of its kind, whose root has the same inode.
     #[serde(default)]
     file_system: Option<u64>,
+}
+
+impl Mount {
+    /// What has the note itself is mounted, even if it has been copied to another file system.
+    fn has(&self, note: &Path) -> bool {
+        note.canonicalize().is_ok_and(|it| it.starts_with(&self.point))
+    }
 }
 
 impl MountNote {
@@ -53,11 +61,7 @@ impl MountNote {
                 .unmounted_in_fstab(flash)
                 .map_or(Ok(()), |it| Err(FlashError::NotMounted(it)));
         }
-        // What has the note itself is mounted, even if it has been copied to another file system.
-        let has_the_note =
-            |it: &Mount| file.canonicalize().is_ok_and(|file| file.starts_with(&it.point));
-        let Some(mount) = mount.filter(|it| !has_the_note(it) && may_lead_to(flash, &it.point))
-        else {
+        let Some(mount) = mount.filter(|it| !it.has(file) && may_lead_to(flash, &it.point)) else {
             return Ok(());
         };
         let has_its_root = match fs::metadata(&mount.point) {
@@ -69,6 +73,21 @@ impl MountNote {
             None => !is_missing || is_mount_point(&mount.point) == Some(true),
         };
         (has_its_root && is_mounted).then_some(()).ok_or(FlashError::NotMounted(mount.point))
+    }
+
+    /// Whether a file that [`Self::refuse_if_unmounted`] has passed is missing, and may yet come back
+    /// with another mount. A path that the note lacks is new, since the operator has changed the config.
+    pub fn may_be_hidden(&self, flash: &Path) -> bool {
+        let Some(file) = self.file.as_ref().filter(|_| !flash.exists()) else { return false };
+        let Some(mut mounts) = read(file).ok().filter(|_| file.exists()) else { return true };
+        mounts.remove(flash).filter(|it| may_lead_to(flash, &it.point)).is_some_and(|mount| {
+            let is_covered = nearest_existing(flash).is_some_and(|real| {
+                mount_point_of(&real)
+                    .is_some_and(|it| it != mount.point && it.starts_with(&mount.point))
+            });
+            let is_in_memory = statfs(&mount.point).is_ok_and(|it| it.f_type == libc::TMPFS_MAGIC);
+            is_covered || !(mount.file_system.is_some() || mount.has(file) || is_in_memory)
+        })
     }
 
     fn unmounted_in_fstab(&self, flash: &Path) -> Option<PathBuf> {
@@ -83,19 +102,21 @@ impl MountNote {
         .find(|point| !point.exists() || is_mount_point(point) == Some(false))
     }
 
-    /// Call it before the flash takes a record.
+    /// Call it before the flash takes a record. A device leaves a note that lists nothing.
     pub fn record(&self, flash: &Path) -> io::Result<()> {
-        let Some(file) = self.file.as_ref().filter(|_| flash.is_file()) else { return Ok(()) };
+        let Some(file) = &self.file else { return Ok(()) };
         let real = flash.canonicalize()?;
-        let Some(point) = real.ancestors().skip(1).find(|it| is_mount_point(it) == Some(true))
-        else {
-            return Ok(());
+        let mount = match real.parent().filter(|_| real.is_file()).and_then(mount_point_of) {
+            Some(point) => {
+                let (root_inode, file_system) = (fs::metadata(point)?.ino(), file_system_at(point));
+                Some(Mount { point: point.into(), root_inode, file_system })
+            }
+            None if file.exists() => return Ok(()),
+            None => None,
         };
-        let (root_inode, file_system) = (fs::metadata(point)?.ino(), file_system_at(point));
-        let mount = Mount { point: point.into(), root_inode, file_system };
         let _alone = self.writing.lock().expect("a panic ends the daemon");
         let mut mounts = read(file).unwrap_or_default();
-        if mounts.insert(flash.into(), mount.clone()) == Some(mount) {
+        if mount.is_some_and(|it| mounts.insert(flash.into(), it.clone()) == Some(it)) {
             return Ok(());
         }
         write_durably(file, &mounts)
@@ -111,6 +132,10 @@ fn read(file: &Path) -> io::Result<BTreeMap<PathBuf, Mount>> {
         }
         text => Ok(serde_json::from_slice(&text?)?),
     }
+}
+
+fn mount_point_of(real: &Path) -> Option<&Path> {
+    real.ancestors().find(|it| is_mount_point(it) == Some(true))
 }
 
 /// `None` if the kernel does not say.

@@ -64,7 +64,8 @@ struct Search<'a> {
 
 impl Opener {
     /// Opens the members of this host's set. If there are none, it founds a set on the first drive.
-    pub fn find_members(&self) -> Result<Found, Error> {
+    /// `has_had_flash` is asked only if a file is missing, and nothing shows that it was deleted.
+    pub fn find_members(&self, has_had_flash: impl FnOnce() -> bool) -> Result<Found, Error> {
         let (intact, errors) = Default::default();
         let noted = self.note.read().unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot read drives.json in the state directory");
@@ -79,7 +80,7 @@ impl Opener {
         }
         match search.newest_set()? {
             Some(flash) => search.into_set(flash),
-            None => search.found_set(),
+            None => search.found_set(has_had_flash),
         }
     }
 
@@ -211,8 +212,12 @@ impl<'a> Search<'a> {
     }
 
     /// Makes a new flash id, if the host may.
-    fn found_set(mut self) -> Result<Found, Error> {
+    fn found_set(mut self, has_had_flash: impl FnOnce() -> bool) -> Result<Found, Error> {
         let paths = self.wanted_paths();
+        let hidden = Vec::from_iter(paths.iter().filter(|it| self.opener.mounts.may_be_hidden(it)));
+        if !hidden.is_empty() && self.may_change_sets() && has_had_flash() {
+            self.errors.extend(hidden.iter().map(|it| (it.into(), FlashError::MayBeHidden)));
+        }
         let is_blank = |path: &&Path| matches!(self.errors.get(*path), Some(FlashError::Blank));
         // A drive that has records goes first, since it may be the only one until the upgrade is committed.
         let founder = paths.iter().copied().min_by_key(is_blank);

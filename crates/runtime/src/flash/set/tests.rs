@@ -28,7 +28,7 @@ fn path(scratch: &Scratch) -> &Path {
 }
 
 fn members(paths: &[&Path]) -> Vec<PathBuf> {
-    opener(paths).find_members().unwrap().members.into_iter().map(|it| it.path).collect()
+    opener(paths).find_members(|| false).unwrap().members.into_iter().map(|it| it.path).collect()
 }
 
 fn join(first: &Scratch, new: &Scratch, formatting: Formatting) -> Result<Superblock, FlashError> {
@@ -49,7 +49,7 @@ fn of_several_blank_drives_a_start_formats_only_the_first_and_as_release_0_3_wou
 fn a_blank_drive_founds_no_set_while_another_is_absent() {
     let blank = Scratch::new();
     let opener = opener(&[path(&blank), ABSENT.as_ref()]);
-    let found = opener.find_members().unwrap();
+    let found = opener.find_members(|| false).unwrap();
     assert!(found.members.is_empty() && !path(&blank).exists());
     assert_eq!(found.late_drives(&opener)[0].path, Path::new(ABSENT));
 }
@@ -58,7 +58,7 @@ fn a_blank_drive_founds_no_set_while_another_is_absent() {
 fn somebody_elses_drive_stops_a_start_only_if_there_is_no_member() {
     let [ours, theirs] = [(); 2].map(|()| Scratch::new());
     fs::write(path(&theirs), "precious").unwrap();
-    let refusal = opener(&[path(&ours), path(&theirs)]).find_members().err();
+    let refusal = opener(&[path(&ours), path(&theirs)]).find_members(|| false).err();
     assert!(matches!(refusal, Some(Error::Flash { error: FlashError::Foreign, .. })));
     ours.open().unwrap();
     assert_eq!(members(&[path(&theirs), path(&ours), ABSENT.as_ref()]), [path(&ours)]);
@@ -70,7 +70,7 @@ fn two_drives_with_one_id_stop_a_start() {
     let [original, copy] = [(); 2].map(|()| Scratch::new());
     original.open().unwrap();
     fs::copy(path(&original), path(&copy)).unwrap();
-    let refusal = opener(&[path(&original), path(&copy)]).find_members().err();
+    let refusal = opener(&[path(&original), path(&copy)]).find_members(|| false).err();
     assert!(matches!(refusal, Some(Error::Flash { error: FlashError::CopyOf(_), .. })));
 }
 
@@ -113,7 +113,7 @@ fn members_with_note(state: &Path, paths: &[&Path]) -> Vec<PathBuf> {
         mounts: MountNote::new(Some(state)),
         ..opener(paths)
     };
-    opener.find_members().unwrap().members.into_iter().map(|it| it.path).collect()
+    opener.find_members(|| false).unwrap().members.into_iter().map(|it| it.path).collect()
 }
 
 #[test]
@@ -192,7 +192,7 @@ fn no_set_is_founded_while_a_member_may_be_late_at_a_removed_or_an_unlisted_path
     std::os::unix::fs::symlink(&closed, &closed).unwrap();
     let is_refused = |paths: &[&Path]| {
         let opener = Opener { note: RosterNote::new(Some(state.path())), ..opener(paths) };
-        matches!(opener.find_members(), Err(Error::Flash { path, .. }) if path == closed)
+        matches!(opener.find_members(|| false), Err(Error::Flash { path, .. }) if path == closed)
     };
     note(&closed, true, path(&blank));
     assert!(is_refused(&[path(&blank), &closed]));
@@ -229,7 +229,7 @@ fn neither_a_sandbox_nor_an_earlier_file_passes_for_a_file_system_that_is_not_mo
         let flash = point.path().join("flash");
         let opener = Opener { mounts: MountNote::new(Some(state.path())), ..opener(&[&flash]) };
         let is_used_and_ready = || {
-            let is_used = opener.find_members().is_ok_and(|it| !it.members.is_empty());
+            let is_used = opener.find_members(|| false).is_ok_and(|it| !it.members.is_empty());
             (is_used, opener.ready_flash(&opener.configured[0]).is_some())
         };
         assert!(!has_earlier_file || is_used_and_ready() == (true, true));
@@ -279,20 +279,76 @@ fn a_first_start_makes_no_file_where_fstab_has_a_file_system_that_is_not_mounted
     for (source, is_used) in [("LABEL=flash", false), ("#LABEL=flash", true)] {
         let table = format!("LABEL=root / ext4\n{source} {} xfs nofail", point.path().display());
         fs::write(&opener.mounts.fstab, table).unwrap();
-        let members = opener.find_members().unwrap().members;
+        let members = opener.find_members(|| false).unwrap().members;
         assert_eq!((!members.is_empty(), flash.exists()), (is_used, is_used));
     }
 }
 
-/// A known issue. Neither a note nor fstab says that a file system belongs there.
+/// Whether a start of a host that etcd knows has flash, and whether it has left a file at the path.
+fn known_host_starts(state: &Path, flash: &Path) -> (bool, bool) {
+    let opener = Opener { mounts: MountNote::new(Some(state)), ..opener(&[flash]) };
+    let found = opener.find_members(|| true).unwrap();
+    assert_eq!(found.late_drives(&opener).is_empty(), !found.members.is_empty());
+    (!found.members.is_empty(), flash.exists())
+}
+
 #[test]
-fn still_open_a_first_start_takes_a_file_for_blank_that_a_script_has_yet_to_mount() {
+fn a_host_that_has_had_flash_makes_a_missing_file_anew_only_if_a_note_shows_it_was_deleted() {
+    let state = tempfile::tempdir().unwrap();
+    let [flash, other] = ["flash", "other"].map(|name| state.path().join(name));
+    assert_eq!(known_host_starts(state.path(), &flash), (false, false));
+    fs::write(&flash, "").unwrap();
+    assert_eq!(known_host_starts(state.path(), &flash), (true, true));
+    fs::remove_file(&flash).unwrap();
+    assert_eq!(known_host_starts(state.path(), &flash), (true, true));
+    assert_eq!(known_host_starts(state.path(), &other), (true, true));
+}
+
+#[test]
+fn a_file_that_a_later_mount_has_covered_is_not_made_anew() {
     let [state, real, point] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-    let flash = point.path().join("flash");
+    let flash = point.path().join("tandem/flash");
+    assert_eq!(members_with_note(state.path(), &[&flash]).len(), 1);
     if !shell("mount --bind $0 $1", [real.path(), point.path()]) {
         return crate::flash::tests::skip("root");
     }
-    let of_the_last_release = members(&[&flash]).len();
+    let while_covered = known_host_starts(state.path(), &flash);
     assert!(shell("umount --lazy $1", [real.path(), point.path()]));
-    assert_eq!((of_the_last_release, members_with_note(state.path(), &[&flash]).len()), (1, 1));
+    assert_eq!(while_covered, (false, false));
+    assert_eq!(known_host_starts(state.path(), &flash), (true, true));
+}
+
+#[test]
+fn a_file_system_that_cannot_be_told_from_another_of_its_kind_proves_no_deletion() {
+    let [state, point] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let flash = point.path().join("flash");
+    if !shell("mount -t ramfs other $1", [state.path(), point.path()]) {
+        return crate::flash::tests::skip("root");
+    }
+    let mount = serde_json::json!({
+        "point": point.path(), "root_inode": fs::metadata(&point).unwrap().ino()
+    });
+    let note = serde_json::json!({ text_of(&flash): mount });
+    fs::write(state.path().join("mounts.json"), note.to_string()).unwrap();
+    let outcome = std::panic::catch_unwind(|| known_host_starts(state.path(), &flash));
+    assert!(shell("umount --lazy $1", [state.path(), point.path()]));
+    assert_eq!(outcome.ok(), Some((false, false)));
+}
+
+/// A known issue. Neither a note nor fstab says that a file system belongs there.
+#[test]
+fn still_open_a_first_start_misses_a_late_mount_if_etcd_is_empty_or_an_earlier_file_is_there() {
+    for has_earlier_file in [false, true] {
+        let [state, real, point] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let flash = point.path().join("flash");
+        assert!(!has_earlier_file || members(&[&flash]).len() == 1);
+        if !shell("mount --bind $0 $1", [real.path(), point.path()]) {
+            return crate::flash::tests::skip("root");
+        }
+        let of_the_last_release = members(&[&flash]).len();
+        assert!(shell("umount --lazy $1", [real.path(), point.path()]));
+        let opener = Opener { mounts: MountNote::new(Some(state.path())), ..opener(&[&flash]) };
+        let found = opener.find_members(|| has_earlier_file).unwrap();
+        assert_eq!((of_the_last_release, found.members.len()), (1, 1), "the bug is fixed");
+    }
 }
