@@ -225,6 +225,36 @@ fn the_removal_of_a_drive_that_has_only_just_hung_returns() -> Result<()> {
 }
 
 #[test]
+fn a_drive_that_is_removed_while_it_is_slow_to_open_stays_out() -> Result<()> {
+    let cluster = cluster(2, 2)?;
+    let (path, away) = (&paths(&cluster, "h1")?[1], spare_path(&cluster, "away"));
+    wait_for_drive(&cluster, "h1", path, Working)?;
+    cluster.stop("h1")?;
+    fs::rename(path, &away)?;
+    symlink("/dev/tandem-no-such-drive", path)?;
+    cluster.start("h1")?;
+    wait_for_drive(&cluster, "h1", path, Unused)?;
+    let count = |words| cluster.log("h1").map_or(0, |it| it.matches(words).count());
+    let outcomes = || [count("opened a drive"), count("a drive is not in use")];
+    let before = outcomes();
+
+    // An attempt to open the drive waits for this claim for seconds.
+    let claim = File::open(&away)?;
+    claim.lock()?;
+    fs::rename(&away, path)?;
+    let threads = format!("/proc/{}/task", cluster.process("h1")?.pid);
+    wait_until("an attempt to open it", || {
+        let mut all = fs::read_dir(&threads).into_iter().flatten().flatten();
+        all.any(|it| fs::read(it.path().join("comm")).is_ok_and(|name| name == b"open-flash\n"))
+    })?;
+    cluster.run(&["host", "drive", "remove", "h1", path])?;
+    claim.unlock()?;
+    wait_until("the end of that attempt", || outcomes() != before)?;
+    ensure!(outcomes()[0] == before[0], "the host has taken the drive in");
+    Ok(())
+}
+
+#[test]
 fn drives_are_recognised_at_other_paths() -> Result<()> {
     let cluster = cluster(2, 3)?;
     write(&cluster, 6, 1)?;

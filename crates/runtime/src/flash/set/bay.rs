@@ -370,6 +370,8 @@ impl Bay {
         settings.size_bytes = asked.and_then(|it| it.size_bytes).or(settings.size_bytes);
         let mut dismissed = dismissed_drives(roster, &self.dismissed);
         dismissed.retain(|_| asked.is_none());
+        let was_dismissed = asked.is_none() && is_dismissed(roster, &self.dismissed, path);
+        let mut is_blank = false;
         match self.opener.open_unless_dismissed(&settings, Purpose::Follow, dismissed) {
             Ok(drive) if drive.superblock.flash != set.flash => {
                 let theirs = drive.ledger.as_ref().map(|it| it.bound_to().or(cluster));
@@ -377,6 +379,7 @@ impl Bay {
                 asked.ok_or(FlashError::OtherSet)?;
             }
             Ok(drive) => match (drive.superblock.drive, standing(roster, &drive)) {
+                (_, Standing::New) if was_dismissed => return Err(FlashError::Removed),
                 (_, Standing::Member | Standing::New) => return self.hand_over(drive),
                 (id, Standing::Old) => return Err(FlashError::Old(id)),
                 (id, Standing::Left) => {
@@ -387,16 +390,23 @@ impl Bay {
                     self.shards.deliver(Event::DrivePath(id, text_of(path)));
                 }
             },
-            Err(FlashError::Damaged)
-                if asked.is_none() && is_dismissed(roster, &self.dismissed, path) =>
-            {
-                return Err(FlashError::Removed);
-            }
+            Err(FlashError::Damaged) if was_dismissed => return Err(FlashError::Removed),
             Err(FlashError::Damaged) => {}
-            Err(FlashError::Blank) if formatting != Formatting::Never => {}
+            Err(FlashError::Blank) if formatting != Formatting::Never => is_blank = true,
             Err(error) => return Err(error),
         }
-        self.hand_over(self.opener.open(&settings, Purpose::Join(set, formatting))?)
+        // A sick drive is slow to open, and the operator may remove it meanwhile. A blank one is its replacement.
+        let refuse_if_removed = || {
+            let may_be_removed = asked.is_none() && !is_blank && !was_dismissed;
+            match may_be_removed && is_dismissed(&self.roster_now(), &self.dismissed, path) {
+                true => Err(FlashError::Removed),
+                false => Ok(()),
+            }
+        };
+        refuse_if_removed()?;
+        let drive = self.opener.open(&settings, Purpose::Join(set, formatting))?;
+        refuse_if_removed()?;
+        self.hand_over(drive)
     }
 
     fn hand_over(&self, drive: OpenDrive) -> Result<DriveId, FlashError> {

@@ -1,0 +1,11 @@
+# A drive that was slow to open joined again after its removal
+
+A tester of the core let a host give up an absent drive, and brought that back sick, so that opening it took seconds. `host drive remove` succeeded meanwhile.
+The drive then joined under a new id and took guests' records, although the operator had been told that it could be pulled.
+
+The attempt judged the drive by the roster from before it began to open it. It now looks at the roster again before it gives the drive a new id, and before it hands the drive to the shards.
+A blank drive is exempt, since the removal is then of the one that it replaces. A drive that got its new id just before the removal stays out too.
+
+The test is `a_drive_that_is_removed_while_it_is_slow_to_open_stays_out` in `lab/e2e/tests/drives.rs`. The fix adds nothing to a guest's requests.
+
+A drive that joins before the removal has been recorded is a new drive, with an id of its own. The command prints the id of the one that it removed.
