@@ -2,8 +2,8 @@
 
 use std::process::Command;
 
-use anyhow::Result;
-use tandem_cluster::harness::{Cluster, TIMEOUT, run_tool};
+use anyhow::{Result, ensure};
+use tandem_cluster::harness::{Cluster, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
 
 #[test]
@@ -27,4 +27,25 @@ fn a_read_only_disk_refuses_old_and_new_clients_writes_wherever_it_moves() -> Re
 
     cluster.run(&["disk", "set", "vm", "--read-only=false"])?;
     Ok(Client::connect(&address, TIMEOUT)?.write(0, &[9; 512])?)
+}
+
+#[test]
+fn it_waits_for_an_owner_that_has_not_heard_of_its_detach() -> Result<()> {
+    let cluster =
+        Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("32M").netns().up()?;
+    cluster.create_disk("vm", "16M")?;
+    let mut client = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    client.write(0, &[7; 512])?;
+    // Without the array, no other host can end h1's epoch.
+    cluster.cut(&["h1"], &["etcd"])?;
+    cluster.cut(&["array"], &["h2", "h3"])?;
+    wait_for("the attachment to end", || {
+        cluster.refusal(&["disk", "detach", "vm", "--force", "--timeout", "8s"])?;
+        let shown: serde_json::Value = cluster.json(&["disk", "show", "vm"])?;
+        ensure!(shown["attached_to"].is_null(), "{shown}");
+        Ok(())
+    })?;
+    cluster.refusal(&["disk", "set", "vm", "--read-only", "--timeout", "5s"])?;
+    cluster.heal()?;
+    cluster.run(&["disk", "set", "vm", "--read-only"]).map(drop)
 }

@@ -58,8 +58,8 @@ impl Operator {
                 let entry = self.entry(&spec.name).await?;
                 let mut fleet = self.with_retries(|| self.registry.fleet()).await?;
                 fleet.retain(|_, it| it.live || (spec.is_read_only && !it.record.is_retired()));
-                // An owner that has been forced out takes writes until its epoch has ended.
-                let owner = entry.attachment.and(entry.owner).map(|it| it.host);
+                // An owner that has been forced out or detached takes writes until its epoch has ended.
+                let owner = entry.owner.map(|it| it.host);
                 let rights = entry.attachment.into_iter().chain(entry.migration);
                 let mut hosts = rights.map(|it| it.host).chain(owner);
                 Ok(hosts.find(|it| fleet.contains_key(it) && !told.contains(it)))
