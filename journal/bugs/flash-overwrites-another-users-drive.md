@@ -74,3 +74,7 @@ gzip, xz, Zstandard, bzip2, zip, SquashFS and OpenSSL's encrypted files now have
 
 What remains is 20 KiB or less with no known signature, such as a raw key or plain dm-crypt, and the script now shows that. No rule on the drive's bytes can spare it: the same bytes arise from rot, which must cost nothing.
 Going on with the drive but leaving those bytes alone was considered. They cover the first superblock, which would then never be mended, so the next rot at the other end would cost the drive.
+
+Leaving such a drive out until `host drive add` was then tried, by refusing any dense data in its first sector. `noise_in_any_one_page_costs_nothing` and `flash_stops_counting_exactly_when…` failed, and rightly.
+One garbled sector would cost a host its whole drive, where today either superblock is enough. If the other copy were lost as well, the disk would wait for an operator with all of its records intact.
+A host with one drive would run without flash, and such a run cannot take `host drive add`. That is a common fault made worse, to spare data on a drive that the config still gives to Tandem, so the change was undone.
