@@ -187,6 +187,57 @@ fn an_owners_own_changes_do_not_pass_for_a_roll_back_even_if_it_knows_of_no_samp
     assert!(!has_gone_back(&mut host, own));
 }
 
+fn trim(offset: u64, len: u64) -> ArrayOp {
+    ArrayOp::Zero { offset, len, unmap: true, durable: false }
+}
+
+/// Makes an image without a stamp, which has data in its first 64 blocks and a snapshot of that.
+fn owner_of_an_image_with_a_snapshot(ceph: &Ceph) -> (Host, Token) {
+    ceph.create_image("vm", DISK_BYTES).unwrap();
+    let (mut host, _) = host_on(&add(ceph, "vm"));
+    let own = log_in(&mut host, 1);
+    host.run(own, write(0, 1, 64 * 4096)).unwrap();
+    write_superblock(&mut host, own);
+    ceph.run("rbd snap create vm@old").unwrap();
+    (host, own)
+}
+
+/// The owner stops, with no further superblock. Its successor must find nothing amiss, until the roll-back.
+fn only_a_roll_back_is_taken_for_one(ceph: &Ceph, mut host: Host) {
+    let own = log_in(&mut host, 10);
+    assert!(!has_gone_back(&mut host, own));
+    stamp_under(ceph, "vm", &mut host, own, 0);
+    ceph.run("rbd snap rollback vm@old").unwrap();
+    let own = log_in(&mut host, 11);
+    assert!(has_gone_back(&mut host, own));
+}
+
+#[test]
+fn a_roll_back_that_undoes_only_a_trim_is_noticed_however_much_is_trimmed_in_vain() {
+    let ceph = Ceph::start().unwrap();
+    let (mut host, own) = owner_of_an_image_with_a_snapshot(&ceph);
+    host.run(own, trim(8 * 4096, 4096)).unwrap();
+    for block in [8].into_iter().chain(100..120) {
+        write_superblock(&mut host, own);
+        host.run(own, trim(block * 4096, 4096)).unwrap();
+    }
+    only_a_roll_back_is_taken_for_one(&ceph, host);
+}
+
+#[test]
+fn a_roll_back_is_noticed_although_the_owner_died_after_it_had_overwritten_every_sample() {
+    let ceph = Ceph::start().unwrap();
+    let (mut host, own) = owner_of_an_image_with_a_snapshot(&ceph);
+    (0..64).for_each(|block| drop(host.run(own, write(block * 4096, 2, 4096)).unwrap()));
+    write_superblock(&mut host, own);
+    // Two owners in a row write no superblock.
+    for (epoch, byte) in [(2, 3), (3, 4)] {
+        let own = log_in(&mut host, epoch);
+        host.run(own, write(0, byte, 64 * 4096)).unwrap();
+    }
+    only_a_roll_back_is_taken_for_one(&ceph, host);
+}
+
 #[test]
 fn a_roll_back_that_has_not_reached_the_stamp_is_noticed_without_its_lock() {
     let ceph = Ceph::start().unwrap();

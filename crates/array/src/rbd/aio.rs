@@ -17,7 +17,7 @@ use super::client::{Client, Image};
 use super::fault::{Fault, unless_missing};
 use super::library::{self, Callback, Handle, Librbd};
 
-const MAX_ATTRIBUTE_BYTES: usize = 512;
+pub(super) const MAX_ATTRIBUTE_BYTES: usize = 2048;
 
 /// A write to an image that has been started, and goes on whether or not this is polled.
 pub(super) type Change = BoxFuture<'static, Result<(), Fault>>;

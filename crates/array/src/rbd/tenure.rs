@@ -20,7 +20,7 @@ use super::fault::Fault;
 use super::fence::{self, Record};
 use super::full::{ASK_EVERY, WhenFull, Writer, may_fail_a_trim};
 use super::open_image::{Held, OpenImage};
-use super::samples::Samples;
+use super::samples::{Edit, Samples};
 use super::spare::{SPARE_BYTES, SpareStamp};
 use super::{bans, image_lock, threads};
 
@@ -236,8 +236,8 @@ impl Tenure {
     }
 
     async fn write(&self, offset: u64, data: Bytes, is_durable: bool) -> Result<(), Fault> {
-        let change = (offset..offset + data.len() as u64, Some(&*data));
-        self.change_image(change, (false, is_durable), |it| it.write(offset, data.clone())).await
+        let edit = Edit { bytes: offset..offset + data.len() as u64, data: Some(&data) };
+        self.change_image(edit, (false, is_durable), |it| it.write(offset, data.clone())).await
     }
 
     async fn zero(
@@ -247,22 +247,22 @@ impl Tenure {
         unmap: bool,
         is_durable: bool,
     ) -> Result<(), Fault> {
-        let change = (offset..offset + len as u64, None);
-        self.change_image(change, (unmap, is_durable), |it| it.zero(offset, len, unmap)).await
+        let edit = Edit { bytes: offset..offset + len as u64, data: None };
+        self.change_image(edit, (unmap, is_durable), |it| it.zero(offset, len, unmap)).await
     }
 
     /// A guest reads what a durable write covers from the image, and must not see that change once the write
     /// has failed. It reads what destage writes from flash.
     async fn change_image(
         &self,
-        (bytes, data): (Range<u64>, Option<&[u8]>),
+        edit: Edit<'_>,
         (is_trim, is_durable): (bool, bool),
         start: impl FnOnce(&Image) -> Change,
     ) -> Result<(), Fault> {
-        let hidden = if is_durable { bytes.clone() } else { 0..0 };
+        let hidden = if is_durable { edit.bytes.clone() } else { 0..0 };
         let sent = self.writer.send(&self.open, (is_trim, hidden), start);
-        let disks_data = data.filter(|_| bytes.start < self.journal_offset);
-        self.samples.around(&self.open, (bytes, disks_data), sent).await
+        let is_in_disk = edit.bytes.start < self.journal_offset;
+        self.samples.around(&self.open, (edit, is_in_disk), sent).await
     }
 
     /// A call that a full pool held back would hold up the image's reads.
