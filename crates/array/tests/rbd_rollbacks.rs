@@ -239,6 +239,32 @@ fn a_roll_back_is_noticed_although_the_owner_died_after_it_had_overwritten_every
 }
 
 #[test]
+fn a_roll_back_to_before_a_resize_is_noticed_although_the_last_writes_were_in_the_new_space() {
+    let ceph = Ceph::start().unwrap();
+    let old_bytes = DISK_BYTES / 2;
+    std::fs::write(ceph.conf().with_file_name("old"), vec![1; old_bytes as usize]).unwrap();
+    ceph.run("rbd import old vm").unwrap();
+    ceph.run("rbd snap create vm@old").unwrap();
+    ceph.run(&format!("rbd resize vm --size {DISK_BYTES}B")).unwrap();
+    let volume = add(&ceph, "vm");
+    let (mut host, _) = host_on(&volume);
+    let own = log_in(&mut host, 1);
+    // The lowest writes change nothing, like those from before the snapshot.
+    let lowest = (0..12).map(|block| write(block * 4096, 1, 4096));
+    let latest = (0..30).map(|block| write(old_bytes + block * 4096, 2, 4096));
+    for request in lowest.chain([write(old_bytes / 2, 2, 4096)]).chain(latest) {
+        host.run(own, request).unwrap();
+    }
+    stamp_under(&ceph, "vm", &mut host, own, 1);
+
+    ceph.run("rbd snap rollback vm@old").unwrap();
+    let admin = ArrayAdmin::new(ClientOptions::default());
+    block_on(admin.check_size(&volume, DISK_BYTES, true)).unwrap();
+    let own = log_in(&mut host, 2);
+    assert!(has_gone_back(&mut host, own));
+}
+
+#[test]
 fn a_roll_back_that_has_not_reached_the_stamp_is_noticed_without_its_lock() {
     let ceph = Ceph::start().unwrap();
     ceph.create_image("vm", 2 * DISK_BYTES).unwrap();

@@ -1,9 +1,10 @@
 //! Attaching and draining.
 
 use serde::de::DeserializeOwned;
+use tandem_array::AdminError;
 use tandem_log::{Epoch, HostId};
 use tandem_protocol::recovery::VolumeFacts;
-use tandem_protocol::{Decisions, Entry, Token};
+use tandem_protocol::{Decisions, DiskSpec, Entry, Token};
 use tandem_registry::Disk;
 use tokio::time::{sleep, timeout};
 
@@ -38,9 +39,7 @@ impl Operator {
                 return Ok(ask_the_owner(entry));
             }
             let Some(facts) = self.confirm_at_rest(disk).await? else { return Ok(Step::Wait) };
-            // A disk at rest has no owner to notice that its volume has gone back in time.
-            facts.superblock.check_stamp(entry, entry.stamp).map_err(Error::Unusable)?;
-            Ok(Step::Done)
+            check_is_whole(&facts, entry).map(|()| Step::Done)
         };
         self.route_to_owner(name, Verb::Drain, Overrides::default(), route).await
     }
@@ -226,6 +225,20 @@ impl Operator {
 /// Whether the disk has had an attachment that was neither the attachment nor the intent in `found`.
 pub(super) fn has_changed_hands(found: &Entry, now: &Entry) -> bool {
     now.attachment.map_or(now.generation, |right| right.generation) > found.generation
+}
+
+/// Refuses a volume that has gone back in time, or an image that has lost its end. A disk at rest has no owner to
+/// notice either.
+pub(super) fn check_is_whole(facts: &VolumeFacts, entry: &Entry) -> Result<()> {
+    facts.superblock.check_stamp(entry, entry.stamp).map_err(Error::Unusable)?;
+    if facts.keeps_journal_apart && facts.size_bytes < entry.spec.journal_end() {
+        let DiskSpec { name, size_bytes, .. } = &entry.spec;
+        return Err(Error::Volume(AdminError::Refused(format!(
+            "its image has been rolled back or made smaller than its disk, whose end is lost: restore it, or run \
+             `tandem disk resize {name} --size {size_bytes}` to go on with zeros there"
+        ))));
+    }
+    Ok(())
 }
 
 /// Whether a volume that has been fenced shows no fence, and so bears nothing out. A LUN that has forgotten

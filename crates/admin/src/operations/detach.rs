@@ -9,6 +9,7 @@ use tandem_registry::Disk;
 
 use super::Operator;
 use super::attachment::ask_the_owner;
+use super::attachment::check_is_whole;
 use super::owner_routing::Step;
 use crate::Error;
 use crate::api::{Overrides, Verb};
@@ -29,8 +30,7 @@ impl Operator {
         let (volume, asked) = (RefCell::new(Ok(())), Cell::new(None));
         let is_confirmed = async |disk: &Disk| -> Result<bool> {
             let (facts, entry) = (self.confirm_at_rest(disk).await?, &disk.entry);
-            let stamp = facts.map(|it| it.superblock.check_stamp(entry, entry.stamp));
-            Ok(stamp.map(|it| volume.replace(it)).is_some())
+            Ok(facts.map(|it| volume.replace(check_is_whole(&it, entry))).is_some())
         };
         let silent = RefCell::new(BTreeSet::new());
         let route = async |disk: &Disk| {
@@ -97,6 +97,6 @@ impl Operator {
             error = pass_over => return error,
         };
         // The attachment has ended all the same, as it must before a restore.
-        volume.into_inner().map_err(Error::Unusable)
+        volume.into_inner()
     }
 }

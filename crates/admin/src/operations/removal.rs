@@ -8,7 +8,7 @@ use tandem_registry::{Disk, Label};
 use tokio::time::timeout;
 
 use super::array::ARRAY_LAST_CALL;
-use super::attachment::has_lost_its_fence;
+use super::attachment::{check_is_whole, has_lost_its_fence};
 use super::{Operator, TIMEOUT};
 use crate::Error;
 use crate::error::Result;
@@ -77,8 +77,7 @@ impl Operator {
                 }
                 // Only the entry shows that the volume lacks acknowledged writes.
                 if has_answered {
-                    let stamp = facts.superblock.check_stamp(&disk.entry, disk.entry.stamp);
-                    stamp.map_err(Error::Unusable)?;
+                    check_is_whole(&facts, &disk.entry)?;
                 }
             }
             if !keep_fence && disk.entry.check_counts().is_err() {

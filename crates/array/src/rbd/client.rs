@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use super::fault::{Fault, unless_missing};
 use super::full::{FullPools, WhenFull};
 use super::groups::Visits;
-use super::library::{self, Handle, Librbd, Setting, Watcher};
+use super::library::{self, Handle, Librbd, Setting, Snapshot, Watcher};
 use super::trial;
 use super::uri::RbdImage;
 
@@ -464,6 +464,24 @@ impl Image {
                 "it or its pool overrides {name}: run `rbd config image set POOL/IMAGE {name} {value}`"
             )))
         })
+    }
+
+    /// The size that it had at each of its snapshots.
+    pub(super) fn snapshot_sizes(&self) -> Result<Vec<u64>, Fault> {
+        let (api, mut count) = (self.client.api, 1);
+        loop {
+            let mut all = vec![Snapshot { id: 0, size_bytes: 0, name: null_mut() }; count as usize];
+            // SAFETY: there is room for `count` of them. If that is too few, it says how many it needs.
+            let code = unsafe { (api.rbd_snap_list)(self.handle, all.as_mut_ptr(), &mut count) };
+            let listed = match Fault::check("list the image's snapshots", code) {
+                Err(fault) if fault.is(Errno::RANGE) => continue,
+                listed => listed?,
+            };
+            let sizes = all[..listed].iter().map(|it| it.size_bytes).collect();
+            // SAFETY: on success it has ended the list with an entry that has no name.
+            unsafe { (api.rbd_snap_list_end)(all.as_mut_ptr()) };
+            return Ok(sizes);
+        }
     }
 
     /// The addresses of the clients that have it open for writing.

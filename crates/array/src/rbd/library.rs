@@ -36,6 +36,15 @@ pub(super) struct Watcher {
     pub cookie: u64,
 }
 
+/// `rbd_snap_info_t`.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub(super) struct Snapshot {
+    pub id: u64,
+    pub size_bytes: u64,
+    pub name: *mut c_char,
+}
+
 /// `rados_object_list_item`: three lengths and three strings, of which we read none.
 pub(super) type Listed = [usize; 6];
 
@@ -101,6 +110,8 @@ library! {
     rbd_config_image_list_cleanup(*mut Setting, c_int);
     rbd_watchers_list(Handle, *mut Watcher, *mut usize) -> c_int;
     rbd_watchers_list_cleanup(*mut Watcher, usize);
+    rbd_snap_list(Handle, *mut Snapshot, *mut c_int) -> c_int;
+    rbd_snap_list_end(*mut Snapshot);
     rbd_lock_acquire(Handle, c_int) -> c_int;
     rbd_is_exclusive_lock_owner(Handle, *mut c_int) -> c_int;
     rbd_resize2(Handle, u64, bool, Progress, *mut c_void) -> c_int;
@@ -133,6 +144,8 @@ mod tests {
             ("offsetof(rbd_config_option_t, name)", offset_of!(Setting, name)),
             ("offsetof(rbd_config_option_t, value)", offset_of!(Setting, value)),
             ("sizeof(rados_object_list_item)", size_of::<Listed>()),
+            ("sizeof(rbd_snap_info_t)", size_of::<Snapshot>()),
+            ("offsetof(rbd_snap_info_t, size)", offset_of!(Snapshot, size_bytes)),
             ("sizeof(rbd_image_watcher_t)", size_of::<Watcher>()),
             ("offsetof(rbd_image_watcher_t, addr)", offset_of!(Watcher, address)),
         ];

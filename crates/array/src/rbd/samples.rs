@@ -10,7 +10,7 @@
 //! fence. A taker puts its own token on them in the operation that moves the fence.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 use std::ops::Range;
 
@@ -28,8 +28,10 @@ use crate::journal_area::is_zeros;
 const MAX_DATA_SAMPLES: usize = 12;
 /// Samples of zeros are counted apart, since a snapshot often has zeros there too.
 const MAX_ZERO_SAMPLES: usize = 4;
+/// How many earlier sizes of the image have a sample of their own.
+const MAX_CUTS: usize = 8;
 /// So many fit in an attribute that is read in one call, even if each has [`MAX_CHECKSUMS`].
-const MAX_SAMPLES: usize = MAX_DATA_SAMPLES + MAX_ZERO_SAMPLES;
+const MAX_SAMPLES: usize = MAX_DATA_SAMPLES + MAX_ZERO_SAMPLES + MAX_CUTS;
 const MAX_CHECKSUMS: usize = 4;
 const MAX_SAMPLE_BYTES: usize = 4096;
 const SECTOR: usize = SECTOR_BYTES as usize;
@@ -158,6 +160,14 @@ impl Samples {
         Ok(Self { recent, stored: stored.into(), has_gone_back: has_gone_back.into() })
     }
 
+    /// A roll-back to a snapshot from before a resize cuts off the samples past that snapshot's size, as a mere
+    /// shrink does. So from now on, the latest write below each such size keeps its sample.
+    pub(super) fn cover(&self, snapshot_sizes: Vec<u64>, disk_bytes: u64) {
+        let sizes = BTreeSet::from_iter(snapshot_sizes);
+        self.recent.borrow_mut().cuts =
+            sizes.range(..disk_bytes).rev().take(MAX_CUTS).copied().collect();
+    }
+
     pub(super) fn has_gone_back(&self) -> bool {
         self.has_gone_back.get()
     }
@@ -230,6 +240,8 @@ async fn zeros_if_it_has_data(open: &OpenImage, bytes: Range<u64>) -> Option<Sam
 #[derive(Default)]
 struct Recent {
     samples: Vec<Sample>,
+    /// The sizes to which a roll-back can cut the image.
+    cuts: Vec<u64>,
     /// The changes that have not ended, each with whether another has overlapped it.
     changes: HashMap<u64, (Range<u64>, bool)>,
     last_id: u64,
@@ -269,7 +281,11 @@ impl Recent {
             self.samples.extend(sample);
         }
         let all = &self.samples;
-        let (zeros, data): (Vec<_>, Vec<_>) = (0..all.len()).partition(|n| all[*n].is_of_zeros());
+        let (zeros, mut data): (Vec<_>, Vec<_>) =
+            (0..all.len()).partition(|n| all[*n].is_of_zeros());
+        let latest_below = |cut: &u64| data.iter().copied().rfind(|n| all[*n].bytes().end <= *cut);
+        let spared = Vec::from_iter(self.cuts.iter().filter_map(latest_below));
+        data.retain(|n| !spared.contains(n));
         if zeros.len() > MAX_ZERO_SAMPLES {
             self.samples.remove(zeros[0]);
         } else if data.len() > MAX_DATA_SAMPLES {

@@ -95,6 +95,8 @@ impl Tenure {
         let waits_for_room = !taken.inspect_err(|fault| status.seat.note(fault))?;
         let spare = SpareStamp::load(connection, journal_offset, has_spare).await?;
         let samples = tenure.watched(Samples::load(connection, journal_offset, token)).await?;
+        samples
+            .cover(tenure.watched(tenure.open.call(Image::snapshot_sizes)).await?, journal_offset);
         let (client, seat) = (connection.objects.client.clone(), status.seat.clone());
         let id = status.id.clone();
         threads::spawn(move || {

@@ -287,6 +287,21 @@ fn the_roll_back_of_an_image_with_room_past_its_disk_stops_that_disk() -> Result
 }
 
 #[test]
+fn no_command_calls_an_image_complete_that_is_smaller_than_its_disk() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().hosts(2).flash_size("64M").up()?);
+    cluster.run(&["disk", "add", "vm", "--volume", &ceph.create_image("vm", 16 << 20)?])?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(12 << 20, &[1; 4096])?;
+    cluster.force_detach("vm")?;
+    wait_for("a shrink", || ceph.run("rbd resize vm --size 8M --allow-shrink"))?;
+    for verb in ["drain", "detach", "remove"] {
+        let refusal = cluster.refusal(&["disk", verb, "vm"])?;
+        assert!(refusal.contains("`tandem disk resize vm --size 16777216`"), "{verb}: {refusal}");
+    }
+    cluster.run(&["disk", "resize", "vm", "--size", "16777216"])?;
+    cluster.run(&["disk", "remove", "vm"]).map(drop)
+}
+
+#[test]
 fn an_earlier_disks_stamp_does_not_grow_the_image_of_the_next() -> Result<()> {
     let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
     let uri = ceph.create_image("vm", 9 << 20)?;
