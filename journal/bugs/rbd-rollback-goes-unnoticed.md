@@ -112,5 +112,22 @@ Tests: `the_roll_back_of_an_image_without_a_stamp_is_noticed_until_it_is_accepte
 
 Cost: a login, and so a migration's switch-over, reads an attribute twice and up to twelve blocks at once, and waits for their OSDs. A write of the superblock that follows new data writes an attribute first. None of that was timed.
 
-What is left: on an image without a stamp, a roll-back that changes no sampled byte. It may undo only trims, or follow an owner of an earlier release, or one that died after it had overwritten all of its samples. The script shows the first.
-Samples of trims would push out the useful ones, since most trimmed space is zeros in the snapshot too.
+## Trims, and an owner that dies without samples
+
+A second reader of the known issues proposed both.
+
+**Trims have four samples of their own,** so they push out no write's. A trim first reads 4 KiB, where it meets the latest sample or else at its start, and is sampled only if that had data.
+A later trim leaves a sample of zeros alone, since it stays true. So a repeated `fstrim` neither withdraws the evidence nor replaces it with space that was always empty.
+
+**The latest sample is not withdrawn before an overwrite.** It shrinks to its first sector, and gains the checksum that the sector will have. librbd never splits a sector, so the image has one or the other whenever the owner dies.
+After four checksums it gives way to the latest write that has succeeded. A write of the superblock no longer replaces the stored samples with none.
+
+Tests: `a_roll_back_that_undoes_only_a_trim_is_noticed…` and `a_roll_back_is_noticed_although_the_owner_died…` in `crates/array/tests/rbd_rollbacks.rs`.
+`every_stored_sample_is_true_whenever_its_owner_dies` in `rbd/samples.rs` looks for false alarms among torn, failed and overlapping writes.
+
+Cost: each trim or zeroing of an image waits for one more read. Overwrites of the latest sample can write the attribute three more times between two superblocks. Neither was timed.
+
+## What is left
+
+On an image without a stamp, a roll-back that changes no sampled byte goes unnoticed. It may undo only bytes past the first 4 KiB of a write or a trim, or follow an owner of an earlier release. The script shows the first.
+A checksum of all of each write would take a login a read of that size for each sample, and would still miss a snapshot that happens to have the sampled bytes. Only a stamp shows every roll-back.
