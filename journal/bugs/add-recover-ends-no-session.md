@@ -30,3 +30,13 @@ The test is `a_lun_stays_reserved_while_its_disk_is_added_again_without_one_of_i
 ## What is left
 
 Nothing records such a session, so nothing ends it. Its write can land if it is held until the recovered disk has been removed, or its LUN mapped anew.
+
+`lab/known-issues/held_write_outlasts_a_recovered_disk.py` shows that on LIO, for a portal that was left out. A unit attention failed the held write until a new `disk add` through that portal had taken it.
+With both portals given to `disk add --recover`, nothing landed. These remedies were weighed, and not built:
+
+| remedy | what stands in its way |
+| --- | --- |
+| Record the portals in the superblock | It needs a new field in a slot of fixed size, for addresses of any length. It does nothing for a superblock of 0.4.0, or for a host that the superblock does not name. |
+| Ask the target for its portals | The answer has addresses that the operator never gave, and lacks a proxy's or a second target's. One that cannot be reached would refuse every recovery. |
+| Ask the LUN for its registered sessions, with READ FULL STATUS | A former owner that has been preempted is no longer among them. |
+| List an unknown host, so that `disk remove` needs `disk vouch` | It ends no session, so the write still lands on a LUN that is mapped anew. |
