@@ -14,11 +14,25 @@ The guest's own writes leave the volume's ticket void, and only this release's r
 
 A definition without a ticket is saved and checked under a fixed one. That mends the first way.
 
+The hook also leaves an empty file beside each managed save that it sees (`libvirt/suspension.rs`). A managed save without one was made under 0.4.0, or with no hook, and is resumed unchecked, as it was then. That mends the second way.
+A mark in the definition would not do: it tells who started a run, and a run that 0.4.0 started may end in a save that this hook reports and must check.
+
 ## Test
 
-`a_guest_without_a_ticket_is_checked_and_its_resume_uses_up_the_save` in `lab/e2e/tests/guests/nova.rs`.
+`a_guest_without_a_ticket_is_checked_and_its_resume_uses_up_the_save` and `a_guest_that_was_suspended_before_this_hook_resumes_and_is_checked_from_then_on` in `lab/e2e/tests/guests/nova.rs`.
+
+## Cost
+
+A tool's write between a suspend under 0.4.0 and its resume goes unnoticed, even if it comes after the upgrade. Nothing records when a void ticket's disk was last written.
+The same holds if a host loses power after libvirt has written a managed save and before it calls the hook.
 
 ## What is left
 
-The other two ways, which `lab/known-issues/novas_resume_is_refused_unwritten.py` shows. `disk attach --resume` lets the guest in.
-A void ticket does not say who wrote, so passing it would bring back [the overwrite](restored-guest-at-printed-address-overwrites.md#novas-guests). Giving each volume the definition's ticket while the guest runs has not been tried.
+etcd is away at the suspend, and the guest has booted or hot-plugged the volume since that last had a ticket. `lab/known-issues/novas_resume_is_refused_unwritten.py` shows it, and `disk attach --resume` lets the guest in.
+A guest that has arrived or resumed holds its volumes' tickets, and is not affected.
+
+| weighed | why not |
+| --- | --- |
+| Pass a void ticket if the report failed. | It does not say who wrote, so that brings back [the overwrite](restored-guest-at-printed-address-overwrites.md#novas-guests). |
+| Report the suspend once etcd is back. | A tool needs no etcd to write to a volume whose ticket is void. |
+| Give each volume a ticket at a boot. | A hard reboot during an outage of etcd could then not write, which is likelier than a suspend. It would also miss a hot-plugged volume. |

@@ -16,6 +16,7 @@ mod nova;
 mod origin;
 mod snapshots;
 mod sockets;
+mod suspension;
 mod ticket;
 mod unplugged;
 

@@ -18,7 +18,7 @@ use tandem_protocol::{LastRun, QemuId, Resumption, Ticket};
 use super::disks::{TIDYING_LIMIT, admit_incoming};
 use super::domain::Domain;
 use super::ending::Ending;
-use super::{snapshots, ticket};
+use super::{snapshots, suspension, ticket};
 use crate::global::Global;
 use crate::operate::act_as_host;
 
@@ -46,6 +46,7 @@ pub fn follow(
     operation: &str,
 ) -> Result<()> {
     let (volumes, guest) = (domain.volumes_in(socket_dir), &domain.name);
+    let mut noted = Ok(());
     let now = match operation {
         _ if volumes.is_empty() => return Ok(()),
         "restore" => Moment::Restoring,
@@ -53,10 +54,14 @@ pub fn follow(
         "started" if Qemu::all_named(guest).iter().any(|it| it.is_incoming) => {
             Moment::Started(GuestRun::ticket_of(socket_dir, guest).unwrap_or_else(ticket::new))
         }
-        "release" => match Ending::of(guest) {
-            ending @ (Ending::Saved | Ending::Migrated | Ending::Stopped) => Moment::Gone(ending),
-            _ => return Ok(()),
-        },
+        "release" => {
+            let ending = Ending::of(guest);
+            noted = suspension::note_end(guest, ending).context("cannot mark the managed save");
+            match ending {
+                Ending::Saved | Ending::Migrated | Ending::Stopped => Moment::Gone(ending),
+                Ending::Failed | Ending::Unknown => return noted,
+            }
+        }
         _ => return Ok(()),
     };
     let follow_one = async |operator: &Operator, address: &str, now: Moment| {
@@ -71,7 +76,9 @@ pub fn follow(
         match (now, domain.ticket.unwrap_or(FIRST_RUN)) {
             (Moment::Restoring, ticket) => {
                 let ticket = Some(ticket).filter(|it| !snapshots::may_be_snapshot(guest, *it));
-                entry.may_be_restored(last(ticket)).map_err(Error::Unusable)?;
+                if !suspension::is_unseen(guest) {
+                    entry.may_be_restored(last(ticket)).map_err(Error::Unusable)?;
+                }
                 admit_incoming(operator, &entry, here).await?;
             }
             (Moment::Started(ticket), _) if to == Some(here) || present.is_some() => {
@@ -104,5 +111,5 @@ pub fn follow(
         // If this fails, the guest's first write to each volume does the same.
         follow(Moment::Admitted(ticket)).ok();
     }
-    Ok(())
+    noted
 }

@@ -66,6 +66,35 @@ fn a_guest_without_a_ticket_is_checked_and_its_resume_uses_up_the_save() -> Resu
 }
 
 #[test]
+fn a_guest_that_was_suspended_before_this_hook_resumes_and_is_checked_from_then_on() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let (h1, address) = (Libvirtd::start(&cluster, "h1")?, cluster.attach(DISK, "h1")?);
+    start_paused(&h1, &Image::build(cluster.dir())?, &address)?;
+    let stored = cluster.dir().join("stored.xml");
+    fs::write(&stored, h1.virsh("dumpxml example --inactive")?)?;
+    h1.virsh(&format!("define {}", stored.display()))?;
+    // The boot voids the ticket that the volume has had.
+    for line in ["managedsave example", "start example", "destroy example", "start example"] {
+        h1.virsh(line)?;
+    }
+    h1.expect_work()?;
+
+    let hook = h1.path_of("/etc/libvirt/hooks/qemu.d/tandem");
+    let script = fs::read(&hook)?;
+    fs::write(&hook, "#!/bin/sh\n")?;
+    h1.virsh("managedsave example")?;
+    fs::write(&hook, script)?;
+    h1.virsh("start example")?;
+    h1.expect_work()?;
+
+    h1.virsh("managedsave example")?;
+    Client::connect(&address.nbd, TIMEOUT)?.write(100 << 20, &[1; 512])?;
+    let refusal = h1.virsh("start example").err().context("it resumed over a tool's write")?;
+    ensure!(format!("{refusal:#}").contains("present guest"), "{refusal:#}");
+    Ok(())
+}
+
+#[test]
 fn an_evacuated_guest_is_suspended_and_resumed_while_its_old_host_stays_dead() -> Result<()> {
     let cluster = cluster_with_disk()?;
     let h2 = Libvirtd::start(&cluster, "h2")?;
