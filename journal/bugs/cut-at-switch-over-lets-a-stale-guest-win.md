@@ -115,10 +115,26 @@ It handed over at once, since it could not know that the migration was libvirt's
 Sending the destination's revision would have made a rightful guest wait until the source had etcd again. The test is `a_source_without_etcd_hands_over_only_if_its_guest_has_left`.
 Each disk is told only when the copy asks for it, so a write to another disk before then goes unnoticed.
 
+## The fifth fix: the source watches its guest
+
+The source learned of the switch-over only when the copy first asked for a disk. An idle NBD copy could wait until the source had died, and then overwrite its writes (6 acknowledged, 2 on disk).
+A second reader of this file suggested asking libvirt from the arrival's announcement on, and a script then showed the loss.
+
+While the entry awaits a run at the destination, the source now asks each second whether its guest has *stayed*: libvirt has no job for it, and it runs. The source then ends the migration (`WatchMigratingGuest`).
+
+- The destination's hook announces the run inside the source's job, so "no job" means that this migration is over. The job is asked for before the state, since a good migration's job ends too.
+- It is a question of its own. An answer of "running" or "paused" from before the copy asked must not pass for one from after.
+- A guest that has never been paused has no copy, and is asked nothing that takes QEMU's monitor.
+
+The tests are `a_stale_copy_that_never_asked_takes_the_disk_of_a_dead_source` in the simulator, and `a_source_whose_guest_runs_on_ends_the_migration_although_the_copy_never_asks` with a real libvirtd.
+`a_guest_that_was_once_paused_keeps_its_migration_for_as_long_as_libvirt_does` holds the other side.
+
+The cost is a run of `virsh` each second for each migrating disk, or two if the guest has ever been paused. A cancelled migration of such a guest also ends the disk's, so a printed address must be prepared again.
+
 ## What is left, and why
 
-The source learns of the switch-over only when the copy first asks for a disk. Until then, a resumed guest's writes look like those of a guest that is still being sent. So the copy gets the disk if it asks only after
-the source has lost its lease, or after the resumed guest has unplugged the disk or ended unreported. The destination then sees what it would see if the source's host or hook had died just after a good switch-over, which must need no operator.
-Keeping every refusal in the entry would not help there, since there has been none. It would also make that operator necessary, because every NBD guest is refused until libvirt has answered.
+The source needs about a second, libvirt's answer and etcd to end the migration. The copy still gets the disk if the source dies first, or if the resumed guest unplugs the disk or ends unreported before libvirt has answered.
+`lab/known-issues/unwatched_source_loses_to_its_copy.py` shows it with a silent libvirt. The destination then sees what it would see if the source's host or hook had died just after a good switch-over, which must need no operator.
+Holding the source's writes until libvirt has answered would not help: they look like those of a guest that is still being sent.
 
 A rightful guest's first write waits for `migrate --finish` if the operator has destroyed a source's paused copy before then. libvirt no longer knows whether that copy had run.

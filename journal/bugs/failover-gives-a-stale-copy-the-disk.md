@@ -24,5 +24,5 @@ None.
 
 ## What is left
 
-The migration stays on record if the source's guest was paused, or its libvirt was silent, from the copy's arrival until the source's death. A fail-over still gives that copy the disk.
+The migration stays on record if the source's guest was paused, or its libvirt was silent, from the switch-over until the source's death. A fail-over still gives that copy the disk.
 The destination could give the disk a new attachment if it has been refused for 5 s. That was not tried.

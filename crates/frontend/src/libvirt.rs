@@ -4,10 +4,12 @@
 
 use std::process::{Command, Stdio};
 
-use tandem_protocol::GuestState;
+use tandem_protocol::{GuestState, Question};
 
 use crate::address::label;
 use crate::qemu::Qemu;
+
+const STATE: &str = "domstate --reason";
 
 /// Runs each of virsh's `commands` on the guest. It says nothing of one that has gone, or is not libvirt's.
 fn ask(qemu: Qemu, commands: &[&str]) -> Result<String, String> {
@@ -41,8 +43,27 @@ fn lacks_disk(said: &str, name: &str) -> bool {
         && !disks.any(may_be_it)
 }
 
-pub(crate) fn state_of(qemu: Qemu) -> Result<Option<GuestState>, String> {
-    ask(qemu, &["domcontrol", "domstate --reason"]).map(|said| state_in(&said))
+pub(crate) fn state_of(qemu: Qemu, question: Question) -> Result<Option<GuestState>, String> {
+    match question {
+        Question::State => ask(qemu, &["domcontrol", STATE]).map(|said| state_in(&said)),
+        Question::HasStayed => {
+            // `domjobinfo` takes QEMU's monitor, so it is asked only if its answer can matter.
+            let has_stayed = was_resumed(&ask(qemu, &[STATE])?)
+                && runs_with_no_job(&ask(qemu, &["domjobinfo", STATE])?);
+            Ok(has_stayed.then_some(GuestState::Stayed))
+        }
+    }
+}
+
+/// A guest that has run without a break since its QEMU started has been through no switch-over, and so has no copy.
+fn was_resumed(state: &str) -> bool {
+    let reason = state.trim().strip_prefix("running ");
+    reason.is_some_and(|it| !["(booted)", "(migrated)", "(restored)"].contains(&it))
+}
+
+/// The job is asked for first: a guest also runs while it is being sent, and its job ends when it has left.
+fn runs_with_no_job(said: &str) -> bool {
+    Vec::from_iter(said.split_whitespace()).starts_with(&["Job", "type:", "None", "running"])
 }
 
 /// While libvirt waits for QEMU's monitor, it may have resumed a guest that it still calls paused.
@@ -74,6 +95,20 @@ mod tests {
             "tainted: custom monitor control commands issued</domain>",
         ] {
             assert!(!lacks_disk(said, "data"), "{said}");
+        }
+    }
+
+    #[test]
+    fn a_guest_has_stayed_only_if_it_runs_again_and_its_migration_is_over() {
+        let states = ["running (migration canceled)", "running (booted)", "paused (migrating)", ""];
+        assert_eq!(states.map(was_resumed), [true, false, false, false]);
+        for (said, has_stayed) in [
+            ("Job type:         None        \n\nrunning (unpaused)\n\n", true),
+            ("Job type:         None        \n\npaused (migrating)\n\n", false),
+            ("Job type:  Unbounded\nOperation: Outgoing migration\n\nrunning (unpaused)\n", false),
+            ("\nrunning (unpaused)\n\n", false),
+        ] {
+            assert_eq!(runs_with_no_job(said), has_stayed, "{said}");
         }
     }
 

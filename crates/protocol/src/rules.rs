@@ -33,6 +33,8 @@ pub enum Rule {
     ShutOutStaleCopy,
     /// Once one disk has followed a guest that libvirt has migrated, its others take no write at the source, and follow too.
     DisksLeaveTogether,
+    /// A source ends a migration that libvirt has given up, without waiting for the copy to ask for the disk.
+    WatchMigratingGuest,
     /// A record commits only with all its copies, or in the journal.
     CommitWithCopies,
     /// Only committed records are shown to reads or destaged.

@@ -393,7 +393,9 @@ impl EventLoop {
             }
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),
-            Action::AskLibvirt { disk, run } => self.guests.ask_libvirt(disk, run),
+            Action::AskLibvirt { disk, run, question } => {
+                self.guests.ask_libvirt(disk, run, question)
+            }
             Action::WithdrawCheckpoint(disk) => self.guests.withdraw_checkpoint(disk),
             Action::Array { op, volume, disk, token, request } => {
                 self.control.defer(DeferredCall::Array { op, volume, disk, token, request });

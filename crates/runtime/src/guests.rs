@@ -61,8 +61,13 @@ impl Guests {
         self.frontends.attachments_with_qemu(disk)
     }
 
-    pub fn ask_libvirt(&mut self, disk: DiskId, run: tandem_protocol::Ticket) {
-        self.frontends.ask_libvirt(disk, run);
+    pub fn ask_libvirt(
+        &mut self,
+        disk: DiskId,
+        run: tandem_protocol::Ticket,
+        question: tandem_protocol::Question,
+    ) {
+        self.frontends.ask_libvirt(disk, run, question);
     }
 
     pub fn withdraw(&mut self, disk: DiskId) {

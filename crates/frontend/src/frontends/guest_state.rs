@@ -3,7 +3,7 @@
 //! NBD does not show that, and libvirt calls no hook at the source for as long as it keeps the QEMU.
 
 use tandem_log::DiskId;
-use tandem_protocol::{GuestState, Ticket};
+use tandem_protocol::{GuestState, Question, Ticket};
 
 use super::Frontends;
 use crate::libvirt;
@@ -13,10 +13,12 @@ pub(super) type Answer = (Ticket, Result<Option<GuestState>, String>);
 
 impl Frontends {
     /// Asks about the guest of a disk, unless that is under way.
-    pub fn ask_libvirt(&mut self, disk: DiskId, run: Ticket) {
+    pub fn ask_libvirt(&mut self, disk: DiskId, run: Ticket, question: Question) {
         if self.offers.contains_key(&disk)
             && let Some(qemu) = self.sole_qemu(disk).filter(|it| it.is_libvirts)
-            && let Err(error) = self.questions.begin(disk, move || (run, libvirt::state_of(qemu)))
+            && let Err(error) = self
+                .questions
+                .begin((disk, question), move || (run, libvirt::state_of(qemu, question)))
         {
             tracing::debug!(%error, "cannot start a thread to ask libvirt");
         }
@@ -26,9 +28,9 @@ impl Frontends {
     pub fn next_guest_state(&mut self) -> Option<(DiskId, Ticket, GuestState)> {
         loop {
             match self.questions.pop_finished()? {
-                (disk, (run, Ok(Some(state)))) => return Some((disk, run, state)),
+                ((disk, _), (run, Ok(Some(state)))) => return Some((disk, run, state)),
                 (_, (_, Ok(None))) => {}
-                (disk, (_, Err(error))) => {
+                ((disk, _), (_, Err(error))) => {
                     if let Some(offer) = self.offers.get_mut(&disk)
                         && offer.complaints.worth_logging()
                     {

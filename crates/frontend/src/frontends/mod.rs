@@ -72,7 +72,7 @@ pub struct Frontends {
     refusals: BTreeMap<DiskId, String>,
     lobby: Lobby,
     recogniser: Errands<(DiskId, Process), Program>,
-    questions: Errands<DiskId, guest_state::Answer>,
+    questions: Errands<(DiskId, tandem_protocol::Question), guest_state::Answer>,
     endpoints: Slab<Role>,
     /// The endpoints that need each kind of turn. Idle ones cost nothing.
     to_poll: RunQueue,

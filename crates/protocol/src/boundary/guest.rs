@@ -102,6 +102,15 @@ pub struct ConnectedQemu {
     pub is_incoming: bool,
 }
 
+/// What a migration's source asks libvirt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Question {
+    /// After the switch-over: is the guest [`GuestState::SentAway`] or [`GuestState::Running`]?
+    State,
+    /// At any time since the arrival was announced: has it [`GuestState::Stayed`]?
+    HasStayed,
+}
+
 /// What libvirt says of the guest at a migration's source. Any other state proves nothing, and is not reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GuestState {
@@ -109,6 +118,8 @@ pub enum GuestState {
     SentAway,
     /// It runs.
     Running,
+    /// It runs, and libvirt is no longer migrating it.
+    Stayed,
 }
 
 /// One request. Each gets exactly one answer. Requests in flight together are not ordered.

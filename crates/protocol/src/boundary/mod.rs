@@ -247,7 +247,7 @@ pub enum Action {
     /// No attachment of this disk is here any more. Guests that remain may be kept, to get errors.
     Withdraw(DiskId),
     /// Ask libvirt about the disk's guest, whose `run` has arrived elsewhere. There may be no answer.
-    AskLibvirt { disk: DiskId, run: crate::Ticket },
+    AskLibvirt { disk: DiskId, run: crate::Ticket, question: Question },
     /// The disk's checkpoint has ended. Its clients may be kept, to get errors.
     WithdrawCheckpoint(DiskId),
     /// Completes [`Event::Command`].

@@ -4,7 +4,8 @@
 //! that may run at the destination too. The copy there is then stale. So its arrival moves the disk only if the
 //! source knows that its own guest has left, from its stopped devices or from libvirt. Otherwise the disk moves when
 //! the migration is finished by a command, when the source's QEMU has gone without being stopped, or when its host is dead.
-//! A source whose guest runs after the arrival ends the migration.
+//! A source whose guest runs after the arrival ends the migration. The copy may never ask for the disk while the
+//! source lives, so the source also watches its guest from the moment that the destination's hook announces the copy.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -14,10 +15,12 @@ use super::witnesses::Finding;
 use crate::disk::Disk;
 use crate::rules::{Rule, holds};
 use crate::task::OnDrop;
-use crate::{Action, Attachment, Entry, GuestRequest, Ticket, Time, Urgency};
+use crate::{Action, Attachment, Entry, GuestRequest, Question, Ticket, Time, Urgency};
 
 /// How often libvirt is asked again, and how often a held write looks whether another shard has freed it.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How often libvirt is asked whether it has given a migration up. Each question is a process.
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// A source that keeps the disk for this long after the arrival has probably resumed its guest.
 const SOURCE_ENDS_WITHIN: Duration = Duration::from_secs(5);
 /// By then the hook has ended the ticket of a guest that was stopped, and did not migrate.
@@ -38,6 +41,7 @@ pub struct SwitchOver {
     claimant: Cell<Option<(Attachment, Ticket)>>,
     /// At the source: when libvirt may next be asked about the guest.
     next_question: Cell<Time>,
+    is_watching: Cell<bool>,
     is_ending: Cell<bool>,
 }
 
@@ -51,7 +55,7 @@ fn shut_out(disk: &Rc<Disk>, run: Ticket) {
         let _done = OnDrop(|| disk.switch_over.is_ending.set(false));
         let name = disk.entry().map(|it| it.spec.name.clone());
         tracing::warn!(disk = name, "the guest runs on here: ending its migration");
-        // After a failure, the copy's next request tries again.
+        // After a failure, the copy's next request or libvirt's next answer tries again.
         let ended = disk.update(|entry| {
             if disk.switch_over.awaited_run(entry) == Some(run)
                 && disk.switch_over.open_intent(&disk).is_some()
@@ -127,6 +131,37 @@ impl SwitchOver {
         self.awaited_run(&entry).and(Some(intent))
     }
 
+    /// The run that would take the disk from this host, while that is undecided.
+    fn rival(&self, disk: &Disk) -> Option<Ticket> {
+        disk.attached().and(self.open_intent(disk)).and_then(|_| self.awaited_run(&*disk.entry()?))
+    }
+
+    /// Follows a change of the entry. Asks libvirt about the guest here for as long as that has a rival.
+    pub fn watch_guest(&self, disk: &Rc<Disk>) {
+        let is_wanted = self.rival(disk).is_some() && holds(Rule::WatchMigratingGuest);
+        if !is_wanted || self.is_watching.replace(true) {
+            return;
+        }
+        let (node, disk) = (&disk.node, disk.clone());
+        node.spawn(Urgency::Guest, async move {
+            let _done = OnDrop(|| disk.switch_over.is_watching.set(false));
+            while let Some(run) = disk.switch_over.rival(&disk) {
+                let question = Question::HasStayed;
+                disk.node.act(Action::AskLibvirt { disk: disk.id, run, question });
+                disk.node.clock.sleep(WATCH_INTERVAL).await;
+            }
+        });
+    }
+
+    /// libvirt has given up the migration that made `run`, and the guest runs on here.
+    pub fn note_stay(&self, disk: &Rc<Disk>, run: Ticket) {
+        if self.rival(disk) == Some(run)
+            && disk.node.shard.common().witnesses.lock().note_stay(disk.id, run)
+        {
+            shut_out(disk, run);
+        }
+    }
+
     /// The source has answered a request for the disk, and has kept it.
     pub(super) fn note_refusal(&self, intent: Attachment, now: Time) {
         if noted_for(&self.arrival, intent).is_some_and(|at| now - at > SOURCE_ENDS_WITHIN) {
@@ -192,7 +227,8 @@ impl SwitchOver {
                 }
                 if disk.qemu().is_some() && now >= self.next_question.get() {
                     self.next_question.set(now + RECHECK_INTERVAL);
-                    disk.node.act(Action::AskLibvirt { disk: disk.id, run });
+                    let question = Question::State;
+                    disk.node.act(Action::AskLibvirt { disk: disk.id, run, question });
                 }
                 return !self.is_in_doubt(disk);
             }

@@ -88,6 +88,15 @@ impl Witnesses {
         }
     }
 
+    /// The guest has run since libvirt gave up the migration to `run`. Returns whether that shuts `run` out.
+    pub(super) fn note_stay(&mut self, disk: DiskId, run: Ticket) -> bool {
+        let is_in_time = !self.has_handed_over(run);
+        if is_in_time {
+            self.note(disk, run, Fact::Resumed);
+        }
+        is_in_time
+    }
+
     /// The destination did not take `disk` after all, and this host serves it again.
     pub(super) fn note_return(&mut self, disk: DiskId, run: Ticket) {
         self.facts.remove(&(run.0, Fact::HandedOver, disk));

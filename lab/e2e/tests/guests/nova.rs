@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use tandem_cluster::harness::{Attachment, TIMEOUT, wait_for};
+use tandem_cluster::harness::{Attachment, Cluster, TIMEOUT, wait_for};
 use tandem_guest::Client;
 
 use crate::image::Image;
@@ -28,19 +28,34 @@ fn start_paused(host: &Libvirtd, image: &Image, address: &Attachment) -> Result<
         .map(drop)
 }
 
-#[test]
-fn a_copy_at_the_destination_does_not_take_a_volume_from_a_guest_that_runs_on() -> Result<()> {
-    let cluster = cluster_with_disk()?;
-    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+/// Leaves a guest paused at both ends, as a switch-over does whose last answer is lost. Returns the copy's address.
+fn leave_at_both_ends(cluster: &Cluster, h1: &Libvirtd, h2: &Libvirtd) -> Result<Attachment> {
     let (old, dir) = (cluster.attach(DISK, "h1")?, cluster.dir().display());
-    start_paused(&h1, &Image::build(cluster.dir())?, &old)?;
+    start_paused(h1, &Image::build(cluster.dir())?, &old)?;
     let new: Attachment =
         cluster.json(&["disk", "migrate", DISK, "--to", "h2", "--from", &old.nbd])?;
     let moved = h1.virsh("dumpxml example --migratable")?.replace(&stem_of(&old)?, &stem_of(&new)?);
     fs::write(format!("{dir}/moved.xml"), moved)?;
-    // This leaves the guest at both ends, as a switch-over does whose last answer is lost.
     h1.virsh(&format!("snapshot-create-as example copy --memspec {dir}/memory --no-metadata"))?;
     h2.virsh(&format!("restore {dir}/memory --xml {dir}/moved.xml --paused"))?;
+    Ok(new)
+}
+
+#[test]
+fn a_source_whose_guest_runs_on_ends_the_migration_although_the_copy_never_asks() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+    leave_at_both_ends(&cluster, &h1, &h2)?;
+    h1.virsh("resume example")?;
+    expect_settled_at(&cluster, "h1")?;
+    h1.expect_work()
+}
+
+#[test]
+fn a_copy_at_the_destination_does_not_take_a_volume_from_a_guest_that_runs_on() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+    let new = leave_at_both_ends(&cluster, &h1, &h2)?;
     h1.virsh("resume example")?;
     h1.expect_work()?;
 

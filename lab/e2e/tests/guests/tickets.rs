@@ -566,6 +566,27 @@ fn the_end_of_a_forced_out_guest_leaves_its_successors_migration_alone() -> Resu
     h2.expect_work()
 }
 
+/// To libvirt this guest is `running (unpaused)` while it is sent, as it would be after a broken switch-over.
+#[test]
+fn a_guest_that_was_once_paused_keeps_its_migration_for_as_long_as_libvirt_does() -> Result<()> {
+    let Scene { h1, h2, cluster } = &Scene::new(NBD_EXAMPLE)?;
+    h1.virsh("start example --paused; resume example; migrate-setspeed example 1")?;
+    h1.expect_work()?;
+    std::thread::scope(|scope| {
+        let crawling = scope.spawn(|| h1.migrate_to(h2));
+        let watched = wait_for("several seconds' worth of memory to be sent", || {
+            let job = h1.virsh("domjobinfo example --rawstats")?;
+            let sent = job.lines().find_map(|it| it.strip_prefix("data_processed: "));
+            ensure!(sent.context("no job")?.parse::<u64>()? > 5 << 20);
+            Ok(())
+        });
+        h1.virsh("migrate-setspeed example 4096")?;
+        crawling.join().expect("it does not panic").and(watched)
+    })?;
+    h2.expect_work()?;
+    expect_settled_at(cluster, "h2")
+}
+
 #[test]
 fn a_guest_starts_on_a_file_whose_backing_image_is_a_disk() -> Result<()> {
     let cluster = cluster_with_disk()?;

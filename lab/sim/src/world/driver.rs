@@ -394,7 +394,7 @@ impl World {
                 self.guests.disconnect(by, disk);
                 self.reconnect_stale_vm(by, disk);
             }
-            Action::AskLibvirt { disk, run } => self.ask_libvirt(by, disk, run),
+            Action::AskLibvirt { disk, run, question } => self.ask_libvirt(by, disk, run, question),
             Action::Probe(_) => unreachable!("the simulator asks for no probes"),
             Action::Compute { op, work } => {
                 work.run();

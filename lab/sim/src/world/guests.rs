@@ -9,7 +9,7 @@ use fastrand::Rng;
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::{
     Clients, ConnectedQemu, Event, Export, Generation, GuestError, GuestId, GuestOp, GuestRequest,
-    GuestState, Ticket, Time,
+    GuestState, Question, Ticket, Time,
 };
 use tracing::debug;
 
@@ -165,8 +165,21 @@ impl World {
         self.guests.libvirt = Some((state, delay));
     }
 
-    pub(super) fn ask_libvirt(&mut self, by: Process, disk: DiskId, run: Ticket) {
-        if let Some((state, delay)) = self.guests.libvirt {
+    pub(super) fn ask_libvirt(
+        &mut self,
+        by: Process,
+        disk: DiskId,
+        run: Ticket,
+        question: Question,
+    ) {
+        let answer = |state| match (question, state) {
+            (Question::State, GuestState::Stayed) => Some(GuestState::Running),
+            (Question::HasStayed, GuestState::SentAway | GuestState::Running) => None,
+            _ => Some(state),
+        };
+        if let Some((state, delay)) = self.guests.libvirt
+            && let Some(state) = answer(state)
+        {
             self.agenda.after(delay, Step::Deliver(by, Event::GuestState { disk, run, state }));
         }
     }

@@ -127,6 +127,8 @@ needed! {
         ShutOutStaleCopy, the_source_writes_after_the_arrival_and_closes_the_disk => OneOwner;
     a_guests_disks_are_split_between_its_two_copies:
         DisksLeaveTogether, the_source_resumes_after_one_disk_has_left => OneOwner;
+    a_stale_copy_that_never_asked_takes_the_disk_of_a_dead_source:
+        WatchMigratingGuest, the_source_runs_on_and_dies_before_its_copy_asks => OneOwner;
     a_write_with_one_copy_is_noticed: CommitWithCopies, random_run => Protection;
     an_uncommitted_write_is_seen_and_unseen: ShowOnlyCommitted, random_run => LatestRead;
     a_damaged_draft_passes_for_a_copy: DraftMatchesRecord, a_draft_is_damaged => Protection;

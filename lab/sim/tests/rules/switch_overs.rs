@@ -108,6 +108,47 @@ fn a_copy_is_shut_out_for_good_once_libvirt_has_said_that_its_source_runs() -> V
     Ok(())
 }
 
+pub fn the_source_runs_on_and_dies_before_its_copy_asks(seed: u64) -> Verdict {
+    let mut world = migrating(seed)?;
+    let copies = DISKS.map(|disk| world.connect(AWAY, disk).expect("it is exported"));
+    world.set_guest_state(GuestState::Stayed, ms(50));
+    world.write(HOME, DISKS[0], 0..8)?;
+    world.run_for(secs(2))?;
+    world.inject(Fault::Destroyed(HOME));
+    copies.into_iter().try_for_each(|copy| {
+        let stale = world.ask(copy, Ask::Write(0..8));
+        forbid(world.succeeds(stale, secs(120))?, "a stale copy has written")
+    })
+}
+
+#[test]
+fn a_copy_is_shut_out_before_it_asks_if_libvirt_has_given_its_migration_up() -> Verdict {
+    (0..2).try_for_each(the_source_runs_on_and_dies_before_its_copy_asks)
+}
+
+#[test]
+fn the_other_disks_follow_the_first_even_if_libvirt_then_gives_the_migration_up() -> Verdict {
+    let mut world = migrating(1)?;
+    world.set_guest_state(GuestState::SentAway, ms(50));
+    world.write(AWAY, DISKS[0], 0..8)?;
+    world.set_guest_state(GuestState::Stayed, ms(50));
+    world.run_for(secs(5))?;
+    world.write(AWAY, DISKS[1], 0..8).map(drop)
+}
+
+#[test]
+fn a_late_word_that_the_guest_has_stayed_does_not_end_its_next_migration() -> Verdict {
+    let mut world = migrating(1)?;
+    world.set_guest_state(GuestState::Stayed, secs(10));
+    world.run_for(secs(2))?;
+    world.set_guest_state(GuestState::SentAway, ms(50));
+    let last = LastRun { ticket: Some(Ticket(1)), ..LastRun::default() };
+    let again = Resumption::Start { ticket: Ticket(3), last };
+    world.require(AWAY, Command::Resumption(DISKS[0], again))?;
+    world.run_for(secs(15))?;
+    world.write(AWAY, DISKS[0], 0..8).map(drop)
+}
+
 #[test]
 fn a_destination_that_never_takes_its_first_disk_holds_up_no_write_at_the_source() -> Verdict {
     for seed in 0..2 {
