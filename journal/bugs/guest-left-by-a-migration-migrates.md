@@ -142,3 +142,15 @@ A separate confirmation that keeps that check was weighed too, and not built. It
 
 A tester of that fix left an old managed save of the guest on the restoring host, and the snapshot was admitted (55 writes acknowledged, 8 on disk). The hook had asked only whether such a file exists.
 It now asks whether libvirt is reading it. The test is `an_old_managed_save_does_not_admit_a_snapshot_of_memory`.
+
+### Finding the image
+
+A second reader suggested finding the image among libvirtd's open files, and comparing its time with the save's. The first half works (`libvirt/images.rs`): an image begins with its definition, and so with its ticket.
+It settles the case in which the hook also knows the save's file. While a host has a run's managed save, as after a shutdown of the host, it refuses any other image of that run.
+The test is `an_unlisted_snapshot_of_memory_does_not_pass_for_the_managed_save_of_its_run`. The cost is that a copy of a managed save is refused beside its original.
+
+libvirt has closed the file of a `virsh save` before it calls the hook, so only the time is left for that, and it was not built:
+
+- A snapshot that was copied or edited after the save has a later time, and passes. Copying is how an image gets to a host that does not list it.
+- On shared storage the time is the file server's, and the save's would be the host's.
+- The hook hears of a save only once QEMU has exited, which has no bound. So the rightful image is always the older, and a margin must either refuse some saves or pass some snapshots.

@@ -10,6 +10,7 @@ pub mod domain;
 mod ending;
 mod forced;
 mod identities;
+mod images;
 mod metadata;
 mod note;
 mod nova;

@@ -2,16 +2,18 @@
 //!
 //! Such a snapshot has the ticket of a run that went on writing, and libvirt calls no hook when it takes
 //! one. So a run that ends without a save loses its ticket. One may also end in a power cut, so only a
-//! managed save is restored unless the save was reported. Nor is a ticket believed while libvirt lists a snapshot that has it.
+//! managed save is restored unless the save was reported. Nor is a ticket believed while libvirt lists a snapshot that has it,
+//! or in any other image while this host has that run's managed save.
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use roxmltree::Document;
 use tandem_protocol::Ticket;
 
 use super::autostart::managed_save;
+use super::images::{is_being_read, is_of_run, is_reading_run};
 
 /// Where libvirt describes each guest's snapshots.
 const SNAPSHOTS: &str = "/var/lib/libvirt/qemu/snapshot";
@@ -22,7 +24,14 @@ const ANY_MEMORY: Kinds = |kind| kind != "no";
 
 /// Whether the memory that comes with `ticket` could be a snapshot's. A managed save is always the end of its run.
 pub fn may_be_snapshot(guest: &str, ticket: Ticket) -> bool {
-    is_listed(guest, ticket) && !is_managed_save(guest)
+    match is_listed(guest, ticket) {
+        true => !is_managed_save(guest),
+        false => {
+            is_of_run(&managed_save(guest), ticket)
+                && !is_managed_save(guest)
+                && is_reading_run(ticket)
+        }
+    }
 }
 
 /// Whether the memory that libvirt is restoring is the guest's managed save.
@@ -49,19 +58,6 @@ fn may_be_listed(folder: &Path, ticket: Ticket, kinds: Kinds) -> bool {
         xml.map_or_else(is_there, |xml| has_memory_of(&xml, ticket, kinds))
     };
     fs::read_dir(folder).map_or_else(is_there, |mut files| files.any(may_have_it))
-}
-
-/// libvirt does not say which file it restores, and `virsh restore` passes a managed save by. But it opens
-/// the file before it calls the hook, and leaves it to a helper if the page cache is to be bypassed.
-fn is_being_read(file: &Path) -> bool {
-    let Ok(file) = file.canonicalize() else { return false };
-    let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
-    let is_libvirt = |process: &PathBuf| {
-        let name = fs::read_to_string(process.join("comm")).unwrap_or_default();
-        ["libvirtd", "virtqemud", "libvirt_iohelpe"].contains(&name.trim())
-    };
-    let mut open = list("/proc".into()).filter(is_libvirt).flat_map(|it| list(it.join("fd")));
-    open.any(|descriptor| fs::read_link(descriptor).is_ok_and(|it| it == file))
 }
 
 fn has_memory_of(snapshot: &str, ticket: Ticket, kinds: Kinds) -> bool {

@@ -235,6 +235,19 @@ fn a_snapshot_of_memory_does_not_pass_for_the_managed_save_of_its_run() -> Resul
 }
 
 #[test]
+fn an_unlisted_snapshot_of_memory_does_not_pass_for_the_managed_save_of_its_run() -> Result<()> {
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    scene.h1.virsh("start example")?;
+    scene.h1.expect_work()?;
+    let go_back = snapshot_memory(&scene, "unlisted", "--no-metadata")?;
+    scene.h1.expect_work()?;
+    scene.h1.virsh("managedsave example")?;
+    expect_refusal(scene.h1.virsh(&go_back))?;
+    scene.h1.virsh("start example")?;
+    scene.h1.expect_work()
+}
+
+#[test]
 fn saved_memory_is_not_restored_on_another_disk_of_the_same_name() -> Result<()> {
     let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
     h1.virsh("start example")?;
