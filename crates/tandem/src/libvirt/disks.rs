@@ -181,6 +181,12 @@ impl Guest<'_> {
                 if !is_fixed && ending == Ending::Migrated {
                     operator.report_departure(disk, here).await;
                 }
+                if !is_fixed
+                    && ending == Ending::Saved
+                    && operator.entry(disk).await?.migration.is_some()
+                {
+                    decide(Resumption::Saved).await?;
+                }
                 let may_have_ticket =
                     !is_fixed || settle(operator, self.name, disk, here, ending).await?;
                 if let Some(ticket) = spent.filter(|_| may_have_ticket) {

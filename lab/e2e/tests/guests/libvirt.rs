@@ -78,6 +78,13 @@ impl Libvirtd {
         format!("/proc/{}/root{file}", self.process.id()).into()
     }
 
+    /// Adds a hook that runs this line of shell, or replaces the one of that name.
+    pub fn add_hook(&self, name: &str, line: &str) -> Result<()> {
+        let hook = self.path_of(&format!("/etc/libvirt/hooks/qemu.d/{name}"));
+        fs::write(&hook, format!("#!/bin/sh\n{line}\n"))?;
+        Ok(fs::set_permissions(hook, fs::metadata(TANDEM)?.permissions())?)
+    }
+
     /// From now on the hook runs from a file that is gone, as it is after an upgrade.
     fn delete_program_under_each_hook(&self) -> Result<()> {
         let (path, link) = (self.root.join("bin/tandem"), format!("{TANDEM}.{}.$$", self.pid()));

@@ -9,6 +9,7 @@ mod libvirt;
 mod long_migrations;
 mod nova;
 mod pacemaker;
+mod printed;
 mod qmp;
 mod random_migrations;
 mod sharing;

@@ -3,49 +3,22 @@
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use tandem_cluster::harness::{Attachment, Cluster, TIMEOUT, wait_for};
+use tandem_cluster::harness::TIMEOUT;
 use tandem_guest::Client;
 
-use crate::image::Image;
 use crate::libvirt::*;
+use crate::printed::{leave_at_both_ends, start_paused};
 
 pub fn with_metadata(example: &str) -> String {
     let nova = "<nova:instance xmlns:nova='http://openstack.org/xmlns/libvirt/nova/1.1'/>";
     example.replace("</name>", &format!("</name><metadata>{nova}</metadata>"))
 }
 
-/// The printed address as a guest's definition has it, without its extension.
-fn stem_of(address: &Attachment) -> Result<String> {
-    let stem = address.vhost_user.as_ref().and_then(|it| it.file_stem()).context("no socket")?;
-    Ok(format!("/run/tandem/{}", stem.display()))
-}
-
-fn start_paused(host: &Libvirtd, image: &Image, address: &Attachment) -> Result<()> {
-    let example =
-        with_metadata(NBD_EXAMPLE).replace(&format!("/run/tandem/{DISK}"), &stem_of(address)?);
-    host.virsh(&format!("create {} --paused", write_domain(image, &example)?))?;
-    wait_for("its ticket", || host.virsh("metadata example urn:tandem:libvirt:ticket:1 --live"))
-        .map(drop)
-}
-
-/// Leaves a guest paused at both ends, as a switch-over does whose last answer is lost. Returns the copy's address.
-fn leave_at_both_ends(cluster: &Cluster, h1: &Libvirtd, h2: &Libvirtd) -> Result<Attachment> {
-    let (old, dir) = (cluster.attach(DISK, "h1")?, cluster.dir().display());
-    start_paused(h1, &Image::build(cluster.dir())?, &old)?;
-    let new: Attachment =
-        cluster.json(&["disk", "migrate", DISK, "--to", "h2", "--from", &old.nbd])?;
-    let moved = h1.virsh("dumpxml example --migratable")?.replace(&stem_of(&old)?, &stem_of(&new)?);
-    fs::write(format!("{dir}/moved.xml"), moved)?;
-    h1.virsh(&format!("snapshot-create-as example copy --memspec {dir}/memory --no-metadata"))?;
-    h2.virsh(&format!("restore {dir}/memory --xml {dir}/moved.xml --paused"))?;
-    Ok(new)
-}
-
 #[test]
 fn a_source_whose_guest_runs_on_ends_the_migration_although_the_copy_never_asks() -> Result<()> {
     let cluster = cluster_with_disk()?;
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
-    leave_at_both_ends(&cluster, &h1, &h2)?;
+    leave_at_both_ends(&cluster, [&h1, &h2], &with_metadata(NBD_EXAMPLE))?;
     h1.virsh("resume example")?;
     expect_settled_at(&cluster, "h1")?;
     h1.expect_work()
@@ -55,7 +28,7 @@ fn a_source_whose_guest_runs_on_ends_the_migration_although_the_copy_never_asks(
 fn a_copy_at_the_destination_does_not_take_a_volume_from_a_guest_that_runs_on() -> Result<()> {
     let cluster = cluster_with_disk()?;
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
-    let new = leave_at_both_ends(&cluster, &h1, &h2)?;
+    let new = leave_at_both_ends(&cluster, [&h1, &h2], &with_metadata(NBD_EXAMPLE))?;
     h1.virsh("resume example")?;
     h1.expect_work()?;
 
@@ -69,7 +42,7 @@ fn a_copy_at_the_destination_does_not_take_a_volume_from_a_guest_that_runs_on() 
 fn a_guest_without_a_ticket_is_checked_and_its_resume_uses_up_the_save() -> Result<()> {
     let cluster = cluster_with_disk()?;
     let h1 = Libvirtd::start(&cluster, "h1")?;
-    start_paused(&h1, &Image::build(cluster.dir())?, &cluster.attach(DISK, "h1")?)?;
+    start_paused(&cluster, &h1, &with_metadata(NBD_EXAMPLE), &cluster.attach(DISK, "h1")?)?;
     h1.virsh("metadata example urn:tandem:libvirt:ticket:1 --live --remove")?;
     h1.virsh("save example /run/saved")?;
     h1.virsh("restore /run/saved")?;
@@ -84,7 +57,7 @@ fn a_guest_without_a_ticket_is_checked_and_its_resume_uses_up_the_save() -> Resu
 fn a_guest_that_was_suspended_before_this_hook_resumes_and_is_checked_from_then_on() -> Result<()> {
     let cluster = cluster_with_disk()?;
     let (h1, address) = (Libvirtd::start(&cluster, "h1")?, cluster.attach(DISK, "h1")?);
-    start_paused(&h1, &Image::build(cluster.dir())?, &address)?;
+    start_paused(&cluster, &h1, &with_metadata(NBD_EXAMPLE), &address)?;
     let stored = cluster.dir().join("stored.xml");
     fs::write(&stored, h1.virsh("dumpxml example --inactive")?)?;
     h1.virsh(&format!("define {}", stored.display()))?;
@@ -115,7 +88,7 @@ fn an_evacuated_guest_is_suspended_and_resumed_while_its_old_host_stays_dead() -
     let h2 = Libvirtd::start(&cluster, "h2")?;
     cluster.attach(DISK, "h1")?;
     cluster.kill("h1")?;
-    start_paused(&h2, &Image::build(cluster.dir())?, &cluster.force_attach(DISK, "h2")?)?;
+    start_paused(&cluster, &h2, &with_metadata(NBD_EXAMPLE), &cluster.force_attach(DISK, "h2")?)?;
     h2.virsh("save example /run/saved")?;
     h2.virsh("restore /run/saved").map(drop)
 }
