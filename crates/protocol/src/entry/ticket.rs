@@ -264,7 +264,7 @@ impl Entry {
         match own {
             _ if generation.is_some_and(|it| tickets.is_vouched_for(it)) => Ok(()),
             Some(run) if is_live(&run) || !is_migration => Ok(()),
-            _ if last.was_unchecked && tickets.is_void() && !is_migration => Ok(()),
+            _ if last.was_unchecked && tickets.is_void() => Ok(()),
             _ if self.needs_ticket() => Err(Refusal::NotPresentGuest),
             _ if last.times_forced == self.times_forced => Ok(()),
             _ => Err(Refusal::ForcedSinceBoot(self.spec.name.clone(), self.times_forced)),

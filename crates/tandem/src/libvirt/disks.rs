@@ -43,7 +43,7 @@ pub enum Moment {
     /// Outside libvirt, while a guest's [autostart](super::autostart) waits.
     BeforeBooting,
     /// QEMU has connected to its disks. A guest that boots runs already, and any other does not.
-    Started { ticket: Ticket, last: Option<Ticket> },
+    Started { ticket: Ticket, last: Option<Ticket>, from: Option<HostId> },
     /// Every disk has admitted the guest.
     Admitted(Ticket),
     /// After QEMU has gone, for whatever reason. `spent` is its ticket, if it left no saved memory.
@@ -132,7 +132,7 @@ impl Guest<'_> {
             Moment::Arriving { last, from } => {
                 let check = async || {
                     let entry = operator.entry(disk).await?;
-                    may_arrive(&entry, self.last_run(&entry, last), from, here)?;
+                    may_arrive(&entry, self.last_run(&entry, last, from), from, here)?;
                     let identity = self.check_identity(operator, &entry, false).await;
                     // A hot-plug does not change the definition's list, but the guest's host has seen it.
                     match from.filter(|_| identity.is_err()) {
@@ -151,7 +151,9 @@ impl Guest<'_> {
                 let entry = operator.entry(disk).await?;
                 let last =
                     last.filter(|it| !entry.tickets.is_unsaved(*it) || is_managed_save(self.name));
-                entry.may_be_restored(self.last_run(&entry, last)).map_err(Error::Unusable)?;
+                entry
+                    .may_be_restored(self.last_run(&entry, last, self.domain.host))
+                    .map_err(Error::Unusable)?;
                 self.check_identity(operator, &entry, true).await?;
             }
             Moment::Booting | Moment::BeforeBooting => {
@@ -171,8 +173,8 @@ impl Guest<'_> {
                 admit_incoming(operator, &entry, here).await?;
                 return Ok(Some(entry));
             }
-            Moment::Started { ticket, last } => {
-                let last = self.last_run(&operator.entry(disk).await?, last);
+            Moment::Started { ticket, last, from } => {
+                let last = self.last_run(&operator.entry(disk).await?, last, from);
                 decide(Resumption::Start { ticket, last }).await?;
             }
             Moment::Admitted(ticket) => decide(Resumption::Confirm(ticket)).await?,
@@ -197,17 +199,20 @@ impl Guest<'_> {
         Ok(None)
     }
 
-    /// What the definition, which came with `ticket`, says of the guest's last run on a disk.
-    fn last_run(&self, entry: &Entry, ticket: Option<Ticket>) -> LastRun {
-        let disk = &entry.spec.name;
+    /// What the definition, which came with `ticket` and named the host `from`, says of the guest's last run on a disk.
+    fn last_run(&self, entry: &Entry, ticket: Option<Ticket>, from: Option<HostId>) -> LastRun {
+        let (disk, attached) = (&entry.spec.name, entry.attachment.map(|it| it.host));
+        // A guest that has named a host has been checked, or has a disk at a fixed address.
+        let may_come_unchecked = entry.forced_out.hosts().is_empty()
+            && (from.is_none() || from == attached && !entry.needs_ticket());
         // 0.4.0 gave a ticket and no identities, and passed printed addresses by.
         let was_passed_by = ticket.is_some()
             && self.domain.identities.is_none()
             && !self.disks.contains(disk)
-            && entry.attachment.is_some_and(|it| it.host == self.here);
+            && (attached == Some(self.here) || may_come_unchecked);
         LastRun {
             ticket,
-            // A force would have ended that address.
+            // A force would have ended that address, or listed its host.
             times_forced: if was_passed_by {
                 entry.times_forced
             } else {

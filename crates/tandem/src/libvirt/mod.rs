@@ -150,7 +150,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             let ticket = ticket.unwrap_or_else(ticket::new);
             note_run(ticket, false)?;
             // First, so that the `release` after a refusal does not pass for the end of a guest.
-            leave(Note::Prepared { ticket, last, is_arrival: true })?;
+            leave(Note::Prepared { ticket, last, from, is_arrival: true })?;
             follow(Moment::Arriving { last, from })?;
             followed.gather(Purpose::Arrival, Some(ticket))
         }
@@ -166,7 +166,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
                 note_run(ticket, note == Some(Note::Restoring { last: domain.ticket }))?;
                 followed.gather(Purpose::Boot, Some(ticket))?;
                 let entries = follow(Moment::Booting)?;
-                leave(Note::Prepared { ticket, last, is_arrival: false })?;
+                leave(Note::Prepared { ticket, last, from: domain.host, is_arrival: false })?;
                 ticket::hand_to_guest(ticket, &domain)?;
                 forced::hand_to_guest(&entries, &domain)?;
                 identities::hand_to_guest(&entries, &domain)?;
@@ -178,8 +178,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
                 give_up(error)
             })
         }
-        ("started", Some(Note::Prepared { ticket, last, is_arrival })) => {
-            follow(Moment::Started { ticket, last })
+        ("started", Some(Note::Prepared { ticket, last, from, is_arrival })) => {
+            follow(Moment::Started { ticket, last, from })
                 .map_err(|error| if is_arrival { error } else { give_up(error) })?;
             restore.forget();
             // If this fails, the guest's first write to each disk does the same.
@@ -232,7 +232,7 @@ fn prepare_for_hot_plug(global: &Global, args: &Args, domain: &Domain) -> anyhow
             ticket::hand_to_guest(ticket, domain)?;
             identities::hand_to_guest(&[], domain)?;
             // libvirt has yet to read the backing chains, where `started` may find a disk of Tandem's.
-            Note::Prepared { ticket, last: None, is_arrival: false }
+            Note::Prepared { ticket, last: None, from: domain.host, is_arrival: false }
                 .leave(socket_dir, &args.guest)?;
         }
         "release" => {

@@ -38,8 +38,8 @@ pub enum Note {
     },
     /// Saved memory whose definition has the ticket `last` may be restored.
     Restoring { last: Option<Ticket> },
-    /// QEMU is being started for the run `ticket`. The guest's definition came with `last`.
-    Prepared { ticket: Ticket, last: Option<Ticket>, is_arrival: bool },
+    /// QEMU is being started for the run `ticket`. The guest's definition came with `last` and `from`.
+    Prepared { ticket: Ticket, last: Option<Ticket>, from: Option<HostId>, is_arrival: bool },
     /// A boot was refused, so the `release` that follows is not the end of any guest.
     Refused,
 }

@@ -70,3 +70,47 @@ fn a_save_at_the_source_shuts_the_copy_out() -> Result<()> {
     expect_settled_at(&cluster, "h1")?;
     h1.virsh("restore /run/saved").map(drop)
 }
+
+/// Starts a guest at h1 as 0.4.0's hook did, which gave it a ticket and left its disk alone.
+fn start_unchecked(cluster: &Cluster, h1: &Libvirtd, address: &Attachment) -> Result<()> {
+    h1.add_hook("tandem", "")?;
+    let ticket =
+        "<metadata><t:ticket xmlns:t='urn:tandem:libvirt:ticket:1'>1</t:ticket></metadata>";
+    start_paused(cluster, h1, &NBD_EXAMPLE.replace("</name>", &format!("</name>{ticket}")), address)
+}
+
+#[test]
+fn a_guest_that_an_earlier_hook_passed_by_migrates_whatever_its_disk_went_through_before()
+-> Result<()> {
+    for has_had_ticket in [false, true] {
+        let cluster = cluster_with_disk()?;
+        let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+        let first = cluster.attach(DISK, "h2")?;
+        if has_had_ticket {
+            start_paused(&cluster, &h2, NBD_EXAMPLE, &first)?;
+            h2.virsh("destroy example")?;
+        }
+        let old = cluster.force_attach(DISK, "h1")?;
+        start_unchecked(&cluster, &h1, &old)?;
+        let new = cluster.migrate(DISK, "h2")?;
+        h1.migrate_with(&format!("--live --xml {}", moved(&cluster, &h1, &old, &new)?), &h2)?;
+        cluster.finish_migration(DISK)?;
+        h2.virsh("resume example")?;
+        h2.expect_work()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_guest_that_an_earlier_hook_passed_by_does_not_migrate_once_it_is_forced_out() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+    let old = cluster.attach(DISK, "h1")?;
+    start_unchecked(&cluster, &h1, &old)?;
+    cluster.force_attach(DISK, "h3")?;
+    let flags =
+        format!("--live --xml {}", moved(&cluster, &h1, &old, &cluster.migrate(DISK, "h2")?)?);
+    let refusal = h1.migrate_with(&flags, &h2).err().context("the old guest was let in")?;
+    ensure!(format!("{refusal:#}").contains("force"), "{refusal:#}");
+    Ok(())
+}

@@ -1,0 +1,24 @@
+# A guest at a printed address could not migrate after the upgrade
+
+A tester of the operator's tools found this.
+
+## How it showed
+
+0.4.0 had started a guest whose disk was at a printed address. Before that boot the disk had been forced, or had had another guest's ticket. After the upgrade, the guest's migration was refused as if it were stale.
+
+## Cause
+
+0.4.0's hook gave such a guest neither the disk's ticket nor its count of forces. [The allowance for that](restored-guest-at-printed-address-overwrites.md#a-guest-that-040-had-saved-was-refused) covered only a restore.
+
+## Fix
+
+It covers an arrival too, unless the entry lists a host whose forced-out guest may still run, which 0.4.0 refused as well. Another guest's valid ticket still refuses it.
+The arrival gives the disk a ticket and the definition a host's name, so the next migration is checked in full.
+
+## Test
+
+The two tests named `a_guest_that_an_earlier_hook_passed_by…` in `lab/e2e/tests/guests/printed.rs`, and `a_guest_that_no_hook_has_checked_migrates_with_a_void_ticket_but_not_past_anothers` in the simulator.
+
+## Cost
+
+That one migration is as unchecked as it was under 0.4.0. If the ticket was void and the source's hook does not report the departure, the guest's first write waits for `migrate --finish`.
