@@ -601,6 +601,20 @@ fn a_guest_that_was_once_paused_keeps_its_migration_for_as_long_as_libvirt_does(
 }
 
 #[test]
+fn a_guest_that_was_once_paused_keeps_its_migration_before_any_memory_is_sent() -> Result<()> {
+    for flags in ["--live", "--live --p2p"] {
+        let Scene { h1, h2, cluster } = &Scene::new(NBD_EXAMPLE)?;
+        h1.virsh("start example --paused; resume example")?;
+        h1.expect_work()?;
+        h2.add_hook("zz", "[ $2 != started ] || sleep 6")?;
+        h1.migrate_with(flags, h2)?;
+        h2.expect_work()?;
+        expect_settled_at(cluster, "h2")?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_guest_starts_on_a_file_whose_backing_image_is_a_disk() -> Result<()> {
     let cluster = cluster_with_disk()?;
     let clone = cluster.dir().join("clone.qcow2").display().to_string();
