@@ -13,6 +13,7 @@ A tester of the operator's tools found this.
 ## Fix
 
 It covers an arrival too, unless the entry lists a host whose forced-out guest may still run, which 0.4.0 refused as well. Another guest's valid ticket still refuses it.
+The earlier allowance had also admitted a forced-out guest that migrated to its taker's own address. That is now refused too.
 The arrival gives the disk a ticket and the definition a host's name, so the next migration is checked in full.
 
 ## Test

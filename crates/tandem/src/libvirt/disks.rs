@@ -132,6 +132,10 @@ impl Guest<'_> {
             Moment::Arriving { last, from } => {
                 let check = async || {
                     let entry = operator.entry(disk).await?;
+                    // A forced-out guest may have been given the taker's address, and must not pass for one that 0.4.0 passed by.
+                    let last = last.filter(|it| {
+                        entry.tickets.has_seen(*it) || entry.forced_out.hosts().is_empty()
+                    });
                     may_arrive(&entry, self.last_run(&entry, last, from), from, here)?;
                     let identity = self.check_identity(operator, &entry, false).await;
                     // A hot-plug does not change the definition's list, but the guest's host has seen it.

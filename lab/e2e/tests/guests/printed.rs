@@ -107,10 +107,12 @@ fn a_guest_that_an_earlier_hook_passed_by_does_not_migrate_once_it_is_forced_out
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
     let old = cluster.attach(DISK, "h1")?;
     start_unchecked(&cluster, &h1, &old)?;
-    cluster.force_attach(DISK, "h3")?;
-    let flags =
-        format!("--live --xml {}", moved(&cluster, &h1, &old, &cluster.migrate(DISK, "h2")?)?);
-    let refusal = h1.migrate_with(&flags, &h2).err().context("the old guest was let in")?;
-    ensure!(format!("{refusal:#}").contains("force"), "{refusal:#}");
+    for taker in ["h3", "h2"] {
+        let taken = cluster.force_attach(DISK, taker)?;
+        let new = if taker == "h2" { taken } else { cluster.migrate(DISK, "h2")? };
+        let flags = format!("--live --xml {}", moved(&cluster, &h1, &old, &new)?);
+        let refusal = h1.migrate_with(&flags, &h2).err().context("the old guest was let in")?;
+        ensure!(format!("{refusal:#}").contains("force"), "{refusal:#}");
+    }
     Ok(())
 }
