@@ -6,10 +6,8 @@ A retirement is only in etcd and in daemons' memory, while the list of forced-ou
 
 `host retire` now takes a host that only such lists name, and removes it from them. Taking every host without a record for retired was not chosen, since one that was merely left out of the config may still run its guest.
 
-The test is `a_host_that_a_recovery_has_forgotten…` in `lab/e2e/tests/recover.rs`.
+The test is `a_host_that_a_recovery_has_forgotten…` in `lab/e2e/tests/recover.rs`. The operator must still repeat the retirement once, with `--keep-key`, since the step for the key knows no such host. Keeping it in the ledgers would spare that, and needs a new kind of record on flash.
 
-## Sparing the repeat
+## What is left
 
-`host retire` now removes its host from those lists at once, and so does the fail-over of a host that is retired. The entries are in the ledgers, so no new kind of record is needed. Each then reads every entry, and spends at most 20 s on this.
-
-The operator must still repeat the retirement, with `--keep-key`, for a disk that this missed, or that a plain `attach --force` took afterwards, if etcd is lost before that disk's next attach or migration.
+`host retire` and the fail-over of a retired host were made to take it off those lists at once. That [let a forced-out guest back in](retirement-forgets-a-running-guest.md), and was undone before any release.

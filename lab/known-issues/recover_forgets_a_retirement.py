@@ -1,4 +1,4 @@
-"""A host dies and is retired. Only then does a plain `attach --force` take its disk. The host
+"""A host dies and is retired, and `attach --force` takes its disk. The host
 is deleted from the config. Later a power cut costs etcd its data, and `tandem recover`
 succeeds. From then on every migration of that disk without `--from` has its incoming QEMU refused,
 because "a guest that was forced out may still run" on the retired host. The operator must repeat
@@ -8,7 +8,8 @@ Cause: a retirement is only in etcd and in running daemons' memory, while `force
 ledgers. `unlist_departed_guests` (crates/admin/src/operations/resumption.rs) keeps a host that has
 no record.
 
-Remedy: have a force list no host that is retired.
+Remedy: keep retirements in the ledgers. Taking the host off the lists at once is unsound: see
+journal/bugs/retirement-forgets-a-running-guest.md.
 """
 # needs: cores=1 gib=1
 

@@ -781,22 +781,15 @@ fn a_host_that_a_recovery_has_forgotten_can_be_retired_again() -> Result<()> {
     let cluster =
         Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).hosts(4).flash_size("64M").up()?;
     let (left, retire) = (["h1", "h2", "h3"], ["host", "retire", "h4", "--keep-key"]);
-    for disk in ["vm", "late"] {
-        cluster.create_disk(disk, "16M")?;
-        cluster.attach(disk, "h4")?;
-    }
+    cluster.create_disk("vm", "16M")?;
+    cluster.attach("vm", "h4")?;
     cluster.kill("h4")?;
     cluster.force_attach("vm", "h1")?;
-    wait_for("the retirement to reach the entry", || {
-        cluster.run(&retire)?;
-        let mut listed = Vec::new();
-        cluster.edit_entry("vm", |it| listed = it.forced_out.hosts().to_vec())?;
-        ensure!(listed.is_empty(), "{listed:?}");
-        Ok(())
+    cluster.run(&retire)?;
+    // The machine may come back with new flash, and with its old guest still running.
+    wait_for("the entry", || {
+        cluster.edit_entry("vm", |it| assert_eq!(it.forced_out.hosts().len(), 1))
     })?;
-    // A force after the retirement lists the host again.
-    cluster.force_attach("late", "h1")?;
-    cluster.drain("late")?;
     cluster.drain("vm")?;
     cluster.kill_together(&["h1", "h2", "h3", "etcd"])?;
     cluster.edit_config(|it| drop(it["hosts"].as_table_mut().map(|it| it.remove("h4"))))?;
@@ -811,8 +804,8 @@ fn a_host_that_a_recovery_has_forgotten_can_be_retired_again() -> Result<()> {
         cluster.run(&["upgrade", "status"])
     })?;
     cluster.run(&retire)?;
-    cluster.attach("late", "h1")?;
-    wait_for("the entry", || cluster.edit_entry("late", |it| assert_eq!(it.forced_out.hosts(), [])))
+    cluster.attach("vm", "h1")?;
+    wait_for("the entry", || cluster.edit_entry("vm", |it| assert_eq!(it.forced_out.hosts(), [])))
 }
 
 #[test]

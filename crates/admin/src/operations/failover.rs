@@ -153,9 +153,6 @@ impl Operator {
                     true => self.confirm_no_disks(dead).await.map(|()| Vec::new())?,
                     false => self.silent_hosts(dead, &fleet, answers).await,
                 };
-                if fleet[&dead].record.is_retired() {
-                    Box::pin(self.unlist_if_retired(dead)).await;
-                }
                 let disks = run.done.into_values().collect();
                 return Ok(Failover { host: dead, disks, unconfirmed });
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tandem_log::HostId;
 use tandem_protocol::{Entry, Resumption};
 use tandem_registry::{Disk, HostRecord};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::owner_routing::Step;
 use super::survey::{Answers, newest_claims};
@@ -22,8 +22,6 @@ use crate::view::{DiskView, claimant};
 const LAST_CALL: Duration = Duration::from_secs(2);
 /// For how long its peers are asked. Each waits only a moment for its answer, and a host can stall.
 const SILENCE: Duration = Duration::from_secs(3);
-/// How long a command that has done its own work spends on entries that list a retired host.
-const UNLISTING: Duration = Duration::from_secs(20);
 
 impl Operator {
     /// Keeps new duty from `host`, until it is [resumed](Self::resume).
@@ -179,59 +177,30 @@ impl Operator {
             record.retired.retain(|flash| !flashes.contains(flash));
             record.retired.extend(&flashes);
         };
-        self.amend(host, retire).await?;
-        self.unlist_if_retired(host).await;
-        Ok(())
-    }
-
-    /// A retirement is only in etcd, but the ledgers have the entries that list a host's forced-out guests. So those
-    /// are changed too, or a recovery would bring the guests back. A disk's next attach or migration does what this leaves.
-    pub(super) async fn unlist_if_retired(&self, host: HostId) {
-        let unlist = async {
-            let member = self.with_retries(|| self.registry.member(host)).await?;
-            if member.is_some_and(|it| it.record.is_retired() && !it.live) {
-                self.unlist(host, &self.disks_forced_from(host).await?).await?;
-            }
-            Ok::<_, Error>(())
-        };
-        let left =
-            self.deadline.get().map(|it| it.saturating_duration_since(std::time::Instant::now()));
-        let _ = timeout(left.map_or(UNLISTING, |it| UNLISTING.min(it / 2)), unlist).await;
-    }
-
-    async fn disks_forced_from(&self, host: HostId) -> Result<Vec<String>> {
-        let entries = self.believe(|| self.registry.disks()).await?.into_iter().map(|it| it.entry);
-        Ok(entries
-            .filter(|it| it.forced_out.hosts().contains(&host))
-            .map(|it| it.spec.name)
-            .collect())
+        self.amend(host, retire).await.map(drop)
     }
 
     /// A recovery gives no record to a host that has left the config, but entries may still list its forced-out guests.
     async fn retire_forgotten_host(&self, host: HostId) -> Result<()> {
-        let disks = self.disks_forced_from(host).await?;
+        let mut disks = self.believe(|| self.registry.disks()).await?;
+        disks.retain(|it| it.entry.forced_out.hosts().contains(&host));
         if disks.is_empty() {
             return Err(Error::NoSuchHost(host));
         }
         self.confirm_stopped(host).await?;
-        self.unlist(host, &disks).await
-    }
-
-    async fn unlist(&self, host: HostId, disks: &[String]) -> Result<()> {
         let route = async |disk: &Disk| {
             Ok(self
                 .any_live_host(&disk.entry, &BTreeSet::new())
                 .await?
                 .map_or(Step::Wait, Step::Ask))
         };
-        let mut outcome = Ok(());
-        for name in disks {
+        for name in disks.iter().map(|it| &it.entry.spec.name) {
             let ask = async |at| {
                 self.decide_resumption(name, at, Resumption::OldGuestsGone(vec![host])).await
             };
-            outcome = outcome.and(self.route(name, &route, ask).await.map(drop));
+            self.route(name, &route, ask).await?;
         }
-        outcome
+        Ok(())
     }
 
     /// Returns once `host` has no lease, and answers neither this command nor any other host.
