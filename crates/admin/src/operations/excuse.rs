@@ -1,11 +1,10 @@
 //! Letting disks go on without a host that has stayed off after a power cut.
 
-use futures_util::future::join_all;
 use tandem_log::HostId;
 use tandem_protocol::DiskState;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::{Operator, POLL, TIMEOUT};
+use super::{Operator, POLL};
 use crate::error::{Error, Result};
 use crate::view::{ClusterView, DiskView, HostState, State};
 
@@ -39,14 +38,7 @@ impl Operator {
                 disks.len(),
                 first.name
             ));
-            let mut calls = Vec::new();
-            for (other, member) in self.with_retries(|| self.registry.fleet()).await? {
-                if member.live {
-                    let client = self.client(other).await?;
-                    calls.push(timeout(TIMEOUT, async move { client.excuse(host).await }));
-                }
-            }
-            join_all(calls).await;
+            self.tell_live_hosts(async |client| client.excuse(host).await).await?;
             sleep(POLL).await;
         }
     }

@@ -42,6 +42,7 @@ use std::time::{Duration, Instant};
 
 pub use adding::{AddRisks, ForgottenDisk, NewDisk};
 pub use failover::{Failover, MovedDisk};
+use futures_util::future::join_all;
 pub use groups::GroupSockets;
 pub use keys::{Finding, Flaw, RotationStep};
 pub use reload::HostReload;
@@ -188,6 +189,18 @@ impl Operator {
             }
         };
         Ok(HostClient { host, address, credentials: self.credentials.clone() })
+    }
+
+    /// Makes a call to each live host, and waits only a moment for the answers, which it ignores.
+    async fn tell_live_hosts<T>(&self, call: impl AsyncFn(HostClient) -> T) -> Result<()> {
+        let mut calls = Vec::new();
+        for (host, member) in self.with_retries(|| self.registry.fleet()).await? {
+            if member.live {
+                calls.push(timeout(TIMEOUT, call(self.client(host).await?)));
+            }
+        }
+        join_all(calls).await;
+        Ok(())
     }
 
     /// Says what the operator should do if the present operation times out.

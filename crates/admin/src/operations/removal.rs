@@ -1,15 +1,14 @@
 //! Removing a disk, and giving its volume back.
 
-use futures_util::future::join_all;
 use tandem_log::DiskId;
 use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{Entry, Token, Unproved};
 use tandem_registry::{Disk, Label};
 use tokio::time::timeout;
 
+use super::Operator;
 use super::array::ARRAY_LAST_CALL;
 use super::attachment::{check_is_whole, has_lost_its_fence};
-use super::{Operator, TIMEOUT};
 use crate::Error;
 use crate::error::Result;
 
@@ -171,14 +170,6 @@ impl Operator {
     /// Puts the tombstone in the ledgers, so that no recovery brings the disk back. A host that does not
     /// answer looks for it later.
     async fn announce_removal(&self, disk: DiskId) -> Result<()> {
-        let mut calls = Vec::new();
-        for (host, member) in self.with_retries(|| self.registry.fleet()).await? {
-            if member.live {
-                let client = self.client(host).await?;
-                calls.push(timeout(TIMEOUT, async move { client.note_removal(disk).await }));
-            }
-        }
-        join_all(calls).await;
-        Ok(())
+        self.tell_live_hosts(async |client| client.note_removal(disk).await).await
     }
 }
