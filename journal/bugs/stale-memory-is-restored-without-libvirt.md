@@ -38,4 +38,4 @@ Two more ways were weighed, and neither was built.
 | way | verdict |
 | --- | --- |
 | Check a shared disk too. | Its other guests write while one is saved, so the check would refuse every rightful restore, and their next write would use `--resume` up. A guest that is only paused overwrites the same write, with no restore to refuse. Only the guests' own locking can order their writes. |
-| Require `--from` for every migration by hand. | It would work for a guest at a printed address, and is still left to try. It breaks every script of 0.4.0 that leaves the option out, and `--from` would have to vouch for the rest of the group. |
+| Require `--from` for every migration by hand. | It only checks an address that the operator types, since [no daemon sees where a guest comes from](forced-out-guest-migrates-back.md#what-is-left-and-why). The loss needs an operator who takes the leftover QEMU for the guest. A script gets the present address from `disk attach`, and passes with it. A fixed address is the same for both QEMUs, so such a guest could not migrate at all. It would help only where the address is read from the QEMU that is sent, and `--from` does that already for whoever gives it. Every script of 0.4.0 that leaves it out would break. |
