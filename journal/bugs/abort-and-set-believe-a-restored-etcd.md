@@ -7,8 +7,25 @@ None of them had to ask a host. Each now first compares the entry with the ledge
 
 The test is `a_restored_etcd_that_no_host_has_reached_is_not_believed` in `lab/e2e/tests/late_commands.rs`. The cost is a ledger from each of the disk's hosts.
 
+## The first answer was not enough
+
+A second reader and a tester of the operator's tools found two gaps. Nobody was asked about a disk that the snapshot had detached. And the first host to answer could be a mirror that had missed the change.
+
+An abort that finds no intent now asks every host. So does `disk set`, unless its disks are attached and all of their hosts answer. If no host that answers is live in etcd, both also wait for the ledgers of all fault domains but one.
+`--finish` still takes the first answer. It succeeds only for a disk that has arrived, and a later migration that the recovery brings back only takes the disk to where the guest has gone.
+
+| option | verdict |
+| --- | --- |
+| Always wait for all fault domains but one. | Two dead hosts in different racks would stop every setting and every repeated abort in the fleet. And it still misses a silent destination. |
+| Fail a `disk set` that a host refuses to record. | A host that has not reached etcd cannot even read the entry. |
+| Ask every host, and wait only if none has reached this etcd. | Chosen. |
+
+The tests are `an_abort_on_a_restored_etcd_hears…`, `a_restored_etcd_is_not_believed_about_a_detached_disk` and `silent_hosts_hold_up_no_setting…` in `lab/e2e/tests/late_commands.rs`.
+
+The cost is a ledger from every host for such a command. A host that hangs adds 5 s, or 1.5 s once it is down. `disk set`, and an abort that finds nothing, now wait while every host is off.
+
 ## What is left
 
-`disk set` goes on if the restored entry names no host, or none of them answers, since settings must be possible in an outage. A recovery then keeps the settings of only one of the two histories. Merging them would need a version for each setting.
-
-A second reader found that only the first host to answer is asked. If only the destination knows of a migration, an abort still succeeds. That was not run. Asking every host would close it, at the price of a call to the whole fleet for each abort that finds nothing to do.
+Both still succeed if every host that knows better is silent, and either those are all in one fault domain, or etcd shows another host as live that answers. A restored etcd shows the snapshot's hosts as live for its first few seconds.
+A recovery then brings the migration back, or keeps the settings of only one of the two histories. No command can tell that from an ordinary outage of those hosts, in which it must work.
+Merging settings would need a version for each, and an abort would have to leave a mark that outranks an intent from another history. Neither was built.

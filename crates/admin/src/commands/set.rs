@@ -93,7 +93,7 @@ impl Changes {
             }
         }
         // A name that is mistyped changes no disk.
-        try_join_all(names.iter().map(|name| operator.entry(name))).await?;
+        let found = try_join_all(names.iter().map(|name| operator.entry(name))).await?;
         for (option, is_given) in [
             ("--read-only", self.read_only == Some(true)),
             ("--read-limit", self.read_limit > Some(0)),
@@ -104,9 +104,7 @@ impl Changes {
                 operator.require_commit(option).await?;
             }
         }
-        for name in &names {
-            operator.check_with_its_hosts(name).await?;
-        }
+        operator.check_settings(&found).await?;
         try_join_all(names.iter().map(|name| operator.announce_settings(name))).await?;
         if let Some(group) = &self.group {
             operator.set_group(&names, Some(group.as_str()).filter(|it| !it.is_empty())).await?;

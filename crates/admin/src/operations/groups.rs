@@ -135,6 +135,10 @@ impl Operator {
         self.advise(ABORT_ADVICE);
         let group = self.with_companions(name).await?;
         self.confirm_lack_of_intent(&group[0]).await?;
+        // A migration's destination may be any host, and the only one that knows of it.
+        if group[0].migration.is_none() {
+            self.check_with_every_host(&group).await?;
+        }
         if let Some(to) = group.iter().find_map(going_to) {
             if group.iter().any(|it| arrived_at(it) == Some(to)) {
                 return Err(Error::AlreadyMoved(to));
@@ -149,7 +153,7 @@ impl Operator {
     /// An etcd that was restored from before a migration shows nothing to finish or abort.
     async fn confirm_lack_of_intent(&self, entry: &Entry) -> Result<()> {
         let may_lack_it = entry.migration.is_none() && entry.attachment.is_some();
-        if may_lack_it && !self.check_with_its_hosts(&entry.spec.name).await? {
+        if may_lack_it && !self.check_with_its_hosts(entry).await? {
             self.confirm_by_ledgers().await?;
         }
         Ok(())

@@ -3,17 +3,18 @@
 //! A restored etcd looks sound until a host that knows better has reached it, and has halted it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use tandem_log::HostId;
-use tandem_protocol::Era;
 use tandem_protocol::recovery::{
     Facts, HostFacts, HostLedger, LedgerHealth, Options, RegistryFacts,
 };
-use tandem_registry::{Disk, Fleet};
+use tandem_protocol::{Entry, Era};
+use tandem_registry::Fleet;
 use tandem_tls::{Credentials, Role};
 use tokio::time::{sleep, timeout};
 
@@ -39,28 +40,86 @@ impl Operator {
         }
     }
 
-    /// Comes first in a command that could succeed on etcd's word alone. It fails if the first of the disk's hosts
-    /// to answer knows a later entry than etcd. Returns whether any has answered.
-    pub(crate) async fn check_with_its_hosts(&self, name: &str) -> Result<bool> {
-        let found = self.entry(name).await?;
+    /// Fails if the first of the disk's hosts to answer knows a later entry than etcd. Returns whether any has answered.
+    pub(super) async fn check_with_its_hosts(&self, found: &Entry) -> Result<bool> {
         let hosts = BTreeSet::from_iter(found.hosts());
         let mut answers =
             FuturesUnordered::from_iter(hosts.into_iter().map(|it| self.ledger_of(it)));
         while let Some(answer) = answers.next().await {
             let mut records = answer.iter().flat_map(|it| &it.ledger.records);
-            let Some(known) = records.find(|it| it.entry.spec.id == found.spec.id) else {
-                continue;
-            };
-            let Disk { entry, revision } = self.disk(name).await?;
-            let entries = [(found.spec.id, (revision, entry))].into();
-            // The verdict reads every entry, so it is spared unless this one gives cause.
-            if (RegistryFacts { entries, ..Default::default() }).is_behind(known, self.era().await?)
-            {
-                self.compare_with(answer).await?;
+            if records.any(|it| it.entry.spec.id == found.spec.id) {
+                return self.check_answers(slice::from_ref(found), answer).await.map(|()| true);
             }
-            return Ok(true);
         }
         Ok(false)
+    }
+
+    /// Comes first in `disk set`. An attached disk's settings are known to its own hosts, and a detached one's may
+    /// be in any two ledgers.
+    pub(crate) async fn check_settings(&self, disks: &[Entry]) -> Result<()> {
+        let fleet = self.with_retries(|| self.registry.fleet()).await?;
+        let own = BTreeSet::from_iter(disks.iter().flat_map(Entry::hosts));
+        let own_hosts_will_do = disks.iter().all(|it| it.attachment.is_some())
+            && own.iter().all(|host| is_live(&fleet, host));
+        if own_hosts_will_do && self.check_with(&own, disks, &fleet).await? == own {
+            return Ok(());
+        }
+        self.check_with_every_host(disks).await
+    }
+
+    /// Fails if any host that answers knows a later entry of one of these disks than etcd. Silent hosts are waited
+    /// for only if no host that answers has reached this etcd, since a large fleet always has some.
+    pub(super) async fn check_with_every_host(&self, disks: &[Entry]) -> Result<()> {
+        let fleet = self.with_retries(|| self.registry.fleet()).await?;
+        let hosts = self.fault_domains(&fleet).into_keys().collect();
+        let heard = self.check_with(&hosts, disks, &fleet).await?;
+        if !heard.iter().any(|host| is_live(&fleet, host)) {
+            self.confirm_by_ledgers().await?;
+        }
+        Ok(())
+    }
+
+    /// Asks each of `hosts` once about these disks, and returns those that have answered.
+    async fn check_with(
+        &self,
+        hosts: &BTreeSet<HostId>,
+        disks: &[Entry],
+        fleet: &Fleet,
+    ) -> Result<BTreeSet<HostId>> {
+        self.note("the hosts have not given their ledgers");
+        let ids = BTreeSet::from_iter(disks.iter().map(|it| it.spec.id));
+        // An etcd that no host has reached shows them all as down.
+        let shows_who_is_down = fleet.values().any(|it| it.live);
+        let ask = async |host: &HostId| {
+            let is_down = shows_who_is_down && !is_live(fleet, host);
+            let limit = if is_down { self.time_limit.get() } else { LEDGER_TIMEOUT };
+            let mut answer = timeout(limit, self.ledger_of(*host)).await.ok()??;
+            answer.ledger.records.retain(|it| ids.contains(&it.entry.spec.id));
+            Some((*host, answer))
+        };
+        let answers = join_all(hosts.iter().map(ask)).await;
+        let (heard, answers): (_, Vec<_>) = answers.into_iter().flatten().unzip();
+        self.check_answers(disks, answers).await.map(|()| heard)
+    }
+
+    /// Fails if one of the answers has a later entry of one of these disks than etcd has now.
+    async fn check_answers(
+        &self,
+        disks: &[Entry],
+        answers: impl IntoIterator<Item = HostFacts>,
+    ) -> Result<()> {
+        let now = try_join_all(disks.iter().map(|it| self.disk(&it.spec.name))).await?;
+        let entries = now.into_iter().map(|it| (it.entry.spec.id, (it.revision, it.entry)));
+        let registry = RegistryFacts { entries: entries.collect(), ..Default::default() };
+        let (era, answers) = (self.era().await?, Vec::from_iter(answers));
+        let gives_cause = answers.iter().flat_map(|it| &it.ledger.records).any(|known| {
+            registry.entries.contains_key(&known.entry.spec.id) && registry.is_behind(known, era)
+        });
+        // The verdict reads every entry, so it is spared unless one of these gives cause.
+        if gives_cause {
+            self.compare_with(answers).await?;
+        }
+        Ok(())
     }
 
     /// Asks each host once. A write that is only on flash is known to ledgers in two fault domains, so
@@ -126,6 +185,10 @@ impl Operator {
         }
         domains
     }
+}
+
+fn is_live(fleet: &Fleet, host: &HostId) -> bool {
+    fleet.get(host).is_some_and(|it| it.live)
 }
 
 /// Puts a URI back wherever a host has given the digest of the one in etcd. Any other digest stays, and
