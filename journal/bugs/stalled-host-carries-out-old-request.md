@@ -74,8 +74,17 @@ Each compares what its rivals always change: the version of the settings, the la
 
 The tests are `an_overtaken_…` in `lab/e2e/tests/api.rs`. The cost is one more write for `disk set`. A caller that only polls gets `unavailable` if its operation is overtaken, and must send it again.
 
+## Drives
+
+A command for a drive read no entry, so neither its host's lease nor its caller was checked before its first call. And a removal named only a path: one that stalled, on the command line too, removed the next drive there.
+
+Both commands now first read the host's drives, and go on only if a caller still waits. A removal sends the ids that it has read in a header, which earlier releases ignore. The host refuses with `superseded` if the path now means another drive.
+Sending the id in place of the path was not chosen, since only the host can follow the path's links.
+
+The tests are `a_removal_spares_the_next_drive_at_that_path` in `lab/e2e/tests/late_commands.rs`, and `a_command_for_a_drive…` in `lab/e2e/tests/api.rs`. The cost is one more call. A caller with `wait=0` gets `unavailable` if that takes over 1 s.
+
 ## What is left, and why
 
 If a caller leaves its first request open, or the network loses its close, the stalled host still carries that request out. The host receives the same bytes as from a caller that has sent the command just now, for the new disk, and that one must be obeyed.
-The same goes for an operation that was answered with 202 while etcd took over 1 s, and that nobody cancels. A command for a drive names only a path, so its first call can land late too.
-Only the caller can tell the two requests apart. Making every request name its disk's id would do that, but would refuse every caller that follows the last release's manual.
+The same goes for an operation that was answered with 202 while etcd took over 1 s, and that nobody cancels. A blank drive has no id, so a `host drive add` that is on its way to the drive's host can land late too.
+Only the caller can tell the two requests apart. Making every request name its disk's id would do that, but would refuse every caller that follows the last release's manual. An optional id would help only a caller that is rewritten, and closing the first connection is less work for it.

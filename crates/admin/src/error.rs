@@ -195,6 +195,11 @@ pub enum Error {
     )]
     NoSuchDrive { host: HostId, name: String },
     #[error(
+        "while this command waited, {host} has got a new drive at {name:.300}, and this one leaves that alone: look at `tandem host drive list {host}` before you repeat it"
+    )]
+    #[strum(serialize = "superseded")]
+    DriveReplaced { host: HostId, name: String },
+    #[error(
         "none of {0}'s drives works, so none can record a new one: put the new drive in its `flash` setting in place of the others, and restart its daemon. If the path is that of a removed drive, first delete drives.json in its state directory"
     )]
     NoWorkingDrive(HostId),

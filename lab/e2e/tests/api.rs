@@ -3,13 +3,14 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustls::{ClientConnection, StreamOwned};
 use serde_json::{Value, json};
 use tandem_admin::api::{CallError, Overrides, Verb};
 use tandem_admin::{Config, Operator};
-use tandem_cluster::harness::{Ceph, Cluster, KillOnDrop, San, TIMEOUT, run_tool, wait_for};
+use tandem_cluster::harness::{Cable, Ceph, Cluster, KillOnDrop, San, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
 use tandem_tls::{Credentials, Role};
 use tokio::task::JoinSet;
@@ -556,6 +557,73 @@ fn an_overtaken_resize_is_not_made_late() -> Result<()> {
     let grow = json!({ "command": "disk resize", "name": "web", "size": "32M" });
     let keep = ["disk", "resize", "web", "--size", "16M"];
     overtake(grow, &keep)?.run(&keep).map(drop)
+}
+
+#[test]
+fn an_overtaken_evacuation_or_resumption_is_not_made_late() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h4", "control")?;
+    let etcd = api.config.etcd.addresses().next().context("no etcd")?.to_owned();
+    let cable = Cable::new(etcd.parse()?)?;
+    let use_etcd_at =
+        |address: String| cluster.edit_config(|it| it["etcd"]["endpoints"] = vec![address].into());
+    cluster.stop("h4")?;
+    use_etcd_at(cable.address().to_string())?;
+    cluster.start("h4")?;
+    cluster.wait_until_up("h4")?;
+    use_etcd_at(etcd)?;
+    // Other commands now fit between h4's read of a host's record and its swap.
+    cable.delay_by(Duration::from_millis(200));
+    let rival = Operator::new(api.config.clone())?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (h1, mut ids) = ("h1".parse()?, 0..);
+    for (late, rival_evacuates) in [("host evacuate", false), ("host resume", true)] {
+        let overtake = || match rival_evacuates {
+            true => runtime.block_on(rival.within(TIMEOUT, rival.take_out_of_service(h1))),
+            false => runtime.block_on(rival.within(TIMEOUT, rival.resume(h1))),
+        };
+        // On a busy machine the operation can come first, and end well.
+        wait_for("an operation that is overtaken", || {
+            let id = ids.next().context("no id")?;
+            overtake()?;
+            let request = json!({ "command": late, "name": "h1", "timeout": "30s" });
+            ensure!(api.put(&format!("{id}?wait=0"), &request)?.0 != 503);
+            let (_, ended) = std::thread::scope(|scope| {
+                let end =
+                    scope.spawn(|| api.call("GET", &format!("/v1/operations/{id}?wait=1h"), &[]));
+                while !end.is_finished() {
+                    overtake()?;
+                }
+                end.join().expect("it does not panic")
+            })?;
+            ensure!(ended["error"]["code"] == "unavailable", "{ended}");
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_command_for_a_drive_is_not_made_after_its_caller_has_left() -> Result<()> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(2).drives(2).flash_size("32M").up()?;
+    let api = Api::new(&cluster, "h2", "admin")?;
+    let (old, new) = (&cluster.process("h1")?.drives[0], cluster.dir().join("new"));
+    for (verb, path) in [("remove", old), ("add", &new)] {
+        let request =
+            json!({ "command": format!("host drive {verb}"), "name": "h1", "path": path });
+        cluster.pause("h1")?;
+        wait_for("h2 to take it", || {
+            ensure!(api.put(&format!("{verb}?wait=0"), &request)?.0 != 503);
+            Ok(())
+        })?;
+        cluster.resume("h1")?;
+        let (_, ended) = api.call("GET", &format!("/v1/operations/{verb}?wait=1h"), &[])?;
+        ensure!(ended["error"]["code"] == "unavailable", "{ended}");
+        // The same goes through for a caller that waits.
+        wait_for("a repeat to succeed", || api.run(request.clone()))?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! A command that stalls leaves alone whatever has replaced its disk or its migration meanwhile.
 
-use anyhow::{Result, ensure};
+use std::pin::pin;
+
+use anyhow::{Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use tandem_admin::api::DriveRemoval;
 use tandem_admin::{Config, Operator};
-use tandem_cluster::harness::{Cluster, KillOnDrop, TIMEOUT, wait_for};
+use tandem_cluster::harness::{Cluster, EtcdSnapshot, KillOnDrop, TIMEOUT, wait_for};
 use tandem_guest::Client;
 use tandem_protocol::Entry;
 
@@ -13,6 +16,26 @@ fn attached_disk() -> Result<Cluster> {
     cluster.create_disk("vm", "16M")?;
     cluster.attach("vm", "h1")?;
     Ok(cluster)
+}
+
+fn disk_in_namespaces(hosts: usize) -> Result<Cluster> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(hosts).flash_size("64M").netns().up()?;
+    cluster.create_disk("vm", "16M")?;
+    Ok(cluster)
+}
+
+fn restore_where_no_host_reaches_it(cluster: &Cluster, snapshot: &EtcdSnapshot) -> Result<()> {
+    cluster.cut(&Vec::from_iter(cluster.hosts().iter().map(String::as_str)), &["etcd"])?;
+    cluster.kill("etcd")?;
+    cluster.replace_etcd_data(Some(snapshot))?;
+    cluster.start("etcd")
+}
+
+fn asks_for_a_recovery(cluster: &Cluster, verb: &str, flag: &str) -> Result<()> {
+    let refusal = cluster.refusal(&["disk", verb, "vm", flag])?;
+    ensure!(refusal.contains("tandem recover"), "{flag}: {refusal}");
+    Ok(())
 }
 
 fn entry(cluster: &Cluster) -> Result<Entry> {
@@ -58,6 +81,33 @@ fn a_discard_spares_the_next_disk_of_that_name() -> Result<()> {
 }
 
 #[test]
+fn a_removal_spares_the_next_drive_at_that_path() -> Result<()> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(2).drives(2).flash_size("32M").up()?;
+    let path = cluster.process("h1")?.drives[0].display().to_string();
+    let operator = Operator::new(Config::load(&cluster.config_path())?)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (removal, mut progress) =
+        (DriveRemoval { drive: path.clone(), force: false }, operator.progress());
+    let mut late = pin!(operator.remove_drive("h1".parse()?, &removal));
+    // The command stalls when it is about to send its request.
+    runtime.block_on(async {
+        tokio::select! {
+            biased;
+            begun = progress.wait_for(|it| it.waiting.contains("emptying")) => begun.map(drop).map_err(anyhow::Error::from),
+            early = &mut late => bail!("it did not stall: {early:?}"),
+        }
+    })?;
+    cluster.run(&["host", "drive", "remove", "h1", &path])?;
+    std::fs::remove_file(&path)?;
+    cluster.run(&["host", "drive", "add", "h1", &path])?;
+    let outcome = runtime.block_on(late);
+    ensure!(outcome.as_ref().is_err_and(|it| it.code() == "superseded"), "{outcome:?}");
+    // A new command removes the new drive, and can be repeated.
+    (0..2).try_for_each(|_| cluster.run(&["host", "drive", "remove", "h1", &path]).map(drop))
+}
+
+#[test]
 fn a_finish_or_an_abort_spares_the_next_migration() -> Result<()> {
     let cluster = attached_disk()?;
     cluster.migrate("vm", "h2")?;
@@ -76,9 +126,7 @@ fn a_finish_or_an_abort_spares_the_next_migration() -> Result<()> {
 
 #[test]
 fn an_abort_waits_until_the_source_or_the_destination_knows_of_it() -> Result<()> {
-    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
-    let cluster = builder.hosts(3).flash_size("64M").netns().up()?;
-    cluster.create_disk("vm", "16M")?;
+    let cluster = disk_in_namespaces(3)?;
     let mut source = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     let mut destination = Client::connect(&cluster.migrate("vm", "h2")?.nbd, TIMEOUT)?;
     // Without the array, h3 cannot end the wait by taking the disk over.
@@ -111,20 +159,57 @@ fn an_abort_and_its_repeat_do_without_a_dead_source() -> Result<()> {
 
 #[test]
 fn a_restored_etcd_that_no_host_has_reached_is_not_believed() -> Result<()> {
-    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
-    let cluster = builder.hosts(2).flash_size("64M").netns().up()?;
-    cluster.create_disk("vm", "16M")?;
+    let cluster = disk_in_namespaces(2)?;
     cluster.attach("vm", "h1")?;
     let snapshot = cluster.snapshot_etcd()?;
     // A forwarded read shows that the source knows of the migration too.
     Client::connect(&cluster.migrate("vm", "h2")?.nbd, TIMEOUT)?.read(0, 512)?;
-    cluster.cut(&["h1", "h2"], &["etcd"])?;
-    cluster.kill("etcd")?;
-    cluster.replace_etcd_data(Some(&snapshot))?;
-    cluster.start("etcd")?;
+    restore_where_no_host_reaches_it(&cluster, &snapshot)?;
     for [verb, flag] in [["migrate", "--abort"], ["migrate", "--finish"], ["set", "--weight=2"]] {
-        let refusal = cluster.refusal(&["disk", verb, "vm", flag])?;
-        ensure!(refusal.contains("tandem recover"), "{flag}: {refusal}");
+        asks_for_a_recovery(&cluster, verb, flag)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_abort_on_a_restored_etcd_hears_a_destination_that_alone_knows_of_the_migration() -> Result<()>
+{
+    let cluster = disk_in_namespaces(3)?;
+    cluster.run(&["host", "evacuate", "h3"])?;
+    cluster.attach("vm", "h1")?;
+    // The mirror misses the migration.
+    cluster.cut(&["h2"], &["etcd"])?;
+    cluster.run(&["host", "resume", "h3"])?;
+    let snapshot = cluster.snapshot_etcd()?;
+    cluster.migrate("vm", "h3")?;
+    restore_where_no_host_reaches_it(&cluster, &snapshot)?;
+    cluster.kill("h1")?;
+    asks_for_a_recovery(&cluster, "migrate", "--abort")
+}
+
+#[test]
+fn a_restored_etcd_is_not_believed_about_a_detached_disk() -> Result<()> {
+    let cluster = disk_in_namespaces(3)?;
+    let snapshot = cluster.snapshot_etcd()?;
+    cluster.attach("vm", "h1")?;
+    cluster.migrate("vm", "h2")?;
+    cluster.run(&["disk", "set", "vm", "--read-only"])?;
+    restore_where_no_host_reaches_it(&cluster, &snapshot)?;
+    asks_for_a_recovery(&cluster, "set", "--weight=2")?;
+    asks_for_a_recovery(&cluster, "migrate", "--abort")?;
+    cluster.kill_together(&["h1", "h2", "h3"])?;
+    cluster.waits_for(&["disk", "set", "vm", "--weight=2"], "do not give their ledgers")
+}
+
+#[test]
+fn silent_hosts_hold_up_no_setting_and_no_abort_while_another_is_in_service() -> Result<()> {
+    let cluster = attached_disk()?;
+    cluster.create_disk("spare", "16M")?;
+    cluster.pause("h2")?;
+    cluster.kill("h3")?;
+    for disk in ["vm", "spare"] {
+        cluster.run(&["disk", "set", disk, "--weight=2"])?;
+        cluster.run(&["disk", "migrate", disk, "--abort"])?;
     }
     Ok(())
 }

@@ -22,8 +22,8 @@ use super::access::USER_HEADER;
 use super::steps::{STEP_HEADER, Step, StepToken};
 use super::{
     AS_OF_HEADER, DriveRemoval, DriveStatus, FORMAT_HEADER, HostStatus, LatencyReport,
-    LedgerAnswer, NO_WAIT_HEADER, NewDrive, Overrides, Problem, Sockets, TraceReport, Verb,
-    WAIT_ID_HEADER,
+    LedgerAnswer, NO_WAIT_HEADER, NewDrive, Overrides, Problem, SEEN_DRIVES_HEADER, Sockets,
+    TraceReport, Verb, WAIT_ID_HEADER,
 };
 use crate::operations::{Attempt, Start, Taking};
 use crate::settings::Reload;
@@ -94,9 +94,17 @@ impl HostClient {
     }
 
     /// Has it take a drive out of use, however long that takes. Returns the drive's id.
-    pub async fn remove_drive(&self, removal: &DriveRemoval) -> Result<String, CallError> {
+    /// It refuses to remove a drive whose id is not among those `seen`.
+    pub async fn remove_drive(
+        &self,
+        removal: &DriveRemoval,
+        seen: &[String],
+    ) -> Result<String, CallError> {
         let body = serde_json::json!(removal).to_string();
-        self.send(Method::POST, "/v1/drive-removals", body.into()).await
+        let seen =
+            seen.join(",").parse().map(|it| (HeaderName::from_static(SEEN_DRIVES_HEADER), it));
+        self.send_with(Method::POST, "/v1/drive-removals", body.into(), HeaderMap::from_iter(seen))
+            .await
     }
 
     /// Traces its writes for `span`.

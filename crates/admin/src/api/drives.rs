@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use serde::{Deserialize, Serialize};
 use tandem_log::DriveId;
 use tandem_protocol::{
@@ -19,7 +20,7 @@ use utoipa::ToSchema;
 
 use super::input::{from_json, malformed};
 use super::routes::{ASK_AGAIN, Answer};
-use super::{Daemon, Problem};
+use super::{Daemon, Problem, SEEN_DRIVES_HEADER};
 use crate::Error;
 
 const JOIN_POLL: Duration = Duration::from_millis(20);
@@ -207,10 +208,20 @@ pub(super) async fn add(
     (status = CONFLICT, description = "The host has no such drive, or no other.", body = Problem),
     (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
 ))]
-pub(super) async fn remove(State(daemon): State<Arc<Daemon>>, body: Bytes) -> Answer<Json<String>> {
+pub(super) async fn remove(
+    State(daemon): State<Arc<Daemon>>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Answer<Json<String>> {
     let DriveRemoval { drive: name, force } = from_json(&body)?;
     let drives = daemon.report().await?.drives;
-    let drive = daemon.drive_named(name).await?;
+    let drive = daemon.drive_named(name.clone()).await?;
+    let seen = headers.get(SEEN_DRIVES_HEADER).and_then(|it| it.to_str().ok());
+    let is_unseen = seen.is_some_and(|ids| ids.split(',').all(|it| it != drive.to_string()));
+    // A drive that has been removed is not listed, and its removal can be repeated.
+    if is_unseen && daemon.flash.slots().iter().any(|it| it.id == Some(drive)) {
+        return Err(Error::DriveReplaced { host: daemon.host, name }.into());
+    }
     if !daemon.flash.can_start_without(drive) {
         return Err(Error::OtherDrivesUnlisted(daemon.host).into());
     }

@@ -162,6 +162,9 @@ const WAIT_ID_HEADER: &str = "tandem-wait-id";
 /// Carries the count of [`Command::AsOf`]. A host of an earlier release would refuse it in the query.
 const AS_OF_HEADER: &str = "tandem-as-of";
 
+/// Carries the ids of the drives that a removal can mean. A host of an earlier release ignores it.
+const SEEN_DRIVES_HEADER: &str = "tandem-seen-drives";
+
 /// Carries the newest format that a recovery can rebuild. Release 0.3.0 does not send it.
 const FORMAT_HEADER: &str = "tandem-format";
 /// The refusal after which a command asks again only slowly.

@@ -5,7 +5,9 @@ use tokio::time::sleep;
 
 use super::{Operator, POLL, Progress};
 use crate::Error;
-use crate::api::{CallError, DriveRemoval, DriveState, DriveStatus, NewDrive, ProblemCode};
+use crate::api::{
+    CallError, DriveRemoval, DriveState, DriveStatus, HostClient, NewDrive, ProblemCode,
+};
 use crate::error::Result;
 
 impl Operator {
@@ -20,6 +22,7 @@ impl Operator {
     pub async fn add_drive(&self, host: HostId, drive: &NewDrive) -> Result<DriveStatus> {
         self.require_commit("a second drive").await?;
         let client = self.client(host).await?;
+        self.first_look(&client).await?;
         let waiting = format!("{host} is formatting or reading {}", drive.path);
         self.until_answered(host, &waiting, async || client.add_drive(drive).await).await
     }
@@ -28,6 +31,7 @@ impl Operator {
     pub async fn remove_drive(&self, host: HostId, removal: &DriveRemoval) -> Result<String> {
         let client = self.client(host).await?;
         self.advise("The drive is still in use. Look at `tandem status`, and repeat the command with a longer --timeout");
+        let seen = Vec::from_iter(self.first_look(&client).await?.into_iter().flat_map(|it| it.id));
         let waiting = format!("{host} is emptying the drive");
         let follow = async {
             loop {
@@ -40,9 +44,17 @@ impl Operator {
             }
         };
         tokio::select! {
-            id = self.until_answered(host, &waiting, async || client.remove_drive(removal).await) => id,
+            id = self.until_answered(host, &waiting, async || client.remove_drive(removal, &seen).await) => id,
             never = follow => never,
         }
+    }
+
+    /// The drives that the command can mean. Its caller is still there after they have been read.
+    async fn first_look(&self, client: &HostClient) -> Result<Vec<DriveStatus>> {
+        let waiting = format!("{} has not answered", client.host);
+        let status = self.until_answered(client.host, &waiting, async || client.status().await);
+        let drives = status.await?.drives;
+        self.outlive_waiting_caller().await.map(|()| drives)
     }
 
     /// Repeats a call through restarts of its host.

@@ -3,6 +3,8 @@
 //! While both callers wait, either may. But an operation of the API can stall after its caller has gone, and that
 //! caller may have sent the other command since. Such an operation stops where it would undo the other.
 
+use std::future::ready;
+
 use tandem_protocol::Entry;
 use tandem_registry::Disk;
 use tokio::time::sleep;
@@ -20,7 +22,16 @@ impl Operator {
         }
     }
 
-    /// The same, if another command has changed this `part` of the entry since the operation first read it.
+    /// For an operation that has read what it is about, but no entry. It fails if its host has lost its lease or
+    /// no caller waits. Otherwise it can go on without its callers from here.
+    pub(super) async fn outlive_waiting_caller(&self) -> Result<()> {
+        self.with_retries(|| ready(Ok(()))).await?;
+        self.require_waiting_caller()?;
+        self.ties.get().map(|(_, callers)| callers.accept());
+        Ok(())
+    }
+
+    /// Like [`Self::require_waiting_caller`], if another command has changed this `part` of the entry since the operation first read it.
     pub(super) fn keep_to<T: PartialEq>(&self, now: &Entry, part: fn(&Entry) -> T) -> Result<()> {
         let is_unchanged = self.meant.borrow().get(&now.spec.name).map(part) == Some(part(now));
         if is_unchanged { Ok(()) } else { self.require_waiting_caller() }
