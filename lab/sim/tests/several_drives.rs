@@ -387,6 +387,15 @@ fn a_missing_drive_is_let_go_although_it_had_rot_of_a_disk_that_has_left() -> Ve
 
 #[test]
 fn a_drive_is_not_let_go_however_long_its_survey_takes() -> Verdict {
+    a_long_survey_ends(|_| {})
+}
+
+#[test]
+fn nor_when_it_hangs_for_a_moment_in_that_survey() -> Verdict {
+    a_long_survey_ends(|world| world.inject_for(Fault::Drive(Stalls, MIRROR, 0), secs(10)))
+}
+
+fn a_long_survey_ends(meanwhile: impl FnOnce(&mut World)) -> Verdict {
     let mut world = dirty_disk(4096, 0)?;
     let (drive, mut tuning) = (world.drive_id(MIRROR, 0), Layout::plain(2).hosts[0].tuning);
     tuning.repair_bytes_per_second = 16 << 10;
@@ -396,7 +405,10 @@ fn a_drive_is_not_let_go_however_long_its_survey_takes() -> Verdict {
     for (offset, _) in records.step_by(8) {
         world.alter_flash(MIRROR, offset + 1024, |sector| sector.fill(7));
     }
-    world.run_for(secs(900))?;
+    world.run_for(secs(200))?;
+    assert!(!world.report(MIRROR)?.expect("it runs").drives[0].state.is_working());
+    meanwhile(&mut world);
+    world.run_for(secs(700))?;
     assert!(world.roster(MIRROR).is_member(drive), "it has joined again, with its survey undone");
     assert!(world.report(MIRROR)?.expect("it runs").drives.iter().all(|it| it.state.is_working()));
     Ok(())

@@ -230,9 +230,12 @@ async fn release_if_absent(node: Rc<Node>, id: DriveId) {
         node.changed.until(is_absent).await;
         let release = async {
             if node.ledger.copies.borrow().has_read(id) {
-                node.clock.sleep(FAILED_DRIVE_GRACE).await;
                 // It would join again at once, and count as a copy with its survey undone.
-                node.changed.until(|| !node.is_surveying(id)).await;
+                let is_surveying = || node.is_surveying(id);
+                let surveys = || node.changed.until(is_surveying);
+                while node.clock.within(FAILED_DRIVE_GRACE, surveys()).await.is_some() {
+                    node.changed.until(|| !is_surveying()).await;
+                }
             }
             test_another_drive(node, id).await;
             release(node, id, false).await
