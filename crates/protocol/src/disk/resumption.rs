@@ -255,7 +255,10 @@ fn apply(
         }
         Resumption::AdmitIncoming => entry.admit_incoming(generation),
         Resumption::Vouch { from } => {
-            if from.is_some_and(|from| entry.attachment.map(|it| it.generation) != Some(from)) {
+            // A word that is repeated would be for the copy of a guest that has since stopped.
+            let is_for_stale_copy = !is_attached && had_copy && entry.was_stopped_at_source();
+            let source = entry.attachment.map(|it| it.generation);
+            if is_for_stale_copy || from.is_some_and(|from| source != Some(from)) {
                 return Err(Refusal::NotPresentGuest);
             }
             entry.tickets.vouch_for(generation);

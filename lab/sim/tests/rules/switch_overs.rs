@@ -213,6 +213,9 @@ fn a_copy_does_not_take_the_disk_of_a_stopped_guest_that_had_no_ticket() -> Verd
         world.require(node, Command::Resumption(disk, step))?;
         world.run_for(secs(1))?;
     }
+    // The operator's word was for the guest that has stopped, so repeating it does not help the copy.
+    let again = Command::Resumption(disk, Resumption::Vouch { from: None });
+    assert!(world.require(AWAY, again).is_err());
     let write = begin_write(&mut world, AWAY, disk);
     assert!(!world.succeeds(write, secs(60))?);
     world.require(AWAY, Command::FinishMigration(disk))?;
