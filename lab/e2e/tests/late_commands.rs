@@ -223,6 +223,5 @@ fn nothing_waits_for_a_destination_that_is_retired() -> Result<()> {
     cluster.run(&["disk", "set", "vm", "--read-only"])?;
     cluster.pause("array")?;
     cluster.kill("h1")?;
-    cluster.run(&["disk", "migrate", "vm", "--abort"])?;
-    cluster.run(&["disk", "set", "vm", "--read-only=false"]).map(drop)
+    cluster.run(&["disk", "migrate", "vm", "--abort"]).map(drop)
 }

@@ -49,3 +49,30 @@ fn it_waits_for_an_owner_that_has_not_heard_of_its_detach() -> Result<()> {
     cluster.heal()?;
     cluster.run(&["disk", "set", "vm", "--read-only"]).map(drop)
 }
+
+#[test]
+fn a_setting_that_guests_see_waits_for_a_host_that_has_only_lost_etcd() -> Result<()> {
+    let cluster =
+        Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("32M").netns().up()?;
+    cluster.create_disk("vm", "16M")?;
+    let address = cluster.attach("vm", "h1")?.nbd;
+    cluster.run(&["disk", "set", "vm", "--read-only"])?;
+    cluster.cut(&["h1"], &["etcd"])?;
+    wait_for("h1 to lose its lease", || {
+        let status: serde_json::Value = cluster.json(&["status"])?;
+        ensure!(status["hosts"][0]["registered"] == false, "{status}");
+        Ok(())
+    })?;
+    let changes = ["--read-only=false", "--serial=data-1", "--shared"];
+    for change in changes {
+        cluster.refusal(&["disk", "set", "vm", change, "--timeout", "5s"])?;
+    }
+    cluster.heal()?;
+    cluster.run(&[&["disk", "set", "vm"][..], &changes].concat())?;
+    Client::connect(&address, TIMEOUT)?.write(0, &[9; 512])?;
+
+    // A fail-over ends the wait for a host that is dead.
+    cluster.kill("h1")?;
+    cluster.force_attach("vm", "h2")?;
+    cluster.run(&[&["disk", "set", "vm"][..], &changes].concat()).map(drop)
+}

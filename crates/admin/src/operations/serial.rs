@@ -1,6 +1,6 @@
 //! The serial numbers that guests see over vhost-user, and make `/dev/disk/by-id` from.
 
-use tandem_protocol::{DiskSpec, Generation, SERIAL_BYTES};
+use tandem_protocol::{DiskSpec, Entry, Generation, SERIAL_BYTES};
 use tandem_registry::Label;
 
 use super::Operator;
@@ -17,7 +17,8 @@ impl Operator {
         if !self.has_second_format().await? {
             return Err(Error::SerialNeedsCommit);
         }
-        self.change_settings(name, |entry| entry.spec.serial = Some(serial.into())).await.map(drop)
+        let change = |entry: &mut Entry| entry.spec.serial = Some(serial.into());
+        self.spread_settings(&self.change_settings(name, change).await?, false).await
     }
 
     /// Gives a new disk a serial number of its own, if the start of its name is another's. This

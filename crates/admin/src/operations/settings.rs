@@ -32,7 +32,7 @@ pub struct Limits {
 }
 
 impl Operator {
-    /// Changes a disk's limits. Its owner follows within moments, and has done so if the disk is to be read-only.
+    /// Changes a disk's limits. Its owner follows within moments, and has done so if they say who may write.
     pub async fn set_limits(&self, name: &str, limits: Limits) -> Result<DiskSpec> {
         let change = |Entry { spec, .. }: &mut Entry| {
             spec.write_limit = limits.write_limit.unwrap_or(spec.write_limit);
@@ -44,22 +44,23 @@ impl Operator {
             spec.is_read_only = limits.is_read_only.unwrap_or(spec.is_read_only);
         };
         let spec = self.change_settings(name, change).await?;
-        if limits.is_read_only.is_some() {
-            self.spread_read_only(&spec).await?;
+        if limits.is_read_only.or(limits.is_shared).is_some() {
+            self.spread_settings(&spec, limits.is_read_only == Some(true)).await?;
         }
         Ok(spec)
     }
 
-    /// Returns once each host that could take a write has read the entry. Which those are can change meanwhile.
-    async fn spread_read_only(&self, spec: &DiskSpec) -> Result<()> {
+    /// Returns once each host that could take a guest has read the entry, and the owner too if that `ends_writes`.
+    /// Which those are can change meanwhile. A host without a lease may only have lost etcd.
+    pub(super) async fn spread_settings(&self, spec: &DiskSpec, ends_writes: bool) -> Result<()> {
         let mut told = BTreeSet::new();
         loop {
             let next = async || -> Result<_> {
                 let entry = self.entry(&spec.name).await?;
                 let mut fleet = self.with_retries(|| self.registry.fleet()).await?;
-                fleet.retain(|_, it| it.live || (spec.is_read_only && !it.record.is_retired()));
+                fleet.retain(|_, it| it.live || !it.record.is_retired());
                 // An owner that has been forced out or detached takes writes until its epoch has ended.
-                let owner = entry.owner.map(|it| it.host);
+                let owner = entry.owner.map(|it| it.host).filter(|_| ends_writes);
                 let rights = entry.attachment.into_iter().chain(entry.migration);
                 let mut hosts = rights.map(|it| it.host).chain(owner);
                 Ok(hosts.find(|it| fleet.contains_key(it) && !told.contains(it)))
