@@ -35,7 +35,7 @@ Such a daemon now replaces itself with a new run, and tells that why. If etcd th
 
 Reading that code showed another fault. A run that replaces itself cannot pass on the sockets that systemd has kept, and a guest in the backlog of one would have waited for ever. systemd is now told to close them. That wait was not produced under a real systemd.
 
-The test of both is `a_retired_device_that_comes_back_while_etcd_is_away_is_left_out`. Guests that were waiting on such a socket connect again.
+The tests are `a_retired_device_that_comes_back_while_etcd_is_away_is_left_out` and `a_daemon_that_starts_afresh_has_systemd_close…`. Guests that were waiting on such a socket connect again.
 
 A tester of that fix brought two drives back 5 s apart. The second made the daemon start afresh for another reason, and it forgot that it had begun without flash. That reason now lasts for the life of the process.
 The test is `retired_drives_that_come_back_one_by_one…` in `lab/e2e/tests/hosts.rs`.

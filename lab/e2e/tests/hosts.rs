@@ -276,6 +276,16 @@ fn a_retired_device_that_comes_back_while_etcd_is_away_is_left_out() -> Result<(
 }
 
 #[test]
+fn a_daemon_that_starts_afresh_has_systemd_close_the_sockets_that_it_kept() -> Result<()> {
+    let (cluster, bring_back) = retire_an_absent_device()?;
+    cluster.kill("etcd")?;
+    let h1 = Supervised::start_h1(&cluster)?;
+    h1.wait_for("STATUS=waiting for etcd, and reading the flash")?;
+    bring_back()?;
+    h1.wait_for("FDSTOREREMOVE=1\nFDNAME=kept")
+}
+
+#[test]
 fn retired_drives_that_come_back_one_by_one_while_etcd_is_away_are_left_out() -> Result<()> {
     let cluster = Cluster::builder(TANDEM).drives(2).flash_size("32M").up()?;
     let paths = cluster.process("h1")?.drives;
