@@ -8,4 +8,9 @@ A blank drive is exempt, since the removal is then of the one that it replaces. 
 
 The test is `a_drive_that_is_removed_while_it_is_slow_to_open_stays_out` in `lab/e2e/tests/drives.rs`. The fix adds nothing to a guest's requests.
 
-A drive that joins before the removal has been recorded is a new drive, with an id of its own. The command prints the id of the one that it removed.
+## Just as it joins
+
+A first version of that test met another order. The shards had the drive, and had yet to list it. Its removal found nothing to remove and succeeded, and the drive then joined.
+The host now repeats a removal until the drive is recorded as removed, or is no longer open. The test is `a_drive_that_is_removed_just_as_it_joins_stays_out`.
+
+A drive that is handed to the shards in the moment between a removal's start and its record is a new drive, with an id of its own, and stays. The command prints the id of the one that it removed.

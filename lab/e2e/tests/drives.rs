@@ -14,7 +14,7 @@ use serde_json::Value;
 use tandem_admin::api::DriveState::{self, Failing, Missing, Old, Unused, Working};
 use tandem_admin::api::DriveStatus;
 use tandem_cluster::harness::{
-    Cluster, FaultyFile, FileMode, LoopDevice, TIMEOUT, run_tool, wait_for, wait_until,
+    Cluster, FaultyFile, FileMode, KillOnDrop, LoopDevice, TIMEOUT, run_tool, wait_for, wait_until,
 };
 use tandem_guest::{Client, Stamp};
 
@@ -251,6 +251,22 @@ fn a_drive_that_is_removed_while_it_is_slow_to_open_stays_out() -> Result<()> {
     claim.unlock()?;
     wait_until("the end of that attempt", || outcomes() != before)?;
     ensure!(outcomes()[0] == before[0], "the host has taken the drive in");
+    Ok(())
+}
+
+#[test]
+fn a_drive_that_is_removed_just_as_it_joins_stays_out() -> Result<()> {
+    let cluster = cluster(2, 1)?;
+    // The host lists a new drive once it has read that drive's ledger.
+    cluster.restart_with("h1", "flash_latency", "200ms")?;
+    let added = spare_path(&cluster, "added");
+    let _addition = KillOnDrop(cluster.command(&["host", "drive", "add", "h1", &added]).spawn()?);
+    wait_until("the new drive", || {
+        cluster.log("h1").is_ok_and(|it| it.contains("opened a drive"))
+    })?;
+    cluster.run(&["host", "drive", "remove", "h1", &added])?;
+    let listed = drives(&cluster, "h1")?;
+    ensure!(listed.iter().all(|it| it.name() != added), "{listed:?}");
     Ok(())
 }
 

@@ -225,12 +225,17 @@ pub(super) async fn remove(
     if !daemon.flash.can_start_without(drive) {
         return Err(Error::OtherDrivesUnlisted(daemon.host).into());
     }
-    daemon.handle.command(Command::RemoveDrive { drive, force }).await??;
-    daemon
-        .flash
-        .closed(drive, drives.iter().any(|it| it.id == drive && is_working_member(it)))
-        .await;
-    Ok(Json(drive.to_string()))
+    let was_working = drives.iter().any(|it| it.id == drive && is_working_member(it));
+    // A drive that was only about to join has nothing to leave yet, and is removed once it has joined.
+    loop {
+        daemon.handle.command(Command::RemoveDrive { drive, force }).await??;
+        daemon.flash.closed(drive, was_working).await;
+        let is_in_use = daemon.flash.slots().iter().any(|it| it.id == Some(drive) && it.is_open);
+        if !is_in_use || daemon.flash.roster().borrow().get(drive).is_some_and(|it| it.is_dismissed)
+        {
+            return Ok(Json(drive.to_string()));
+        }
+    }
 }
 
 /// Says what is wrong with the path of a further drive.
