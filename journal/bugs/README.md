@@ -386,16 +386,19 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [open-peer-port-passes-the-check.md](open-peer-port-passes-the-check.md): `certs check` and a revocation passed although etcd's peer port was open.
 - [partners-lack-a-third-domain.md](partners-lack-a-third-domain.md): Some hosts had no partner in a small third domain.
 - [peer-outage-freezes-a-serving-owner.md](peer-outage-freezes-a-serving-owner.md): An owner misjudged whether a holder could drain its disk.
+- [printed-guest-cannot-migrate-after-upgrade.md](printed-guest-cannot-migrate-after-upgrade.md): A guest at a printed address could not migrate after the upgrade.
 - [prompt-excuse-does-nothing.md](prompt-excuse-does-nothing.md): An early `host excuse` succeeded and did nothing.
 - [protected-before-etcd-knows.md](protected-before-etcd-knows.md): `underprotected_bytes` reached 0 before etcd knew.
 - [qemu-cannot-reach-another-socket-dir.md](qemu-cannot-reach-another-socket-dir.md): Under the packaged unit, QEMU could not reach another `socket_dir`.
 - [rbd-growth-uses-up-the-write-limit.md](rbd-growth-uses-up-the-write-limit.md): Growing an RBD image stopped its destage.
 - [rbd-lock-is-broken-without-a-ban.md](rbd-lock-is-broken-without-a-ban.md): An owner broke another program's lock without banning it.
+- [rbd-rollback-past-a-resize-is-forgiven.md](rbd-rollback-past-a-resize-is-forgiven.md): The roll-back of an RBD image to before a resize was forgiven.
 - [rbd-rollback-to-an-earlier-disks-stamp.md](rbd-rollback-to-an-earlier-disks-stamp.md): A roll-back to an earlier disk's stamp went unnoticed.
 - [rbd-stamp-overwrites-data.md](rbd-stamp-overwrites-data.md): An RBD image's stamp overwrote data past a wrong size.
 - [read-only-disk-changes-after-its-drain.md](read-only-disk-changes-after-its-drain.md): A read-only disk changed after its drain.
 - [read-only-disk-hangs-after-restart.md](read-only-disk-hangs-after-restart.md): A restart hung the reads of a disk that had been set read-only.
 - [read-only-flash-stops-the-daemon.md](read-only-flash-stops-the-daemon.md): Flash that had turned read-only kept its daemon from starting.
+- [read-only-passes-over-a-detached-owner.md](read-only-passes-over-a-detached-owner.md): `disk set --read-only` returned while a detached disk's owner took writes.
 - [read-only-waits-for-a-dead-host.md](read-only-waits-for-a-dead-host.md): `disk set --read-only` and an abort waited for a host that no longer mattered.
 - [reads-wait-for-a-guest-that-reset-its-disk.md](reads-wait-for-a-guest-that-reset-its-disk.md): Reads waited without end for a guest that had reset its disk.
 - [reapers-interrupt-one-another.md](reapers-interrupt-one-another.md): Reapers that run together interrupt one another.
@@ -413,11 +416,13 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [remove-accepts-a-lun-from-before-its-add.md](remove-accepts-a-lun-from-before-its-add.md): `disk remove` accepted a LUN that had gone back to before it was added.
 - [remove-accepts-a-rolled-back-rbd-image.md](remove-accepts-a-rolled-back-rbd-image.md): `disk remove` accepted a rolled-back RBD image.
 - [remove-accepts-a-rolled-back-volume.md](remove-accepts-a-rolled-back-volume.md): `disk remove` called a volume that had lost writes a plain image.
+- [removed-drive-joins-after-a-slow-open.md](removed-drive-joins-after-a-slow-open.md): A drive that was slow to open joined again after its removal.
 - [removed-drive-ousts-the-new-set.md](removed-drive-ousts-the-new-set.md): A removed drive came back once its set had been replaced.
 - [removed-drives-path-misleads-a-start.md](removed-drives-path-misleads-a-start.md): A blank drive is judged by its path.
 - [renamed-machine-uses-its-old-key.md](renamed-machine-uses-its-old-key.md): A machine that had joined as a new host used its old key.
 - [repeated-delete-discards-retyped-volume.md](repeated-delete-discards-retyped-volume.md): Deleting a retyped volume's old image discarded its live disk.
 - [repeated-force-cuts-off-the-new-guest.md](repeated-force-cuts-off-the-new-guest.md): A force that was repeated after a restart ended the rightful guest.
+- [repeated-from-admits-a-stale-copy.md](repeated-from-admits-a-stale-copy.md): A repeated `--from` gave a stale copy the disk.
 - [replaced-owner-probes-a-removed-volume.md](replaced-owner-probes-a-removed-volume.md): A replaced caretaker probed the volume of a removed disk.
 - [replaced-program-drops-an-autostart.md](replaced-program-drops-an-autostart.md): An upgrade during a hook's wait dropped an autostart.
 - [replugged-disk-is-hung-up-on.md](replugged-disk-is-hung-up-on.md): The relay hung up on a disk that was plugged in again.
@@ -428,14 +433,17 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [restored-guest-at-printed-address-overwrites.md](restored-guest-at-printed-address-overwrites.md): A guest was restored unchecked if its disk was at a printed address.
 - [resumed-guest-cannot-plug-a-disk.md](resumed-guest-cannot-plug-a-disk.md): A resumed guest could not hot-plug a disk that was failed over.
 - [retired-hosts-disk-raises-nothing.md](retired-hosts-disk-raises-nothing.md): A disk on a dead, retired host raised nothing in `status`.
+- [retirement-forgets-a-running-guest.md](retirement-forgets-a-running-guest.md): `host retire --keep-key` forgot a forced-out guest that still ran.
 - [reused-lun-number-starves-the-new-disk.md](reused-lun-number-starves-the-new-disk.md): A disk whose LUN had gone kept cutting off the disk that had its number.
 - [rollback-while-stamps-are-refused.md](rollback-while-stamps-are-refused.md): A volume that refused or hid its stamps could go back unnoticed.
 - [rotten-inode-stops-the-daemon.md](rotten-inode-stops-the-daemon.md): A rotten inode, or a drive that had shrunk, kept its daemon from starting.
 - [saved-guest-resumes-on-a-restored-image.md](saved-guest-resumes-on-a-restored-image.md): A saved guest resumed on an image that had been restored.
 - [saved-guest-resumes-on-another-disk.md](saved-guest-resumes-on-another-disk.md): A saved guest resumed on another disk of the same name.
+- [saved-source-loses-a-printed-disk.md](saved-source-loses-a-printed-disk.md): A stale copy took a disk at a printed address from a saved guest.
 - [second-checkpoint-uri-dies-in-a-restart.md](second-checkpoint-uri-dies-in-a-restart.md): A checkpoint's second URI went for good in a restart.
 - [second-plug-shuts-out-the-first-guest.md](second-plug-shuts-out-the-first-guest.md): A restart took a shared disk from the guest that had hot-plugged it first.
 - [second-qemu-behind-another-process.md](second-qemu-behind-another-process.md): A second QEMU was served if another process connected for it.
+- [setting-passes-over-a-host-without-etcd.md](setting-passes-over-a-host-without-etcd.md): `disk set` succeeded although the disk's host had not heard.
 - [simulated-operator-misjudges-drives.md](simulated-operator-misjudges-drives.md): Three mistakes of the simulator with several drives.
 - [sizing-overlooks-write-through-disks.md](sizing-overlooks-write-through-disks.md): `tandem sizing` overlooked write-through disks.
 - [skipped-segments-stay-unmarked.md](skipped-segments-stay-unmarked.md): Skipped segments never got their marks.
