@@ -60,6 +60,9 @@ With the shares and the reset taken out, the two tests of them on LIO were still
 `a_stalled_lun_holds_up_no_other_on_lio` then hung in 2 of 12 runs, while LIO still answered pings on every session. The likely cause was the emulator that runs LIO, whose drives shared one pool of workers.
 With a pool of their own for the neighbours, 30 of 30 runs passed. The cause was not shown directly.
 
+LIO's `fileio` runs a session's commands one at a time, so a stalled read there holds up the other LUNs: [`stalled_lun_stops_all_on_fileio`](../lab/known-issues/stalled_lun_stops_all_on_fileio.py). With two portals they waited for 4 s, and then worked through the other session
+for the 40 s that were watched. Seven stalled LUNs have no test.
+
 ## Which LUNs share
 
 | option | why not, or why |

@@ -45,4 +45,4 @@ That drive had been formatted by this release, used by 0.3.0, and then upgraded 
 
 ## Removed
 
-The map and `large_start.rs` were [removed after 0.4.0](bugs/old-skip-map-hides-records.md#the-setting-is-removed).
+The map and `large_start.rs` were [removed after 0.4.0](bugs/old-skip-map-hides-records.md#the-setting-is-removed). [`start_reads_every_segment`](../lab/known-issues/start_reads_every_segment.py) counts a start's reads, which are about two for each empty segment.

@@ -138,3 +138,4 @@ The source needs about a second, libvirt's answer and etcd to end the migration.
 Holding the source's writes until libvirt has answered would not help: they look like those of a guest that is still being sent.
 
 A rightful guest's first write waits for `migrate --finish` if the operator has destroyed a source's paused copy before then. libvirt no longer knows whether that copy had run.
+[`destroyed_source_holds_the_first_write`](../../lab/known-issues/destroyed_source_holds_the_first_write.py) shows that.

@@ -31,3 +31,9 @@ If one comes during the last drain, the host opens a new epoch first. A caller o
 
 On real processes, forced detaches ran beside each other, `migrate --finish`, `--abort`, `--to` and forced attaches, six commands at a time for 54 rounds. Each succeeded, or was refused because of a migration. None took over 0.4 s, and no write was lost.
 A detach also succeeded after etcd had been restored or emptied, and recovered. A detach that is refused has been counted all the same, so a script that repeated one [kept a fail-over from ending](failover-is-always-overtaken.md). That is fixed.
+
+## What is left
+
+A detach now ends the attachment before it drains, so only a command between its read of the entry and its swap overtakes it. No test shows reliably that a stream of those keeps it from ending.
+With etcd on the same machine, a detach ended within 7 s beside four loops of `disk set`, or beside ten of those a second. With etcd 100 ms away and ten a second, it took about 5 s, 9 s and over 15 s in three runs, and about 3 s if they named another disk.
+The `disk set` commands themselves then piled up, and the last ended 30 s or more after the detach.

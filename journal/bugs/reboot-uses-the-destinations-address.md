@@ -28,3 +28,7 @@ On a real OpenStack, over vhost-user, the tester's steps pass. So does a migrati
 ## Cost
 
 Four more of Nova's internal functions are wrapped, and each boot reads the server's mappings once more. A migration that 0.4.0's Cinder driver began is not recognised.
+
+## What is left
+
+Only a boot mends the attachments. A detach before that deletes the destination's, and leaves the source's: `test_a_detach_leaves_no_attachment` in `test_boots.py`. A cold migration and an evacuation have no test.

@@ -92,5 +92,6 @@ and the LUN unchanged. With 81M it opened with that write.
 The simulator's operator stated any size that was doubted, so no seed could show a needless doubt. With that taken out, 3 of 1,500 seeds ended in one. In each, etcd was lost again just after a recovery, before the disk had opened another epoch.
 A recovery skips epochs as a resize does, and the next cannot tell the two apart. That costs one `--size`, and no data, so it was left. The operator now states a size only if the disk's journal has moved,
 and either a ledger may be lost or there has been an earlier recovery. Any other doubt fails the seed again.
+[`recovery_asks_for_a_needless_size`](../../lab/known-issues/recovery_asks_for_a_needless_size.py) shows it on tgt. An attach must have fenced the LUN between the two losses: three recoveries in a row of a detached disk needed no `--size`.
 
 One seed failed because the operator stated a size just while the array was down, and gave up when the disk rightly stayed stopped. It now repeats the command until the volume can be read, as it does for any other unreadable volume.

@@ -71,7 +71,7 @@ The stories of the older defences call `allow_second_histories`, which takes the
 - An owner that runs 0.3.0 keeps none of these rules.
 - A volume that is restored together with etcd has no later evidence. A witness still has, if the old superblock names one that was told.
 - The witnesses are enough only while one of their ledgers is. If the superblock refused an opening, and the flash of the witness that answers was put back to an older copy, a restored entry can be opened. `tandem recover` then reports it.
-- The owner may have listed a newcomer that never counted. A recovery still reports that as two histories, and asks for `--accept-loss` although nothing is lost.
+- The owner may have listed a newcomer that never counted. A recovery still reports that as two histories, and asks for `--accept-loss` although nothing is lost. [`recovery_reports_a_mirror_that_never_counted`](../../lab/known-issues/recovery_reports_a_mirror_that_never_counted.py) shows that.
 
 ## The storms
 

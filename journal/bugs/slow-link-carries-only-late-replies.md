@@ -85,6 +85,8 @@ The cost is that a disk with a deep queue may fill the last of the flash at 512 
 Such a guest still waits for up to two minutes. Over NBD, a request counts as seen only once there is memory for it, so a queue that waits in the socket of a host whose memory for requests is all in use gains nothing.
 Peers still miss a ping now and then. The modest neighbour asks for more than its share of this link, and ends the flood five minutes behind, as it did before. In one run a read of its own took 108 s once it had been
 sent, and in the other 0.2 s. The cause of that was not sought.
+[`flooded_link_holds_a_neighbours_read`](../../lab/known-issues/flooded_link_holds_a_neighbours_read.py) shows such a wait over NBD, where a read of cached data waits behind the neighbour's own writes: one on a second connection does not wait.
+It is not known whether the benchmark's wait, over vhost-user, has the same cause. A run of five minutes on two cores gave 26 s.
 
 ## Attack
 

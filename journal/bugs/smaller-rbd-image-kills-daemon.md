@@ -32,3 +32,6 @@ A write that is already inside librbd at the moment of the shrink is never belie
 ## Attack
 
 Ten images, half of them with the exclusive lock, were cut in half under sixteen writers that wrote through to the lost half. The daemon lived each time. A resize to a larger size was refused, and one to the disk's size let the writers go on.
+
+For 0.5.0, 24 more images were cut to an eighth under 32 such writers, on librbd 16.2.15. For half of them the daemon's messages to Ceph were delayed at random. The daemon lived each time, so no test shows the abort.
+The known way to it needs another client to hold the lock during the shrink. An owner now keeps the lock, and refused another client's write.

@@ -43,3 +43,7 @@ Every user of the locks was read for one that relied on a waiter's place: direct
 
 That fix was then tried on tgt, with one write in five failed, under both policies. Among 64 small writers, none of 383 reads of their whole megabyte took 2 s, and each had the right data.
 With a write that failed for good and a large read waiting behind it, every small writer went on. Nothing was found.
+
+## What is left
+
+That volume failed at once. If half of its failures take up to 4 s, as in the simulator, such a read waits for over 8 s on tgt too, and once took 39 s: [`large_request_starves_on_a_flaky_volume`](../../lab/known-issues/large_request_starves_on_a_flaky_volume.py).

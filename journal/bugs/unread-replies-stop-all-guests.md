@@ -29,3 +29,7 @@ Without the fix they found 79 descriptors and 285 messages.
 ## Cost
 
 A device's first start waits for one more pause, which begins at 0.1 ms. A VMM that runs as the daemon's own user can still use that user's count up by itself.
+
+## What is left
+
+That case has no test. With `guest_memory_in_files`, a VMM can also hold other guests up by sharing a file that hangs: [`hostile_vmm_stops_its_neighbour`](../../lab/known-issues/hostile_vmm_stops_its_neighbour.py).

@@ -93,7 +93,9 @@ class WornFile(FaultyFile):
             elif op == 14: out = struct.pack("QII", 1, 1 | 1 << 6, 0)
             elif op == 17: out = bytes(80)
             elif op not in (18, 20, 25): err = errno.ENOSYS
-            with contextlib.suppress(OSError): os.write(dev, struct.pack("IiQ", 16 + len(out), -err, unique) + out)
+            self.reply(dev, unique, err, out)
+    def reply(self, dev: int, unique: int, err: int, out: bytes) -> None:
+        with contextlib.suppress(OSError): os.write(dev, struct.pack("IiQ", 16 + len(out), -err, unique) + out)
 
 class Ceph:
     """A monitor and `osds` OSDs, on loopback or `beside` a cluster's array, with the pool `rbd`, which keeps one copy."""

@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 from nova import exception, objects
 from nova.compute import manager
+from nova.virt import block_device
 from nova.volume import cinder
 from oslo_config import cfg
 
@@ -100,3 +101,35 @@ def test_a_host_that_the_server_has_left_takes_nothing(service, lost):
         call(service, "_power_on")
     api = service.volume_api
     assert api.hosts[api.mapping.attachment_id] == "h2"
+
+
+@pytest.mark.parametrize(
+    "has_booted",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                reason="journal/bugs/reboot-uses-the-destinations-address.md",
+                raises=pytest.fail.Exception,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_a_detach_leaves_no_attachment(service, has_booted, monkeypatch):
+    """Still open before the next boot: Nova deletes only the attachment that it has stored."""
+    api = service.volume_api
+    if has_booted:
+        with pytest.raises(NovaGoesOn):
+            call(service, "_power_on")
+    api.get = mock.Mock(return_value={"shared_targets": False})
+    api.attachment_delete = lambda _, name: api.hosts.pop(name)
+    api.mapping.tag, before = None, len(api.hosts)
+    monkeypatch.setattr(manager.compute_utils, "notify_about_volume_attach_detach", mock.Mock())
+    server = mock.Mock(uuid=SERVER, host=cfg.CONF.host)
+    monkeypatch.setattr(block_device.DriverVolumeBlockDevice, "driver_detach", mock.Mock())
+    manager.ComputeManager._detach_volume(service, mock.Mock(), api.mapping, server, False)
+    assert len(api.hosts) < before
+    if api.hosts:
+        pytest.fail(f"the volume is still attached: {api.hosts}")

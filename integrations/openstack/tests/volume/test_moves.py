@@ -1,13 +1,15 @@
 """Migrations and reimages, which replace a volume on the array."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cinder import context, db, exception, objects
 from file_cloud import Files, Guest
 
-from tandem_openstack.api import Api, TandemError
+from tandem_openstack.api import Api, Deadline, TandemError
 from tandem_openstack.disk import Disk
+from tandem_openstack.volume import cached, locks
 
 
 def to_another_pool(cloud, volume):
@@ -181,6 +183,41 @@ def test_a_reimage_waits_for_no_drain(cloud, monkeypatch):
         patch.setattr(Api, "run", refuse_to_drain)
         reimage(cloud, volume)
     assert Guest(cloud.attach(volume, "h1")).has(b"i")
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/rebuild-with-dirty-data-fails.md",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+def test_still_open_a_reimage_waits_for_no_copys_drain(cloud, monkeypatch):
+    def stall_the_drain(api, command, deadline, run=Api.run, **fields):
+        if fields.get("to_array"):
+            is_draining.set()
+            may_drain.wait()
+        return run(api, command, deadline, **fields)
+
+    is_draining, may_drain, refusal = threading.Event(), threading.Event(), None
+    volume, guest = cloud.dirty_volume()
+    monkeypatch.setattr(Api, "run", stall_the_drain)
+    # Nova gives up after 20 s. Here any wait for a lock fails at once.
+    monkeypatch.setattr(cached, "lock", lambda name, _: locks.lock(name, Deadline(0)))
+    with ThreadPoolExecutor(1) as thread:
+        snapshot = thread.submit(cloud.snapshot, volume)
+        snapshot.add_done_callback(lambda _: is_draining.set())
+        try:
+            is_draining.wait()
+            assert not snapshot.done()
+            cloud.detach(volume, guest.attachment)
+            reimage(cloud, volume)
+        except TandemError as error:
+            refusal = str(error)
+        finally:
+            may_drain.set()
+    if refusal:
+        assert "another request holds" in refusal and "copy" in refusal
+        reimage(cloud, volume)
+        pytest.fail(refusal)
 
 
 def test_a_reimage_that_cannot_fetch_its_image_loses_nothing(cloud):
