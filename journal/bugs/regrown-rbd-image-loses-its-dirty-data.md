@@ -20,3 +20,14 @@ Ignoring every sample that reads as zeros would also have hidden the roll-back o
 ## Cost
 
 A shrink that is undone before Tandem has seen it still stops the disk, which has indeed lost data. The manual says how to remove the samples, which keeps the dirty data.
+
+## An image with a stamp
+
+A tester of the clients found the same on an image with a stamp, as 0.4.0 has it too. Every shrink cuts that off, even one that leaves all of the disk, and a missing stamp was a roll-back.
+
+A roll-back gives an image the size of one of its snapshots. So if no snapshot ends before the stamp's place, an image that does has been shrunk. Its owner then writes the stamp anew, and whoever reports the shrink deletes the stamp's record.
+Leaving every such image to the samples was rejected: a roll-back to before a resize would have lost the stamp's certainty.
+
+Tests: the one above now has such an image, and `an_image_that_ends_before_its_stamp_has_gone_back_only_if_a_snapshot_does_too` follows it.
+
+Cost: a roll-back to a smaller snapshot is left to the samples if that snapshot is deleted before Tandem has looked. An image that has such a snapshot still stops after a shrink, and the manual says how to keep its dirty data.

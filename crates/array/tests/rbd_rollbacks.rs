@@ -284,18 +284,37 @@ fn a_roll_back_that_has_not_reached_the_stamp_is_noticed_without_its_lock() {
 #[test]
 fn a_shrink_that_a_login_has_reported_is_no_roll_back_whoever_undoes_it() {
     let ceph = Ceph::start().unwrap();
-    ceph.create_image("vm", DISK_BYTES).unwrap();
-    let (mut host, _) = host_on(&add(&ceph, "vm"));
-    let own = log_in(&mut host, 1);
-    host.run(own, write(DISK_BYTES - 512, 1, 512)).unwrap();
-    stamp_under(&ceph, "vm", &mut host, own, 1);
+    for (name, image_bytes) in [("plain", DISK_BYTES), ("stamped", 2 * DISK_BYTES)] {
+        ceph.create_image(name, image_bytes).unwrap();
+        let (mut host, _) = host_on(&add(&ceph, name));
+        let own = log_in(&mut host, 1);
+        host.run(own, write(DISK_BYTES - 512, 1, 512)).unwrap();
+        stamp_under(&ceph, name, &mut host, own, 1);
 
-    ceph.run("rbd resize vm --size 8M --allow-shrink").unwrap();
-    let refusal = host.run(token(2, 0), ArrayOp::Fence).unwrap_err().to_string();
-    assert!(refusal.contains("smaller than its disk"), "{refusal}");
-    ceph.run(&format!("rbd resize vm --size {DISK_BYTES}B")).unwrap();
-    let own = log_in(&mut host, 3);
+        ceph.run(&format!("rbd resize {name} --size 8M --allow-shrink")).unwrap();
+        let refusal = host.run(token(2, 0), ArrayOp::Fence).unwrap_err().to_string();
+        assert!(refusal.contains("smaller than its disk"), "{refusal}");
+        ceph.run(&format!("rbd resize {name} --size {image_bytes}B")).unwrap();
+        let own = log_in(&mut host, 3);
+        assert!(!has_gone_back(&mut host, own), "{name}");
+    }
+}
+
+#[test]
+fn an_image_that_ends_before_its_stamp_has_gone_back_only_if_a_snapshot_does_too() {
+    let ceph = Ceph::start().unwrap();
+    ceph.create_image("vm", 2 * DISK_BYTES).unwrap();
+    let mut host = stamp(&ceph, "vm", 1);
+    ceph.run("rbd snap create vm@with-room").unwrap();
+    ceph.run(&format!("rbd resize vm --size {DISK_BYTES}B --allow-shrink")).unwrap();
+    let own = log_in(&mut host, 2);
     assert!(!has_gone_back(&mut host, own));
+
+    ceph.run("rbd snap create vm@without").unwrap();
+    stamp_under(&ceph, "vm", &mut host, own, 1);
+    ceph.run("rbd snap rollback vm@without").unwrap();
+    let own = log_in(&mut host, 3);
+    assert!(has_gone_back(&mut host, own));
 }
 
 #[test]

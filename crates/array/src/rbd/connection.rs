@@ -14,7 +14,7 @@ use tandem_protocol::{JOURNAL_BYTES, VolumeId};
 use super::client::{Client, Image, c_string};
 use super::fault::{Fault, unless_missing};
 use super::fence::{self, ClientId, Cluster, Record};
-use super::spare::RECORD_OFFSET;
+use super::spare::{RECORD_OFFSET, SpareStamp};
 use super::uri::RbdImage;
 use super::{bans, groups, image_lock, samples};
 use crate::journal_area::is_zeros;
@@ -65,13 +65,14 @@ impl Connection {
         Ok(Self { image, objects: SideObjects::of(client, image_id), identity })
     }
 
-    /// Blocks. Fails if the image is smaller than its disk. That reports the loss of its end, so the samples from
-    /// there go, or they would stop the disk once it had its size again. The rest still show a roll-back.
+    /// Blocks. Fails if the image is smaller than its disk. That reports the loss of its end, so the stamp and the
+    /// samples from there go, or they would stop the disk once it had its size again. The rest still show a roll-back.
     pub(super) fn check_size(&self, disk_bytes: u64) -> Result<(), Fault> {
         let (SideObjects { client, fence, .. }, end) = (&self.objects, self.image.size_bytes()?);
         if end >= disk_bytes {
             return Ok(());
         }
+        SpareStamp::forget_if_cut_off(self)?;
         loop {
             let old = block_on(self.objects.read_samples())?;
             let new = samples::cut_at(&old, end);

@@ -148,14 +148,13 @@ pub(super) fn peek(
 pub(super) fn has_gone_back(uri: &RbdImage, disk_bytes: u64) -> Result<bool, Fault> {
     let connection = &Connection::open(uri, false)?;
     let (image_bytes, fence) = (connection.image.size_bytes()?, token_of(connection)?);
-    block_on(async {
-        if let Some(stamp) = SpareStamp::load(connection, disk_bytes, false).await?
-            && stamp.is_missing(connection, image_bytes).await?
-        {
-            return Ok(true);
-        }
-        Ok(Samples::load(connection, disk_bytes.min(image_bytes), fence).await?.has_gone_back())
-    })
+    if let Some(stamp) = block_on(SpareStamp::load(connection, disk_bytes, false))?
+        && block_on(stamp.is_missing(connection, image_bytes))?
+        && !stamp.is_cut_off(&connection.image)?
+    {
+        return Ok(true);
+    }
+    Ok(block_on(Samples::load(connection, disk_bytes.min(image_bytes), fence))?.has_gone_back())
 }
 
 /// Gives a new disk's image its fence's object, since a full pool could not make that later. An earlier disk's

@@ -12,6 +12,7 @@ use futures_executor::block_on;
 use tandem_log::SECTOR_BYTES;
 use tandem_protocol::JOURNAL_BYTES;
 
+use super::client::Image;
 use super::connection::Connection;
 use super::fault::Fault;
 use super::image_lock;
@@ -57,6 +58,22 @@ impl SpareStamp {
     ) -> Result<bool, Fault> {
         let is_own = |found: Self| [self.count, self.count + 1].contains(&found.count);
         Ok(self.count > 0 && !self.in_its_place(connection, image_bytes).await?.is_some_and(is_own))
+    }
+
+    /// Blocks. Whether a shrink has taken this stamp. A roll-back can only if some snapshot ends before it too.
+    pub(super) fn is_cut_off(self, image: &Image) -> Result<bool, Fault> {
+        let lacks_room = |image_bytes| self.offset + SECTOR_BYTES > image_bytes;
+        Ok(lacks_room(image.size_bytes()?) && !image.snapshot_sizes()?.into_iter().any(lacks_room))
+    }
+
+    /// Blocks. Forgets a stamp that a shrink has taken, or the image would lack it once it had its size again.
+    pub(super) fn forget_if_cut_off(connection: &Connection) -> Result<(), Fault> {
+        match block_on(Self::recorded(connection))? {
+            Some(it) if it.is_cut_off(&connection.image)? => {
+                connection.objects.remove_stamps_record()
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn in_its_place(

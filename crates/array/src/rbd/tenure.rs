@@ -281,7 +281,9 @@ impl Tenure {
             return Ok(true);
         }
         let Some(stamp) = spare else { return Ok(false) };
-        stamp.is_missing(&self.open.connection, self.open.call(Image::size_bytes).await?).await
+        let image_bytes = self.open.call(Image::size_bytes).await?;
+        Ok(stamp.is_missing(&self.open.connection, image_bytes).await?
+            && !self.open.call(move |image| stamp.is_cut_off(image)).await?)
     }
 
     /// Writes the next stamp at `offset`. A roll-back or a resize can have left the image without room for it.
