@@ -211,8 +211,11 @@ impl DiskView {
             holders.extend(Some(holder.host).filter(|host| !holders.contains(host)));
         }
         let uri = spec.volume.uri.parse::<VolumeUri>().ok();
-        // Until the disk is opened, a write of `disk add` lands where it was meant to.
-        let could_harm = |host: &HostId| entry.log.opened.0 > 0 || *host != spec.adding_command();
+        // Until the disk is opened, a command's write lands where it was meant to.
+        let could_harm = |host: &HostId| match *host == spec.volume.removing_command() {
+            true => entry.owner.is_some(),
+            false => entry.log.opened.0 > 0 || *host != spec.adding_command(),
+        };
         let former: std::collections::BTreeSet<_> =
             entry.former_logins().map(|it| it.host).filter(could_harm).collect();
         let view = Self {

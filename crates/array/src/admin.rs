@@ -421,7 +421,24 @@ impl ArrayAdmin {
         if parts.is_empty() {
             return Ok(());
         }
-        with_recheck((), is_wanted, |it| backend.zero(parts, epoch, it)).await
+        with_recheck(spec.volume.removing_command(), is_wanted, |it| backend.zero(parts, epoch, it))
+            .await
+    }
+
+    /// Ends the sessions of each `disk remove` that an entry lists. It first fences the LUN in the entry's epoch,
+    /// so that a command which was only paused cannot write through new ones. It asks `is_wanted` as [`Self::give_back`] does.
+    pub async fn shut_out_removals(
+        &self,
+        Entry { spec, epoch, logins, .. }: &Entry,
+        is_wanted: impl Future<Output = bool>,
+    ) -> Result<(), AdminError> {
+        let (backend, command) = (self.of(&spec.volume)?, spec.volume.removing_command());
+        with_recheck(command, is_wanted, |it| backend.zero(Vec::new(), *epoch, it)).await?;
+        for login in logins.iter().filter(|it| it.host == command) {
+            let Some(initiator) = &login.initiator else { continue };
+            backend.end_sessions_of(command, initiator, login.lost_portal.as_deref()).await?;
+        }
+        Ok(())
     }
 
     /// Lets other programs write to a volume again. `epoch` is one that no host will ever use.
@@ -433,7 +450,7 @@ impl ArrayAdmin {
         is_wanted: impl Future<Output = bool>,
     ) -> Result<(), AdminError> {
         let backend = self.of(volume)?;
-        with_recheck((), is_wanted, |it| backend.give_back(epoch, it)).await
+        with_recheck(volume.removing_command(), is_wanted, |it| backend.give_back(epoch, it)).await
     }
 
     /// Deletes the journal of a disk that has been removed, if it is kept apart and would outlast the volume.

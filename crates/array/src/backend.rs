@@ -206,13 +206,13 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         &self,
         _parts: Vec<Range<u64>>,
         _epoch: Epoch,
-        _: Recheck<()>,
+        _: Recheck,
     ) -> Result<(), AdminError> {
         Ok(())
     }
 
     /// Lets other programs write to the volume again. `epoch` is one that no host will ever use.
-    async fn give_back(&self, epoch: Epoch, recheck: Recheck<()>) -> Result<(), AdminError>;
+    async fn give_back(&self, epoch: Epoch, recheck: Recheck) -> Result<(), AdminError>;
 
     /// Whether a disk's data has gone back in time without its journal, which is kept apart. No owner may be writing.
     async fn has_gone_back_alone(&self, _disk_bytes: u64) -> Result<bool, AdminError> {

@@ -9,14 +9,13 @@ use tandem_log::HostId;
 use tokio::sync::oneshot;
 
 /// Asks the caller, who may be on another thread.
-pub(crate) struct Recheck<Name = HostId> {
+pub(crate) struct Recheck {
     /// The name under which the disk's entry lists the command. Its session must be one of that name's.
-    /// A removal is not listed, and has `()`.
-    pub listed_as: Name,
+    pub listed_as: HostId,
     ask: oneshot::Sender<oneshot::Sender<bool>>,
 }
 
-impl<Name> Recheck<Name> {
+impl Recheck {
     pub async fn passes(self) -> bool {
         let (answer, answered) = oneshot::channel();
         self.ask.send(answer).is_ok() && answered.await == Ok(true)
@@ -24,10 +23,10 @@ impl<Name> Recheck<Name> {
 }
 
 /// Does `work`. Only if that asks is `is_wanted` run.
-pub(crate) async fn with_recheck<Name, F: Future>(
-    listed_as: Name,
+pub(crate) async fn with_recheck<F: Future>(
+    listed_as: HostId,
     is_wanted: impl Future<Output = bool>,
-    work: impl FnOnce(Recheck<Name>) -> F,
+    work: impl FnOnce(Recheck) -> F,
 ) -> F::Output {
     let (ask, asked) = oneshot::channel::<oneshot::Sender<bool>>();
     let answer = async {

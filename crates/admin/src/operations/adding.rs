@@ -265,7 +265,7 @@ impl Operator {
             let volume = array.with_findable_journal(&spec)?.unwrap_or(spec.volume);
             let spec = DiskSpec { volume, ..spec };
             let entry = prepared.insert(first_entry(spec, epoch));
-            entry.list_adding_command(initiator_name());
+            entry.list_command(entry.spec.adding_command(), initiator_name());
             Ok(entry.clone())
         });
         let spec = spec.await?;

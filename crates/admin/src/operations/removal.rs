@@ -1,5 +1,8 @@
 //! Removing a disk, and giving its volume back.
 
+use std::cell::Cell;
+
+use tandem_array::{AdminError, initiator_name};
 use tandem_log::DiskId;
 use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{Entry, Token, Unproved};
@@ -16,18 +19,30 @@ const BEING_DISCARDED: &str = "`disk remove --discard` has begun, and must be re
 
 impl Operator {
     /// Opens a disk's volume to other programs. Returns false if it has stopped because the entry has changed.
-    async fn give_back(&self, disk: &Disk, is_sound: bool) -> Result<bool> {
+    ///
+    /// A write of an earlier removal, or of a try that lost its connection, may still be on its way. Its session
+    /// is ended before the LUN loses its reservation.
+    async fn give_back(&self, disk: &Disk, is_sound: bool, is_repeat: bool) -> Result<bool> {
         let (array, Entry { spec, epoch, .. }) = (self.array(), &disk.entry);
         let is_current = || async {
             matches!(self.find(&spec.name).await, Ok(Some(now)) if now.revision == disk.revision)
         };
+        let may_have_held_write = Cell::new(is_repeat);
         if is_sound && disk.entry.journal_head > 0 {
             // A bad sector or a full pool must not keep the disk. The next `disk add` then refuses.
             self.note("the array has not answered");
-            let _ = array.tidy_journal(spec, *epoch, is_current()).await;
+            let tidied = array.tidy_journal(spec, *epoch, is_current()).await;
+            may_have_held_write
+                .set(is_repeat || matches!(tidied, Err(AdminError::Unreachable { .. })));
         }
+        let attempt = || async {
+            if may_have_held_write.replace(true) {
+                array.shut_out_removals(&disk.entry, is_current()).await?;
+            }
+            array.give_back(&spec.volume, *epoch, is_current()).await
+        };
         self.ask_array(|| async {
-            match array.give_back(&spec.volume, *epoch, is_current()).await {
+            match attempt().await {
                 Err(_) if !is_current().await => Ok(false),
                 result => result.map(|()| true),
             }
@@ -88,6 +103,9 @@ impl Operator {
             if gives_back {
                 // An epoch of our own outranks every old owner, and yields to an attach that races.
                 disk.entry.epoch.0 += 1;
+                let command = disk.entry.spec.volume.removing_command();
+                let is_repeat = disk.entry.logins.iter().any(|it| it.host == command);
+                disk.entry.list_command(command, initiator_name());
                 match self
                     .with_retries(|| self.registry.compare_and_swap(disk.revision, &disk.entry))
                     .await?
@@ -95,7 +113,7 @@ impl Operator {
                     Ok(revision) => disk.revision = revision,
                     Err(_) => continue,
                 }
-                if !self.give_back(&disk, is_sound).await? {
+                if !self.give_back(&disk, is_sound, is_repeat).await? {
                     continue;
                 }
             }

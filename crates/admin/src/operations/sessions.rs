@@ -13,7 +13,8 @@ impl Operator {
     /// Takes the operator's word that the target has no session of `host` to this disk's LUN. For the
     /// disk's owner, that counts only for portals that have been taken away.
     pub async fn vouch(&self, name: &str, host: HostId) -> Result<()> {
-        if host != self.disk(name).await?.entry.spec.adding_command() {
+        let spec = self.disk(name).await?.entry.spec;
+        if ![spec.adding_command(), spec.volume.removing_command()].contains(&host) {
             self.client(host).await?;
         }
         loop {

@@ -24,8 +24,12 @@ pub(super) async fn login(lun: &Lun) -> Result<Channel, Fault> {
 
 /// The same for a command that an entry lists as `name`, so that others can end the session.
 pub(super) async fn login_as(lun: &Lun, name: HostId) -> Result<Channel, Fault> {
+    Ok(listed_command(lun, name, 0).open(lun).await?.1)
+}
+
+fn listed_command(lun: &Lun, name: HostId, turn: u64) -> Caller {
     let [usual, _] = names::of_host(name, names::initiator_name(), lun);
-    Ok(Caller::of_named_command(lun, usual, 0).open(lun).await?.1)
+    Caller::of_named_command(lun, usual, turn)
 }
 
 /// Takes the reservation for a command's `key`, whatever the mark says.
@@ -60,6 +64,15 @@ impl Look {
     /// [`Self::at`], through sessions of its own.
     pub(super) async fn for_command(lun: &Lun, key: Key) -> Result<Self, Fault> {
         Self::at(Caller::of_command(lun, key.token()?.number()).into(), lun, key).await
+    }
+
+    /// The same for a command that an entry lists as `name`.
+    pub(super) async fn for_listed_command(
+        lun: &Lun,
+        key: Key,
+        name: HostId,
+    ) -> Result<Self, Fault> {
+        Self::at(listed_command(lun, name, key.token()?.number()).into(), lun, key).await
     }
 
     /// Logs in, and fails if the LUN's keys rule `key` out. So a host that is already fenced leaves

@@ -204,12 +204,12 @@ impl Backend for Lun {
         &self,
         parts: Vec<Range<u64>>,
         epoch: Epoch,
-        recheck: Recheck<()>,
+        recheck: Recheck,
     ) -> Result<(), AdminError> {
         probe::zero(self.clone(), parts, epoch, recheck).await
     }
 
-    async fn give_back(&self, epoch: Epoch, recheck: Recheck<()>) -> Result<(), AdminError> {
+    async fn give_back(&self, epoch: Epoch, recheck: Recheck) -> Result<(), AdminError> {
         probe::give_back(self.clone(), epoch, recheck).await
     }
 }

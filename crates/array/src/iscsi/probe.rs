@@ -17,7 +17,7 @@ use tokio::task::{LocalSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use super::channel::{Channel, LOOK_EVERY};
-use super::initiator::{self, login, login_and_take, login_as};
+use super::initiator::{self, Look, login, login_and_take, login_as};
 use super::reservation::{Key, Registrar, Reservations};
 use super::scsi::{Command, Fault};
 use super::tenure::{Limits, Tenure};
@@ -251,7 +251,7 @@ pub(super) async fn try_unmapping(
 }
 
 /// Comes after the last command that is repeated at a unit attention, and before the first write.
-pub(super) async fn confirm_unused<Name>(recheck: Recheck<Name>) -> Result<(), Fault> {
+pub(super) async fn confirm_unused(recheck: Recheck) -> Result<(), Fault> {
     recheck.passes().await.then_some(()).ok_or(Fault::Lost("the disk has come into use".into()))
 }
 
@@ -378,13 +378,12 @@ pub(super) async fn fence(lun: Lun, token: Token, may_place_copy: bool) -> Resul
                     .into(),
             ));
         }
-        match Tenure::begin(
-            lun,
-            next_key(&keys, token.epoch)?.max(own),
-            may_place_copy || mark.is_some(),
-        )
-        .await
-        {
+        let key = next_key(&keys, token.epoch)?.max(own);
+        let begin = async {
+            let look = Look::for_command(lun, key).await?;
+            Tenure::begin(look, lun, key, may_place_copy || mark.is_some()).await
+        };
+        match begin.await {
             Err(Fault::Fenced | Fault::TokenUsed) => {
                 Err(Fault::Lost("somebody else is fencing it".into()))
             }
@@ -398,14 +397,16 @@ pub(super) async fn fence(lun: Lun, token: Token, may_place_copy: bool) -> Resul
 ///
 /// The command may have been paused while a repeat gave the LUN back. `recheck` shows that of a pause before it.
 /// After a later one, the mark is the repeat's, or has been overwritten.
-async fn take_for_removal(lun: &Lun, epoch: Epoch, recheck: Recheck<()>) -> Result<Tenure, Fault> {
+async fn take_for_removal(lun: &Lun, epoch: Epoch, recheck: Recheck) -> Result<Tenure, Fault> {
     let channel = login(lun).await?;
     let mut keys = Registrar { channel: &channel, abort: false }.keys().await?;
     let mark = mark::of(&channel, lun).await?;
     keys.extend(mark);
+    let listed_as = recheck.listed_as;
     confirm_unused(recheck).await?;
     let key = next_key(&keys, epoch)?.max(Key::of(Token::giving_back(epoch))?);
-    let tenure = Tenure::begin(lun, key, false).await?;
+    let look = Look::for_listed_command(lun, key, listed_as).await?;
+    let tenure = Tenure::begin(look, lun, key, false).await?;
     if mark.is_some() && tenure.found_no_mark.get() {
         Registrar { channel: &tenure.channel, abort: false }.register(Key::NONE).await?;
         return Err(Fault::Lost("the copy of its fence has gone".into()));
@@ -418,7 +419,7 @@ pub(super) async fn zero(
     lun: Lun,
     parts: Vec<Range<u64>>,
     epoch: Epoch,
-    recheck: Recheck<()>,
+    recheck: Recheck,
 ) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
         let tenure = take_for_removal(lun, epoch, recheck).await?;
@@ -432,11 +433,7 @@ pub(super) async fn zero(
     .await
 }
 
-pub(super) async fn give_back(
-    lun: Lun,
-    epoch: Epoch,
-    recheck: Recheck<()>,
-) -> Result<(), AdminError> {
+pub(super) async fn give_back(lun: Lun, epoch: Epoch, recheck: Recheck) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
         let tenure = take_for_removal(lun, epoch, recheck).await?;
         // The LUN's next disk tries unmapping afresh.

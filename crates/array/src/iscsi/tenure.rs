@@ -107,9 +107,13 @@ impl Limits {
 }
 
 impl Tenure {
-    /// Logs in, and raises the fence to `key`, for a caller that has just read the disk's entry.
-    pub(super) async fn begin(lun: &Lun, key: Key, writes_mark: bool) -> Result<Self, Fault> {
-        let look = Look::for_command(lun, key).await?;
+    /// Raises the fence to `key`, for a caller that has just read the disk's entry.
+    pub(super) async fn begin(
+        look: Look,
+        lun: &Lun,
+        key: Key,
+        writes_mark: bool,
+    ) -> Result<Self, Fault> {
         mark::check(look.mark, key)?;
         let tenure = Self::take(look, lun, key).await?;
         if writes_mark {

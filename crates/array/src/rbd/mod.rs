@@ -128,7 +128,7 @@ impl Backend for RbdImage {
         self.administer(move |uri| probe::fence(uri, token)).await
     }
 
-    async fn give_back(&self, epoch: Epoch, _: Recheck<()>) -> Result<(), AdminError> {
+    async fn give_back(&self, epoch: Epoch, _: Recheck) -> Result<(), AdminError> {
         self.administer(move |uri| probe::give_back(uri, epoch)).await
     }
 

@@ -148,7 +148,7 @@ impl Backend for TestVolume {
         &self,
         parts: Vec<Range<u64>>,
         epoch: Epoch,
-        _: Recheck<()>,
+        _: Recheck,
     ) -> Result<(), AdminError> {
         let token = Token { epoch, connection: 0 };
         let zero = |Range { start: offset, end }| ArrayOp::Zero {
@@ -165,7 +165,7 @@ impl Backend for TestVolume {
     }
 
     /// Its fence binds only Tandem's hosts, so there is nothing to undo.
-    async fn give_back(&self, _: Epoch, _: Recheck<()>) -> Result<(), AdminError> {
+    async fn give_back(&self, _: Epoch, _: Recheck) -> Result<(), AdminError> {
         Ok(())
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{Epoch, HostId};
 
 use super::{DiskSpec, Entry, Identity, Incarnation};
+use crate::Volume;
 
 /// One host's use of a LUN under one initiator name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +70,15 @@ impl DiskSpec {
     }
 }
 
+impl Volume {
+    /// The same for every `disk remove` of this volume.
+    pub fn removing_command(&self) -> HostId {
+        let tag =
+            tandem_log::checksum(self.identity.as_ref().map_or(&self.uri, |it| &it.0).as_bytes());
+        format!("disk-remove-{tag:08x}").parse().expect("it is a host name")
+    }
+}
+
 impl Entry {
     /// Lists the run that has just made the newest claim, if the volume is a LUN.
     pub(crate) fn list_login(&mut self, run: Identity, initiator: &str) {
@@ -88,10 +98,10 @@ impl Entry {
         self.logins.add(Login { host, initiator, lost_portal: None, epoch: self.epoch, run });
     }
 
-    /// Lists the `disk add` that makes this entry, if the volume is a LUN. That command writes in the journal.
-    pub fn list_adding_command(&mut self, initiator: &str) {
+    /// Lists a `disk add` or a `disk remove`, if the volume is a LUN. Both write past the disk's end.
+    pub fn list_command(&mut self, host: HostId, initiator: &str) {
         if self.spec.volume.is_lun() {
-            let (host, initiator) = (self.spec.adding_command(), Some(initiator.into()));
+            let initiator = Some(initiator.into());
             self.logins.add(Login {
                 host,
                 initiator,
@@ -102,7 +112,7 @@ impl Entry {
         }
     }
 
-    /// Notes that no write of that command is on its way, and that it will send no more.
+    /// Notes that no write of `disk add` is on its way, and that it will send no more.
     pub fn unlist_adding_command(&mut self) {
         let command = self.spec.adding_command();
         self.logins.0.retain(|it| it.host != command);

@@ -3,6 +3,8 @@
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc;
 use std::thread;
 
@@ -274,6 +276,37 @@ fn the_session_of_a_disk_add_whose_write_is_held_does_not_outlast_its_disk() -> 
         assert_eq!(stale_sessions(&cluster), json!([]));
         cluster.run(&["disk", "remove", "vm"])?;
         wait_until("the target to end that session", || held.answers.is_finished())?;
+    }
+    Ok(())
+}
+
+/// A unit attention fails such a write, unless the LUN's next user has taken that. So this looks at the session.
+fn a_removals_held_write_ends_with_its_disk(san: &San, is_killed: bool) -> Result<()> {
+    static IS_ARMED: AtomicBool = AtomicBool::new(false);
+    let is_fence = |data: &[u8]| data.starts_with(b"TNDMFNC1") && IS_ARMED.swap(false, SeqCst);
+    let (portal, held) = holding_portal(san.portal(), is_fence, !is_killed)?;
+    let cluster = cluster_with_a_disk(&san.uri_at(portal), &[])?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+    cluster.force_detach("vm")?;
+    wait_until("h1 to leave", || stale_sessions(&cluster) == json!([]))?;
+
+    IS_ARMED.store(true, SeqCst);
+    let mut command = cluster.command(&["disk", "remove", "vm"]).spawn()?;
+    let held = held.recv()?;
+    if is_killed {
+        command.kill()?;
+    }
+    assert_eq!(command.wait()?.success(), !is_killed);
+    cluster.run(&["disk", "remove", "vm"])?;
+    wait_until("the target to end that session", || held.answers.is_finished())?;
+    // This is refused if the LUN is still reserved.
+    cluster.run(&adding(&san.uri())).map(drop)
+}
+
+#[test]
+fn the_session_of_a_disk_remove_whose_write_is_held_does_not_outlast_its_disk() -> Result<()> {
+    for is_killed in [true, false] {
+        a_removals_held_write_ends_with_its_disk(&San::tgt(LUN_BYTES)?, is_killed)?;
     }
     Ok(())
 }
