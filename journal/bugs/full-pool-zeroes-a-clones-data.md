@@ -45,8 +45,10 @@ A journaled clone cannot log in on a full pool, because the replay of its journa
 
 ## What is left
 
-By reading, a flatten or a migration that another program asks of an owner which logged in on a full pool still runs with `FULL_TRY`. It would have to begin just as the pool gets room: an OSD must refuse the copy of an object,
-and hear of the room before the empty write that follows it. The image must have a snapshot. It was not reproduced, and these remedies were only reasoned through:
+A flatten or a migration that another program asks of an owner which logged in on a full pool still runs with `FULL_TRY`. An OSD must refuse the copy of an object, and hear of the room before the empty write that follows it.
+The image must have a snapshot. `lab/known-issues/flatten_on_a_full_pool_zeroes_data.py` shows that for a flatten, with a proxy that holds the second request. The flatten fails for want of space, and the object reads as zeros.
+
+The script's clone has a data pool of its own. With a single full pool, `rbd flatten` waited until there was room, so the pool would have to fill again just after it had begun. These remedies were only reasoned through:
 
 | remedy | why not |
 | --- | --- |
@@ -54,6 +56,7 @@ and hear of the room before the empty write that follows it. The image must have
 | Go without the lock on a full pool | Trims need the lock, and a roll-back that waits for room would get it. |
 | Have a clone with snapshots wait for room | Its `rbd snap rm` would hang again, which is how such a pool gets room, and its guest could not read after any ban of its shared client. A snapshot can also be made after the login. |
 | Turn `FULL_TRY` off once the image is open | librbd copies the pool's handle at the opening, with its flags. |
+| Hold the lock through a second handle, without `FULL_TRY` | No such handle can be opened once the header's pool is full, and one from before goes with its banned client. It would hold back `rbd snap rm`. Each trim would need the lock in the other handle, which would then take any flatten that came. |
 
 Renewing a watch is a write too. The same tester restarted an OSD on a full pool, which left a clone without its watch. A roll-back that was waiting for room then won, while the owner's link stalled.
 The clone's new login ends that. Journaled and migrating images needed [another fix](full-pool-lets-a-journaled-image-roll-back.md).

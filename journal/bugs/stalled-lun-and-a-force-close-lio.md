@@ -26,4 +26,5 @@ Sessions at the other portals end later. The host stays listed meanwhile, as it 
 ## What is left
 
 A restarted host logs in under its two fixed names, which ends both old sessions. It needs both names to preempt itself on LIO, so avoiding that takes further ISIDs, which every taker must first know to end. That was not tried.
+A taker of 0.4.0 ends only today's names, and would take the host off the list with a session left. So they could be used only after the commit. The old sessions must still be ended once the stall is over, and nothing tells a new daemon when that is safe.
 By reading, a second taker finds the first portal silent from the start, and closes the other.
