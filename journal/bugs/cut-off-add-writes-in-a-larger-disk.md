@@ -49,3 +49,25 @@ refuse with a reservation conflict. Only a target that does not is sent the sect
 Tests: `the_session_of_a_disk_add_whose_write_is_held_does_not_outlast_its_disk` and `the_trial_of_a_luns_fence_sends_no_data_that_could_be_held` in `lab/e2e/tests/arrays/sessions.rs`.
 
 `disk add` reads its entry once more. After an interrupted one, `status` says `stale-sessions` for the first 15 s of the first attachment, and a removal before then needs every portal, or `disk vouch`.
+
+## A removal's sessions
+
+`disk remove` writes the copy of the fence, and zeros in the journal. On LIO one was killed with such a write held in a proxy, and a repeat gave the LUN back. A unit attention failed that write at first.
+But once a larger disk had been added on the LUN, which took the attention, it landed in that disk's data.
+
+A removal now lists itself in the swap that raises the epoch, under a name that follows from the LUN's identity. One that finds such a listing, or has lost a connection itself, first fences the LUN, then ends those sessions, and only then gives it back.
+The fence comes first because a command that was only paused could otherwise log in again. The usual removal makes no further login.
+
+Test: `the_session_of_a_disk_remove_whose_write_is_held_does_not_outlast_its_disk` in `lab/e2e/tests/arrays/sessions.rs`.
+
+Cost: after an interrupted removal or a lost connection, `disk remove` needs every portal, or `disk vouch`.
+
+## What is left
+
+By reading, these commands still write through sessions that no entry lists. Each write is of one sector, and must be held until the LUN has been given back and used again.
+
+| command | why it is not listed |
+| --- | --- |
+| `disk add`, in its trial of the fence on a target that takes an empty write | There is no entry yet. tgt and LIO refuse that write, so no test can show it. |
+| `disk add --force`, when it erases a forged copy of the fence | There is no entry yet. |
+| `recover` and `disk remove --discard`, when they raise the copy of the fence | The first fences before it stores an entry, and the second deletes its entry. Both leave the LUN reserved. |
