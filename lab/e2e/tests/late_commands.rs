@@ -125,6 +125,17 @@ fn a_finish_or_an_abort_spares_the_next_migration() -> Result<()> {
 }
 
 #[test]
+fn a_guest_whose_disk_has_yet_to_follow_it_is_not_said_to_have_lost_it() -> Result<()> {
+    let cluster = attached_disk()?;
+    let at_h2 = cluster.migrate("vm", "h2")?.nbd;
+    let onward = ["disk", "migrate", "vm", "--to", "h3", "--from", &at_h2];
+    let refusal = cluster.refusal(&onward)?;
+    ensure!(refusal.contains("migrating to h2: finish"), "{refusal}");
+    cluster.finish_migration("vm")?;
+    cluster.run(&onward).map(drop)
+}
+
+#[test]
 fn an_abort_waits_until_the_source_or_the_destination_knows_of_it() -> Result<()> {
     let cluster = disk_in_namespaces(3)?;
     let mut source = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tandem_frontend::is_address_of;
 use tandem_log::HostId;
-use tandem_protocol::{Decisions, Entry, Generation, Resumption, Ticket};
+use tandem_protocol::{Decisions, Entry, Generation, Refusal, Resumption, Ticket};
 use tandem_registry::Label;
 use tokio::time::timeout;
 
@@ -161,9 +161,16 @@ impl Operator {
     }
 }
 
-fn present_attachment(Entry { spec, attachment, .. }: &Entry, address: &str) -> Result<Generation> {
+fn present_attachment(entry: &Entry, address: &str) -> Result<Generation> {
+    let Entry { spec, attachment, migration, .. } = entry;
     if !address.contains('@') {
         return Err(Error::BadAddress(address.to_owned()));
+    }
+    // An idle guest may have arrived at its destination without the disk.
+    if let Some(intent) =
+        migration.filter(|it| is_address_of(address, &spec.name, spec.id, it.generation))
+    {
+        return Err(Error::Unusable(Refusal::Migrating(intent.host)));
     }
     let generation = attachment.map(|right| right.generation);
     let present = generation.filter(|it| is_address_of(address, &spec.name, spec.id, *it));
