@@ -188,8 +188,10 @@ impl Operator {
             let adopted = self.ask_array(adopt).await?;
             let spec = DiskSpec { volume: adopted.volume.clone(), ..spec };
             let mut facts = self.ask_array(|| array.read_facts(&spec)).await?;
-            let is_unfinished =
-                accepted.forgotten_disk.is_some() && facts.unfinished_entry().is_some();
+            // Only a removal that gives the volume back tidies its journal, whatever the disk's policy.
+            let is_unfinished = accepted.forgotten_disk.is_some()
+                && facts.last_entry().is_some()
+                && facts.fence < Token::giving_back(facts.fence.epoch);
             let look = || array.find_foreign_data(&adopted.volume, spec.size_bytes, is_unfinished);
             if !accepted.overwrite_data
                 && let Some(data) = self.ask_array(look).await?

@@ -16,7 +16,7 @@ fn add<'a>(uri: &'a str, size: &'a str) -> [&'a str; 8] {
 }
 
 /// Returns where the whole frames end that follow one another from the ring's start.
-fn journal_a_write_and_remove(cluster: &Cluster, volume: &Path, bytes: usize) -> Result<u64> {
+fn journal_a_write(cluster: &Cluster, volume: &Path, bytes: usize) -> Result<u64> {
     let ring = || -> Result<_> {
         let mut ring = vec![0; 1 << 20];
         File::open(volume)?.read_exact_at(&mut ring, DISK_BYTES)?;
@@ -34,7 +34,6 @@ fn journal_a_write_and_remove(cluster: &Cluster, volume: &Path, bytes: usize) ->
         cluster.resume("h2")?;
         cluster.force_detach("vm")?;
     }
-    cluster.run(&["disk", "remove", "vm"])?;
     let (ring, mut end) = (ring()?, 0);
     while let Some(bytes) = frame::whole_bytes(&ring[end as usize..].to_vec().into()) {
         end += bytes;
@@ -43,9 +42,11 @@ fn journal_a_write_and_remove(cluster: &Cluster, volume: &Path, bytes: usize) ->
 }
 
 fn add_over_two_journals(cluster: &Cluster, uri: &str, volume: &Path) -> Result<()> {
-    journal_a_write_and_remove(cluster, volume, 32 << 10)?;
+    journal_a_write(cluster, volume, 32 << 10)?;
+    cluster.run(&["disk", "remove", "vm"])?;
     cluster.run(&add(uri, "16M"))?;
-    let gap = journal_a_write_and_remove(cluster, volume, 4 << 10)?;
+    let gap = journal_a_write(cluster, volume, 4 << 10)?;
+    cluster.run(&["disk", "remove", "vm"])?;
     let file = File::options().write(true).open(volume)?;
     file.write_all_at(b"data", gap)?;
     let refusal = cluster.refusal(&add(uri, "16M"))?;
@@ -67,4 +68,21 @@ fn two_journals_over_one_another_on_the_test_array_are_no_data() -> Result<()> {
     let cluster = crate::cluster().hosts(2).flash_size("64M").up()?;
     cluster.run(&["disk", "create", "vm", "--size", "16M"])?;
     add_over_two_journals(&cluster, "vm.raw", &cluster.array_path("vm"))
+}
+
+#[test]
+fn accept_loss_passes_a_piece_of_a_frame_in_a_write_through_disks_untidied_journal() -> Result<()> {
+    let cluster = crate::cluster().hosts(2).flash_size("64M").up()?;
+    cluster.create_disk("vm", "16M")?;
+    let volume = cluster.array_path("vm");
+    let gap = journal_a_write(&cluster, &volume, 4 << 10)?;
+    cluster.run(&["disk", "set", "vm", "--policy", "write-through"])?;
+    cluster.attach("vm", "h1")?;
+    cluster.detach("vm")?;
+    cluster.run(&["disk", "remove", "vm", "--keep-fence"])?;
+    File::options().write(true).open(volume)?.write_all_at(b"piece", gap)?;
+    let add = add("vm.raw", "16M");
+    let refusal = cluster.refusal(&add)?;
+    assert!(refusal.contains("512 bytes of data past --size"), "{refusal}");
+    cluster.run(&[&add[..], &["--accept-loss"]].concat()).map(drop)
 }
