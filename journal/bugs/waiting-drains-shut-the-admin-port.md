@@ -19,3 +19,8 @@ A limit for each disk was not chosen: 128 disks on a stalled array would still h
 The test is `a_drain_that_finds_no_room_to_wait…` in `lab/e2e/tests/api.rs`. Such a command ends up to a second late. One from an earlier release sends no number, and still waits for a place.
 
 With [shared reports](status-piles-up-forecasts.md), 270 drains left the host `up` on four overloaded cores, but attaches there still took over 4 s. A command that has been turned away now asks for no reports, which each slow try had done afresh.
+
+## Closed
+
+The script with 270 drains no longer shows the bug on a quiet machine. Nor did it on four cores that it shared with a compiler, at a load of over 70: the host was `up` at all 12 looks, and one of 12 attaches took over 4 s.
+The causes are gone and the two tests above hold that, so the script was deleted. A host that gets no CPU can still miss the 1.5 s that `status` gives it.
