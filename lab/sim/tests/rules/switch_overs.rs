@@ -230,8 +230,11 @@ fn a_guest_that_no_hook_has_checked_migrates_with_a_void_ticket_but_not_past_ano
     let start = Command::Resumption(DISKS[0], Resumption::Start { ticket: Ticket(8), last });
     let qemu = ConnectedQemu { id: QemuId(8), is_incoming: true };
     world.report_qemu(world.connect(AWAY, DISKS[0]).expect("it is exported"), Some(qemu));
-    assert!(world.require(AWAY, start.clone()).is_err());
-    world.require(HOME, Command::Resumption(DISKS[0], Resumption::End(Ticket(1))))?;
+    assert!(world.order(AWAY, start.clone())?.is_err());
+    // A running guest that has no ticket voids the disk's as it connects.
+    let unchecked = ConnectedQemu { id: QemuId(7), is_incoming: false };
+    world.report_qemu(world.connect(HOME, DISKS[0]).expect("it is exported"), Some(unchecked));
+    world.run_for(secs(1))?;
     world.require(AWAY, start)?;
     world.set_guest_state(GuestState::SentAway, ms(50));
     world.write(AWAY, DISKS[0], 0..8).map(drop)
