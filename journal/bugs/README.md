@@ -382,6 +382,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [novas-resumed-guest-waits-for-etcd.md](novas-resumed-guest-waits-for-etcd.md): A resumed server's first write waited for etcd.
 - [novas-stale-copy-takes-the-disk.md](novas-stale-copy-takes-the-disk.md): Under OpenStack, a stale copy took the disk.
 - [old-drive-wins-over-a-late-one.md](old-drive-wins-over-a-late-one.md): A replaced drive won over the real one, which was late.
+- [old-journal-needs-force.md](old-journal-needs-force.md): `disk add` needed `--force` for an old journal of Tandem's own.
 - [old-recover-undoes-unsharing.md](old-recover-undoes-unsharing.md): The recovery of 0.3.0 made a disk shared again.
 - [open-peer-port-passes-the-check.md](open-peer-port-passes-the-check.md): `certs check` and a revocation passed although etcd's peer port was open.
 - [partners-lack-a-third-domain.md](partners-lack-a-third-domain.md): Some hosts had no partner in a small third domain.
@@ -435,6 +436,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [retired-hosts-disk-raises-nothing.md](retired-hosts-disk-raises-nothing.md): A disk on a dead, retired host raised nothing in `status`.
 - [retirement-forgets-a-running-guest.md](retirement-forgets-a-running-guest.md): `host retire --keep-key` forgot a forced-out guest that still ran.
 - [reused-lun-number-starves-the-new-disk.md](reused-lun-number-starves-the-new-disk.md): A disk whose LUN had gone kept cutting off the disk that had its number.
+- [rightful-guest-is-told-to-stop.md](rightful-guest-is-told-to-stop.md): `migrate --from` told the operator to stop the rightful guest.
 - [rollback-while-stamps-are-refused.md](rollback-while-stamps-are-refused.md): A volume that refused or hid its stamps could go back unnoticed.
 - [rotten-inode-stops-the-daemon.md](rotten-inode-stops-the-daemon.md): A rotten inode, or a drive that had shrunk, kept its daemon from starting.
 - [saved-guest-resumes-on-a-restored-image.md](saved-guest-resumes-on-a-restored-image.md): A saved guest resumed on an image that had been restored.

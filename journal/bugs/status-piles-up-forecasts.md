@@ -1,6 +1,6 @@
 # Repeated calls of `status` piled up forecasts
 
-On a host that was short of CPU, repeated calls of `status` made it look unreachable. It showed while fixes were being tested on an overloaded machine. [Waiting drains](waiting-drains-shut-the-admin-port.md) did the same, since each asks what it is waiting for.
+On a host that was short of CPU, repeated calls of `status` made it look unreachable. A developer found it while testing fixes on an overloaded machine. [Waiting drains](waiting-drains-shut-the-admin-port.md) did the same, since each asks what it is waiting for.
 
 Each request made its own report, and ran its forecasts on a new thread. That thread went on after the caller had given up, so each timeout made the next more likely.
 

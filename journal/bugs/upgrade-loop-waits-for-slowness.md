@@ -1,6 +1,6 @@
 # The manual's loop for upgrades never ended under heavy load
 
-The manual waited between hosts until `status --check` succeeded. That also fails while flash, a link or the array is slow, or a cache is full, which under heavy load is always. It showed while fixes were being tested on an overloaded machine.
+The manual waited between hosts until `status --check` succeeded. That also fails while flash, a link or the array is slow, or a cache is full, which under heavy load is always. A developer found it while testing fixes on an overloaded machine.
 
 One check answered two questions: whether a monitor should warn, and whether the next host may be restarted. Making slowness a notice was not chosen, since monitors that follow the manual would fall silent about a dying drive.
 
