@@ -11,7 +11,7 @@ The test is `a_restored_etcd_that_no_host_has_reached_is_not_believed` in `lab/e
 
 A second reader and a tester of the operator's tools found two gaps. Nobody was asked about a disk that the snapshot had detached. And the first host to answer could be a mirror that had missed the change.
 
-An abort that finds no intent now asks every host. So does `disk set`, unless its disks are attached and all of their hosts answer. If no host that answers is live in etcd, both also wait for the ledgers of all fault domains but one.
+An abort now asks every host. So does `disk set`, unless its disks are attached and all of their hosts answer and know them. If no host that answers is live in etcd, both also wait for the ledgers of all fault domains but one.
 `--finish` still takes the first answer. It succeeds only for a disk that has arrived, and a later migration that the recovery brings back only takes the disk to where the guest has gone.
 
 | option | verdict |
@@ -20,9 +20,11 @@ An abort that finds no intent now asks every host. So does `disk set`, unless it
 | Fail a `disk set` that a host refuses to record. | A host that has not reached etcd cannot even read the entry. |
 | Ask every host, and wait only if none has reached this etcd. | Chosen. |
 
-The tests are `an_abort_on_a_restored_etcd_hears…`, `a_restored_etcd_is_not_believed_about_a_detached_disk` and `silent_hosts_hold_up_no_setting…` in `lab/e2e/tests/late_commands.rs`.
+A tester of that fix found two more. An abort asked nobody if the snapshot had an earlier intent. And only the disk's id was compared, which missed a later disk of its name.
 
-The cost is a ledger from every host for such a command. A host that hangs adds 5 s, or 1.5 s once it is down. `disk set`, and an abort that finds nothing, now wait while every host is off.
+The tests are `an_abort_on_a_restored_etcd_hears…`, `a_restored_etcd_is_not_believed_about…` and `silent_hosts_hold_up_no_setting…` in `lab/e2e/tests/late_commands.rs`.
+
+The cost is a ledger from every host for such a command. A host that hangs adds up to 5 s, or 1.5 s once it is down, also to the abort of a migration to that host. Both commands now wait while every host is off.
 
 ## What is left
 

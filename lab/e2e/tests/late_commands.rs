@@ -27,6 +27,10 @@ fn disk_in_namespaces(hosts: usize) -> Result<Cluster> {
 
 fn restore_where_no_host_reaches_it(cluster: &Cluster, snapshot: &EtcdSnapshot) -> Result<()> {
     cluster.cut(&Vec::from_iter(cluster.hosts().iter().map(String::as_str)), &["etcd"])?;
+    restore(cluster, snapshot)
+}
+
+fn restore(cluster: &Cluster, snapshot: &EtcdSnapshot) -> Result<()> {
     cluster.kill("etcd")?;
     cluster.replace_etcd_data(Some(snapshot))?;
     cluster.start("etcd")
@@ -210,6 +214,35 @@ fn a_restored_etcd_is_not_believed_about_a_detached_disk() -> Result<()> {
     asks_for_a_recovery(&cluster, "migrate", "--abort")?;
     cluster.kill_together(&["h1", "h2", "h3"])?;
     cluster.waits_for(&["disk", "set", "vm", "--weight=2"], "do not give their ledgers")
+}
+
+#[test]
+fn a_restored_etcd_is_not_believed_about_an_earlier_migration_or_an_earlier_disk() -> Result<()> {
+    let cluster = disk_in_namespaces(3)?;
+    cluster.create_disk("old", "16M")?;
+    cluster.attach("vm", "h1")?;
+    cluster.migrate("vm", "h3")?;
+    cluster.kill("h3")?;
+    let snapshot = cluster.snapshot_etcd()?;
+    cluster.run(&["disk", "migrate", "vm", "--abort"])?;
+    cluster.migrate("vm", "h2")?;
+    cluster.run(&["disk", "remove", "old"])?;
+    std::fs::remove_file(cluster.array_path("old"))?;
+    cluster.create_disk("old", "16M")?;
+    cluster.attach("old", "h1")?;
+    // Only h3 will reach etcd, and it learns nothing from the others.
+    cluster.cut(&["h1", "h2"], &["etcd", "h3"])?;
+    cluster.cut(&["h3"], &["array"])?;
+    restore(&cluster, &snapshot)?;
+    cluster.start("h3")?;
+    cluster.wait_until_up("h3")?;
+    for words in
+        [["migrate", "vm", "--abort"], ["migrate", "old", "--abort"], ["set", "old", "--weight=2"]]
+    {
+        let refusal = cluster.refusal(&[&["disk"], &words[..]].concat())?;
+        ensure!(refusal.contains("tandem recover"), "{words:?}: {refusal}");
+    }
+    Ok(())
 }
 
 #[test]

@@ -136,11 +136,11 @@ impl Operator {
         let group = self.with_companions(name).await?;
         self.confirm_lack_of_intent(&group[0]).await?;
         // A migration's destination may be any host, and the only one that knows of it.
-        if group[0].migration.is_none() {
-            self.check_with_every_host(&group).await?;
-        }
+        self.check_with_every_host(&group).await?;
         if let Some(to) = group.iter().find_map(going_to) {
-            if group.iter().any(|it| arrived_at(it) == Some(to)) {
+            // A disk may have arrived while the hosts were asked.
+            let now = self.with_companions(name).await?;
+            if group.iter().chain(&now).any(|it| arrived_at(it) == Some(to)) {
                 return Err(Error::AlreadyMoved(to));
             }
             // The disk that is named goes last, so that a repeat still finds the same destination.

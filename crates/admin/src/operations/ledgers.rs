@@ -4,16 +4,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
-use tandem_log::HostId;
+use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::{
     Facts, HostFacts, HostLedger, LedgerHealth, Options, RegistryFacts,
 };
-use tandem_protocol::{Entry, Era};
+use tandem_protocol::{Entry, Era, LedgerRecord};
 use tandem_registry::Fleet;
 use tandem_tls::{Credentials, Role};
 use tokio::time::{sleep, timeout};
@@ -61,8 +61,12 @@ impl Operator {
         let own = BTreeSet::from_iter(disks.iter().flat_map(Entry::hosts));
         let own_hosts_will_do = disks.iter().all(|it| it.attachment.is_some())
             && own.iter().all(|host| is_live(&fleet, host));
-        if own_hosts_will_do && self.check_with(&own, disks, &fleet).await? == own {
-            return Ok(());
+        if own_hosts_will_do {
+            let heard = self.check_with(&own, disks, &fleet).await?;
+            let knows = |host, disk| heard.get(&host).is_some_and(|it| it.contains(disk));
+            if disks.iter().all(|it| it.hosts().all(|host| knows(host, &it.spec.id))) {
+                return Ok(());
+            }
         }
         self.check_with_every_host(disks).await
     }
@@ -73,29 +77,31 @@ impl Operator {
         let fleet = self.with_retries(|| self.registry.fleet()).await?;
         let hosts = self.fault_domains(&fleet).into_keys().collect();
         let heard = self.check_with(&hosts, disks, &fleet).await?;
-        if !heard.iter().any(|host| is_live(&fleet, host)) {
+        if !heard.keys().any(|host| is_live(&fleet, host)) {
             self.confirm_by_ledgers().await?;
         }
         Ok(())
     }
 
-    /// Asks each of `hosts` once about these disks, and returns those that have answered.
+    /// Asks each of `hosts` once about disks of these names. Returns those that have answered, and which they know.
     async fn check_with(
         &self,
         hosts: &BTreeSet<HostId>,
         disks: &[Entry],
         fleet: &Fleet,
-    ) -> Result<BTreeSet<HostId>> {
+    ) -> Result<BTreeMap<HostId, BTreeSet<DiskId>>> {
         self.note("the hosts have not given their ledgers");
-        let ids = BTreeSet::from_iter(disks.iter().map(|it| it.spec.id));
+        let left = self.deadline.get().map(|it| it.saturating_duration_since(Instant::now()));
+        let longest = left.map_or(LEDGER_TIMEOUT, |it| LEDGER_TIMEOUT.min(it / 4));
         // An etcd that no host has reached shows them all as down.
         let shows_who_is_down = fleet.values().any(|it| it.live);
         let ask = async |host: &HostId| {
             let is_down = shows_who_is_down && !is_live(fleet, host);
-            let limit = if is_down { self.time_limit.get() } else { LEDGER_TIMEOUT };
+            let limit = if is_down { self.time_limit.get() } else { longest };
             let mut answer = timeout(limit, self.ledger_of(*host)).await.ok()??;
-            answer.ledger.records.retain(|it| ids.contains(&it.entry.spec.id));
-            Some((*host, answer))
+            answer.ledger.records.retain(|it| is_about(disks, it));
+            let known = answer.ledger.records.iter().map(|it| it.entry.spec.id).collect();
+            Some(((*host, known), answer))
         };
         let answers = join_all(hosts.iter().map(ask)).await;
         let (heard, answers): (_, Vec<_>) = answers.into_iter().flatten().unzip();
@@ -112,9 +118,10 @@ impl Operator {
         let entries = now.into_iter().map(|it| (it.entry.spec.id, (it.revision, it.entry)));
         let registry = RegistryFacts { entries: entries.collect(), ..Default::default() };
         let (era, answers) = (self.era().await?, Vec::from_iter(answers));
-        let gives_cause = answers.iter().flat_map(|it| &it.ledger.records).any(|known| {
-            registry.entries.contains_key(&known.entry.spec.id) && registry.is_behind(known, era)
-        });
+        let gives_cause = answers
+            .iter()
+            .flat_map(|it| &it.ledger.records)
+            .any(|known| is_about(disks, known) && registry.is_behind(known, era));
         // The verdict reads every entry, so it is spared unless one of these gives cause.
         if gives_cause {
             self.compare_with(answers).await?;
@@ -185,6 +192,12 @@ impl Operator {
         }
         domains
     }
+}
+
+/// A disk may have been removed since a snapshot, and another made under its name.
+fn is_about(disks: &[Entry], record: &LedgerRecord) -> bool {
+    let spec = &record.entry.spec;
+    disks.iter().any(|it| it.spec.id == spec.id || it.spec.name == spec.name)
 }
 
 fn is_live(fleet: &Fleet, host: &HostId) -> bool {
