@@ -239,6 +239,32 @@ fn a_cluster_that_has_no_disk_yet_keeps_its_format_through_a_recovery() -> Resul
 
 #[test]
 #[ignore = "this is `make upgrades`"]
+fn an_unused_host_with_two_drives_joins_an_etcd_from_before_the_commit() -> Result<()> {
+    let cluster = Cluster::builder(&*RELEASE_0_4.program()?).drives(2).flash_size("32M").up()?;
+    for host in HOSTS {
+        wait_until("both drives", || {
+            let list = cluster.run(&["host", "drive", "list", host]);
+            list.is_ok_and(|it| it.matches("working").count() == 2)
+        })?;
+        cluster.stop(host)?;
+        cluster.start_as(host, Path::new(TANDEM))?;
+    }
+    let snapshot = cluster.snapshot_etcd()?;
+    tandem(&cluster, &["upgrade", "commit"])?;
+    // A start raises the drives to the cluster's format before it is ready.
+    cluster.stop("h1")?;
+    cluster.start_as("h1", Path::new(TANDEM))?;
+    cluster.kill_together(&["h1", "h2", "h3", "etcd"])?;
+    cluster.replace_etcd_data(Some(&snapshot))?;
+    cluster.start("etcd")?;
+    cluster.start_as("h1", Path::new(TANDEM))?;
+    cluster.wait_until_up("h1")?;
+    cluster.stop("h1")?;
+    cluster.start_as("h1", &RELEASE_0_4.program()?)
+}
+
+#[test]
+#[ignore = "this is `make upgrades`"]
 fn a_detach_is_finished_by_hosts_of_the_last_release() -> Result<()> {
     let cluster =
         Cluster::builder(&*RELEASE_0_3.program()?).flash_size("32M").set("hold", "1h").up()?;

@@ -121,7 +121,7 @@ impl Control {
                 format => format?,
             };
             if newest == Default::default() && format < control.flash.format() {
-                control.flash.forget_format().await?;
+                control.flash.lower_format(format).await?;
             }
             control.flash.clone().announce_format(format).await;
             control.fetch_drive_stages().await;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tandem_log::{ClusterId, DriveId};
-use tandem_protocol::{DriveIndex, Event, FIRST_FORMAT, Roster};
+use tandem_protocol::{DriveIndex, Event, Roster, SECOND_FORMAT};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
@@ -77,12 +77,12 @@ impl FlashKeeper {
 
     /// For flash without records that joins a cluster of an older format.
     /// Call it before the shards hear of any format.
-    pub async fn forget_format(&self) -> Result<(), FlashError> {
-        if self.0.roster.borrow().is_stored() {
+    pub async fn lower_format(&self, format: u16) -> Result<(), FlashError> {
+        if format < SECOND_FORMAT && self.0.roster.borrow().is_stored() {
             return Err(FlashError::SetInOlderCluster);
         }
-        self.ask_each(|| Request::ForgetFormat).await;
-        self.0.state().format = FIRST_FORMAT;
+        self.ask_each(|| Request::LowerFormat(format)).await;
+        self.0.state().format = format;
         Ok(())
     }
 

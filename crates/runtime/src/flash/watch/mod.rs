@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
-use tandem_protocol::{FIRST_FORMAT, FlashOp};
+use tandem_protocol::FlashOp;
 use tokio::sync::oneshot;
 
 use super::device::{Access, Drive};
@@ -36,7 +36,7 @@ const _: () = assert!(STRETCH_STEP > MOST_STRETCHES);
 /// What the watching thread is asked to do.
 pub enum Request {
     RaiseFormat(u16),
-    ForgetFormat,
+    LowerFormat(u16),
     NoteFullyMarked,
     /// Say whether the flash counts, even if that has not changed.
     Report,
@@ -156,7 +156,7 @@ impl Watch {
         let before = self.superblock;
         match request {
             Request::RaiseFormat(format) => self.superblock.format = before.format.max(format),
-            Request::ForgetFormat => self.superblock.format = FIRST_FORMAT,
+            Request::LowerFormat(format) => self.superblock.format = format,
             Request::NoteFullyMarked => self.superblock.is_fully_marked = true,
             Request::Report => {}
         }

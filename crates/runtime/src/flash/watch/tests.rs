@@ -238,7 +238,7 @@ fn the_format_falls_only_when_it_is_forgotten() {
     let mut rig = Rig::new();
     [2, 1].into_iter().for_each(|format| rig.ask(Request::RaiseFormat(format), 2));
     assert_eq!(rig.versions(), [Some(4); 2]);
-    rig.ask(Request::ForgetFormat, 2);
+    rig.ask(Request::LowerFormat(1), 2);
     assert_eq!(rig.versions(), [Some(3); 2]);
 }
 
