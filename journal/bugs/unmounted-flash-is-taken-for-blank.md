@@ -40,6 +40,10 @@ Only etcd can say that the host has had flash, since 0.3.0 and a 0.4.0 with one 
 
 The tests are `a_first_start_waits_for_a_missing_file…` and `a_first_start_makes_a_missing_file_anew…` in `lab/e2e/tests/hosts.rs`, and three from `a_host_that_has_had_flash…` on in `crates/runtime/src/flash/set/tests.rs`.
 
+A tester of that fix found two gaps, on hosts with several drives. A missing second file was made anew, since only the founding of a set asked for proof. And a drive that had left wrote the note as it was opened,
+so the member's path passed for one that is new in the config. A path is now new only if no roster has it, and a running set makes no file at any other without proof.
+The tests are `a_second_file_that_is_mounted_after…` in `lab/e2e/tests/drives.rs`, and `another_drive_that_opens…` beside the three above.
+
 The cost falls on a host whose file really is gone: one that is erased as it is upgraded, or reinstalled without `host retire`, or whose file is on a separate file system of another kind, such as F2FS.
 It serves its guests from other hosts' flash until the operator makes an empty file and restarts it. A new host whose flash is a file opens its admin port only once etcd has answered.
 

@@ -385,6 +385,22 @@ fn a_drive_that_comes_back_old_empty_or_partly_erased_needs_no_operator() -> Res
 }
 
 #[test]
+fn a_second_file_that_is_mounted_after_the_first_start_is_taken_in() -> Result<()> {
+    let cluster = cluster(2, 2)?;
+    let (path, away) = (&paths(&cluster, "h1")?[1], spare_path(&cluster, "away"));
+    wait_for_drive(&cluster, "h1", path, Working)?;
+    write(&cluster, 4, 1)?;
+    leave_h1_the_only_copy(&cluster, || {
+        fs::remove_file(cluster.dir().join("state/h1/mounts.json"))?;
+        Ok(fs::rename(path, &away)?)
+    })?;
+    cluster.wait_for_disk("vm", "to wait", |it| it.state == "waiting")?;
+    ensure!(!Path::new(path).exists(), "h1 has made a new file");
+    fs::rename(&away, path)?;
+    check(&cluster, 4, 1)
+}
+
+#[test]
 fn a_late_drive_is_taken_in_without_a_restart() -> Result<()> {
     let cluster = cluster(2, 1)?;
     let [added, away] = ["added", "away"].map(|name| spare_path(&cluster, name));

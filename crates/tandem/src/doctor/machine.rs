@@ -89,7 +89,7 @@ fn drive(subject: &Subject, settings: &FlashSettings) -> Vec<Finding> {
             ok(format!("{shown} is {name}'s, with {}", format_size(bytes)))
         }
         Ok(FlashContents::Blank(bytes)) => {
-            let unless = match mounts.may_be_hidden(path) {
+            let unless = match mounts.may_be_hidden(path, false) {
                 true => format!(", but waits for it if {name} has had flash and has none left"),
                 false => String::new(),
             };

@@ -76,18 +76,19 @@ impl MountNote {
     }
 
     /// Whether a file that [`Self::refuse_if_unmounted`] has passed is missing, and may yet come back
-    /// with another mount. A path that the note lacks is new, since the operator has changed the config.
-    pub fn may_be_hidden(&self, flash: &Path) -> bool {
+    /// with another mount. A path that the note lacks is new in the config, unless it `has_had_a_drive`.
+    pub fn may_be_hidden(&self, flash: &Path, has_had_a_drive: bool) -> bool {
         let Some(file) = self.file.as_ref().filter(|_| !flash.exists()) else { return false };
         let Some(mut mounts) = read(file).ok().filter(|_| file.exists()) else { return true };
-        mounts.remove(flash).filter(|it| may_lead_to(flash, &it.point)).is_some_and(|mount| {
+        let Some(mount) = mounts.remove(flash) else { return has_had_a_drive };
+        may_lead_to(flash, &mount.point) && {
             let is_covered = nearest_existing(flash).is_some_and(|real| {
                 mount_point_of(&real)
                     .is_some_and(|it| it != mount.point && it.starts_with(&mount.point))
             });
             let is_in_memory = statfs(&mount.point).is_ok_and(|it| it.f_type == libc::TMPFS_MAGIC);
             is_covered || !(mount.file_system.is_some() || mount.has(file) || is_in_memory)
-        })
+        }
     }
 
     fn unmounted_in_fstab(&self, flash: &Path) -> Option<PathBuf> {

@@ -305,6 +305,27 @@ fn a_host_that_has_had_flash_makes_a_missing_file_anew_only_if_a_note_shows_it_w
 }
 
 #[test]
+fn another_drive_that_opens_does_not_make_a_members_missing_file_pass_for_a_new_one() {
+    for stage in ["member", "removed"] {
+        let ([there, missing], state) =
+            ([(); 2].map(|()| Scratch::new()), tempfile::tempdir().unwrap());
+        let Superblock { flash, drive, .. } = there.open().unwrap().superblock;
+        let (there, missing) = (path(&there), path(&missing));
+        let noted = serde_json::json!({ "flash": flash, "roster": { "drives": [
+            { "id": drive, "stage": stage, "path": there, "is_dismissed": false, "has": 0, "sent": 0 },
+            { "id": tandem_log::DriveId(7), "stage": "member", "path": missing, "is_dismissed": false, "has": 0, "sent": 0 }
+        ] } });
+        fs::write(state.path().join("drives.json"), noted.to_string()).unwrap();
+        let (note, mounts) =
+            (RosterNote::new(Some(state.path())), MountNote::new(Some(state.path())));
+        let found =
+            Opener { note, mounts, ..opener(&[there, missing]) }.find_members(|| true).unwrap();
+        assert!(matches!(found.errors[missing], FlashError::MayBeHidden), "{stage}");
+        assert_eq!(found.members.len(), usize::from(stage == "member"));
+    }
+}
+
+#[test]
 fn a_file_that_a_later_mount_has_covered_is_not_made_anew() {
     let [state, real, point] = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let flash = point.path().join("tandem/flash");
