@@ -1,0 +1,146 @@
+//! Waits and limits that the README lists as known issues. Each test asserts that its bug is
+//! **there**, so it fails once that is fixed. Then turn it round, move it, and delete its row.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tandem_log::{DiskId, Geometry};
+use tandem_protocol::{Command, DiskState};
+use tandem_sim::{Ask, Defect, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+
+const DISK: DiskId = DiskId(1);
+const OWNER: Node = Node(0);
+
+/// The disk is attached, and its hosts destage only when they must.
+fn scene(mut layout: Layout) -> Verdict<World> {
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    Ok(world)
+}
+
+fn time(world: &mut World, ask: Ask) -> Verdict<Duration> {
+    let id = world.ask(world.connect(OWNER, DISK).expect("it is attached"), ask);
+    assert!(world.succeeds(id, TIMEOUT)?);
+    Ok(world.answer(id).expect("it has succeeded").1)
+}
+
+/// No two of these share an operation of the array.
+fn block(number: u64) -> Range<u64> {
+    number * 256..number * 256 + 8
+}
+
+/// The sector takes 4 s to fail, and the mirror has a sound copy.
+#[test]
+fn still_open_the_first_read_of_a_slow_bad_sector_waits_for_it_to_fail_many_times() -> Verdict {
+    let mut world = scene(Layout::plain(2))?;
+    world.write(OWNER, DISK, block(0))?;
+    let offset = world.record_offsets(OWNER, DISK)[0] + 2 * 512;
+    world.spoil_flash(OWNER, offset..offset + 512, Defect::SlowToFail);
+    let took = time(&mut world, Ask::Read(block(0)))?;
+    assert!(took > secs(12), "the bug is fixed: {took:?}");
+    Ok(())
+}
+
+/// The small journal is a 64th of the usual one, so a drain of eight minutes stands for one of hours.
+#[test]
+fn still_open_without_a_mirror_overwrites_wait_for_a_full_journal_during_a_long_drain() -> Verdict {
+    const BLOCKS: u64 = 48_000;
+    let typical_wait = |journal_bytes| -> Verdict<Duration> {
+        let mut layout = Layout::plain(2);
+        layout.disks = vec![DiskLayout::new(DISK.0, BLOCKS << 17)];
+        layout.disks[0].spec.volume.journal_bytes = journal_bytes;
+        layout.speeds.array_ops_per_second = 100;
+        layout.hosts.iter_mut().for_each(|it| it.geometry = Geometry::new(4096, 128 << 10, 8192));
+        let mut world = scene(layout)?;
+        (0..BLOCKS).try_for_each(|at| world.write(OWNER, DISK, block(at)))?;
+        world.inject(Fault::Destroyed(Node(1)));
+        world.run_for(secs(5))?;
+        let waits = (1..=360).map(|at| time(&mut world, Ask::Write(block(BLOCKS - at))));
+        let mut last = waits.collect::<Verdict<Vec<_>>>()?.split_off(300);
+        last.sort();
+        Ok(last[last.len() / 2])
+    };
+    let (with_room, when_full) = (typical_wait(64 << 20)?, typical_wait(1 << 20)?);
+    // They are about 0.75 s, spent in the array's queue, and 1.05 s.
+    assert!(when_full > with_room + ms(150), "the bug is fixed: {when_full:?}, {with_room:?}");
+    Ok(())
+}
+
+/// The takeovers around each loss skip positions too, so fewer than 2,040 losses are enough.
+#[test]
+fn still_open_a_disk_stops_for_good_after_many_accepted_losses() -> Verdict {
+    let mut world = scene(Layout::plain(2))?;
+    world.allow_loss();
+    for losses in 0..2100 {
+        world.write(OWNER, DISK, block(0))?;
+        [OWNER, Node(1)].into_iter().for_each(|it| world.inject_for(Fault::Wiped(it), ms(1)));
+        assert!(world.run_until(TIMEOUT, |it| Ok(it.state(DISK)? == Some(DiskState::Lost)))?);
+        if let Err(violation) = world.accept_loss(DISK) {
+            assert!(losses > 1600 && violation.detail.contains("does not finish"), "{violation:?}");
+            let attach = Command::Attach { disk: DISK, force: true, accept_loss: true };
+            assert!(world.require(Node(1), attach).is_err(), "another host can open it");
+            return Ok(());
+        }
+        world.run_for(secs(1))?;
+    }
+    panic!("the bug is fixed");
+}
+
+/// Two copies of all dirty data take under half of the flash, and the array is away. Each host is then cut off in turn.
+#[test]
+fn still_open_spare_copies_fill_the_flash_and_end_write_back() -> Verdict {
+    const SECTORS: u64 = 7168;
+    let mut layout = Layout::plain(4);
+    layout.disks = (1..=4).map(|number| DiskLayout::new(number, SECTORS * 512)).collect();
+    let owners = Vec::from_iter(layout.nodes().zip((1..).map(DiskId)));
+    let mut world = scene(layout)?;
+    owners.iter().try_for_each(|(node, disk)| world.attach(*node, *disk))?;
+    world.run_for(secs(1))?;
+    world.inject(Fault::ArrayDown);
+    for first in (0..SECTORS).step_by(64) {
+        owners.iter().try_for_each(|(node, disk)| world.write(*node, *disk, first..first + 64))?;
+    }
+    for (_, disk) in &owners {
+        assert_eq!(world.state(*disk)?, Some(DiskState::WriteBack));
+    }
+    for (node, _) in &owners {
+        world.inject_for(Fault::Isolated(*node), secs(10));
+        world.run_for(secs(20))?;
+    }
+    world.run_for(secs(120))?;
+    for (_, disk) in &owners {
+        let state = world.state(*disk)?;
+        let is_slowed = matches!(state, Some(DiskState::Throttled | DiskState::WriteThrough));
+        assert!(is_slowed, "the bug is fixed: {state:?}");
+    }
+    assert!(world.census(DISK).values().all(|copies| copies.len() > 2));
+    Ok(())
+}
+
+/// One member's flash takes 20 ms, and the quick one stalls once. The disk leaves the slow one only at random.
+#[test]
+fn still_open_a_short_stall_can_leave_a_disk_on_a_slow_mirror_for_over_a_second() -> Verdict {
+    let slow_writes_of_1000 = |world: &mut World| -> Verdict<usize> {
+        let (guest, mut writes) = (world.connect(OWNER, DISK).expect("it is attached"), Vec::new());
+        for at in 0..1000 {
+            writes.push(world.ask(guest, Ask::Write(at..at + 1)));
+            world.run_for(ms(2))?;
+        }
+        let is_slow = |id: &&_| world.answer(**id).is_some_and(|(_, took)| took >= ms(20));
+        Ok(writes.iter().filter(is_slow).count())
+    };
+    let mut world = scene(Layout::plain(3))?;
+    world.inject(Fault::FlashIsSlow(Node(1)));
+    assert_eq!(slow_writes_of_1000(&mut world)?, 0);
+    for _ in 0..30 {
+        world.inject_for(Fault::Paused(Node(2)), ms(100));
+        let slow = slow_writes_of_1000(&mut world)?;
+        if slow > 600 {
+            return Ok(());
+        }
+        slow_writes_of_1000(&mut world)?;
+    }
+    panic!("the bug is fixed");
+}
