@@ -121,6 +121,20 @@ fn hosts_whose_clocks_disagree_keep_a_longer_queue_that_does_not_grow_for_ever()
     }
 }
 
+/// A known issue. Their trials never coincide, so each takes the others' queue for the baseline.
+#[test]
+fn still_open_clocks_that_differ_by_500_ms_make_a_full_array_many_times_slower() {
+    for kind in [READER, WRITER] {
+        let [agreed, skewed] = [5, 500].map(|millis| {
+            let skew = Duration::from_millis(millis);
+            let mut fleet = Fleet { skew, ..Fleet::new(kind, 72, 15_000) };
+            fleet.run(60.0);
+            fleet.run(10.0).mean_ms
+        });
+        assert!(skewed > 5.0 * agreed, "the bug is fixed: {skewed} ms against {agreed}");
+    }
+}
+
 #[test]
 fn one_quick_request_in_a_trial_does_not_become_the_baseline_of_an_array_that_has_slowed() {
     let mut latency = Latency::default();
