@@ -45,7 +45,7 @@ fn it_waits_for_an_owner_that_has_not_heard_of_its_detach() -> Result<()> {
         ensure!(shown["attached_to"].is_null(), "{shown}");
         Ok(())
     })?;
-    cluster.refusal(&["disk", "set", "vm", "--read-only", "--timeout", "5s"])?;
+    cluster.waits_for(&["disk", "set", "vm", "--read-only"], "h1 cannot use etcd")?;
     cluster.heal()?;
     cluster.run(&["disk", "set", "vm", "--read-only"]).map(drop)
 }
@@ -65,7 +65,7 @@ fn a_setting_that_guests_see_waits_for_a_host_that_has_only_lost_etcd() -> Resul
     })?;
     let changes = ["--read-only=false", "--serial=data-1", "--shared"];
     for change in changes {
-        cluster.refusal(&["disk", "set", "vm", change, "--timeout", "5s"])?;
+        cluster.waits_for(&["disk", "set", "vm", change], "h1 cannot use etcd")?;
     }
     cluster.heal()?;
     cluster.run(&[&["disk", "set", "vm"][..], &changes].concat())?;
