@@ -222,8 +222,8 @@ impl Guest<'_> {
             } else {
                 self.domain.forced.of(disk)
             },
-            // Otherwise the daemon has given it the ticket of the guest's other disks.
-            was_unchecked: was_passed_by && self.disks.is_empty(),
+            // Otherwise it has the ticket of the guest's other disks, or of its arrival.
+            was_unchecked: was_passed_by && self.disks.is_empty() && from.is_none(),
         }
     }
 

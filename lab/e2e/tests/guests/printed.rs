@@ -97,6 +97,11 @@ fn a_guest_that_an_earlier_hook_passed_by_migrates_whatever_its_disk_went_throug
         cluster.finish_migration(DISK)?;
         h2.virsh("resume example")?;
         h2.expect_work()?;
+
+        h2.virsh("save example /run/saved")?;
+        Client::connect(&new.nbd, TIMEOUT)?.write(100 << 20, &[1; 512])?;
+        let refusal = h2.virsh("restore /run/saved").err().context("it is still unchecked")?;
+        ensure!(format!("{refusal:#}").contains("present guest"), "{refusal:#}");
     }
     Ok(())
 }
