@@ -1,6 +1,7 @@
 //! What the hook does with each of a guest's disks, at each moment of the guest's life.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -25,6 +26,7 @@ pub struct Guest<'a> {
     pub global: &'a Global,
     pub name: &'a str,
     pub here: HostId,
+    pub socket_dir: &'a Path,
     /// The names of those at fixed addresses, which follow it.
     pub disks: BTreeSet<String>,
     /// The printed addresses of the others. The hook checks those disks, and the operator attaches and moves them.
@@ -43,7 +45,7 @@ pub enum Moment {
     /// Outside libvirt, while a guest's [autostart](super::autostart) waits.
     BeforeBooting,
     /// QEMU has connected to its disks. A guest that boots runs already, and any other does not.
-    Started { ticket: Ticket, last: Option<Ticket>, from: Option<HostId> },
+    Started { ticket: Ticket, last: Option<Ticket>, from: Option<HostId>, is_arrival: bool },
     /// Every disk has admitted the guest.
     Admitted(Ticket),
     /// After QEMU has gone, for whatever reason. `spent` is its ticket, if it left no saved memory.
@@ -99,16 +101,24 @@ impl Guest<'_> {
     /// All at once, so that one disk's wait or failure does not leave the others half moved. Returns the
     /// disks' entries, for a boot.
     pub fn follow(&self, now: Moment) -> Result<Vec<Entry>> {
+        let is_resuming = matches!(
+            now,
+            Moment::Arriving { .. }
+                | Moment::Restoring { .. }
+                | Moment::Started { is_arrival: true, .. }
+        );
         let follow_one = |disk: &String| {
-            let act = async |it: &Operator| match self.disks.contains(disk) {
-                true => self.follow_disk(it, disk, now).await,
-                false => match it.disk_at_address(disk, self.here).await? {
-                    Some(name) => self.follow_disk(it, &name, now).await,
-                    // The guest can get only errors there.
-                    None => Ok(None),
-                },
-            };
+            let act =
+                async |it: &Operator| match self.disks.contains(disk) {
+                    true => self.follow_disk(it, disk, now).await.map(Ok),
+                    false => match it.disk_at_address(disk, self.here).await? {
+                        Some(name) => self.follow_disk(it, &name, now).await.map(Ok),
+                        None => Ok(pass_ended_address(&self.socket_dir.join(disk), is_resuming)
+                            .map(|()| None)),
+                    },
+                };
             act_as_host(self.global, self.here, now.time_limit(), act)
+                .and_then(|outcome| outcome)
                 .with_context(|| format!("disk {disk} of guest {}", self.name))
         };
         std::thread::scope(|scope| {
@@ -177,7 +187,7 @@ impl Guest<'_> {
                 admit_incoming(operator, &entry, here).await?;
                 return Ok(Some(entry));
             }
-            Moment::Started { ticket, last, from } => {
+            Moment::Started { ticket, last, from, .. } => {
                 let last = self.last_run(&operator.entry(disk).await?, last, from);
                 decide(Resumption::Start { ticket, last }).await?;
             }
@@ -256,6 +266,16 @@ impl Guest<'_> {
             false => Ok(()),
         }
     }
+}
+
+/// A printed address that has ended keeps its socket, where a guest gets only errors. So none may go on there from
+/// where it worked. A path that has no socket stops QEMU itself, or is a wrong reading of QEMU's arguments.
+pub fn pass_ended_address(socket: &Path, is_resuming: bool) -> Result<()> {
+    anyhow::ensure!(
+        !(is_resuming && socket.exists()),
+        "its address on this host has ended, as it may after a failed migration: run `tandem disk migrate` or `attach` again, and give the guest the new address"
+    );
+    Ok(())
 }
 
 fn right_of(host: HostId, entry: &Entry) -> Option<Attachment> {

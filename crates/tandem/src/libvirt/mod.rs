@@ -85,7 +85,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         volumes?;
     }
 
-    let followed = Guest { global, name: guest, here: host, disks, printed, domain: &domain };
+    let followed =
+        Guest { global, name: guest, here: host, socket_dir, disks, printed, domain: &domain };
     let follow = |moment| followed.follow(moment);
     let restore = PendingRestore::of(socket_dir, guest);
     if args.operation == autostart::OPERATION {
@@ -179,7 +180,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             })
         }
         ("started", Some(Note::Prepared { ticket, last, from, is_arrival })) => {
-            follow(Moment::Started { ticket, last, from })
+            follow(Moment::Started { ticket, last, from, is_arrival })
                 .map_err(|error| if is_arrival { error } else { give_up(error) })?;
             restore.forget();
             // If this fails, the guest's first write to each disk does the same.

@@ -15,7 +15,8 @@ use tandem_frontend::Qemu;
 use tandem_log::HostId;
 use tandem_protocol::{LastRun, QemuId, Resumption, Ticket};
 
-use super::disks::{TIDYING_LIMIT, admit_incoming};
+use super::autostart::would_be_resumed;
+use super::disks::{TIDYING_LIMIT, admit_incoming, pass_ended_address};
 use super::domain::Domain;
 use super::ending::Ending;
 use super::{snapshots, suspension, ticket};
@@ -65,14 +66,17 @@ pub fn follow(
         _ => return Ok(()),
     };
     let follow_one = async |operator: &Operator, address: &str, now: Moment| {
-        // The guest can get only errors at an address that has ended.
-        let Some(disk) = operator.disk_at_address(address, here).await? else { return Ok(()) };
+        let Some(disk) = operator.disk_at_address(address, here).await? else {
+            let is_arrival = matches!(now, Moment::Started(_)) && !would_be_resumed(guest);
+            return Ok(pass_ended_address(&socket_dir.join(address), is_arrival));
+        };
         let decide = async |step| operator.decide_resumption(&disk, here, step).await;
         let entry = operator.entry(&disk).await?;
         // A force would have ended the address.
         let last =
             |ticket| LastRun { ticket, times_forced: entry.times_forced, was_unchecked: false };
         let (present, to) = (entry.tickets.present(), entry.migration.map(|it| it.host));
+        let is_attached = entry.attachment.is_some_and(|it| it.host == here);
         match (now, domain.ticket.unwrap_or(FIRST_RUN)) {
             (Moment::Restoring, ticket) => {
                 let ticket = Some(ticket).filter(|it| !snapshots::may_be_snapshot(guest, *it));
@@ -81,7 +85,7 @@ pub fn follow(
                 }
                 admit_incoming(operator, &entry, here).await?;
             }
-            (Moment::Started(ticket), _) if to == Some(here) || present.is_some() => {
+            (Moment::Started(ticket), _) if !is_attached || present.is_some() => {
                 decide(Resumption::Start { ticket, last: last(present) }).await?;
             }
             (Moment::Admitted(ticket), _) if to != Some(here) && present.is_some() => {
@@ -96,15 +100,15 @@ pub fn follow(
             (Moment::Gone(Ending::Migrated), _) => operator.report_departure(&disk, here).await,
             _ => {}
         }
-        Ok(())
+        Ok(Ok(()))
     };
     let follow = |now| {
         let is_tidying = matches!(now, Moment::Admitted(_) | Moment::Gone(Ending::Stopped));
         let limit = if is_tidying { TIDYING_LIMIT } else { TIME_LIMIT };
         act_as_host(global, here, limit, async |operator: &Operator| {
             let outcomes = join_all(volumes.iter().map(|it| follow_one(operator, it, now))).await;
-            outcomes.into_iter().collect::<Result<(), Error>>()
-        })
+            outcomes.into_iter().collect::<Result<Result<()>, Error>>()
+        })?
     };
     follow(now).with_context(|| format!("the volumes of guest {guest}"))?;
     if let Moment::Started(ticket) = now {

@@ -71,6 +71,41 @@ fn a_save_at_the_source_shuts_the_copy_out() -> Result<()> {
     h1.virsh("restore /run/saved").map(drop)
 }
 
+#[test]
+fn a_guest_does_not_migrate_to_an_address_that_has_ended() -> Result<()> {
+    for example in [NBD_EXAMPLE.to_owned(), crate::nova::with_metadata(NBD_EXAMPLE)] {
+        let cluster = cluster_with_disk()?;
+        let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+        let old = cluster.attach(DISK, "h1")?;
+        start_paused(&cluster, &h1, &example, &old)?;
+        let flags = || -> Result<String> {
+            let new = cluster.migrate(DISK, "h2")?;
+            Ok(format!("--live --xml {}", moved(&cluster, &h1, &old, &new)?))
+        };
+        let ended = flags()?;
+        cluster.run(&["disk", "migrate", DISK, "--abort"])?;
+        ensure!(h1.migrate_with(&ended, &h2).is_err(), "it has arrived without its disk");
+
+        h1.migrate_with(&flags()?, &h2)?;
+        h2.virsh("resume example")?;
+        h2.expect_work()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_guest_is_not_restored_at_an_address_that_has_ended() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+    let (old, dir) = (cluster.attach(DISK, "h1")?, cluster.dir().display());
+    start_paused(&cluster, &h1, NBD_EXAMPLE, &old)?;
+    let moved = moved(&cluster, &h1, &old, &cluster.migrate(DISK, "h2")?)?;
+    h1.virsh(&format!("save example {dir}/saved --xml {moved}"))?;
+    cluster.run(&["disk", "migrate", DISK, "--abort"])?;
+    ensure!(h2.virsh(&format!("restore {dir}/saved")).is_err(), "it runs without its disk");
+    Ok(())
+}
+
 /// Starts a guest at h1 as 0.4.0's hook did, which gave it a ticket and left its disk alone.
 fn start_unchecked(cluster: &Cluster, h1: &Libvirtd, address: &Attachment) -> Result<()> {
     h1.add_hook("tandem", "")?;
