@@ -23,3 +23,10 @@ The two tests named `a_guest_that_an_earlier_hook_passed_by…` in `lab/e2e/test
 ## Cost
 
 That one migration is as unchecked as it was under 0.4.0. If the ticket was void and the source's hook does not report the departure, the guest's first write waits for `migrate --finish`.
+
+## What is left
+
+A tester of this fix found that an arrival on a void ticket passes for a guest that was stopped at its source, until the disk has followed it. If an NBD guest is saved at its destination before its first write, its restore is refused until `migrate --finish`.
+`lab/known-issues/idle_arrival_of_0_4_cannot_resume.py` shows it. If the migration is cancelled instead, `--from` is refused for the same intent. Giving `--from` from the start avoids both.
+
+The arrival could vouch for its own intent, as `--from` does. That would let a host's key do what only the operator's may, and was not tried.
