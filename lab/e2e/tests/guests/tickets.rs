@@ -537,6 +537,10 @@ fn a_guest_whose_printed_address_an_earlier_hook_passed_by_is_restored_and_then_
     h1.virsh(&format!("create {}", domain.display()))?;
     h1.expect_work()?;
     drop_identities(h1)?;
+    // Nor did 0.4.0 name the host of a guest that had only printed addresses.
+    let host = "metadata example urn:tandem:libvirt:host:1 --live";
+    wait_for("its host's name", || h1.virsh(host))?;
+    h1.virsh(&format!("{host} --remove"))?;
     h1.virsh("save example /run/saved")?;
     // That hook would have left an earlier guest's void ticket.
     write_at(&address)?;
