@@ -14,12 +14,14 @@ No command at rest looked at the image's size. The latest [samples](rbd-rollback
 Those commands refuse an image that is smaller than its disk. An owner lists the sizes of the image's snapshots at its login, and the latest write below each keeps its sample.
 A resize brings a new login, so no later snapshot is smaller than the disk.
 
-Taking every image that has a snapshot's size for rolled back was rejected. A shrink that undoes a resize would then [cost the dirty data](regrown-rbd-image-loses-its-dirty-data.md) again.
+A tester of the arrays hid such a roll-back again, by trimming that one write. So an image that has exactly a snapshot's size now keeps the samples of its lost end too, and they stop its disk once it has its size again.
+The samples below each size are for a snapshot that is deleted before Tandem has looked.
 
 ## Test
 
-`a_roll_back_to_before_a_resize_is_noticed…` in `crates/array/tests/rbd_rollbacks.rs`, and `no_command_calls_an_image_complete_that_is_smaller_than_its_disk` in `lab/e2e/tests/arrays/ceph.rs`.
+The two tests `a_roll_back_to_before_a_resize_is_noticed…` in `crates/array/tests/rbd_rollbacks.rs`, and `no_command_calls_an_image_complete_that_is_smaller_than_its_disk` in `lab/e2e/tests/arrays/ceph.rs`.
 
 ## Cost
 
 A login reads up to eight more samples, for the eight largest of those sizes. A disk whose image has shrunk is removed only after `disk resize`, or with `--discard`.
+A shrink to exactly a snapshot's size [stops the disk](regrown-rbd-image-loses-its-dirty-data.md) if it cuts a sampled write off. The manual says how to keep the dirty data.

@@ -30,4 +30,6 @@ Leaving every such image to the samples was rejected: a roll-back to before a re
 
 Tests: the one above now has such an image, and `an_image_that_ends_before_its_stamp_has_gone_back_only_if_a_snapshot_does_too` follows it.
 
-Cost: a roll-back to a smaller snapshot is left to the samples if that snapshot is deleted before Tandem has looked. An image that has such a snapshot still stops after a shrink, and the manual says how to keep its dirty data.
+A tester of the arrays read in that fix that deleting the smaller snapshot would hide a roll-back to it, even one that had stopped the disk. Each stamp now says whether it fitted all snapshots when it was written.
+
+Cost: each stamp lists the image's snapshots, which librbd has in memory. An image that had such a snapshot, or whose last stamp is 0.4.0's, still stops after a shrink, and the manual says how to keep its dirty data.

@@ -238,8 +238,8 @@ fn a_roll_back_is_noticed_although_the_owner_died_after_it_had_overwritten_every
     only_a_roll_back_is_taken_for_one(&ceph, host);
 }
 
-#[test]
-fn a_roll_back_to_before_a_resize_is_noticed_although_the_last_writes_were_in_the_new_space() {
+/// After `last_request`, the image is rolled back to half its size.
+fn a_roll_back_past_a_resize_is_noticed(last_request: ArrayOp, keeps_snapshot: bool) {
     let ceph = Ceph::start().unwrap();
     let old_bytes = DISK_BYTES / 2;
     std::fs::write(ceph.conf().with_file_name("old"), vec![1; old_bytes as usize]).unwrap();
@@ -255,13 +255,27 @@ fn a_roll_back_to_before_a_resize_is_noticed_although_the_last_writes_were_in_th
     for request in lowest.chain([write(old_bytes / 2, 2, 4096)]).chain(latest) {
         host.run(own, request).unwrap();
     }
+    host.run(own, last_request).unwrap();
     stamp_under(&ceph, "vm", &mut host, own, 1);
 
     ceph.run("rbd snap rollback vm@old").unwrap();
+    if !keeps_snapshot {
+        ceph.run("rbd snap rm vm@old").unwrap();
+    }
     let admin = ArrayAdmin::new(ClientOptions::default());
     block_on(admin.check_size(&volume, DISK_BYTES, true)).unwrap();
     let own = log_in(&mut host, 2);
     assert!(has_gone_back(&mut host, own));
+}
+
+#[test]
+fn a_roll_back_to_before_a_resize_is_noticed_although_the_last_writes_were_in_the_new_space() {
+    a_roll_back_past_a_resize_is_noticed(ArrayOp::Flush, false);
+}
+
+#[test]
+fn a_roll_back_to_before_a_resize_is_noticed_although_no_sample_below_the_cut_shows_it() {
+    a_roll_back_past_a_resize_is_noticed(write(DISK_BYTES / 4, 1, 4096), true);
 }
 
 #[test]
@@ -313,6 +327,7 @@ fn an_image_that_ends_before_its_stamp_has_gone_back_only_if_a_snapshot_does_too
     ceph.run("rbd snap create vm@without").unwrap();
     stamp_under(&ceph, "vm", &mut host, own, 1);
     ceph.run("rbd snap rollback vm@without").unwrap();
+    ceph.run("rbd snap rm vm@without").unwrap();
     let own = log_in(&mut host, 3);
     assert!(has_gone_back(&mut host, own));
 }

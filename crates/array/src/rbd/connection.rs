@@ -73,6 +73,10 @@ impl Connection {
             return Ok(());
         }
         SpareStamp::forget_if_cut_off(self)?;
+        // That is how a roll-back to before a resize looks, and only the samples of the end may show it.
+        if self.image.snapshot_sizes()?.contains(&end) {
+            return Err(Fault::Shrunk(disk_bytes));
+        }
         loop {
             let old = block_on(self.objects.read_samples())?;
             let new = samples::cut_at(&old, end);

@@ -14,9 +14,10 @@ use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 use std::ops::Range;
 
+use crc_fast::CrcAlgorithm::Crc64Nvme;
 use futures_util::future::try_join_all;
 use rustix::io::Errno;
-use tandem_log::{SECTOR_BYTES, checksum};
+use tandem_log::SECTOR_BYTES;
 use tandem_protocol::Token;
 use tokio::sync::Mutex;
 
@@ -106,6 +107,11 @@ impl fmt::Display for Sample {
     }
 }
 
+/// Not CRC-32C, which is the same for all blocks that end in their own, as ext4's superblock does.
+fn checksum(data: &[u8]) -> u32 {
+    crc_fast::checksum(Crc64Nvme, data) as u32
+}
+
 fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
     a.start < b.end && b.start < a.end
 }
@@ -160,8 +166,8 @@ impl Samples {
         Ok(Self { recent, stored: stored.into(), has_gone_back: has_gone_back.into() })
     }
 
-    /// A roll-back to a snapshot from before a resize cuts off the samples past that snapshot's size, as a mere
-    /// shrink does. So from now on, the latest write below each such size keeps its sample.
+    /// A roll-back to a snapshot from before a resize cuts off the samples past that snapshot's size, and once that
+    /// snapshot is deleted it looks like a mere shrink. So from now on, the latest write below each such size keeps its sample.
     pub(super) fn cover(&self, snapshot_sizes: Vec<u64>, disk_bytes: u64) {
         let sizes = BTreeSet::from_iter(snapshot_sizes);
         self.recent.borrow_mut().cuts =
@@ -329,6 +335,15 @@ mod tests {
         assert_eq!(recent.samples, [Sample::of(2048, &[1; 512])]);
         recent.begin(&write(0..4096));
         assert_eq!(recent.samples, []);
+    }
+
+    #[test]
+    fn blocks_that_end_in_their_own_crc_have_different_samples() {
+        let sample = |byte| {
+            let body = [byte; 1020];
+            Sample::of(0, &[&body[..], &tandem_log::checksum(&body).to_le_bytes()].concat())
+        };
+        assert_ne!(sample(1).checksums, sample(2).checksums);
     }
 
     #[test]

@@ -23,13 +23,15 @@ pub(super) const SPARE_BYTES: u64 = 1 << 20;
 /// Where the record is, among the journal's objects. No host's request reaches it.
 pub(super) const RECORD_OFFSET: u64 = JOURNAL_BYTES;
 
-/// The sector in the image and the record have the same bytes: the magic, then these two numbers.
+/// The sector in the image and the record have the same bytes: the magic, then these three numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct SpareStamp {
     /// Where the sector is in the image.
     pub offset: u64,
     /// Zero until the sector has been written.
     count: u64,
+    /// No snapshot ended before this sector when it was written. Release 0.4.0 never says so.
+    fits_all_snapshots: bool,
 }
 
 impl SpareStamp {
@@ -41,7 +43,11 @@ impl SpareStamp {
         is_wanted: bool,
     ) -> Result<Option<Self>, Fault> {
         let recorded = Self::recorded(connection).await?.filter(|it| it.offset >= disk_bytes);
-        Ok(recorded.or(is_wanted.then_some(Self { offset: disk_bytes, count: 0 })))
+        Ok(recorded.or(is_wanted.then_some(Self {
+            offset: disk_bytes,
+            count: 0,
+            fits_all_snapshots: false,
+        })))
     }
 
     /// The last stamp that the image was given, if it has had one.
@@ -60,10 +66,12 @@ impl SpareStamp {
         Ok(self.count > 0 && !self.in_its_place(connection, image_bytes).await?.is_some_and(is_own))
     }
 
-    /// Blocks. Whether a shrink has taken this stamp. A roll-back can only if some snapshot ends before it too.
+    /// Blocks. Whether a shrink has taken this stamp. A roll-back can only if some snapshot ends before it too,
+    /// and that one may have been deleted since.
     pub(super) fn is_cut_off(self, image: &Image) -> Result<bool, Fault> {
-        let lacks_room = |image_bytes| self.offset + SECTOR_BYTES > image_bytes;
-        Ok(lacks_room(image.size_bytes()?) && !image.snapshot_sizes()?.into_iter().any(lacks_room))
+        Ok(self.fits_all_snapshots
+            && !fits(self.offset, image.size_bytes()?)
+            && fits_all_snapshots(self.offset, image)?)
     }
 
     /// Blocks. Forgets a stamp that a shrink has taken, or the image would lack it once it had its size again.
@@ -81,16 +89,16 @@ impl SpareStamp {
         connection: &Connection,
         image_bytes: u64,
     ) -> Result<Option<Self>, Fault> {
-        if self.offset + SECTOR_BYTES > image_bytes {
+        if !fits(self.offset, image_bytes) {
             return Ok(None);
         }
         Ok(Self::decode(&connection.image.read(self.offset, SECTOR_BYTES as usize).await?))
     }
 
-    /// The stamp to write at `offset` after this one.
-    pub(super) fn next(self, offset: u64) -> Self {
+    /// Blocks. The stamp to write at `offset` after this one.
+    pub(super) fn next(self, offset: u64, image: &Image) -> Result<Self, Fault> {
         let count = if self.count == 0 { fastrand::u64(1 << 40..1 << 61) } else { self.count + 1 };
-        Self { offset, count }
+        Ok(Self { offset, count, fits_all_snapshots: fits_all_snapshots(offset, image)? })
     }
 
     /// Notes that the image must have this stamp from now on.
@@ -112,17 +120,27 @@ impl SpareStamp {
     }
 
     pub(super) fn encode(self) -> Bytes {
-        let mut sector =
-            [*SPARE_STAMP_MAGIC, self.offset.to_le_bytes(), self.count.to_le_bytes()].concat();
+        let numbers = [self.offset, self.count, self.fits_all_snapshots.into()];
+        let mut sector = [SPARE_STAMP_MAGIC, numbers.map(u64::to_le_bytes).as_flattened()].concat();
         sector.resize(SECTOR_BYTES as usize, 0);
         sector.into()
     }
 
     fn decode(sector: &[u8]) -> Option<Self> {
-        let [offset, count, ..] = sector.strip_prefix(SPARE_STAMP_MAGIC)?.as_chunks().0 else {
+        let [offset, count, flag, ..] = sector.strip_prefix(SPARE_STAMP_MAGIC)?.as_chunks().0
+        else {
             return None;
         };
-        let stamp = Self { offset: u64::from_le_bytes(*offset), count: u64::from_le_bytes(*count) };
+        let [offset, count, flag] = [*offset, *count, *flag].map(u64::from_le_bytes);
+        let stamp = Self { offset, count, fits_all_snapshots: flag == 1 };
         (stamp.offset.max(stamp.count) < 1 << 62).then_some(stamp)
     }
+}
+
+fn fits(offset: u64, image_bytes: u64) -> bool {
+    offset + SECTOR_BYTES <= image_bytes
+}
+
+fn fits_all_snapshots(offset: u64, image: &Image) -> Result<bool, Fault> {
+    Ok(image.snapshot_sizes()?.into_iter().all(|bytes| fits(offset, bytes)))
 }

@@ -291,7 +291,8 @@ impl Tenure {
         if self.open.call(Image::size_bytes).await? < offset + SECTOR_BYTES {
             self.grow(offset + SPARE_BYTES).await?;
         }
-        let next = stamp.next(offset);
+        let last = *stamp;
+        let next = self.open.call(move |image| last.next(offset, image)).await?;
         self.write(offset, next.encode(), false).await?;
         next.record(&self.open.connection).await.map(|()| *stamp = next)
     }
