@@ -60,6 +60,9 @@ The fence comes first because a command that was only paused could otherwise log
 
 Test: `the_session_of_a_disk_remove_whose_write_is_held_does_not_outlast_its_disk` in `lab/e2e/tests/arrays/sessions.rs`.
 
+A tester of the arrays found that two removals at once then never finished on a slow LUN, as three had not before. Each overtook the other's epoch, and now also ended its sessions.
+One that has been overtaken now waits for its rival, for up to 5 s at first and twice as long each time. The test is `removals_of_one_disk_at_once_all_succeed_on_a_slow_lun`.
+
 Cost: after an interrupted removal or a lost connection, `disk remove` needs every portal, or `disk vouch`.
 
 ## What is left

@@ -1,23 +1,39 @@
 //! Removing a disk, and giving its volume back.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use tandem_array::{AdminError, initiator_name};
 use tandem_log::DiskId;
 use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{Entry, Token, Unproved};
 use tandem_registry::{Disk, Label};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::Operator;
 use super::array::ARRAY_LAST_CALL;
 use super::attachment::{check_is_whole, has_lost_its_fence};
+use super::{Operator, POLL};
 use crate::Error;
 use crate::error::Result;
 
 const BEING_DISCARDED: &str = "`disk remove --discard` has begun, and must be repeated if it was interrupted. To keep the disk";
 
+/// How long a removal first leaves the LUN to another that has overtaken it. That doubles each time.
+const FIRST_TURN: Duration = Duration::from_secs(5);
+
 impl Operator {
+    /// Returns once another removal has finished with this disk, or has had `turn` to do so. Two that both went
+    /// on would keep ending each other's sessions.
+    async fn give_way(&self, disk: &Disk, turn: Duration) -> Result<()> {
+        self.note("another `disk remove` has overtaken this one");
+        let (end, spec) = (Instant::now() + turn, &disk.entry.spec);
+        let is_waiting = |it: Disk| it.entry.spec.id == spec.id && it.entry.attachment.is_none();
+        while Instant::now() < end && self.find(&spec.name).await?.is_some_and(is_waiting) {
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+
     /// Opens a disk's volume to other programs. Returns false if it has stopped because the entry has changed.
     ///
     /// A write of an earlier removal, or of a try that lost its connection, may still be on its way. Its session
@@ -54,6 +70,7 @@ impl Operator {
     /// programs unless `keep_fence`. Returns false if it had been removed before, in whichever way.
     pub async fn remove(&self, name: &str, keep_fence: bool) -> Result<bool> {
         let mut is_removed_now = false;
+        let (mut last_epoch, mut turn) = (None, FIRST_TURN);
         while let Some(mut disk) = self.find(name).await? {
             // An entry that is not sound says nothing of its log, except that no host has any of it.
             let is_sound = disk.entry.check().is_ok();
@@ -66,6 +83,15 @@ impl Operator {
             }
             if let Some(reason) = disk.entry.stopped {
                 return Err(Error::Stopped { name: name.to_owned(), reason });
+            }
+            let command = disk.entry.spec.volume.removing_command();
+            let is_repeat = disk.entry.logins.iter().any(|it| it.host == command);
+            if last_epoch.replace(disk.entry.epoch).is_some_and(|it| it < disk.entry.epoch)
+                && is_repeat
+            {
+                self.give_way(&disk, turn).await?;
+                (last_epoch, turn) = (None, 2 * turn);
+                continue;
             }
             let mut gives_back = !keep_fence;
             // This comes before the epoch is raised, or a repeat would find the fence in order.
@@ -103,14 +129,14 @@ impl Operator {
             if gives_back {
                 // An epoch of our own outranks every old owner, and yields to an attach that races.
                 disk.entry.epoch.0 += 1;
-                let command = disk.entry.spec.volume.removing_command();
-                let is_repeat = disk.entry.logins.iter().any(|it| it.host == command);
                 disk.entry.list_command(command, initiator_name());
                 match self
                     .with_retries(|| self.registry.compare_and_swap(disk.revision, &disk.entry))
                     .await?
                 {
-                    Ok(revision) => disk.revision = revision,
+                    Ok(revision) => {
+                        (disk.revision, last_epoch) = (revision, Some(disk.entry.epoch))
+                    }
                     Err(_) => continue,
                 }
                 if !self.give_back(&disk, is_sound, is_repeat).await? {

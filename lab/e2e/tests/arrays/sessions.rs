@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::{Value, json};
@@ -307,6 +308,25 @@ fn a_removals_held_write_ends_with_its_disk(san: &San, is_killed: bool) -> Resul
 fn the_session_of_a_disk_remove_whose_write_is_held_does_not_outlast_its_disk() -> Result<()> {
     for is_killed in [true, false] {
         a_removals_held_write_ends_with_its_disk(&San::tgt(LUN_BYTES)?, is_killed)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn removals_of_one_disk_at_once_all_succeed_on_a_slow_lun() -> Result<()> {
+    static IS_SLOW: AtomicBool = AtomicBool::new(false);
+    let delay = |_: &[u8]| {
+        thread::sleep(Duration::from_millis(if IS_SLOW.load(SeqCst) { 10 } else { 0 }));
+        false
+    };
+    let san = San::tgt(LUN_BYTES)?;
+    let (portal, _) = holding_portal(san.portal(), delay, false)?;
+    let cluster = cluster_with_a_disk(&san.uri_at(portal), &[])?;
+    IS_SLOW.store(true, SeqCst);
+    let commands = [(); 3].map(|()| cluster.command(&["disk", "remove", "vm"]).spawn());
+    let statuses = commands.map(|it| it?.wait());
+    for status in statuses {
+        assert!(status?.success());
     }
     Ok(())
 }
