@@ -15,7 +15,7 @@ use std::time::Duration;
 use common::{Host, block_on, is_broken, token, write};
 use tandem_array::{AdminError, ArrayAdmin, ClientOptions};
 use tandem_cluster::harness::San;
-use tandem_protocol::{ArrayError, ArrayOp, DiskSpec, Entry, JOURNAL_BYTES, Policy, Volume};
+use tandem_protocol::{ArrayError, ArrayOp, DiskSpec, Entry, JOURNAL_BYTES, Volume};
 
 const DISK_BYTES: u64 = 32 << 20;
 const RING_END: u64 = DISK_BYTES + JOURNAL_BYTES - (64 << 10);
@@ -164,24 +164,7 @@ impl Scene {
     }
 
     fn spec(&self) -> DiskSpec {
-        DiskSpec {
-            id: tandem_log::DiskId(1),
-            name: "vm".into(),
-            size_bytes: DISK_BYTES,
-            copies: 2,
-            policy: Policy::WriteBack,
-            volume: self.volume.clone(),
-            write_limit: None,
-            read_limit: None,
-            bandwidth_limit: None,
-            burst_millis: None,
-            weight: 1,
-            is_shared: false,
-            is_read_only: false,
-            group: None,
-            serial: None,
-            unknown: Default::default(),
-        }
+        DiskSpec::new(tandem_log::DiskId(1), "vm".into(), DISK_BYTES, self.volume.clone())
     }
 
     fn answer_once(&self, opcode: u8, answer: Answer) {

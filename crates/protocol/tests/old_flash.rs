@@ -81,24 +81,12 @@ fn run_and_watch_reads(
 
 /// Flash that has held a disk of cluster 1, in era 3.
 fn used_flash() -> Vec<u8> {
-    let mut entry = Entry::new(DiskSpec {
-        id: DISK,
-        name: "d1".into(),
-        size_bytes: 1 << 30,
-        copies: 2,
-        policy: Policy::WriteBack,
-        volume: Volume { uri: "d1".into(), identity: None, journal_bytes: 64 << 20 },
-        write_limit: None,
-        read_limit: None,
-        bandwidth_limit: None,
-        burst_millis: None,
-        weight: 1,
-        is_shared: false,
-        is_read_only: false,
-        group: None,
-        serial: None,
-        unknown: Default::default(),
-    });
+    let mut entry = Entry::new(DiskSpec::new(
+        DISK,
+        "d1".into(),
+        1 << 30,
+        Volume { uri: "d1".into(), identity: None, journal_bytes: 64 << 20 },
+    ));
     entry.era = Era(3);
     entry.holders.push(Holder { host: identity().host, flash: identity().flash });
     let mut flash = vec![0; FLASH_BYTES as usize];

@@ -53,24 +53,12 @@ impl Pair {
             memory_bytes: 512 << 30,
             tuning,
         };
-        let mut entry = Entry::new(DiskSpec {
-            id: DISK,
-            name: "d1".into(),
-            size_bytes: 1 << 30,
-            copies: 2,
-            policy: Policy::WriteBack,
-            volume: Volume { uri: "d1".into(), identity: None, journal_bytes: 64 << 20 },
-            write_limit: None,
-            read_limit: None,
-            bandwidth_limit: None,
-            burst_millis: None,
-            weight: 1,
-            is_shared: false,
-            is_read_only: false,
-            group: None,
-            serial: None,
-            unknown: Default::default(),
-        });
+        let mut entry = Entry::new(DiskSpec::new(
+            DISK,
+            "d1".into(),
+            1 << 30,
+            Volume { uri: "d1".into(), identity: None, journal_bytes: 64 << 20 },
+        ));
         entry.attachment =
             Some(Attachment { host: identity(OWNER).host, generation: Generation(1) });
         let info = |Identity { host, flash, .. }| HostInfo {

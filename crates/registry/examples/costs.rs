@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use etcd::{Etcd, answered};
 use tandem_log::{DiskId, FlashId, HostId, Seq};
-use tandem_protocol::{DiskSpec, Entry, Holder, Incarnation, Policy, Stored, Volume};
+use tandem_protocol::{DiskSpec, Entry, Holder, Incarnation, Stored, Volume};
 use tandem_registry::{HostRecord, Registry, Run, Watches};
 use tokio::sync::watch;
 
@@ -21,24 +21,12 @@ fn host(number: u64) -> HostId {
 
 async fn add_disk(registry: &Registry, id: u64) {
     let name = format!("vm-{id}");
-    let entry = Entry::new(DiskSpec {
-        id: DiskId(id),
-        volume: Volume { uri: name.clone(), identity: None, journal_bytes: 0 },
-        name,
-        size_bytes: 1 << 30,
-        copies: 2,
-        policy: Policy::WriteBack,
-        write_limit: None,
-        read_limit: None,
-        bandwidth_limit: None,
-        burst_millis: None,
-        weight: 1,
-        is_shared: false,
-        is_read_only: false,
-        group: None,
-        serial: None,
-        unknown: Default::default(),
-    });
+    let entry = Entry::new(DiskSpec::new(
+        DiskId(id),
+        name.clone(),
+        1 << 30,
+        Volume { uri: name, identity: None, journal_bytes: 0 },
+    ));
     answered(async || registry.insert(&entry).await).await;
     advance(registry, id, 0).await;
 }

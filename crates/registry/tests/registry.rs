@@ -13,7 +13,7 @@ use tandem_cluster::harness::{Cable, CableFault, FileMode};
 use tandem_log::{ClusterId, DiskId, FlashId, HostId, Seq};
 use tandem_protocol::recovery::{Precondition, Rewrite};
 use tandem_protocol::{
-    DiskSpec, Entry, Era, FORMATS, Holder, Incarnation, Policy, RegistryOp, RegistryReply, Release,
+    DiskSpec, Entry, Era, FORMATS, Holder, Incarnation, RegistryOp, RegistryReply, Release,
     Revision, Stored, Versions, Volume, VolumeId,
 };
 use tandem_registry::{
@@ -26,24 +26,12 @@ fn host(name: &str) -> HostId {
 }
 
 fn entry(id: u64, name: &str, volume: &str) -> Entry {
-    Entry::new(DiskSpec {
-        id: DiskId(id),
-        name: name.into(),
-        size_bytes: 1 << 20,
-        copies: 2,
-        policy: Policy::WriteBack,
-        volume: Volume { uri: volume.into(), identity: None, journal_bytes: 0 },
-        write_limit: None,
-        read_limit: None,
-        bandwidth_limit: None,
-        burst_millis: None,
-        weight: 1,
-        is_shared: false,
-        is_read_only: false,
-        group: None,
-        serial: None,
-        unknown: Default::default(),
-    })
+    Entry::new(DiskSpec::new(
+        DiskId(id),
+        name.into(),
+        1 << 20,
+        Volume { uri: volume.into(), identity: None, journal_bytes: 0 },
+    ))
 }
 
 fn record(flash: u64) -> HostRecord {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tandem_log::{DiskId, Geometry, HostId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
-use tandem_protocol::{DiskSpec, FORMATS, Policy, Tuning, Volume};
+use tandem_protocol::{DiskSpec, FORMATS, Tuning, Volume};
 
 use crate::Processors;
 use crate::dice::{ms, us};
@@ -73,28 +73,12 @@ impl DiskLayout {
     /// A write-back disk with two copies and a small journal. `number` starts at 1.
     pub fn new(number: u64, size_bytes: u64) -> Self {
         let name = format!("d{number}");
-        let spec = DiskSpec {
-            id: DiskId(number),
-            volume: Volume {
-                uri: name.clone(),
-                identity: None,
-                journal_bytes: Self::JOURNAL_BYTES,
-            },
-            name,
+        let spec = DiskSpec::new(
+            DiskId(number),
+            name.clone(),
             size_bytes,
-            copies: 2,
-            policy: Policy::WriteBack,
-            write_limit: None,
-            read_limit: None,
-            bandwidth_limit: None,
-            burst_millis: None,
-            weight: 1,
-            is_shared: false,
-            is_read_only: false,
-            group: None,
-            serial: None,
-            unknown: Default::default(),
-        };
+            Volume { uri: name, identity: None, journal_bytes: Self::JOURNAL_BYTES },
+        );
         Self { spec, prefilled: false, is_on_ceph: false }
     }
 

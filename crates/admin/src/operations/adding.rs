@@ -93,25 +93,11 @@ impl NewDisk {
         if let missing_bytes @ 1.. = needed_bytes.saturating_sub(volume_bytes) {
             return Err(Error::VolumeTooSmall { volume_bytes, missing_bytes });
         }
-        let spec = DiskSpec {
-            // A guest that could guess this could leave frames where the journal will be.
-            id: DiskId(getrandom::u64().expect("the kernel has randomness")),
-            name: self.name.clone(),
-            size_bytes,
-            copies: self.copies,
-            policy: self.policy,
-            volume: Volume { uri: uri.to_stored(), identity: Some(volume.identity), journal_bytes },
-            write_limit: None,
-            read_limit: None,
-            bandwidth_limit: None,
-            burst_millis: None,
-            weight: 1,
-            is_shared: false,
-            is_read_only: false,
-            group: None,
-            serial: None,
-            unknown: Default::default(),
-        };
+        // A guest that could guess this could leave frames where the journal will be.
+        let id = DiskId(getrandom::u64().expect("the kernel has randomness"));
+        let place = Volume { uri: uri.to_stored(), identity: Some(volume.identity), journal_bytes };
+        let plain = DiskSpec::new(id, self.name.clone(), size_bytes, place);
+        let spec = DiskSpec { copies: self.copies, policy: self.policy, ..plain };
         // An earlier disk on this volume has left its fence there, and a fence never moves back.
         Ok(first_entry(spec, volume.fence.epoch))
     }

@@ -4,8 +4,7 @@ use tandem_log::{ClusterId, DiskId, Epoch, FlashId, HostId, Seq};
 
 use super::*;
 use crate::{
-    DiskSpec, Entry, Era, Identity, Incarnation, LedgerRecord, Policy, Revision, Token, Unproved,
-    Volume,
+    DiskSpec, Entry, Era, Identity, Incarnation, LedgerRecord, Revision, Token, Unproved, Volume,
 };
 
 const DISK: DiskId = DiskId(1);
@@ -57,24 +56,12 @@ fn detached(old: &Entry) -> Entry {
 
 /// A disk that h1 serves and h2 mirrors.
 pub fn attached_entry() -> Entry {
-    let spec = DiskSpec {
-        id: DISK,
-        name: "d".into(),
-        size_bytes: 1 << 20,
-        copies: 2,
-        policy: Policy::WriteBack,
-        volume: Volume { uri: "d".into(), identity: None, journal_bytes: 1 << 20 },
-        write_limit: None,
-        read_limit: None,
-        bandwidth_limit: None,
-        burst_millis: None,
-        weight: 1,
-        is_shared: false,
-        is_read_only: false,
-        group: None,
-        serial: None,
-        unknown: Default::default(),
-    };
+    let spec = DiskSpec::new(
+        DISK,
+        "d".into(),
+        1 << 20,
+        Volume { uri: "d".into(), identity: None, journal_bytes: 1 << 20 },
+    );
     moved(&Entry::new(spec), 1, 2)
 }
 

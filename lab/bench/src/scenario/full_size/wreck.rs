@@ -10,8 +10,8 @@ use tandem_log::record::{BLOCK_BYTES, Header, Kind, Record, RecordMeta};
 use tandem_log::segment::{Summary, UNUSED_MARK};
 use tandem_log::{DiskId, Epoch, Geometry, SECTOR_BYTES, Sector, Seq, Span};
 use tandem_protocol::{
-    Attachment, DiskSpec, Entry, Generation, Holder, Identity, JOURNAL_BYTES, Policy, Tenure,
-    Tuning, Volume,
+    Attachment, DiskSpec, Entry, Generation, Holder, Identity, JOURNAL_BYTES, Tenure, Tuning,
+    Volume,
 };
 
 use crate::parallel;
@@ -100,24 +100,12 @@ pub fn make(
 
 fn entry(id: DiskId, owner: Identity) -> Entry {
     let name = format!("d{}", id.0);
-    let mut entry = Entry::new(DiskSpec {
+    let mut entry = Entry::new(DiskSpec::new(
         id,
-        size_bytes: DISK_BLOCKS * BLOCK_BYTES,
-        copies: 2,
-        policy: Policy::WriteBack,
-        volume: Volume { uri: name.clone(), identity: None, journal_bytes: JOURNAL_BYTES },
-        name,
-        write_limit: None,
-        read_limit: None,
-        bandwidth_limit: None,
-        burst_millis: None,
-        weight: 1,
-        is_shared: false,
-        is_read_only: false,
-        group: None,
-        serial: None,
-        unknown: Default::default(),
-    });
+        name.clone(),
+        DISK_BLOCKS * BLOCK_BYTES,
+        Volume { uri: name, identity: None, journal_bytes: JOURNAL_BYTES },
+    ));
     entry.generation = Generation(1);
     entry.attachment = Some(Attachment { host: owner.host, generation: entry.generation });
     (entry.epoch, entry.taker) = (Epoch(1), Some(owner.host));
