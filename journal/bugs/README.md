@@ -291,6 +291,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [add-overwrites-data-near-an-old-frame.md](add-overwrites-data-near-an-old-frame.md): `disk add` overlooked data near an old journal's frame.
 - [add-recover-ends-no-session.md](add-recover-ends-no-session.md): `disk add --recover` ended a reservation and no session.
 - [add-takes-another-volume-for-a-repeat.md](add-takes-another-volume-for-a-repeat.md): `disk add` took another volume for a repeat.
+- [arrived-guest-is-restored-unchecked.md](arrived-guest-is-restored-unchecked.md): A guest of 0.4.0's that had migrated was still restored unchecked.
 - [arriving-lun-breaks-shared-session.md](arriving-lun-breaks-shared-session.md): An arriving LUN broke its neighbours' session.
 - [attach-during-pool-migration-is-discarded.md](attach-during-pool-migration-is-discarded.md): A volume that was attached during its migration was discarded.
 - [attach-during-snapshot-reimage.md](attach-during-snapshot-reimage.md): An attach did not wait for a reimage from a snapshot.
@@ -395,6 +396,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [rbd-lock-is-broken-without-a-ban.md](rbd-lock-is-broken-without-a-ban.md): An owner broke another program's lock without banning it.
 - [rbd-rollback-past-a-resize-is-forgiven.md](rbd-rollback-past-a-resize-is-forgiven.md): The roll-back of an RBD image to before a resize was forgiven.
 - [rbd-rollback-to-an-earlier-disks-stamp.md](rbd-rollback-to-an-earlier-disks-stamp.md): A roll-back to an earlier disk's stamp went unnoticed.
+- [rbd-sample-is-blind-to-ext4s-superblock.md](rbd-sample-is-blind-to-ext4s-superblock.md): A sample of an RBD image could not see a change of ext4's superblock.
 - [rbd-stamp-overwrites-data.md](rbd-stamp-overwrites-data.md): An RBD image's stamp overwrote data past a wrong size.
 - [read-only-disk-changes-after-its-drain.md](read-only-disk-changes-after-its-drain.md): A read-only disk changed after its drain.
 - [read-only-disk-hangs-after-restart.md](read-only-disk-hangs-after-restart.md): A restart hung the reads of a disk that had been set read-only.
@@ -431,10 +433,12 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [restart-forgets-a-rotten-last-write.md](restart-forgets-a-rotten-last-write.md): A restart forgot that the last write had rotted.
 - [restart-forgets-rot.md](restart-forgets-rot.md): A restart made a rotten copy count again.
 - [restore-takes-its-disks-by-force.md](restore-takes-its-disks-by-force.md): A restore took its disks by force, and so refused itself.
+- [restored-format-stops-a-spare-host.md](restored-format-stops-a-spare-host.md): A restore of etcd stopped an unused host that had two drives.
 - [restored-guest-at-printed-address-overwrites.md](restored-guest-at-printed-address-overwrites.md): A guest was restored unchecked if its disk was at a printed address.
 - [resumed-guest-cannot-plug-a-disk.md](resumed-guest-cannot-plug-a-disk.md): A resumed guest could not hot-plug a disk that was failed over.
 - [retired-hosts-disk-raises-nothing.md](retired-hosts-disk-raises-nothing.md): A disk on a dead, retired host raised nothing in `status`.
 - [retirement-forgets-a-running-guest.md](retirement-forgets-a-running-guest.md): `host retire --keep-key` forgot a forced-out guest that still ran.
+- [retried-migration-arrives-without-its-disk.md](retried-migration-arrives-without-its-disk.md): A retried migration succeeded, and left its guest with a dead disk.
 - [reused-lun-number-starves-the-new-disk.md](reused-lun-number-starves-the-new-disk.md): A disk whose LUN had gone kept cutting off the disk that had its number.
 - [rightful-guest-is-told-to-stop.md](rightful-guest-is-told-to-stop.md): `migrate --from` told the operator to stop the rightful guest.
 - [rollback-while-stamps-are-refused.md](rollback-while-stamps-are-refused.md): A volume that refused or hid its stamps could go back unnoticed.
