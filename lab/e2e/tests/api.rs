@@ -71,6 +71,22 @@ impl Api {
         connection.ask("GET", "none", "").map(|_| connection)
     }
 
+    fn etcdctl(&self, words: &[&str]) -> Result<String> {
+        let address = self.config.etcd.addresses().next().context("no etcd")?;
+        let mut command = Command::new("etcdctl");
+        command.current_dir(&self.config.certs).arg(format!("--endpoints=https://{address}"));
+        run_tool(
+            command.args(["--cacert=ca.crt", "--cert=admin.crt", "--key=admin.key"]).args(words),
+        )
+    }
+
+    /// The host's present lease in etcd.
+    fn lease(&self) -> Result<i64> {
+        let key = format!("{}/fleet/live/{}", self.config.etcd.prefix, self.host);
+        let live: Value = self.etcdctl(&["get", &key, "-w", "json"])?.parse()?;
+        live["kvs"][0]["lease"].as_i64().context("no lease")
+    }
+
     fn dirty_disk(&self) -> Result<Client> {
         self.run(json!({ "command": "disk create", "name": "vm", "size": "16M" }))?;
         let mut client =
@@ -467,21 +483,11 @@ fn a_connection_that_has_outlived_a_lease_is_told_to_ask_again() -> Result<()> {
     let cluster = cluster()?;
     let api = Api::new(&cluster, "h1", "control")?;
     let resume = json!({ "command": "host resume", "name": "h1" });
-    let etcdctl = |words: &[&str]| {
-        let address = api.config.etcd.addresses().next().context("no etcd")?;
-        let mut command = Command::new("etcdctl");
-        command.current_dir(&api.config.certs).arg(format!("--endpoints=https://{address}"));
-        run_tool(
-            command.args(["--cacert=ca.crt", "--cert=admin.crt", "--key=admin.key"]).args(words),
-        )
-    };
     // The host closes a connection that is idle for 5 s, so a busy machine may need another try.
     wait_for("a connection that lasts", || {
         let mut connection = api.keep_connection()?;
-        let key = format!("{}/fleet/live/h1", api.config.etcd.prefix);
-        let live: Value = etcdctl(&["get", &key, "-w", "json"])?.parse()?;
-        let lease = live["kvs"][0]["lease"].as_i64().context("no lease")?;
-        etcdctl(&["lease", "revoke", &format!("{lease:x}")])?;
+        let lease = api.lease()?;
+        api.etcdctl(&["lease", "revoke", &format!("{lease:x}")])?;
         wait_for("h1 to take commands again", || api.run(resume.clone()))?;
         let mut put = || connection.ask("PUT", &format!("{lease}?wait=1h"), &resume.to_string());
         assert_eq!(put()?, 503);
@@ -584,7 +590,7 @@ fn an_overtaken_evacuation_or_resumption_is_not_made_late() -> Result<()> {
         };
         // On a busy machine the operation can come first, and end well.
         wait_for("an operation that is overtaken", || {
-            let id = ids.next().context("no id")?;
+            let (id, lease) = (ids.next().context("no id")?, api.lease()?);
             overtake()?;
             let request = json!({ "command": late, "name": "h1", "timeout": "30s" });
             ensure!(api.put(&format!("{id}?wait=0"), &request)?.0 != 503);
@@ -593,10 +599,16 @@ fn an_overtaken_evacuation_or_resumption_is_not_made_late() -> Result<()> {
                     scope.spawn(|| api.call("GET", &format!("/v1/operations/{id}?wait=1h"), &[]));
                 while !end.is_finished() {
                     overtake()?;
+                    // A flood of changes would hold up h4's lease too.
+                    std::thread::sleep(Duration::from_millis(200));
                 }
                 end.join().expect("it does not panic")
             })?;
             ensure!(ended["error"]["code"] == "unavailable", "{ended}");
+            ensure!(
+                api.lease()? == lease,
+                "a lease that lapses ends the operation in the same way"
+            );
             Ok(())
         })?;
     }
