@@ -321,7 +321,10 @@ fn removals_of_one_disk_at_once_all_succeed_on_a_slow_lun() -> Result<()> {
     };
     let san = San::tgt(LUN_BYTES)?;
     let (portal, _) = holding_portal(san.portal(), delay, false)?;
-    let cluster = cluster_with_a_disk(&san.uri_at(portal), &[])?;
+    let cluster = cluster_with_a_disk(&san.uri_at(portal), &["--policy", "write-through"])?;
+    // Each removal then reads the journal, which gives the others time to overtake it.
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+    cluster.force_detach("vm")?;
     IS_SLOW.store(true, SeqCst);
     let commands = [(); 3].map(|()| cluster.command(&["disk", "remove", "vm"]).spawn());
     let statuses = commands.map(|it| it?.wait());
