@@ -67,10 +67,13 @@ Cost: after an interrupted removal or a lost connection, `disk remove` needs eve
 
 ## What is left
 
-By reading, these commands still write through sessions that no entry lists. Each write is of one sector, and must be held until the LUN has been given back and used again.
+These commands still write through sessions that no entry lists. Each write is of one sector, and must be held until the LUN has been given back and used again.
 
 | command | why it is not listed |
 | --- | --- |
 | `disk add`, in its trial of the fence on a target that takes an empty write | There is no entry yet. tgt and LIO refuse that write, so no test can show it. |
 | `disk add --force`, when it erases a forged copy of the fence | There is no entry yet. |
 | `recover` and `disk remove --discard`, when they raise the copy of the fence | The first fences before it stores an entry, and the second deletes its entry. Both leave the LUN reserved. |
+
+[`held_write_outlasts_a_discard`](../../lab/known-issues/held_write_outlasts_a_discard.py) shows it for `disk remove --discard` on LIO. Another cluster recovers and removes the discarded disk, which gives the LUN back. A larger disk's guest then reads the old copy of the fence
+in place of its own write. The same write of a plain `disk remove` does not land. The other cases are known only by reading.

@@ -33,3 +33,10 @@ Tests: the one above now has such an image, and `an_image_that_ends_before_its_s
 A tester of the arrays read in that fix that deleting the smaller snapshot would hide a roll-back to it, even one that had stopped the disk. Each stamp now says whether it fitted all snapshots when it was written.
 
 Cost: each stamp lists the image's snapshots, which librbd has in memory. An image that had such a snapshot, or whose last stamp is 0.4.0's, still stops after a shrink, and the manual says how to keep its dirty data.
+
+## What is left
+
+A tester of the arrays cut only the spare MiB off a detached disk's image, which takes the stamp and none of the disk. `disk drain` passes. But if the image gets a snapshot, or is grown again, before the next attach, that attach stops the disk as gone back.
+`has_gone_back` excuses a stamp that is cut off, and keeps its record. `Connection::check_size` deletes that only if part of the disk is missing too. Deleting it in both has not been tried, and would help only if a command runs between the two steps.
+
+No data is lost, and the disk goes on after [the manual's](../../docs/ceph.md#roll-backs) `rados rm` of the record. [`rbd_image_cut_to_its_disk_stops`](../../lab/known-issues/rbd_image_cut_to_its_disk_stops.py) shows both cases.
