@@ -353,6 +353,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [going-back-fails-large-requests.md](going-back-fails-large-requests.md): Going back to 0.3.0 failed a guest's large requests.
 - [group-moves-with-a-stopped-disk.md](group-moves-with-a-stopped-disk.md): A force moved a group although one of its volumes had gone back in time.
 - [guest-lost-its-second-cpus-timer.md](guest-lost-its-second-cpus-timer.md): An emulated guest lost its second CPU's timer while it booted.
+- [guest-with-a-checkpoint-is-not-restored.md](guest-with-a-checkpoint-is-not-restored.md): A guest that read a checkpoint could not be restored.
 - [guests-note-outlives-its-use.md](guests-note-outlives-its-use.md): A guest's note kept a disk that the guest no longer had.
 - [half-arrived-group-is-split.md](half-arrived-group-is-split.md): A group that had half arrived was split.
 - [held-write-is-never-woken.md](held-write-is-never-woken.md): A held write was not woken when there was room again.

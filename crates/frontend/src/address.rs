@@ -118,7 +118,7 @@ pub fn disk_tag(disk: DiskId) -> String {
 }
 
 /// Whether a file in the socket directory is a checkpoint's socket.
-pub(crate) fn is_checkpoint_socket(file_name: &str) -> bool {
+pub fn is_checkpoint_socket(file_name: &str) -> bool {
     let stem = file_name.strip_suffix(".nbd").unwrap_or_default();
     stem.contains('@') && stem.ends_with(CHECKPOINT_SUFFIX)
 }

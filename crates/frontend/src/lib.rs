@@ -21,7 +21,7 @@ mod qemu;
 mod store;
 mod vhost_user;
 
-pub use address::{Addresses, disk_tag, is_address_of, shortcut, shortcuts};
+pub use address::{Addresses, disk_tag, is_address_of, is_checkpoint_socket, shortcut, shortcuts};
 pub use directory::SocketDirectory;
 pub use frontends::{Frontends, NotAdmitted};
 pub use job::CopyJob;

@@ -5,7 +5,7 @@ use std::iter::successors;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use tandem_frontend::{Addresses, shortcuts};
+use tandem_frontend::{Addresses, is_checkpoint_socket, shortcuts};
 
 /// Linux follows no more symbolic links than this in one path.
 const MOST_LINKS: usize = 40;
@@ -24,13 +24,14 @@ pub fn disk_at(socket: &Path, socket_dir: &Path) -> Option<String> {
 }
 
 /// The file name of the printed address in `socket_dir` that `socket` leads to, unless it gets there by a fixed one.
+/// A checkpoint's export is no such address: nobody can write there.
 pub fn printed_at(socket: &Path, socket_dir: &Path) -> Option<String> {
     let mut paths = successors(Some(socket.to_owned()), |it| link_target(it)).take(MOST_LINKS);
     let printed = paths.find_map(|path| {
         let file = path.file_name()?.to_str()?;
         (file.contains('@') && is_in(&path, socket_dir)).then(|| file.to_owned())
     });
-    printed.filter(|_| disk_at(socket, socket_dir).is_none())
+    printed.filter(|it| !is_checkpoint_socket(it) && disk_at(socket, socket_dir).is_none())
 }
 
 /// A path goes through a shortcut if `socket_dir` is too long for a socket.
@@ -59,6 +60,14 @@ mod tests {
     use std::os::unix::fs::symlink;
 
     use super::*;
+
+    #[test]
+    fn a_checkpoints_export_is_no_printed_address() {
+        let dir = tempfile::tempdir().unwrap();
+        let printed = |file| printed_at(&dir.path().join(file), dir.path());
+        assert_eq!(printed("db@1-ab.nbd").as_deref(), Some("db@1-ab.nbd"));
+        assert_eq!(printed("db@80000000000000ab-checkpoint.nbd"), None);
+    }
 
     #[test]
     fn a_disk_is_found_through_links_whether_or_not_the_daemon_has_started() {
