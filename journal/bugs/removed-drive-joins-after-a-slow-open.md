@@ -14,3 +14,8 @@ A first version of that test met another order. The shards had the drive, and ha
 The host now repeats a removal until the drive is recorded as removed, or is no longer open. The test is `a_drive_that_is_removed_just_as_it_joins_stays_out`.
 
 A drive that is handed to the shards in the moment between a removal's start and its record is a new drive, with an id of its own, and stays. The command prints the id of the one that it removed.
+
+## What is left
+
+A tester of that fix made a new drive fail after it was formatted and before it was listed. Such a drive never joins, so its removal now waits until its timeout, and blames a disk that lacks copies. `--force` removes it, and nothing is lost.
+The fix stays, because the removal used to succeed and leave the drive in place. `lab/known-issues/drive_that_fails_as_it_joins_is_never_removed.py` shows it. Giving up a failing drive that the roster lacks should end it, and has not been tried.
