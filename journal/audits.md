@@ -617,3 +617,28 @@ A second reader judged the arguments for the losses that are left. This replaces
 
 That reader also found these tests less strict, and they were left so. The tests of drives and of upgrades pass over warnings of slowness and of a full cache, which depend on the machine.
 `every_portal_is_tried…` repeats its ending. Both tests of autostart run the hook from a deleted file. The test of an image's lock no longer looks at its metadata.
+
+## Testing b317a4e9, and the release of 0.5.0
+
+Three testers showed 15 different bugs in b317a4e9. Three more tried the fixes and showed 11, and two more tried those mends and showed 3. At least five of those 14 were new with a fix.
+All are mended but four, which have scripts, and one that got an upgrade step. No tester has tried the last mend, of a checkpoint's export in the hook, though its finder's script passes.
+The first tester of the core checked 16.9 million requests. One round was flagged for a [bug](bugs/setting-passes-over-a-host-without-etcd.md), and one because its own volume could not grow.
+
+[evidence.md](../docs/evidence.md#what-has-been-run) has the last run of each kind. These are the others.
+
+| run | result |
+| --- | --- |
+| seeds 920112000 to 920188000, at b317a4e9 and 4d754a90 | all passed |
+| seeds 920188000 to 920240000, at b7e61fd2 and 1072c192 | [two failed](bugs/four-seeds-fail.md) |
+| seeds 920240000 to 920340000, at ffc2d3bb | two failed |
+| the scenarios of `make power-cuts` on devices, at b317a4e9 | all 80 passed |
+| the scenarios on Ceph, at b317a4e9 | stopped after 48 minutes without a verdict, since the code had changed |
+| OpenStack's scenario and tempest for `vhost` and `nbd`, at b317a4e9 | passed |
+| the audit's `debt` alone, on the seed that had not filled its flash | A first try was stopped after five minutes. The second filled it and broke no promise, but no owner logged data again. |
+
+The loop that ran the seeds lost their exit status, so the failures were noticed only after the last fix.
+
+Second readers judged the changed tests. Two had required a wrong answer: `nothing_waits_for_a_destination…`, and the one of a retirement in `recover.rs`, which also lost its case of a force after the retirement.
+An audit beside an earlier release now empties a wiped host's flash file, where it used to delete it. The test of a medium error no longer needs its warning from the first read. The others are as strict.
+
+The table above this section is now out of date. Each of its ideas has been built or argued against, and the bugs' files say how that ended. No second reader has checked those new arguments.

@@ -98,3 +98,15 @@ e2158fff and 5af6e044 ran in turn, three times each, on a machine with 32 cores 
 | `migration --dirty 100M` | the longest wait of any request, ms | 63, 59, 43 | 33, 44, 67 |
 
 The median p99 is 12% higher, but the ranges overlap, so three runs do not show a cost. Ceph, iSCSI, write-through and libvirt were not timed.
+
+## What the fixes of 0.5.0 cost
+
+The same, for e2158fff and c5fb94da. No request of the migrations failed.
+
+| `tandem-lab bench` | figure | e2158fff | c5fb94da |
+| --- | --- | --- | --- |
+| `latency --workload peak --duration 4s` | small writes' p99 on the worst host, µs | 316, 682, 232 | 239, 493, 239 |
+| `migration --dirty 100M` | the same, while disks move | 3,539, 2,980, 555 | 3,029, 5,606, 358 |
+| the same | the longest wait of any request, ms | 59, 56, 46 | 60, 57, 45 |
+
+The machine was noisy: its processors waited longest for their host in the second pair of runs, and hardly at all in the third. Three runs show no cost and no gain. Ceph, iSCSI, write-through and libvirt were not timed.

@@ -151,3 +151,27 @@ a slow fill that replaces a newer write, unlocked array writes, and a takeover t
 Seven rules were taken out and *not* missed in the one or two scenarios tried for each: reaching the known commit point and, on
 earlier commits, sealing, incarnations, waiting out leases, protecting an adopted tail, voiding past an epoch's end, and freeing
 only below the watermark. For those, the evidence is the simulator's (`sim/tests/rules/`).
+
+## The last runs before 0.5.0
+
+| run | commit | result |
+| --- | --- | --- |
+| `.ci/run`, in a clean clone | 7d3bc6ff | **One of 2,267 tests hung.** Its emulated target has been [changed since](shared-iscsi-sessions.md#one-stalled-lun). |
+| [the audit](../lab/audit/README.md), all 54 scenarios, once each | 121829b8, with a draft of logging again | No promise broke in 23,616,492 requests, with 1,907 faults. It was a development build, and promise A14 was not tried. |
+| [the simulator](../docs/simulator.md), on seeds that had never been run | 69df55dd | None of 100,000 seeds broke a promise. |
+| `make upgrades`, its tests | 7d3bc6ff | Passed: a dirty cluster of 0.3.0 upgraded under load, went back, and committed. |
+| the commands of `make power-cuts` | 4ecd4627 | Passed: 72 scenarios on each kind of drive, and 30 minutes of random faults with 5,286,478 requests. |
+| `make ceph`, its faults | 4ecd4627 | Passed: every scenario, and 10 minutes of random faults with 1,856,819 requests. |
+| `make ceph`, its timed migrations | 4c7b4f0b | Passed on a quiet machine, with waits of up to 28 ms against a limit of 50. **It fails on an overloaded one.** |
+| `make flood` | 11646bb9 | Passed, with 36 fail-overs, no error and no dropped link. |
+| the flood with `--link 0.1` and three shards | 4ecd4627 | No request failed, but **one connection dropped,** and a neighbour fell 459 s behind. The machine was overloaded. |
+| `make storms` | 549be333 | Passed. [scale.md](../docs/scale.md) has the figures. That was before each read waited for a lease, and a later run [did not finish](audits.md#the-long-runs-before-the-release). |
+| `make paths` | 0bef000c | Passed. The longest wait was 4.99 s, against a limit of 10. |
+| `make migrations`, QEMU 7.2 | f030b7ce | Passed, with 119 daemons killed or stopped. |
+| `make migrations`, QEMU 10.0 | f030b7ce | Passed, with 127. |
+| `make restarts`, QEMU 7.2 | ddf2b8a3 | Passed. The longest wait was 1.30 s, against a limit of 3. |
+| `make restarts`, QEMU 10.0 | 4c7b4f0b | Passed on a quiet machine, with 0.95 s. **It failed on an overloaded one,** at ddf2b8a3, with 3.07 s. |
+| `make packages` | f6d062d4 | Passed, with the roll-back and the upgrade from 0.2. |
+| the nine fuzzers, for 300 s each | 09b8bd3b | None crashed. |
+| [the scripts of the bugs that were known before the fixes](bugs/README.md#the-scripts-run-again) | 4ecd4627 | Of 103, 92 are fixed, 8 end in a refusal, and **3 are known issues.** One of the 92, on memory, failed when it was run again, probably by noise. |
+| [what the fixes cost](cost-of-the-fixes.md), as medians of three runs in turn with the last build before them | 7998ae6c | Small writes' p99 went from 257 to 287 µs at peak, and from 1.0 to 2.6 ms with mixed traffic. A migration's longest wait went from 62 to 74 ms, and `host failover` from 0.82 to 3.82 s. |

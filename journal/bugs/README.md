@@ -345,6 +345,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [force-on-the-same-host-spares-the-group.md](force-on-the-same-host-spares-the-group.md): A force on a group's own host ended only one disk.
 - [forced-detach-waits-for-cut-off-host.md](forced-detach-waits-for-cut-off-host.md): A forced detach waited for a host that only etcd heard.
 - [forced-out-guest-uses-up-the-limit.md](forced-out-guest-uses-up-the-limit.md): A forced-out guest's queue used up its successor's limit.
+- [four-seeds-fail.md](four-seeds-fail.md): Four seeds of the simulator fail.
 - [full-in-says-never-while-flash-fills.md](full-in-says-never-while-flash-fills.md): `FULL IN` gave no warning while etcd or one volume was away.
 - [full-pool-keeps-an-unused-disk.md](full-pool-keeps-an-unused-disk.md): A disk that had never been opened could not be removed from a full pool.
 - [full-pool-lets-a-journaled-image-roll-back.md](full-pool-lets-a-journaled-image-roll-back.md): A journaled image was rolled back under its live owner.
@@ -442,6 +443,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [retried-migration-arrives-without-its-disk.md](retried-migration-arrives-without-its-disk.md): A retried migration succeeded, and left its guest with a dead disk.
 - [reused-lun-number-starves-the-new-disk.md](reused-lun-number-starves-the-new-disk.md): A disk whose LUN had gone kept cutting off the disk that had its number.
 - [rightful-guest-is-told-to-stop.md](rightful-guest-is-told-to-stop.md): `migrate --from` told the operator to stop the rightful guest.
+- [rigs-initiator-name-is-invalid.md](rigs-initiator-name-is-invalid.md): The OpenStack rig could not revert a volume on LIO.
 - [rollback-while-stamps-are-refused.md](rollback-while-stamps-are-refused.md): A volume that refused or hid its stamps could go back unnoticed.
 - [rotten-inode-stops-the-daemon.md](rotten-inode-stops-the-daemon.md): A rotten inode, or a drive that had shrunk, kept its daemon from starting.
 - [saved-guest-resumes-on-a-restored-image.md](saved-guest-resumes-on-a-restored-image.md): A saved guest resumed on an image that had been restored.

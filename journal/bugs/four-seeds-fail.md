@@ -1,0 +1,24 @@
+# Four seeds of the simulator fail
+
+The simulator found them among 228,000 new seeds. Each fails on b317a4e9 too. They were noticed after the release's last fix, so **all four are open.**
+A reader traced each from its replay. No remedy below has been tried, and none was shown on real processes. `still_open_four_seeds_break_a_promise` in `lab/sim/tests/known_issues.rs` plays them.
+
+## A detach beside a twin
+
+Seed 920233356. A second daemon takes a host's name while the first still serves a disk. The second confirms a forced detach that waits for no drain, before any takeover has ended. The first then takes a new write of its guest's, which the next epoch adopts and destages.
+That write was not acknowledged here, and no acknowledged one was lost.
+
+`end_attachment` calls the epoch sealed if its owner has this host's name, so the second daemon takes the first's epoch for its own. It should ask whether this very run opened that epoch. A detach just after a restart would then wait for the takeover.
+
+## A slow read of the journal
+
+Seed 920241753. Sectors of the journal are unreadable as a takeover begins, and then heal. `read_journal_prefix` halves its step at each error and never doubles it again, so it made 512 reads in turn, which took 75 s.
+The simulated operator used up its three rounds meanwhile, and nobody accepted the loss that the disk then reported. That loss seems to be real, and rightly reported: the run had destroyed both copies.
+
+The step should grow after a read that succeeds, and the operator should count only the rounds in which it acts.
+
+## Two checks that are probably wrong
+
+Seed 920210241. A disk is detached before any epoch has opened, and etcd is restored from before its attach. Another host's attachment then gets the same generation. The check compares generations without their hosts, and so calls the new guest's read stale. No write had been acknowledged.
+
+Seed 920310516. Both drives of an idle host are erased just after the second has joined. One seems to have got a late frame of the ledger, so the simulator does not count the host as having lost every drive, and never restarts it. The host held no disk. That timing was inferred, and not seen in the trace.
