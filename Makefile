@@ -30,12 +30,11 @@ demo: build ## Write under load, kill an owner, move a disk, verify every block
 check: lint ## Lint, and run the unit tests and the simulator's; takes about a minute
 	cargo nextest run --locked --workspace -E 'kind(lib) | package(=tandem-protocol) | package(=tandem-sim)'
 
-test: deps ## Run every test, and then those of the known issues, which are expected to fail
+test: deps ## Run every test
 	@lab/audit/selftest.py
 	@scripts/run-tests
 	@scripts/test-upgrades
 	@TANDEM=target/debug/e2e-tandem scripts/test-openstack
-	@TANDEM=target/debug/e2e-tandem lab/known-issues/run
 
 known-issues: deps build ## Show each bug that is still open, on real processes; needs root
 	@lab/known-issues/run

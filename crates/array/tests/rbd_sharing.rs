@@ -56,17 +56,14 @@ fn check_that_they_work(host: &mut Host, images: &[Volume], token: Token) {
 }
 
 #[test]
-fn images_share_four_clients_but_only_once_no_host_can_run_the_last_release() {
+fn images_share_four_clients() {
     let ceph = Ceph::start().unwrap();
     let images = images(&ceph, 12);
-    for (epoch, may_meet_last_release, clients) in [(1, false, 4), (2, true, 12)] {
-        let mut host = new_host(&images);
-        host.may_meet_last_release = may_meet_last_release;
-        images.iter().for_each(|image| host.at(image).fence(token(epoch, 0)));
-        check_that_they_work(&mut host, &images, token(epoch, 0));
-        let holders: BTreeSet<_> = images.iter().map(|it| holder(&ceph, it).unwrap()).collect();
-        assert_eq!(holders.len(), clients);
-    }
+    let mut host = new_host(&images);
+    images.iter().for_each(|image| host.at(image).fence(token(1, 0)));
+    check_that_they_work(&mut host, &images, token(1, 0));
+    let holders: BTreeSet<_> = images.iter().map(|it| holder(&ceph, it).unwrap()).collect();
+    assert_eq!(holders.len(), 4);
 }
 
 #[test]

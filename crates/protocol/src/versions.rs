@@ -9,19 +9,16 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// The wire versions that this release speaks.
-pub const WIRE_VERSIONS: Versions = Versions { oldest: 6, newest: 8 };
+pub const WIRE_VERSIONS: Versions = Versions { oldest: 8, newest: 9 };
 
-/// The formats that this release reads and writes.
-pub const FORMATS: Versions = Versions { oldest: 1, newest: 3 };
+/// The formats that a running cluster of this release may have. It also reads what was stored in older ones.
+pub const FORMATS: Versions = Versions { oldest: 3, newest: 4 };
 
-/// The format of a cluster that 0.3.0 founded, until its operator raises it.
+/// The format of 0.3.0. A cluster or a drive that names no format has this one.
 pub const FIRST_FORMAT: u16 = 1;
 
-/// The format that 0.4 brings. Until a cluster has it, any host may run 0.3.0 or go back to it.
-pub const SECOND_FORMAT: u16 = 2;
-
-/// The format that 0.5 brings. Until a cluster has it, any host may run 0.4.0 or go back to it.
-pub const THIRD_FORMAT: u16 = 3;
+/// The format that 0.6 brings. Until a cluster has it, any host may run 0.5.0 or go back to it.
+pub const FOURTH_FORMAT: u16 = 4;
 
 /// A range of versions, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -634,26 +634,6 @@ fn nobody_elses_drive_is_added_and_the_last_is_not_removed() -> Result<()> {
 }
 
 #[test]
-fn a_second_drive_waits_for_the_commit_and_then_joins_a_dirty_host() -> Result<()> {
-    let cluster = cluster(2, 1)?;
-    cluster.start_again_in_first_format()?;
-    let both = vec![spare_path(&cluster, "second"), paths(&cluster, "h1")?.remove(0)];
-    ensure!(cluster.refusal(&["host", "drive", "add", "h1", &both[0]])?.contains("upgrade commit"));
-    cluster.kill("h1")?;
-    cluster.edit_config(|config| config["hosts"]["h1"]["flash"] = both.clone().into())?;
-    cluster.start("h1")?;
-    wait_for_drive(&cluster, "h1", &both[0], Unused)?;
-    ensure!(!Path::new(&both[0]).exists());
-
-    write(&cluster, 4, 1)?;
-    cluster.run(&["upgrade", "commit"])?;
-    wait_for_drive(&cluster, "h1", &both[0], Working)?;
-    check(&cluster, 4, 1)?;
-    leave_h1_the_only_copy(&cluster, || Ok(()))?;
-    check(&cluster, 4, 1)
-}
-
-#[test]
 fn a_start_finds_a_large_drives_dirty_data_and_its_saved_cache() -> Result<()> {
     const SEGMENTS: u64 = 10_000;
     let builder = Cluster::builder(TANDEM).hosts(2).flash_size("64M").set("hold", "1h");

@@ -443,20 +443,6 @@ fn a_guest_that_was_leaving_a_dead_host_is_not_started_on_a_third() -> Result<()
 }
 
 #[test]
-fn before_an_upgrade_is_committed_no_start_takes_a_disk_and_a_failover_still_does() -> Result<()> {
-    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("32M").up()?;
-    cluster.start_again_in_first_format()?;
-    ["root", "data"].into_iter().try_for_each(|disk| cluster.create_disk(disk, "16M"))?;
-    assert!(hook(&cluster, "h1", &BOOT)? && hook(&cluster, "h1", &END)?);
-    expect_no_boot(&cluster, "h2", "attached to h1")?;
-    assert!(cluster.refusal(&["disk", "set", "root", "--group", "a"])?.contains("upgrade commit"));
-    cluster.kill("h1")?;
-    cluster.run(&["host", "failover", "h1", "--to", "h2"])?;
-    assert_eq!(boot(&cluster, "h2")?, None);
-    Ok(())
-}
-
-#[test]
 fn the_packaged_script_takes_its_settings_as_systemd_does() -> Result<()> {
     let root = tempfile::tempdir()?;
     let script = include_str!("../../../packaging/libvirt/hook");

@@ -425,7 +425,7 @@ fn an_upgrade_is_not_committed_while_a_journal_is_where_no_search_looks() -> Res
         let (san, cluster, size) = (San::tgt(2 * LUN_BYTES)?, cluster()?, (16u64 << 20) + 512);
         let (bytes, uri) = (size.to_string(), san.uri());
         let add = ["disk", "add", "vm", "--size", &bytes, "--volume", &uri, WITHOUT_ABORT];
-        cluster.start_again_in_first_format()?;
+        cluster.start_again_uncommitted()?;
         cluster.run(&add)?;
         lay_out_as_0_2(&cluster, &san)?;
         Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[7; 4096])?;
@@ -439,7 +439,7 @@ fn an_upgrade_is_not_committed_while_a_journal_is_where_no_search_looks() -> Res
             cluster.run(&["disk", "remove", "vm"])?;
             cluster.run(&add)?;
         }
-        assert_eq!(cluster.json::<serde_json::Value>(&["upgrade", "commit"])?["format"], 3);
+        assert_eq!(cluster.json::<serde_json::Value>(&["upgrade", "commit"])?["format"], 4);
         let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
         assert_eq!(guest.read(0, 4096)?, [7; 4096]);
     }

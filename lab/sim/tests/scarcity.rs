@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tandem_log::{Geometry, SECTOR_BYTES};
-use tandem_protocol::{Command, DiskState, FIRST_FORMAT, Tuning};
+use tandem_protocol::{Command, DiskState, Tuning};
 use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const OWNER: Node = Node(0);
@@ -134,7 +134,7 @@ fn without_a_mirror_overwrites_go_on_while_a_long_log_is_destaged() -> Verdict {
     const BLOCKS: u64 = 3000;
     let mut layout = Layout::plain(2);
     // Packed frames would not fill the journal.
-    layout.format = FIRST_FORMAT;
+    layout.format = 1;
     layout.disks = vec![DiskLayout::new(1, BLOCKS << 17)];
     layout.speeds.array_ops_per_second = 100;
     for host in &mut layout.hosts {
@@ -290,7 +290,7 @@ fn write_to_a_bad_sector_with_a_full_journal(followers: fn(u64) -> Vec<Ask>) -> 
     const BLOCKS: u64 = 3000;
     let mut layout = Layout::plain(2);
     // Packed frames would not fill the journal.
-    layout.format = FIRST_FORMAT;
+    layout.format = 1;
     layout.disks = vec![DiskLayout::new(1, BLOCKS << 17)];
     layout.speeds.array_ops_per_second = 100;
     for host in &mut layout.hosts {

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use tandem_log::DriveId;
 use tandem_protocol::{
     Command, DriveReport, DriveStage, FlashState, HostReport, MAX_DRIVE_PATH_BYTES, Outcome,
-    SECOND_FORMAT,
 };
 use tandem_runtime::{AddOptions, DriveSlot, FlashError};
 use tokio::time::{Instant, sleep};
@@ -167,10 +166,6 @@ pub(super) async fn add(
     let NewDrive { path, size: size_bytes, erase } = from_json(&body)?;
     check_drive_path(&path).map_err(malformed)?;
     let unusable = |why: String| Problem::from(Error::DriveUnusable { path: path.clone(), why });
-    // Hosts learn of the commit a moment after the operator.
-    if daemon.flash.format() < SECOND_FORMAT {
-        return Err(Problem::unavailable(FlashError::NotCommitted));
-    }
     if daemon.report().await?.flash_failing {
         return Err(Error::NoWorkingDrive(daemon.host).into());
     }

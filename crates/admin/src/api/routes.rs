@@ -14,8 +14,8 @@ use tandem_frontend::{Addresses, until_next_tick};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{
-    Change, Command, Decisions, Entry, Era, FIRST_FORMAT, HostReport, Outcome, Refusal, Revision,
-    SECOND_FORMAT, Witness,
+    Change, Command, Decisions, Entry, Era, FORMATS, HostReport, Outcome, Refusal, Revision,
+    Witness,
 };
 use tandem_registry::{Disk, Fleet, HostRecord, Registry};
 use tandem_runtime::{FlashKeeper, Handle, Stopped};
@@ -254,8 +254,7 @@ async fn ledger(
     let format = daemon.flash.format();
     let callers = number_in(&headers, FORMAT_HEADER);
     // An older recovery would leave etcd with the wrong format, and would not merge the newer fields.
-    // That of 0.3.0 lacks settings which can be changed even before a commit.
-    if freeze > 0 && callers.unwrap_or(FIRST_FORMAT) < format.max(SECOND_FORMAT) {
+    if freeze > 0 && callers < Some(format.max(FORMATS.oldest)) {
         let (host, version) = (daemon.host, env!("CARGO_PKG_VERSION"));
         let why = format!(
             "{host} uses format {format} and runs {version}: run the `tandem recover` of {version}"

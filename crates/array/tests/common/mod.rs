@@ -118,7 +118,6 @@ pub struct Host {
     volume: Arc<Volume>,
     /// It matters only to an RBD image.
     pub disk_bytes: u64,
-    pub may_meet_last_release: bool,
     completions: mpsc::Receiver<(OpId, Outcome)>,
     done: HashMap<OpId, Outcome>,
     submitted: u64,
@@ -138,7 +137,6 @@ impl Host {
             client: client.unwrap(),
             volume,
             disk_bytes: 0,
-            may_meet_last_release: false,
             completions,
             done: HashMap::new(),
             submitted: 0,
@@ -156,11 +154,7 @@ impl Host {
         self.client.submit(
             OpId(self.submitted),
             self.volume.clone(),
-            DiskOnVolume {
-                size_bytes: self.disk_bytes,
-                may_meet_last_release: self.may_meet_last_release,
-                ..Default::default()
-            },
+            DiskOnVolume { size_bytes: self.disk_bytes, ..Default::default() },
             token,
             request,
         );

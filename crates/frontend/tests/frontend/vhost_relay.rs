@@ -771,21 +771,6 @@ fn a_device_that_is_plugged_in_again_on_the_same_socket_shares_its_memory_anew()
 }
 
 #[test]
-fn a_guest_that_may_go_back_to_0_3_is_told_of_no_request_that_would_fail_there() {
-    let dir = tempdir().unwrap();
-    let host = MemoryHost::start(dir.path());
-    host.export_disk(Export { limits_requests: true, ..export("a", 1) });
-    let (_guest, mut vmm) = Guest::boot(&host, "a");
-    let mut largest_request = || {
-        let limits = vmm.get_config(8, 8, VhostUserConfigFlags::empty(), &[0; 8]).unwrap().1;
-        limits.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it)).product::<u32>()
-    };
-    assert_eq!(largest_request(), 31 << 20);
-    drop(host);
-    assert_eq!(largest_request(), 31 << 20);
-}
-
-#[test]
 fn a_guest_has_left_only_while_a_migration_has_its_device_stopped() {
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());

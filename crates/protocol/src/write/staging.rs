@@ -204,7 +204,7 @@ mod tests {
             range.clone(),
             None,
         );
-        let (write, draft) = admission.next_draft(None).unwrap();
+        let (write, draft) = admission.next_draft(tandem_log::digest::Key::new([0; 5])).unwrap();
         staging.push(write, draft, 1, Time(0));
         let [id, _] = [quick, slow].map(|member| staging.send_next(member, Time(0)).unwrap().0);
 

@@ -3,7 +3,6 @@
 use std::ops::RangeInclusive;
 
 use tandem_log::{DriveId, FlashId, Geometry};
-use tandem_protocol::SECOND_FORMAT;
 
 use super::{FlashError, Superblock};
 
@@ -51,13 +50,12 @@ impl Purpose {
     /// Gives a superblock new ids.
     pub fn name(self, superblock: Superblock) -> Result<Superblock, FlashError> {
         let id = crate::random()?;
-        let (flash, format) = match self {
+        let flash = match self {
             Self::Keep | Self::Follow => return Err(FlashError::Damaged),
-            Self::Found => (FlashId(id), superblock.format),
-            // Release 0.3.0 would take it for the whole set.
-            Self::Join(set, _) => (set.flash, SECOND_FORMAT),
+            Self::Found => FlashId(id),
+            Self::Join(set, _) => set.flash,
         };
-        Ok(Superblock { flash, drive: DriveId(id), format, ..superblock })
+        Ok(Superblock { flash, drive: DriveId(id), ..superblock })
     }
 }
 

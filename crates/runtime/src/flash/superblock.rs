@@ -100,7 +100,7 @@ impl Superblock {
             host,
             size_bytes,
             geometry,
-            format: FIRST_FORMAT,
+            format: FORMATS.oldest,
             is_fully_marked: false,
             has_marks: true,
         }

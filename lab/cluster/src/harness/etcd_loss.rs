@@ -5,7 +5,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use tandem_admin::Config;
-use tandem_protocol::{Entry, FIRST_FORMAT};
+use tandem_protocol::{Entry, FORMATS};
 use tandem_tls::Role;
 use tempfile::TempDir;
 
@@ -51,15 +51,15 @@ impl Cluster {
         })
     }
 
-    /// Makes a cluster that has no data yet into one whose upgrade has not been committed.
-    pub fn start_again_in_first_format(&self) -> Result<()> {
+    /// Makes a cluster that has no data yet into one whose upgrade from 0.5.0 has not been committed.
+    pub fn start_again_uncommitted(&self) -> Result<()> {
         let (config, hosts) = (Config::load(&self.config_path())?, self.hosts());
         hosts.iter().try_for_each(|host| self.kill(host).and_then(|()| self.wipe_flash(host)))?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(async {
             let registry = config.registry(config.credentials(Role::Admin)?);
             let is_set =
-                registry.raise_format(FIRST_FORMAT, &registry.survey_format().await?).await?;
+                registry.raise_format(FORMATS.oldest, &registry.survey_format().await?).await?;
             ensure!(is_set, "a host's record changed meanwhile");
             Ok(())
         })?;

@@ -179,7 +179,7 @@ fn cluster_with_shared_disk() -> Result<Cluster> {
 /// No disk gets a ticket until the upgrade is committed.
 fn uncommitted_cluster_with_disk() -> Result<Cluster> {
     let cluster = empty_cluster()?;
-    cluster.start_again_in_first_format()?;
+    cluster.start_again_uncommitted()?;
     with_disk(cluster)
 }
 

@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use tandem_log::{DiskId, DriveId};
 use tandem_protocol::{
-    Command, DiskState, DriveConfig, DriveLedger, DriveStage, Event, Roster, SECOND_FORMAT,
-    Standing,
+    Command, DiskState, DriveConfig, DriveLedger, DriveStage, Event, Roster, Standing,
 };
 use tracing::info;
 
@@ -107,8 +106,7 @@ impl World {
             if self.will_restart_for_flash(node) {
                 return self.reboot(node);
             }
-        } else if self.layout.format >= SECOND_FORMAT
-            && flash.bays().any(|bay| flash.index_of(bay).is_none() && self.can_open(node, bay))
+        } else if flash.bays().any(|bay| flash.index_of(bay).is_none() && self.can_open(node, bay))
         {
             for (bay, standing) in self.standings(node) {
                 let flash = &mut self.machines[node.0].flash;
@@ -246,9 +244,7 @@ impl World {
         for node in self.layout.nodes() {
             let is_whole =
                 |world: &mut Self| Ok(world.has_all_drives(node) && !world.misses_a_drive(node));
-            let can_be = self.layout.hosts[node.0].drives > 1
-                && self.layout.format >= SECOND_FORMAT
-                && !self.has_lost_flash(node);
+            let can_be = self.layout.hosts[node.0].drives > 1 && !self.has_lost_flash(node);
             if !can_be || self.run_until(TIMEOUT, is_whole)? {
                 continue;
             }

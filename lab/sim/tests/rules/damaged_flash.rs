@@ -176,8 +176,7 @@ fn once_the_loss_is_accepted_the_segment_is_mended_and_one_copy_is_enough_again(
 
 /// The scrub finds the rot while the owner is away. After the restart it is too slow to matter.
 pub fn a_mirror_restarts_with_known_rot(seed: u64) -> Verdict {
-    let mut layout = Layout::plain(2);
-    layout.format = 1 + seed as u16 % 2;
+    let layout = Layout::plain(2);
     let mut tuning = layout.hosts[MIRROR.0].tuning;
     let mut world = scene(layout, seed)?;
     let cuts = [OWNER, MIRROR].map(Fault::ArrayCut);

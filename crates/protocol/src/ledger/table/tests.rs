@@ -266,31 +266,24 @@ fn a_recoverys_era_and_doubts_outlast_a_restart_and_entries_from_before_it() {
 }
 
 #[test]
-fn a_large_ledger_keeps_to_the_small_one_until_it_may_grow_and_no_torn_write_loses_a_record() {
+fn a_large_ledger_outgrows_the_small_one_and_no_torn_write_loses_a_record() {
     let (small, mut region) = (blank().len(), blank().repeat(4));
-    let mut disks = 0;
-    for may_grow in [false, true] {
-        let mut table = OneDrive::load(FLASH, &region);
-        loop {
-            table.set_may_grow(may_grow);
-            if table.put(record(disks, 1), |_| true).is_err() {
-                break;
-            }
+    let (mut table, mut disks) = (OneDrive::load(FLASH, &region), 0);
+    while table.put(record(disks, 1), |_| true).is_ok() {
+        write(&mut table, &mut region);
+        // These updates run across the middle of the small ledger, once it has been outgrown.
+        for revision in 2..2 + disks % 20 {
+            table.put(record(disks, revision), |_| true).unwrap();
             write(&mut table, &mut region);
-            // These updates run across the middle of the small ledger, once it has been outgrown.
-            for revision in 2..2 + disks % 20 {
-                table.put(record(disks, revision), |_| true).unwrap();
-                write(&mut table, &mut region);
-            }
-            table = OneDrive::load(FLASH, &region);
-            let (offset, data) = next_write(&mut table);
-            region[offset..][..data.len()].fill(1);
-            table = OneDrive::load(FLASH, &region);
-            disks += 1;
-            let revision = |disk| table.durable(DiskId(disk)).map(|it| it.revision.0);
-            assert!((0..disks).all(|disk| revision(disk) == Some(1 + disk % 20)));
         }
-        assert_eq!(region[small..].iter().any(|byte| *byte != 0), may_grow);
-        assert_eq!(disks > 60, may_grow, "{disks}");
+        table = OneDrive::load(FLASH, &region);
+        let (offset, data) = next_write(&mut table);
+        region[offset..][..data.len()].fill(1);
+        table = OneDrive::load(FLASH, &region);
+        disks += 1;
+        let revision = |disk| table.durable(DiskId(disk)).map(|it| it.revision.0);
+        assert!((0..disks).all(|disk| revision(disk) == Some(1 + disk % 20)));
     }
+    assert!(region[small..].iter().any(|byte| *byte != 0));
+    assert!(disks > 60, "{disks}");
 }

@@ -11,8 +11,7 @@ use std::time::{Duration, Instant};
 
 use tandem_log::{ClusterId, DriveId};
 use tandem_protocol::{
-    DriveIndex, DriveStage, Event, FIRST_FORMAT, MAX_DRIVES, Roster, RosterEntry, SECOND_FORMAT,
-    Standing,
+    DriveIndex, DriveStage, Event, FIRST_FORMAT, MAX_DRIVES, Roster, RosterEntry, Standing,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -362,9 +361,8 @@ impl Bay {
             None if !state.blank_at_start.contains(path) => Formatting::Never,
             _ => Formatting::IfEndsAreBlank,
         };
-        let (cluster, is_committed) = (state.cluster, state.format >= SECOND_FORMAT);
+        let cluster = state.cluster;
         drop(state);
-        is_committed.then_some(()).ok_or(FlashError::NotCommitted)?;
 
         let mut settings = self.opener.settings_for(path);
         settings.size_bytes = asked.and_then(|it| it.size_bytes).or(settings.size_bytes);

@@ -3,6 +3,8 @@
 use std::os::unix::fs::FileExt;
 use std::time::UNIX_EPOCH;
 
+use tandem_protocol::FORMATS;
+
 use super::*;
 use crate::Error;
 use crate::flash::purpose::{Formatting, Set};
@@ -38,11 +40,11 @@ fn join(first: &Scratch, new: &Scratch, formatting: Formatting) -> Result<Superb
 }
 
 #[test]
-fn of_several_blank_drives_a_start_formats_only_the_first_and_as_release_0_3_would() {
+fn of_several_blank_drives_a_start_formats_only_the_first() {
     let [a, b] = [(); 2].map(|()| Scratch::new());
     assert_eq!(members(&[path(&a), path(&b)]), [path(&a)]);
     assert_eq!(members(&[path(&b), path(&a)]), [path(&a)]);
-    assert!(!path(&b).exists() && a.open().unwrap().superblock.format == 1);
+    assert!(!path(&b).exists() && a.open().unwrap().superblock.format == FORMATS.oldest);
 }
 
 #[test]
@@ -78,7 +80,7 @@ fn two_drives_with_one_id_stop_a_start() {
 fn a_drive_that_no_roster_lists_is_no_member_even_alone() {
     let [first, second] = [(); 2].map(|()| Scratch::new());
     let joined = join(&first, &second, Formatting::IfUnused).unwrap();
-    assert!(joined.format == 2 && joined.drive.0 != joined.flash.0);
+    assert!(joined.format == FORMATS.oldest && joined.drive.0 != joined.flash.0);
     assert_eq!(members(&[path(&second), path(&first)]), [path(&first)]);
     assert!(members(&[path(&second), ABSENT.as_ref()]).is_empty());
     assert_eq!(second.open().unwrap().superblock, joined);

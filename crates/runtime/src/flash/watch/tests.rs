@@ -206,7 +206,7 @@ fn flash_keeps_its_id_and_its_new_format_whenever_the_power_fails_during_the_rai
     for (writes, versions) in [(0, [3, 3]), (1, [4, 3]), (2, [4, 4])] {
         let mut rig = Rig::new();
         let before = rig.watch.superblock;
-        rig.ask(Request::RaiseFormat(2), writes);
+        rig.ask(Request::RaiseFormat(4), writes);
         assert_eq!(rig.versions(), versions.map(Some));
         drop(rig.access);
         let format = if writes == 0 { 1 } else { 2 };
@@ -217,29 +217,27 @@ fn flash_keeps_its_id_and_its_new_format_whenever_the_power_fails_during_the_rai
 #[test]
 fn flash_does_not_count_until_a_superblock_has_taken_the_new_format() {
     let mut rig = Rig::new();
-    rig.ask(Request::RaiseFormat(2), 0);
+    rig.ask(Request::RaiseFormat(4), 0);
     let mut reads_only =
         |request| matches!(request, FlashOp::Read { .. }).then(|| rig.access.run(request).ok())?;
     assert_eq!(rig.watch.look(&mut reads_only), Some(false));
     assert_eq!(rig.look(&[]), Some(true));
-    assert_eq!(rig.versions(), [Some(4); 2]);
+    assert_eq!(rig.versions(), [Some(6); 2]);
 }
 
 #[test]
 fn a_raise_does_not_put_back_a_superblock_that_was_erased() {
     let mut rig = Rig::new();
     rig.fill_copy(0, 0);
-    rig.ask(Request::RaiseFormat(2), 2);
-    assert_eq!((rig.versions(), rig.look(&[])), ([None, Some(4)], Some(true)));
+    rig.ask(Request::RaiseFormat(4), 2);
+    assert_eq!((rig.versions(), rig.look(&[])), ([None, Some(6)], Some(true)));
 }
 
 #[test]
-fn the_format_falls_only_when_it_is_forgotten() {
+fn the_format_never_falls() {
     let mut rig = Rig::new();
-    [2, 1].into_iter().for_each(|format| rig.ask(Request::RaiseFormat(format), 2));
-    assert_eq!(rig.versions(), [Some(4); 2]);
-    rig.ask(Request::LowerFormat(1), 2);
-    assert_eq!(rig.versions(), [Some(3); 2]);
+    [4, 3].into_iter().for_each(|format| rig.ask(Request::RaiseFormat(format), 2));
+    assert_eq!(rig.versions(), [Some(6); 2]);
 }
 
 #[test]
