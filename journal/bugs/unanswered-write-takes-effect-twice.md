@@ -58,15 +58,24 @@ The cost is that a backup waits whenever a tool's read would, and for the rest o
 A tester of that fix found that a renewal waited too, so a paused guest broke a running backup. A renewal now goes on (`a_checkpoint_is_renewed_without_waiting…`).
 A command that a restart has cut short, once its checkpoint was stored, is repeated as a renewal. That checkpoint can still have a first try.
 
+## One writing process
+
+Each case in the next section needs a second writer, since only a write between the two tries shows that there were two. Without one, the write has simply taken effect at its first try.
+So an attachment now has [one writing process](second-qemu-behind-another-process.md#one-writing-process), which keeps that right across a restart.
+`nobody_overwrites_the_first_try_of_a_write_that_is_sent_again_after_a_restart` in `crates/frontend/tests/frontend/writers.rs` is the test.
+
 ## What is left
 
+These cases remain where two writers share a process, where the disk is `--shared`, and where the first writer's process does not outlast the restart in the daemon's sight.
+That last is so for a client outside the daemon's PID namespace, and for one behind a proxy that forks.
+
 An NBD client that sends an unanswered write again after a reconnection cannot be told from one that makes a new write of the same bytes, which must take effect.
-Others cannot wait for it either, because QEMU's NBD client stays away until its guest's next request. `lab/known-issues/unanswered_write_takes_effect_twice.py` shows that.
+Others cannot wait for it either, because QEMU's NBD client stays away until its guest's next request.
 
 The same holds for a guest that migrates away from a dead daemon, since the destination has no record of it, and for a VMM outside the daemon's PID namespace, whose exit the daemon could not see.
 A checkpoint that a caretaker makes while the daemon is down may have the first try of a write, for the same reason.
 
-So may a read that a migration's destination forwards (`still_open_a_forwarded_read…` in `lab/sim/tests/checkpoints.rs`). Its reader is usually the awaited guest itself, whose source never resumes, so that wait would hang it.
+So may a read that a migration's destination forwards (`a_forwarded_read_does_not_wait…` in `lab/sim/tests/checkpoints.rs`). Its reader is usually the awaited guest itself, whose source never resumes, so that wait would hang it.
 A write at the destination ends the source's attachment. So the write can come back only if one tool reads there while another writes at the source.
 
 A guest that is paused, or resets or unplugs its device, while its daemon is down is still awaited. Others' reads then wait until the device runs again, its QEMU exits, or the disk is attached anew.

@@ -739,6 +739,7 @@ def detached(r, disk, waits=True):
         volume = r.rig.insist("C3", "disk", "show", disk.name)[1]["volume"]
         r.rig.insist("C13", "disk", "remove", disk.name)
         r.rig.insist("C13", "disk", "add", disk.name, "--volume", volume, "--size", (disk.base + disk.span) * 512, "--copies", disk.copies)
+        disk.share()
         r.rig.count("disks removed and added again")
     disk.attach(r.rng.choice(r.hosts))
     r.rig.join(*faults)

@@ -132,7 +132,7 @@ pub struct DiskView {
     /// For how long it may save up what its limits allow.
     pub burst_seconds: Option<f64>,
     pub weight: Option<u32>,
-    /// Whether several QEMUs may use it at once.
+    /// Whether several QEMUs, or other processes, may write to it at once.
     pub shared: Option<bool>,
     /// As guests see it over vhost-user.
     pub serial: Option<String>,

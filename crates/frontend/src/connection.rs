@@ -87,6 +87,8 @@ pub trait Connection {
     }
     /// Whether it has got through its handshake.
     fn is_established(&self) -> bool;
+    /// Whether the other end is closed both ways. It asks the kernel.
+    fn is_closed(&self) -> bool;
     /// The disk has grown. `is_relayed` says whether a relay stands between it and its client.
     fn grow(&mut self, _size_bytes: u64, _is_relayed: bool) {}
     /// The operator has changed the serial number, or whether the disk is read-only.

@@ -128,6 +128,11 @@ pub fn has_hung_up(socket: &impl AsFd) -> bool {
     is(socket, PollFlags::RDHUP).unwrap_or(false)
 }
 
+/// Whether the other end can neither send on `socket` nor hear an answer.
+pub fn is_closed(socket: &impl AsFd) -> bool {
+    is(socket, PollFlags::HUP).unwrap_or(false)
+}
+
 /// Why a connection's process cannot be identified.
 #[derive(Debug, thiserror::Error)]
 enum Unidentified {

@@ -25,6 +25,8 @@ const TOOLS: [&[u8]; 6] = [b"qemu-img", b"qemu-io", b"nbdcopy", b"nbddump", b"nb
 pub(crate) enum Program {
     Qemu(Qemu),
     Tool,
+    /// An earlier daemon's relay, which sets a device up before it says whose that is.
+    Relay,
     /// It may be a tool too, or may connect for a QEMU.
     Unknown,
 }
@@ -36,6 +38,9 @@ impl Program {
         match Qemu::from_command_line(process, &command_line) {
             Some(qemu) => Self::Qemu(qemu),
             None if is_tool(&command_line) => Self::Tool,
+            None if command_line.split(|&byte| byte == 0).any(|it| it == b"vhost-relay") => {
+                Self::Relay
+            }
             None => Self::Unknown,
         }
     }
@@ -123,8 +128,7 @@ fn is_tool(command_line: &[u8]) -> bool {
     let mut arguments = command_line.split(|&byte| byte == 0);
     match program_name(command_line) {
         b"qemu-nbd" => arguments.any(|it| matches!(it, b"-r" | b"--read-only")),
-        // An earlier daemon's relay sets a device up before it says whose that is.
-        program => TOOLS.contains(&program) || arguments.any(|it| it == b"vhost-relay"),
+        program => TOOLS.contains(&program),
     }
 }
 

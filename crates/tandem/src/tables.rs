@@ -154,7 +154,7 @@ pub fn disk(disk: &DiskView) -> String {
         ("group", disk.group.clone()),
         ("read-only", disk.read_only.filter(|it| *it).map(|_| "yes".into())),
         ("serial", disk.serial.clone().filter(|it| *it != disk.name)),
-        ("shared", disk.shared.filter(|it| *it).map(|_| "by any number of QEMUs".into())),
+        ("shared", disk.shared.filter(|it| *it).map(|_| "by any number of writers".into())),
         ("checkpoint", disk.checkpoint.as_ref().map(ToString::to_string)),
         ("migrating to", disk.migrating_to.map(|host| host.to_string())),
         ("waiting for", disk.waiting_for.first().map(|_| list(&disk.waiting_for))),

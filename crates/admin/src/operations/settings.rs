@@ -25,7 +25,7 @@ pub struct Limits {
     pub burst_millis: Option<u32>,
     /// Its share of flash and of the array.
     pub weight: Option<u32>,
-    /// Whether several QEMUs may use it at once.
+    /// Whether several QEMUs, or other processes, may write to it at once.
     pub is_shared: Option<bool>,
     /// Whether clients' writes are refused.
     pub is_read_only: Option<bool>,

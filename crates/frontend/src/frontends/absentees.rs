@@ -24,6 +24,8 @@ pub(super) struct Absentee {
     pub qemu: Option<Qemu>,
     /// Its rings may hold writes that have begun, and that will be done again when it returns.
     pub may_repeat_writes: bool,
+    /// It keeps the [right to write](super::writers). An unseen one does not, since nothing would end that.
+    pub has_written: bool,
     exit: Option<OwnedFd>,
 }
 
@@ -43,7 +45,8 @@ impl Absentees {
     pub fn inherit(mut self, disk: &str, earlier: &Attendance) -> Self {
         for &process in &earlier.nbd_clients {
             if process.is_seen() {
-                self.add(process, Protocol::Nbd, earlier.qemu(process), false);
+                let has_written = earlier.writers.contains(&process);
+                self.add(process, Protocol::Nbd, earlier.qemu(process), false, has_written);
                 continue;
             }
             tracing::warn!(
@@ -56,12 +59,14 @@ impl Absentees {
                 protocol,
                 qemu: None,
                 may_repeat_writes,
+                has_written: false,
                 exit: None,
             });
         }
         for &process in &earlier.vhost_clients {
             let may_repeat_writes = earlier.may_repeat_writes.contains(&process);
-            self.add(process, Protocol::VhostUser, earlier.qemu(process), may_repeat_writes);
+            let (qemu, has_written) = (earlier.qemu(process), earlier.writers.contains(&process));
+            self.add(process, Protocol::VhostUser, qemu, may_repeat_writes, has_written);
         }
         self
     }
@@ -73,12 +78,20 @@ impl Absentees {
         protocol: Protocol,
         qemu: Option<Qemu>,
         may_repeat_writes: bool,
+        has_written: bool,
     ) {
         let Some(exit) = process.watch() else { return };
         let source = &mut SourceFd(&exit.as_raw_fd());
         if self.registry.register(source, self.token, Interest::READABLE).is_ok() {
             let exit = Some(exit);
-            self.absent.push(Absentee { process, protocol, qemu, may_repeat_writes, exit });
+            self.absent.push(Absentee {
+                process,
+                protocol,
+                qemu,
+                may_repeat_writes,
+                has_written,
+                exit,
+            });
         }
     }
 
@@ -100,10 +113,10 @@ impl Absentees {
         self.iter().any(|it| it.process.returns_as(process))
     }
 
-    /// Returns whether it was absent, and may repeat writes.
-    pub fn has_returned(&mut self, process: Process, protocol: Protocol) -> bool {
+    /// Takes a process off the list, and returns what the list had of it.
+    pub fn take(&mut self, process: Process, protocol: Protocol) -> Vec<Absentee> {
         let is_it = |it: &mut Absentee| it.protocol == protocol && it.process.returns_as(process);
-        self.absent.extract_if(.., is_it).filter(|it| it.may_repeat_writes).count() > 0
+        self.absent.extract_if(.., is_it).collect()
     }
 
     /// Returns whether there were any.

@@ -124,6 +124,7 @@ impl Frontends {
         for client in self.present_clients(disk) {
             if let Some(process) = client.process {
                 attendance.add(process, client.protocol, client.qemu, client.may_repeat_writes());
+                attendance.writers.extend(client.has_written.then_some(process));
             }
         }
         for absentee in self.offers[&disk].absentees.iter() {
@@ -133,6 +134,7 @@ impl Frontends {
                 absentee.qemu,
                 absentee.may_repeat_writes,
             );
+            attendance.writers.extend(absentee.has_written.then_some(absentee.process));
         }
         attendance
     }
@@ -165,14 +167,16 @@ impl Frontends {
 
     /// Takes note of what a process which may be connected already has turned out to be.
     pub(super) fn client_recognised(&mut self, disk: DiskId, process: Process, program: Program) {
-        if program == Program::Unknown {
-            return;
-        }
         let keys = self.offers.get(&disk).map(|it| it.clients.clone());
         for key in keys.into_iter().flatten() {
             if let Some(client) = self.client(key).filter(|it| it.process == Some(process)) {
-                client.behind = Behind::of(program);
-                self.identify(key, Some(process), program.qemu());
+                if program != Program::Relay {
+                    client.session.budget.pause_writes(false);
+                }
+                if program != Program::Unknown {
+                    client.behind = Behind::of(program);
+                    self.identify(key, Some(process), program.qemu());
+                }
             }
         }
     }
@@ -183,10 +187,12 @@ impl Frontends {
         let (disk, generation, protocol) =
             (client.session.export.disk, client.generation(), client.protocol);
         let offer = self.offers.get_mut(&disk).expect("a client has an offer");
-        let is_awaited = generation == offer.export.generation
-            && process.is_some_and(|it| offer.absentees.has_returned(it, protocol));
+        let returning = process.filter(|_| generation == offer.export.generation);
+        let absences = returning.map(|it| offer.absentees.take(it, protocol)).unwrap_or_default();
         let client = self.client(key).expect("only a client is identified");
-        let is_awaited = is_awaited || client.is_awaited && client.process == process;
+        let is_awaited = absences.iter().any(|it| it.may_repeat_writes)
+            || client.is_awaited && client.process == process;
+        client.has_written |= absences.iter().any(|it| it.has_written);
         (client.process, client.qemu) = (process, qemu);
         client.is_awaited = is_awaited && client.connection.ring_state() != RingState::Running;
         self.clients_changed(disk);
@@ -206,14 +212,19 @@ impl Frontends {
                 client.behind = Behind::Guest;
                 let is_idle = client.connection.was_handed_over_idle();
                 let qemu = process.and_then(|it| self.known_qemu(disk, it, Protocol::VhostUser));
+                let mut is_stranger = process.is_some() && qemu.is_none();
                 if let (Some(stranger), None) = (process, qemu)
                     && let Err(error) = self.begin_to_recognise(disk, stranger)
                 {
                     tracing::warn!(pid = stranger.pid, %error, "a VMM cannot be recognised");
+                    is_stranger = false;
                 }
                 self.identify(key, process, qemu);
+                let client = self.client(key).expect("it was just identified");
+                // A tool must not write in the guest's place that it has for now.
+                client.session.budget.pause_writes(is_stranger && !client.has_written);
                 if is_idle {
-                    self.client(key).expect("it was just identified").is_awaited = false;
+                    client.is_awaited = false;
                     self.clients_changed(disk);
                 }
             }
@@ -233,7 +244,8 @@ impl Frontends {
             && let Some(process) = client.process.filter(|_| !is_back(client.process))
         {
             let offer = self.offers.get_mut(&disk).expect("a client has an offer");
-            offer.absentees.add(process, protocol, client.qemu, client.may_repeat_writes());
+            let Client { qemu, has_written, .. } = *client;
+            offer.absentees.add(process, protocol, qemu, client.may_repeat_writes(), has_written);
         }
         self.held_reads.forget_writes_of(client.session.key);
         self.clients_changed(disk);

@@ -6,7 +6,7 @@ use mio::net::UnixStream;
 use tandem_log::DiskId;
 use tandem_protocol::{Generation, QemuId};
 
-use super::{Client, Frontends};
+use super::Frontends;
 use crate::connection::Hangup;
 use crate::listener::Scope;
 use crate::offer_log::Standing;
@@ -21,12 +21,27 @@ pub(super) enum Guest {
     Behind(Option<Process>),
     /// That of an unknown program which uses vhost-user.
     InVmm(Process),
+    /// Any other program that [writes](super::writers). It may well serve a guest.
+    Tool(Option<Process>),
 }
 
 impl Guest {
-    /// A relay's hand-over does not say of which kind a hidden guest is.
-    fn is_same_vmm(self, other: Self) -> bool {
-        match (self, other) {
+    fn process(self) -> Option<Process> {
+        match self {
+            Self::Known(Qemu { process, .. }) | Self::InVmm(process) => Some(process),
+            Self::Behind(process) | Self::Tool(process) => process,
+        }
+    }
+
+    /// Whether both have certainly connected from one process.
+    pub fn shares_process(self, other: Self) -> bool {
+        self.process().zip(other.process()).is_some_and(|(one, other)| one.returns_as(other))
+    }
+
+    /// Whether it may write although `guest` has the disk. A relay's hand-over does not say of which kind a hidden guest is.
+    fn is_part_of(self, guest: Self) -> bool {
+        match (self, guest) {
+            (Self::Tool(_), _) => self.shares_process(guest),
             (Self::InVmm(vmm), Self::InVmm(it) | Self::Behind(Some(it))) => vmm == it,
             _ => false,
         }
@@ -40,11 +55,13 @@ impl fmt::Display for Guest {
             Self::Behind(Some(it)) if it.is_seen() => write!(f, "a QEMU behind process {}", it.pid),
             Self::InVmm(it) => write!(f, "the vhost-user client in process {}", it.pid),
             Self::Behind(_) => f.write_str("a QEMU that the daemon cannot see in /proc"),
+            Self::Tool(Some(it)) if it.is_seen() => write!(f, "the writer in process {}", it.pid),
+            Self::Tool(_) => f.write_str("a writer that the daemon cannot see in /proc"),
         }
     }
 }
 
-/// Why a process is hung up on. A QEMU that is starting then exits, and a running one tries again.
+/// Why a process is hung up on, or a tool's write fails. A QEMU that is starting then exits, and a running one tries again.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Refusal {
     #[error(transparent)]
@@ -56,12 +73,12 @@ pub(super) enum Refusal {
     UnprovenAge(i32),
     #[error(
         "{newcomer} was refused, because {holder} has the disk; stop that one first. \
-         If both guests are meant to share the disk, run `tandem disk set {name} --shared`"
+         If both are meant to share the disk, run `tandem disk set {name} --shared`"
     )]
     InUse { name: String, newcomer: Guest, holder: Guest },
     #[error(
         "{newcomer} was refused, because {holder} has the disk, and has yet to reconnect after a restart; stop that one first. \
-         If it has unplugged the disk, run `tandem disk detach {name} --force` and attach the disk again"
+         If it has closed or unplugged the disk, run `tandem disk detach {name} --force` and attach the disk again"
     )]
     Reserved { name: String, newcomer: Guest, holder: Guest },
     #[error(
@@ -170,7 +187,7 @@ impl Frontends {
         Ok(())
     }
 
-    /// Refuses a QEMU while another has the attachment, unless the disk is shared.
+    /// Refuses a guest or a writer while another has the attachment, unless the disk is shared.
     pub(super) fn require_sole_guest(
         &mut self,
         disk: DiskId,
@@ -180,29 +197,33 @@ impl Frontends {
         if export.is_shared {
             return Ok(());
         }
-        // The relay may have yet to report that a VMM has hung up.
-        let has_hung_up =
-            |it: &Client| it.relayed.as_ref().is_some_and(|vmm| process::has_hung_up(&**vmm));
         let hidden = self
             .present_clients(disk)
-            .filter(|it| !has_hung_up(it))
-            .filter_map(Client::hidden_guest);
-        if let Some(holder) = { hidden }.find(|it| !newcomer.is_same_vmm(*it)) {
+            .filter_map(|it| it.hidden_guest().filter(|_| !it.has_hung_up()));
+        if let Some(holder) = { hidden }.find(|it| !newcomer.is_part_of(*it)) {
             return Err(Refusal::InUse { name: export.name.clone(), newcomer, holder });
         }
-        if let Some(qemu) = self.qemus(disk).find(|it| !it.process.is_dying()) {
+        let is_rival = |it: &Qemu| {
+            let is_itself =
+                matches!(newcomer, Guest::Tool(_)) && newcomer.shares_process(Guest::Known(*it));
+            !is_itself && !it.process.is_dying()
+        };
+        if let Some(qemu) = self.qemus(disk).find(is_rival) {
             let (name, holder) = (export.name.clone(), Guest::Known(qemu));
             return Err(match self.present_clients(disk).any(|it| it.qemu == Some(qemu)) {
                 true => Refusal::InUse { name, newcomer, holder },
                 false => Refusal::Reserved { name, newcomer, holder },
             });
         }
-        // A killed QEMU closes its sockets last, and what is left in its rings must not be served now.
-        let dying = self
-            .present_clients(disk)
-            .filter(|it| it.qemu.is_some() || it.hidden_guest().is_some() && has_hung_up(it));
-        for key in Vec::from_iter(dying.map(|it| it.session.key)) {
-            self.evict(key, &Hangup::Io(io::Error::other("its QEMU has been killed")));
+        self.require_sole_writer(disk, newcomer)?;
+        // What is left in the rings and sockets of those that have gone must not be served now. A killed
+        // QEMU closes its sockets last.
+        let gone = self.present_clients(disk).filter(|it| match it.qemu {
+            Some(qemu) => qemu.process.is_dying(),
+            None => (it.has_written || it.hidden_guest().is_some()) && it.has_hung_up(),
+        });
+        for key in Vec::from_iter(gone.map(|it| it.session.key)) {
+            self.evict(key, &Hangup::Left);
         }
         Ok(())
     }

@@ -59,7 +59,8 @@ impl Frontends {
             return;
         }
         let verdict = self.require_sole_guest(disk, newcomer);
-        let client = self.client(key).expect("only a killed QEMU gives way");
+        // It has given way itself, if it has replaced a writer's connection and hung up already.
+        let Some(client) = self.client(key) else { return };
         match verdict {
             Ok(()) => client.behind = kind,
             // It may be a backup. A QEMU that wants to write gives up on a read-only export.

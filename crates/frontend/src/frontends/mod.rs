@@ -13,6 +13,7 @@ mod hidden_guests;
 mod lobby;
 mod lookout;
 mod run_queue;
+mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsRawFd;
@@ -42,7 +43,7 @@ use crate::closer::Guarded;
 use crate::connection::{Connection, Hangup, Intake, Session, Unanswered};
 use crate::directory::SocketDirectory;
 use crate::listener::Protocol;
-use crate::process::Process;
+use crate::process::{self, Process};
 use crate::qemu::{Program, Qemu};
 
 /// A poll stops after the connection that brings it to this many requests. Answers can then leave
@@ -106,6 +107,8 @@ struct Client {
     relayed: Option<Guarded<UnixStream>>,
     /// It has given way to another connection, and the relay has yet to hang up.
     is_evicted: bool,
+    /// It has the [right to write](writers), and has used it. So has one that replaces such a connection.
+    has_written: bool,
 }
 
 impl Client {
@@ -121,6 +124,15 @@ impl Client {
             is_awaited,
             relayed,
             is_evicted,
+            has_written: false,
+        }
+    }
+
+    /// Whether the client has closed its socket, even if the event or the relay has yet to say so.
+    fn has_hung_up(&self) -> bool {
+        match &self.relayed {
+            Some(vmm) => process::has_hung_up(&**vmm),
+            None => self.connection.is_closed(),
         }
     }
 
@@ -233,6 +245,7 @@ impl Frontends {
             self.stirred |= self.accept(key);
             return;
         };
+        let (first, has_written) = (requests.len(), client.has_written);
         let (unanswered, jobs) = (&mut self.unanswered, &mut self.jobs);
         let (has_device_changed, may_have_other_rings, speaks_like_qemu) = Default::default();
         let mut intake = Intake {
@@ -251,6 +264,9 @@ impl Frontends {
         let Intake { has_device_changed, speaks_like_qemu, sets_a_ring_up, .. } = intake;
         if has_device_changed {
             self.device_changed(key);
+        }
+        if !has_written {
+            self.judge_writes(key, requests, first);
         }
         self.conclude(key, outcome);
         if speaks_like_qemu || sets_a_ring_up {

@@ -310,6 +310,10 @@ impl Connection for Server {
         let _ = self.socket.shutdown(Shutdown::Both);
     }
 
+    fn is_closed(&self) -> bool {
+        crate::process::is_closed(&*self.socket)
+    }
+
     fn is_established(&self) -> bool {
         !matches!(self.expect, Expect::Option(_))
     }

@@ -64,6 +64,8 @@ pub struct Attendance {
     pub vhost_clients: BTreeSet<Process>,
     /// The vhost-user clients whose rings may hold writes that have begun.
     pub may_repeat_writes: BTreeSet<Process>,
+    /// The clients that have the right to write, and have used it.
+    pub writers: BTreeSet<Process>,
     /// The clients that run guests.
     qemus: BTreeSet<Qemu>,
 }
@@ -308,6 +310,7 @@ impl Record {
         copy.attendance.nbd_clients.retain(is_qemu);
         copy.attendance.vhost_clients.retain(is_qemu);
         copy.attendance.may_repeat_writes.clear();
+        copy.attendance.writers.clear();
         Ok(serde_json::to_vec(&copy)?)
     }
 

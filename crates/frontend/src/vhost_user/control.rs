@@ -92,6 +92,10 @@ impl Control {
         }
     }
 
+    pub fn is_closed(&self) -> bool {
+        crate::process::is_closed(&self.socket)
+    }
+
     pub fn dismiss(&self) {
         relay::dismiss(&self.socket);
     }

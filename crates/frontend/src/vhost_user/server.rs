@@ -134,6 +134,10 @@ impl Connection for Server {
         self.device.watch_rings()
     }
 
+    fn is_closed(&self) -> bool {
+        self.control.is_closed()
+    }
+
     fn is_established(&self) -> bool {
         !self.device.slots.is_empty()
     }

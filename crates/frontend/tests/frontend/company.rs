@@ -5,11 +5,11 @@ use std::process::{Child, Command, Stdio};
 
 use bytes::Bytes;
 use tandem_frontend::SocketStore;
-use tandem_protocol::{GuestOp, ReadData};
+use tandem_protocol::{Export, GuestOp, ReadData};
 use tempfile::tempdir;
 use virtio_bindings::virtio_blk::{VIRTIO_BLK_T_IN as IN, VIRTIO_BLK_T_OUT as OUT};
 
-use crate::memory_host::{MemoryHost, relays_in, wait_until};
+use crate::memory_host::{MemoryHost, export, relays_in, wait_until};
 use crate::raw_nbd::{READ, RawNbd, header};
 use crate::raw_vhost::{DATA, Guest, WRITABLE};
 
@@ -117,7 +117,7 @@ fn after_a_restart_another_process_reads_only_once_the_guest_has_repeated_its_wr
 
     let host = MemoryHost::start_empty(dir.path(), SocketStore::default());
     host.stall(Some("a"));
-    host.export("a", 1);
+    host.export_disk(Export { is_shared: true, ..export("a", 1) });
     let tool = read_and_write(&host);
     let count = |is_meant: fn(&GuestOp) -> bool| {
         host.with(move |state| state.waiting.iter().filter(|it| is_meant(&it.op)).count())

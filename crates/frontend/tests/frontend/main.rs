@@ -17,3 +17,4 @@ mod sockets;
 mod systemd;
 mod vhost_relay;
 mod vhost_user;
+mod writers;

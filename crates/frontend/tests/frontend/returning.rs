@@ -14,40 +14,56 @@ use tempfile::tempdir;
 use crate::memory_host::{MemoryHost, export, wait_until};
 
 /// A `qemu-io` that the host takes for a QEMU. It ends with its input.
-struct Guest {
+pub struct Guest {
     child: Child,
-    qemu: Qemu,
 }
 
 impl Guest {
-    fn start() -> Self {
-        let mut command = Command::new("qemu-io");
-        let mut child =
-            command.arg0("qemu").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-        until_prompt(&mut child);
-        let stat = std::fs::read_to_string(format!("/proc/{}/stat", child.id())).unwrap();
-        let started: u64 = stat.split(' ').nth(21).unwrap().parse().unwrap();
-        let process = serde_json::json!({"pid": child.id(), "started": started});
-        Self { child, qemu: Qemu::recognise(serde_json::from_value(process).unwrap()).unwrap() }
+    pub fn start() -> Self {
+        Self::named("qemu")
     }
 
-    fn say(&mut self, line: &str) -> String {
+    /// The host takes this one for the program of that name.
+    pub fn named(program: &str) -> Self {
+        let mut command = Command::new("qemu-io");
+        let mut child =
+            command.arg0(program).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        until_prompt(&mut child);
+        Self { child }
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    fn qemu(&self) -> Qemu {
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", self.pid())).unwrap();
+        let started: u64 = stat.split(' ').nth(21).unwrap().parse().unwrap();
+        let process = serde_json::json!({"pid": self.pid(), "started": started});
+        Qemu::recognise(serde_json::from_value(process).unwrap()).unwrap()
+    }
+
+    pub fn say(&mut self, line: &str) -> String {
         self.child.stdin.as_mut().unwrap().write_all(format!("{line}\n").as_bytes()).unwrap();
         until_prompt(&mut self.child)
     }
 
-    fn open(&mut self, addresses: &Addresses) {
+    pub fn connect(&mut self, addresses: &Addresses) {
         let server = format!("server.type=unix,server.path={}", addresses.nbd_socket.display());
         self.say(&format!("open -o driver=nbd,{server},reconnect-delay=60"));
+    }
+
+    pub fn open(&mut self, addresses: &Addresses) {
+        self.connect(addresses);
         assert!(self.can("write"));
     }
 
-    fn can(&mut self, verb: &str) -> bool {
+    pub fn can(&mut self, verb: &str) -> bool {
         self.say(&format!("{verb} 0 512")).contains("512/512")
     }
 
     fn ask_in(&self, host: &MemoryHost, export: Export) -> Result<(), NotAdmitted> {
-        let qemu = self.qemu;
+        let qemu = self.qemu();
         host.with(move |it| {
             it.frontends.admit_guest(export.disk, export.generation, qemu).map(drop)
         })
@@ -70,7 +86,7 @@ fn until_prompt(child: &mut Child) -> String {
 }
 
 /// Has the host record its clients first, as a daemon does after each poll.
-fn restart(host: MemoryHost, dir: &Path, export: Export) -> MemoryHost {
+pub fn restart(host: MemoryHost, dir: &Path, export: Export) -> MemoryHost {
     host.with(|state| state.frontends.next_client_count());
     drop(host);
     let host = MemoryHost::start_empty(dir, SocketStore::default());

@@ -1,13 +1,13 @@
 //! Guests whose QEMU is not the process that connects to the disk's socket.
 
-use std::io;
+use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::thread;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tandem_cluster::harness::{KillOnDrop, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
 
@@ -37,6 +37,56 @@ fn proxy(server: UnixStream) -> io::Result<UnixStream> {
     Ok(far)
 }
 
+/// Serves `guest` with NBD's old style of handshake, and makes its requests anew at `disk`.
+fn translate(mut guest: UnixStream, mut disk: Client) -> Result<()> {
+    let [magic, size] = [0x4202_8186_1253, disk.size_bytes()].map(u64::to_be_bytes);
+    guest.write_all(&[&b"NBDMAGIC"[..], &magic, &size, &[0, 0, 0, 1], &[0; 124]].concat())?;
+    loop {
+        let mut header = [0; 28];
+        guest.read_exact(&mut header)?;
+        let offset = u64::from_be_bytes(header[16..24].try_into()?);
+        let len = u32::from_be_bytes(header[24..].try_into()?);
+        let answer = match header[7] {
+            0 => disk.read(offset, len),
+            1 => {
+                let mut data = vec![0; len as usize];
+                guest.read_exact(&mut data)?;
+                disk.write(offset, &data).map(|()| Vec::new())
+            }
+            other => bail!("command {other} was not offered"),
+        };
+        let [magic, errno] = [0x6744_6698, 5 * u32::from(answer.is_err())].map(u32::to_be_bytes);
+        guest.write_all(&[&magic, &errno, &header[8..16], &answer.unwrap_or_default()].concat())?;
+    }
+}
+
+/// Nothing tells such a guest from a tool.
+#[test]
+fn a_guest_behind_a_proxy_that_speaks_nbd_itself_never_writes_beside_another() -> Result<()> {
+    Site::run(FrontEnd::Nbd, |site| {
+        let boot_behind_proxy = || {
+            let (near, far) = UnixStream::pair()?;
+            let disk = Client::connect(&site.at_h1.nbd, TIMEOUT)?;
+            thread::spawn(move || translate(near, disk));
+            let mut vm = site.machine("churn").boot_paused_on(far.into())?;
+            vm.resume().map(|()| vm)
+        };
+        let boot_plainly = || site.machine("churn").boot_paused(&site.at_h1);
+        let first = boot_behind_proxy()?;
+        first.expect_work()?;
+        assert!(boot_plainly().is_err(), "a QEMU was served beside it");
+        let proxy = format!("the writer in process {}", std::process::id());
+        site.wait_for_note(&format!("because {proxy} has the disk"))?;
+        first.kill()?;
+
+        let mut plain = wait_for("the disk to be free", boot_plainly)?;
+        boot_behind_proxy()?.expect_io_error()?;
+        site.wait_for_note(&format!("{proxy} was refused, because QEMU process {}", plain.pid()))?;
+        plain.resume()?;
+        plain.expect_work()
+    })
+}
+
 pub fn a_qemu_that_another_process_connects_for_is_one_guest_like_any_other(
     site: &Site,
 ) -> Result<()> {
@@ -57,7 +107,7 @@ pub fn a_qemu_that_another_process_connects_for_is_one_guest_like_any_other(
     assert!(boot_plainly().is_err(), "a QEMU was served beside it");
     site.wait_for_note("because a QEMU behind process")?;
     run_tool(&mut site.reader())?;
-    Client::connect(&site.at_h1.nbd, TIMEOUT)?.write(100 << 20, &[1; 512])?;
+    assert!(run_tool(&mut site.writer()).is_err(), "a tool wrote beside it");
     first.expect_work()?;
     first.kill()?;
 

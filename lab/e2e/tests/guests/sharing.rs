@@ -36,6 +36,12 @@ impl Site {
         tool.args(["-f", "raw", "-c", "read 0 512", &self.at_h1.nbd]).stdout(Stdio::null());
         tool
     }
+
+    pub fn writer(&self) -> Command {
+        let mut tool = Command::new("qemu-io");
+        tool.args(["-f", "raw", "-c", "write 100M 512", &self.at_h1.nbd]).stdout(Stdio::null());
+        tool
+    }
 }
 
 pub fn a_second_qemu_is_refused_at_every_address_unless_the_disk_is_shared(
@@ -49,8 +55,10 @@ pub fn a_second_qemu_is_refused_at_every_address_unless_the_disk_is_shared(
     }
     assert!(site.cluster.status()?["problems"].to_string().contains("--shared"));
     run_tool(&mut site.reader())?;
+    assert!(run_tool(&mut site.writer()).is_err(), "a tool wrote beside the guest");
 
     site.cluster.run(&["disk", "set", DISK, "--shared"])?;
+    run_tool(&mut site.writer())?;
     let second = wait_for("a second QEMU", || site.machine("churn").boot_paused(&site.at_h1))?;
     // Those that have the disk keep it, also through a restart.
     let spec: Value = site.cluster.json(&["disk", "set", DISK, "--shared=false"])?;
@@ -135,7 +143,8 @@ fn a_daemon_that_cannot_see_its_clients_still_serves_one_vhost_user_guest() -> R
         assert!(over_nbd.boot_paused(&site.at_h1).is_err(), "a second was served over NBD");
         run_tool(site.reader().arg("-r"))?;
         assert!(run_tool(&mut site.reader()).is_err(), "a tool that looks like QEMU can write");
-        Client::connect(&site.at_h1.nbd, TIMEOUT)?.write(100 << 20, &[1; 512])?;
+        let mut tool = Client::connect(&site.at_h1.nbd, TIMEOUT)?;
+        assert!(tool.write(100 << 20, &[1; 512]).is_err(), "a tool wrote beside the guest");
         first.expect_work()?;
         first.kill()?;
         site.machine("churn").boot_paused(&site.at_h1).map(drop)
