@@ -58,6 +58,7 @@ impl QemuIo {
 #[test]
 fn forced_out_clients_get_errors_from_a_restarted_daemon_while_the_disk_is_away() -> Result<()> {
     let (cluster, printed) = disk_at_h1()?;
+    cluster.run(&["disk", "set", "vm", "--shared"])?;
     let mut clients = [QemuIo::start(&printed)?, QemuIo::start(&printed.fixed("vm")?)?];
     for client in &mut clients {
         assert!(client.writes()?);

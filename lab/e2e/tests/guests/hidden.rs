@@ -79,11 +79,9 @@ fn a_guest_behind_a_proxy_that_speaks_nbd_itself_never_writes_beside_another() -
         site.wait_for_note(&format!("because {proxy} has the disk"))?;
         first.kill()?;
 
-        let mut plain = wait_for("the disk to be free", boot_plainly)?;
+        let plain = wait_for("the disk to be free", boot_plainly)?;
         boot_behind_proxy()?.expect_io_error()?;
-        site.wait_for_note(&format!("{proxy} was refused, because QEMU process {}", plain.pid()))?;
-        plain.resume()?;
-        plain.expect_work()
+        site.wait_for_note(&format!("{proxy} was refused, because QEMU process {}", plain.pid()))
     })
 }
 

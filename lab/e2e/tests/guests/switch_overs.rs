@@ -1,16 +1,22 @@
 //! An NBD guest writes at its destination although libvirt keeps its source's QEMU, and runs no hook there.
 
 use anyhow::{Result, ensure};
+use serde_json::json;
 use tandem_cluster::harness::{TIMEOUT, wait_for};
 use tandem_guest::Client;
 
 use crate::image::Image;
 use crate::libvirt::*;
+use crate::qmp::Qmp;
 
 #[test]
 fn a_disk_follows_its_guest_during_post_copy() -> Result<()> {
     let cluster = cluster_with_disk()?;
-    let domain = write_domain(&Image::build(cluster.dir())?, NBD_EXAMPLE)?;
+    // libvirt passes no command to a QEMU while that receives a migration, so this has a second monitor.
+    let monitor = "<qemu:arg value='-qmp'/><qemu:arg value='unix:/run/qmp,server=on,wait=off'/>";
+    let example = NBD_EXAMPLE.replace("virtio-blk-pci,", "virtio-blk-pci,id=root,");
+    let example = example.replace("</qemu:commandline>", &format!("{monitor}</qemu:commandline>"));
+    let domain = write_domain(&Image::build(cluster.dir())?, &example)?;
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
     h1.virsh(&format!("create {domain}"))?;
     h1.expect_work()?;
@@ -22,7 +28,12 @@ fn a_disk_follows_its_guest_during_post_copy() -> Result<()> {
         })?;
         wait_for("the guest to run at h2", || expect_state(&h2, "running"))?;
         // The guest's own first write may wait long for its pages.
-        Client::connect(&cluster.migrate(DISK, "h2")?.nbd, TIMEOUT)?.write(100 << 20, &[1; 512])?;
+        let write =
+            json!({"command-line": "qemu-io -d root/virtio-backend \"write -P 1 100M 512\""});
+        let mut qmp = Qmp::connect(&cluster.dir().join("h2/run/qmp"), || Ok(()))?;
+        qmp.call("human-monitor-command", write)?;
+        let mut reader = Client::connect(&cluster.migrate(DISK, "h2")?.nbd, TIMEOUT)?;
+        ensure!(reader.read(100 << 20, 512)? == [1; 512], "the write has failed");
         expect_state(&h1, "paused (post-copy)")
     };
     std::thread::scope(|scope| {

@@ -123,12 +123,12 @@ fn saved_memory_follows_its_disk_but_outlasts_neither_its_restore_nor_a_tools_wr
         let address = cluster.attach(DISK, "h1")?;
         h1.virsh("start example")?;
         h1.expect_work()?;
-        // A restart leaves the guest its ticket, and so does a tool that writes beside it.
+        // A restart leaves the guest its ticket, and so does a tool that tries to write beside it.
         h1.virsh("suspend example")?;
         cluster.kill("h1")?;
         cluster.start("h1")?;
         cluster.attach(DISK, "h1")?;
-        write_at(&address)?;
+        ensure!(write_at(&address).is_err(), "a tool wrote beside the guest");
         h1.virsh("resume example")?;
         h1.expect_work()?;
 

@@ -33,6 +33,8 @@ fn fill_and_trim(
 ) -> Result<()> {
     let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("256M").up()?;
     cluster.run(&["disk", "add", DISK, "--size", "128M", "--volume", uri])?;
+    // The guest waits for a write of this test's.
+    cluster.run(&["disk", "set", DISK, "--shared"])?;
     let (image, attachment) = (Image::build(cluster.dir())?, cluster.attach(DISK, "h1")?);
     let vm = Machine { image: &image, front_end, job: "trim" }.boot(&attachment)?;
     let measure_at = |progress| {
