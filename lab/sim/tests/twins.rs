@@ -89,3 +89,27 @@ fn a_displaced_daemon_does_not_take_its_twins_opening_for_its_own() -> Verdict {
     assert!(twins_that_served > 0);
     Ok(())
 }
+
+#[test]
+fn a_twin_confirms_no_detach_while_the_first_daemon_still_serves() -> Verdict {
+    let mut detaches = 0;
+    for seed in 0..16 {
+        let mut world = World::new(Layout::plain(3), seed);
+        let disk = world.disks()[0];
+        world.attach(HOST, disk)?;
+        world.write(HOST, disk, 0..8)?;
+        let old = world.connect(HOST, disk).unwrap();
+        world.inject(Fault::UnguardedTwin(HOST));
+        world.inject_for(Fault::ArrayStalls(HOST), secs(2));
+        world.run_for(ms(seed))?;
+        let detach = world.command(HOST, Command::EndAttachment { disk, force: true }).unwrap();
+        world.run_until(secs(60), |world| Ok(world.result(detach).is_some()))?;
+        if matches!(world.result(detach), Some(Ok(_))) {
+            detaches += 1;
+            let write = world.ask(old, Ask::Write(0..8));
+            assert!(!world.succeeds(write, secs(20))?, "seed {seed}");
+        }
+    }
+    assert!(detaches > 0);
+    Ok(())
+}
