@@ -146,7 +146,7 @@ impl WritePath<'_> {
     /// Admits one write, or one part of it, unless all must wait. Returns the bytes that it logged.
     fn admit_next(&mut self) -> Option<u64> {
         let key = self.state.admission.next(self.large_may_go());
-        let key = key.filter(|_| self.owner.takes_writes())?;
+        let key = key.filter(|_| self.owner.takes_writes() && !self.owner.is_lost.get())?;
         match self.route() {
             Route::Log => Some(self.admit_to_log(key)),
             Route::Through(priority) => {
