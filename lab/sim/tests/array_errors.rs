@@ -15,8 +15,8 @@ const HEIR: Node = Node(1);
 const UNREADABLE: Fault = Fault::UnreadableSectors(DISK);
 const UNWRITABLE: Fault = Fault::UnwritableSectors(DISK);
 const BAD_JOURNAL: Fault = Fault::UnreadableJournal(DISK);
-/// Each format, and the sectors that it takes for a frame of one invalidation record. Format 2 packs it.
-const FRAMES: [(u16, u64); 2] = [(1, 2), (2, 1)];
+/// Whether a frame's one record has data, and the sectors that the frame takes. Any other record is packed.
+const FRAMES: [(bool, u64); 2] = [(true, 3), (false, 1)];
 
 fn attached(adjust: impl FnOnce(&mut Layout)) -> Verdict<World> {
     attached_with_seed(1, adjust)
@@ -428,18 +428,15 @@ fn they_do_so_while_their_disk_is_being_slowed_too() -> Verdict {
     refused_writes_go_to_the_log(world)
 }
 
-/// The owner is alone for one write, whose invalidation record is the journal's only frame, and
-/// then dies.
-fn owner_dies_after_one_frame((format, frame_sectors): (u16, u64)) -> Verdict<World> {
-    let mut world = attached(|layout| {
-        layout.format = format;
-        never_sweep_unasked(layout);
-    })?;
+/// The owner is alone for one write, and then dies. The journal's only frame has that write if it was late at
+/// the mirror, and otherwise its invalidation record.
+fn owner_dies_after_one_frame((has_data, frame_sectors): (bool, u64)) -> Verdict<World> {
+    let mut world = attached(never_sweep_unasked)?;
     world.write(OWNER, DISK, 0..8)?;
     world.inject(Fault::Isolated(OWNER));
     world.inject(Fault::RegistryCut(OWNER));
-    world.run_for(ms(1500))?;
-    world.write(OWNER, DISK, 0..8)?;
+    world.run_for(ms(if has_data { 0 } else { 1500 }))?;
+    world.write(OWNER, DISK, 0..if has_data { 1 } else { 8 })?;
     assert_eq!(counters(&mut world)?.journal_bytes, frame_sectors * SECTOR_BYTES);
     world.inject(Fault::Destroyed(OWNER));
     Ok(world)
@@ -924,6 +921,23 @@ fn an_idle_disk_notices_that_the_array_is_gone_and_that_it_is_back() -> Verdict 
         assert_eq!(causes, [Cause::ArrayUnreachable]);
         world.run_for(secs(120))?;
         assert!(report(&mut world)?.slow.is_empty());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_takeover_reads_the_journal_in_long_steps_again_once_its_bad_sectors_have_healed() -> Verdict {
+    let attach = Command::Attach { disk: DISK, force: true, accept_loss: false };
+    for wait in (500..4000).step_by(100) {
+        let mut world = owner_dies_after_one_frame(FRAMES[0])?;
+        world.speeds_mut().array = ms(100);
+        world.spoil_sector(DISK, DISK_SECTORS + 1, BAD_JOURNAL);
+        let id = world.command(HEIR, attach.clone()).expect("it runs");
+        world.run_for(ms(wait))?;
+        world.lift(BAD_JOURNAL);
+        let is_done = world.run_until(secs(15), |it| Ok(it.result(id).is_some()))?;
+        assert!(is_done, "the sector healed after {wait} ms");
+        world.read_back(HEIR, DISK)?;
     }
     Ok(())
 }

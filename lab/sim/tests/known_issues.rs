@@ -3,7 +3,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::{Action, Command, DiskState, Policy, RegistryOp, Unproved};
-use tandem_sim::{Ask, Defect, Fault, Layout, Node, Promise, Trap, Verdict, World, ms, play, secs};
+use tandem_sim::{Ask, Defect, Fault, Layout, Node, Trap, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -129,17 +129,4 @@ fn still_open_a_snapshot_of_a_later_era_costs_a_guest_its_disk() -> Verdict {
     assert!(!world.succeeds(write, secs(5))? && world.answer(write).is_some(), "the bug is fixed");
     world.attach(OWNER, DISK)?;
     world.read_back(OWNER, DISK)
-}
-
-/// Any change to the protocol's timing makes a seed another story, so a pass does not prove a fix.
-#[test]
-fn still_open_four_seeds_break_a_promise() {
-    for (seed, promise) in [
-        (920210241, Promise::OneOwner),
-        (920233356, Promise::OneOwner),
-        (920241753, Promise::Drain),
-        (920310516, Promise::Drain),
-    ] {
-        assert_eq!(play(seed).1.map_err(|it| it.promise), Err(promise), "seed {seed}");
-    }
 }

@@ -31,7 +31,7 @@ struct Rights {
     /// The newest that a guest or the operator has seen being served.
     served: Generation,
     /// The newest that the operator has been told is detached.
-    detached: Generation,
+    detached: Option<Attachment>,
 }
 
 impl Ownership {
@@ -71,9 +71,11 @@ impl Ownership {
     }
 
     /// The operator has been told that an attachment is over, so no later request of its guest may succeed.
-    pub fn detached(&mut self, disk: DiskId, generation: Generation) {
-        let rights = self.disks.entry(disk).or_default();
-        rights.detached = rights.detached.max(generation);
+    pub fn detached(&mut self, disk: DiskId, right: Attachment) {
+        let Rights { detached, .. } = self.disks.entry(disk).or_default();
+        if detached.is_none_or(|it| it.generation <= right.generation) {
+            *detached = Some(right);
+        }
     }
 
     pub fn was_served(&self, disk: DiskId, generation: Generation) -> bool {
@@ -81,8 +83,12 @@ impl Ownership {
     }
 
     pub(super) fn is_superseded(&self, connection: Connection) -> bool {
-        let Connection { disk, generation, .. } = connection;
-        self.disks.get(&disk).is_some_and(|it| generation < it.served || generation <= it.detached)
+        let Connection { disk, generation, process, .. } = connection;
+        let right = Attachment { host: process.node.id(), generation };
+        // A restored registry can give one generation to two hosts.
+        let has_ended = |it: Attachment| generation < it.generation || it == right;
+        let rights = self.disks.get(&disk);
+        rights.is_some_and(|it| generation < it.served || it.detached.is_some_and(has_ended))
     }
 
     /// A stale connection gets only errors, and a live one gets none.
