@@ -61,7 +61,7 @@ fixtures: run-deps ## Freeze this build's messages, entries and flash; only for 
 deb: binaries ## Build the two Debian packages into target/debian
 	@packaging/build-deb $(TANDEM) $(LAB) target/debian
 
-upgrades: deps ## Upgrade a dirty cluster from 0.3.0 and one from 0.4.0 under load, go back, and commit
+upgrades: deps ## Upgrade a dirty cluster from 0.5.0 under load, go back, and commit
 	@scripts/test-upgrades
 
 packages: deps deb ## Install, upgrade, roll back and purge the packages on systemd containers, under running guests; needs root

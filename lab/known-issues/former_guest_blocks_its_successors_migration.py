@@ -1,6 +1,6 @@
 """A data disk is failed over while its guest's daemon is down. That guest closes it before the daemon
 is back, and runs on. `disk migrate --from`, which OpenStack always uses, is then refused for the
-disk's new guest until the first one is shut down. In 0.4.0 it works.
+disk's new guest until the first one is shut down.
 
 Promise: B6, and step 1 of 0.4.0's "Live migration" in front-ends.md.
 
@@ -12,7 +12,6 @@ The daemon cannot see such a close. `disk attach --unplugged-on` lifts the refus
 """
 # needs: seconds=200 cores=1 gib=1
 
-import os
 import time
 
 from cluster import Cluster, CommandError
@@ -46,6 +45,4 @@ def is_refused(how):
 
 ways = "attach", "detach", "fail-over"
 bad = [it for it in ways if is_refused(it)]
-os.environ["TANDEM"] = os.environ["TANDEM_BINARY"] = os.environ["TANDEM_0_4"]
-assert not any(map(is_refused, bad))
 finish(bad, f"a guest that had closed the disk kept its successor from migrating, after: {bad}")

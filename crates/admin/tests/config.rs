@@ -107,12 +107,10 @@ fn a_machine_that_was_another_host_passes_over_that_ones_revoked_key() {
 }
 
 #[test]
-fn a_removed_switch_is_refused_by_name_unless_it_is_off() {
+fn a_removed_switch_is_refused_by_name() {
     for key in ["timed_read_lease", "skip_map"] {
-        let with = |value| load(&format!("{GOOD}[tuning]\n{key} = {value}\nstandbys = 2"));
-        assert_eq!(with(false).unwrap().tuning.standbys, 2);
-        let refusal = with(true).unwrap_err().to_string();
-        assert!(refusal.contains(&format!("tuning.{key} has been removed")), "{refusal}");
+        let refusal = load(&format!("{GOOD}[tuning]\n{key} = false")).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("unknown field `{key}`")), "{refusal}");
     }
 }
 

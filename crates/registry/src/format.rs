@@ -3,12 +3,12 @@
 //! Raising it is conditional on every host's record, and a host's joining is conditional on the
 //! format. So whichever of an operator and an older daemon comes second is refused.
 
-use etcd_client::{KeyValue, Txn, TxnOp};
-use tandem_protocol::{FIRST_FORMAT, Revision};
+use etcd_client::{Compare, CompareOp, KeyValue, Txn, TxnOp};
+use tandem_protocol::{FIRST_FORMAT, FORMATS, Revision};
 
 use crate::disks::unchanged;
 use crate::keys::{decode, encode};
-use crate::{Fleet, Registry, Result};
+use crate::{Error, Fleet, Registry, Result};
 
 /// The cluster's format and its hosts, as they were together.
 #[derive(Clone, Debug)]
@@ -31,6 +31,12 @@ impl Registry {
         format_in(self.read(self.keys().format(), None).await?.kvs().first())
     }
 
+    /// Fails if the cluster's format is too old for this release to change anything.
+    pub async fn check_format(&self) -> Result<()> {
+        let format = self.format().await?;
+        if format < FORMATS.oldest { Err(Error::OldFormat(format)) } else { Ok(()) }
+    }
+
     /// Reports the cluster's format on each new connection and after each change, for as long as
     /// this is polled.
     pub async fn follow_format(&self, report: impl Fn(u16)) {
@@ -51,12 +57,14 @@ impl Registry {
         })
     }
 
-    /// Sets the format, unless it or any host's record has changed since `seen`. Returns whether it did.
+    /// Sets the format, unless it has changed since `seen`, or any host has joined or changed its record. Returns whether it did.
     pub async fn raise_format(&self, to: u16, seen: &FormatSurvey) -> Result<bool> {
         let (key, era) = (self.keys().format(), self.cluster().await?.era()?);
-        let no_record_is_newer = self.has_no_record_newer_than(seen.fleet_read_at);
+        let is_fleet_as_seen =
+            Compare::mod_revision(self.keys().fleet(), CompareOp::Less, seen.fleet_read_at + 1)
+                .with_prefix();
         let raise = Txn::new()
-            .when([unchanged(&key, seen.format_revision), no_record_is_newer, self.is_open_in(era)])
+            .when([unchanged(&key, seen.format_revision), is_fleet_as_seen, self.is_open_in(era)])
             .and_then([TxnOp::put(key, encode(&to), None)]);
         Ok(self.transact(raise).await?.succeeded())
     }

@@ -143,10 +143,10 @@ impl Registry {
     ///
     /// It waits for etcd however long that takes, and for an earlier run's lease to lapse. It
     /// refuses, having changed nothing, if that lease is being renewed, if the flash was retired, if
-    /// the cluster has a format that the host's release lacks, or if its flash has another sector size.
+    /// the cluster has a later format than the host's release, or if its flash has another sector size.
     pub async fn join(&self, host: HostId, fresh: &HostRecord, run: &Run) -> Result<u16> {
         let mut bound = ExpiryBound::default();
-        let mut has_waited = false;
+        let (mut has_waited, mut has_warned) = (false, false);
         loop {
             match self.try_to_join(host, fresh, run).await {
                 Ok(Attempt::Joined { format }) => return Ok(format),
@@ -161,6 +161,12 @@ impl Registry {
                 }
                 Err(Error::Unavailable(_)) => {}
                 Err(Error::Full) => sleep(REFUSED_PAUSE).await,
+                // A recovery may have to put the format back, and needs this host's ledger for that.
+                Err(error @ Error::OldFormat(_)) => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!("{error}");
+                    }
+                }
                 Err(refusal) => return Err(refusal),
             }
             sleep(RETRY_PAUSE).await;
@@ -193,7 +199,10 @@ impl Registry {
         let cluster = format_in(format.as_ref())?;
         let formats = fresh.release.as_ref().map(|release| release.formats);
         if let Some(ours) = formats.filter(|ours| !ours.contains(cluster)) {
-            return Err(Error::OtherFormat { cluster, ours });
+            return Err(match cluster < ours.oldest {
+                true => Error::OldFormat(cluster),
+                false => Error::OtherFormat { cluster, ours },
+            });
         }
         let sets_sector_size = self.check_sector_size(host, fresh).await?;
         // Version 0.2.0 leaves this key empty, so its lease is always waited out.

@@ -69,6 +69,12 @@ pub enum Error {
     )]
     OtherFormat { cluster: u16, ours: Versions },
     #[error(
+        "the cluster uses format {0}, which is too old for this release: stop every host's daemon, \
+         install this release on each, and run `tandem upgrade commit --offline`. If etcd has been \
+         restored, run `tandem recover` instead"
+    )]
+    OldFormat(u16),
+    #[error(
         "this host's flash_sector_size is {ours}, but the cluster's is {theirs}, as on {other}, so \
          they could not mirror for each other: set it to {theirs}, erase this host's flash, and \
          start again"

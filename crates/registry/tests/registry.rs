@@ -44,7 +44,8 @@ fn record(flash: u64) -> HostRecord {
         flash_sector_size: Some(512),
         peer,
         admin,
-        release: Some(Release::this()),
+        // An etcd that no host has founded a cluster in names no format.
+        release: Some(Release { formats: Versions { oldest: 1, ..FORMATS }, ..Release::this() }),
         evacuating: false,
         retired: vec![],
         retired_at: None,
@@ -889,11 +890,7 @@ async fn a_search_by_label_finds_the_disks_and_tombstones_that_the_previous_rele
     add_and_remove(2, "old").await;
     let all = etcd_client::DeleteOptions::new().with_prefix();
     assert_eq!(raw.delete("/test/index/", Some(all)).await.unwrap().deleted(), 7);
-    raw.put("/test/format", "1", None).await.unwrap();
     assert_eq!(search(Label::Volume(Some(&lun))).await, [2]);
-    assert_eq!(raw.get("/test/index/complete", None).await.unwrap().count(), 0);
-
-    raw.put("/test/format", "2", None).await.unwrap();
     assert_eq!(search(Label::Name("d1")).await, [1]);
     // Only a search that still read every entry would stumble over this one.
     raw.put("/test/disks/00000000000000ff", "?", None).await.unwrap();
@@ -932,7 +929,7 @@ async fn a_large_fleet_refuses_another_sector_size_and_hears_only_of_the_host_th
 }
 
 #[tokio::test]
-async fn tombstones_leave_the_listing_once_the_upgrade_is_committed_and_are_still_found() {
+async fn tombstones_leave_the_listing_and_are_still_found() {
     let etcd = Etcd::start(1);
     let registry = etcd.registry();
     let raw = etcd_client::Client::connect([etcd.address(0)], None).await.unwrap();
@@ -942,11 +939,9 @@ async fn tombstones_leave_the_listing_once_the_upgrade_is_committed_and_are_stil
         let all = etcd_client::GetOptions::new().with_prefix();
         raw.clone().get("/test/disks/", Some(all)).await.unwrap().count()
     };
-    assert_eq!(listed_after_removing(1).await, 1);
-    raw.clone().put("/test/format", "1", None).await.unwrap();
-    assert_eq!(listed_after_removing(2).await, 2);
-    raw.clone().put("/test/format", "2", None).await.unwrap();
-    assert_eq!(listed_after_removing(3).await, 1);
+    for id in 1..=3 {
+        assert_eq!(listed_after_removing(id).await, 1);
+    }
 
     let is_tombstone = |it: &Stored| it.entry.as_ref().is_some_and(|it| it.removed);
     assert!(is_tombstone(&answered(async || registry.get(DiskId(1)).await).await));

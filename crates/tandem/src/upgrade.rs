@@ -16,7 +16,11 @@ pub enum Command {
     /// Show which release each host runs, and whether hosts can still go back
     Status,
     /// Let hosts use the newest format. After this, none can go back to a release that lacks it
-    Commit,
+    Commit {
+        /// Commit while every daemon is stopped, whichever releases they last ran. A cluster of 0.3.0 or 0.4.0 needs this
+        #[arg(long)]
+        offline: bool,
+    },
     /// Print the oldest and the newest format that this program reads, for its package
     #[command(hide = true)]
     Formats,
@@ -25,7 +29,10 @@ pub enum Command {
 pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
     let view = match command {
         Command::Status => look(global, async |it| it.upgrade_status().await)?,
-        Command::Commit => act(global, CHANGE_LIMIT, async |it| it.commit_upgrade().await)?,
+        Command::Commit { offline } => act(global, CHANGE_LIMIT, async |it| match offline {
+            true => it.commit_upgrade_offline().await,
+            false => it.commit_upgrade().await,
+        })?,
         Command::Formats => {
             return global.print(&FORMATS, |it| format!("{} {}", it.oldest, it.newest));
         }
@@ -44,6 +51,15 @@ fn describe(view: &UpgradeView) -> String {
     let table = align([headings].into_iter().chain(view.releases.iter().map(row)));
     let UpgradeView { format, readable_by_all: next, .. } = view;
     let advice = match view.laggards() {
+        _ if *format < FORMATS.oldest => {
+            "This release needs `tandem upgrade commit --offline`, with every daemon stopped."
+                .into()
+        }
+        _ if next < format => {
+            let behind = view.releases.iter().filter(|it| it.newest_format() < *format);
+            let behind = Vec::from_iter(behind.flat_map(|it| it.hosts.iter().copied()));
+            format!("Still to be started on a release that has it: {}.", some_of(&behind))
+        }
         laggards if !laggards.is_empty() => {
             format!("Still to be upgraded: {}.", some_of(&laggards))
         }

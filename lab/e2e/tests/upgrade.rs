@@ -1,5 +1,5 @@
-//! Running beside each earlier release, going back to it, and committing. `make upgrades`, which is a part of
-//! `make test`, builds those releases and runs the tests that need them.
+//! Running beside the last release, going back to it, and committing. `make upgrades`, which is a part of
+//! `make test`, builds that release and runs the tests that need it.
 
 mod busy_guests;
 
@@ -9,52 +9,16 @@ use anyhow::{Context, Result, ensure};
 use busy_guests::{HOSTS, tandem, under_load};
 use serde_json::Value;
 use tandem_admin::config::FLASH_IN_MEMORY;
-use tandem_cluster::harness::{Cluster, DiskView, San, TIMEOUT, wait_for, wait_until};
+use tandem_cluster::harness::{Cluster, DiskView, TIMEOUT, wait_for, wait_until};
 use tandem_guest::Client;
 use tandem_protocol::FORMATS;
 
 const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
 
-struct Release {
-    /// The variable that has the path of its `tandem`.
-    variable: &'static str,
-    /// The format that its clusters begin in.
-    format: u32,
+/// The `tandem` of 0.5.0.
+fn last_release() -> Result<PathBuf> {
+    Ok(std::env::var_os("PREVIOUS_TANDEM").context("run this with `make upgrades`")?.into())
 }
-
-const RELEASE_0_3: Release = Release { variable: "PREVIOUS_TANDEM", format: 1 };
-const RELEASE_0_4: Release = Release { variable: "TANDEM_0_4", format: 2 };
-
-impl Release {
-    fn program(&self) -> Result<PathBuf> {
-        Ok(std::env::var_os(self.variable).context("run this with `make upgrades`")?.into())
-    }
-}
-
-/// Makes a test of each function for each release.
-macro_rules! from_each_release {
-    ($($story:ident),*) => {$(
-        mod $story {
-            #[test]
-            #[ignore = "this is `make upgrades`"]
-            fn from_0_3() -> anyhow::Result<()> {
-                super::$story(&super::RELEASE_0_3)
-            }
-
-            #[test]
-            #[ignore = "this is `make upgrades`"]
-            fn from_0_4() -> anyhow::Result<()> {
-                super::$story(&super::RELEASE_0_4)
-            }
-        }
-    )*};
-}
-
-from_each_release!(
-    a_dirty_cluster_upgrades_under_load_and_can_go_back_until_the_commit,
-    a_cluster_of_the_last_release_gains_second_drives_with_its_dirty_data_in_place,
-    blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade
-);
 
 fn format(cluster: &Cluster) -> Result<Value> {
     let view: Value = tandem(cluster, &["--json", "upgrade", "status"])?.parse()?;
@@ -69,22 +33,18 @@ fn lose_etcd(cluster: &Cluster) -> Result<()> {
 
 /// Waits until `status` has no problem but latency, which depends on the machine.
 fn wait_until_sound(cluster: &Cluster) -> Result<()> {
-    wait_for("a sound cluster", || {
-        // The cluster's own command may be an earlier release's, which lacks that option.
-        let ignoring_slowness = |_| tandem(cluster, &["status", "--check", "--ignore-slowness"]);
-        cluster.run(&["status", "--check"]).or_else(ignoring_slowness)
-    })
-    .map(drop)
+    wait_for("a sound cluster", || cluster.run(&["status", "--check", "--ignore-slowness"]))
+        .map(drop)
 }
 
 fn start(tandem: &Path) -> Result<Cluster> {
     Cluster::builder(tandem).flash_size("128M").array_iops(600).up()
 }
 
-fn a_dirty_cluster_upgrades_under_load_and_can_go_back_until_the_commit(
-    from: &Release,
-) -> Result<()> {
-    let (old, new) = (&*from.program()?, Path::new(TANDEM));
+#[test]
+#[ignore = "this is `make upgrades`"]
+fn a_dirty_cluster_upgrades_under_load_and_can_go_back_until_the_commit() -> Result<()> {
+    let (old, new) = (&*last_release()?, Path::new(TANDEM));
     let cluster = start(old)?;
     under_load(&cluster, |progress| {
         let roll = |tandem: &Path, end: fn(&Cluster, &str) -> Result<()>| {
@@ -98,7 +58,7 @@ fn a_dirty_cluster_upgrades_under_load_and_can_go_back_until_the_commit(
             })
         };
         ensure!(
-            tandem(&cluster, &["upgrade", "commit"]).is_ok() && format(&cluster)? == from.format
+            tandem(&cluster, &["upgrade", "commit"]).is_ok() && format(&cluster)? == FORMATS.oldest
         );
         for (tandem, end) in [
             (new, Cluster::stop as fn(&_, &_) -> _),
@@ -121,10 +81,10 @@ fn a_dirty_cluster_upgrades_under_load_and_can_go_back_until_the_commit(
     })
 }
 
-fn a_cluster_of_the_last_release_gains_second_drives_with_its_dirty_data_in_place(
-    from: &Release,
-) -> Result<()> {
-    let (old, new) = (&*from.program()?, Path::new(TANDEM));
+#[test]
+#[ignore = "this is `make upgrades`"]
+fn a_cluster_of_the_last_release_gains_second_drives_with_its_dirty_data_in_place() -> Result<()> {
+    let (old, new) = (&*last_release()?, Path::new(TANDEM));
     let cluster = Cluster::builder(old).flash_size("128M").set("hold", "1h").up()?;
     cluster.create_disk("idle", "8M")?;
     let uri = cluster.attach("idle", "h1")?.nbd;
@@ -150,10 +110,10 @@ fn a_cluster_of_the_last_release_gains_second_drives_with_its_dirty_data_in_plac
     Ok(())
 }
 
-fn blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade(
-    from: &Release,
-) -> Result<()> {
-    let (old, new) = (&*from.program()?, Path::new(TANDEM));
+#[test]
+#[ignore = "this is `make upgrades`"]
+fn blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade() -> Result<()> {
+    let (old, new) = (&*last_release()?, Path::new(TANDEM));
     let cluster = Cluster::builder(old).flash_size("32M").set("hold", "1h").up()?;
     cluster.create_disk("vm", "8M")?;
     let uri = cluster.attach("vm", "h1")?.nbd;
@@ -164,57 +124,18 @@ fn blank_flash_that_founds_a_cluster_in_an_empty_etcd_commits_no_upgrade(
     cluster.start_as("h3", new)?;
     wait_until("a new cluster", || format(&cluster).is_ok_and(|it| it == FORMATS.newest))?;
 
-    // The command of 0.3.0 would leave the founder's format, which shuts the old hosts out. That of 0.4.0 puts the
-    // format back first, and is refused only until the founder has started afresh.
-    match cluster.run(&["recover", "--yes"]) {
-        Ok(_) => ensure!(from.format > 1, "0.3.0 has recovered etcd"),
-        Err(refusal) => {
-            ensure!(format!("{refusal:#}").contains("h3 uses format 3"), "{refusal:#}");
-            tandem(&cluster, &["recover", "--yes"])?;
-        }
+    // The old command puts the format back first, and is refused only until the founder has started afresh.
+    if let Err(refusal) = cluster.run(&["recover", "--yes"]) {
+        ensure!(format!("{refusal:#}").contains("h3 uses format 4"), "{refusal:#}");
+        tandem(&cluster, &["recover", "--yes"])?;
     }
-    ensure!(format(&cluster)? == from.format);
+    ensure!(format(&cluster)? == FORMATS.oldest);
     wait_until_sound(&cluster)?;
     cluster.stop("h3")?;
     cluster.start_as("h3", old)?;
     cluster.wait_until_up("h3")?;
     ensure!(Client::connect(&uri, TIMEOUT)?.read(0, 4096)? == [1; 4096]);
     Ok(())
-}
-
-#[test]
-#[ignore = "this is `make upgrades`"]
-fn a_dead_owner_of_the_last_release_keeps_its_lun_reserved_until_it_is_upgraded() -> Result<()> {
-    let (old, new) = (&*RELEASE_0_3.program()?, Path::new(TANDEM));
-    let (san, cluster) = (San::lio(96 << 20)?, Cluster::builder(old).flash_size("32M").up()?);
-    cluster.run(&["disk", "add", "vm", "--size", "16M", "--volume", &san.uri()])?;
-    cluster.stop("h2")?;
-    cluster.start_as("h2", new)?;
-    cluster.wait_until_up("h2")?;
-    let stale_sessions_are = |hosts: &[&str]| {
-        wait_for("the list", || {
-            let view: Value = tandem(&cluster, &["--json", "disk", "show", "vm"])?.parse()?;
-            ensure!(view["stale_sessions"] == Value::from(hosts), "{view}");
-            Ok(())
-        })
-    };
-    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
-    for host in ["h2", "h1"] {
-        cluster.migrate("vm", host)?;
-        cluster.finish_migration("vm")?;
-        stale_sessions_are(&[])?;
-    }
-    cluster.kill("h1")?;
-    let uri = cluster.force_attach("vm", "h2")?.nbd;
-    ensure!(Client::connect(&uri, TIMEOUT)?.read(0, 4096)? == [1; 4096]);
-    cluster.force_detach("vm")?;
-    stale_sessions_are(&["h1"])?;
-    let removed = tandem(&cluster, &["disk", "remove", "vm"]);
-    ensure!(removed.is_err_and(|why| format!("{why:#}").contains("it ran 0.3.0")));
-
-    cluster.start_as("h1", new)?;
-    stale_sessions_are(&[])?;
-    tandem(&cluster, &["disk", "remove", "vm"]).map(drop)
 }
 
 #[test]
@@ -240,7 +161,7 @@ fn a_cluster_that_has_no_disk_yet_keeps_its_format_through_a_recovery() -> Resul
 #[test]
 #[ignore = "this is `make upgrades`"]
 fn an_unused_host_with_two_drives_joins_an_etcd_from_before_the_commit() -> Result<()> {
-    let cluster = Cluster::builder(&*RELEASE_0_4.program()?).drives(2).flash_size("32M").up()?;
+    let cluster = Cluster::builder(&*last_release()?).drives(2).flash_size("32M").up()?;
     for host in HOSTS {
         wait_until("both drives", || {
             let list = cluster.run(&["host", "drive", "list", host]);
@@ -260,59 +181,7 @@ fn an_unused_host_with_two_drives_joins_an_etcd_from_before_the_commit() -> Resu
     cluster.start_as("h1", Path::new(TANDEM))?;
     cluster.wait_until_up("h1")?;
     cluster.stop("h1")?;
-    cluster.start_as("h1", &RELEASE_0_4.program()?)
-}
-
-#[test]
-#[ignore = "this is `make upgrades`"]
-fn a_detach_is_finished_by_hosts_of_the_last_release() -> Result<()> {
-    let cluster =
-        Cluster::builder(&*RELEASE_0_3.program()?).flash_size("32M").set("hold", "1h").up()?;
-    cluster.create_disk("vm", "8M")?;
-    let no_wait = ["disk", "detach", "vm", "--force", "--no-wait"];
-    let is_on_array = |byte| std::fs::read(cluster.array_path("vm")).is_ok_and(|it| it[0] == byte);
-
-    // An old host drains first, and so answers only when the volume is an image.
-    Client::connect(&cluster.attach("vm", "h2")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
-    tandem(&cluster, &no_wait)?;
-    ensure!(is_on_array(1) && cluster.show("vm")?.state == "detached");
-
-    cluster.stop("h1")?;
-    cluster.start_as("h1", Path::new(TANDEM))?;
-    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
-    cluster.wait_for_disk("vm", "a mirror", |it| it.state == "write-back")?;
-    guest.write(0, &[2; 4096])?;
-    cluster.pause("array")?;
-    tandem(&cluster, &no_wait)?;
-    ensure!(guest.write(0, &[3; 4096]).is_err());
-    // The old command can read the new host's report.
-    cluster.wait_for_disk("vm", "h1's claim", |it| it.state == "caretaker")?;
-    cluster.kill("h1")?;
-    cluster.resume("array")?;
-    cluster.wait_for_disk("vm", "an old caretaker", |it| it.state == "caretaker")?;
-    ensure!(tandem(&cluster, &["disk", "show", "vm"])?.contains("draining"));
-    tandem(&cluster, &["disk", "detach", "vm"])?;
-    ensure!(is_on_array(2) && cluster.show("vm")?.state == "detached");
-    Ok(())
-}
-
-#[test]
-#[ignore = "this is `make upgrades`"]
-fn an_upgraded_host_refuses_a_recovery_that_would_undo_a_setting() -> Result<()> {
-    let cluster = Cluster::builder(&*RELEASE_0_3.program()?).flash_size("32M").up()?;
-    cluster.create_disk("vm", "8M")?;
-    let uri = cluster.attach("vm", "h1")?.nbd;
-    Client::connect(&uri, TIMEOUT)?.write(0, &[1; 4096])?;
-    cluster.stop("h2")?;
-    cluster.start_as("h2", Path::new(TANDEM))?;
-    cluster.wait_until_up("h2")?;
-    lose_etcd(&cluster)?;
-    let refusal = cluster.run(&["recover", "--yes"]).err().context("0.3.0 has recovered etcd")?;
-    ensure!(format!("{refusal:#}").contains("run the `tandem recover` of"), "{refusal:#}");
-    tandem(&cluster, &["recover", "--yes"])?;
-    ensure!(format(&cluster)? == 1);
-    ensure!(Client::connect(&uri, TIMEOUT)?.read(0, 4096)? == [1; 4096]);
-    Ok(())
+    cluster.start_as("h1", &last_release()?)
 }
 
 #[test]
@@ -322,7 +191,7 @@ fn flash_of_another_cluster_commits_no_upgrade_in_a_recovery() -> Result<()> {
         let cluster = Cluster::builder(tandem).hosts(4).flash_size("32M").up()?;
         cluster.create_disk("vm", "8M").map(|()| cluster)
     };
-    let (cluster, other) = (with_disk(&RELEASE_0_3.program()?)?, with_disk(Path::new(TANDEM))?);
+    let (cluster, other) = (with_disk(&last_release()?)?, with_disk(Path::new(TANDEM))?);
     cluster.run(&["host", "evacuate", "h4"])?;
     for (cluster, host) in [(&cluster, "h1"), (&other, "h4")] {
         Client::connect(&cluster.attach("vm", host)?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
@@ -341,7 +210,7 @@ fn flash_of_another_cluster_commits_no_upgrade_in_a_recovery() -> Result<()> {
     lose_etcd(&cluster)?;
     let said = tandem(&cluster, &["recover", "--yes"]).err().context("h4 was taken in")?;
     ensure!(format!("{said:#}").contains("This has been carried out"), "{said:#}");
-    ensure!(format(&cluster)? == 1);
+    ensure!(format(&cluster)? == FORMATS.oldest);
     Ok(())
 }
 
@@ -353,31 +222,11 @@ fn no_way_back_is_offered_when_etcd_has_forgotten_a_commit() -> Result<()> {
     let config = tandem_admin::Config::load(&cluster.config_path())?;
     let registry = config.registry(config.credentials(config.own_role())?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let forget = async || registry.raise_format(2, &registry.survey_format().await?).await;
+    let forget =
+        async || registry.raise_format(FORMATS.oldest, &registry.survey_format().await?).await;
     wait_until("the old format", || runtime.block_on(forget()).is_ok_and(|is_done| is_done))?;
     let status = || cluster.run(&["upgrade", "status"]).unwrap_or_default();
     wait_until("the hosts' word", || status().contains("cannot go back"))?;
     ensure!(cluster.run(&["upgrade", "commit"])?.contains("can run any release"));
     Ok(())
-}
-
-#[test]
-#[ignore = "this is `make upgrades`"]
-fn an_old_owner_is_told_of_a_release_that_was_made_while_its_disk_was_detached() -> Result<()> {
-    let cluster = Cluster::builder(&*RELEASE_0_3.program()?).flash_size("64M").up()?;
-    let checkpoint = |flags: &[&str]| {
-        tandem(&cluster, &[&["disk", "checkpoint", "vm", "--job"], flags].concat())
-    };
-    let attach = || {
-        cluster.attach("vm", "h1")?;
-        cluster.wait_for_disk("vm", "a mirror", |it| it.state == "write-back")
-    };
-    cluster.create_disk("vm", "8M")?;
-    attach()?;
-    checkpoint(&["monday"])?;
-    cluster.force_detach("vm")?;
-    let release = checkpoint(&["monday", "--release"]);
-    ensure!(release.is_err_and(|why| format!("{why:#}").contains("it had broken")));
-    attach()?;
-    checkpoint(&["tuesday"]).map(drop)
 }

@@ -66,9 +66,8 @@ fn a_draft_that_was_never_numbered_takes_no_flash_and_is_never_read() -> Verdict
 }
 
 #[test]
-fn digests_get_keys_only_once_an_upgrade_is_committed_and_a_power_cut_keeps_both_kinds() -> Verdict
-{
-    let mut layout = Layout { format: 1, ..Layout::plain(3) };
+fn large_writes_have_keyed_digests_and_a_power_cut_keeps_them() -> Verdict {
+    let mut layout = Layout::plain(3);
     layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
     let (mut world, keyed) = (World::new(layout, 1), Rc::new(RefCell::new(0)));
     world.attach(OWNER, DISK)?;
@@ -79,9 +78,7 @@ fn digests_get_keys_only_once_an_upgrade_is_committed_and_a_power_cut_keeps_both
         message
     });
     world.write(OWNER, DISK, 3..300)?;
-    assert_eq!(*keyed.borrow(), 0);
-    world.commit_upgrade();
-    world.run_for(secs(1))?;
+    keyed.replace(0);
     world.write(OWNER, DISK, 203..500)?;
     assert_eq!(*keyed.borrow(), 5);
     world.inject(Fault::Destroyed(OWNER));

@@ -117,10 +117,10 @@ fn inflate(message: &Message, at: usize) -> Option<Message> {
 fn no_number_in_a_large_writes_messages_stops_a_host_or_the_write() -> Verdict {
     let names =
         ["Message(Stage ", "Message(Staged ", "Message(AppendStaged ", "Message(AppendKeyed "];
-    for (name, format) in names.into_iter().zip([2, 2, 1, 2]) {
+    for name in names {
         let garbled = Rc::new(Cell::new(0));
         for at in 1..52 {
-            let mut world = World::new(Layout { format, ..Layout::plain(3) }, 1);
+            let mut world = World::new(Layout::plain(3), 1);
             let (disk, count) = (world.disks()[0], garbled.clone());
             world.attach(Node(0), disk)?;
             world.write(Node(0), disk, 0..8)?;
@@ -129,7 +129,8 @@ fn no_number_in_a_large_writes_messages_stops_a_host_or_the_write() -> Verdict {
                 let inflated = victim.and_then(|it| inflate(it, at));
                 inflated.inspect(|_| count.set(count.get() + 1)).unwrap_or(message)
             });
-            world.write(Node(0), disk, 0..128)?;
+            // Only a write with escaped sectors, as some of every four have, is sent without a key.
+            (0..4).try_for_each(|_| world.write(Node(0), disk, 0..128))?;
             world.read_back(Node(0), disk)?;
         }
         assert!(garbled.get() > 0, "no {name} was garbled");

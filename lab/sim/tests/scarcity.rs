@@ -131,21 +131,10 @@ fn disks_that_only_read_give_up_their_clean_index_when_memory_is_short() -> Verd
 /// Each overwrite needs a record in the journal, whose room comes back only at the end of the log.
 #[test]
 fn without_a_mirror_overwrites_go_on_while_a_long_log_is_destaged() -> Verdict {
-    const BLOCKS: u64 = 3000;
-    let mut layout = Layout::plain(2);
-    // Packed frames would not fill the journal.
-    layout.format = 1;
-    layout.disks = vec![DiskLayout::new(1, BLOCKS << 17)];
-    layout.speeds.array_ops_per_second = 100;
-    for host in &mut layout.hosts {
-        (host.geometry.segments, host.tuning.hold) = (512, secs(3600));
-    }
-    let mut world = World::new(layout, 1);
+    const BLOCKS: u64 = LONG_LOG_BLOCKS;
+    let mut world = full_packed_journal()?;
     let (disk, sectors) = (world.disks()[0], |block| block * 256..block * 256 + 8);
-    world.attach(OWNER, disk)?;
-    (0..BLOCKS).try_for_each(|block| world.write(OWNER, disk, sectors(block)))?;
     world.inject(Fault::Destroyed(Node(1)));
-    world.run_for(secs(5))?;
 
     let (guest, mut in_flight) = (world.connect(OWNER, disk).unwrap(), VecDeque::new());
     for block in (BLOCKS - 1000..BLOCKS).rev() {
@@ -287,32 +276,16 @@ fn nor_do_requests_that_wait_for_that_write() -> Verdict {
 }
 
 fn write_to_a_bad_sector_with_a_full_journal(followers: fn(u64) -> Vec<Ask>) -> Verdict {
-    const BLOCKS: u64 = 3000;
-    let mut layout = Layout::plain(2);
-    // Packed frames would not fill the journal.
-    layout.format = 1;
-    layout.disks = vec![DiskLayout::new(1, BLOCKS << 17)];
-    layout.speeds.array_ops_per_second = 100;
-    for host in &mut layout.hosts {
-        (host.geometry.segments, host.tuning.hold) = (512, secs(3600));
-    }
-    let mut world = World::new(layout, 1);
+    let mut world = full_packed_journal()?;
     let (disk, sectors) = (world.disks()[0], |block| block * 256..block * 256 + 8);
-    world.attach(OWNER, disk)?;
-    (0..BLOCKS).try_for_each(|block| world.write(OWNER, disk, sectors(block)))?;
-    world.inject(Fault::Destroyed(Node(1)));
-    world.run_for(secs(2))?;
-
     let (guest, bad) =
-        (world.connect(OWNER, disk).expect("it is attached"), sectors(BLOCKS - 1).end);
+        (world.connect(OWNER, disk).expect("it is attached"), sectors(LONG_LOG_BLOCKS - 1).end);
     world.spoil_sector(disk, bad, Fault::UnwritableSectors(disk));
     (2000..2500).for_each(|block| _ = world.ask(guest, Ask::Write(sectors(block))));
     world.run_for(secs(8))?;
-    let counters = world.report(OWNER)?.expect("it runs").counters;
-    assert!(counters.journal_bytes > DiskLayout::JOURNAL_BYTES / 5);
     write_to_the_bad_sector(world, bad, followers)?;
 
-    let (mut world, bad) = (full_packed_journal()?, sectors(LONG_LOG_BLOCKS - 1).end);
+    let mut world = full_packed_journal()?;
     world.spoil_sector(disk, bad, Fault::UnwritableSectors(disk));
     write_to_the_bad_sector(world, bad, followers)
 }

@@ -47,8 +47,9 @@ fn nor_does_it_on_the_arrays_word() -> Verdict {
     a_stale_owner_answers_no_read(Policy::WriteThrough, 1)
 }
 
-fn time_to_take_from_an_unsealed_owner(format: u16) -> Verdict<std::time::Duration> {
-    let mut world = World::new(Layout { format, ..Layout::plain(3) }, 1);
+#[test]
+fn a_taker_does_not_wait_for_the_clock_of_an_unsealed_owner() -> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
     world.attach(OWNER, DISK)?;
     world.write(OWNER, DISK, 0..8)?;
     for fault in [Fault::ArrayCut(OWNER), Fault::RegistryCut(OWNER), Fault::Cut(TAKER, OWNER)] {
@@ -57,13 +58,6 @@ fn time_to_take_from_an_unsealed_owner(format: u16) -> Verdict<std::time::Durati
     world.run_for(secs(2))?;
     let began = world.now();
     world.attach(TAKER, DISK)?;
-    Ok(world.now() - began)
-}
-
-/// The clock of an owner that runs 0.3.0 may show the same time for its last request and for a later read.
-#[test]
-fn a_taker_outwaits_a_tick_of_an_unsealed_owner_only_until_the_upgrade_is_committed() -> Verdict {
-    assert!(time_to_take_from_an_unsealed_owner(1)? >= ms(500));
-    assert!(time_to_take_from_an_unsealed_owner(2)? < ms(200));
+    assert!(world.now() - began < ms(200));
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tandem_log::HostId;
-use tandem_protocol::Release;
+use tandem_protocol::{FORMATS, Release};
 use tandem_registry::{Disk, FormatSurvey};
 
 use super::Operator;
@@ -34,7 +34,8 @@ pub struct ReleaseInUse {
 }
 
 impl ReleaseInUse {
-    fn newest_format(&self) -> u16 {
+    /// The newest format that the release can read.
+    pub fn newest_format(&self) -> u16 {
         self.release.as_ref().map_or(0, |release| release.formats.newest)
     }
 }
@@ -81,6 +82,9 @@ impl Operator {
             let seen = self.with_retries(|| self.registry.survey_format()).await?;
             let view = UpgradeView::new(&seen);
             let (to, laggards) = (view.readable_by_all, view.laggards());
+            if to < FORMATS.oldest && laggards.is_empty() {
+                return Err(tandem_registry::Error::OldFormat(view.format).into());
+            }
             if !laggards.is_empty() {
                 return Err(Error::NotAllUpgraded(laggards));
             }
@@ -89,6 +93,23 @@ impl Operator {
             }
             self.refuse_unfindable_journals().await?;
             self.with_retries(|| self.registry.raise_format(to, &seen)).await?;
+        }
+    }
+
+    /// Gives a stopped cluster the newest format, whichever releases its hosts last ran. Nothing that
+    /// they stored is rewritten: each raises its own flash's version when it next starts.
+    pub async fn commit_upgrade_offline(&self) -> Result<UpgradeView> {
+        loop {
+            let seen = self.with_retries(|| self.registry.survey_format()).await?;
+            if seen.format >= FORMATS.newest {
+                return self.upgrade_status().await;
+            }
+            let live = Vec::from_iter(seen.fleet.iter().filter(|(_, it)| it.live).map(|it| *it.0));
+            if !live.is_empty() {
+                return Err(Error::NotOffline(live));
+            }
+            self.refuse_unfindable_journals().await?;
+            self.with_retries(|| self.registry.raise_format(FORMATS.newest, &seen)).await?;
         }
     }
 

@@ -338,9 +338,9 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_refused_rather_than_taken_for_damage() {
-        let mut raw = Raw { version: 6.into(), ..sample().encode() };
+        let mut raw = Raw { version: 7.into(), ..sample().encode() };
         raw.checksum = raw.expected_checksum().into();
-        assert!(matches!(Superblock::decode(&raw), Err(FlashError::UnknownVersion(6))));
+        assert!(matches!(Superblock::decode(&raw), Err(FlashError::UnknownVersion(7))));
     }
 
     #[test]
@@ -355,7 +355,7 @@ mod tests {
         }
         for _ in 0..2 {
             let medium = scratch.open().unwrap();
-            assert_eq!(medium.superblock, superblock);
+            assert_eq!(medium.superblock, Superblock { format: FIRST_FORMAT, ..superblock });
             for offset in copies {
                 let mut raw = Raw::new_zeroed();
                 medium.file.read_exact_at(raw.as_mut_bytes(), offset).unwrap();

@@ -343,16 +343,6 @@ fn a_counter_that_cannot_be_written_is_reported_and_holds_no_write_back() -> Ver
 }
 
 #[test]
-fn a_lost_write_through_stops_the_disk_before_an_upgrade_is_committed_too() -> Verdict {
-    let mut world = with_snapshot(Layout { format: 1, ..writing_through() }, 1)?;
-    // The first one brings the superblock's entry up to date.
-    world.write(OWNER, DISK, 0..8)?;
-    world.snapshot_volume(DISK);
-    world.write(OWNER, DISK, 0..8)?;
-    stops_after_a_power_cut(&mut world)
-}
-
-#[test]
 fn writes_through_that_end_together_share_a_counter() -> Verdict {
     let mut world = with_snapshot(writing_through(), 1)?;
     let (guest, before) = (world.connect(OWNER, DISK).expect("it is attached"), world.totals());

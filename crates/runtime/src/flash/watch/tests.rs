@@ -203,13 +203,13 @@ impl Rig {
 
 #[test]
 fn flash_keeps_its_id_and_its_new_format_whenever_the_power_fails_during_the_raise() {
-    for (writes, versions) in [(0, [3, 3]), (1, [4, 3]), (2, [4, 4])] {
+    for (writes, versions) in [(0, [5, 5]), (1, [6, 5]), (2, [6, 6])] {
         let mut rig = Rig::new();
         let before = rig.watch.superblock;
         rig.ask(Request::RaiseFormat(4), writes);
         assert_eq!(rig.versions(), versions.map(Some));
         drop(rig.access);
-        let format = if writes == 0 { 1 } else { 2 };
+        let format = if writes == 0 { 3 } else { 4 };
         assert_eq!(rig.scratch.open().unwrap().superblock, Superblock { format, ..before });
     }
 }
@@ -234,10 +234,12 @@ fn a_raise_does_not_put_back_a_superblock_that_was_erased() {
 }
 
 #[test]
-fn the_format_never_falls() {
+fn the_format_falls_only_when_it_is_forgotten() {
     let mut rig = Rig::new();
     [4, 3].into_iter().for_each(|format| rig.ask(Request::RaiseFormat(format), 2));
     assert_eq!(rig.versions(), [Some(6); 2]);
+    rig.ask(Request::LowerFormat(3), 2);
+    assert_eq!(rig.versions(), [Some(5); 2]);
 }
 
 #[test]
