@@ -99,9 +99,10 @@ fn a_twin_confirms_no_detach_while_the_first_daemon_still_serves() -> Verdict {
         world.attach(HOST, disk)?;
         world.write(HOST, disk, 0..8)?;
         let old = world.connect(HOST, disk).unwrap();
+        world.inject(Fault::WatchStalls(HOST));
         world.inject(Fault::UnguardedTwin(HOST));
         world.inject_for(Fault::ArrayStalls(HOST), secs(2));
-        world.run_for(ms(seed))?;
+        world.run_for(std::time::Duration::from_micros(50 << seed))?;
         let detach = world.command(HOST, Command::EndAttachment { disk, force: true }).unwrap();
         world.run_until(secs(60), |world| Ok(world.result(detach).is_some()))?;
         if matches!(world.result(detach), Some(Ok(_))) {
