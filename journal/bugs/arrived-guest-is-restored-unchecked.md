@@ -16,7 +16,7 @@ It also needs a definition that names no host. An arrival names one.
 
 ## Test
 
-`a_guest_that_an_earlier_hook_passed_by_migrates_whatever_its_disk_went_through_before` in `lab/e2e/tests/guests/printed.rs`.
+`a_guest_that_an_earlier_hook_passed_by_needs_vouching_to_migrate_only_past_a_void_ticket` in `lab/e2e/tests/guests/printed.rs`.
 
 ## Cost
 

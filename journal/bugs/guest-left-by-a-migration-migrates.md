@@ -112,7 +112,7 @@ the hook does not believe a ticket that a listed snapshot of memory has (`libvir
 | Compare the time of the file with that of the last write | The hook is not told the file, and a copy has a new time. |
 
 What is left needs both gaps at once: libvirt on the restoring host does not list the snapshot, and the run ended in a save or without a `release` call that reached etcd. The two images then come with the same
-definition. `still_open_an_unlisted_snapshot_of_memory_passes_for_a_later_save` shows it. The cost is a swap at each stop, and that a `virsh save` is refused while a snapshot of the same run is listed.
+definition. `a_snapshot_that_libvirt_never_listed_passes_for_a_later_save_to_a_file` shows it. The cost is a swap at each stop, and that a `virsh save` is refused while a snapshot of the same run is listed.
 
 **A hot-plugged disk that had once had another guest's ticket kept its new guest from migrating, and from being restored.** 0.3.0 allowed both. The daemon now gives such a disk the ticket that the same QEMU has on another disk.
 It finds that in the ledger, which all shards share, so there is no new state. A guest that has a ticket on no disk still needs `--from`. Going back to 0.3.0's checks for it would have let in an arrival whose metadata was dropped.
@@ -154,3 +154,26 @@ libvirt has closed the file of a `virsh save` before it calls the hook, so only 
 - A snapshot that was copied or edited after the save has a later time, and passes. Copying is how an image gets to a host that does not list it.
 - On shared storage the time is the file server's, and the save's would be the host's.
 - The hook hears of a save only once QEMU has exited, which has no bound. So the rightful image is always the older, and a margin must either refuse some saves or pass some snapshots.
+
+### Which of that is a limit
+
+It was argued that all that was left is a limit: the operator gives a guest old memory without its old disk, and Tandem cannot see it. That was wrong in three cases, where the hook knew enough and threw it away.
+
+| case | cause | fix |
+| --- | --- | --- |
+| The run ended in a managed save. A snapshot was restored on another host, or after `virsh managedsave-remove`. | The hook reported the save, which admits every image of the run. | A managed save is never reported. The host that has the file admits it. |
+| The run ended in `virsh save` with a snapshot listed. The snapshot was restored on another host, or after its metadata was deleted. | The same report. | Such a save is not reported. |
+| A guest of Nova's had resumed, and was then destroyed. A snapshot was restored. | Nova's path never asked whether the run was saved. | It asks, and reports saves by the same rule. |
+
+The tests are `a_managed_save_admits_no_snapshot_of_its_run_on_any_host_and_can_itself_be_moved`, `a_snapshot_of_memory_does_not_pass_for_a_later_save_nor_hinder_a_managed_one` and `a_server_that_has_resumed_does_not_go_back_to_a_snapshot_of_its_memory`.
+The cost is `--resume` for a `virsh save` that was made with a snapshot listed, which needed a step before too, and for a managed save that is restored from outside libvirt's folder. A managed save costs one swap less.
+
+One case remains. The run has a snapshot that libvirt did not list when the run ended in `virsh save`, and the operator names that snapshot's file. The hook's calls are then the same, with the same definitions, as for the save's own file.
+
+| weighed | why not |
+| --- | --- |
+| Resume only a managed save unasked. | Every `virsh restore` would need `--resume`. That names no file, so it would be given for the snapshot too, and it lifts the check for others' writes, which is the likelier harm. |
+| Give the definition a new ticket after each snapshot, or every second. | libvirt calls no hook for a snapshot, so this needs a root process that watches each guest. A save that overtakes it, or that comes while it is down, still shares the snapshot's ticket. |
+| Have QEMU put a fresh number into each image, through `-object dbus-vmstate`, and load only the last. | This should tell the images apart exactly, and was not tried. It needs a bus and a helper on each host and a change to every guest, and a fault of either would fail saves and migrations that work today. |
+
+A run that began before format 3 was committed has no `is_unsaved`, so its snapshots pass after a power cut too, until the guest next boots, arrives or is restored.

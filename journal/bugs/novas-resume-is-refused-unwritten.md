@@ -14,21 +14,19 @@ The guest's own writes leave the volume's ticket void, and only this release's r
 
 A definition without a ticket is saved and checked under a fixed one. That mends the first way.
 
-The hook also leaves an empty file beside each managed save that it sees (`libvirt/suspension.rs`). A managed save without one was made under 0.4.0, or with no hook, and is resumed unchecked, as it was then. That mends the second way.
-A mark in the definition would not do: it tells who started a run, and a run that 0.4.0 started may end in a save that this hook reports and must check.
+For one release, a managed save that the hook had not marked was resumed unchecked. That missed a tool's write, so [it is now refused too](saved-guest-resumes-on-another-disk.md#every-restore-needs-a-ticket).
 
 ## Test
 
-`a_guest_without_a_ticket_is_checked_and_its_resume_uses_up_the_save` and `a_guest_that_was_suspended_before_this_hook_resumes_and_is_checked_from_then_on` in `lab/e2e/tests/guests/nova.rs`.
+`a_guest_without_a_ticket_is_checked_and_its_resume_uses_up_the_save` and `a_suspend_that_was_not_reported_is_resumed_only_if_the_operator_vouches` in `lab/e2e/tests/guests/nova.rs`.
 
 ## Cost
 
-A tool's write between a suspend under 0.4.0 and its resume goes unnoticed, even if it comes after the upgrade. Nothing records when a void ticket's disk was last written.
-The same holds if a host loses power after libvirt has written a managed save and before it calls the hook.
+A suspend under 0.4.0 needs `disk attach --resume`. So may one whose host lost power after libvirt had written the managed save and before it called the hook.
 
 ## What is left
 
-etcd is away at the suspend, and the guest has booted or hot-plugged the volume since that last had a ticket. `lab/known-issues/novas_resume_is_refused_unwritten.py` shows it, and `disk attach --resume` lets the guest in.
+etcd is away at the suspend, and the guest has booted or hot-plugged the volume since that last had a ticket, if it ever had one. `lab/known-issues/novas_resume_is_refused_unwritten.py` shows it, and `disk attach --resume` lets the guest in.
 A guest that has arrived or resumed holds its volumes' tickets, and is not affected.
 
 | weighed | why not |

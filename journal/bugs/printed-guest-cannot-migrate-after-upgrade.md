@@ -18,15 +18,15 @@ The arrival gives the disk a ticket and the definition a host's name, so the nex
 
 ## Test
 
-The two tests named `a_guest_that_an_earlier_hook_passed_by…` in `lab/e2e/tests/guests/printed.rs`, and `a_guest_that_no_hook_has_checked_migrates_with_a_void_ticket_but_not_past_anothers` in the simulator.
+The two tests named `a_guest_that_an_earlier_hook_passed_by…` in `lab/e2e/tests/guests/printed.rs`, and `a_guest_that_no_hook_has_checked_migrates_past_a_void_ticket_only_if_vouched_for` in the simulator.
 
 ## Cost
 
 That one migration is as unchecked as it was under 0.4.0. If the ticket was void and the source's hook does not report the departure, the guest's first write waits for `migrate --finish`.
 
-## What is left
+## The allowance for a void ticket is gone
 
 A tester of this fix found that an arrival on a void ticket passes for a guest that was stopped at its source, until the disk has followed it. If an NBD guest is saved at its destination before its first write, its restore is refused until `migrate --finish`.
-`lab/known-issues/idle_arrival_of_0_4_cannot_resume.py` shows it. If the migration is cancelled instead, `--from` is refused for the same intent. Giving `--from` from the start avoids both.
+A void ticket now [admits nobody](saved-guest-resumes-on-another-disk.md#every-restore-needs-a-ticket), so such a guest migrates with `--from`, which never had that fault.
 
 The arrival could vouch for its own intent, as `--from` does. That would let a host's key do what only the operator's may, and was not tried.

@@ -29,7 +29,7 @@ Skipping the check for a definition without the element `disks` was rejected at 
 
 But the refusal broke what 0.4.0's manual allowed, so the check is now skipped where it can know nothing. The count of forces is ignored, since a force would have ended the address. A void ticket is ignored only if the guest has no disk at a fixed address,
 from which the printed one would have taken its ticket. Another guest's valid ticket still refuses it. That one restore is as unchecked against writes as it was under 0.4.0, and every later one is checked.
-The test is `a_guest_whose_printed_address_an_earlier_hook_passed_by_is_restored_and_then_checked`.
+That allowance [has since been removed](saved-guest-resumes-on-another-disk.md#every-restore-needs-a-ticket).
 
 ## A guest on a backing disk never started
 

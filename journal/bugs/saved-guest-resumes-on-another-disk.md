@@ -35,4 +35,17 @@ Their definitions have no tags, so they still resumed on a namesake. But etcd ke
 Refusing every definition without tags would have stopped each managed save that spans an upgrade. The test is `a_guest_of_an_earlier_hook_is_not_restored_on_a_new_disk_of_the_same_name`.
 The cost is one `disk attach --resume` for a rightful guest whose shared or ticketless disk has a reused name.
 
-Until an upgrade from 0.3.0 is committed nothing is refused, as under 0.3.0 itself. That format has no place for the operator's vouching, so a refusal would have no way out.
+## Every restore needs a ticket
+
+Nothing was refused until an upgrade from 0.3.0 was committed. That format had no place for the operator's vouching, so a refusal would have had no way out.
+
+No cluster runs in that format any more. So a restore on an unshared disk now always needs a valid ticket or `disk attach --resume` (`Rule::RestoreNeedsTicket`), and three exemptions are gone:
+
+| admitted before | the test that refuses it |
+| --- | --- |
+| Any memory, on a disk that had never had a ticket | `a_guest_that_was_saved_without_a_ticket_is_restored_only_if_the_operator_vouches` |
+| A guest that 0.4.0 had started at printed addresses, on a void ticket (`was_unchecked`) | `a_guest_whose_printed_address_an_earlier_hook_passed_by_is_restored_only_if_vouched_for` |
+| A suspend of Nova's that the hook had not seen, as after a power cut | `a_suspend_that_was_not_reported_is_resumed_only_if_the_operator_vouches` |
+
+Each of those now costs one `--resume`, and the second costs one `--from` if it migrates. A migration with a disk that never had a ticket is checked as before, since Nova's guests have none.
+Giving such a disk a ticket at the save, as is done for Nova, was considered. It would not show whether a guest had lost the disk and others had written before that save.

@@ -42,16 +42,3 @@ def count_on_disk(c: Cluster, host: str) -> int:
 
 def migration(to: Libvirtd, guest: str = "example", flags: str = "--live") -> str:
     return f"migrate {flags} {guest} {to.uri} --migrateuri unix://{to.root}/migration-{guest}"
-
-
-def resumes_over_a_write(c: Cluster, host: Libvirtd, uri: str, line: str) -> bool:
-    """Writes a high count at `uri`. Does the saved guest that `line` resumes replace it?"""
-    tool = connect(uri)
-    assert tool.request("write", 0, 512, b"500000\n".ljust(512, b"\0"))[0] == 0
-    tool.close()
-    done, said = host.virsh(line)
-    print(line, "-", said)
-    if done:
-        assert works(host, 2)
-        ok(host, "destroy example")
-    return count_on_disk(c, host.root.name) < 500000

@@ -27,6 +27,8 @@ pub enum Rule {
     OwnAddresses,
     /// Nobody writes in a guest's absence until the entry no longer has that guest's ticket.
     VoidTicketFirst,
+    /// Saved memory is restored on an unshared disk only with its ticket or the operator's word, even if it never had one.
+    RestoreNeedsTicket,
     /// Once a migration's destination has been silent, libvirt's guest does not take the disk by arriving there.
     DoubtLateArrival,
     /// A write that a migration's source gets after it has refused an arrival keeps the disk from that copy of the guest.

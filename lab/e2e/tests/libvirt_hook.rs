@@ -395,11 +395,18 @@ fn of_several_starts_at_once_exactly_one_succeeds() -> Result<()> {
     Ok(())
 }
 
+/// No QEMU runs here, so the disks have no tickets to admit a restore.
+fn vouch_for_restore(cluster: &Cluster) -> Result<()> {
+    let vouch = |disk| cluster.run(&["disk", "attach", disk, "--host", "h1", "--resume"]).map(drop);
+    ["root", "data"].into_iter().try_for_each(vouch)
+}
+
 #[test]
 fn a_start_takes_the_disks_of_a_silent_host_unless_another_domain_is_silent_too() -> Result<()> {
     let cluster = running_guest_among(5)?;
     let mut old = Client::connect(&cluster.attach("root", "h1")?.nbd, TIMEOUT)?;
     old.write(0, &[7; 512])?;
+    vouch_for_restore(&cluster)?;
     cluster.pause("h5")?;
     cluster.pause("h1")?;
     expect_no_boot(&cluster, "h2", "so are other fault domains (h5)")?;
@@ -424,7 +431,9 @@ fn a_start_takes_the_disks_of_a_silent_host_unless_another_domain_is_silent_too(
 #[test]
 fn a_restore_takes_no_disk_by_force_from_a_host_that_stops_between_its_calls() -> Result<()> {
     let cluster = running_guest()?;
-    assert!(hook(&cluster, "h1", &END)? && hook(&cluster, "h2", &["restore begin"])?);
+    assert!(hook(&cluster, "h1", &END)? && !hook(&cluster, "h2", &["restore begin"])?);
+    vouch_for_restore(&cluster)?;
+    assert!(hook(&cluster, "h2", &["restore begin"])?);
     cluster.kill("h1")?;
     expect_no_boot(&cluster, "h2", "saved memory unusable")?;
     // This one is a boot.

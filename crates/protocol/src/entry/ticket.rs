@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Entry, Generation};
 use crate::Refusal;
+use crate::rules::{Rule, holds};
 
 /// Names one run of a guest: from a boot, an arrival or a restore until its QEMU exits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,11 +41,8 @@ pub struct QemuId(pub u64);
 pub struct LastRun {
     /// Its ticket. A guest that was booted by 0.3.0 has none.
     pub ticket: Option<Ticket>,
-    /// What [`Entry::times_forced`] was at its boot. It counts only on a disk that has never had a ticket.
+    /// What [`Entry::times_forced`] was at its boot. It counts only on a disk that is shared or has never had a ticket.
     pub times_forced: u32,
-    /// The hook of that run left this disk alone, so a void ticket may be from before the run.
-    #[serde(default)]
-    pub was_unchecked: bool,
 }
 
 /// A ticket, and where its guest runs or last ran.
@@ -231,7 +229,7 @@ impl Tickets {
 }
 
 impl Entry {
-    /// Whether a guest needs a ticket to resume. The guests of a shared disk expect others' writes.
+    /// Whether a guest needs a ticket even to migrate. The guests of a shared disk expect others' writes.
     pub fn needs_ticket(&self) -> bool {
         self.tickets.were_issued() && !self.spec.is_shared
     }
@@ -264,10 +262,13 @@ impl Entry {
         match own {
             _ if generation.is_some_and(|it| tickets.is_vouched_for(it)) => Ok(()),
             Some(run) if is_live(&run) || !is_migration => Ok(()),
-            _ if last.was_unchecked && tickets.is_void() => Ok(()),
             _ if self.needs_ticket() => Err(Refusal::NotPresentGuest),
-            _ if last.times_forced == self.times_forced => Ok(()),
-            _ => Err(Refusal::ForcedSinceBoot(self.spec.name.clone(), self.times_forced)),
+            _ if last.times_forced != self.times_forced => {
+                Err(Refusal::ForcedSinceBoot(self.spec.name.clone(), self.times_forced))
+            }
+            _ if is_migration || self.spec.is_shared || !holds(Rule::RestoreNeedsTicket) => Ok(()),
+            // No ticket was there to be voided, so nothing says who has written since the save.
+            _ => Err(Refusal::NotPresentGuest),
         }
     }
 
@@ -350,6 +351,16 @@ mod tests {
             entry.may_resume(LastRun { times_forced: 1, ..LastRun::default() }, None),
             Ok(())
         );
+    }
+
+    #[test]
+    fn a_disk_that_never_had_a_ticket_admits_a_restore_only_if_it_is_shared_or_vouched_for() {
+        let mut entry = attached_entry();
+        assert_eq!(entry.may_be_restored(last(1)), Err(Refusal::NotPresentGuest));
+        let mut shared = entry.clone();
+        shared.spec.is_shared = true;
+        entry.tickets.vouch_for(entry.generation);
+        assert!(may_be_restored(&entry, 1) && may_be_restored(&shared, 1));
     }
 
     #[test]

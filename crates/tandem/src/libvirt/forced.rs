@@ -1,5 +1,5 @@
 //! Keeping a guest that was forced out from resuming with a disk that has never had a
-//! [ticket](super::ticket). No disk has one until an upgrade from 0.3.0 is committed.
+//! [ticket](super::ticket). A shared disk gets none, and nor may one that was hot-plugged.
 //!
 //! A disk's entry counts how often the disk has been taken by force, and a guest that boots gets that
 //! count into its running definition. It may be received or restored only while the two are equal.

@@ -27,11 +27,11 @@ impl Identities {
     /// Whether a disk that has no ticket can be the one that the guest's memory has cached.
     ///
     /// One that is not listed was hot-plugged. Unless it is shared, it would have taken the ticket of the
-    /// guest's other disks. If there were none, nothing shows that it is unwritten since a save.
-    pub fn include(&self, disk: &DiskSpec, is_restore: bool) -> bool {
+    /// guest's other disks. If there were none, the guest may migrate with it.
+    pub fn include(&self, disk: &DiskSpec) -> bool {
         match self.0.get(&disk.name) {
             Some(tag) => *tag == disk_tag(disk.id),
-            None => disk.is_shared || self.0.is_empty() && !is_restore,
+            None => disk.is_shared || self.0.is_empty(),
         }
     }
 }

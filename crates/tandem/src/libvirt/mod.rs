@@ -17,7 +17,6 @@ mod nova;
 mod origin;
 mod snapshots;
 mod sockets;
-mod suspension;
 mod ticket;
 mod unplugged;
 
@@ -205,11 +204,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             let ending = Ending::of(guest);
             let spent = domain.ticket.filter(|_| ending == Ending::Stopped);
             follow(Moment::Gone { spent, ending })?;
-            // Another host does not have this one's list, and a managed save needs no report.
-            let stays_here =
-                |it| autostart::would_be_resumed(guest) && snapshots::is_listed(guest, it);
             if let (Ending::Saved | Ending::Unknown, Some(ticket)) = (ending, domain.ticket)
-                && !stays_here(ticket)
+                && snapshots::may_report_save(guest, ticket)
             {
                 follow(Moment::Restorable(ticket))?;
             }

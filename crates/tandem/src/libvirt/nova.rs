@@ -19,7 +19,7 @@ use super::autostart::would_be_resumed;
 use super::disks::{TIDYING_LIMIT, admit_incoming, pass_ended_address};
 use super::domain::Domain;
 use super::ending::Ending;
-use super::{snapshots, suspension, ticket};
+use super::{snapshots, ticket};
 use crate::global::Global;
 use crate::operate::act_as_host;
 
@@ -47,7 +47,6 @@ pub fn follow(
     operation: &str,
 ) -> Result<()> {
     let (volumes, guest) = (domain.volumes_in(socket_dir), &domain.name);
-    let mut noted = Ok(());
     let now = match operation {
         _ if volumes.is_empty() => return Ok(()),
         "restore" => Moment::Restoring,
@@ -55,14 +54,10 @@ pub fn follow(
         "started" if Qemu::all_named(guest).iter().any(|it| it.is_incoming) => {
             Moment::Started(GuestRun::ticket_of(socket_dir, guest).unwrap_or_else(ticket::new))
         }
-        "release" => {
-            let ending = Ending::of(guest);
-            noted = suspension::note_end(guest, ending).context("cannot mark the managed save");
-            match ending {
-                Ending::Saved | Ending::Migrated | Ending::Stopped => Moment::Gone(ending),
-                Ending::Failed | Ending::Unknown => return noted,
-            }
-        }
+        "release" => match Ending::of(guest) {
+            Ending::Failed | Ending::Unknown => return Ok(()),
+            ending => Moment::Gone(ending),
+        },
         _ => return Ok(()),
     };
     let follow_one = async |operator: &Operator, address: &str, now: Moment| {
@@ -73,16 +68,14 @@ pub fn follow(
         let decide = async |step| operator.decide_resumption(&disk, here, step).await;
         let entry = operator.entry(&disk).await?;
         // A force would have ended the address.
-        let last =
-            |ticket| LastRun { ticket, times_forced: entry.times_forced, was_unchecked: false };
+        let last = |ticket| LastRun { ticket, times_forced: entry.times_forced };
         let (present, to) = (entry.tickets.present(), entry.migration.map(|it| it.host));
         let is_attached = entry.attachment.is_some_and(|it| it.host == here);
         match (now, domain.ticket.unwrap_or(FIRST_RUN)) {
             (Moment::Restoring, ticket) => {
-                let ticket = Some(ticket).filter(|it| !snapshots::may_be_snapshot(guest, *it));
-                if !suspension::is_unseen(guest) {
-                    entry.may_be_restored(last(ticket)).map_err(Error::Unusable)?;
-                }
+                let is_save = snapshots::is_known_save(guest, ticket, &entry)
+                    && !snapshots::may_be_snapshot(guest, ticket);
+                entry.may_be_restored(last(is_save.then_some(ticket))).map_err(Error::Unusable)?;
                 admit_incoming(operator, &entry, here).await?;
             }
             (Moment::Started(ticket), _) if !is_attached || present.is_some() => {
@@ -95,7 +88,10 @@ pub fn follow(
                 decide(Resumption::End(present.unwrap_or(ticket))).await?
             }
             (Moment::Gone(Ending::Saved), ticket) => {
-                decide(Resumption::Plug { ticket, qemu: NOBODY }).await?
+                decide(Resumption::Plug { ticket, qemu: NOBODY }).await?;
+                if snapshots::may_report_save(guest, ticket) {
+                    decide(Resumption::Restorable(ticket)).await?;
+                }
             }
             (Moment::Gone(Ending::Migrated), _) => operator.report_departure(&disk, here).await,
             _ => {}
@@ -115,5 +111,5 @@ pub fn follow(
         // If this fails, the guest's first write to each volume does the same.
         follow(Moment::Admitted(ticket)).ok();
     }
-    noted
+    Ok(())
 }

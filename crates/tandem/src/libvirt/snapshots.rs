@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use roxmltree::Document;
-use tandem_protocol::Ticket;
+use tandem_protocol::{Entry, Ticket};
 
 use super::autostart::managed_save;
 use super::images::{is_being_read, is_of_run, is_reading_run};
@@ -34,13 +34,26 @@ pub fn may_be_snapshot(guest: &str, ticket: Ticket) -> bool {
     }
 }
 
+/// Whether the run with this ticket has ended in a save that this host may restore.
+pub fn is_known_save(guest: &str, ticket: Ticket, entry: &Entry) -> bool {
+    !entry.tickets.is_unsaved(ticket)
+        || is_of_run(&managed_save(guest), ticket)
+        || is_managed_save(guest)
+}
+
+/// A report admits every image of the run on every host. So there is none if a snapshot is known, and none of a
+/// managed save, which its host can tell from other images.
+pub fn may_report_save(guest: &str, ticket: Ticket) -> bool {
+    !is_listed(guest, ticket) && !is_of_run(&managed_save(guest), ticket)
+}
+
 /// Whether the memory that libvirt is restoring is the guest's managed save.
-pub fn is_managed_save(guest: &str) -> bool {
+fn is_managed_save(guest: &str) -> bool {
     is_being_read(&managed_save(guest))
 }
 
 /// Whether this host's libvirt may list a snapshot of the memory of that run.
-pub fn is_listed(guest: &str, ticket: Ticket) -> bool {
+fn is_listed(guest: &str, ticket: Ticket) -> bool {
     may_be_listed(&Path::new(SNAPSHOTS).join(guest), ticket, ANY_MEMORY)
 }
 

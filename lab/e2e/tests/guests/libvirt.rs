@@ -85,6 +85,16 @@ impl Libvirtd {
         Ok(fs::set_permissions(hook, fs::metadata(TANDEM)?.permissions())?)
     }
 
+    /// Runs a line of virsh while Tandem's hook does not hear of `operation`.
+    pub fn virsh_unheard(&self, operation: &str, line: &str) -> Result<String> {
+        let hook = self.path_of("/etc/libvirt/hooks/qemu.d/tandem");
+        let script = fs::read_to_string(&hook)?;
+        self.add_hook("tandem", &format!("[ $2 != {operation} ] || exit 0\n{script}"))?;
+        let said = self.virsh(line);
+        fs::write(hook, script)?;
+        said
+    }
+
     /// From now on the hook runs from a file that is gone, as it is after an upgrade.
     fn delete_program_under_each_hook(&self) -> Result<()> {
         let (path, link) = (self.root.join("bin/tandem"), format!("{TANDEM}.{}.$$", self.pid()));
@@ -176,13 +186,6 @@ fn cluster_with_shared_disk() -> Result<Cluster> {
     Ok(cluster)
 }
 
-/// No disk gets a ticket until the upgrade is committed.
-fn uncommitted_cluster_with_disk() -> Result<Cluster> {
-    let cluster = empty_cluster()?;
-    cluster.start_again_uncommitted()?;
-    with_disk(cluster)
-}
-
 pub fn expect_settled_at(cluster: &Cluster, host: &str) -> Result<()> {
     wait_for(&format!("the disk to be at {host} alone"), || {
         let view: serde_json::Value = cluster.json(&["disk", "show", DISK])?;
@@ -223,19 +226,11 @@ fn virsh_starts_and_migrates_a_guest_with_no_other_step() -> Result<()> {
     expect_settled_at(&cluster, "h1")
 }
 
+/// The old guest's daemon is dead throughout, so nothing at its host can help or hinder.
 #[test]
 fn a_guest_that_was_forced_out_neither_migrates_nor_is_restored_and_its_heir_does_both()
 -> Result<()> {
-    refuses_a_forced_out_guest_without_a_ticket(cluster_with_shared_disk()?)
-}
-
-#[test]
-fn a_guest_that_was_forced_out_is_refused_before_an_upgrade_is_committed() -> Result<()> {
-    refuses_a_forced_out_guest_without_a_ticket(uncommitted_cluster_with_disk()?)
-}
-
-/// The old guest's daemon is dead throughout, so nothing at its host can help or hinder.
-fn refuses_a_forced_out_guest_without_a_ticket(cluster: Cluster) -> Result<()> {
+    let cluster = cluster_with_shared_disk()?;
     let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
     let h3 = Libvirtd::start(&cluster, "h3")?;
@@ -272,18 +267,10 @@ fn refuses_a_forced_out_guest_without_a_ticket(cluster: Cluster) -> Result<()> {
     expect_settled_at(&cluster, "h2")
 }
 
+/// A migration whose last answer is lost leaves such a guest at its source, and so does this.
 #[test]
 fn a_guest_whose_disk_was_handed_to_another_host_does_not_migrate() -> Result<()> {
-    refuses_a_left_guest_without_a_ticket(cluster_with_shared_disk()?)
-}
-
-#[test]
-fn a_guest_whose_disk_was_handed_on_is_refused_before_an_upgrade_is_committed() -> Result<()> {
-    refuses_a_left_guest_without_a_ticket(uncommitted_cluster_with_disk()?)
-}
-
-/// A migration whose last answer is lost leaves such a guest at its source, and so does this.
-fn refuses_a_left_guest_without_a_ticket(cluster: Cluster) -> Result<()> {
+    let cluster = cluster_with_shared_disk()?;
     let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
     let move_disk = |to| cluster.migrate(DISK, to).and_then(|_| cluster.finish_migration(DISK));

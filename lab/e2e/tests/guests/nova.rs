@@ -3,11 +3,12 @@
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use tandem_cluster::harness::TIMEOUT;
+use tandem_cluster::harness::{Attachment, Cluster, TIMEOUT};
 use tandem_guest::Client;
 
 use crate::libvirt::*;
 use crate::printed::{leave_at_both_ends, start_paused};
+use crate::tickets::expect_refusal;
 
 pub fn with_metadata(example: &str) -> String {
     let nova = "<nova:instance xmlns:nova='http://openstack.org/xmlns/libvirt/nova/1.1'/>";
@@ -53,32 +54,63 @@ fn a_guest_without_a_ticket_is_checked_and_its_resume_uses_up_the_save() -> Resu
     Ok(())
 }
 
-#[test]
-fn a_guest_that_was_suspended_before_this_hook_resumes_and_is_checked_from_then_on() -> Result<()> {
-    let cluster = cluster_with_disk()?;
-    let (h1, address) = (Libvirtd::start(&cluster, "h1")?, cluster.attach(DISK, "h1")?);
-    start_paused(&cluster, &h1, &with_metadata(NBD_EXAMPLE), &address)?;
-    let stored = cluster.dir().join("stored.xml");
+/// Boots a server whose definition libvirt stores, as Nova does.
+fn boot_server(cluster: &Cluster, h1: &Libvirtd) -> Result<Attachment> {
+    let (address, stored) = (cluster.attach(DISK, "h1")?, cluster.dir().join("stored.xml"));
+    start_paused(cluster, h1, &with_metadata(NBD_EXAMPLE), &address)?;
     fs::write(&stored, h1.virsh("dumpxml example --inactive")?)?;
-    h1.virsh(&format!("define {}", stored.display()))?;
-    // The boot voids the ticket that the volume has had.
-    for line in ["managedsave example", "start example", "destroy example", "start example"] {
-        h1.virsh(line)?;
+    h1.virsh(&format!("define {}", stored.display())).map(|_| address)
+}
+
+#[test]
+fn a_suspend_that_was_not_reported_is_resumed_only_if_the_operator_vouches() -> Result<()> {
+    for has_had_ticket in [false, true] {
+        let cluster = cluster_with_disk()?;
+        let h1 = Libvirtd::start(&cluster, "h1")?;
+        let address = boot_server(&cluster, &h1)?;
+        if has_had_ticket {
+            // The boot voids it.
+            for verb in ["managedsave", "start", "destroy", "start"] {
+                h1.virsh(&format!("{verb} example"))?;
+            }
+        } else {
+            h1.virsh("resume example")?;
+        }
+        h1.expect_work()?;
+        let write = || Client::connect(&address.nbd, TIMEOUT)?.write(100 << 20, &[1; 512]);
+
+        h1.virsh_unheard("release", "managedsave example")?;
+        write()?;
+        expect_refusal(h1.virsh("start example"))?;
+        cluster.run(&["disk", "attach", DISK, "--host", "h1", "--resume"])?;
+        h1.virsh("start example")?;
+        h1.expect_work()?;
+
+        h1.virsh("managedsave example")?;
+        h1.virsh("start example")?;
+        h1.expect_work()?;
+        h1.virsh("managedsave example")?;
+        write()?;
+        expect_refusal(h1.virsh("start example"))?;
     }
-    h1.expect_work()?;
+    Ok(())
+}
 
-    let hook = h1.path_of("/etc/libvirt/hooks/qemu.d/tandem");
-    let script = fs::read(&hook)?;
-    fs::write(&hook, "#!/bin/sh\n")?;
-    h1.virsh("managedsave example")?;
-    fs::write(&hook, script)?;
-    h1.virsh("start example")?;
-    h1.expect_work()?;
-
-    h1.virsh("managedsave example")?;
-    Client::connect(&address.nbd, TIMEOUT)?.write(100 << 20, &[1; 512])?;
-    let refusal = h1.virsh("start example").err().context("it resumed over a tool's write")?;
-    ensure!(format!("{refusal:#}").contains("present guest"), "{refusal:#}");
+/// A server that has resumed holds its volumes' tickets, and a stop leaves them as they are.
+#[test]
+fn a_server_that_has_resumed_does_not_go_back_to_a_snapshot_of_its_memory() -> Result<()> {
+    for ending in ["destroy example", "managedsave example; managedsave-remove example"] {
+        let cluster = cluster_with_disk()?;
+        let h1 = Libvirtd::start(&cluster, "h1")?;
+        boot_server(&cluster, &h1)?;
+        h1.virsh("managedsave example --running")?;
+        h1.virsh("start example")?;
+        h1.expect_work()?;
+        h1.virsh("snapshot-create-as example --memspec /run/memory --no-metadata")?;
+        h1.expect_work()?;
+        h1.virsh(ending)?;
+        expect_refusal(h1.virsh("restore /run/memory"))?;
+    }
     Ok(())
 }
 

@@ -47,7 +47,8 @@ pub fn leave_at_both_ends(
     let new = cluster.json(&["disk", "migrate", DISK, "--to", "h2", "--from", &old.nbd])?;
     let moved = moved(cluster, h1, &old, &new)?;
     h1.virsh(&format!("snapshot-create-as example copy --memspec {dir}/memory --no-metadata"))?;
-    h2.virsh(&format!("restore {dir}/memory --xml {moved} --paused"))?;
+    // To the hook this is an arrival.
+    h2.virsh_unheard("restore", &format!("restore {dir}/memory --xml {moved} --paused"))?;
     Ok(new)
 }
 
@@ -115,7 +116,7 @@ fn start_unchecked(cluster: &Cluster, h1: &Libvirtd, address: &Attachment) -> Re
 }
 
 #[test]
-fn a_guest_that_an_earlier_hook_passed_by_migrates_whatever_its_disk_went_through_before()
+fn a_guest_that_an_earlier_hook_passed_by_needs_vouching_to_migrate_only_past_a_void_ticket()
 -> Result<()> {
     for has_had_ticket in [false, true] {
         let cluster = cluster_with_disk()?;
@@ -128,7 +129,13 @@ fn a_guest_that_an_earlier_hook_passed_by_migrates_whatever_its_disk_went_throug
         let old = cluster.force_attach(DISK, "h1")?;
         start_unchecked(&cluster, &h1, &old)?;
         let new = cluster.migrate(DISK, "h2")?;
-        h1.migrate_with(&format!("--live --xml {}", moved(&cluster, &h1, &old, &new)?), &h2)?;
+        let flags = format!("--live --xml {}", moved(&cluster, &h1, &old, &new)?);
+        if has_had_ticket {
+            let refusal = h1.migrate_with(&flags, &h2).err().context("it came unchecked")?;
+            ensure!(format!("{refusal:#}").contains("present guest"), "{refusal:#}");
+            cluster.run(&["disk", "migrate", DISK, "--to", "h2", "--from", &old.nbd])?;
+        }
+        h1.migrate_with(&flags, &h2)?;
         cluster.finish_migration(DISK)?;
         h2.virsh("resume example")?;
         h2.expect_work()?;

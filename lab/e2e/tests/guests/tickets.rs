@@ -37,7 +37,7 @@ fn write_at(address: &Attachment) -> Result<()> {
     Ok(Client::connect(&address.nbd, TIMEOUT)?.write(100 << 20, &[b'R'; 4096])?)
 }
 
-fn expect_refusal(outcome: Result<String>) -> Result<()> {
+pub fn expect_refusal(outcome: Result<String>) -> Result<()> {
     let refusal = outcome.err().context("the old guest was let in")?.to_string();
     ensure!(refusal.contains("not known to be the disk's present guest"), "{refusal}");
     Ok(())
@@ -214,8 +214,12 @@ fn a_snapshot_of_memory_does_not_pass_for_a_later_save_nor_hinder_a_managed_one(
     scene.h1.expect_work()?;
     scene.h1.virsh("save example /run/saved")?;
     expect_refusal(scene.h1.virsh(&go_back))?;
-    // The runbook's way out for the save.
+    // A host that does not list it refuses it too, and so does this one once it has forgotten it.
+    expect_refusal(scene.h2.virsh(&go_back))?;
     scene.h1.virsh("snapshot-delete example second --metadata")?;
+    expect_refusal(scene.h1.virsh(&go_back))?;
+    // The runbook's way out for the save.
+    scene.cluster.run(&["disk", "attach", DISK, "--host", "h1", "--resume"])?;
     scene.h1.virsh("restore /run/saved")?;
     scene.h1.expect_work()
 }
@@ -248,6 +252,49 @@ fn an_unlisted_snapshot_of_memory_does_not_pass_for_the_managed_save_of_its_run(
 }
 
 #[test]
+fn a_managed_save_admits_no_snapshot_of_its_run_on_any_host_and_can_itself_be_moved() -> Result<()>
+{
+    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+    let Scene { h1, h2, cluster } = &scene;
+    let (stored, save) =
+        (cluster.dir().join("stored.xml"), "/var/lib/libvirt/qemu/save/example.save");
+    fs::write(&stored, h1.virsh("dumpxml example")?)?;
+    h1.virsh("start example")?;
+    h1.expect_work()?;
+    let go_back = snapshot_memory(&scene, "unlisted", "--no-metadata")?;
+    h1.expect_work()?;
+    h1.virsh("managedsave example")?;
+    expect_refusal(h2.virsh(&go_back))?;
+
+    h2.virsh(&format!("define {}", stored.display()))?;
+    fs::copy(h1.path_of(save), h2.path_of(save))?;
+    h1.virsh("managedsave-remove example")?;
+    expect_refusal(h1.virsh(&go_back))?;
+    h2.virsh(&format!("restore {save}"))?;
+    h2.expect_work()
+}
+
+/// The disk gets no ticket while it is shared.
+#[test]
+fn a_guest_that_was_saved_without_a_ticket_is_restored_only_if_the_operator_vouches() -> Result<()>
+{
+    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    cluster.run(&["disk", "set", DISK, "--shared"])?;
+    h1.virsh("start example")?;
+    h1.expect_work()?;
+    cluster.run(&["disk", "set", DISK, "--shared=false"])?;
+    h1.virsh("managedsave example")?;
+    let address = cluster.attach(DISK, "h1")?;
+    write_at(&address)?;
+    expect_refusal(h1.virsh("start example"))?;
+    // The daemon checks too.
+    expect_refusal(h1.virsh_unheard("restore", "start example"))?;
+    cluster.run(&["disk", "attach", DISK, "--host", "h1", "--resume"])?;
+    h1.virsh("start example")?;
+    expect_restores_until_a_write(h1, &address)
+}
+
+#[test]
 fn saved_memory_is_not_restored_on_another_disk_of_the_same_name() -> Result<()> {
     let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
     h1.virsh("start example")?;
@@ -266,11 +313,13 @@ fn saved_memory_is_not_restored_on_another_disk_of_the_same_name() -> Result<()>
     h1.virsh("start example").map(drop)
 }
 
-/// Attaches a new disk to h1, and returns its printed socket. The name is too long to be all in that.
+/// This is too long to be all in a printed socket's name.
+const LONG_NAME: &str = "a-disk-whose-name-has-more-than-32-bytes";
+
+/// Attaches a new disk to h1, and returns its printed socket.
 fn printed_socket_of_new_disk(cluster: &Cluster) -> Result<(Attachment, String)> {
-    let name = "a-disk-whose-name-has-more-than-32-bytes";
-    cluster.create_disk(name, "128M")?;
-    let address = cluster.attach(name, "h1")?;
+    cluster.create_disk(LONG_NAME, "128M")?;
+    let address = cluster.attach(LONG_NAME, "h1")?;
     let file = address.vhost_user.as_ref().and_then(|it| it.file_name()).context("no socket")?;
     let socket = format!("/run/tandem/{}", file.display());
     Ok((address, socket))
@@ -322,8 +371,9 @@ fn a_new_disk_that_is_hot_plugged_at_its_printed_address_is_checked_too() -> Res
     expect_restores_until_a_write(h1, &address)
 }
 
+/// This is a limit: libvirt tells nobody of such a snapshot, and does not name the save's file.
 #[test]
-fn still_open_an_unlisted_snapshot_of_memory_passes_for_a_later_save() -> Result<()> {
+fn a_snapshot_that_libvirt_never_listed_passes_for_a_later_save_to_a_file() -> Result<()> {
     let scene = Scene::new(VHOST_USER_EXAMPLE)?;
     scene.h1.virsh("start example")?;
     scene.h1.expect_work()?;
@@ -528,7 +578,7 @@ fn a_guest_of_an_earlier_hook_is_not_restored_on_a_new_disk_of_the_same_name() -
 }
 
 #[test]
-fn a_guest_whose_printed_address_an_earlier_hook_passed_by_is_restored_and_then_checked()
+fn a_guest_whose_printed_address_an_earlier_hook_passed_by_is_restored_only_if_vouched_for()
 -> Result<()> {
     let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
     let (address, socket) = printed_socket_of_new_disk(cluster)?;
@@ -544,6 +594,8 @@ fn a_guest_whose_printed_address_an_earlier_hook_passed_by_is_restored_and_then_
     h1.virsh("save example /run/saved")?;
     // That hook would have left an earlier guest's void ticket.
     write_at(&address)?;
+    expect_refusal(h1.virsh("restore /run/saved"))?;
+    cluster.run(&["disk", "attach", LONG_NAME, "--host", "h1", "--resume"])?;
     h1.virsh("restore /run/saved")?;
     expect_restores_until_a_write(h1, &address)
 }

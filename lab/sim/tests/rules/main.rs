@@ -121,6 +121,8 @@ needed! {
     a_stale_guest_reconnects_and_is_served: OwnAddresses, random_run => OneOwner;
     a_saved_guest_is_restored_over_anothers_write:
         VoidTicketFirst, a_tool_writes_while_a_guest_is_saved => OneOwner;
+    a_guest_without_a_ticket_is_restored_over_anothers_write:
+        RestoreNeedsTicket, a_tool_writes_to_a_disk_that_never_had_a_ticket => OneOwner;
     a_guest_from_a_failed_switch_over_takes_the_disk:
         DoubtLateArrival, the_source_resumes_after_a_cut_at_the_switch_over => OneOwner;
     a_stale_copy_takes_the_disk_that_its_source_has_unplugged:

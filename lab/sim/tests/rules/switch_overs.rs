@@ -224,9 +224,9 @@ fn a_copy_does_not_take_the_disk_of_a_stopped_guest_that_had_no_ticket() -> Verd
 }
 
 #[test]
-fn a_guest_that_no_hook_has_checked_migrates_with_a_void_ticket_but_not_past_anothers() -> Verdict {
+fn a_guest_that_no_hook_has_checked_migrates_past_a_void_ticket_only_if_vouched_for() -> Verdict {
     let mut world = prepared(1)?;
-    let last = LastRun { ticket: Some(Ticket(7)), was_unchecked: true, ..LastRun::default() };
+    let last = LastRun { ticket: Some(Ticket(7)), ..LastRun::default() };
     let start = Command::Resumption(DISKS[0], Resumption::Start { ticket: Ticket(8), last });
     let qemu = ConnectedQemu { id: QemuId(8), is_incoming: true };
     world.report_qemu(world.connect(AWAY, DISKS[0]).expect("it is exported"), Some(qemu));
@@ -235,6 +235,8 @@ fn a_guest_that_no_hook_has_checked_migrates_with_a_void_ticket_but_not_past_ano
     let unchecked = ConnectedQemu { id: QemuId(7), is_incoming: false };
     world.report_qemu(world.connect(HOME, DISKS[0]).expect("it is exported"), Some(unchecked));
     world.run_for(secs(1))?;
+    assert!(world.order(AWAY, start.clone())?.is_err());
+    world.require(AWAY, Command::Resumption(DISKS[0], Resumption::Vouch { from: None }))?;
     world.require(AWAY, start)?;
     world.set_guest_state(GuestState::SentAway, ms(50));
     world.write(AWAY, DISKS[0], 0..8).map(drop)

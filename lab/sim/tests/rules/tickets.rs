@@ -58,6 +58,20 @@ pub fn a_tool_writes_while_a_guest_is_saved(seed: u64) -> Verdict {
     }
 }
 
+/// The guest was saved without one, or its own disk has been replaced by this one.
+pub fn a_tool_writes_to_a_disk_that_never_had_a_ticket(seed: u64) -> Verdict {
+    let mut world = World::new(Layout::plain(3), seed);
+    world.attach(HOME, DISK)?;
+    world.write(HOME, DISK, 0..8)?;
+    if start(&mut world, HOME, 2, 1)? {
+        let detail = "a guest has resumed on a disk that another client has written to".into();
+        return Err(Violation { promise: Promise::OneOwner, detail });
+    }
+    world.require(HOME, Command::Resumption(DISK, Resumption::Vouch { from: None }))?;
+    assert!(start(&mut world, HOME, 3, 1)?);
+    Ok(())
+}
+
 /// A migration's destination is cut off for 30 s. Its guest's first write comes at the start of that, or after it.
 fn cut_at_the_switch_over(seed: u64) -> Verdict<(World, tandem_protocol::GuestId)> {
     let mut world = booted(seed)?;
@@ -362,7 +376,7 @@ fn a_hot_plugged_disk_takes_the_ticket_that_its_guest_has_on_another_disk() -> V
         let qemu = ConnectedQemu { id: QemuId(2), is_incoming: true };
         world.report_qemu(world.connect(HOME, ROOT).expect("it is exported"), Some(qemu));
         let restore = Resumption::Start { ticket: Ticket(2), last: LastRun::default() };
-        for step in [restore, Resumption::Confirm(Ticket(2))] {
+        for step in [Resumption::Vouch { from: None }, restore, Resumption::Confirm(Ticket(2))] {
             world.require(HOME, Command::Resumption(ROOT, step))?;
         }
         set_qemu(&mut world, HOME, Some(2))?;
