@@ -12,7 +12,7 @@ mod connection;
 mod directory;
 mod frontends;
 mod job;
-mod libvirt;
+pub mod libvirt;
 mod listener;
 pub mod nbd;
 mod offer_log;

@@ -31,7 +31,7 @@ pub fn has_unplugged(qemu: Qemu, name: &str) -> bool {
 }
 
 /// libvirt does not follow a device of QEMU's arguments or monitor. A socket of another kind of name may be a link to the disk's.
-fn lacks_disk(said: &str, name: &str) -> bool {
+pub fn lacks_disk(said: &str, name: &str) -> bool {
     let may_be_it = |disk: &str| {
         disk.contains("'unix'")
             && (disk.contains(&format!("/{}", label(name)))
@@ -56,18 +56,18 @@ pub(crate) fn state_of(qemu: Qemu, question: Question) -> Result<Option<GuestSta
 }
 
 /// A guest that has run without a break since its QEMU started has been through no switch-over, and so has no copy.
-fn was_resumed(state: &str) -> bool {
+pub fn was_resumed(state: &str) -> bool {
     let reason = state.trim().strip_prefix("running ");
     reason.is_some_and(|it| !["(booted)", "(migrated)", "(restored)"].contains(&it))
 }
 
 /// The job is asked for first: a guest also runs while it is being sent, and its job ends when it has left.
-fn runs_with_no_job(said: &str) -> bool {
+pub fn runs_with_no_job(said: &str) -> bool {
     Vec::from_iter(said.split_whitespace()).starts_with(&["Job", "type:", "None", "running"])
 }
 
 /// While libvirt waits for QEMU's monitor, it may have resumed a guest that it still calls paused.
-fn state_in(said: &str) -> Option<GuestState> {
+pub fn state_in(said: &str) -> Option<GuestState> {
     let mut lines = said.lines().filter(|it| !it.is_empty());
     lines.next().filter(|control| *control == "ok" || control.starts_with("background job"))?;
     match lines.next()? {

@@ -28,7 +28,7 @@ impl Ending {
         match last_run.lines().rev().find_map(|it| it.split_once(": shutting down, reason=")) {
             Some((_, "saved")) => Self::Saved,
             Some((_, "migrated")) => Self::Migrated,
-            Some((_, "shutdown" | "destroyed" | "crashed" | "from-snapshot")) => Self::Stopped,
+            Some((_, "shutdown" | "destroyed" | "crashed" | "from snapshot")) => Self::Stopped,
             Some(_) => Self::Failed,
             None => Self::Unknown,
         }

@@ -6,6 +6,7 @@ mod early_request;
 mod hidden;
 mod image;
 mod libvirt;
+mod libvirts_words;
 mod long_migrations;
 mod nova;
 mod pacemaker;
