@@ -1,4 +1,4 @@
-"""etcd is restored. The two hosts that know of later changes are off, and a third that missed them is
+"""etcd's data directory is copied back, which keeps its raft index. The two hosts that know of later changes are off, and a third that missed them is
 in service. `disk migrate --abort` and `disk set` exit with 0. The recovery then brings the migration
 back, and drops an earlier `--read-only`. In the control those two hosts answer, and both are refused.
 

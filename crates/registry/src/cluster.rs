@@ -166,19 +166,25 @@ impl Registry {
         })
     }
 
-    /// Halts a member that was found [behind](Standing::Behind), and whatever quorum it belongs to.
-    pub(crate) async fn halt_member(
+    /// Halts a member that was found behind or restored, and whatever quorum it belongs to.
+    pub(crate) async fn halt_if_gone_back(
         &self,
         mut member: Client,
-        era: Era,
-        revision: Revision,
+        found: Standing,
     ) -> Result<()> {
         let newest = self.binding().map(Binding::known).unwrap_or_default();
-        let reason = format!(
-            "etcd has gone back in time: it was found at revision {} of era {}, and a host had \
-             seen revision {} of era {}",
-            revision.0, era.0, newest.1.0, newest.0.0
-        );
+        let (era, reason) = match found {
+            Standing::Restored(era) => (era, "etcd has been restored from a snapshot".into()),
+            Standing::Behind(era, revision) => (
+                era,
+                format!(
+                    "etcd has gone back in time: it was found at revision {} of era {}, and a host had \
+                     seen revision {} of era {}",
+                    revision.0, era.0, newest.1.0, newest.0.0
+                ),
+            ),
+            Standing::Empty | Standing::Halted(_) | Standing::Open(..) => return Ok(()),
+        };
         tracing::error!("{}", Error::Halted(reason.clone()));
         member.txn(self.halt_txn(era, Vec::new(), reason)).await?;
         Ok(())

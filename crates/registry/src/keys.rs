@@ -6,6 +6,7 @@
 //! last-recovery         the era of the last recovery that began
 //! last-batch            empty; written with each batch of entries
 //! format                the format that hosts may write; the first if there is no key
+//! raft-index            an index that etcd's log has reached, which a restored member lacks
 //! revoked-keys          the revocation list, in PEM
 //! disks/ID              the entry, or a removed disk's tombstone
 //! removed/ID            a tombstone that has been moved from there
@@ -54,6 +55,10 @@ impl Keys {
 
     pub fn last_batch(&self) -> String {
         format!("{}/last-batch", self.prefix)
+    }
+
+    pub fn raft_index(&self) -> String {
+        format!("{}/raft-index", self.prefix)
     }
 
     pub fn format(&self) -> String {

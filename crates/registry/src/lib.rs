@@ -18,6 +18,7 @@ mod link;
 mod liveness;
 mod members;
 mod rebuild;
+mod restores;
 mod revocations;
 mod scan;
 mod sector_size;

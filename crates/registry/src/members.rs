@@ -3,7 +3,7 @@
 //! A member that was started on an old copy of its data, outside the quorum, answers as readily as
 //! the real ones. So every member is asked, and the one that is furthest ahead is taken. A member is
 //! judged by the revision that this host has acted on, and never by how many agree with it: etcd has
-//! gone back in time only if every member that answers is behind.
+//! gone back in time only if every member that answers is behind, or [shows a restore](crate::restores).
 
 use std::time::Duration;
 
@@ -40,6 +40,8 @@ const CERTIFICATE_PERIOD: Duration = Duration::from_secs(10 * 60);
 pub(crate) enum Standing {
     /// No host has joined it.
     Empty,
+    /// It is open, although its data has come from a snapshot.
+    Restored(Era),
     /// It lacks a revision that this host has seen.
     Behind(Era, Revision),
     Halted(Revision),
@@ -93,11 +95,9 @@ impl Registry {
             return Ok(self.prefer(quickest, best).await);
         }
         for Answer { address, client, standing } in &answers {
-            if let Standing::Behind(era, revision) = *standing {
-                let halt = timeout(TIMEOUT, self.halt_member(client.clone(), era, revision)).await;
-                let halt = halt.unwrap_or_else(|_| Err(Error::timed_out()));
-                halt.map_err(|error| NoMember::at(address, error))?;
-            }
+            let halt = timeout(TIMEOUT, self.halt_if_gone_back(client.clone(), *standing)).await;
+            let halt = halt.unwrap_or_else(|_| Err(Error::timed_out()));
+            halt.map_err(|error| NoMember::at(address, error))?;
         }
         let since = *self.none_open_since().get_or_insert_with(Instant::now);
         let is_host = self.binding().is_some();
@@ -151,7 +151,13 @@ impl Registry {
     async fn ask<'a>(&self, address: &'a str) -> std::result::Result<Answer<'a>, NoMember> {
         let asking = async {
             let client = self.connect(address).await?;
-            Ok(Answer { address, standing: self.standing(client.clone()).await?, client })
+            let standing = match self.standing(client.clone()).await? {
+                Standing::Open(era, _) if self.is_restored(client.clone()).await? => {
+                    Standing::Restored(era)
+                }
+                standing => standing,
+            };
+            Ok(Answer { address, standing, client })
         };
         let answer = timeout(CONNECT_TIMEOUT, asking).await;
         answer.unwrap_or_else(|_| Err(Error::timed_out())).map_err(|it| NoMember::at(address, it))
@@ -207,6 +213,7 @@ impl Registry {
 
     async fn audit(&self, link: EtcdConnection) -> Result<()> {
         let mut next_comparison = Instant::now() + COMPARISON_PERIOD;
+        let mut next_record = (Era(0), 0);
         loop {
             let status = timeout(TIMEOUT, link.client.clone().status()).await;
             let status = status.map_err(|_| Error::timed_out())??;
@@ -225,6 +232,15 @@ impl Registry {
                 return Err(Error::Unavailable("another member is ahead of this one".into()));
             }
             self.note_standing(own);
+            if let Standing::Open(era, _) = own
+                && (era, status.raft_index()) > next_record
+            {
+                // A failure, as when etcd is over its quota, says nothing against the member.
+                let record = self.record_raft_index(link.client.clone(), era, status.raft_index());
+                if let Ok(Ok(due)) = timeout(TIMEOUT, record).await {
+                    next_record = (era, due);
+                }
+            }
             if !own.is_open() {
                 next_comparison = Instant::now();
             } else if best.is_some() {

@@ -55,6 +55,7 @@ impl Registry {
         let mut writes = vec![
             TxnOp::put(&*key, encode(&halted), None),
             TxnOp::put(self.keys().last_recovery(), encode(&era), None),
+            TxnOp::delete(self.keys().raft_index(), None),
         ];
         writes.extend(format.map(|it| TxnOp::put(self.keys().format(), encode(&it), None)));
         let begin = Txn::new().when([unchanged(&key, seen)]).and_then(writes);

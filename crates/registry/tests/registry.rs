@@ -592,6 +592,58 @@ async fn a_client_that_knows_no_revision_takes_a_member_that_is_open_over_a_halt
     }
 }
 
+/// Founds a cluster, writes to it, and has a host look at it until the raft index is on record.
+async fn record_raft_index(etcd: &Etcd) {
+    let registry = etcd.registry();
+    registry.enter(None, Default::default()).await.unwrap();
+    let mut raw = etcd_client::Client::connect([etcd.address(0)], None).await.unwrap();
+    let recorded = async {
+        for _ in 0..200 {
+            raw.put("unrelated", "", None).await.ok();
+        }
+        loop {
+            let found = raw.get("/test/raft-index", None).await.ok();
+            let index = found.and_then(|it| it.kvs().first()?.value_str().ok()?.parse().ok());
+            if index > Some(150) {
+                break;
+            }
+        }
+    };
+    tokio::select! {
+        () = registry.audit_member() => {}
+        () = in_time("the raft index", recorded) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_remembers_nothing_halts_a_restored_etcd_until_a_recovery() {
+    for members in [1, 3] {
+        let mut etcd = Etcd::start(members);
+        record_raft_index(&etcd).await;
+        etcd.restore_as_it_is();
+        assert!(is_halted(&etcd).await);
+
+        let registry = etcd.registry();
+        let seen = answered(async || registry.facts().await).await.admission_revision;
+        let halt = registry.begin_recovery(seen, Era(1), None).await.unwrap().unwrap();
+        assert!(registry.finish_recovery(halt, Era(1)).await.unwrap());
+        assert!(!is_halted(&etcd).await);
+    }
+}
+
+#[tokio::test]
+async fn a_member_that_lags_or_restarts_does_not_pass_for_a_restored_one() {
+    let mut etcd = Etcd::start(3);
+    etcd.kill(2);
+    record_raft_index(&etcd).await;
+    etcd.revive(2);
+    let lagging = registry_at(vec![etcd.address(2)]);
+    assert!(answered(async || lagging.cluster().await).await.era().is_ok());
+    (0..3).for_each(|member| etcd.kill(member));
+    (0..3).for_each(|member| etcd.revive(member));
+    assert!(!is_halted(&etcd).await);
+}
+
 #[tokio::test]
 async fn a_host_says_that_etcd_is_out_of_space_until_the_alarm_is_disarmed() {
     let mut etcd = Etcd::start(1);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
 use tandem_cluster::etcd::{Ensemble, Member};
-use tandem_cluster::harness::{FaultyFile, FileMode, scratch, wait_until};
+use tandem_cluster::harness::{FaultyFile, FileMode, run_tool, scratch, wait_for, wait_until};
 use tandem_registry::{Registry, Settings};
 use tempfile::TempDir;
 
@@ -53,6 +53,34 @@ impl Etcd {
         self.revive(0);
         copy.revive(0);
         copy
+    }
+
+    fn etcdctl(&self, args: &[&str]) {
+        let mut command = Command::new("etcdctl");
+        command.env("ETCDCTL_API", "3").args(["--endpoints", &self.address(0)]).args(args);
+        wait_for("etcdctl", || run_tool(&mut command)).unwrap();
+    }
+
+    /// Saves a snapshot, and restores every member from it as etcd's manual says to.
+    pub fn restore_as_it_is(&mut self) {
+        let file = self._dir.path().join("snapshot").display().to_string();
+        self.etcdctl(&["snapshot", "save", &file]);
+        let members = self.ensemble.members.clone();
+        let url = |it: &Member| format!("http://{}", it.peer_address);
+        let all = Vec::from_iter(members.iter().map(|it| format!("{}={}", it.name, url(it))));
+        for (index, member) in members.iter().enumerate() {
+            self.kill(index);
+            std::fs::remove_dir_all(&member.data_dir).unwrap();
+            let flags = [
+                format!("--name={}", member.name),
+                format!("--data-dir={}", member.data_dir.display()),
+                format!("--initial-cluster={}", all.join(",")),
+                format!("--initial-advertise-peer-urls={}", url(member)),
+            ];
+            let flags = flags.each_ref().map(String::as_str);
+            self.etcdctl(&[&["snapshot", "restore", &file][..], &flags].concat());
+        }
+        (0..members.len()).for_each(|member| self.revive(member));
     }
 
     pub fn revive(&mut self, member: usize) {
