@@ -73,6 +73,7 @@ A connection that has written costs one test of a flag in each turn. One that ha
 
 The first draft judged every connection by its process. But after a restart the old relay starts a guest's rings before it says whose they are, so the guest's repeated writes would have failed as a tool's.
 Letting the relay's writes pass would have let a vhost-user tool write beside the guest for that moment. They now wait for the hand-over, and a stranger's also until its program is known.
+`a_write_that_is_in_a_ring_at_a_restart_is_judged_by_its_own_process` has a real relay.
 
 A holder that has just closed its socket must not fail the next tool's write. So a refusal first asks the kernel whether the holder has hung up, and does not wait for the event.
 

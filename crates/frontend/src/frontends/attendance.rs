@@ -209,7 +209,7 @@ impl Frontends {
                 let process = process::client_behind(&vmm);
                 *relayed = relayed.closer().guard(UnixStream::from_std(vmm));
                 // Its set-up is long past, so it keeps a guest's place unless its program is known.
-                client.behind = Behind::Guest;
+                client.behind = Behind::HandedOver;
                 let is_idle = client.connection.was_handed_over_idle();
                 let qemu = process.and_then(|it| self.known_qemu(disk, it, Protocol::VhostUser));
                 let mut is_stranger = process.is_some() && qemu.is_none();

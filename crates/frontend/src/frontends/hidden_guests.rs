@@ -22,6 +22,8 @@ pub(super) enum Behind {
     Unknown,
     Guest,
     OwnGuest,
+    /// Perhaps a guest. An earlier daemon's relay has handed it over, so this daemon has not judged it.
+    HandedOver,
 }
 
 impl Behind {
@@ -32,7 +34,7 @@ impl Behind {
     fn guest_of(self, process: Option<Process>) -> Option<Guest> {
         match self {
             Self::Nobody | Self::Unknown => None,
-            Self::Guest => Some(Guest::Behind(process)),
+            Self::Guest | Self::HandedOver => Some(Guest::Behind(process)),
             Self::OwnGuest => Some(process.map_or(Guest::Behind(None), Guest::InVmm)),
         }
     }

@@ -9,6 +9,7 @@ use tandem_log::DiskId;
 use tandem_protocol::{GuestError, GuestOp, GuestRequest};
 
 use super::gate::{Guest, Refusal};
+use super::hidden_guests::Behind;
 use super::{Client, Frontends};
 
 fn writes(request: &GuestRequest) -> bool {
@@ -36,14 +37,15 @@ impl Frontends {
         let client = self.client(key).expect("only a client writes");
         let (disk, generation) = (client.session.export.disk, client.generation());
         let (process, qemu, hidden) = (client.process, client.qemu, client.hidden_guest());
+        let was_handed_over = client.behind == Behind::HandedOver;
         // The host fails the writes of any other attachment.
         if self.offers.get(&disk).is_none_or(|it| it.export.generation != generation) {
             return true;
         }
         let verdict = match (qemu, hidden) {
-            (Some(_), _) => Ok(()),
-            // One that a relay has handed over was not judged then, and a tool may have come before it.
-            (None, Some(guest)) => self.require_sole_writer(disk, guest),
+            // A tool may have come before the hand-over.
+            (None, Some(guest)) if was_handed_over => self.require_sole_writer(disk, guest),
+            (Some(_), _) | (_, Some(_)) => Ok(()),
             (None, None) => self.require_sole_guest(disk, Guest::Tool(process)),
         };
         if let Err(refusal) = verdict {

@@ -134,7 +134,9 @@ fn a_shared_disk_has_any_number_of_writers_who_keep_their_right_when_it_is_share
     host.export_disk(Export { is_shared: true, ..export("a", 1) });
     let mut writers = ["qemu-io", "qemu", "qemu-io"].map(|it| connected(it, &host));
     assert_eq!(writers.each_mut().map(|it| it.can("write")), [true; 3]);
+    let mut idle_guests = ["qemu", "proxy"].map(|it| connected(it, &host));
     host.export("a", 1);
+    assert_eq!(idle_guests.each_mut().map(|it| it.can("write")), [true; 2]);
     assert_eq!(writers.each_mut().map(|it| it.can("write")), [true; 3]);
     assert_eq!(RawNbd::open(&host, "a").write(0, &[1; 512]), NOT_PERMITTED);
 }

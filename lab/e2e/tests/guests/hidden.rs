@@ -4,12 +4,12 @@ use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread;
 
 use anyhow::{Context, Result, bail};
-use tandem_cluster::harness::{KillOnDrop, TIMEOUT, run_tool, wait_for};
-use tandem_guest::Client;
+use tandem_cluster::harness::{KillOnDrop, TIMEOUT, run_tool, wait_for, wait_until};
+use tandem_guest::{Client, Request};
 
 use crate::vm::{FrontEnd, Vm};
 use crate::{DISK, Site};
@@ -132,6 +132,42 @@ pub fn qemu_nbd_takes_a_guests_place_only_if_it_can_write(site: &Site) -> Result
     let _backups = [serve("long", &["--read-only"])?, serve("short", &["-r"])?];
     boot_plainly()?.kill()?;
     wait_for("the disk to be free", || site.boot_hidden()).map(drop)
+}
+
+/// The old relay starts the rings before it says whose they are.
+#[test]
+fn a_write_that_is_in_a_ring_at_a_restart_is_judged_by_its_own_process() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let socket = site.at_h1.vhost_user.as_ref().context("there is no socket")?;
+        let write_across_a_restart = |vmm: &mut Client| {
+            site.cluster.kill("h1")?;
+            vmm.submit(0, Request::Write { offset: 0, data: &[2; 512], fua: false })?;
+            site.cluster.start("h1")?;
+            wait_for("the answer", || {
+                let mut has_written = None;
+                vmm.poll(|it| has_written = Some(it.result.is_ok()))?;
+                has_written.context("it waits")
+            })
+        };
+        let connect = || Client::connect(&socket.display().to_string(), TIMEOUT);
+        let mut vmm = connect()?;
+        vmm.write(0, &[1; 512])?;
+        assert!(write_across_a_restart(&mut vmm)?, "the writer lost its right");
+        drop(vmm);
+
+        // Only a disk that was shared can have a VMM that has yet to write, and also a writer.
+        site.cluster.run(&["disk", "set", DISK, "--shared"])?;
+        let mut vmm = connect()?;
+        let mut tool = Command::new("qemu-io");
+        tool.args(["-f", "raw", &site.at_h1.nbd]).stdin(Stdio::piped()).stdout(Stdio::null());
+        let mut tool = KillOnDrop(tool.spawn()?);
+        tool.stdin.as_mut().context("it is piped")?.write_all(b"write -P 3 0 512\n")?;
+        wait_until("the tool's write", || vmm.read(0, 512).is_ok_and(|it| it == [3; 512]))?;
+        site.cluster.run(&["disk", "set", DISK, "--shared=false"])?;
+        assert!(!write_across_a_restart(&mut vmm)?, "it wrote beside the tool");
+        assert_eq!(vmm.read(0, 512)?, [3; 512]);
+        Ok(())
+    })
 }
 
 /// This process is that VMM.
