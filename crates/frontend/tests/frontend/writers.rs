@@ -4,7 +4,7 @@ use tandem_protocol::Export;
 use tempfile::tempdir;
 use virtio_bindings::virtio_blk::VIRTIO_BLK_T_OUT as OUT;
 
-use crate::memory_host::{MemoryHost, export, wait_until};
+use crate::memory_host::{MemoryHost, export, relays_in, wait_until};
 use crate::raw_nbd::{RawNbd, TRIM, WRITE_ZEROES};
 use crate::raw_vhost::{self, DATA};
 use crate::returning::{Guest, restart};
@@ -84,6 +84,9 @@ fn no_tool_writes_beside_a_vhost_user_client_of_another_process() {
     let _host = restart(host, dir.path(), export("a", 1));
     assert!(!tool.can("write"));
     assert_eq!(guest.ask(0, OUT, 0, &[(DATA, 512, 0)]), 0);
+    wait_until("the old relay has gone", || relays_in(dir.path()) == 1);
+    // The daemon answers this after it has taken the hand-over.
+    vhost::VhostBackend::get_features(&vmm).unwrap();
     drop(vmm);
     assert!(tool.can("write"));
 }
