@@ -35,7 +35,13 @@ fn garble(message: &Message, rng: &mut fastrand::Rng) -> Option<Message> {
 fn story(world: &mut World, rng: &mut fastrand::Rng) -> Verdict {
     let disk = world.disks()[0];
     let attach = Command::Attach { disk, force: true, accept_loss: false };
-    let checkpoint = Command::Checkpoint { disk, keep_for_seconds: 60, to_array: false, job: JOB };
+    let checkpoint = Command::Checkpoint {
+        disk,
+        keep_for_seconds: 60,
+        to_array: false,
+        job: JOB,
+        begun_by: None,
+    };
     let (third, failure) = (Node(2), rng.choice([Fault::Down, Fault::Wiped, Fault::ShutDown]));
     let steps = [
         (Node(0), attach.clone()),

@@ -71,16 +71,25 @@ A default name was considered, such as the caller's host and process id. Each co
 
 The test is `a_job_without_a_name_can_only_release_a_checkpoint_that_has_none` in `lab/e2e/tests/checkpoints.rs`. The cost is that every backup script must give a name.
 
+## Two runs under one name
+
+Two runs that gave the same name sent the five commands above, and shared a checkpoint. A nightly script with a fixed name was silently given the image of a run that had died.
+The table's argument holds only while step 2 of one job looks like step 2 of two. So the one job now says `--existing`, and the owner refuses a second beginning without it.
+
+The command itself asks again when a host dies or the disk moves, and those tries must succeed. Each command draws a 32-bit number and sends it with every try. The owner makes it
+the low half of the checkpoint's id, which is in the entry already, so a later owner knows the command too and nothing new is stored. The other half stays random, because a try that was
+overtaken and its repeat can fix different images, and sweeps tell images apart by their ids.
+
+| option | verdict |
+| --- | --- |
+| The command looks at the entry before it asks. | Two runs that start together would both see no checkpoint. |
+| The first command prints an id, which every later one must give. | It is sound, but an interrupted command could not be repeated, and every release in every script would change. |
+| Refuse a name that has been released. | A script with a fixed name would work only once. |
+| `--existing` fails if there is no checkpoint. | A caller whose command was cut short could not know which form to repeat. |
+| Refuse as soon as the owner has been upgraded. | Release 0.5.0 rejects the flag, so no script would work on both kinds of host. The refusal begins with the commit. |
+
+The rule is `OneRunPerCheckpoint`. `lab/e2e/tests/checkpoints.rs` has a run after a dead one, four runs at once, and a command whose host dies.
+
 ## What is left, and why
 
-Two runs that give the same name send the five commands above, and so still share a checkpoint. `a_job_neither_shares_nor_releases_the_checkpoint_of_another` shows that a repeat under one name is given the same one.
-A host that still runs 0.3.0 takes a request without a name from a command of 0.3.0.
-
-Two more remedies were weighed for that, against the rule that a script which follows the manual of 0.4.0 keeps working.
-
-| remedy | why not |
-| --- | --- |
-| The first command prints a random id, which renewals and the release must give, and a second beginning is refused. | That is sound. But such a script renews and releases with the name alone, and all of that would be refused. As an option it protects only a caller that keeps a value for each run, and a random name does the same. |
-| Refuse a name that has been released, and a second release of a checkpoint that was asked for twice. | `checkpoint`, `checkpoint`, `--release`, `--release` is one run that renews and repeats its release, which is promised success. It is also two runs, of which the second must fail. |
-
-The manual's own example made the name from the minute, so two schedulers could meet this bug by following it. It now has a random part.
+`--existing` and `--release` go by the name alone. A run that gives either for a checkpoint that it did not begin has said that it is that run.

@@ -693,8 +693,9 @@ def retune(r, disk):
 def checkpoint(r, disk):
     """A checkpoint may break. Whatever its export gives must be right even so. The volume must be, if it held to the end."""
     rig, words, span = r.rig, ("disk", "checkpoint", disk.name, "--job", "audit"), disk.span
+    again = (*words, "--existing")  # even the first command is repeated, if a try is cut short
     look, readers, volume = Look("C4", "a checkpoint", now()), [], None
-    refused, export = rig.insist("C4", *words, accept=["no-checkpoint", "checkpoint-broken"])
+    refused, export = rig.insist("C4", *again, accept=["no-checkpoint", "checkpoint-broken"])
     look.end = now()
     for _ in range(0 if refused else 2):
         rig.sleep(0, 1)
@@ -702,10 +703,10 @@ def checkpoint(r, disk):
         patience = time.time() + 3  # for an address whose host has gone
         disk.wait(lambda: not reader.running() or not reader["connected"] and time.time() > patience, "C10", "a read of the checkpoint")
         if reader.running():  # Repeating the command gives an address on the disk's present host.
-            export |= rig.insist("C10", *words, accept=["no-checkpoint", "checkpoint-broken"])[1]
+            export |= rig.insist("C10", *again, accept=["no-checkpoint", "checkpoint-broken"])[1]
         rig.count("checkpoints read" if not reader.running() and not reader["failed"] else "checkpoints not read to the end")
         reader.stop()
-    if not refused and r.rng.random() < 0.5 and not rig.insist("C5", *words, "--to-array", accept=["no-checkpoint", "checkpoint-broken"])[0]:
+    if not refused and r.rng.random() < 0.5 and not rig.insist("C5", *again, "--to-array", accept=["no-checkpoint", "checkpoint-broken"])[0]:
         rig.sleep(0, 1)
         disk.unjudged.add(volume := disk.read_volume(look, span))
     broke = rig.insist("C4", *words, "--release", accept=["released-broken", "checkpoint-broken", "no-checkpoint"])[0]

@@ -302,6 +302,8 @@ pub enum Rule {
     SuperblockBeforeWritingPast,
     /// A read of a checkpoint counts only if the checkpoint is still held when it ends.
     CheckAfterReadingImage,
+    /// A command that begins a checkpoint is given none that another has begun.
+    OneRunPerCheckpoint,
     /// Before the journal moves, every record that it holds has its copies on flash, or is destaged.
     EmptyJournalFirst,
     /// The journal's old place is zeroed before a guest can read it.

@@ -107,7 +107,10 @@ fn the_export_and_then_the_volume_are_one_instant_through_a_migration_and_a_mirr
         let image = back_up(&cluster, &uri)?;
         let moment = moment_of(&image)?;
         ensure!((before..=after).contains(&moment), "{moment} is not within {before}..={after}");
-        ensure!(checkpoint(&cluster, &[])? == uri, "repeating the command made another");
+        ensure!(
+            checkpoint(&cluster, &["--existing"])? == uri,
+            "repeating the command made another"
+        );
         Ok((uri, image))
     })?;
 
@@ -119,7 +122,7 @@ fn the_export_and_then_the_volume_are_one_instant_through_a_migration_and_a_mirr
         guest.wait_for_writes(200)?;
         ensure!(back_up(&cluster, &uri)? == image, "the first export has changed");
 
-        let second_uri = checkpoint(&cluster, &["--to-array"])?;
+        let second_uri = checkpoint(&cluster, &["--existing", "--to-array"])?;
         guest.wait_for_writes(200)?;
         ensure!(fs::read(cluster.array_path("vm"))?[..DISK_BYTES] == image, "the volume differs");
         ensure!(back_up(&cluster, &second_uri)? == image, "the new owner's export differs");
@@ -224,7 +227,7 @@ fn a_job_neither_shares_nor_releases_the_checkpoint_of_another() -> Result<()> {
         others_are_refused()?;
         ensure!(cluster.json::<Value>(&["disk", "show", "vm"])?["checkpoint"]["job"] == "a");
         ensure!(cluster.run(&["disk", "show", "vm"])?.contains("of job a: held"));
-        ensure!(checkpoint(&cluster, &["--to-array"])? == uri);
+        ensure!(checkpoint(&cluster, &["--existing", "--to-array"])? == uri);
         for _ in 0..2 {
             cluster.run(&command(&["--job", "a", "--release"]))?;
         }
@@ -232,6 +235,76 @@ fn a_job_neither_shares_nor_releases_the_checkpoint_of_another() -> Result<()> {
     }
     ensure!(cluster.refusal(&command(&["--job", "a&force=true"]))?.contains("1 to 32 letters"));
     cluster.run(&command(&["--job", "b"])).map(drop)
+}
+
+#[test]
+fn a_second_run_under_one_name_is_not_given_the_checkpoint_of_the_first() -> Result<()> {
+    let cluster = builder().up()?;
+    let mut disk = open_disk(&cluster)?;
+    let command = ["disk", "checkpoint", "vm", "--job", "a"];
+    write(&mut disk, 1)?;
+    checkpoint(&cluster, &[])?;
+    write(&mut disk, 2)?;
+    for host in ["h1", "h2"] {
+        cluster.force_attach("vm", host)?;
+        for flags in [&["--json"][..], &["--json", "--to-array"]] {
+            let said = cluster.command(&[&command, flags].concat()).output()?;
+            let answer = String::from_utf8(said.stdout)?;
+            ensure!(!said.status.success() && answer.contains("checkpoint-exists"), "{answer}");
+        }
+        ensure!(moment_of(&back_up(&cluster, &checkpoint(&cluster, &["--existing"])?)?)? == 1);
+    }
+    cluster.run(&[&command[..], &["--release"]].concat())?;
+    ensure!(moment_of(&back_up(&cluster, &checkpoint(&cluster, &[])?)?)? == 2);
+    Ok(())
+}
+
+#[test]
+fn of_runs_that_begin_together_under_one_name_only_one_gets_a_checkpoint() -> Result<()> {
+    let cluster = builder().up()?;
+    write(&mut open_disk(&cluster)?, 1)?;
+    for _ in 0..5 {
+        let runs = thread::scope(|scope| {
+            let runs = [(); 4].map(|()| scope.spawn(|| checkpoint(&cluster, &[])));
+            runs.map(|it| it.join().expect("a run does not panic"))
+        });
+        let is_refused = |it: &anyhow::Error| format!("{it:#}").contains("a checkpoint already");
+        let refused = runs.iter().filter(|it| it.as_ref().is_err_and(is_refused)).count();
+        ensure!(refused == 3 && runs.iter().any(Result::is_ok), "{runs:?}");
+        cluster.run(&["disk", "checkpoint", "vm", "--job", "a", "--release"])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_command_whose_host_dies_goes_on_with_the_checkpoint_that_it_began() -> Result<()> {
+    let cluster = builder().set("hold", "1h").up()?;
+    let mut disk = open_disk(&cluster)?;
+    write(&mut disk, 1)?;
+    cluster.kill("array")?;
+    let command = ["disk", "checkpoint", "vm", "--job", "a", "--to-array"];
+    let mut waiting = cluster.command(&command).spawn()?;
+    wait_for("the checkpoint", || {
+        ensure!(cluster.json::<Value>(&["disk", "show", "vm"])?["checkpoint"]["job"] == "a");
+        Ok(())
+    })?;
+    write(&mut disk, 2)?;
+    cluster.kill("h1")?;
+    cluster.start("array")?;
+    cluster.start("h1")?;
+    ensure!(waiting.wait()?.success());
+    ensure!(moment_of(&fs::read(cluster.array_path("vm"))?[..DISK_BYTES])? == 1);
+    Ok(())
+}
+
+#[test]
+fn until_the_commit_a_script_may_repeat_its_command_with_or_without_the_flag() -> Result<()> {
+    let cluster = builder().up()?;
+    cluster.start_again_uncommitted()?;
+    write(&mut open_disk(&cluster)?, 1)?;
+    let uri = checkpoint(&cluster, &[])?;
+    ensure!(checkpoint(&cluster, &[])? == uri && checkpoint(&cluster, &["--existing"])? == uri);
+    Ok(())
 }
 
 #[test]
@@ -279,7 +352,7 @@ fn no_write_waits_over_ten_milliseconds_for_a_checkpoint() -> Result<()> {
         let round = |_| {
             let (began, before) = (Instant::now(), guest.acknowledged.load(SeqCst));
             moment_of(&back_up(&cluster, &checkpoint(&cluster, &[])?)?)?;
-            checkpoint(&cluster, &["--to-array"])?;
+            checkpoint(&cluster, &["--existing", "--to-array"])?;
             cluster.run(&["disk", "checkpoint", "vm", "--job", "a", "--release"])?;
             let (with, took) = (take_longest(), began.elapsed());
             let writes = guest.acknowledged.load(SeqCst) - before;
@@ -355,7 +428,7 @@ fn a_uri_on_a_host_that_the_disk_has_passed_through_outlasts_a_restart() -> Resu
     let migrate = |host| cluster.migrate("vm", host).and_then(|_| cluster.finish_migration("vm"));
     checkpoint(&cluster, &[])?;
     migrate("h2")?;
-    let uri = checkpoint(&cluster, &[])?;
+    let uri = checkpoint(&cluster, &["--existing"])?;
     migrate("h3")?;
     cluster.stop("h2")?;
     cluster.start("h2")?;

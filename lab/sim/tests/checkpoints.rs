@@ -14,7 +14,7 @@ const OWNER: Node = Node(0);
 const RELEASE: Command = Command::ReleaseCheckpoint(DISK, Some(JOB));
 
 fn checkpoint(to_array: bool) -> Command {
-    Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array, job: JOB }
+    Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array, job: JOB, begun_by: None }
 }
 
 /// The image has dirty data, some of which has been overwritten since, and data on the array alone.
@@ -174,7 +174,13 @@ fn one_that_is_forgotten_expires_however_often_its_owner_restarts() -> Verdict {
 fn one_that_is_renewed_in_time_does_not_expire() -> Verdict {
     let mut world = scene()?;
     world.require(OWNER, RELEASE)?;
-    let renew = Command::Checkpoint { disk: DISK, keep_for_seconds: 8, to_array: false, job: JOB };
+    let renew = Command::Checkpoint {
+        disk: DISK,
+        keep_for_seconds: 8,
+        to_array: false,
+        job: JOB,
+        begun_by: None,
+    };
     let first = world.order(OWNER, renew.clone())?;
     for _ in 0..20 {
         world.run_for(secs(7))?;
@@ -208,7 +214,13 @@ fn a_release_while_the_disk_is_detached_lets_the_next_job_have_a_checkpoint() ->
 
         world.attach(next, DISK)?;
         let job = JobName::new("next").expect("it is a valid name");
-        let make = Command::Checkpoint { disk: DISK, keep_for_seconds: 60, to_array: false, job };
+        let make = Command::Checkpoint {
+            disk: DISK,
+            keep_for_seconds: 60,
+            to_array: false,
+            job,
+            begun_by: None,
+        };
         assert!(world.order(next, make)?.is_ok());
     }
     Ok(())

@@ -9,8 +9,13 @@ const SOURCE: Node = Node(0);
 const DESTINATION: Node = Node(1);
 const OTHER: Node = Node(2);
 const NO_PATH: Fault = Fault::ArrayCut(DESTINATION);
-const CHECKPOINT: Command =
-    Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array: false, job: JOB };
+const CHECKPOINT: Command = Command::Checkpoint {
+    disk: DISK,
+    keep_for_seconds: 3600,
+    to_array: false,
+    job: JOB,
+    begun_by: None,
+};
 
 /// The disk is dirty, and has a checkpoint. The guest's first write at the destination waits.
 fn stalled(seed: u64, index_is_late: bool) -> Verdict<(World, GuestId)> {

@@ -43,7 +43,7 @@ pub use routes::{Daemon, openapi};
 use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::HostLedger;
-use tandem_protocol::{Command, HostReport, JobName, Refusal};
+use tandem_protocol::{Caller, Command, HostReport, JobName, Refusal};
 use tandem_registry::HostRecord;
 pub use trace::{
     LONGEST_TRACE, SlowWrite, Stage, Times, TraceReport, TracedWrites, UnansweredWrites, Work,
@@ -148,6 +148,11 @@ pub struct Overrides {
     /// or releases that checkpoint.
     #[param(value_type = Option<String>)]
     pub job: Option<JobName>,
+    /// Take the checkpoint that the job has already, if it has one. Otherwise that is refused.
+    pub existing: bool,
+    /// A random number. A request with the same one is a repeat, and is given the checkpoint that this one begins.
+    #[param(value_type = Option<u32>)]
+    pub caller: Option<Caller>,
     /// Answer a detach before the disk has drained. It travels as the header [`NO_WAIT_HEADER`].
     #[serde(skip)]
     pub no_wait: bool,
@@ -177,6 +182,10 @@ pub const NO_WAIT_HEADER: &str = "tandem-no-wait";
 /// How long a checkpoint is kept if nobody releases it, or says otherwise.
 pub const CHECKPOINT_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 
+pub(crate) fn new_caller() -> Caller {
+    Caller(getrandom::u32().expect("the kernel has randomness"))
+}
+
 impl Verb {
     fn command(self, disk: DiskId, overrides: Overrides) -> Result<Command, Refusal> {
         let Overrides {
@@ -198,7 +207,9 @@ impl Verb {
             Self::Checkpoint => {
                 let keep_for_seconds = keep_for_seconds.unwrap_or(CHECKPOINT_LIFETIME.as_secs());
                 let job = job.ok_or(Refusal::JobNeeded)?;
-                Command::Checkpoint { disk, keep_for_seconds, to_array, job }
+                let begun_by =
+                    (!overrides.existing).then(|| overrides.caller.unwrap_or_else(new_caller));
+                Command::Checkpoint { disk, keep_for_seconds, to_array, job, begun_by }
             }
             Self::ReleaseCheckpoint => Command::ReleaseCheckpoint(disk, job),
             Self::Drain => Command::Drain(disk),

@@ -383,7 +383,7 @@ async fn log_command(body: Bytes) -> Answer<Json<Empty>> {
 /// Have this host carry out a command
 ///
 /// The answer comes when the command is done and durable, which for a drain may take hours. Hanging
-/// up abandons the wait, not the work. Every command can be repeated.
+/// up abandons the wait, not the work. Every command can be repeated, a checkpoint with its `caller`.
 ///
 /// Send `attach`, `prepare-migration` and `finish-migration` to the host that is to have the disk;
 /// `abort-migration` to the destination or, if that is down, to any host; `drain`, `checkpoint` and

@@ -8,7 +8,8 @@ use crate::destage::drain_rate::share_array;
 use crate::destage::outlook::{Outlook, forecast_filling};
 use crate::recovery::HostLedger;
 use crate::{
-    Breakage, Change, Doubt, Era, FlashState, Generation, JobName, Policy, Slowdown, Stamp, Timings,
+    Breakage, Caller, Change, Doubt, Era, FlashState, Generation, JobName, Policy, Slowdown, Stamp,
+    Timings,
 };
 
 /// Chosen by the driver, and unique among its unanswered commands.
@@ -44,7 +45,14 @@ pub enum Command {
     EndAttachment { disk: DiskId, force: bool },
     /// For the owner: make a checkpoint unless one is held, and keep it for this long at least.
     /// Done when it is exported here and, with `to_array`, when the volume is exactly its image.
-    Checkpoint { disk: DiskId, keep_for_seconds: u64, to_array: bool, job: JobName },
+    /// With `begun_by`, it is refused if anybody else has begun the job's checkpoint.
+    Checkpoint {
+        disk: DiskId,
+        keep_for_seconds: u64,
+        to_array: bool,
+        job: JobName,
+        begun_by: Option<Caller>,
+    },
     /// For the owner: let the checkpoint go. It is refused if that had broken, and is gone all the same.
     /// Only a checkpoint that release 0.3.0 made without a name is released without one.
     ReleaseCheckpoint(DiskId, Option<JobName>),
@@ -256,6 +264,11 @@ pub enum Refusal {
         "the disk's last checkpoint is another job's, which gave {0}, and it has not been touched. Discard any snapshot that was taken without your own. If that job has died, release its checkpoint as it would have"
     )]
     CheckpointOfOtherJob(String),
+    /// The job has a checkpoint that this command did not begin.
+    #[error(
+        "job {0} has a checkpoint already, which may be of an earlier run, and it has not been touched. If this run made it, add --existing. Otherwise release it once that run is over"
+    )]
+    CheckpointExists(String),
     /// A checkpoint's command gave no job's name.
     #[error(
         "a checkpoint needs its backup job's name: give --job NAME (`job` in the admin API) with every command of one run, and a new name for each run, as in --job nightly-$(date +%F-%H%M)"

@@ -30,11 +30,12 @@ pub async fn make(
     seconds: u64,
     to_array: bool,
     job: JobName,
+    begun_by: Option<Caller>,
 ) -> Result<Generation, Refusal> {
     let checkpoint = loop {
         disk.usable_entry()?.attachment.ok_or(Refusal::NotAttached)?;
         let owner = owner(disk).await?;
-        match unless(owner.ended(), owner.checkpoint(as_of, seconds, job)).await {
+        match unless(owner.ended(), owner.checkpoint(as_of, seconds, job, begun_by)).await {
             Some(Err(Refusal::NotOwner)) if owner.phase() != Phase::Serving => {}
             Some(result) => break result?,
             None => {}

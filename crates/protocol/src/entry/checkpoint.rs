@@ -76,6 +76,11 @@ impl From<JobName> for String {
     }
 }
 
+/// A random number that one `disk checkpoint` sends with each of its tries. The id of the checkpoint that it
+/// begins has that number, so any owner can tell those tries from another run of the job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller(pub u32);
+
 /// Why a checkpoint could not be kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "kebab-case")]
@@ -119,8 +124,15 @@ impl Generation {
     /// Attachments are counted from one, and never get this far.
     const FIRST_CHECKPOINT: u64 = 1 << 63;
 
-    pub(crate) fn of_checkpoint(random: u64) -> Self {
-        Self(random | Self::FIRST_CHECKPOINT)
+    /// The rest stays random, because two tries of one caller can fix different images.
+    pub(crate) fn of_checkpoint(random: u64, begun_by: Option<Caller>) -> Self {
+        let id = begun_by.map_or(random, |Caller(number)| random << u32::BITS | u64::from(number));
+        Self(id | Self::FIRST_CHECKPOINT)
+    }
+
+    /// Whether it is the id of a checkpoint that `caller` has begun.
+    pub(crate) fn was_begun_by(self, caller: Caller) -> bool {
+        self.0 as u32 == caller.0
     }
 
     /// Whether it stamps connections to a checkpoint's export, and not to an attachment.

@@ -23,8 +23,8 @@ use crate::rules::{Rule, holds};
 use crate::share::MissDemand;
 use crate::task::{Window, unless};
 use crate::{
-    Breakage, Checkpoint, Decisions, Entry, Generation, GuestError, JobName, Policy, Refusal,
-    Urgency,
+    Breakage, Caller, Checkpoint, Decisions, Entry, Generation, GuestError, JobName, Policy,
+    Refusal, Urgency,
 };
 
 /// How often the time that a checkpoint has left is written to the entry. Each change of owner may
@@ -101,6 +101,7 @@ impl Owner {
         as_of: Option<Decisions>,
         seconds: u64,
         job: JobName,
+        begun_by: Option<Caller>,
     ) -> Result<Checkpoint, Refusal> {
         // One that is held would run out while its renewal waited.
         if self.entry().held_checkpoint().is_none() {
@@ -114,14 +115,19 @@ impl Owner {
         if let Some(last) = self.entry().unreleased_checkpoint() {
             last.check_job(Some(job))?;
         }
+        // Until the commit, scripts and hosts of 0.5.0 cannot say that they mean the existing one.
+        let must_be_own = self.node.has_fourth_format() && holds(Rule::OneRunPerCheckpoint);
         let id = match self.image() {
+            Some(image) if must_be_own && begun_by.is_some_and(|it| !image.id.was_begun_by(it)) => {
+                return Err(Refusal::CheckpointExists(job.into()));
+            }
             Some(image) => {
                 image.renewals.set(image.renewals.get() + 1);
                 self.changed.notify();
                 self.changed.until(|| !image.is_counting_down.get()).await;
                 image.id
             }
-            None => self.make_checkpoint(as_of, seconds, job)?,
+            None => self.make_checkpoint(as_of, seconds, job, begun_by)?,
         };
         // A restart has a guest repeat all of an unanswered write, so nobody may learn of a part of one.
         let begun = Vec::from_iter(self.writes.borrow().admission.begun());
@@ -144,6 +150,7 @@ impl Owner {
         as_of: Option<Decisions>,
         seconds_left: u64,
         job: JobName,
+        begun_by: Option<Caller>,
     ) -> Result<Generation, Refusal> {
         let entry = self.entry();
         if self.phase() != Phase::Serving {
@@ -159,7 +166,7 @@ impl Owner {
         if self.is_short_of_space() {
             return Err(Refusal::NoCheckpoint(Breakage::Space));
         }
-        let id = Generation::of_checkpoint(self.node.rng.borrow_mut().u64(..));
+        let id = Generation::of_checkpoint(self.node.rng.borrow_mut().u64(..), begun_by);
         let checkpoint = Checkpoint {
             id,
             position: self.committed(),

@@ -211,7 +211,8 @@ class Disk:
                     self.run("checkpoint", job=old_job, release=True)
             job = JOB_PREFIX + uuid.uuid4().hex[:16]
             try:
-                self.run("checkpoint", job=job)
+                # The name is new, but a host that falls silent has the command repeated on the next.
+                self.run("checkpoint", job=job, existing=True)
                 return view, job
             except TandemError as error:
                 if error.code == "no-checkpoint" and drains < MOST_DRAINS:
@@ -226,7 +227,7 @@ class Disk:
         """A short wait starts the drain and renews the checkpoint, just as a long one does."""
         while True:
             with tolerating("timed-out"), self._turn_to_wait() as seconds:
-                self.run("checkpoint", job=job, to_array=True, timeout=seconds)
+                self.run("checkpoint", job=job, existing=True, to_array=True, timeout=seconds)
                 return
             time.sleep(REST_SECONDS)
 

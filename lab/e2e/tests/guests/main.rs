@@ -178,7 +178,7 @@ fn a_databases_checkpoint_checks_clean_from_its_export_and_from_the_volume(
     let restored = cluster.attach("restored", "h2")?;
     run_tool(Command::new("nbdcopy").args([&export.nbd, &restored.nbd]))?;
 
-    cluster.run(&["disk", "checkpoint", DISK, "--job", "a", "--to-array"])?;
+    cluster.run(&["disk", "checkpoint", DISK, "--job", "a", "--existing", "--to-array"])?;
     vm.expect_work()?;
     let mut volume = std::fs::read(cluster.array_path(DISK))?;
     let copy = Command::new("nbdcopy").args([&restored.nbd, "-"]).output()?.stdout;

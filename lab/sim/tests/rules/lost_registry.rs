@@ -207,7 +207,13 @@ pub fn a_released_checkpoint_is_restored(seed: u64) -> Verdict {
     let (mut world, mirror) = scene(seed, 2)?;
     world.require(
         OWNER,
-        Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array: true, job: JOB },
+        Command::Checkpoint {
+            disk: DISK,
+            keep_for_seconds: 3600,
+            to_array: true,
+            job: JOB,
+            begun_by: None,
+        },
     )?;
     world.write(OWNER, DISK, 8..16)?;
     world.snapshot_registry();

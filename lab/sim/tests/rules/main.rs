@@ -326,6 +326,8 @@ needed! {
         SuperblockBeforeWritingPast, a_released_checkpoint_is_restored => Checkpoint;
     a_slow_read_of_a_checkpoint_sees_what_came_after_its_end:
         CheckAfterReadingImage, random_run => Checkpoint;
+    a_backup_is_given_the_image_of_an_earlier_run:
+        OneRunPerCheckpoint, two_runs_of_a_backup_give_one_name => Checkpoint;
     a_journal_that_moves_loses_its_records:
         EmptyJournalFirst, an_owner_without_mirrors_dies_as_its_disk_grows => Protection;
     a_guest_reads_the_old_journal: ZeroOldJournal, a_disk_without_mirrors_grows => LatestRead;

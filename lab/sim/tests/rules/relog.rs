@@ -172,8 +172,13 @@ pub fn a_checkpoint_and_a_drain_begin_among_copies(seed: u64) -> Verdict {
     let mut scene = Scene::new(seed)?;
     scene.write_until_relogging()?;
     if seed % 2 == 1 {
-        let make =
-            Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array: true, job: JOB };
+        let make = Command::Checkpoint {
+            disk: DISK,
+            keep_for_seconds: 3600,
+            to_array: true,
+            job: JOB,
+            begun_by: None,
+        };
         // Flash may be too full to keep one.
         if scene.world.order(OWNER, make)?.is_ok() {
             scene.world.check_checkpoint_on_array(DISK)?;

@@ -154,8 +154,13 @@ fn a_drain_repeats_what_the_volume_has_lost() -> Verdict {
 fn a_checkpoint_on_the_array_has_what_the_volume_had_lost() -> Verdict {
     let mut world = destaged_since_snapshot(1)?;
     world.slip_volume_back(DISK);
-    let to_array =
-        Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array: true, job: JOB };
+    let to_array = Command::Checkpoint {
+        disk: DISK,
+        keep_for_seconds: 3600,
+        to_array: true,
+        job: JOB,
+        begun_by: None,
+    };
     world.require(OWNER, to_array)?;
     assert!(world.has_changed_since_snapshot(DISK, 0..8));
     Ok(())

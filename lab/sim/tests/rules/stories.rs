@@ -2,9 +2,10 @@
 
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::rules::allow_second_histories;
-use tandem_protocol::{Action, Change, Command, Message, Policy, RegistryOp};
+use tandem_protocol::{Action, Caller, Change, Command, Message, Policy, RegistryOp};
 use tandem_sim::{
-    Ask, DiskLayout, Fault, JOB, Layout, Node, TIMEOUT, Trap, Verdict, Weather, World, ms, secs,
+    Ask, DiskLayout, Fault, JOB, Layout, Node, Promise, TIMEOUT, Trap, Verdict, Violation, Weather,
+    World, ms, secs,
 };
 
 const DISK: DiskId = DiskId(1);
@@ -437,11 +438,38 @@ pub fn a_checkpoint_is_made_during_a_sweep(seed: u64) -> Verdict {
     world.run_for(ms(20))?;
     world.require(
         OWNER,
-        Command::Checkpoint { disk: DISK, keep_for_seconds: 60, to_array: false, job: JOB },
+        Command::Checkpoint {
+            disk: DISK,
+            keep_for_seconds: 60,
+            to_array: false,
+            job: JOB,
+            begun_by: None,
+        },
     )?;
     world.write(OWNER, DISK, 1792..1808)?;
     world.run_for(secs(1))?;
     world.back_up(OWNER, DISK)
+}
+
+/// The first run's command is repeated at a new owner, and the second's comes after a write.
+pub fn two_runs_of_a_backup_give_one_name(seed: u64) -> Verdict {
+    let Scene { mut world, mirror, .. } = scene(seed, 1)?;
+    let begin = |run| Command::Checkpoint {
+        disk: DISK,
+        keep_for_seconds: 600,
+        to_array: false,
+        job: JOB,
+        begun_by: Some(Caller(run)),
+    };
+    world.require(OWNER, begin(1))?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.attach(mirror, DISK)?;
+    world.require(mirror, begin(1))?;
+    if world.order(mirror, begin(2))?.is_ok() {
+        let detail = "the second run's image lacks a write from before its command".into();
+        return Err(Violation { promise: Promise::Checkpoint, detail });
+    }
+    Ok(())
 }
 
 /// A write is in the journal, and on the owner's flash alone, when the disk grows.
@@ -498,7 +526,13 @@ pub fn a_write_reaches_ceph_after_a_checkpoint(seed: u64) -> Verdict {
     let write_back = Change::Protection { copies: None, policy: Some(Policy::WriteBack) };
     world.require(heir, Command::Change(DISK, write_back.into(), None))?;
     world.run_for(secs(1))?;
-    let make = Command::Checkpoint { disk: DISK, keep_for_seconds: 60, to_array: true, job: JOB };
+    let make = Command::Checkpoint {
+        disk: DISK,
+        keep_for_seconds: 60,
+        to_array: true,
+        job: JOB,
+        begun_by: None,
+    };
     world.require(heir, make)?;
     world.check_checkpoint_on_array(DISK)?;
     world.lift(Fault::ArrayStalls(OWNER));
