@@ -4,7 +4,7 @@
 mod common;
 
 use common::images::{DISK_BYTES, add, host_on};
-use common::{Host, is_broken, token, write};
+use common::{Host, token, write};
 use tandem_cluster::harness::{Ceph, wait_until};
 use tandem_protocol::{ArrayError, ArrayOp, Token, Volume};
 
@@ -57,7 +57,7 @@ fn a_clone_keeps_its_parents_data_if_its_pool_gets_room_in_the_middle_of_a_write
 }
 
 #[test]
-fn a_clone_on_a_full_pool_is_read_and_trimmed_and_is_written_once_there_is_room() {
+fn a_clone_on_a_full_pool_is_read_and_is_trimmed_and_written_once_there_is_room() {
     let ceph = Ceph::start().unwrap();
     let (mut host, mut outdated) = host_on(&clone_of_a_parent(&ceph));
     let [first, second, third] = [0, 1, 2].map(|connection| token(1, connection));
@@ -72,22 +72,72 @@ fn a_clone_on_a_full_pool_is_read_and_trimmed_and_is_written_once_there_is_room(
     assert!(*host.read(first, 0, 512) == [1; 512]);
 
     let trim = ArrayOp::Zero { offset: 0, len: OBJECT_BYTES, unmap: true, durable: false };
-    assert!(is_broken(&host.run(first, trim.clone())));
+    assert_eq!(host.run(first, trim.clone()), Err(ArrayError::NoSpace));
     host.release(first);
     host.fence(second);
-    host.run(second, trim).unwrap();
-    assert_eq!(ceph.allocated_bytes("vm").unwrap(), 0);
+    assert_eq!(host.run(second, trim.clone()), Err(ArrayError::NoSpace));
+    assert!(*host.read(second, 0, 512) == [1; 512]);
     assert_eq!(host.run(second, through), Err(ArrayError::NoSpace));
 
     ceph.set_full(false).unwrap();
     outdated.wait_for(second);
     host.release(second);
     host.fence(third);
+    host.run(third, trim).unwrap();
+    assert_eq!(ceph.allocated_bytes("vm").unwrap(), 0);
     host.run(third, write(OBJECT_BYTES + 512, 3, 512)).unwrap();
     assert!(
         host.read(third, OBJECT_BYTES - 512, 1536)
             == [[0; 512], [PARENTS_BYTE; 512], [3; 512]].concat()
     );
+}
+
+/// librbd hands `command` to the lock's holder. One that a full pool refuses an object's copy, and not the
+/// empty write after it, leaves that object as zeros.
+fn is_copied_by_no_login_from_a_full_pool(ceph: &Ceph, volume: &Volume, command: &str) {
+    let (mut host, mut outdated) = host_on(volume);
+    let [before, first, second] = [0, 1, 2].map(|connection| token(1, connection));
+    let has_parents_data = |host: &mut Host, own| {
+        let mut objects = (0..DISK_BYTES).step_by(OBJECT_BYTES as usize);
+        objects.all(|offset| *host.read(own, offset, 512) == [PARENTS_BYTE; 512])
+    };
+    host.fence(before);
+    host.release(before);
+    ceph.set_full(true).unwrap();
+    host.fence(first);
+    assert_eq!(ceph.lock_holder("vm").unwrap(), None);
+    assert!(has_parents_data(&mut host, first));
+
+    ceph.set_full(false).unwrap();
+    ceph.run(command).unwrap();
+    assert_eq!(ceph.lock_holder("vm").unwrap(), None);
+    assert!(has_parents_data(&mut host, first));
+
+    outdated.wait_for(first);
+    host.release(first);
+    host.fence(second);
+    assert!(ceph.lock_holder("vm").unwrap().is_some());
+    host.run(second, write(512, 2, 512)).unwrap();
+    assert!(has_parents_data(&mut host, second));
+}
+
+#[test]
+fn a_login_on_a_full_pool_is_given_no_flatten() {
+    let ceph = Ceph::start().unwrap();
+    let clone = clone_of_a_parent(&ceph);
+    ceph.run("rbd snap create vm@backup").unwrap();
+    is_copied_by_no_login_from_a_full_pool(&ceph, &clone, "rbd flatten vm");
+}
+
+#[test]
+fn a_login_on_a_full_pool_is_given_no_migration() {
+    let ceph = Ceph::start().unwrap();
+    let file = ceph.conf().with_file_name("source");
+    std::fs::write(file, vec![PARENTS_BYTE; DISK_BYTES as usize]).unwrap();
+    for step in ["import source source", "snap create source@s", "migration prepare source vm"] {
+        ceph.run(&format!("rbd {step}")).unwrap();
+    }
+    is_copied_by_no_login_from_a_full_pool(&ceph, &add(&ceph, "vm"), "rbd migration execute vm");
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use rustix::io::Errno;
 
 use super::fault::{Fault, unless_missing};
-use super::full::{FullPools, WhenFull};
+use super::full::{FullPools, WhenFull, copies_objects};
 use super::groups::Visits;
 use super::library::{self, Handle, Librbd, Setting, Snapshot, Watcher};
 use super::trial;
@@ -64,6 +64,8 @@ pub(super) struct Image {
     pub client: Arc<Client>,
     pub handle: Handle,
     pub when_full: WhenFull,
+    /// It cannot take the lock, so no other program can have it write.
+    pub is_read_only: bool,
 }
 
 // SAFETY: any number of threads may use librados's handles at once.
@@ -327,16 +329,24 @@ impl Client {
 
     /// Opening an image for writing writes nothing to it, and takes no lock.
     pub(super) fn open(self: &Arc<Self>, name: &str, for_writing: bool) -> Result<Image, Fault> {
+        let read_only = |when_full| {
+            let mut image = self.open_with(self.api.rbd_open_read_only, name, when_full)?;
+            image.is_read_only = true;
+            Ok(image)
+        };
         if !for_writing {
-            return self.open_with(self.api.rbd_open_read_only, name, WhenFull::Fails);
+            return read_only(WhenFull::Fails);
         }
         let mut image = self.open_with(self.api.rbd_open, name, WhenFull::Fails)?;
         image.when_full = WhenFull::choose(&image)?;
-        if image.when_full != WhenFull::Waits {
-            return Ok(image);
+        match image.when_full {
+            WhenFull::Waits => {
+                drop(image);
+                self.open_with(self.api.rbd_open, name, WhenFull::Waits)
+            }
+            WhenFull::IsNotSent if copies_objects(&image)? => read_only(WhenFull::IsNotSent),
+            WhenFull::IsNotSent | WhenFull::Fails => Ok(image),
         }
-        drop(image);
-        self.open_with(self.api.rbd_open, name, WhenFull::Waits)
     }
 
     pub(super) fn open_with(
@@ -351,7 +361,7 @@ impl Client {
         Fault::check("open the image", unsafe {
             open(pool, c_string(name).as_ptr(), &mut handle, null())
         })?;
-        Ok(Image { client: self.clone(), handle, when_full })
+        Ok(Image { client: self.clone(), handle, when_full, is_read_only: false })
     }
 }
 

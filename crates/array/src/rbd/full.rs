@@ -3,7 +3,8 @@
 //! A client can ask a full pool to fail each request that needs space, where it would otherwise hold every change
 //! back. But librbd makes several requests of one write to a clone or a journaled image, and counts on their order.
 //! If the first fails and the next finds room, the clone loses its parent's data, or the journal gets a gap.
-//! So librbd never writes to such an image in that way.
+//! So librbd never writes to such an image in that way. It also does any flatten or migration that another program
+//! asks of the lock's holder, so an image that copies objects is never opened for writing in that way.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -48,20 +49,18 @@ impl WhenFull {
 }
 
 /// Whether a first write to an object copies it from a parent, or from a migration's source.
-fn copies_objects(image: &Image) -> Result<bool, Fault> {
+pub(super) fn copies_objects(image: &Image) -> Result<bool, Fault> {
     Ok(image.has_parent()? || image.is_migrating()?)
 }
 
-/// A trim of a clone may fail at any step, since its second request never creates the object.
-pub(super) fn may_fail_a_trim(image: &Image) -> Result<bool, Fault> {
+/// Whether it can give up its client on a full pool, and log in again.
+pub(super) fn may_change_client(image: &Image) -> Result<bool, Fault> {
     Ok(!image.is_journaled()? && !image.is_migrating()?)
 }
 
 /// Blocks. Whoever takes a journaled image's lock replays its journal, and repeats that until every write succeeds.
 pub(super) fn check_replay(image: &Image) -> Result<(), Fault> {
-    let is_unsafe =
-        image.when_full == WhenFull::IsNotSent && image.is_journaled()? && copies_objects(image)?;
-    if is_unsafe { Err(Fault::PoolFull) } else { Ok(()) }
+    if image.is_read_only && image.is_journaled()? { Err(Fault::PoolFull) } else { Ok(()) }
 }
 
 /// When a client last asked the monitors, and the pools that were full or at their quota.
@@ -103,16 +102,14 @@ impl Writer {
     pub(super) async fn send(
         &self,
         open: &OpenImage,
-        (is_trim, hidden): (bool, Range<u64>),
+        hidden: Range<u64>,
         start: impl FnOnce(&Image) -> Change,
     ) -> Result<(), Fault> {
         let image = &open.connection.image;
-        let could_be_tried = async || Ok::<_, Fault>(is_trim && open.call(may_fail_a_trim).await?);
-        let no_space = match image.when_full {
-            WhenFull::Fails => return start(image).await,
-            WhenFull::IsNotSent if could_be_tried().await? => return start(image).await,
-            WhenFull::IsNotSent => return Err(Fault::PoolFull),
-            WhenFull::Waits if self.holds_back(|_| true)? => Fault::PoolFull,
+        match image.when_full {
+            WhenFull::Fails => start(image).await,
+            WhenFull::IsNotSent => Err(Fault::PoolFull),
+            WhenFull::Waits if self.holds_back(|_| true)? => Err(Fault::PoolFull),
             WhenFull::Waits => {
                 let mut change = start(image);
                 tokio::select! {
@@ -121,15 +118,9 @@ impl Writer {
                     () = until_full(open) => {}
                 }
                 self.held_back.borrow_mut().push((hidden, change.shared()));
-                Fault::Failed("write", Errno::NOSPC)
+                Err(Fault::Failed("write", Errno::NOSPC))
             }
-        };
-        if could_be_tried().await? {
-            return Err(Fault::Unusable(
-                "its pool is out of space, so a trim needs a new client".into(),
-            ));
         }
-        Err(no_space)
     }
 
     /// Fails if these bytes must not be read yet.

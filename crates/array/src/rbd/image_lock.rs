@@ -33,7 +33,8 @@ struct Holder {
 }
 
 /// Takes the lock, if the image has one, and keeps it until the image is closed. Snapshots still work, because
-/// librbd has the holder make them. Only the fence's holder may call this.
+/// librbd has the holder make them. Only the fence's holder may call this. For an image that is open read-only, it
+/// only makes sure that no other program has the lock.
 pub(super) fn take(connection: &Connection) -> Result<(), Fault> {
     let Connection { image, objects, .. } = connection;
     if !image.has_lock_feature()? {
@@ -51,7 +52,7 @@ pub(super) fn take(connection: &Connection) -> Result<(), Fault> {
             evict(connection, &other)?;
         }
     }
-    take_if_free(connection)
+    if image.is_read_only { Ok(()) } else { take_if_free(connection) }
 }
 
 /// Another program may have taken the lock since it was seen to be free, and then keeps it.

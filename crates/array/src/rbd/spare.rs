@@ -116,6 +116,9 @@ impl SpareStamp {
         if block_on(recorded.in_its_place(connection, connection.image.size_bytes()?))?.is_none() {
             return Ok(());
         }
+        if connection.image.is_read_only {
+            return Err(Fault::PoolFull);
+        }
         block_on(connection.image.zero(recorded.offset, SECTOR_BYTES as usize, true))
     }
 

@@ -18,7 +18,7 @@ use super::client::Image;
 use super::connection::Connection;
 use super::fault::Fault;
 use super::fence::{self, Record};
-use super::full::{ASK_EVERY, WhenFull, Writer, may_fail_a_trim};
+use super::full::{ASK_EVERY, WhenFull, Writer, may_change_client};
 use super::open_image::{Held, OpenImage};
 use super::samples::{Edit, Samples};
 use super::spare::{SPARE_BYTES, SpareStamp};
@@ -239,7 +239,7 @@ impl Tenure {
 
     async fn write(&self, offset: u64, data: Bytes, is_durable: bool) -> Result<(), Fault> {
         let edit = Edit { bytes: offset..offset + data.len() as u64, data: Some(&data) };
-        self.change_image(edit, (false, is_durable), |it| it.write(offset, data.clone())).await
+        self.change_image(edit, is_durable, |it| it.write(offset, data.clone())).await
     }
 
     async fn zero(
@@ -250,7 +250,7 @@ impl Tenure {
         is_durable: bool,
     ) -> Result<(), Fault> {
         let edit = Edit { bytes: offset..offset + len as u64, data: None };
-        self.change_image(edit, (unmap, is_durable), |it| it.zero(offset, len, unmap)).await
+        self.change_image(edit, is_durable, |it| it.zero(offset, len, unmap)).await
     }
 
     /// A guest reads what a durable write covers from the image, and must not see that change once the write
@@ -258,11 +258,11 @@ impl Tenure {
     async fn change_image(
         &self,
         edit: Edit<'_>,
-        (is_trim, is_durable): (bool, bool),
+        is_durable: bool,
         start: impl FnOnce(&Image) -> Change,
     ) -> Result<(), Fault> {
         let hidden = if is_durable { edit.bytes.clone() } else { 0..0 };
-        let sent = self.writer.send(&self.open, (is_trim, hidden), start);
+        let sent = self.writer.send(&self.open, hidden, start);
         let is_in_disk = edit.bytes.start < self.journal_offset;
         self.samples.around(&self.open, (edit, is_in_disk), sent).await
     }
@@ -364,8 +364,8 @@ impl Tenure {
             if self.open.is_pool_full(FILL_CHECK_EVERY).await != Ok(true) {
                 continue;
             }
-            // The lock's holder does `rbd snap rm`, which a full pool must not hold back.
-            if self.open.call(may_fail_a_trim).await == Ok(true) {
+            // The lock's holder does `rbd snap rm`, which a full pool must not hold back. A new login has no lock.
+            if self.open.call(may_change_client).await == Ok(true) {
                 return;
             }
             let mut looks_with_room = 0;
