@@ -39,6 +39,9 @@ pub const CACHE_SAVE_LIMIT: Duration = Duration::from_millis(2500);
 pub const CACHE_SYNC_LIMIT: Duration = Duration::from_millis(500);
 /// How long it tries, beside those, to stamp the last writes on each volume.
 pub const LAST_STAMP_LIMIT: Duration = Duration::from_secs(1);
+/// How long a detach waits for the superblock to show that it has drained. Without that, `disk add` takes a
+/// copy of the volume only with `--accept-loss`.
+pub const DRAINED_NOTE_LIMIT: Duration = Duration::from_secs(10);
 /// How much older than a miss the last read of the stamp may be, unless `stamp_interval` is longer than 10 s.
 pub const STAMP_READ_LASTS: Duration = Duration::from_secs(1);
 

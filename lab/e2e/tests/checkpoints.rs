@@ -436,3 +436,90 @@ fn a_uri_on_a_host_that_the_disk_has_passed_through_outlasts_a_restart() -> Resu
     ensure!(moment_of(&backup.read(0, DISK_BYTES as u32)?)? == 1);
     Ok(())
 }
+
+/// Takes the array's snapshot of the disk's volume, and returns the command that adds it.
+fn snapshot(cluster: &Cluster, name: &str) -> Result<std::process::Command> {
+    cluster.pause("array")?;
+    let mut copy = std::process::Command::new("cp");
+    run_tool(
+        copy.arg("--sparse=always").args([cluster.array_path("vm"), cluster.array_path(name)]),
+    )?;
+    cluster.resume("array")?;
+    let (volume, size) = (format!("{name}.raw"), DISK_BYTES.to_string());
+    Ok(cluster.command(&["disk", "add", name, "--volume", &volume, "--size", &size]))
+}
+
+fn is_refused_as_torn(add: &mut std::process::Command) -> Result<()> {
+    let said = String::from_utf8(add.output()?.stderr)?;
+    ensure!(said.contains("a state that its guest never had"), "it was not refused: {said}");
+    Ok(())
+}
+
+#[test]
+fn a_snapshot_of_a_disk_in_use_is_added_only_if_a_checkpoint_was_on_the_array() -> Result<()> {
+    let cluster = builder().set("hold", "1h").up()?;
+    let mut disk = open_disk(&cluster)?;
+    (1..=50).try_for_each(|number| write(&mut disk, number))?;
+    let mut add = snapshot(&cluster, "dirty")?;
+    is_refused_as_torn(&mut add)?;
+    run_tool(add.arg("--accept-loss"))?;
+
+    checkpoint(&cluster, &["--to-array"])?;
+    (51..=100).try_for_each(|number| write(&mut disk, number))?;
+    run_tool(&mut snapshot(&cluster, "held")?)?;
+    ensure!(moment_of(&back_up(&cluster, &cluster.attach("held", "h2")?.nbd)?)? == 50);
+
+    cluster.run(&["disk", "checkpoint", "vm", "--job", "a", "--release"])?;
+    cluster.drain("vm")?;
+    is_refused_as_torn(&mut snapshot(&cluster, "released")?)
+}
+
+#[test]
+fn a_snapshot_of_a_disk_that_is_unused_or_detached_or_writes_through_is_added() -> Result<()> {
+    let cluster = builder().up()?;
+    cluster.create_disk("vm", &DISK_BYTES.to_string())?;
+    run_tool(&mut snapshot(&cluster, "unused")?)?;
+    for (number, name) in [(1, "dirty"), (2, "drained"), (3, "forced"), (4, "orphan")] {
+        write(&mut Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?, number)?;
+        match name {
+            "drained" => cluster.drain("vm").and_then(|_| cluster.detach("vm")).map(drop)?,
+            "forced" => cluster.force_detach("vm").map(drop)?,
+            "orphan" => cluster.kill("h1").and_then(|_| cluster.force_detach("vm")).map(drop)?,
+            _ => cluster.detach("vm").map(drop)?,
+        }
+        run_tool(&mut snapshot(&cluster, name)?)?;
+    }
+    let mut disk = Client::connect(&cluster.attach("vm", "h2")?.nbd, TIMEOUT)?;
+    write(&mut disk, 5)?;
+    is_refused_as_torn(&mut snapshot(&cluster, "attached")?)?;
+    cluster.run(&["disk", "set", "vm", "--policy", "write-through"])?;
+    cluster.drain("vm")?;
+    write(&mut disk, 6)?;
+    run_tool(&mut snapshot(&cluster, "through")?).map(drop)
+}
+
+/// Snapshots are taken all through each drain. Any that is added must be an image.
+#[test]
+fn no_snapshot_from_the_middle_of_a_drain_is_added() -> Result<()> {
+    for drain in ["drain vm", "checkpoint vm --job a --to-array", "detach vm --force"] {
+        let cluster = builder().set("hold", "1h").array_iops(20).up()?;
+        let mut disk = open_disk(&cluster)?;
+        (1..=200).try_for_each(|number| write(&mut disk, number))?;
+        let words = Vec::from_iter(["disk"].into_iter().chain(drain.split(' ')));
+        let (mut draining, mut torn) = (cluster.command(&words).spawn()?, Vec::new());
+        for name in (0..).map(|number| format!("copy{number}")) {
+            let add = snapshot(&cluster, &name)?;
+            match moment_of(&fs::read(cluster.array_path(&name))?[..DISK_BYTES]) {
+                Ok(_) => fs::remove_file(cluster.array_path(&name))?,
+                Err(_) => torn.push(add),
+            }
+            if draining.try_wait()?.is_some() {
+                break;
+            }
+            thread::sleep(Duration::from_millis(200));
+        }
+        ensure!(draining.wait()?.success() && !torn.is_empty(), "{drain} left no torn snapshot");
+        torn.iter_mut().try_for_each(is_refused_as_torn)?;
+    }
+    Ok(())
+}

@@ -580,7 +580,16 @@ fn a_disk_on_a_copy_of_anothers_volume_is_recovered() -> Result<()> {
     }
     cluster.drain("vm")?;
     std::fs::copy(cluster.array_path("vm"), cluster.array_path("copy"))?;
-    cluster.run(&["disk", "add", "copy", "--volume", "copy.raw", "--size", "8M"])?;
+    cluster.run(&[
+        "disk",
+        "add",
+        "copy",
+        "--volume",
+        "copy.raw",
+        "--size",
+        "8M",
+        "--accept-loss",
+    ])?;
     let uri = cluster.attach("copy", "h2")?.nbd;
     io(&uri, "write -P 2 0 4K")?;
     restart_etcd(&cluster, None)?;
