@@ -52,3 +52,9 @@ With one 4 KiB write at a time, flash in RAM and the test array, the longest wri
 - The read cache does not survive a change.
 - The fence alone does not show growth if no entry that a recovery finds knows of a superblock, and an earlier recovery has raised one of them above the fence. The [search of the volume](bugs/second-resize-hides-the-first.md) then does, unless the real superblock is destroyed.
 - The opposite mistake is still possible, and safe. It takes a disk that has grown before or is not its volume's first, a LUN larger than it needs, no superblock, and a recovery that every ledger has forgotten. The disk is then stopped as if it had grown, and the simulator counts that as a failure.
+
+## A sign, and a host that has not heard
+
+`--size +20G` made a disk of 10G one of 20G, because Rust's parser takes a plus sign. Giving the sign its usual meaning would make the command unsafe to repeat, so every size refuses one.
+
+A resize also returned once a caretaker had made it, while the guest's host was cut off and still offered the old size. It now waits for that host, as `disk set --shared` does.

@@ -11,6 +11,8 @@ use serde::{Deserialize, Deserializer};
 pub enum BadQuantity {
     #[error("{0:?} is not a size: write bytes, or a number with K, M, G or T, as in 64M or 1.5G")]
     Size(String),
+    #[error("{0:?} has a sign, and a size is never relative: write the whole size")]
+    Relative(String),
     #[error("{text:?} can mean two sizes, and a disk's must be exact: write {binary} or {decimal}")]
     UnclearSize { text: String, binary: String, decimal: u64 },
     #[error("{0:?} is not a time: write a number with a unit, as in \"20us\", \"4ms\" or \"30s\"")]
@@ -24,6 +26,10 @@ const PREFIXES: [&str; 6] = ["", "K", "M", "G", "T", "P"];
 /// Reads a size, rounded down to bytes. `4G`, `4g` and `4GiB` mean 4 × 2³⁰, and `4GB` means 4 × 10⁹.
 pub fn parse_size(text: &str) -> Result<u64, BadQuantity> {
     let upper = text.trim().to_ascii_uppercase();
+    // Other tools add `+20G` to the present size. A command that did so could not be repeated safely.
+    if upper.starts_with(['+', '-']) {
+        return Err(BadQuantity::Relative(text.to_owned()));
+    }
     let (number, unit) = upper.split_at(upper.trim_end_matches(char::is_alphabetic).len());
     let (prefix, base) = match unit.strip_suffix("IB").or(unit.strip_suffix('I')) {
         Some(prefix) => (prefix, 1024),
@@ -34,7 +40,8 @@ pub fn parse_size(text: &str) -> Result<u64, BadQuantity> {
         let power = PREFIXES.iter().position(|known| *known == prefix)?;
         // A fraction of a byte is a forgotten unit, or a mark between thousands.
         (power > 0 || fraction.is_empty()).then_some(())?;
-        let scaled: u128 = format!("{whole}{fraction}").parse().ok()?;
+        let digits = format!("{whole}{fraction}");
+        let scaled: u128 = digits.parse().ok().filter(|_| !digits.starts_with('+'))?;
         let scale = 10u128.checked_pow(fraction.len().try_into().ok()?)?;
         (scaled.checked_mul(base.pow(power as u32))? / scale).try_into().ok()
     };
@@ -170,7 +177,9 @@ mod tests {
 
     #[test]
     fn nonsense_and_overflow_are_refused() {
-        for text in ["", "G", "-1", "4X", "1,5G", "1.5", "1.2.3G", "99999999P", "4é"] {
+        for text in
+            ["", "G", "-1", "+20G", " +1", ".+5G", "4X", "1,5G", "1.5", "1.2.3G", "99999999P", "4é"]
+        {
             assert!(parse_size(text).is_err(), "{text}");
         }
         for text in ["", "-1", "inf", "NaN", "soon", "1M", "1h 30M"] {

@@ -1019,9 +1019,14 @@ fn a_resize_that_waits_at_a_silent_host_does_not_follow_one_that_found_nothing_t
         cluster.refusal(&["disk", "resize", disk, "--size", "16M", "--timeout", "3s"])?;
     }
     cluster.pause("h1")?;
-    for disk in DISKS {
-        cluster.run(&["disk", "resize", disk, "--size", "8M"])?;
-    }
+    cluster.run(&["disk", "resize", "detached", "--size", "8M"])?;
+    // This one cannot end before the disk's host has heard of it.
+    wait_for("the resize", || {
+        let said =
+            cluster.refusal(&["disk", "resize", "attached", "--size", "8M", "--timeout", "9s"])?;
+        ensure!(said.contains("has that size"), "{said}");
+        Ok(())
+    })?;
     cluster.heal()?;
     cluster.resume("h1")?;
     cluster.wait_until_up("h1")?;
@@ -1210,4 +1215,25 @@ fn a_set_that_finds_nothing_to_do_waits_for_an_owner_that_may_be_making_another(
     cluster.refusal(&["disk", "set", "vm", "--copies", "2", "--timeout", "3s"])?;
     cluster.resume("h1")?;
     cluster.run(&["disk", "set", "vm", "--copies", "2"]).map(drop)
+}
+
+#[test]
+fn a_resize_that_a_caretaker_makes_waits_for_the_guests_host() -> Result<()> {
+    let cluster = builder().up()?;
+    cluster.create_disk("vm", "8M")?;
+    let disk = Disk::attach(&cluster, 8 * MIB)?;
+    cluster.wait_for_disk("vm", "a mirror", |it| it.state == "write-back")?;
+    disk.connect()?.write(0, &[1; 4096])?;
+    cluster.pause("h1")?;
+    cluster.wait_for_disk("vm", "a caretaker", |it| it.state == "caretaker")?;
+    wait_for("the caretaker's change", || {
+        let outcome = cluster.run(&["disk", "resize", "vm", "--size", "16M", "--timeout", "3s"]);
+        assert!(outcome.is_err(), "the resize has returned before h1 knew of it");
+        ensure!(cluster.json::<Value>(&["disk", "show", "vm"])?["size"] == 16 * MIB);
+        Ok(())
+    })?;
+    cluster.resume("h1")?;
+    resize(&cluster, 16 * MIB)?;
+    ensure!(disk.connect()?.read(12 * MIB, 4096)? == [0; 4096]);
+    Ok(())
 }

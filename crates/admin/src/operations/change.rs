@@ -44,7 +44,10 @@ impl Operator {
         let (volume, disk_bytes) = (&entry.spec.volume, entry.spec.size_bytes);
         self.ask_array(|| array.check_size(volume, disk_bytes, size_bytes == disk_bytes)).await?;
         let growth = self.ask_array(|| array.grow(volume, size_bytes)).await?;
-        self.change(name, Change::Growth(growth)).await
+        let spec = self.change(name, Change::Growth(growth)).await?;
+        // A caretaker may have made the change, while the guest's host still offers the old size.
+        self.note_done(format!("disk {name} has that size, but its guest's host may not know yet"));
+        self.spread_settings(&spec, false).await.map(|()| spec)
     }
 
     /// For an entry that was found on a volume. A resize writes its new superblock before the switch,
