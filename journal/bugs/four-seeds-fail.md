@@ -1,7 +1,6 @@
 # Four seeds of the simulator fail
 
-The simulator found them among 228,000 new seeds. Each fails on b317a4e9 too. They were noticed after the release's last fix, so **all four are open.**
-A reader traced each from its replay. No remedy below has been tried, and none was shown on real processes. `still_open_four_seeds_break_a_promise` in `lab/sim/tests/known_issues.rs` plays them.
+The simulator found them among 228,000 new seeds. Each fails on b317a4e9 too. They were noticed after the last fix of 0.5.0, and replay only at bd92db90. Three are mended. The last section says how, and what is open.
 
 ## A detach beside a twin
 
@@ -22,3 +21,10 @@ The step should grow after a read that succeeds, and the operator should count o
 Seed 920210241. A disk is detached before any epoch has opened, and etcd is restored from before its attach. Another host's attachment then gets the same generation. The check compares generations without their hosts, and so calls the new guest's read stale. No write had been acknowledged.
 
 Seed 920310516. Both drives of an idle host are erased just after the second has joined. One seems to have got a late frame of the ledger, so the simulator does not count the host as having lost every drive, and never restarts it. The host held no disk. That timing was inferred, and not seen in the trace.
+
+## What was done
+
+- **The twin.** A detach counts the epoch as sealed only if this very run had it. It compares identities and not epochs, because a restored registry can give two runs one epoch. The first story for it passed without the fix, since the first daemon heard of the detach from its watch. With that watch stalled, `a_twin_confirms_no_detach…` fails without the fix.
+- **The journal.** The step doubles after each read that succeeds. `a_takeover_reads_the_journal_in_long_steps_again…` fails without that. The simulated operator keeps its three rounds.
+- **The generation that was given twice.** The trace shows `h1/g1` detached, a restore, and then `h2/g1` attached and rightly served. The check was wrong, and now compares the host too when the generations are equal.
+- **The erased drives are open.** The trace shows the erasure 0.23 s after the second drive joined, and a roster with a second frame sent and not confirmed. That fits the guess above, and does not prove it.
