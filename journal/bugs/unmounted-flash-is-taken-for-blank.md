@@ -47,8 +47,19 @@ The tests are `a_second_file_that_is_mounted_after…` in `lab/e2e/tests/drives.
 The cost falls on a host whose file really is gone: one that is erased as it is upgraded, or reinstalled without `host retire`, or whose file is on a separate file system of another kind, such as F2FS.
 It serves its guests from other hosts' flash until the operator makes an empty file and restarts it. A new host whose flash is a file opens its admin port only once etcd has answered.
 
+## The daemon no longer makes the file
+
+Two cases were left, at a first start with no entry in `/etc/fstab`. If etcd had been emptied too, nothing that the host could reach knew of its flash. And a file that 0.4.0 had left under the mount point passed for the real one.
+
+Every fix above tried to prove that a missing file had been deleted. The first guess, that refusing every missing file costs too much, was wrong: it costs one `touch` at installation, and flash is erased by emptying its file.
+So a missing file now always counts as absent. The reading of `/etc/fstab`, the question to etcd and the search for proof of a deletion are gone, and so are the tests named above that required a file to be made.
+`mounts.json` stays, because only it notices a file that lies under the mount point.
+
+The package does not make the file either, since an installation can also come before the mount. `host drive add` still makes one, because the operator names it and the host keeps its flash id, so no records are given up.
+It refuses at the path of a drive that the host is waiting for.
+
+The tests are `a_missing_file_is_never_made…` in `crates/runtime/src/flash/set/tests.rs`, and `a_first_start_waits_for_a_missing_file…` in `lab/e2e/tests/hosts.rs`.
+
 ## What is left, and why
 
-At a first start with no entry in `/etc/fstab`, two cases remain. etcd may have been emptied as well, and then nothing that the host can reach knows of its flash.
-Or an earlier release has met this bug, and has left a file of its own under the mount point. That is real flash of this host's, and the start takes it as it would take a drive that had been put back.
-`still_open_a_first_start…` in `crates/runtime/src/flash/set/tests.rs` shows both.
+A file that 0.4.0 or the operator has put under the mount point is taken for the flash at a start that has no `mounts.json`. Nothing tells it from a drive that was put back or replaced. Delete such a file before upgrading.

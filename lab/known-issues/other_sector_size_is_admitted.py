@@ -21,7 +21,7 @@ from etcd_tools import start_anyway, stop_cleanly
 def is_admitted(is_other_down):
     with Cluster(hosts=2, flash_size="64M", flash_sector=512) as c:
         c.kill("h2")
-        c.flash("h2").unlink()
+        c.flash("h2").write_bytes(b"")
         if is_other_down:
             stop_cleanly(c, "h1")
             time.sleep(10)

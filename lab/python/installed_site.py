@@ -203,6 +203,7 @@ class Site:
     def start(self, host: str, wait_for: float = 40) -> None:
         state = self.etc(host) / "state"
         state.mkdir(exist_ok=True)
+        (self.etc(host) / "flash").touch()
         self.spawn(
             host, self.hosts[host]["at"], [TANDEM, "host", "run"], {"STATE_DIRECTORY": str(state)}
         )

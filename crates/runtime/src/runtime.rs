@@ -75,14 +75,13 @@ pub struct Runtime {
 
 impl Runtime {
     /// Opens the drives, formatting the first if all are new, and binds the peers' port. If a device
-    /// is absent, fails or hangs, the daemon runs without it. It also runs without a file that may be
-    /// on a file system that is not mounted, if `has_had_flash` says that there is flash to wait for.
-    pub fn open(settings: Settings, has_had_flash: impl FnOnce() -> bool) -> Result<Self, Error> {
+    /// is absent, fails or hangs, the daemon runs without it. The same goes for a missing file.
+    pub fn open(settings: Settings) -> Result<Self, Error> {
         let kept_sockets = SocketStore::from_systemd();
         let opener = Opener::new(&settings);
         let found = match settings.is_flash_retired {
             true => opener.no_members(Default::default())?,
-            false => opener.find_members(has_had_flash)?,
+            false => opener.find_members()?,
         };
         let (flash, geometry, drives) = (found.flash, found.geometry, found.configs());
         let (drive_ledgers, late_drives) = (found.ledgers(), found.late_drives(&opener));

@@ -31,6 +31,7 @@ impl Daemon {
             latency: Duration::from_micros(200),
             stand_in: None,
         };
+        std::fs::File::options().append(true).create(true).open(&flash.path).expect("a file");
         let settings = Settings {
             name: "h1".parse().expect("a host name"),
             listen: ([127, 0, 0, 1], 0).into(),
@@ -44,7 +45,7 @@ impl Daemon {
             has_bulk_thread: true,
             shard_cores: vec![None; 3],
         };
-        let runtime = Runtime::open(settings, || false).expect("a runtime");
+        let runtime = Runtime::open(settings).expect("a runtime");
         let (identity, handle, replies) = (runtime.identity(), runtime.handle(), runtime.handle());
         handle.deliver(Event::Fleet(vec![HostInfo {
             host: identity.host,

@@ -71,6 +71,7 @@ fn hosts_known_only_by_name_find_each_other_and_mirror() -> Result<()> {
     for host in ["east", "west"] {
         config += &format!("[hosts.{host}]\npeer = '{}'\nadmin = '{}'\n", address(), address());
         config += &format!("flash = '{host}.flash'\nflash_size = '32M'\nsocket_dir = '{host}'\n");
+        File::create(dir.join(format!("{host}.flash")))?;
     }
     fs::write(dir.join("tandem.toml"), config)?;
     json(dir, "certs")?;

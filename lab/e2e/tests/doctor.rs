@@ -48,9 +48,12 @@ fn it_finds_mistakes_in_a_hosts_section_and_touches_no_flash() -> Result<()> {
 
     let [new, foreign] = ["new", "foreign"].map(|name| cluster.dir().join(name));
     fs::write(&foreign, vec![7; 8 << 20])?;
+    fs::write(&new, "")?;
+    let missing = cluster.dir().join("missing");
     for (flash, verdict, words) in [
         (&cluster.flash_path("h2")?, "failed", "it belongs to host h2"),
         (&"/dev/disk/by-id/none".into(), "failed", "there is no such device"),
+        (&missing, "failed", "there is no such file"),
         (&foreign, "failed", "holds data but no intact Tandem superblock"),
         (&new, "ok", "is blank, and the daemon will format 32M"),
     ] {
@@ -59,7 +62,8 @@ fn it_finds_mistakes_in_a_hosts_section_and_touches_no_flash() -> Result<()> {
     }
     set(&cluster, "flash_size", "1000T")?;
     expect(&cluster, "flash", "failed", "its file system has only")?;
-    assert!(!new.exists() && fs::read(&foreign)? == vec![7; 8 << 20]);
+    assert!(!missing.exists() && fs::read(&new)?.is_empty());
+    assert!(fs::read(&foreign)? == vec![7; 8 << 20]);
 
     set(&cluster, "socket_dir", &*foreign.join("sockets").to_string_lossy())?;
     expect(&cluster, "sockets", "failed", "is not a folder")?;
@@ -90,7 +94,8 @@ fn findings_after(cluster: &Cluster, mistake: &str) -> Result<Vec<String>> {
          printf 'root:x:0:0::/:\\ntandem:x:990:990::/:\\n' > /etc/passwd
          printf 'root:x:0:\\ntandem:x:990:\\n' > /etc/group
          mkdir /etc/tandem /mnt/flash /mnt/sockets
-         chown tandem /mnt/flash /mnt/sockets
+         touch /mnt/flash/h1
+         chown tandem /mnt/flash/h1 /mnt/sockets
          cd /etc/tandem
          tar -xf \"$1\"
          {mistake}
@@ -120,8 +125,8 @@ fn it_finds_files_that_the_service_cannot_use_and_a_key_that_others_can() -> Res
         ("chmod 600 certs/ca.crt", "cannot read /etc/tandem/certs/ca.crt"),
         ("chmod 600 tandem.toml", "cannot read /etc/tandem/tandem.toml"),
         ("chown root certs/revoked", "cannot write in /etc/tandem/certs/revoked"),
-        ("chown root /mnt/flash", "cannot write /mnt/flash"),
-        ("truncate -s 32M /mnt/flash/h1", "cannot write /mnt/flash/h1"),
+        ("chown root /mnt/flash/h1", "cannot write /mnt/flash/h1"),
+        ("rm /mnt/flash/h1; truncate -s 32M /mnt/flash/h1", "cannot write /mnt/flash/h1"),
         ("chown root /mnt/sockets", "cannot write in /mnt/sockets"),
     ] {
         let found = findings_after(&cluster, mistake)?;
@@ -172,6 +177,8 @@ fn flash_in_memory_is_refused_except_in_a_trial_that_asks_for_it() -> Result<()>
     let (cluster, memory) = (cluster()?, tempfile::tempdir_in("/dev/shm")?);
     cluster.kill("h1")?;
     set(&cluster, "flash", &*memory.path().join("flash").to_string_lossy())?;
+    expect(&cluster, "flash", "failed", "there is no such file")?;
+    fs::write(memory.path().join("flash"), "")?;
     expect(&cluster, "flash", "warning", "it is in memory")?;
     let log = cluster.dir().join("by-hand.log");
     let mut by_hand = cluster.command(&["host", "run", "h1"]);

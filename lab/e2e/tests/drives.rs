@@ -191,7 +191,7 @@ fn a_removal_moves_the_only_copy_to_the_other_drives() -> Result<()> {
     cluster.run(&["host", "drive", "remove", "h1", old])?;
     leave_h1_the_only_copy(&cluster, || Ok(fs::remove_file(old)?))?;
     check(&cluster, 6, 1)?;
-    ensure!(!Path::new(old).exists(), "a removed drive was made again");
+    ensure!(fs::metadata(old)?.len() == 0, "a removed drive was formatted again");
     Ok(())
 }
 
@@ -392,9 +392,13 @@ fn a_second_file_that_is_mounted_after_the_first_start_is_taken_in() -> Result<(
     write(&cluster, 4, 1)?;
     leave_h1_the_only_copy(&cluster, || {
         fs::remove_file(cluster.dir().join("state/h1/mounts.json"))?;
-        Ok(fs::rename(path, &away)?)
+        fs::rename(path, &away)?;
+        // `local start` makes no file through a link.
+        Ok(symlink(spare_path(&cluster, "unmounted"), path)?)
     })?;
     cluster.wait_for_disk("vm", "to wait", |it| it.state == "waiting")?;
+    let refusal = cluster.refusal(&["host", "drive", "add", "h1", path])?;
+    ensure!(refusal.contains("there is no such file"), "{refusal}");
     ensure!(!Path::new(path).exists(), "h1 has made a new file");
     fs::rename(&away, path)?;
     check(&cluster, 4, 1)

@@ -164,6 +164,8 @@ fn hide_the_file_from_a_first_start(cluster: &Cluster) -> Result<std::path::Path
     cluster.kill("h1")?;
     let aside = cluster.flash_path("h1")?.with_added_extension("aside");
     std::fs::rename(cluster.flash_path("h1")?, &aside)?;
+    // `local start` makes no file through a link.
+    std::os::unix::fs::symlink(cluster.dir().join("unmounted"), cluster.flash_path("h1")?)?;
     std::fs::remove_dir_all(cluster.dir().join("state/h1"))?;
     Ok(aside)
 }
@@ -180,21 +182,33 @@ fn a_first_start_waits_for_a_missing_file_of_a_host_that_has_had_flash() -> Resu
 }
 
 #[test]
-fn a_first_start_makes_a_missing_file_anew_once_etcd_says_that_it_was_retired() -> Result<()> {
+fn a_first_start_waits_for_a_missing_file_although_etcd_has_been_emptied() -> Result<()> {
+    let (cluster, _guest) = dirty_cluster()?;
+    let (aside, flash) = (hide_the_file_from_a_first_start(&cluster)?, cluster.flash_path("h1")?);
+    cluster.kill("etcd")?;
+    cluster.replace_etcd_data(None)?;
+    ["etcd", "h1"].iter().try_for_each(|name| cluster.start(name))?;
+    ensure!(!flash.exists(), "h1 has made a new file");
+    std::fs::rename(aside, flash)?;
+    wait_until("a fresh start", || cluster.log("h1").is_ok_and(|it| it.contains("starts afresh")))?;
+    wait_for("the recovery", || cluster.run(&["recover", "--yes"]))?;
+    ensure!(cluster.log("h1")?.matches("formatting flash").count() == 1);
+    wait_for("the guest's data", || reads_back(&cluster))
+}
+
+#[test]
+fn a_retired_host_gets_new_flash_only_once_its_operator_has_made_the_file() -> Result<()> {
     let (cluster, _guest) = dirty_cluster()?;
     hide_the_file_from_a_first_start(&cluster)?;
     wait_for("the retirement", || cluster.run(&["host", "retire", "h1", "--keep-key"]))?;
-    cluster.kill("etcd")?;
-    let (log, flash) = (cluster.dir().join("by-hand.log"), cluster.flash_path("h1")?);
-    let mut daemon = cluster.command(&["host", "run", "h1"]);
-    daemon.env("STATE_DIRECTORY", cluster.dir().join("state/h1"));
-    let _daemon = KillOnDrop(daemon.stderr(std::fs::File::create(&log)?).spawn()?);
-    let has_logged = |words| std::fs::read_to_string(&log).is_ok_and(|it| it.contains(words));
-    wait_until("the wait for etcd", || has_logged("waiting for etcd"))?;
+    cluster.start("h1")?;
+    let (flash, log) = (cluster.flash_path("h1")?, cluster.log("h1")?);
     ensure!(!flash.exists(), "h1 has made a new file");
-    cluster.start("etcd")?;
-    wait_until("h1 to be ready", || has_logged(" ready "))?;
-    ensure!(flash.exists() && !has_logged("without flash"));
+    ensure!(log.contains("make an empty file"), "{log}");
+    cluster.stop("h1")?;
+    std::fs::write(flash, "")?;
+    cluster.start("h1")?;
+    ensure!(cluster.log("h1")?.matches("formatting flash").count() == 2);
     wait_for("the guest's data", || reads_back(&cluster))
 }
 

@@ -14,6 +14,7 @@ const LINK: &str = "etc/systemd/system/multi-user.target.wants/tandem-host.servi
 const STAND_INS: &str = r#"
     systemd-sysusers() { :; }
     usermod() { :; }
+    install() { :; }
     systemctl() { case " $* " in *" enable "*) touch "$LINK" ;; *" disable "*) rm -f "$LINK" ;; esac; }
 "#;
 

@@ -120,7 +120,7 @@ fn is_working_member(drive: &DriveReport) -> bool {
 
 fn describe(error: &FlashError) -> String {
     match error {
-        FlashError::Blank => "it is blank or gone: `tandem host drive add` formats it".into(),
+        FlashError::Blank => "it is blank: `tandem host drive add` formats it".into(),
         other => other.to_string(),
     }
 }

@@ -1,5 +1,5 @@
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use crate::pacing::scheduler::pin_to;
 
 pub const SIZE: u64 = 8 << 20;
 
-/// Settings for flash that does not exist yet.
+/// Settings for flash that is an empty file.
 pub struct Scratch {
     pub settings: FlashSettings,
     _dir: TempDir,
@@ -32,6 +32,7 @@ impl Scratch {
     pub fn new() -> Self {
         let dir = TempDir::new().unwrap();
         let (path, latency) = (dir.path().join("flash"), Duration::ZERO);
+        File::create(&path).unwrap();
         let settings = FlashSettings {
             path,
             size_bytes: Some(SIZE),
@@ -63,7 +64,17 @@ impl Scratch {
 }
 
 #[test]
-fn missing_empty_and_zeroed_flash_is_formatted_anew_and_then_kept() {
+fn a_file_that_is_formatted_is_closed_to_other_users() {
+    let scratch = Scratch::new();
+    scratch.file().set_permissions(fs::Permissions::from_mode(0o644)).unwrap();
+    assert_eq!(
+        scratch.open().unwrap().file.metadata().unwrap().permissions().mode() & 0o777,
+        0o600
+    );
+}
+
+#[test]
+fn empty_and_zeroed_flash_is_formatted_anew_and_then_kept() {
     let scratch = Scratch::new();
     let mut seen = vec![scratch.open().unwrap().superblock.flash];
     for contents in [vec![], vec![0; SIZE as usize]] {
@@ -245,9 +256,11 @@ fn two_daemons_cannot_open_one_flash() {
 fn a_device_that_is_absent_is_never_created_as_a_file() {
     let mut scratch = Scratch::new();
     let absent = PathBuf::from(format!("/dev/tandem-test-{}", fastrand::u64(..)));
+    fs::remove_file(&scratch.settings.path).unwrap();
     std::os::unix::fs::symlink(&absent, &scratch.settings.path).unwrap();
     for path in [scratch.settings.path.clone(), absent.clone(), absent.join("by-id/drive")] {
         scratch.settings.path = path;
+        open::make_file_if_missing(&scratch.settings.path).unwrap();
         let result = scratch.open();
         let created = fs::remove_file(&absent).or_else(|_| fs::remove_dir_all(&absent)).is_ok();
         assert!(matches!(result, Err(FlashError::Absent)) && !created);
@@ -363,6 +376,7 @@ fn in_file_system(mount: &str, test: impl FnOnce(&mut Scratch) + std::panic::Unw
         return skip("root, to mount a file system");
     }
     let path = dir.path().join("flash");
+    File::create(&path).unwrap();
     let result = std::panic::catch_unwind(|| {
         let mut scratch = Scratch::new();
         scratch.settings.path = path;

@@ -15,26 +15,21 @@ mod watchdog;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 
 use anyhow::Context;
 pub use process::{prepare_process, raise_file_limit};
 use rustix::thread::sched_getaffinity;
-use sd_notify::NotifyState;
 use tandem_admin::config::listen_address;
 use tandem_admin::settings::RunningConfig;
 use tandem_log::HostId;
-use tandem_registry::{Registry, Run, Watches};
+use tandem_registry::{Run, Watches};
 use tandem_runtime::{Runtime, Settings};
 use tandem_tls::{Credentials, Role};
-use tokio::time::sleep;
 
 use self::afresh::Afresh;
 use self::control::Control;
 use crate::global::Global;
 use crate::operate::block_on;
-
-const ASK_AGAIN_EVERY: Duration = Duration::from_millis(200);
 
 pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     let cores = sched_getaffinity(None).context("cannot tell which cores this process has")?;
@@ -87,8 +82,7 @@ fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
         has_bulk_thread: placement.has_bulk_thread,
         shard_cores: placement.shards.clone(),
     };
-    let ask_etcd = || block_on(has_had_flash(config.registry(credentials.clone()), host));
-    let mut runtime = Runtime::open(settings, || ask_etcd().unwrap_or(true))?;
+    let mut runtime = Runtime::open(settings)?;
     confine_to(&placement.others)?;
     let mut relay = relay::spawn(global)?;
     relay.allows_files = section.guest_memory_in_files;
@@ -126,23 +120,6 @@ fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
         runtime.run(move |call| gateway.pass_on(call))?;
     }
     control.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-}
-
-/// Whether the cluster may still count on flash of this host's. It waits for etcd, without which
-/// no start can serve a guest.
-async fn has_had_flash(registry: Registry, host: HostId) -> bool {
-    control::notify(NotifyState::Status("waiting for etcd, to ask about a missing flash file"));
-    loop {
-        match registry.host_record(host).await {
-            Ok(None) => return false,
-            Ok(Some((record, _))) => {
-                return record.flashes.last().is_some_and(|it| !record.retired.contains(it));
-            }
-            Err(tandem_registry::Error::Unavailable(_)) => sleep(ASK_AGAIN_EVERY).await,
-            // The attempt to join meets the same error, and reports it.
-            Err(_) => return true,
-        }
-    }
 }
 
 /// The status to exit with after `error`. The systemd unit does not restart a twin, or a host

@@ -81,32 +81,25 @@ fn drive(subject: &Subject, settings: &FlashSettings) -> Vec<Finding> {
     let Subject { name, section, .. } = subject;
     let (path, shown) = (&settings.path, settings.path.display());
     let state_dir = crate::daemon::state_dir().unwrap_or(UNITS_STATE_DIR.into());
-    let mounts = MountNote::new(Some(&state_dir));
-    let mounted = mounts.refuse_if_unmounted(path);
+    let mounted = MountNote::new(Some(&state_dir)).refuse_if_unmounted(path);
     let mut findings = vec![match mounted.and_then(|()| examine_flash(*name, settings)) {
         Err(error) => return vec![refused(format!("{shown}: {error}"))],
         Ok(FlashContents::Formatted(bytes)) => {
             ok(format!("{shown} is {name}'s, with {}", format_size(bytes)))
         }
         Ok(FlashContents::Blank(bytes)) => {
-            let unless = match mounts.may_be_hidden(path, false) {
-                true => format!(", but waits for it if {name} has had flash and has none left"),
-                false => String::new(),
-            };
-            let size = format_size(bytes);
-            ok(format!("{shown} is blank, and the daemon will format {size}{unless}"))
+            ok(format!("{shown} is blank, and the daemon will format {}", format_size(bytes)))
         }
         Ok(FlashContents::Damaged) => warning(
             format!("{shown} has lost both superblocks, or was partly erased"),
             "the daemon will join with it as new flash, if it still has records; look at the device's health",
         ),
     }];
-    let nearest = nearest_existing(path);
     match fs::metadata(path) {
         Ok(found) if found.file_type().is_block_device() => {
             findings.extend(device(path, found.rdev()))
         }
-        _ if statfs(nearest).is_ok_and(|it| IN_MEMORY.contains(&(it.f_type as u64))) => {
+        _ if statfs(path).is_ok_and(|it| IN_MEMORY.contains(&(it.f_type as u64))) => {
             let found = "it is in memory, so a power cut at two hosts loses acknowledged writes";
             findings.push(warning(found, "use a drive, except for a trial"));
         }
@@ -115,19 +108,17 @@ fn drive(subject: &Subject, settings: &FlashSettings) -> Vec<Finding> {
             "a whole device is faster: name one under /dev/disk/by-id",
         )),
     }
-    let free_bytes = statvfs(nearest).map_or(u64::MAX, |it| it.f_bavail * it.f_frsize);
-    if !path.exists() && section.flash_size > Some(free_bytes) {
+    let free_bytes = statvfs(path).map_or(u64::MAX, |it| it.f_bavail * it.f_frsize);
+    if fs::metadata(path).is_ok_and(|it| it.is_file() && it.len() == 0)
+        && section.flash_size > Some(free_bytes)
+    {
         let found = format!("its file system has only {} free", format_size(free_bytes));
         findings.push(failed(found, format!("make room, or lower hosts.{name}.flash_size")));
     }
-    // The daemon makes a file that is missing, and systemd may have yet to make its folder.
-    let written = path.ancestors().take(2).find(|it| it.exists());
-    if let Some((user, path)) =
-        subject.service_user().zip(written).filter(|(user, path)| is_denied(user, "-w", path))
-    {
+    if let Some(user) = subject.service_user().filter(|user| is_denied(user, "-w", path)) {
         let remedy =
             format!("make {user} its owner, for a device with a udev rule as in install.md");
-        findings.push(failed(format!("{user} cannot write {}", path.display()), remedy));
+        findings.push(failed(format!("{user} cannot write {shown}"), remedy));
     }
     findings
 }

@@ -92,7 +92,7 @@ pub fn one_is_late(trial: &mut Trial) -> Result<()> {
     let path = &paths(trial, "h1")?[1];
     let aside = path.with_extension("aside");
     fs::rename(path, &aside)?;
-    // An absent file would be made anew, so the path leads to an absent device.
+    // `local start` would make an absent file anew, so the path leads to an absent device.
     symlink("/dev/tandem-chaos-absent/drive", path)?;
     trial.mend()?;
     trial.wait_for_disk(disk, "to wait for the drive", |view| view.state == "waiting")?;

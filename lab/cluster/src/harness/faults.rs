@@ -145,7 +145,7 @@ impl Cluster {
         mode: FileMode,
     ) -> Result<FaultyFile> {
         let path = self.dead_hosts_flash(host)?;
-        if !path.exists() {
+        if !path.metadata().is_ok_and(|it| !it.is_file() || it.len() > 0) {
             let config = Config::load(&self.config_path())?;
             let size = config.hosts.get(&host.parse()?).and_then(|it| it.flash_size);
             File::create(&path)?.set_len(size.context("the host's flash has no size")?)?;
@@ -206,9 +206,11 @@ impl Cluster {
         Ok(std::fs::write(self.config_path(), original)?)
     }
 
-    /// Removes a dead host's flash.
+    /// Replaces a dead host's flash with an empty file.
     pub fn wipe_flash(&self, host: &str) -> Result<()> {
-        Ok(std::fs::remove_file(self.dead_hosts_flash(host)?)?)
+        let path = self.dead_hosts_flash(host)?;
+        std::fs::remove_file(&path)?;
+        Ok(File::create_new(path).map(drop)?)
     }
 
     /// Copies a host's flash as it is at one instant. A running host is paused meanwhile.

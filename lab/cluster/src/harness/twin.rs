@@ -62,6 +62,8 @@ impl Cluster {
         let path = |name| dir.path().join(name);
         if flash == TwinFlash::Cloned {
             fs::rename(self.snapshot_flash(host)?.path(), path("flash"))?;
+        } else {
+            File::create(path("flash"))?;
         }
         let mut config: Table = fs::read_to_string(self.config_path())?.parse()?;
         let section = &mut config["hosts"][host];

@@ -34,6 +34,7 @@ pub(super) fn launch(
     service: Service,
 ) -> Result<Launched> {
     config::enrol_again(dir, service)?;
+    make_missing_flash(dir, service);
     let netns = namespaces::name(state.network(), service);
     let mut words: Vec<OsString> = Vec::new();
     if let Some(netns) = &netns {
@@ -75,6 +76,18 @@ pub(super) fn launch(
     // A process that is not on record could never be stopped.
     dir.save_roster(roster).inspect_err(|_| drop(process.signal(rustix::process::Signal::KILL)))?;
     Ok(Launched { service, member, log_start_bytes })
+}
+
+/// Makes an empty file for each of a host's drives that is missing, as its operator would. A link
+/// that leads nowhere is left alone. Whatever fails here, the daemon meets too, and reports.
+fn make_missing_flash(dir: &ClusterDir, service: Service) {
+    let Ok(config) = Config::load(&dir.config()) else { return };
+    let sections = config.hosts.iter().filter(|(host, _)| host.to_string() == service.to_string());
+    for path in sections.flat_map(|(_, section)| section.flash.iter()) {
+        if !path.starts_with("/dev") || path.starts_with("/dev/shm") {
+            std::fs::File::create_new(path).ok();
+        }
+    }
 }
 
 /// The cores that no host has to itself, as a list for `taskset`. `None` if there are none, and

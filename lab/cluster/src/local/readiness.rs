@@ -60,7 +60,7 @@ pub(super) fn wait_for_rejoin(
     launched.check_alive()
 }
 
-/// A daemon runs on without flash that it cannot create, which would spoil a measurement unseen.
+/// A daemon runs on without flash that it cannot format, which would spoil a measurement unseen.
 pub(super) fn check_flash(dir: &ClusterDir) -> Result<()> {
     for detail in read_status(dir)?.hosts.into_iter().filter_map(|host| host.detail) {
         let is_unmade =

@@ -21,6 +21,7 @@ use super::start::standing;
 use super::{Found, OpenDrive, Opener, config_of, node_at, text_of};
 use crate::Handle;
 use crate::flash::device::Drive;
+use crate::flash::open::make_file_if_missing;
 use crate::flash::purpose::{Formatting, Purpose, Set};
 use crate::flash::{FlashError, Request};
 
@@ -363,6 +364,11 @@ impl Bay {
         };
         let cluster = state.cluster;
         drop(state);
+        // A member's file may only be unmounted.
+        if asked.is_some() && roster.members().all(|it| it.path != Some(text_of(path))) {
+            self.opener.mounts.refuse_if_unmounted(path)?;
+            make_file_if_missing(path)?;
+        }
 
         let mut settings = self.opener.settings_for(path);
         settings.size_bytes = asked.and_then(|it| it.size_bytes).or(settings.size_bytes);

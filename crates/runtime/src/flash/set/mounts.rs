@@ -1,4 +1,5 @@
-//! Notices that a flash file's file system has yet to be mounted.
+//! Notices that a flash file's file system has yet to be mounted, although a file may lie under the
+//! mount point.
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
@@ -12,14 +13,11 @@ use serde::{Deserialize, Serialize};
 
 use super::note::write_durably;
 use crate::flash::FlashError;
-use crate::flash::open::nearest_existing;
 
 /// A file in the state directory, with the mount point under which each flash file was last opened.
 #[derive(Clone, Default)]
 pub struct MountNote {
     file: Option<PathBuf>,
-    /// Speaks for the files that the note lacks, as after an upgrade.
-    pub(super) fstab: PathBuf,
     writing: Arc<Mutex<()>>,
 }
 
@@ -45,22 +43,13 @@ impl MountNote {
     /// Without a state directory, nothing is noted or refused.
     pub fn new(state_dir: Option<&Path>) -> Self {
         let file = state_dir.map(|dir| dir.join("mounts.json"));
-        Self { file, fstab: "/etc/fstab".into(), writing: Arc::default() }
+        Self { file, writing: Arc::default() }
     }
 
     /// Fails unless the path leads to the file system that the flash should be on.
     pub fn refuse_if_unmounted(&self, flash: &Path) -> Result<(), FlashError> {
         let Some(file) = &self.file else { return Ok(()) };
-        let is_missing = flash.try_exists().is_ok_and(|exists| !exists);
-        let mount = match read(file) {
-            Err(error) if is_missing => return Err(FlashError::MountsUnknown(error)),
-            mounts => mounts.unwrap_or_default().remove(flash),
-        };
-        if mount.is_none() && is_missing {
-            return self
-                .unmounted_in_fstab(flash)
-                .map_or(Ok(()), |it| Err(FlashError::NotMounted(it)));
-        }
+        let mount = read(file).unwrap_or_default().remove(flash);
         let Some(mount) = mount.filter(|it| !it.has(file) && may_lead_to(flash, &it.point)) else {
             return Ok(());
         };
@@ -68,56 +57,23 @@ impl MountNote {
             Err(error) if error.kind() == io::ErrorKind::NotFound => false,
             found => found?.ino() == mount.root_inode,
         };
-        let is_mounted = match mount.file_system {
-            Some(id) => file_system_at(&mount.point) == Some(id),
-            None => !is_missing || is_mount_point(&mount.point) == Some(true),
-        };
+        let is_mounted =
+            mount.file_system.is_none_or(|it| file_system_at(&mount.point) == Some(it));
         (has_its_root && is_mounted).then_some(()).ok_or(FlashError::NotMounted(mount.point))
     }
 
-    /// Whether a file that [`Self::refuse_if_unmounted`] has passed is missing, and may yet come back
-    /// with another mount. A path that the note lacks is new in the config, unless it `has_had_a_drive`.
-    pub fn may_be_hidden(&self, flash: &Path, has_had_a_drive: bool) -> bool {
-        let Some(file) = self.file.as_ref().filter(|_| !flash.exists()) else { return false };
-        let Some(mut mounts) = read(file).ok().filter(|_| file.exists()) else { return true };
-        let Some(mount) = mounts.remove(flash) else { return has_had_a_drive };
-        may_lead_to(flash, &mount.point) && {
-            let is_covered = nearest_existing(flash).is_some_and(|real| {
-                mount_point_of(&real)
-                    .is_some_and(|it| it != mount.point && it.starts_with(&mount.point))
-            });
-            let is_in_memory = statfs(&mount.point).is_ok_and(|it| it.f_type == libc::TMPFS_MAGIC);
-            is_covered || !(mount.file_system.is_some() || mount.has(file) || is_in_memory)
-        }
-    }
-
-    fn unmounted_in_fstab(&self, flash: &Path) -> Option<PathBuf> {
-        let table = fs::read_to_string(&self.fstab).ok()?;
-        let real = flash.ancestors().find_map(|it| it.canonicalize().ok())?;
-        let rows = table.lines().filter(|it| !it.trim_start().starts_with('#'));
-        rows.filter_map(|it| {
-            Some(PathBuf::from(it.split_whitespace().nth(1)?.replace("\\040", " ")))
-        })
-        .filter(|point| point.parent().is_some())
-        .filter(|point| flash.starts_with(point) || real.starts_with(point))
-        .find(|point| !point.exists() || is_mount_point(point) == Some(false))
-    }
-
-    /// Call it before the flash takes a record. A device leaves a note that lists nothing.
+    /// Call it before the flash takes a record. A device needs no note.
     pub fn record(&self, flash: &Path) -> io::Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
         let real = flash.canonicalize()?;
-        let mount = match real.parent().filter(|_| real.is_file()).and_then(mount_point_of) {
-            Some(point) => {
-                let (root_inode, file_system) = (fs::metadata(point)?.ino(), file_system_at(point));
-                Some(Mount { point: point.into(), root_inode, file_system })
-            }
-            None if file.exists() => return Ok(()),
-            None => None,
+        let Some(point) = real.parent().filter(|_| real.is_file()).and_then(mount_point_of) else {
+            return Ok(());
         };
+        let (root_inode, file_system) = (fs::metadata(point)?.ino(), file_system_at(point));
+        let mount = Mount { point: point.into(), root_inode, file_system };
         let _alone = self.writing.lock().expect("a panic ends the daemon");
         let mut mounts = read(file).unwrap_or_default();
-        if mount.is_some_and(|it| mounts.insert(flash.into(), it.clone()) == Some(it)) {
+        if mounts.insert(flash.into(), mount.clone()) == Some(mount) {
             return Ok(());
         }
         write_durably(file, &mounts)

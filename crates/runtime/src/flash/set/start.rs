@@ -8,7 +8,7 @@ use tandem_log::{FlashId, Geometry};
 use tandem_protocol::{DriveConfig, DriveLedger, Roster, RosterEntry, Standing};
 
 use super::note::{Noted, dismissed_drives};
-use super::{OpenDrive, Opener, config_of, node_at, text_of};
+use super::{OpenDrive, Opener, config_of, node_at};
 use crate::flash::purpose::Purpose;
 use crate::flash::{FlashError, Superblock};
 use crate::{Error, FlashSettings};
@@ -64,8 +64,7 @@ struct Search<'a> {
 
 impl Opener {
     /// Opens the members of this host's set. If there are none, it founds a set on the first drive.
-    /// `has_had_flash` is asked only if a file is missing, and nothing shows that it was deleted.
-    pub fn find_members(&self, has_had_flash: impl FnOnce() -> bool) -> Result<Found, Error> {
+    pub fn find_members(&self) -> Result<Found, Error> {
         let (intact, errors) = Default::default();
         let noted = self.note.read().unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot read drives.json in the state directory");
@@ -80,7 +79,7 @@ impl Opener {
         }
         match search.newest_set()? {
             Some(flash) => search.into_set(flash),
-            None => search.found_set(has_had_flash),
+            None => search.found_set(),
         }
     }
 
@@ -143,12 +142,6 @@ impl<'a> Search<'a> {
         Vec::from_iter(paths)
     }
 
-    fn has_had_a_drive(&self, path: &Path) -> bool {
-        let lists_it =
-            |set| self.roster(set).entries().iter().any(|it| it.path == Some(text_of(path)));
-        self.noted.knows(path) || self.sets().into_iter().any(lists_it)
-    }
-
     /// The configured paths that should have a drive.
     fn wanted_paths(&self) -> Vec<&'a Path> {
         let is_wanted = |path: &&Path| {
@@ -198,15 +191,7 @@ impl<'a> Search<'a> {
     }
 
     /// Closes the drives that are not members. They are looked at again once the host runs.
-    fn into_set(mut self, flash: FlashId) -> Result<Found, Error> {
-        for path in self.wanted_paths() {
-            if matches!(self.errors.get(path), Some(FlashError::Blank))
-                && self.has_had_a_drive(path)
-                && self.opener.mounts.may_be_hidden(path, true)
-            {
-                self.errors.insert(path.into(), FlashError::MayBeHidden);
-            }
-        }
+    fn into_set(self, flash: FlashId) -> Result<Found, Error> {
         let (roster, Self { opener, mut noted, intact: mut members, errors, .. }) =
             (self.roster(flash), self);
         members.retain(|it| it.superblock.flash == flash && is_member(&roster, it));
@@ -226,14 +211,8 @@ impl<'a> Search<'a> {
     }
 
     /// Makes a new flash id, if the host may.
-    fn found_set(mut self, has_had_flash: impl FnOnce() -> bool) -> Result<Found, Error> {
+    fn found_set(mut self) -> Result<Found, Error> {
         let paths = self.wanted_paths();
-        let may_be_hidden =
-            |path: &&&Path| self.opener.mounts.may_be_hidden(path, self.has_had_a_drive(path));
-        let hidden = Vec::from_iter(paths.iter().filter(may_be_hidden));
-        if !hidden.is_empty() && self.may_change_sets() && has_had_flash() {
-            self.errors.extend(hidden.iter().map(|it| (it.into(), FlashError::MayBeHidden)));
-        }
         let is_blank = |path: &&Path| matches!(self.errors.get(*path), Some(FlashError::Blank));
         // A drive that has records goes first, since it may be the only one until the upgrade is committed.
         let founder = paths.iter().copied().min_by_key(is_blank);

@@ -29,8 +29,12 @@ fn path(scratch: &Scratch) -> &Path {
     &scratch.settings.path
 }
 
+fn is_empty(path: &Path) -> bool {
+    fs::metadata(path).unwrap().len() == 0
+}
+
 fn members(paths: &[&Path]) -> Vec<PathBuf> {
-    opener(paths).find_members(|| false).unwrap().members.into_iter().map(|it| it.path).collect()
+    opener(paths).find_members().unwrap().members.into_iter().map(|it| it.path).collect()
 }
 
 fn join(first: &Scratch, new: &Scratch, formatting: Formatting) -> Result<Superblock, FlashError> {
@@ -44,15 +48,15 @@ fn of_several_blank_drives_a_start_formats_only_the_first() {
     let [a, b] = [(); 2].map(|()| Scratch::new());
     assert_eq!(members(&[path(&a), path(&b)]), [path(&a)]);
     assert_eq!(members(&[path(&b), path(&a)]), [path(&a)]);
-    assert!(!path(&b).exists() && a.open().unwrap().superblock.format == FORMATS.oldest);
+    assert!(is_empty(path(&b)) && a.open().unwrap().superblock.format == FORMATS.oldest);
 }
 
 #[test]
 fn a_blank_drive_founds_no_set_while_another_is_absent() {
     let blank = Scratch::new();
     let opener = opener(&[path(&blank), ABSENT.as_ref()]);
-    let found = opener.find_members(|| false).unwrap();
-    assert!(found.members.is_empty() && !path(&blank).exists());
+    let found = opener.find_members().unwrap();
+    assert!(found.members.is_empty() && is_empty(path(&blank)));
     assert_eq!(found.late_drives(&opener)[0].path, Path::new(ABSENT));
 }
 
@@ -60,7 +64,7 @@ fn a_blank_drive_founds_no_set_while_another_is_absent() {
 fn somebody_elses_drive_stops_a_start_only_if_there_is_no_member() {
     let [ours, theirs] = [(); 2].map(|()| Scratch::new());
     fs::write(path(&theirs), "precious").unwrap();
-    let refusal = opener(&[path(&ours), path(&theirs)]).find_members(|| false).err();
+    let refusal = opener(&[path(&ours), path(&theirs)]).find_members().err();
     assert!(matches!(refusal, Some(Error::Flash { error: FlashError::Foreign, .. })));
     ours.open().unwrap();
     assert_eq!(members(&[path(&theirs), path(&ours), ABSENT.as_ref()]), [path(&ours)]);
@@ -72,7 +76,7 @@ fn two_drives_with_one_id_stop_a_start() {
     let [original, copy] = [(); 2].map(|()| Scratch::new());
     original.open().unwrap();
     fs::copy(path(&original), path(&copy)).unwrap();
-    let refusal = opener(&[path(&original), path(&copy)]).find_members(|| false).err();
+    let refusal = opener(&[path(&original), path(&copy)]).find_members().err();
     assert!(matches!(refusal, Some(Error::Flash { error: FlashError::CopyOf(_), .. })));
 }
 
@@ -115,7 +119,7 @@ fn members_with_note(state: &Path, paths: &[&Path]) -> Vec<PathBuf> {
         mounts: MountNote::new(Some(state)),
         ..opener(paths)
     };
-    opener.find_members(|| false).unwrap().members.into_iter().map(|it| it.path).collect()
+    opener.find_members().unwrap().members.into_iter().map(|it| it.path).collect()
 }
 
 #[test]
@@ -151,7 +155,7 @@ fn a_drive_that_was_removed_stays_out_of_every_later_set_erased_or_not() {
         assert_eq!(members_with_note(state.path(), &[removed, other]), [other]);
         assert_eq!(members_with_note(state.path(), &[other, removed]), [other]);
         assert_eq!(untouched.metadata().unwrap().modified().unwrap(), UNIX_EPOCH);
-        fs::remove_file(other).unwrap();
+        fs::write(other, "").unwrap();
     }
 }
 
@@ -194,7 +198,7 @@ fn no_set_is_founded_while_a_member_may_be_late_at_a_removed_or_an_unlisted_path
     std::os::unix::fs::symlink(&closed, &closed).unwrap();
     let is_refused = |paths: &[&Path]| {
         let opener = Opener { note: RosterNote::new(Some(state.path())), ..opener(paths) };
-        matches!(opener.find_members(|| false), Err(Error::Flash { path, .. }) if path == closed)
+        matches!(opener.find_members(), Err(Error::Flash { path, .. }) if path == closed)
     };
     note(&closed, true, path(&blank));
     assert!(is_refused(&[path(&blank), &closed]));
@@ -208,19 +212,19 @@ fn shell(script: &str, args: [&Path; 2]) -> bool {
 }
 
 #[test]
-fn a_file_whose_file_system_is_not_mounted_is_waited_for_and_a_deleted_one_is_made_anew() {
+fn a_file_whose_file_system_is_not_mounted_is_waited_for_with_or_without_a_note() {
     let [state, real, point] = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let run = |script| shell(script, [real.path(), point.path()]);
-    if !run("mount --bind $0 $1") {
+    if !run("mkdir $0/tandem && touch $0/tandem/flash && mount --bind $0 $1") {
         return crate::flash::tests::skip("root");
     }
     let flash = point.path().join("tandem/flash");
     let members = || members_with_note(state.path(), &[&flash]).len();
-    let while_mounted = (members(), fs::remove_file(&flash).is_ok(), members());
-    assert!(run("umount --lazy $1") && while_mounted == (1, true, 1));
+    let while_mounted = members();
+    assert!(run("umount --lazy $1") && while_mounted == 1);
     assert!(members() == 0 && !flash.parent().unwrap().exists());
-    fs::remove_file(state.path().join("mounts.json")).unwrap();
-    assert_eq!(members(), 1);
+    fs::remove_dir_all(&state).unwrap();
+    assert!(members() == 0 && !flash.parent().unwrap().exists());
 }
 
 #[test]
@@ -231,10 +235,11 @@ fn neither_a_sandbox_nor_an_earlier_file_passes_for_a_file_system_that_is_not_mo
         let flash = point.path().join("flash");
         let opener = Opener { mounts: MountNote::new(Some(state.path())), ..opener(&[&flash]) };
         let is_used_and_ready = || {
-            let is_used = opener.find_members(|| false).is_ok_and(|it| !it.members.is_empty());
+            let is_used = opener.find_members().is_ok_and(|it| !it.members.is_empty());
             (is_used, opener.ready_flash(&opener.configured[0]).is_some())
         };
-        assert!(!has_earlier_file || is_used_and_ready() == (true, true));
+        assert!(run("touch $0/flash"));
+        assert!(!has_earlier_file || run("touch $1/flash") && is_used_and_ready() == (true, true));
         for (mount, is_real) in [
             ("mount --bind $0 $1", true),
             ("mount --bind $1 $1", false),
@@ -262,10 +267,11 @@ fn another_file_system_of_the_same_kind_does_not_pass_for_the_one_with_the_flash
         }
         let flash = point.path().join("flash");
         for (image, is_real) in [(&real, true), (&other, false), (&real, true)] {
-            if !shell("mount -o loop $0 $1", [image, point.path()]) {
+            if !shell("mount -o loop $0 $1 && touch $1/flash", [image, point.path()]) {
                 return crate::flash::tests::skip("root and loop devices");
             }
-            let outcome = (members_with_note(state.path(), &[&flash]).len() == 1, flash.exists());
+            let outcome =
+                (members_with_note(state.path(), &[&flash]).len() == 1, !is_empty(&flash));
             assert!(shell("umount --lazy $1", [image, point.path()]));
             assert_eq!(outcome, (is_real, is_real), "{make}");
         }
@@ -273,37 +279,23 @@ fn another_file_system_of_the_same_kind_does_not_pass_for_the_one_with_the_flash
 }
 
 #[test]
-fn a_first_start_makes_no_file_where_fstab_has_a_file_system_that_is_not_mounted() {
-    let [state, point] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let flash = point.path().join("tandem/flash");
-    let mut opener = Opener { mounts: MountNote::new(Some(state.path())), ..opener(&[&flash]) };
-    opener.mounts.fstab = state.path().join("fstab");
-    for (source, is_used) in [("LABEL=flash", false), ("#LABEL=flash", true)] {
-        let table = format!("LABEL=root / ext4\n{source} {} xfs nofail", point.path().display());
-        fs::write(&opener.mounts.fstab, table).unwrap();
-        let members = opener.find_members(|| false).unwrap().members;
-        assert_eq!((!members.is_empty(), flash.exists()), (is_used, is_used));
-    }
+fn a_missing_file_is_never_made_and_founds_no_set_beside_a_blank_drive() {
+    let (blank, state) = (Scratch::new(), tempfile::tempdir().unwrap());
+    let flash = state.path().join("flash");
+    assert_eq!(start(state.path(), &flash), (false, false));
+    assert!(members(&[path(&blank), &flash]).is_empty() && is_empty(path(&blank)));
+    fs::write(&flash, "").unwrap();
+    assert_eq!(start(state.path(), &flash), (true, true));
+    fs::remove_file(&flash).unwrap();
+    assert_eq!(start(state.path(), &flash), (false, false));
 }
 
-/// Whether a start of a host that etcd knows has flash, and whether it has left a file at the path.
-fn known_host_starts(state: &Path, flash: &Path) -> (bool, bool) {
+/// Whether a start has flash, and whether it has left a file at the path.
+fn start(state: &Path, flash: &Path) -> (bool, bool) {
     let opener = Opener { mounts: MountNote::new(Some(state)), ..opener(&[flash]) };
-    let found = opener.find_members(|| true).unwrap();
+    let found = opener.find_members().unwrap();
     assert_eq!(found.late_drives(&opener).is_empty(), !found.members.is_empty());
     (!found.members.is_empty(), flash.exists())
-}
-
-#[test]
-fn a_host_that_has_had_flash_makes_a_missing_file_anew_only_if_a_note_shows_it_was_deleted() {
-    let state = tempfile::tempdir().unwrap();
-    let [flash, other] = ["flash", "other"].map(|name| state.path().join(name));
-    assert_eq!(known_host_starts(state.path(), &flash), (false, false));
-    fs::write(&flash, "").unwrap();
-    assert_eq!(known_host_starts(state.path(), &flash), (true, true));
-    fs::remove_file(&flash).unwrap();
-    assert_eq!(known_host_starts(state.path(), &flash), (true, true));
-    assert_eq!(known_host_starts(state.path(), &other), (true, true));
 }
 
 #[test]
@@ -313,6 +305,7 @@ fn another_drive_that_opens_does_not_make_a_members_missing_file_pass_for_a_new_
             ([(); 2].map(|()| Scratch::new()), tempfile::tempdir().unwrap());
         let Superblock { flash, drive, .. } = there.open().unwrap().superblock;
         let (there, missing) = (path(&there), path(&missing));
+        fs::remove_file(missing).unwrap();
         let noted = serde_json::json!({ "flash": flash, "roster": { "drives": [
             { "id": drive, "stage": stage, "path": there, "is_dismissed": false, "has": 0, "sent": 0 },
             { "id": tandem_log::DriveId(7), "stage": "member", "path": missing, "is_dismissed": false, "has": 0, "sent": 0 }
@@ -320,9 +313,8 @@ fn another_drive_that_opens_does_not_make_a_members_missing_file_pass_for_a_new_
         fs::write(state.path().join("drives.json"), noted.to_string()).unwrap();
         let (note, mounts) =
             (RosterNote::new(Some(state.path())), MountNote::new(Some(state.path())));
-        let found =
-            Opener { note, mounts, ..opener(&[there, missing]) }.find_members(|| true).unwrap();
-        assert!(matches!(found.errors[missing], FlashError::MayBeHidden), "{stage}");
+        let found = Opener { note, mounts, ..opener(&[there, missing]) }.find_members().unwrap();
+        assert!(matches!(found.errors[missing], FlashError::Missing), "{stage}");
         assert_eq!(found.members.len(), usize::from(stage == "member"));
     }
 }
@@ -330,15 +322,16 @@ fn another_drive_that_opens_does_not_make_a_members_missing_file_pass_for_a_new_
 #[test]
 fn a_file_that_a_later_mount_has_covered_is_not_made_anew() {
     let [state, real, point] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-    let flash = point.path().join("tandem/flash");
+    let flash = point.path().join("flash");
+    fs::write(&flash, "").unwrap();
     assert_eq!(members_with_note(state.path(), &[&flash]).len(), 1);
     if !shell("mount --bind $0 $1", [real.path(), point.path()]) {
         return crate::flash::tests::skip("root");
     }
-    let while_covered = known_host_starts(state.path(), &flash);
+    let while_covered = start(state.path(), &flash);
     assert!(shell("umount --lazy $1", [real.path(), point.path()]));
     assert_eq!(while_covered, (false, false));
-    assert_eq!(known_host_starts(state.path(), &flash), (true, true));
+    assert_eq!(start(state.path(), &flash), (true, true));
 }
 
 #[test]
@@ -353,25 +346,7 @@ fn a_file_system_that_cannot_be_told_from_another_of_its_kind_proves_no_deletion
     });
     let note = serde_json::json!({ text_of(&flash): mount });
     fs::write(state.path().join("mounts.json"), note.to_string()).unwrap();
-    let outcome = std::panic::catch_unwind(|| known_host_starts(state.path(), &flash));
+    let outcome = std::panic::catch_unwind(|| start(state.path(), &flash));
     assert!(shell("umount --lazy $1", [state.path(), point.path()]));
     assert_eq!(outcome.ok(), Some((false, false)));
-}
-
-/// A known issue. Neither a note nor fstab says that a file system belongs there.
-#[test]
-fn still_open_a_first_start_misses_a_late_mount_if_etcd_is_empty_or_an_earlier_file_is_there() {
-    for has_earlier_file in [false, true] {
-        let [state, real, point] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-        let flash = point.path().join("flash");
-        assert!(!has_earlier_file || members(&[&flash]).len() == 1);
-        if !shell("mount --bind $0 $1", [real.path(), point.path()]) {
-            return crate::flash::tests::skip("root");
-        }
-        let of_the_last_release = members(&[&flash]).len();
-        assert!(shell("umount --lazy $1", [real.path(), point.path()]));
-        let opener = Opener { mounts: MountNote::new(Some(state.path())), ..opener(&[&flash]) };
-        let found = opener.find_members(|| has_earlier_file).unwrap();
-        assert_eq!((of_the_last_release, found.members.len()), (1, 1), "the bug is fixed");
-    }
 }
