@@ -474,6 +474,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [takeover-cuts-rbd-rollback-short.md](takeover-cuts-rbd-rollback-short.md): A takeover cut an RBD roll-back short.
 - [tests-child-closes-a-lingering-socket.md](tests-child-closes-a-lingering-socket.md): A test's child hung on a socket that lingers.
 - [timed-lease-trusts-clocks.md](timed-lease-trusts-clocks.md): `timed_read_lease` let a replaced guest read stale data.
+- [torn-physical-sector-takes-a-neighbour.md](torn-physical-sector-takes-a-neighbour.md): A torn physical sector destroyed an acknowledged write.
 - [trims-count-as-work.md](trims-count-as-work.md): A trim's length counted as work.
 - [two-seeds-hang.md](two-seeds-hang.md): Two seeds that hung.
 - [unmounted-flash-is-taken-for-blank.md](unmounted-flash-is-taken-for-blank.md): A flash file that was mounted late was taken for blank.

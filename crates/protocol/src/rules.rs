@@ -48,6 +48,8 @@ pub enum Rule {
     /// Writes to a segment count as durable in order, because recovery identifies a segment by its
     /// first record.
     SegmentOrder,
+    /// No write touches a physical sector that holds an earlier write's records or ledger frame.
+    FreshPhysicalSector,
     /// An open segment in which nothing is needed gets its label again before its next record.
     LabelAgain,
     /// A segment that could not be read at a start is not taken for an empty one.

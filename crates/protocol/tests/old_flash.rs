@@ -38,7 +38,12 @@ fn run_and_watch_reads(
     let config = HostConfig {
         identity,
         geometry,
-        drives: vec![DriveConfig { id: DriveId(1), geometry, is_marked: false }],
+        drives: vec![DriveConfig {
+            id: DriveId(1),
+            geometry,
+            is_marked: false,
+            physical_bytes: 512,
+        }],
         initiator: String::new(),
         memory_bytes: 512 << 30,
         tuning,
@@ -105,8 +110,12 @@ fn a_ledger_that_turns_out_to_be_another_clusters_halts_nothing_and_stays_as_it_
     let mut flash = used_flash();
     assert_eq!(run(&mut flash, ClusterId(2), None), None);
     let region = &flash[geometry().ledger().start as usize..geometry().ledger().end as usize];
-    let drive =
-        DriveConfig { id: DriveId(identity().flash.0), geometry: geometry(), is_marked: false };
+    let drive = DriveConfig {
+        id: DriveId(identity().flash.0),
+        geometry: geometry(),
+        is_marked: false,
+        physical_bytes: 512,
+    };
     let drive = DriveLedger::read(identity().flash, drive, region, 0);
     let ledger = HostLedger::from_drives(identity(), geometry(), &[drive]);
     assert_eq!(ledger.bound_to(), Some(ClusterId(1)));

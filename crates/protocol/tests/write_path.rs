@@ -48,7 +48,12 @@ impl Pair {
         let config = |index| HostConfig {
             identity: identity(index),
             geometry,
-            drives: vec![DriveConfig { id: DriveId(1), geometry, is_marked: false }],
+            drives: vec![DriveConfig {
+                id: DriveId(1),
+                geometry,
+                is_marked: false,
+                physical_bytes: 512,
+            }],
             initiator: String::new(),
             memory_bytes: 512 << 30,
             tuning,

@@ -45,6 +45,9 @@ pub struct HostLayout {
     pub drives: usize,
     /// Whether its flash starts with all segments marked. Otherwise it is as 0.3.0 formatted it.
     pub has_marked_flash: bool,
+    /// The size of its drives' physical sectors. If that is more than the geometry's sector, a torn
+    /// write can destroy its neighbours.
+    pub physical_bytes: u64,
     /// Its settings.
     pub tuning: Tuning,
     /// The nanoseconds that its clock counts in a true microsecond.
@@ -183,6 +186,7 @@ impl Layout {
             tuning: Tuning::default(),
             drives: 1,
             has_marked_flash: true,
+            physical_bytes: 512,
             clock_rate: 1000,
             shards: 1,
         };

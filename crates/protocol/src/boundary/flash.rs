@@ -27,6 +27,19 @@ pub struct DriveConfig {
     /// [`Action::FlashMarked`](crate::Action::FlashMarked). If not, unused segments may read as
     /// zeros, and the host marks them.
     pub is_marked: bool,
+    /// A power cut during a write may destroy each aligned block of this size that the write touches.
+    /// It is a power of two, at most 4096. Anything less than the geometry's sector counts as that.
+    pub physical_bytes: u64,
+}
+
+impl DriveConfig {
+    /// A write that begins at a multiple of this cannot harm the bytes before it.
+    pub(crate) fn write_alignment(&self) -> u64 {
+        match crate::rules::holds(crate::rules::Rule::FreshPhysicalSector) {
+            true => self.physical_bytes.max(self.geometry.sector_bytes),
+            false => self.geometry.sector_bytes,
+        }
+    }
 }
 
 /// What a drive is to its host. A stage only rises.

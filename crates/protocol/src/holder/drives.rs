@@ -99,6 +99,11 @@ impl Node {
         }
     }
 
+    /// What the driver said of a drive as it opened it.
+    pub(crate) fn drive_config(&self, drive: DriveIndex) -> DriveConfig {
+        self.holder.drive(drive).config
+    }
+
     /// The drives that this run has opened.
     pub fn drives(&self) -> Vec<DriveReport> {
         let mut status = self.shard.common().flash.lock();

@@ -50,7 +50,11 @@ mod tests {
         let node = Rc::new(Node::for_tests());
         let (id, geometry) = (DriveId(2), Geometry { segments: 1 << 25, ..node.geometry });
         node.change_flash_status(|it| {
-            it.open(DriveIndex(1), DriveConfig { id, geometry, is_marked: true }, true)
+            it.open(
+                DriveIndex(1),
+                DriveConfig { id, geometry, is_marked: true, physical_bytes: 512 },
+                true,
+            )
         });
         assert_eq!(node.index_budget_bytes() >> 30, 16);
         node.raise_drive_stage(id, DriveStage::Removed);

@@ -207,7 +207,7 @@ mod tests {
 
     fn config(drive: u8) -> DriveConfig {
         let geometry = Geometry::new(512, 128 << 10, 10);
-        DriveConfig { id: DriveId(drive.into()), geometry, is_marked: true }
+        DriveConfig { id: DriveId(drive.into()), geometry, is_marked: true, physical_bytes: 512 }
     }
 
     fn started(shards: usize, drives: u8) -> FlashStatus {

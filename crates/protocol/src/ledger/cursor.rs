@@ -22,6 +22,8 @@ pub struct NextFrame<F> {
 
 pub struct Cursor {
     geometry: Geometry,
+    /// An update starts at a multiple of this, so that it cannot tear the frames before it.
+    alignment: u64,
     /// The bytes from the newest durable snapshot to the last durable frame.
     needed: Range<u64>,
     /// The last frame that this run has written here, unless a write has failed since. Whatever
@@ -46,7 +48,16 @@ struct Write {
 impl Cursor {
     pub fn after(ledger: &DriveLedger) -> Self {
         let (geometry, needed) = (ledger.drive.geometry, ledger.needed.clone());
-        Self { geometry, needed, last: None, starts: [0; 2], retry_at: None, in_flight: None }
+        let alignment = ledger.drive.write_alignment();
+        Self {
+            geometry,
+            alignment,
+            needed,
+            last: None,
+            starts: [0; 2],
+            retry_at: None,
+            in_flight: None,
+        }
     }
 
     /// Whether this frame is the last that the drive has taken.
@@ -63,11 +74,12 @@ impl Cursor {
     /// [finished](Self::finish) before another is begun.
     pub fn begin(&mut self, frame: &NextFrame<impl FnOnce() -> Bytes>) -> Option<FlashOp> {
         assert!(self.in_flight.is_none(), "a torn frame must be the last");
+        let after = |last: &Write| last.end.next_multiple_of(self.alignment);
         let update = self.last.zip(frame.update.clone()).filter(|(last, data)| {
-            last.serial + 1 == frame.serial && last.end + data.len() as u64 <= last.limit
+            last.serial + 1 == frame.serial && after(last) + data.len() as u64 <= last.limit
         });
         let (start, offset, limit, data) = match update {
-            Some((last, data)) => (last.start, last.end, last.limit, data),
+            Some((last, data)) => (last.start, after(&last), last.limit, data),
             None => {
                 let half = self.free_half(frame.snapshot.len() as u64)?;
                 let (start, data) = self.place_snapshot(&half, frame.snapshot.clone());

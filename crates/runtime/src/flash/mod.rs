@@ -9,6 +9,7 @@ mod format;
 mod ledger;
 mod marks;
 mod open;
+mod physical;
 mod purpose;
 mod set;
 mod superblock;

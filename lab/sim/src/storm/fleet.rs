@@ -100,6 +100,7 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
         tuning,
         drives: 1,
         has_marked_flash: true,
+        physical_bytes: 512,
         clock_rate: 1000,
         shards,
     };

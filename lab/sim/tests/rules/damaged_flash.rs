@@ -32,6 +32,30 @@ pub fn clean_flash_is_erased(seed: u64) -> Verdict {
     world.read_back(OWNER, DISK)
 }
 
+/// Both hosts lose power in the middle of a write. Those before it were acknowledged, and have filled
+/// up to two segments.
+pub fn power_fails_on_large_physical_sectors(seed: u64) -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.hosts.iter_mut().for_each(|host| host.physical_bytes = 4096);
+    let mut world = scene(layout, seed)?;
+    for block in 0..=seed % 40 {
+        world.write(OWNER, DISK, 8 * block..8 * block + 1 + (seed + block) % 8)?;
+    }
+    world.inject_for(Fault::FlashIsSlow(OWNER), ms(10));
+    world.inject_for(Fault::FlashIsSlow(MIRROR), ms(10));
+    let connection = world.connect(OWNER, DISK).expect("the owner exports the disk");
+    world.ask(connection, Ask::Write(512..520));
+    world.run_for(ms(2))?;
+    world.inject_for(Fault::Down(OWNER), ms(1));
+    world.inject_for(Fault::Down(MIRROR), ms(1));
+    world.read_back(OWNER, DISK)
+}
+
+#[test]
+fn no_power_cut_harms_an_acknowledged_write_on_large_physical_sectors() -> Verdict {
+    (0..200).try_for_each(power_fails_on_large_physical_sectors)
+}
+
 /// What is wrong with the segment that has the last copy of a write.
 #[derive(Clone, Copy, Debug)]
 enum Damage {

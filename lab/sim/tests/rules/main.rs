@@ -136,6 +136,8 @@ needed! {
     a_damaged_draft_passes_for_a_copy: DraftMatchesRecord, a_draft_is_damaged => Protection;
     rewritten_flash_loses_writes: KeepNeededRecords, random_run => Protection;
     a_torn_first_record_hides_the_rest: SegmentOrder, power_fails_on_slow_flash => LatestRead;
+    a_torn_write_destroys_its_neighbour:
+        FreshPhysicalSector, power_fails_on_large_physical_sectors => LatestRead;
     an_erased_segment_hides_its_next_record: LabelAgain, clean_flash_is_erased => LatestRead;
     unreadable_flash_passes_for_empty_flash:
         UnreadIsNotEmpty, the_last_copy_is_unreadable_at_a_start => LatestRead;

@@ -31,7 +31,12 @@ impl Shelf {
     }
 
     fn read(&self, drive: u64) -> DriveLedger {
-        let config = DriveConfig { id: DriveId(drive), geometry: GEOMETRY, is_marked: true };
+        let config = DriveConfig {
+            id: DriveId(drive),
+            geometry: GEOMETRY,
+            is_marked: true,
+            physical_bytes: 512,
+        };
         DriveLedger::read(FLASH, config, &self.0[drive as usize], 0)
     }
 

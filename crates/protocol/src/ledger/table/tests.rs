@@ -15,8 +15,12 @@ struct OneDrive(Table, Cursor);
 
 impl OneDrive {
     fn load(flash: FlashId, region: &[u8]) -> Self {
+        Self::on_physical_sectors(512, flash, region)
+    }
+
+    fn on_physical_sectors(physical_bytes: u64, flash: FlashId, region: &[u8]) -> Self {
         let geometry = Geometry { least_ledger_bytes: region.len() as u64, ..GEOMETRY };
-        let drive = DriveConfig { id: DriveId(flash.0), geometry, is_marked: true };
+        let drive = DriveConfig { id: DriveId(flash.0), geometry, is_marked: true, physical_bytes };
         let (mut table, ledger) =
             (Table::new(flash, geometry), DriveLedger::read(flash, drive, region, 0));
         table.merge(&ledger);
@@ -80,6 +84,21 @@ fn a_frame_with_the_last_serial_number_stops_no_host() {
     table.put(record(1, 2), |_| true).unwrap();
     write(&mut table, &mut region);
     assert_eq!(revision_on_flash(&region, 1), Some(2));
+}
+
+#[test]
+fn no_write_shares_a_physical_sector_with_a_frame_that_a_start_needs() {
+    let mut region = blank();
+    let mut table = OneDrive::on_physical_sectors(4096, FLASH, &region);
+    for revision in 1..100 {
+        table.put(record(revision % 3, revision), |_| true).unwrap();
+        let ((offset, data), mut torn) = (next_write(&mut table), region.clone());
+        torn[offset / 4096 * 4096..(offset + data.len()).next_multiple_of(4096)].fill(7);
+        let last = Some(revision - 1).filter(|it| *it > 0);
+        assert_eq!(revision_on_flash(&torn, (revision - 1) % 3), last);
+        region[offset..][..data.len()].copy_from_slice(&data);
+        table.finish_write(true);
+    }
 }
 
 #[test]

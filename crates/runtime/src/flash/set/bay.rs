@@ -18,7 +18,7 @@ use tokio::sync::{oneshot, watch};
 use super::note::{Noted, dismissed_drives, is_dismissed};
 use super::reopen::{OpenNode, Reopener};
 use super::start::standing;
-use super::{Found, OpenDrive, Opener, config_of, node_at, text_of};
+use super::{Found, OpenDrive, Opener, node_at, text_of};
 use crate::Handle;
 use crate::flash::device::Drive;
 use crate::flash::open::make_file_if_missing;
@@ -421,7 +421,7 @@ impl Bay {
         let index = Some(state.opened.len()).filter(|it| *it < MAX_DRIVES);
         let index = DriveIndex(index.ok_or(FlashError::TooManyDrives)? as u8);
         tracing::info!(path = %drive.path.display(), drive = %id, "opened a drive");
-        self.shards.open_drive(index, config_of(&drive.superblock), &drive.drive);
+        self.shards.open_drive(index, drive.config, &drive.drive);
         self.watch(&mut state, drive)?;
         Ok(id)
     }

@@ -31,6 +31,7 @@ use self::hung::{Attempt, HungDevices};
 use self::note::RosterNote;
 use super::device::{Drive, Poller, answers};
 use super::open::drive_at;
+use super::physical::tearable_bytes;
 use super::purpose::Purpose;
 use super::{FlashError, LedgerImage, Medium, Superblock, Watch, deadline, ready_flash};
 use crate::{FlashSettings, Settings};
@@ -57,6 +58,7 @@ pub struct OpenDrive {
     path: PathBuf,
     node: Option<(u64, u64)>,
     superblock: Superblock,
+    config: DriveConfig,
     /// `None` if none of it can be read.
     ledger: Option<DriveLedger>,
     drive: Arc<Drive>,
@@ -129,6 +131,14 @@ impl Opener {
                 tracing::warn!(%error, "cannot note which file system the flash is on");
             }
             let (watch, superblock) = (Watch::new(&medium, &settings.path)?, medium.superblock);
+            let config = config_of(&medium);
+            if config.physical_bytes > superblock.geometry.sector_bytes {
+                tracing::warn!(
+                    path = %settings.path.display(),
+                    config.physical_bytes,
+                    "each write starts a new physical sector, which costs room and memory: prefer flash_sector_size = 4096",
+                );
+            }
             let drive = match settings.stand_in {
                 Some(stand_in) => Drive::stand_in(medium, stand_in, &poller)?,
                 None => Drive::new(medium)?,
@@ -139,13 +149,13 @@ impl Opener {
             let ledger = (!bytes.is_empty()).then(|| {
                 DriveLedger::read(
                     superblock.flash,
-                    config_of(&superblock),
+                    config,
                     &bytes,
                     bad_sectors.len(),
                 )
             });
             let (node, path) = (node_at(&settings.path), settings.path);
-            Ok(OpenDrive { path, node, superblock, ledger, drive: drive.into(), watch })
+            Ok(OpenDrive { path, node, superblock, config, ledger, drive: drive.into(), watch })
         })
         .inspect_err(|error| {
             if matches!(error, FlashError::Hung(_)) {
@@ -155,9 +165,9 @@ impl Opener {
     }
 }
 
-fn config_of(superblock: &Superblock) -> DriveConfig {
-    let Superblock { drive: id, geometry, is_fully_marked: is_marked, .. } = *superblock;
-    DriveConfig { id, geometry, is_marked }
+fn config_of(medium: &Medium) -> DriveConfig {
+    let Superblock { drive: id, geometry, is_fully_marked: is_marked, .. } = medium.superblock;
+    DriveConfig { id, geometry, is_marked, physical_bytes: tearable_bytes(&medium.file) }
 }
 
 /// The same for all paths that lead to one device or file.

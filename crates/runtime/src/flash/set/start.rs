@@ -8,7 +8,7 @@ use tandem_log::{FlashId, Geometry};
 use tandem_protocol::{DriveConfig, DriveLedger, Roster, RosterEntry, Standing};
 
 use super::note::{Noted, dismissed_drives};
-use super::{OpenDrive, Opener, config_of, node_at};
+use super::{OpenDrive, Opener, node_at};
 use crate::flash::purpose::Purpose;
 use crate::flash::{FlashError, Superblock};
 use crate::{Error, FlashSettings};
@@ -33,7 +33,7 @@ pub struct Found {
 impl Found {
     /// The members, in the order of their indexes.
     pub fn configs(&self) -> Vec<DriveConfig> {
-        self.members.iter().map(|it| config_of(&it.superblock)).collect()
+        self.members.iter().map(|it| it.config).collect()
     }
 
     /// Their ledgers, where those can be read.

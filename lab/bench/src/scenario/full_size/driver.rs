@@ -91,6 +91,7 @@ impl World {
                 id: DriveId(machine.identity.flash.0),
                 geometry: geometry(),
                 is_marked: true,
+                physical_bytes: 512,
             }],
             memory_bytes: 512 << 30,
             tuning,

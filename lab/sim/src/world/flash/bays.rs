@@ -93,7 +93,7 @@ impl Flash {
 
     fn config(&self, bay: usize) -> DriveConfig {
         let Drive { id, is_marked, .. } = self.drives[bay];
-        DriveConfig { id, geometry: self.geometry, is_marked }
+        DriveConfig { id, geometry: self.geometry, is_marked, physical_bytes: self.physical_bytes }
     }
 
     pub fn ledger(&self, bay: usize) -> DriveLedger {
