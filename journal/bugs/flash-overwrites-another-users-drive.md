@@ -78,3 +78,17 @@ Going on with the drive but leaving those bytes alone was considered. They cover
 Leaving such a drive out until `host drive add` was then tried, by refusing any dense data in its first sector. `noise_in_any_one_page_costs_nothing` and `flash_stops_counting_exactly_when…` failed, and rightly.
 One garbled sector would cost a host its whole drive, where today either superblock is enough. If the other copy were lost as well, the disk would wait for an operator with all of its records intact.
 A host with one drive would run without flash, and such a run cannot take `host drive add`. That is a common fault made worse, to spare data on a drive that the config still gives to Tandem, so the change was undone.
+
+## Why it is a limit
+
+One more remedy was weighed, and not built: the daemon never rewrites a garbled superblock by itself, and the drive runs on its other one, with an alert, until a command mends it.
+
+It does not close the case. The superblock is only 4 KiB of what the daemon writes. The same 16 KiB were put 1 MiB into a stopped host's flash, and the first 8 MiB of guest writes overwrote them with ordinary records.
+A free segment holds old guest data, which can be any bytes, so not even a read before each write could tell another user's data there.
+
+It also makes one host's failure need an operator. A start's mending is what keeps two garbled sectors, years apart, from adding up. Without it the second costs the drive its id, and a block device, which has no label, is then refused as somebody else's, so its daemon does not start.
+`noise_in_any_one_page_costs_nothing` requires that this history costs nothing. The guards could stand in for both copies, but 0.5.0 would not open such a drive, and the records would still overwrite the other user's data.
+
+Saving the garbled sector to the state directory before mending it would need no operator. But it saves only the same 4 KiB, and what it copies may be somebody's key.
+
+So a drive that the config gives to Tandem is Tandem's. Take it out of the config, or run `host drive remove`, before giving it to anybody else.
