@@ -14,7 +14,7 @@ It was found by reading, and shown in the simulator, whose flash can now tear wh
 | Rewrite the last record's end with the next write. | The sector is still written twice, and can still be torn. |
 | Start each write at the next physical sector. | Chosen. |
 
-The first guess was that gaps need a new format. They do not: a summary has an offset for each run, and a start already looks for records and frames at every sector, to get past damage. So no reader had to learn anything, and the gaps begin before the upgrade is committed.
+The first guess was that gaps need a new format. They do not: a summary has an offset for each run, and a start already looks for records and frames at every sector, to get past damage. So no reader had to learn anything, and the gaps begin before the upgrade is committed. Release 0.5.0 read back 1,500 writes from such flash after both hosts were killed.
 A start does look 3.5 KiB further for bad sectors that may hide the next record, which 0.5.0 does not.
 
 The summary and the label keep whole physical sectors to themselves. Fills get no gaps, since the array has their data.
