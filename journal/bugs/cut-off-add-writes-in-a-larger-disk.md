@@ -43,8 +43,9 @@ If it is killed, the first owner or `disk remove` ends them. Those of 0.4.0 do t
 
 A reset of the LUN at the removal was considered. Its unit attention would fail the one held write, but not every target gives one to each session.
 
-The trial of the fence had the same fault, before there is any entry. Its loser wrote sector 0's own bytes back, and that write could be held until the disk had been added, used and removed. It now first sends a write of no sectors, which tgt and LIO
-refuse with a reservation conflict. Only a target that does not is sent the sector.
+The trial of the fence had the same fault, before there is any entry. Its loser wrote sector 0's own bytes back, and that write could be held until the disk had been added, used and removed. It now first sends a write of no sectors, which tgt
+refuses with a reservation conflict. LIO was thought to do so too, but takes it, and so was still sent the sector. That showed once such a trial listed unknown sessions.
+The loser therefore tries a COMPARE AND WRITE of zeros with zeros next, which changes nothing whenever it lands, and which LIO refuses. Only a target that refuses neither is sent the sector.
 
 Tests: `the_session_of_a_disk_add_whose_write_is_held_does_not_outlast_its_disk` and `the_trial_of_a_luns_fence_sends_no_data_that_could_be_held` in `lab/e2e/tests/arrays/sessions.rs`.
 
@@ -65,15 +66,24 @@ One that has been overtaken now waits for its rival, for up to 5 s at first and 
 
 Cost: after an interrupted removal or a lost connection, `disk remove` needs every portal, or `disk vouch`.
 
+## The other commands' sessions
+
+Four more writes of one sector went through sessions that no entry listed. On LIO, that of a killed `disk remove --discard` landed in a later disk's data.
+
+| command | what it does now |
+| --- | --- |
+| `disk add`, in its trial on a target that must be sent a sector | It lists [unknown sessions](add-recover-ends-no-session.md#listing-unknown-sessions). Its own write was answered, but an earlier command's may not have been. |
+| `disk add --force`, for a forged copy of the fence | It no longer erases that copy, and names the sector for the operator to zero. |
+| `recover` | It records each login in etcd before it makes it, and deletes the record when the write has been answered. It lists the records that are left in the entries that it stores. |
+| `disk remove --discard` | It keeps the same record. If the discard finishes, only `disk add --recover` takes its reservation over, and that lists unknown sessions. |
+
+Listing unknown sessions at `disk add --recover` seemed to cover a discard. But an interrupted discard leaves a stopped disk, which `recover` can open again, so it needs the record too.
+
+One name for all recoveries was rejected. A recovery fences 16 LUNs at once, and logins with equal ISIDs at one target end each other. So each try has a random name.
+A fence costs two more writes to etcd, and only if it writes to a LUN.
+
+The tests are the `…interrupted…`, `…discarded…` and `…had_to_send_data…` ones in `lab/e2e/tests/arrays/sessions.rs`.
+
 ## What is left
 
-These commands still write through sessions that no entry lists. Each write is of one sector, and must be held until the LUN has been given back and used again.
-
-| command | why it is not listed |
-| --- | --- |
-| `disk add`, in its trial of the fence on a target that takes an empty write | There is no entry yet. tgt and LIO refuse that write, so no test can show it. |
-| `disk add --force`, when it erases a forged copy of the fence | There is no entry yet. |
-| `recover` and `disk remove --discard`, when they raise the copy of the fence | The first fences before it stores an entry, and the second deletes its entry. Both leave the LUN reserved. |
-
-[`held_write_outlasts_a_discard`](../../lab/known-issues/held_write_outlasts_a_discard.py) shows it for `disk remove --discard` on LIO. Another cluster recovers and removes the discarded disk, which gives the LUN back. A larger disk's guest then reads the old copy of the fence
-in place of its own write. The same write of a plain `disk remove` does not land. The other cases are known only by reading.
+The record is lost if etcd is lost again before a recovery has finished. That is known only by reading.

@@ -59,6 +59,17 @@ pub struct Adopted {
     pub objection: Option<String>,
 }
 
+/// What the trial of a volume's fence has shown.
+#[derive(Clone, Debug)]
+pub struct FenceTrial {
+    /// The URI for the disk's entry, with a note of how the volume is fenced.
+    pub uri: String,
+    /// A risk that the operator must be told of.
+    pub warning: Option<String>,
+    /// It had to send data. So an earlier trial that was cut short may have a write on its way.
+    pub has_sent_data: bool,
+}
+
 impl ArrayAdmin {
     /// Connects to nothing yet.
     pub fn new(options: ClientOptions) -> Self {
@@ -84,14 +95,40 @@ impl ArrayAdmin {
         self.of(volume)?.inspect().await.map(drop)
     }
 
-    /// Checks, by trying it, that a volume can fence a disk of `disk_bytes`. It changes no data.
-    pub async fn adopt(
+    /// Checks that a volume can fence a disk of `disk_bytes`, as far as that disturbs no user of it. It
+    /// changes no data.
+    pub async fn survey(
         &self,
         volume: &Volume,
         disk_bytes: u64,
         allow_preempt_without_abort: bool,
     ) -> Result<Adopted, AdminError> {
         self.of(volume)?.adopt(journal_of(volume, disk_bytes), allow_preempt_without_abort).await
+    }
+
+    /// Tries a surveyed volume's fence, which fails the writes of anybody who uses it. It changes no data. A
+    /// volume that a forgotten disk has reserved stays so throughout.
+    pub async fn try_fence(
+        &self,
+        volume: &Volume,
+        is_reserved: bool,
+        allow_preempt_without_abort: bool,
+    ) -> Result<FenceTrial, AdminError> {
+        self.of(volume)?.try_fence(is_reserved, allow_preempt_without_abort).await
+    }
+
+    /// [`survey`](Self::survey) and [`try_fence`](Self::try_fence), with no check in between.
+    pub async fn adopt(
+        &self,
+        volume: &Volume,
+        disk_bytes: u64,
+        allow_preempt_without_abort: bool,
+    ) -> Result<Adopted, AdminError> {
+        let mut adopted = self.survey(volume, disk_bytes, allow_preempt_without_abort).await?;
+        let trial = self.try_fence(&adopted.volume, false, allow_preempt_without_abort).await?;
+        adopted.volume.uri = trial.uri;
+        adopted.warnings.extend(trial.warning);
+        Ok(adopted)
     }
 
     /// If an earlier disk's reservation keeps [`adopt`](Self::adopt) out, returns the volume as a disk of
@@ -140,18 +177,6 @@ impl ArrayAdmin {
     /// would not find the disk as it is laid out. It asks the array nothing.
     pub fn with_findable_journal(&self, spec: &DiskSpec) -> Result<Option<Volume>, BadUri> {
         Ok(self.of(&spec.volume)?.with_findable_journal(spec.size_bytes..spec.journal_end()))
-    }
-
-    /// [`adopt`](Self::adopt) for a volume that a forgotten disk has reserved. It stays reserved throughout.
-    pub async fn adopt_reserved(
-        &self,
-        volume: &Volume,
-        disk_bytes: u64,
-        allow_preempt_without_abort: bool,
-    ) -> Result<Adopted, AdminError> {
-        self.of(volume)?
-            .adopt_reserved(journal_of(volume, disk_bytes), allow_preempt_without_abort)
-            .await
     }
 
     /// The fences that earlier disks of other sizes have left on a LUN, which outlast its reservation. A
@@ -355,11 +380,6 @@ impl ArrayAdmin {
         Ok(self.of(&adopted.volume)?.forged_fence_copy(adopted.fence_epoch))
     }
 
-    /// Zeroes that copy. It fails if the volume is reserved.
-    pub async fn erase_fence_copy(&self, volume: &Volume) -> Result<(), AdminError> {
-        self.of(volume)?.erase_fence_copy().await
-    }
-
     /// Makes room on a volume for a disk of `size_bytes`, where the array lets Tandem do that, and
     /// otherwise checks that there is room. It changes no data, and leaves an RBD image to its owner.
     pub async fn grow(&self, volume: &Volume, size_bytes: u64) -> Result<Growth, AdminError> {
@@ -378,18 +398,20 @@ impl ArrayAdmin {
     }
 
     /// Fences a volume against every lower token. A later fence is left as it is.
-    pub async fn fence(&self, volume: &Volume, token: Token) -> Result<(), AdminError> {
-        self.of(volume)?.fence(token, true).await
-    }
-
-    /// The same for an entry that may be from before a resize. A LUN gets no copy of its fence where it
-    /// has none, since that place may be the guest's by now.
-    pub async fn fence_without_new_copy(
+    ///
+    /// Unless it `may_place_copy`, a LUN gets no copy of its fence where it has none, since that place may be
+    /// the guest's after a resize. The copy is written through the sessions of `listed_as`, and only if
+    /// `is_recorded`, which it asks before it logs those in.
+    pub async fn fence(
         &self,
         volume: &Volume,
         token: Token,
+        may_place_copy: bool,
+        listed_as: HostId,
+        is_recorded: impl Future<Output = bool>,
     ) -> Result<(), AdminError> {
-        self.of(volume)?.fence(token, false).await
+        let backend = self.of(volume)?;
+        with_recheck(listed_as, is_recorded, |it| backend.fence(token, may_place_copy, it)).await
     }
 
     /// Ends every iSCSI session that `host` can have to a volume under this initiator name: at

@@ -18,7 +18,9 @@ use tandem_protocol::{
 use crate::rbd::{Clients, RbdImage, Standbys};
 use crate::recheck::Recheck;
 use crate::test_array::{Links, TestVolume};
-use crate::{AdminError, Adopted, BadUri, ClientOptions, OutdatedLogins, VolumeInfo, iscsi};
+use crate::{
+    AdminError, Adopted, BadUri, ClientOptions, FenceTrial, OutdatedLogins, VolumeInfo, iscsi,
+};
 
 /// Where completions go.
 pub(crate) type Complete = Arc<dyn Fn(OpId, Result<Bytes, ArrayError>) + Send + Sync>;
@@ -108,7 +110,8 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     async fn inspect(&self) -> Result<VolumeInfo, AdminError>;
 
     /// Checks that the volume can fence a disk whose journal is to be at `journal`, and says what
-    /// to put in that disk's entry. It changes none of the volume's data.
+    /// to put in that disk's entry. It changes none of the volume's data, and disturbs no user of it. What
+    /// cannot be checked so is left to [`Self::try_fence`].
     async fn adopt(&self, journal: Range<u64>, allow_no_abort: bool)
     -> Result<Adopted, AdminError>;
 
@@ -156,23 +159,19 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         Ok((self.to_stored(), None))
     }
 
-    /// [`Self::adopt`] under the reservation that [`Self::lay_out_if_reserved`] found. The volume stays reserved throughout.
-    async fn adopt_reserved(
+    /// Makes the checks of an adopted volume that fail another user's writes. One that
+    /// [`Self::lay_out_if_reserved`] has found reserved stays so throughout.
+    async fn try_fence(
         &self,
-        journal: Range<u64>,
-        allow_no_abort: bool,
-    ) -> Result<Adopted, AdminError> {
-        self.adopt(journal, allow_no_abort).await
+        _is_reserved: bool,
+        _allow_no_abort: bool,
+    ) -> Result<FenceTrial, AdminError> {
+        Ok(FenceTrial { uri: self.to_stored(), warning: None, has_sent_data: false })
     }
 
     /// Where the fence's copy is, if a guest can have had that place, and no disk reaches `epoch`.
     fn forged_fence_copy(&self, _epoch: Epoch) -> Option<u64> {
         None
-    }
-
-    /// Zeroes the fence's copy, unless the volume is reserved.
-    async fn erase_fence_copy(&self) -> Result<(), AdminError> {
-        Ok(())
     }
 
     /// Makes room for a disk of `size_bytes` on the volume of the entry, `from`, or checks that there is
@@ -198,8 +197,14 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     ) -> Result<(Token, [Option<Bytes>; 2]), AdminError>;
 
     /// Raises the fence to `token`, unless it is there or higher already. Unless it `may_place_copy`, it
-    /// writes a copy of the fence only over an earlier one.
-    async fn fence(&self, token: Token, may_place_copy: bool) -> Result<(), AdminError>;
+    /// writes a copy of the fence only over an earlier one. It asks `recheck` before any login whose session
+    /// could hold that write.
+    async fn fence(
+        &self,
+        token: Token,
+        may_place_copy: bool,
+        recheck: Recheck,
+    ) -> Result<(), AdminError>;
 
     /// Durably zeroes parts of a journal that is on the volume, under a fence in `epoch`, which no host will ever use.
     async fn zero(

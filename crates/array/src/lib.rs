@@ -22,7 +22,7 @@ pub mod wire;
 
 use std::net::IpAddr;
 
-pub use admin::{AdminError, Adopted, ArrayAdmin};
+pub use admin::{AdminError, Adopted, ArrayAdmin, FenceTrial};
 pub use client::ArrayClient;
 pub use contents::CutOff;
 pub use iscsi::initiator_name;

@@ -312,12 +312,33 @@ fn a_trial_whose_key_another_trial_removes_does_not_misjudge_the_target() {
     let relay = spoiling_relay(san.portal(), |cdb| {
         if cdb[0] == PERSISTENT_RESERVE_OUT && HAS_RESERVED.fetch_or(cdb[1] == 1, SeqCst) {
             let rival = RIVAL.lock().unwrap().take();
-            rival.inspect(|uri| drop(adopt(uri, false)));
+            rival.inspect(|uri| drop(try_fence(uri)));
         }
     });
-    let disturbed = adopt(&san.uri_at(relay), false);
+    let disturbed = try_fence(&san.uri_at(relay));
     assert!(matches!(disturbed, Err(AdminError::Unreachable { .. })), "{disturbed:?}");
-    assert!(refusal(adopt(&san.uri_at(relay), false)).contains("no PREEMPT AND ABORT"));
+    let undisturbed = try_fence(&san.uri_at(relay)).unwrap_err().to_string();
+    assert!(undisturbed.contains("no PREEMPT AND ABORT"), "{undisturbed}");
+}
+
+#[test]
+fn the_trial_of_a_fence_sends_no_data_to_tgt_or_lio() {
+    for (san, allow_no_abort) in [(San::tgt(LUN_BYTES), true), (San::lio(LUN_BYTES), false)] {
+        let san = san.unwrap();
+        let volume = Volume { uri: san.uri(), identity: None, journal_bytes: JOURNAL_BYTES };
+        let trial = block_on(admin().try_fence(&volume, false, allow_no_abort)).unwrap();
+        assert!(!trial.has_sent_data);
+    }
+}
+
+fn try_fence(uri: &str) -> Result<tandem_array::FenceTrial, AdminError> {
+    let volume = Volume { uri: uri.into(), identity: None, journal_bytes: JOURNAL_BYTES };
+    block_on(admin().try_fence(&volume, false, false))
+}
+
+fn fence(volume: &Volume, token: Token, may_place_copy: bool) -> Result<(), AdminError> {
+    let name = format!("fence-{:08x}", fastrand::u32(..)).parse().unwrap();
+    block_on(admin().fence(volume, token, may_place_copy, name, async { true }))
 }
 
 #[test]
@@ -327,12 +348,12 @@ fn a_discards_fence_leaves_a_guests_data_where_its_copy_once_was() {
     let sector = || std::fs::read(lun.raw_file()).unwrap()[copy as usize..][..512].to_vec();
     owner.fence(token(1, 0));
     let old = sector();
-    block_on(admin().fence_without_new_copy(&lun.volume, token(2, 0))).unwrap();
+    fence(&lun.volume, token(2, 0), false).unwrap();
     assert!(sector() != old && sector()[..8] == old[..8], "a copy that is there rises");
 
     owner.fence(token(3, 0));
     owner.run(token(3, 0), write(copy, 7, 512)).unwrap();
-    block_on(admin().fence_without_new_copy(&lun.volume, token(4, 0))).unwrap();
+    fence(&lun.volume, token(4, 0), false).unwrap();
     assert!(sector() == [7; 512]);
     assert!(owner.run(token(3, 0), write(0, 1, 512)).is_err());
 }
@@ -354,17 +375,17 @@ fn a_recoverys_fence_can_be_repeated_wherever_it_was_cut_short() {
         let ending = Token::ending(Epoch(epoch), Era(1));
         owner.fence(token(epoch, 0));
         COUNTDOWN.store(commands, SeqCst);
-        let first = block_on(admin().fence(&cut_short, ending));
+        let first = fence(&cut_short, ending, true);
         assert!(first.is_ok() || commands < 39, "the fence has more commands than are tried");
         for _ in 0..2 {
-            block_on(admin().fence(&lun.volume, ending)).unwrap();
+            fence(&lun.volume, ending, true).unwrap();
             assert!(owner.run(token(epoch, 0), write(0, 1, 512)).is_err(), "after {commands}");
         }
         assert_eq!(owner.run(token(epoch, 1), ArrayOp::Fence), Err(ArrayError::Fenced));
     }
     // A later owner is left alone.
     owner.fence(token(50, 0));
-    block_on(admin().fence(&lun.volume, Token::ending(Epoch(49), Era(1)))).unwrap();
+    fence(&lun.volume, Token::ending(Epoch(49), Era(1)), true).unwrap();
     owner.run(token(50, 0), write(0, 1, 512)).unwrap();
 }
 

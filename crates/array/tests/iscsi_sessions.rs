@@ -10,8 +10,8 @@ use std::time::Duration;
 use common::{Host, block_on, token, write};
 use tandem_array::{ArrayAdmin, ClientOptions, initiator_name};
 use tandem_cluster::harness::{Cable, CableFault, San, Valve, wait_until};
-use tandem_log::Epoch;
-use tandem_protocol::{ArrayOp, JOURNAL_BYTES, SessionsOf, Volume};
+use tandem_log::{DiskId, Epoch};
+use tandem_protocol::{ArrayOp, DiskSpec, Entry, JOURNAL_BYTES, SessionsOf, Volume};
 
 const DISK_BYTES: u64 = 32 << 20;
 const LUN_BYTES: u64 = DISK_BYTES + JOURNAL_BYTES + 512;
@@ -204,7 +204,11 @@ fn every_portal_is_tried_although_one_is_silent_and_the_reservation_stays() {
         old.run(token(1, 0), ArrayOp::Probe).is_err()
     };
     wait_until("the old session's end", has_ended).unwrap();
-    assert!(block_on(admin().erase_fence_copy(&volume)).is_err(), "the LUN is still reserved");
+    // It registers no key, so only a reservation can stop its write.
+    let spec = DiskSpec::new(DiskId(1), "vm".into(), DISK_BYTES, volume.clone());
+    let entry = Entry::above_fence(spec, Epoch(0));
+    let written = block_on(admin().write_first_superblock(&entry, async { true }));
+    assert!(written.is_err(), "the LUN is still reserved");
     old.fence(token(1, 1));
     old.run(token(1, 1), write(0, 1, 512)).unwrap();
 }

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use etcd_client::{Compare, CompareOp, GetOptions, GetResponse, KeyValue, Txn, TxnOp, TxnResponse};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::{
-    DiskSpec, Entry, RegistryConnection, RegistryOp, RegistryReply, Revision, Stored, VolumeId,
+    DiskSpec, Entry, RegistryConnection, RegistryOp, RegistryReply, Revision, Stored, Volume,
+    VolumeId,
 };
 use tokio::time::{sleep, timeout};
 
@@ -167,6 +168,11 @@ impl Registry {
     /// The name of the disk that has this volume.
     pub async fn user_of(&self, volume: &VolumeId) -> Result<Option<String>> {
         self.read(self.keys().volume_id(volume), None).await?.kvs().first().map(decode).transpose()
+    }
+
+    /// The name of the disk that has this volume's address.
+    pub async fn user_at(&self, volume: &Volume) -> Result<Option<String>> {
+        self.read(self.keys().volume(volume), None).await?.kvs().first().map(decode).transpose()
     }
 
     /// Makes a disk, unless its name or its volume is taken.

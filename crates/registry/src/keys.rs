@@ -4,6 +4,7 @@
 //! cluster/ids/ID        empty; a host uses no etcd that lacks the id on its flash
 //! cluster/admission     the era whose entries may change, or why none may
 //! last-recovery         the era of the last recovery that began
+//! fencing/ID/NAME       the initiator name of a command that may have a write of this disk's fence on its way
 //! last-batch            empty; written with each batch of entries
 //! format                the format that hosts may write; the first if there is no key
 //! raft-index            an index that etcd's log has reached, which a restored member lacks
@@ -51,6 +52,14 @@ impl Keys {
 
     pub fn last_recovery(&self) -> String {
         format!("{}/last-recovery", self.prefix)
+    }
+
+    pub fn fencing_logins(&self) -> String {
+        format!("{}/fencing/", self.prefix)
+    }
+
+    pub fn fencing_login(&self, disk: DiskId, name: HostId) -> String {
+        format!("{}{disk}/{name}", self.fencing_logins())
     }
 
     pub fn last_batch(&self) -> String {

@@ -6,6 +6,7 @@
 
 mod cluster;
 mod disks;
+mod fencing_logins;
 mod fleet;
 mod follow;
 mod format;
@@ -31,6 +32,7 @@ use tandem_protocol::Versions;
 
 pub use cluster::{Admission, Cluster};
 pub use disks::{Disk, Insertion};
+pub use fencing_logins::FencingLogin;
 pub use fleet::FleetNews;
 pub use follow::Watches;
 pub use format::FormatSurvey;

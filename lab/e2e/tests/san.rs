@@ -456,7 +456,13 @@ fn a_copy_of_the_fence_that_a_guest_made_up_is_data_and_spends_no_epochs() -> Re
         mark.extend(tandem_log::checksum(&mark).to_be_bytes());
         OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&mark, place)?;
         let refusal = cluster.refusal(&add(&san.uri(), &[WITHOUT_ABORT]))?;
-        assert!(refusal.contains(&format!("the first at byte {place}")), "{refusal}");
+        assert!(refusal.contains(&format!("at byte {place}")), "{refusal}");
+        if key != u64::MAX {
+            let refusal = cluster.refusal(&add(&san.uri(), &[WITHOUT_ABORT, "--force"]))?;
+            assert!(refusal.contains(&format!("at byte {place}")), "{refusal}");
+            assert!(fs::read(san.lun_path())?[place as usize..].starts_with(&mark));
+            OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&[0; 512], place)?;
+        }
         cluster.run(&add(&san.uri(), &[WITHOUT_ABORT, "--force"]))?;
         cluster.attach("vm", "h1")?;
         assert!(cluster.show("vm")?.epoch < 100);

@@ -1,20 +1,62 @@
 //! The iSCSI sessions of a disk's former owners, which must end before its LUN loses its reservation.
 
-use tandem_array::AdminError;
-use tandem_log::HostId;
-use tandem_protocol::{Entry, Login, Volume};
-use tandem_registry::Disk;
+use std::cell::Cell;
+
+use tandem_array::{AdminError, initiator_name};
+use tandem_log::{DiskId, HostId};
+use tandem_protocol::{DiskSpec, Entry, Login, Token, Volume};
+use tandem_registry::{Disk, FencingLogin};
 
 use super::Operator;
 use crate::Error;
 use crate::error::Result;
 
+/// How the name of each [`FencingLogin`] starts.
+const FENCING: &str = "fence-";
+const UNKNOWN: &str =
+    "nothing records which they are, so count every session that is not a running host's as one";
+
 impl Operator {
+    /// Makes one try at a fence. Its write of a LUN's copy may be held on its way, so etcd has a record of the
+    /// login from before it is made until that write has been answered. A recovery lists what is left in the entry.
+    pub(super) async fn fence(
+        &self,
+        spec: &DiskSpec,
+        token: Token,
+        may_place_copy: bool,
+    ) -> std::result::Result<(), AdminError> {
+        let tag = getrandom::u32().expect("the kernel has randomness");
+        let name = format!("{FENCING}{tag:08x}").parse().expect("it is a host name");
+        let login = FencingLogin { disk: spec.id, name, initiator: initiator_name().into() };
+        let is_recorded = Cell::new(false);
+        let record = async {
+            let recorded = self.with_retries(|| self.registry.record_fencing_login(&login)).await;
+            is_recorded.set(recorded.is_ok());
+            is_recorded.get()
+        };
+        self.array().fence(&spec.volume, token, may_place_copy, name, record).await?;
+        if is_recorded.get() {
+            // A record that stays costs only the logins that end its sessions.
+            let _ = self.registry.forget_fencing_login(&login).await;
+        }
+        Ok(())
+    }
+
+    /// For a disk that has been discarded. Its LUN stays reserved, and `disk add --recover` presumes such sessions.
+    pub(super) async fn forget_fencing_logins(&self, disk: DiskId) -> Result<()> {
+        let logins = self.with_retries(|| self.registry.fencing_logins()).await?;
+        for login in logins.iter().filter(|it| it.disk == disk) {
+            self.with_retries(|| self.registry.forget_fencing_login(login)).await?;
+        }
+        Ok(())
+    }
+
     /// Takes the operator's word that the target has no session of `host` to this disk's LUN. For the
     /// disk's owner, that counts only for portals that have been taken away.
     pub async fn vouch(&self, name: &str, host: HostId) -> Result<()> {
         let spec = self.disk(name).await?.entry.spec;
-        if ![spec.adding_command(), spec.volume.removing_command()].contains(&host) {
+        let commands = [spec.adding_command(), spec.volume.removing_command()];
+        if !commands.contains(&host) && !host.as_str().starts_with(FENCING) {
             self.client(host).await?;
         }
         loop {
@@ -51,9 +93,10 @@ impl Operator {
         Ok(())
     }
 
-    /// The same for an entry that only its LUN's superblock has, for which nobody can vouch.
+    /// The same for an entry that only its LUN's superblock has, for which nobody can vouch yet. Sessions
+    /// that nobody can end stay listed.
     pub(super) async fn end_forgotten_sessions(&self, entry: &Entry) -> Result<()> {
-        for login @ Login { host, .. } in entry.logins.iter() {
+        for login @ Login { host, .. } in entry.logins.iter().filter(|it| it.initiator.is_some()) {
             self.end_login(&entry.spec.volume, login).await.map_err(|why| {
                 Error::Volume(AdminError::Refused(format!(
                     "the LUN keeps its reservation, because an old write of {host} may still be on its way, and its \
@@ -68,7 +111,7 @@ impl Operator {
     /// For the `disk add` that has made the entry `first`, and may have a write unanswered. If its sessions
     /// cannot be ended, it stays listed for the disk's first owner, or for `disk remove`.
     pub(super) async fn end_adding_sessions(&self, first: &Entry) -> Result<()> {
-        for login in first.logins.iter() {
+        for login in first.logins.iter().filter(|it| it.initiator.is_some()) {
             if self.end_login(&first.spec.volume, login).await.is_err() {
                 return Ok(());
             }
@@ -99,8 +142,7 @@ impl Operator {
     async fn end_login(&self, volume: &Volume, login: &Login) -> std::result::Result<(), String> {
         let Login { host, initiator, lost_portal, .. } = login;
         self.note(format!("the sessions of {host} have yet to end"));
-        let initiator =
-            initiator.as_ref().ok_or("it ran 0.3.0, whose sessions no other machine can end")?;
+        let initiator = initiator.as_ref().ok_or(UNKNOWN)?;
         let ended =
             self.array().end_sessions(volume, *host, initiator, lost_portal.as_deref()).await;
         ended.map_err(|error| error.to_string())

@@ -53,7 +53,7 @@ pub(crate) use self::uri::Lun;
 use crate::backend::{Backend, HostResources, Session};
 use crate::login::{self, Login};
 use crate::recheck::Recheck;
-use crate::{AdminError, Adopted, BadUri, VolumeInfo};
+use crate::{AdminError, Adopted, BadUri, FenceTrial, VolumeInfo};
 
 #[async_trait]
 impl Backend for Lun {
@@ -129,7 +129,7 @@ impl Backend for Lun {
         journal: Range<u64>,
         allow_no_abort: bool,
     ) -> Result<Adopted, AdminError> {
-        probe::adopt(self.clone(), journal, allow_no_abort).await
+        probe::survey(self.clone(), journal, allow_no_abort).await
     }
 
     async fn lay_out_if_reserved(&self, journal: Range<u64>) -> Result<Option<Volume>, AdminError> {
@@ -164,21 +164,17 @@ impl Backend for Lun {
         layout::write_unless_reserved(self.clone(), slots, data, recheck).await.map(|()| true)
     }
 
-    async fn adopt_reserved(
+    async fn try_fence(
         &self,
-        journal: Range<u64>,
+        is_reserved: bool,
         allow_no_abort: bool,
-    ) -> Result<Adopted, AdminError> {
-        probe::adopt_reserved(self.clone(), journal, allow_no_abort).await
+    ) -> Result<FenceTrial, AdminError> {
+        probe::try_fence(self.clone(), is_reserved, allow_no_abort).await
     }
 
     fn forged_fence_copy(&self, epoch: Epoch) -> Option<u64> {
         let sector = self.mark_sector.filter(|_| epoch.0 >= Key::EPOCHS / 2)?;
         Some(sector * SECTOR_BYTES)
-    }
-
-    async fn erase_fence_copy(&self) -> Result<(), AdminError> {
-        probe::erase_mark(self.clone()).await
     }
 
     async fn grow(&self, from: &Volume, size_bytes: u64) -> Result<Growth, AdminError> {
@@ -196,8 +192,13 @@ impl Backend for Lun {
         probe::peek(self.clone(), extents).await
     }
 
-    async fn fence(&self, token: Token, may_place_copy: bool) -> Result<(), AdminError> {
-        probe::fence(self.clone(), token, may_place_copy).await
+    async fn fence(
+        &self,
+        token: Token,
+        may_place_copy: bool,
+        recheck: Recheck,
+    ) -> Result<(), AdminError> {
+        probe::fence(self.clone(), token, may_place_copy, recheck).await
     }
 
     async fn zero(

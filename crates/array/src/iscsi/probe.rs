@@ -3,6 +3,7 @@
 //! The trial uses tokens of epoch zero, which every real owner outranks. On a forgotten disk's LUN it goes on from
 //! that disk's last token, and leaves the LUN reserved, since nobody knows all the sessions that may hold a write.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tokio::sync::oneshot;
 use tokio::task::{LocalSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
+use super::caller::Caller;
 use super::channel::{Channel, LOOK_EVERY};
 use super::initiator::{self, Look, login, login_and_take, login_as};
 use super::reservation::{Key, Registrar, Reservations};
@@ -27,7 +29,7 @@ use crate::admin::LONGEST_SILENCE;
 use crate::journal_area::is_zeros;
 use crate::labels::{HEAD_BYTES, Label};
 use crate::recheck::Recheck;
-use crate::{AdminError, Adopted, VolumeInfo};
+use crate::{AdminError, Adopted, FenceTrial, VolumeInfo};
 
 /// Taken from the journal for the mark, when the LUN has not a sector to spare.
 const MARK_ROOM_BYTES: u64 = 1 << 20;
@@ -97,27 +99,113 @@ pub(super) async fn check_paths(
     .await
 }
 
-pub(super) async fn adopt(
+/// Makes every check that a user of the LUN does not notice. It takes no reservation, and resets nothing.
+pub(super) async fn survey(
     lun: Lun,
-    journal: Range<u64>,
+    mut journal: Range<u64>,
     allow_no_abort: bool,
 ) -> Result<Adopted, AdminError> {
     on_own_thread(lun, async move |lun| {
-        examine(lun.clone(), journal, allow_no_abort, Epoch(0)).await
+        // Before anything is registered, in case a portal leads elsewhere.
+        path::check_all(lun, &[]).await?;
+        let (channel, mut lun) = (login(lun).await?, lun.clone());
+        let mark_offset = find_or_place_mark(&channel, &mut lun, &mut journal).await?;
+        let first = next_key(&registered_keys(&channel).await?, Epoch(0))?;
+        if !allow_no_abort && lacks_abort(&lun, first).await? {
+            return Err(no_abort());
+        }
+        match check_flush(&channel).await {
+            // Another `disk add` is in its trial. This one's will flush again.
+            Err(Fault::Conflict) => {}
+            flushed => flushed?,
+        }
+        let mark = mark::read(&channel, mark_offset).await?;
+        let fence_epoch = mark.map(Key::token).transpose()?.unwrap_or_default().epoch;
+        let (uri, journal_bytes) = (lun.to_stored(), journal.end - journal.start);
+        let volume = Volume { uri, identity: lun.identity, journal_bytes };
+        Ok(Adopted { volume, fence_epoch, warnings: Vec::new(), objection: None })
     })
     .await
 }
 
-pub(super) async fn adopt_reserved(
+/// Whether the target rejects a PREEMPT AND ABORT between two keys that hold no reservation. That concerns
+/// only their own sessions. Any other failure is left for [`try_fence`] to judge.
+async fn lacks_abort(lun: &Lun, loser_key: Key) -> Result<bool, Fault> {
+    let (caller, winner_key) = (Caller::of_command(lun, 0), Key(loser_key.0 + 1));
+    let (side, loser) = caller.open(lun).await?;
+    let winner = caller.insist_on(side.other(), lun).await?;
+    let [loser, winner] = [&loser, &winner].map(|channel| Registrar { channel, abort: true });
+    let trial = async {
+        loser.register(loser_key).await?;
+        winner.register(winner_key).await?;
+        let answer = winner.preempt(winner_key, loser_key).await;
+        Ok::<_, Fault>(matches!(answer, Err(Fault::Unsupported(_))))
+    };
+    let is_rejected = trial.await;
+    let (first, second) = (loser.register(Key::NONE).await, winner.register(Key::NONE).await);
+    Ok(is_rejected? || first.and(second).map(|()| false)?)
+}
+
+/// Has one session fence another. Every other initiator's writes fail meanwhile.
+pub(super) async fn try_fence(
     lun: Lun,
-    journal: Range<u64>,
+    is_reserved: bool,
     allow_no_abort: bool,
-) -> Result<Adopted, AdminError> {
+) -> Result<FenceTrial, AdminError> {
     on_own_thread(lun, async move |lun| {
-        let keys = Registrar { channel: &login(lun).await?, abort: false }.keys().await?;
-        examine(lun.clone(), journal, allow_no_abort, last_epoch(&keys)?).await
+        // Before anything is registered, in case a portal leads elsewhere.
+        path::check_all(lun, &[]).await?;
+        let keys = registered_keys(&login(lun).await?).await?;
+        let epoch = if is_reserved { last_epoch(&keys)? } else { Epoch(0) };
+        let (first, has_sent_data) = (next_key(&keys, epoch)?, Cell::new(false));
+        // Another `disk add` removes this one's keys, and then the trial proves nothing.
+        let aborts = match try_fencing(lun, allow_no_abort, first, &has_sent_data).await {
+            Err(Fault::Fenced | Fault::TokenUsed) => None,
+            tried => tried?,
+        };
+        let Some(abort) = aborts else {
+            sleep(LOOK_EVERY.mul_f64(fastrand::f64())).await;
+            return Err(Fault::Lost("another command is trying its reservations".into()));
+        };
+        if !abort && !allow_no_abort {
+            return Err(no_abort());
+        }
+        let warning = (!abort)
+            .then(|| format!("fencing without PREEMPT AND ABORT has a risk: {NO_ABORT_RISK}"));
+        let uri = Lun { abort, ..lun.clone() }.to_stored();
+        Ok(FenceTrial { uri, warning, has_sent_data: has_sent_data.get() })
     })
     .await
+}
+
+fn no_abort() -> Fault {
+    Fault::Unusable(format!(
+        "the target has no PREEMPT AND ABORT, so {NO_ABORT_RISK}. Use another target, or \
+         accept that risk with --allow-preempt-without-abort"
+    ))
+}
+
+async fn registered_keys(channel: &Channel) -> Result<Vec<Key>, Fault> {
+    Registrar { channel, abort: false }.keys().await.map_err(|fault| match fault {
+        Fault::Unsupported(_) => Fault::Unusable(
+            "the target has no SCSI-3 persistent reservations, so it cannot stop an old owner \
+             from writing: turn them on, or use another target"
+                .into(),
+        ),
+        fault => fault,
+    })
+}
+
+async fn check_flush(channel: &Channel) -> Result<(), Fault> {
+    match channel.retry(&Command::synchronize_cache()).await {
+        Err(fault @ (Fault::Unsupported(_) | Fault::Failed { .. })) => {
+            Err(Fault::Unusable(format!(
+                "SYNCHRONIZE CACHE does not work ({fault}), so nothing destaged would be known \
+                 to be durable: use another target"
+            )))
+        }
+        flushed => flushed.map(drop),
+    }
 }
 
 pub(super) async fn lay_out_if_reserved(
@@ -266,17 +354,6 @@ pub(super) async fn run_until_disturbed(
     }
 }
 
-/// It registers no key, so any reservation stops it.
-pub(super) async fn erase_mark(lun: Lun) -> Result<(), AdminError> {
-    on_own_thread(lun, async move |lun| {
-        let Some(sector) = lun.mark_sector else { return Ok(()) };
-        let (channel, zeros) = (login(lun).await?, vec![0; SECTOR_BYTES as usize]);
-        channel.retry(&Command::write(sector * SECTOR_BYTES, zeros.into())).await?;
-        channel.retry(&Command::synchronize_cache()).await.map(drop)
-    })
-    .await
-}
-
 /// The latest epoch among a LUN's keys. It fails if one of them is another program's.
 fn last_epoch(keys: &[Key]) -> Result<Epoch, Fault> {
     keys.iter().try_fold(Epoch(0), |last, key| Ok(last.max(key.token()?.epoch)))
@@ -359,7 +436,12 @@ async fn read_finding_bad_sectors(
 
 /// Raises the fence to `token`, unless it is there or higher already. A key alone does not show that:
 /// a try that was cut short may have registered it, and preempted nobody.
-pub(super) async fn fence(lun: Lun, token: Token, may_place_copy: bool) -> Result<(), AdminError> {
+pub(super) async fn fence(
+    lun: Lun,
+    token: Token,
+    may_place_copy: bool,
+    recheck: Recheck,
+) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
         let (own, channel) = (Key::of(token)?, login(lun).await?);
         let registrar = Registrar { channel: &channel, abort: false };
@@ -379,8 +461,12 @@ pub(super) async fn fence(lun: Lun, token: Token, may_place_copy: bool) -> Resul
             ));
         }
         let key = next_key(&keys, token.epoch)?.max(own);
+        let listed_as = recheck.listed_as;
+        if !recheck.passes().await {
+            return Err(Fault::Lost("its login could not be recorded in etcd".into()));
+        }
         let begin = async {
-            let look = Look::for_command(lun, key).await?;
+            let look = Look::for_listed_command(lun, key, listed_as).await?;
             Tenure::begin(look, lun, key, may_place_copy || mark.is_some()).await
         };
         match begin.await {
@@ -535,60 +621,14 @@ async fn find_or_place_mark(
     Ok(journal.end)
 }
 
-async fn examine(
-    mut lun: Lun,
-    mut journal: Range<u64>,
-    allow_no_abort: bool,
-    epoch: Epoch,
-) -> Result<Adopted, Fault> {
-    // Before anything is registered, in case a portal leads elsewhere.
-    path::check_all(&lun, &[]).await?;
-    let channel = login(&lun).await?;
-    let mark_offset = find_or_place_mark(&channel, &mut lun, &mut journal).await?;
-
-    // Another `disk add` removes this one's keys, and then the trial proves nothing.
-    let aborts = match try_fencing(&lun, allow_no_abort, epoch).await {
-        Err(Fault::Fenced | Fault::TokenUsed) => None,
-        tried => tried?,
-    };
-    let Some(aborts) = aborts else {
-        sleep(LOOK_EVERY.mul_f64(fastrand::f64())).await;
-        return Err(Fault::Lost("another command is trying its reservations".into()));
-    };
-    lun.abort = aborts;
-    let mut warnings = Vec::new();
-    if !aborts && !allow_no_abort {
-        return Err(Fault::Unusable(format!(
-            "the target has no PREEMPT AND ABORT, so {NO_ABORT_RISK}. Use another target, or \
-             accept that risk with --allow-preempt-without-abort"
-        )));
-    } else if !aborts {
-        warnings.push(format!("fencing without PREEMPT AND ABORT has a risk: {NO_ABORT_RISK}"));
-    }
-
-    let mark = mark::read(&channel, mark_offset).await?;
-    let fence_epoch = mark.map(Key::token).transpose()?.unwrap_or_default().epoch;
-    let volume = Volume {
-        uri: lun.to_stored(),
-        identity: lun.identity.clone(),
-        journal_bytes: journal.end - journal.start,
-    };
-    Ok(Adopted { volume, fence_epoch, warnings, objection: None })
-}
-
 /// Has one session fence another, through the next portal if there are several, and leaves the LUN as it was. Returns whether the target has
 /// PREEMPT AND ABORT, or `None` if the trial was disturbed.
-async fn try_fencing(lun: &Lun, allow_no_abort: bool, epoch: Epoch) -> Result<Option<bool>, Fault> {
-    let keys = Registrar { channel: &login(lun).await?, abort: false }.keys().await;
-    let keys = keys.map_err(|fault| match fault {
-        Fault::Unsupported(_) => Fault::Unusable(
-            "the target has no SCSI-3 persistent reservations, so it cannot stop an old owner \
-             from writing: turn them on, or use another target"
-                .into(),
-        ),
-        fault => fault,
-    })?;
-    let first = next_key(&keys, epoch)?.0;
+async fn try_fencing(
+    lun: &Lun,
+    allow_no_abort: bool,
+    Key(first): Key,
+    has_sent_data: &Cell<bool>,
+) -> Result<Option<bool>, Fault> {
     let take =
         async |step, abort| login_and_take(&Lun { abort, ..lun.clone() }, Key(first + step)).await;
 
@@ -610,26 +650,22 @@ async fn try_fencing(lun: &Lun, allow_no_abort: bool, epoch: Epoch) -> Result<Op
         if new.displaced < Some(Key(first)) {
             return Ok(None);
         }
-        match channels[1].retry(&Command::synchronize_cache()).await {
-            Err(fault @ (Fault::Unsupported(_) | Fault::Failed { .. })) => {
-                return Err(Fault::Unusable(format!(
-                    "SYNCHRONIZE CACHE does not work ({fault}), so nothing destaged would be known \
-                     to be durable: use another target"
-                )));
-            }
-            flushed => flushed?,
-        };
+        check_flush(&channels[1]).await?;
         if !aborts && allow_no_abort {
             try_reset(&channels[1]).await?;
         }
         let registrar = Registrar { channel: &channels[1], abort: false };
         let holder = Key(first + if aborts { 1 } else { 2 });
-        // Nobody will end this session, so a write with data could be held up, and land at any later time.
-        if channels[0].retry(&Command::write(0, Bytes::new())).await == Err(Fault::Conflict) {
-            return Ok(Some(aborts));
+        // Nobody will end this session, so a write could be held up, and land at any later time. These two
+        // would change nothing. LIO takes the first from anybody.
+        for write in [Command::write(0, Bytes::new()), Command::rewrite_zeros(0)] {
+            if channels[0].retry(&write).await == Err(Fault::Conflict) {
+                return Ok(Some(aborts));
+            }
         }
         // The bytes that are there already, in case the target lets them through.
         let sector = channels[1].retry(&Command::read(0, SECTOR_BYTES)).await?;
+        has_sent_data.set(true);
         match channels[0].retry(&Command::write(0, sector)).await {
             Err(Fault::Conflict) => Ok(Some(aborts)),
             Err(fault) => Err(fault),
@@ -640,7 +676,7 @@ async fn try_fencing(lun: &Lun, allow_no_abort: bool, epoch: Epoch) -> Result<Op
         }
     };
     let fencing = trial.await;
-    if let Some(channel) = channels.last().filter(|_| epoch == Epoch(0)) {
+    if let Some(channel) = channels.last().filter(|_| !Key(first).is_an_owners()) {
         Registrar { channel, abort: false }.register(Key::NONE).await?;
     }
     fencing

@@ -9,6 +9,7 @@ use tandem_protocol::{ArrayError, VolumeId};
 /// The type of reservation: only its one holder may write, while a backup may still read.
 pub(super) const WRITE_EXCLUSIVE: u8 = 1;
 const READ: u8 = 0x88;
+const COMPARE_AND_WRITE: u8 = 0x89;
 const WRITE: u8 = 0x8a;
 const WRITE_SAME: u8 = 0x93;
 const SYNCHRONIZE_CACHE: u8 = 0x35;
@@ -227,6 +228,12 @@ impl Command {
         Self::on_range(WRITE, 0, offset, data.len() as u64, Transfer::Out(data))
     }
 
+    /// Writes zeros over a sector only if it holds zeros, so it changes nothing whenever it lands.
+    pub(super) fn rewrite_zeros(offset: u64) -> Self {
+        let sectors = Bytes::from_static(&[0; 2 * SECTOR_BYTES as usize]);
+        Self::on_range(COMPARE_AND_WRITE, 0, offset, SECTOR_BYTES, Transfer::Out(sectors))
+    }
+
     /// WRITE SAME.
     pub(super) fn write_zeros(offset: u64, len: u64, unmap: bool) -> Self {
         let sector = Bytes::from_static(&[0; SECTOR_BYTES as usize]);
@@ -240,7 +247,7 @@ impl Command {
 
     /// Whether it waits while the LUN's drive is stalled.
     pub(super) fn needs_the_drive(&self) -> bool {
-        [READ, WRITE, WRITE_SAME, SYNCHRONIZE_CACHE].contains(&self.cdb[0])
+        [READ, WRITE, COMPARE_AND_WRITE, WRITE_SAME, SYNCHRONIZE_CACHE].contains(&self.cdb[0])
     }
 
     pub(super) fn is_write_same(&self) -> bool {

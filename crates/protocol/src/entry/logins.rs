@@ -15,8 +15,8 @@ use crate::Volume;
 pub struct Login {
     /// The host.
     pub host: HostId,
-    /// Its initiator name. A host that ran 0.3.0 recorded none, and chose its ISIDs at random, so no
-    /// other host can end its sessions.
+    /// Its initiator name. Without one nobody can end the sessions, and only the operator can vouch for their
+    /// end. [`Entry::list_unknown_sessions`] records none, and neither did a host that ran 0.3.0.
     pub initiator: Option<String>,
     /// A portal that has been taken out of the disk's URI. If there is one, this stands only for the
     /// sessions there, which must end even while the host owns the disk.
@@ -98,7 +98,7 @@ impl Entry {
         self.logins.add(Login { host, initiator, lost_portal: None, epoch: self.epoch, run });
     }
 
-    /// Lists a `disk add` or a `disk remove`, if the volume is a LUN. Both write past the disk's end.
+    /// Lists a command that writes past the disk's end, if the volume is a LUN.
     pub fn list_command(&mut self, host: HostId, initiator: &str) {
         if self.spec.volume.is_lun() {
             let initiator = Some(initiator.into());
@@ -112,10 +112,19 @@ impl Entry {
         }
     }
 
+    /// Notes that `disk add` cannot tell which sessions may hold a write, if the volume is a LUN. They are
+    /// listed under that command's name.
+    pub fn list_unknown_sessions(&mut self) {
+        if self.spec.volume.is_lun() {
+            let (host, epoch) = (self.spec.adding_command(), self.epoch);
+            self.logins.add(Login { host, initiator: None, lost_portal: None, epoch, run: None });
+        }
+    }
+
     /// Notes that no write of `disk add` is on its way, and that it will send no more.
     pub fn unlist_adding_command(&mut self) {
         let command = self.spec.adding_command();
-        self.logins.0.retain(|it| it.host != command);
+        self.logins.0.retain(|it| it.host != command || it.initiator.is_none());
     }
 
     /// Notes that the volume's portals change from `old` to `new`. Every listed host may have a session
@@ -195,6 +204,17 @@ mod tests {
         let mut entry = Entry::for_tests();
         take_over(&mut entry, run("a", 1), Some("iqn.a"));
         assert!(entry.logins.is_empty());
+    }
+
+    #[test]
+    fn unknown_sessions_outlast_the_adding_command_and_every_takeover() {
+        let mut entry = on_a_lun();
+        let command = entry.spec.adding_command();
+        entry.list_command(command, "iqn.admin");
+        entry.list_unknown_sessions();
+        entry.unlist_adding_command();
+        take_over(&mut entry, run("a", 1), Some("iqn.a"));
+        assert_eq!(former(&entry), [(command.as_str(), None)]);
     }
 
     #[test]

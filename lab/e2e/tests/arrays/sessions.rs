@@ -218,6 +218,16 @@ fn holding_portal(
     is_wanted: fn(&[u8]) -> bool,
     cuts: bool,
 ) -> Result<(SocketAddr, mpsc::Receiver<Held>)> {
+    editing_portal(target, |_| (), is_wanted, cuts)
+}
+
+/// The same, and it may `edit` each header first.
+fn editing_portal(
+    target: SocketAddr,
+    edit: fn(&mut [u8]),
+    is_wanted: fn(&[u8]) -> bool,
+    cuts: bool,
+) -> Result<(SocketAddr, mpsc::Receiver<Held>)> {
     let (listener, (hold, held)) = (TcpListener::bind("127.0.0.1:0")?, mpsc::channel());
     let address = listener.local_addr()?;
     let relay = move |mut initiator: TcpStream| -> io::Result<()> {
@@ -238,6 +248,7 @@ fn holding_portal(
             let data_bytes = u32::from_be_bytes([0, pdu[5], pdu[6], pdu[7]]) as usize;
             pdu.resize(48 + data_bytes.next_multiple_of(4), 0);
             initiator.read_exact(&mut pdu[48..])?;
+            edit(&mut pdu[..48]);
             if is_wanted(&pdu[48..]) {
                 let _ = (stop.send(()), hold.send(Held { pdu, target, answers }));
                 return if cuts { initiator.shutdown(Shutdown::Both) } else { Ok(()) };
@@ -376,4 +387,182 @@ fn a_lun_stays_reserved_while_its_disk_is_added_again_without_one_of_its_portals
 
     other.run(&["recover", "--yes", "--accept-loss", "vm"])?;
     other.run(&["disk", "attach", "vm", "--host", "h1", "--accept-loss"]).map(drop)
+}
+
+/// Checks that the LUN stays reserved until the operator has vouched for the sessions that nothing records.
+fn is_given_back_only_on_a_vouch(cluster: &Cluster, san: &San) -> Result<()> {
+    let refusal = cluster.refusal(&["disk", "remove", "vm"])?;
+    assert!(refusal.contains("keeps its reservation"), "{refusal}");
+    let other = ["disk", "add", "other", "--size", "16M", "--allow-preempt-without-abort"];
+    let taken = cluster.refusal(&[&other[..], &["--volume", &san.uri()]].concat())?;
+    assert!(taken.contains("another Tandem disk"), "{taken}");
+    let vouch = refusal.split('`').find_map(|it| it.strip_prefix("tandem disk vouch "));
+    let arguments = vouch.expect("it names the next step").split(' ');
+    cluster.run(&Vec::from_iter(["disk", "vouch"].into_iter().chain(arguments)))?;
+    cluster.run(&["disk", "remove", "vm"])?;
+    cluster.run(&adding(&san.uri())).map(drop)
+}
+
+/// Returns another cluster, which has brought the disk back through the target's own portal, and has used it.
+fn recover_elsewhere(san: &San) -> Result<Cluster> {
+    let other = crate::cluster().flash_size("64M").up()?;
+    other.run(&[&adding(&san.uri())[..], &["--recover"]].concat())?;
+    other.run(&["recover", "--yes", "--accept-loss", "vm"])?;
+    other.run(&["disk", "attach", "vm", "--host", "h1", "--accept-loss"])?;
+    Client::connect(&other.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[2; BYTES])?;
+    other.force_detach("vm").map(|()| other)
+}
+
+#[test]
+fn a_recovered_disks_lun_is_not_given_back_while_a_portal_that_was_left_out_holds_writes()
+-> Result<()> {
+    let san = San::lio(LUN_BYTES)?;
+    let valve = Valve::new(san.second_portal())?;
+    let cluster = cluster_with_a_disk(&san.uri_at(valve.address()), &[])?;
+    hold_destage(&cluster, &valve)?;
+    cluster.kill_together(&["h1", "h2", "h3", "etcd"])?;
+
+    let other = recover_elsewhere(&san)?;
+    other.refusal(&["disk", "remove", "vm"])?;
+    held_writes_do_not_land(&san, &valve)?;
+    is_given_back_only_on_a_vouch(&other, &san)
+}
+
+static HOLDS_A_FENCE: AtomicBool = AtomicBool::new(false);
+
+/// Returns a cluster whose disk is attached through a portal that [`interrupt`] can use.
+fn a_disk_whose_fence_can_be_held(san: &San) -> Result<(Cluster, mpsc::Receiver<Held>)> {
+    let is_fence = |data: &[u8]| data.starts_with(b"TNDMFNC1") && HOLDS_A_FENCE.swap(false, SeqCst);
+    let (portal, writes) = holding_portal(san.portal(), is_fence, false)?;
+    let cluster = cluster_with_a_disk(&san.uri_at(portal), &[])?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+    cluster.drain("vm")?;
+    Ok((cluster, writes))
+}
+
+/// Kills a command while its write of the fence's copy is held.
+fn interrupt(cluster: &Cluster, writes: &mpsc::Receiver<Held>, arguments: &[&str]) -> Result<Held> {
+    HOLDS_A_FENCE.store(true, SeqCst);
+    let mut command = cluster.command(arguments).spawn()?;
+    let held = writes.recv()?;
+    command.kill().and_then(|()| command.wait())?;
+    Ok(held)
+}
+
+#[test]
+fn a_discarded_disks_lun_is_not_given_back_while_the_discards_write_is_held() -> Result<()> {
+    let san = San::tgt(LUN_BYTES)?;
+    let (cluster, writes) = a_disk_whose_fence_can_be_held(&san)?;
+    cluster.force_detach("vm")?;
+    let discard = ["disk", "remove", "vm", "--discard"];
+    let _held = interrupt(&cluster, &writes, &discard)?;
+    cluster.run(&discard)?;
+    is_given_back_only_on_a_vouch(&recover_elsewhere(&san)?, &san)
+}
+
+#[test]
+fn the_session_of_an_interrupted_discard_does_not_outlast_a_disk_that_is_kept() -> Result<()> {
+    let san = San::tgt(LUN_BYTES)?;
+    let (cluster, writes) = a_disk_whose_fence_can_be_held(&san)?;
+    cluster.force_detach("vm")?;
+    let held = interrupt(&cluster, &writes, &["disk", "remove", "vm", "--discard"])?;
+    cluster.run(&["recover", "--yes", "--accept-loss", "vm"])?;
+    cluster.run(&["disk", "remove", "vm"])?;
+    wait_until("the target to end that session", || held.answers.is_finished())
+}
+
+#[test]
+fn the_session_of_an_interrupted_recovery_is_ended_by_the_disks_owner() -> Result<()> {
+    let san = San::tgt(LUN_BYTES)?;
+    let (cluster, writes) = a_disk_whose_fence_can_be_held(&san)?;
+    cluster.kill_together(&["h1", "h2", "h3", "etcd"])?;
+    cluster.replace_etcd_data(None)?;
+    ["etcd", "h1", "h2", "h3"].into_iter().try_for_each(|process| cluster.start(process))?;
+    wait_until("every host's ledger", || {
+        let plan = cluster.command(&["recover", "--json"]).output();
+        let plan = plan.ok().and_then(|it| serde_json::from_slice::<Value>(&it.stdout).ok());
+        plan.is_some_and(|it| it["disks"][0]["remedy"] == "rebuild")
+    })?;
+    let held = interrupt(&cluster, &writes, &["recover", "--yes"])?;
+    cluster.run(&["recover", "--yes"])?;
+    wait_until("the target to end that session", || held.answers.is_finished())?;
+    wait_until("an empty list", || stale_sessions(&cluster) == json!([]))
+}
+
+#[test]
+fn a_lun_whose_trial_had_to_send_data_is_given_back_only_on_a_vouch() -> Result<()> {
+    // No reservation stops a READ(16), so the target seems to take an empty WRITE(16). And it
+    // seems to lack COMPARE AND WRITE.
+    let take_empty_writes = |header: &mut [u8]| {
+        if header[0] & 0x3f == 1 && header[32] == 0x8a && header[42..46] == [0; 4] {
+            header[32] = 0x88;
+        } else if header[0] & 0x3f == 1 && header[32] == 0x89 {
+            header[32] = 0x9d;
+        }
+    };
+    let san = San::tgt(LUN_BYTES)?;
+    let (portal, _) = editing_portal(san.portal(), take_empty_writes, |_| false, false)?;
+    let cluster = cluster_with_a_disk(&san.uri_at(portal), &[])?;
+    cluster.attach("vm", "h1")?;
+    cluster.detach("vm")?;
+    is_given_back_only_on_a_vouch(&cluster, &san)
+}
+
+/// Runs `commands` through a portal, and checks that they sent nothing which another initiator could notice.
+fn leaves_the_luns_user_alone(san: &San, commands: impl FnOnce(&str) -> Result<()>) -> Result<()> {
+    static HAS_DISTURBED: AtomicBool = AtomicBool::new(false);
+    let watch = |header: &mut [u8]| {
+        let (opcode, cdb) = (header[0] & 0x3f, &header[32..]);
+        // A task management function, a RESERVE, or a WRITE or WRITE SAME.
+        let is_reserve = cdb[0] == 0x5f && cdb[1] & 0x1f == 1;
+        let disturbs =
+            opcode == 2 || (opcode == 1 && (is_reserve || [0x89, 0x8a, 0x93].contains(&cdb[0])));
+        HAS_DISTURBED.fetch_or(disturbs, SeqCst);
+    };
+    let (portal, _) = editing_portal(san.portal(), watch, |_| false, false)?;
+    commands(&san.uri_at(portal))?;
+    assert!(!HAS_DISTURBED.load(SeqCst));
+    Ok(())
+}
+
+#[test]
+fn a_refused_disk_add_neither_reserves_nor_resets_the_lun() -> Result<()> {
+    let (san, cluster) = (San::tgt(LUN_BYTES)?, crate::cluster().hosts(2).flash_size("64M").up()?);
+    let lun = std::fs::File::options().write(true).open(san.lun_path())?;
+    leaves_the_luns_user_alone(&san, |uri| {
+        let refusal = cluster.refusal(&["disk", "add", "vm", "--size", "16M", "--volume", uri])?;
+        assert!(refusal.contains("no PREEMPT AND ABORT"), "{refusal}");
+        let refusal = cluster.refusal(&[&adding(uri)[..], &["--recover"]].concat())?;
+        assert!(refusal.contains("nothing to recover"), "{refusal}");
+        for (offset, why) in [(20 << 20, "would overwrite"), (90 << 20, "--size")] {
+            lun.write_all_at(b"data", offset)?;
+            let refusal = cluster.refusal(&adding(uri))?;
+            assert!(refusal.contains(why), "{refusal}");
+            lun.write_all_at(&[0; 4], offset)?;
+        }
+        Ok(())
+    })?;
+    let other = ["disk", "add", "other", "--size", "16M", "--allow-preempt-without-abort"];
+    cluster.run(&[&other[..], &["--volume", &san.uri()]].concat())?;
+    leaves_the_luns_user_alone(&san, |uri| {
+        let refusal = cluster.refusal(&[&adding(uri)[..], &["--force"]].concat())?;
+        assert!(refusal.contains("other"), "{refusal}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_dry_run_of_disk_add_checks_the_lun_and_neither_disturbs_nor_adds_it() -> Result<()> {
+    let (san, cluster) = (San::tgt(LUN_BYTES)?, crate::cluster().hosts(2).flash_size("64M").up()?);
+    leaves_the_luns_user_alone(&san, |uri| {
+        let disk: Value = cluster.json(&[&adding(uri)[..], &["--dry-run"]].concat())?;
+        assert_eq!(disk["size"], 16 << 20);
+        let strict = ["disk", "add", "vm", "--size", "16M", "--dry-run", "--volume", uri];
+        assert!(cluster.refusal(&strict)?.contains("no PREEMPT AND ABORT"));
+        Ok(())
+    })?;
+    cluster.refusal(&["disk", "show", "vm"])?;
+    cluster.run(&adding(&san.uri()))?;
+    cluster.attach("vm", "h1")?;
+    cluster.run(&[&adding(&san.uri())[..], &["--dry-run"]].concat()).map(drop)
 }
