@@ -124,7 +124,7 @@ pub fn is_checkpoint_socket(file_name: &str) -> bool {
 }
 
 /// The name itself, if it makes a good file name.
-fn stem(name: &str) -> String {
+pub(crate) fn stem(name: &str) -> String {
     let plain = name.bytes().all(is_unreserved) && !name.starts_with('~');
     if plain && name.len() <= MAX_STEM_BYTES {
         name.to_owned()

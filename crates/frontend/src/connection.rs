@@ -100,6 +100,10 @@ pub trait Connection {
     fn has_guest_left(&self) -> bool {
         false
     }
+    /// False if its set-up shows that the client cannot migrate a running guest.
+    fn can_migrate_guest(&self) -> bool {
+        true
+    }
     /// The writes over `range` that it has begun, and that a restart would repeat. Each keeps its
     /// number through all its parts, and no number is used twice.
     fn repeatable_writes(&self, _range: &Range<u64>) -> Vec<u64> {

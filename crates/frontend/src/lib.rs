@@ -9,6 +9,7 @@ mod address;
 mod budget;
 mod closer;
 mod connection;
+pub mod departure;
 mod directory;
 mod frontends;
 mod job;

@@ -29,8 +29,14 @@ pub enum Rule {
     VoidTicketFirst,
     /// Saved memory is restored on an unshared disk only with its ticket or the operator's word, even if it never had one.
     RestoreNeedsTicket,
-    /// Once a migration's destination has been silent, libvirt's guest does not take the disk by arriving there.
+    /// A guest does not take its disk merely by arriving at a migration's destination.
     DoubtLateArrival,
+    /// That also holds for a guest that libvirt has not brought.
+    DoubtGuestByHand,
+    /// A source's silence or death does not give the disk to the guest at the destination.
+    OnlyOnSourcesWord,
+    /// A force at a migration's destination makes a new attachment, unless the guest there has had its source's word.
+    ForceIsNoWord,
     /// A write that a migration's source gets after it has refused an arrival keeps the disk from that copy of the guest.
     ShutOutStaleCopy,
     /// Once one disk has followed a guest that libvirt has migrated, its others take no write at the source, and follow too.

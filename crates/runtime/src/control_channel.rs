@@ -163,6 +163,10 @@ impl ControlChannel {
                 reply.send(guests.frontends.is_in_use(disk, generation)).ok();
                 None
             }
+            ControlMessage::HasGuestLeft(disk, reply) => {
+                reply.send(guests.frontends.has_guest_left(disk)).ok();
+                None
+            }
             ControlMessage::GuestsOf(disk, generation, reply) => {
                 reply.send(guests.frontends.guests_of(disk, generation)).ok();
                 None

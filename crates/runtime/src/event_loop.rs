@@ -393,6 +393,7 @@ impl EventLoop {
             }
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),
+            Action::AskHook { disk, intent } => self.guests.frontends.ask_hook(disk, intent),
             Action::AskLibvirt { disk, run, question } => {
                 self.guests.ask_libvirt(disk, run, question)
             }

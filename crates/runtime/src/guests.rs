@@ -106,6 +106,9 @@ impl Guests {
         while let Some((disk, run, state)) = self.frontends.next_guest_state() {
             take(clock::now(), Event::GuestState { disk, run, state });
         }
+        while let Some((disk, intent)) = self.frontends.next_departure() {
+            take(clock::now(), Event::GuestMigrated { disk, intent });
+        }
         while let Some((disk, reason)) = self.frontends.next_refusal() {
             take(clock::now(), Event::ClientRefused { disk, reason });
         }

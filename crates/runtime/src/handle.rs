@@ -59,6 +59,7 @@ pub(crate) enum ControlMessage {
     AttachmentsWithQemu(DiskId, oneshot::Sender<Vec<Generation>>),
     IsInUse(DiskId, Generation, oneshot::Sender<bool>),
     GuestsOf(DiskId, Generation, oneshot::Sender<Vec<Option<Qemu>>>),
+    HasGuestLeft(DiskId, oneshot::Sender<bool>),
     AdmitGuest(DiskId, Generation, Qemu, oneshot::Sender<Result<QemuId, NotAdmitted>>),
     FailedExports(oneshot::Sender<Vec<(Export, String)>>),
     StartTrace(TraceId),
@@ -197,6 +198,11 @@ impl Handle {
         generation: Generation,
     ) -> Result<Vec<Option<Qemu>>, Stopped> {
         self.ask_about(disk, |reply| ControlMessage::GuestsOf(disk, generation, reply)).await
+    }
+
+    /// Whether the disk's guest has stopped its device for a migration.
+    pub async fn has_guest_left(&self, disk: DiskId) -> Result<bool, Stopped> {
+        self.ask_about(disk, |reply| ControlMessage::HasGuestLeft(disk, reply)).await
     }
 
     /// Lets one running QEMU hot-plug a disk at its fixed address.

@@ -54,6 +54,7 @@ fn hook_with(cluster: &Cluster, host: &str, calls: &[&str], more: &str) -> Resul
             .args(call.split(' '))
             .arg("-")
             .env("TANDEM_HOST", host)
+            .env("TANDEM_LIBVIRT_LOGS", cluster.dir().join(format!("{host}-libvirt")))
             .env("TANDEM_CONFIG", &config);
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         child.stdin.take().expect("it is piped").write_all(domain.as_bytes())?;
@@ -64,6 +65,13 @@ fn hook_with(cluster: &Cluster, host: &str, calls: &[&str], more: &str) -> Resul
         }
     }
     Ok(true)
+}
+
+/// Writes the line that libvirt logs on h1 once it has sent the guest away.
+fn log_departure(cluster: &Cluster) -> Result<()> {
+    let dir = cluster.dir().join("h1-libvirt");
+    fs::create_dir_all(&dir)?;
+    Ok(fs::write(dir.join("guest.log"), "1: shutting down, reason=migrated\n")?)
 }
 
 fn assert_disks(cluster: &Cluster, attached_to: &str, migrating_to: Option<&str>) -> Result<()> {
@@ -98,6 +106,10 @@ fn disks_follow_a_guest_that_migrates_without_writing() -> Result<()> {
     let cluster = running_guest()?;
     assert!(hook(&cluster, "h2", &RECEIVE)?);
     assert_disks(&cluster, "h1", Some("h2"))?;
+    // An end for which libvirt gives no reason proves nothing.
+    assert!(hook(&cluster, "h1", &END)?);
+    assert_disks(&cluster, "h1", Some("h2"))?;
+    log_departure(&cluster)?;
     assert!(hook(&cluster, "h1", &END)?);
     assert_disks(&cluster, "h2", None)
 }
@@ -143,6 +155,7 @@ fn call(
     xml: &str,
 ) -> Result<Result<String, String>> {
     let mut command = cluster.command(&["libvirt-hook", "--host", host, guest, operation]);
+    command.env("TANDEM_LIBVIRT_LOGS", cluster.dir().join(format!("{host}-libvirt")));
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn()?;
     child.stdin.take().expect("it is piped").write_all(xml.as_bytes())?;
@@ -278,6 +291,7 @@ fn a_guests_end_holds_libvirt_up_only_briefly_if_its_destination_is_down() -> Re
     let cluster = running_guest()?;
     receive_on_h2(&cluster)?;
     cluster.kill("h2")?;
+    log_departure(&cluster)?;
     let released = call(&cluster, "h1", ["guest", "release"], &definition(&cluster, "h1"))?;
     assert!(released.as_ref().is_err_and(|it| it.contains("gave up after 15s")), "{released:?}");
     Ok(())

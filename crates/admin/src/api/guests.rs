@@ -84,13 +84,22 @@ pub(super) async fn user_of(
     daemon.user_of(&name, except).await.map(Json)
 }
 
+#[derive(Default, serde::Deserialize)]
+#[serde(default)]
+pub(super) struct Selection {
+    staying: bool,
+}
+
 /// Which guests have a disk on this host
 ///
-/// `disk migrate --to` asks this of a shared disk's host, and the libvirt hook of a guest's.
+/// `disk migrate --to` asks this of a shared disk's host, `--finish` of the source, and the libvirt hook of a guest's host.
 #[utoipa::path(
     get,
     path = "/v1/guests/{name}/names",
-    params(("name" = String, Path, description = "The disk.")),
+    params(
+        ("name" = String, Path, description = "The disk."),
+        ("staying" = Option<bool>, Query, description = "Leave out a guest that has stopped its device for a migration."),
+    ),
     responses(
         (status = OK, description = "Each one's `-name`, which is empty if it is not known.", body = Vec<String>),
         (status = NOT_FOUND, description = "There is no such disk.", body = Problem),
@@ -100,8 +109,12 @@ pub(super) async fn user_of(
 pub(super) async fn guests_of(
     State(daemon): State<Arc<Daemon>>,
     Path(name): Path<String>,
+    Query(Selection { staying }): Query<Selection>,
 ) -> Answer<Json<Vec<String>>> {
     let entry = daemon.entry_of(&name).await?;
+    if staying && daemon.ask(daemon.handle.has_guest_left(entry.spec.id)).await? == Some(true) {
+        return Ok(Json(Vec::new()));
+    }
     let mut rights = entry.attachment.iter().chain(&entry.migration);
     let Some(right) = rights.find(|it| it.host == daemon.host) else { return Ok(Json(Vec::new())) };
     daemon.guests_of(&entry, right).await.map(Json)
@@ -212,7 +225,7 @@ impl Daemon {
         Ok(guest.or(is_in_use.then(|| "a guest or a tool has it open".into())))
     }
 
-    async fn guests_of(&self, entry: &Entry, right: &Attachment) -> Answer<Vec<String>> {
+    pub(super) async fn guests_of(&self, entry: &Entry, right: &Attachment) -> Answer<Vec<String>> {
         let guests = self.ask(self.handle.guests_of(entry.spec.id, right.generation)).await?;
         let guests = guests.ok_or_else(|| Problem::unavailable("it has not joined etcd"))?;
         let names = guests.into_iter().map(|it| it.and_then(Qemu::name).unwrap_or_default());

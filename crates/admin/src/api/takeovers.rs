@@ -118,7 +118,8 @@ impl Daemon {
             let (mut moved, mut rights) = (Vec::new(), Vec::new());
             for (mut disk, taking) in disks.iter().cloned().zip(group) {
                 let ends_guest = ends_own_guest && !self.awaits_next_guest(&disk.entry).await?;
-                let has_moved = self.move_entry(&mut disk.entry, taking, ends_guest)?;
+                let is_doubted = taking.is_force && self.has_doubted_guest(&disk.entry).await?;
+                let has_moved = self.move_entry(&mut disk.entry, taking, ends_guest, is_doubted)?;
                 rights.push((
                     disk.entry.spec.id,
                     disk.entry.attachment.expect("it is attached here"),
@@ -162,12 +163,25 @@ impl Daemon {
             && self.user_of(&entry.spec.name, None).await?.is_none())
     }
 
+    /// Whether a guest has migrated here, or is about to, without its source's word. A force is no such word.
+    async fn has_doubted_guest(&self, entry: &Entry) -> Answer<bool> {
+        let intent = entry.migration.filter(|it| it.host == self.host && !entry.spec.is_shared);
+        let Some(intent) = intent else { return Ok(false) };
+        if !entry.tickets.awaits_run_under(intent.generation) {
+            return Ok(!self.guests_of(entry, &intent).await?.is_empty());
+        }
+        let Some(group) = &entry.spec.group else { return Ok(true) };
+        let others = self.registry.group(group).await.map_err(Problem::unavailable)?;
+        Ok(!others.iter().any(|it| entry.is_following(&it.entry)))
+    }
+
     /// Returns false if the entry needs no change.
     fn move_entry(
         &self,
         entry: &mut Entry,
         taking: &Taking,
         ends_own_guest: bool,
+        has_doubted_guest: bool,
     ) -> Result<bool, Unmoved> {
         let stopped = entry.why_stopped().map(Refusal::Stopped);
         let no_journal =
@@ -183,6 +197,9 @@ impl Daemon {
                 Err(Refusal::ChangedMeanwhile.into())
             }
             _ => {
+                if has_doubted_guest {
+                    entry.abort_migration_by_force();
+                }
                 match is_renewed {
                     true => entry.renew_with_group(self.host),
                     false => entry.move_with_group(self.host, taking.is_force),

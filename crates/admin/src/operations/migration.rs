@@ -19,6 +19,8 @@ use crate::error::Result;
 
 /// An abort is one compare-and-swap. A host that takes longer is passed over, and asked again last.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A source that is silent for this long is passed over, since its guest's disk must be able to leave it.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) const PREPARE_ADVICE: &str = "The guest can stay where it is, but the migration may be on record. Repeat the command, or call it off with `tandem disk migrate --abort`";
 pub(super) const FINISH_ADVICE: &str = "The disk may have moved, or may yet. Mend what `tandem status` names, and repeat `tandem disk migrate --finish`";
@@ -43,6 +45,18 @@ impl Operator {
     pub async fn finish_migration(&self, name: &str) -> Result<()> {
         self.advise(FINISH_ADVICE);
         self.finish_migration_in(&self.entry(name).await?).await
+    }
+
+    /// Fails if the source has a guest that it has not seen leave. The one at the destination may then be another.
+    pub(super) async fn refuse_while_guest_stays(&self, entry: &Entry) -> Result<()> {
+        let source = entry.migration.and(attached_to(entry)).filter(|_| !entry.spec.is_shared);
+        let (Some(host), name) = (source, &entry.spec.name) else { return Ok(()) };
+        let ask = async { self.client(host).await.ok()?.staying_guests_of(name).await.ok() };
+        let guests = timeout(SOURCE_TIMEOUT, ask).await.ok().flatten().unwrap_or_default();
+        match guests.is_empty() || attached_to(&self.entry(name).await?) != Some(host) {
+            true => Ok(()),
+            false => Err(Error::GuestStays { name: name.clone(), host }),
+        }
     }
 
     /// Finishes the migration that `found` shows, and no later one.

@@ -42,15 +42,17 @@ impl Frontends {
             // An absent VMM is not added to that, since a relay may have connected to hand it over.
             let count = count.max(offer.absentees.count_expected());
             let awaited_pid = self.awaited(disk, None).map(|it| it.pid).min();
+            let describe = |it: Qemu| it.describe(self.directory.lock().log.boot_id());
+            let qemu = self.sole_qemu(disk).map(describe);
+            let other = || self.other_guest(disk).map(describe);
             return Some(Clients {
                 disk,
                 generation: export.generation,
                 count,
                 awaited_pid,
-                qemu: self
-                    .sole_qemu(disk)
-                    .map(|it| it.describe(self.directory.lock().log.boot_id())),
-                has_guest_left: self.present_clients(disk).any(|it| it.connection.has_guest_left()),
+                qemu,
+                guest: qemu.or_else(other).map(|it| it.id),
+                has_guest_left: self.has_guest_left(disk),
             });
         }
     }
@@ -61,6 +63,23 @@ impl Frontends {
             .qemus(disk)
             .filter(|it| it.process.is_seen() && !self.offers[&disk].export.is_shared);
         qemus.max_by_key(|it| it.process.started)
+    }
+
+    /// Stands for a guest of an unshared disk that can migrate, and whose QEMU is hidden or cannot be seen.
+    fn other_guest(&self, disk: DiskId) -> Option<Qemu> {
+        let mut hidden = self
+            .present_clients(disk)
+            .filter(|it| it.hidden_guest().is_some() && it.connection.can_migrate_guest());
+        let stand_in = |process| Qemu { process, is_incoming: false, is_libvirts: false };
+        let guest =
+            self.qemus(disk).next().or_else(|| hidden.find_map(|it| it.process).map(stand_in));
+        guest.filter(|_| !self.offers[&disk].export.is_shared)
+    }
+
+    /// Whether the guest of a disk's latest attachment has stopped its device for a migration.
+    pub fn has_guest_left(&self, disk: DiskId) -> bool {
+        self.offers.contains_key(&disk)
+            && self.present_clients(disk).any(|it| it.connection.has_guest_left())
     }
 
     /// The attachments of a disk, ended or not, whose QEMU still runs on this host. One that gets only

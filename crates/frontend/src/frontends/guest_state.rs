@@ -3,10 +3,10 @@
 //! NBD does not show that, and libvirt calls no hook at the source for as long as it keeps the QEMU.
 
 use tandem_log::DiskId;
-use tandem_protocol::{GuestState, Question, Ticket};
+use tandem_protocol::{Generation, GuestState, Question, Ticket};
 
 use super::Frontends;
-use crate::libvirt;
+use crate::{departure, libvirt};
 
 /// The run that a question was for, and the guest's state or why libvirt did not give it.
 pub(super) type Answer = (Ticket, Result<Option<GuestState>, String>);
@@ -22,6 +22,25 @@ impl Frontends {
         {
             tracing::debug!(%error, "cannot start a thread to ask libvirt");
         }
+    }
+
+    /// Tells the hook that the disk's guest is migrating under `intent`, and looks for its word that it has left.
+    pub fn ask_hook(&mut self, disk: DiskId, intent: Generation) {
+        let Some(name) = self.offers.get(&disk).map(|it| it.export.name.clone()) else { return };
+        let qemu = self.sole_qemu(disk).filter(|it| it.is_libvirts);
+        let dir = self.directory.lock().path.clone();
+        let ask = move || {
+            let guest = qemu.and_then(|it| it.name());
+            departure::has_happened(&dir, &name, disk, intent, guest.as_deref())
+        };
+        if let Err(error) = self.departures.begin((disk, intent), ask) {
+            tracing::debug!(%error, "cannot start a thread to look for the hook's word");
+        }
+    }
+
+    /// The next migration of which the hook has said that the guest has left.
+    pub fn next_departure(&mut self) -> Option<(DiskId, Generation)> {
+        std::iter::from_fn(|| self.departures.pop_finished()).find(|it| it.1).map(|it| it.0)
     }
 
     /// The next answer that proves anything.

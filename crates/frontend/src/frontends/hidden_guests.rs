@@ -64,7 +64,10 @@ impl Frontends {
         // It has given way itself, if it has replaced a writer's connection and hung up already.
         let Some(client) = self.client(key) else { return };
         match verdict {
-            Ok(()) => client.behind = kind,
+            Ok(()) => {
+                client.behind = kind;
+                self.recount.insert(disk);
+            }
             // It may be a backup. A QEMU that wants to write gives up on a read-only export.
             Err(refusal) if client.protocol == Protocol::Nbd => {
                 client.session.access = Access::ReadOnly;

@@ -73,6 +73,7 @@ pub struct Frontends {
     refusals: BTreeMap<DiskId, String>,
     lobby: Lobby,
     recogniser: Errands<(DiskId, Process), Program>,
+    departures: Errands<(DiskId, tandem_protocol::Generation), bool>,
     questions: Errands<(DiskId, tandem_protocol::Question), guest_state::Answer>,
     endpoints: Slab<Role>,
     /// The endpoints that need each kind of turn. Idle ones cost nothing.
@@ -158,6 +159,7 @@ impl Frontends {
             registry: Rc::new(registry),
             wake_token: first_token,
             watch_token,
+            departures: Errands::new("hook", watcher.clone(), spare_cores),
             questions: Errands::new("libvirt", watcher.clone(), spare_cores),
             recogniser: Errands::new("recogniser", watcher, spare_cores),
             directory_changed: true,

@@ -57,6 +57,8 @@ pub struct Device {
     pub arrived: bool,
     /// A ring was stopped while the VMM was migrating its guest, and none has started since.
     pub has_left: bool,
+    /// The VMM has agreed on the log of changed pages, which it needs to migrate a running guest.
+    pub can_log: bool,
     /// The VMM has just offered an eventfd for a ring's errors, as QEMU does when it creates a device.
     pub was_offered_error_event: bool,
     /// The VMM has just given a ring its size, which comes before any request.
@@ -87,6 +89,7 @@ impl Device {
             slots: Vec::new(),
             arrived: false,
             has_left: false,
+            can_log: false,
             was_offered_error_event: false,
             was_given_a_ring: false,
             was_reset: false,

@@ -158,6 +158,10 @@ impl Connection for Server {
         self.ring_state
     }
 
+    fn can_migrate_guest(&self) -> bool {
+        self.device.can_log
+    }
+
     fn has_guest_left(&self) -> bool {
         self.device.has_left && self.ring_state == RingState::Stopped
     }

@@ -96,6 +96,8 @@ pub enum Event {
     Clients(Clients),
     /// Answers [`Action::AskLibvirt`], with a state that the guest had at some time after that action.
     GuestState { disk: DiskId, run: crate::Ticket, state: GuestState },
+    /// Answers [`Action::AskHook`], if the hook has seen the guest leave under that intent.
+    GuestMigrated { disk: DiskId, intent: Generation },
     /// A process has been turned away at one of a disk's addresses.
     ClientRefused { disk: DiskId, reason: String },
     /// An earlier run exported this disk, last under this generation, and its guests may still be
@@ -174,6 +176,7 @@ impl Event {
             | Self::Clients(Clients { disk, .. })
             | Self::ClientRefused { disk, .. }
             | Self::GuestState { disk, .. }
+            | Self::GuestMigrated { disk, .. }
             | Self::LoginOutdated { disk, .. }
             | Self::FormerExport { disk, .. } => with(*disk),
             Self::Entry(stored) => with(stored.disk),
@@ -248,6 +251,8 @@ pub enum Action {
     Withdraw(DiskId),
     /// Ask libvirt about the disk's guest, whose `run` has arrived elsewhere. There may be no answer.
     AskLibvirt { disk: DiskId, run: crate::Ticket, question: Question },
+    /// Tell libvirt's hook that the disk's guest is migrating under this intent, and look for its word.
+    AskHook { disk: DiskId, intent: Generation },
     /// The disk's checkpoint has ended. Its clients may be kept, to get errors.
     WithdrawCheckpoint(DiskId),
     /// Completes [`Event::Command`].

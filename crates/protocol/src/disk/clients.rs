@@ -49,8 +49,17 @@ impl Disk {
         if before.and_then(|it| it.awaited_pid) != clients.awaited_pid {
             self.changed.notify();
         }
-        let staying = clients.qemu.filter(|_| !clients.has_guest_left).map(|it| it.id);
-        self.node.shard.common().witnesses.lock().note_staying(self.id, staying);
+        let Clients { guest, has_guest_left, .. } = clients;
+        self.node.shard.common().witnesses.lock().note_guest(self.id, guest, has_guest_left);
+        if has_guest_left && !before.is_some_and(|it| it.has_guest_left) {
+            self.switch_over.note_departure(self);
+        }
+        self.switch_over.watch_guest(self);
+        // A client that merely turns out to be a tool is still there.
+        let has_lost_guest = |it: &Clients| it.guest.is_some() && it.count > clients.count;
+        if let Some(before) = before.filter(|it| guest.is_none() && has_lost_guest(it)) {
+            self.drop_arrival(before.generation);
+        }
         if before.is_none_or(|it| (it.generation, it.qemu) != (clients.generation, clients.qemu)) {
             before
                 .filter(|it| it.qemu.is_some())
@@ -98,11 +107,9 @@ impl Disk {
         self.clients.reported.get().filter(|it| it.generation == generation)
     }
 
-    /// Whether the guest of this host's attachment has been [sent away](Clients::has_guest_left).
-    pub fn has_guest_left(&self) -> bool {
-        self.attached()
-            .and_then(|it| self.clients_at(it.generation))
-            .is_some_and(|it| it.has_guest_left)
+    /// The guest that uses an attachment or an intent of this host's.
+    pub fn guest_at(&self, generation: Generation) -> Option<QemuId> {
+        self.clients_at(generation)?.guest
     }
 
     /// The QEMU that has this host's attachment.

@@ -101,20 +101,28 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
             )
         }
         SourceRequest::HandOverTo { after, run } => {
-            disk.switch_over.note_claimant(from, run);
-            Box::pin(serve(disk, from, SourceRequest::Follow { after, hand_over: true })).await
+            disk.switch_over.note_claimant(from, Some(run));
+            intended().await?;
+            send_changes(disk, after, true).await
         }
         SourceRequest::Follow { after, hand_over } => {
             intended().await?;
-            let owner = disk.claim().filter(|owner| owner.may_close())?;
-            // The destination would not serve without the superblock, so the guest must not go there.
-            let trial = owner.is_superblock_refused(SUPERBLOCK_TRIAL_TIMEOUT);
-            if after.is_none() && !hand_over && unless(owner.ended(), trial).await? {
-                return Some(Reply::Full);
+            if hand_over {
+                disk.switch_over.note_claimant(from, None);
             }
-            unless(owner.ended(), follow(&owner, after, hand_over)).await?.map(Reply::Changes)
+            send_changes(disk, after, hand_over).await
         }
     }
+}
+
+async fn send_changes(disk: &Rc<Disk>, after: Option<Step>, hand_over: bool) -> Option<Reply> {
+    let owner = disk.claim().filter(|owner| owner.may_close())?;
+    // The destination would not serve without the superblock, so the guest must not go there.
+    let trial = owner.is_superblock_refused(SUPERBLOCK_TRIAL_TIMEOUT);
+    if after.is_none() && !hand_over && unless(owner.ended(), trial).await? {
+        return Some(Reply::Full);
+    }
+    unless(owner.ended(), follow(&owner, after, hand_over)).await?.map(Reply::Changes)
 }
 
 async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Option<Changes> {

@@ -33,28 +33,55 @@ pub(super) enum Finding {
     Unknown,
 }
 
+/// What a disk knows of its guest's departure.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Presence {
+    Staying,
+    /// It has stopped this disk's device for a migration, which NBD never shows.
+    Stopped,
+    /// It has stopped every disk's.
+    Left,
+}
+
 /// The facts of all of a host's disks.
 #[derive(Default)]
 pub struct Witnesses {
-    /// Each disk's QEMU, unless the disk has seen its guest leave.
-    staying: BTreeMap<DiskId, QemuId>,
+    /// Each disk's guest. One that has left is remembered after its QEMU has exited.
+    guests: BTreeMap<DiskId, (QemuId, Presence)>,
     /// By the run's ticket. A disk keeps only those of the last run that it has heard of.
     facts: BTreeSet<(u64, Fact, DiskId)>,
 }
 
 impl Witnesses {
-    pub fn note_staying(&mut self, disk: DiskId, qemu: Option<QemuId>) {
-        match qemu {
-            Some(qemu) => self.staying.insert(disk, qemu),
-            None => self.staying.remove(&disk),
+    /// `disk` has this guest now, which may have stopped its device for a migration.
+    pub fn note_guest(&mut self, disk: DiskId, guest: Option<QemuId>, has_stopped: bool) {
+        let Some(guest) = guest else {
+            if self.guests.get(&disk).is_some_and(|it| it.1 != Presence::Left) {
+                self.guests.remove(&disk);
+            }
+            return;
         };
+        let own = if has_stopped { Presence::Stopped } else { Presence::Staying };
+        self.guests.insert(disk, (guest, own));
+        let stays = self.guests.values().any(|it| *it == (guest, Presence::Staying));
+        for it in self.guests.values_mut().filter(|it| it.0 == guest && it.1 != Presence::Staying) {
+            it.1 = if stays { Presence::Stopped } else { Presence::Left };
+        }
     }
 
-    /// `run` asks for `disk`. `left` is the QEMU whose guest that disk has seen leave, which one over NBD never does.
-    pub(super) fn judge(&mut self, disk: DiskId, run: Ticket, left: Option<QemuId>) -> Finding {
+    /// This host no longer offers `disk`.
+    pub fn forget_guest(&mut self, disk: DiskId) {
+        self.guests.remove(&disk);
+    }
+
+    /// `run` asks for `disk`, whose device may have stopped during this migration. A stop after the first
+    /// request is for some later migration, and says nothing of `run`.
+    pub(super) fn judge(&mut self, disk: DiskId, run: Ticket, has_stopped: bool) -> Finding {
+        let has_left = has_stopped
+            && !self.facts.contains(&(run.0, Fact::Asked, disk))
+            && self.guests.get(&disk).is_some_and(|it| it.1 == Presence::Left);
         self.note(disk, run, Fact::Asked);
-        let is_stopped = self.has(run, Fact::Stopped)
-            || left.is_some_and(|qemu| self.staying.values().all(|it| *it != qemu));
+        let is_stopped = has_left || self.has(run, Fact::Stopped);
         if self.has(run, Fact::Resumed) {
             Finding::Stale
         } else if self.has_handed_over(run) || is_stopped && !self.is_outdated(run) {
@@ -108,7 +135,7 @@ impl Witnesses {
     }
 
     /// Whether any disk has had a write that `run` knows nothing of.
-    pub(super) fn is_outdated(&self, run: Ticket) -> bool {
+    fn is_outdated(&self, run: Ticket) -> bool {
         self.has(run, Fact::Written)
     }
 

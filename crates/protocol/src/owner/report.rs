@@ -155,8 +155,9 @@ impl Owner {
             (!self.is_index_loaded()).then(|| "reads and destage wait for the index to load".into())
         });
         let detail = detail.or_else(|| {
-            let why = "its guest has arrived at another host, but libvirt has not said that it has left this one; if it \
-                       is at both ends, stop one of them, and then run `disk migrate` with `--finish` or `--abort`";
+            let why = "its guest has arrived at another host, but libvirt has not said that it has left this one, nor has \
+                       the guest shown it; stop the end that must not go on, and then run `disk migrate` with \
+                       `--finish` or `--abort`";
             let switch_over = &self.disk.switch_over;
             (switch_over.is_in_doubt(&self.disk) || switch_over.holds_writes(&self.disk)).then(|| why.into())
         });

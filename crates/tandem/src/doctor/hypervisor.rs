@@ -1,11 +1,14 @@
 //! QEMU, libvirt, and the guests that libvirt knows. A host with neither can still be a mirror.
 
+use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 
 use tandem_admin::problems::count;
 
 use super::{Finding, Subject, failed, is_denied, ok, output_of, warning};
 use crate::libvirt::domain::{Domain, Form};
+use crate::libvirt::log_dir;
 
 type Version = (u32, u32);
 
@@ -74,6 +77,7 @@ pub fn libvirt(Subject { section, .. }: &Subject) -> Vec<Finding> {
         let found = format!("{HOOK} is missing or not executable, so disks do not follow guests");
         findings.push(warning(found, "reinstall the package, and restart libvirtd"));
     }
+    findings.extend(unreadable_logs(&log_dir()));
     let dir = &section.socket_dir;
     match virsh(&["capabilities"]) {
         Some(Ok(xml)) => {
@@ -90,6 +94,19 @@ pub fn libvirt(Subject { section, .. }: &Subject) -> Vec<Finding> {
         None => {}
     }
     findings
+}
+
+/// Only a guest's log says why libvirt has ended it. The hook runs as root, so a refusal of this user shows nothing.
+fn unreadable_logs(dir: &Path) -> Option<Finding> {
+    let error =
+        std::fs::read_dir(dir).err().filter(|it| it.kind() != ErrorKind::PermissionDenied)?;
+    Some(warning(
+        format!(
+            "the hook cannot read libvirt's logs in {} ({error}), so a migrated guest may wait for `tandem disk migrate --finish`",
+            dir.display()
+        ),
+        "start libvirtd, or set TANDEM_LIBVIRT_LOGS in /etc/default/tandem to the folder that has its guests' logs",
+    ))
 }
 
 /// The account that libvirt runs QEMU under. Its capabilities give that as `+UID:+GID`.
@@ -151,6 +168,13 @@ pub fn guests(Subject { section, .. }: &Subject) -> Vec<Finding> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_folder_of_logs_that_is_missing_is_reported() {
+        let dir = tempfile::tempdir().unwrap();
+        assert!(unreadable_logs(dir.path()).is_none());
+        assert!(unreadable_logs(&dir.path().join("qemu")).is_some());
+    }
 
     #[test]
     fn versions_are_found_among_other_words_and_compared_as_numbers() {

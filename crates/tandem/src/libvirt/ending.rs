@@ -1,9 +1,12 @@
 //! Why a guest's last run has ended. libvirt writes that in its log, and does not tell a hook.
 
 use std::fs;
-use std::path::Path;
+use std::path::PathBuf;
 
-const LOGS: &str = "/var/log/libvirt/qemu";
+/// Where libvirt keeps a log of each guest.
+pub fn log_dir() -> PathBuf {
+    std::env::var_os("TANDEM_LIBVIRT_LOGS").unwrap_or_else(|| "/var/log/libvirt/qemu".into()).into()
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
@@ -19,7 +22,7 @@ pub enum Ending {
 
 impl Ending {
     pub fn of(guest: &str) -> Self {
-        let log = fs::read(Path::new(LOGS).join(format!("{guest}.log"))).unwrap_or_default();
+        let log = fs::read(log_dir().join(format!("{guest}.log"))).unwrap_or_default();
         Self::in_log(&String::from_utf8_lossy(&log))
     }
 

@@ -28,12 +28,14 @@ use anyhow::Context;
 use tandem_admin::Config;
 use tandem_admin::guest_run::GuestRun;
 use tandem_admin::operations::Purpose;
+use tandem_frontend::departure;
 use tandem_log::HostId;
 
 use self::autostart::PendingRestore;
 use self::disks::{Guest, Moment};
 use self::domain::{Domain, Form};
 use self::ending::Ending;
+pub use self::ending::log_dir;
 use self::note::Note;
 use crate::global::Global;
 use crate::host::machine_name;
@@ -75,6 +77,14 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let (guest, socket_dir) = (args.guest.as_str(), &config.host(host)?.socket_dir);
     let disks: BTreeSet<_> = domain.disks_in(socket_dir).map(|(name, _)| name).collect();
     let printed = domain.printed_in(socket_dir);
+    // First, since all else needs etcd.
+    if args.operation == "release" {
+        let addresses = &printed | &domain.volumes_in(socket_dir);
+        let is_its_own = |name: &str, tag: &str| {
+            disks.contains(name) || addresses.iter().any(|it| it.contains(&format!("-{tag}.")))
+        };
+        departure::note_end(socket_dir, guest, Ending::of(guest) == Ending::Migrated, is_its_own);
+    }
     let volumes = nova::follow(global, host, socket_dir, &domain, &args.operation);
     if disks.is_empty() && printed.is_empty() {
         return volumes.and(follow_without_disks());

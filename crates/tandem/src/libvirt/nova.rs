@@ -93,7 +93,9 @@ pub fn follow(
                     decide(Resumption::Restorable(ticket)).await?;
                 }
             }
-            (Moment::Gone(Ending::Migrated), _) => operator.report_departure(&disk, here).await,
+            (Moment::Gone(Ending::Migrated), _) => {
+                operator.report_departure_or_finish(&disk, here).await?
+            }
             _ => {}
         }
         Ok(Ok(()))

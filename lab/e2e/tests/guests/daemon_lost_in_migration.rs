@@ -61,7 +61,7 @@ fn pages_read_before_the_sources_daemon_dies_for_good_reach_the_destination() ->
     Site::run(FrontEnd::VhostUser, |site| {
         let (source, destination) = read_into_pages_already_sent(site)?;
         site.cluster.kill("h1")?;
-        finish(source, &destination)
+        finish_without_source(site, source, &destination)
     })
 }
 
@@ -99,7 +99,7 @@ fn a_guest_migrates_away_from_a_dead_daemon() -> Result<()> {
             let destination = site.prepare_destination(to)?;
             site.cluster.kill(from)?;
             source.begin_migration(&destination, FULL_SPEED)?;
-            finish(source, &destination)?;
+            finish_without_source(site, source, &destination)?;
             site.cluster.start(from)?;
             source = destination;
         }
@@ -133,9 +133,20 @@ fn read_into_pages_already_sent(site: &Site) -> Result<(Vm, Vm)> {
     Ok((source, destination))
 }
 
-fn finish(mut source: Vm, destination: &Vm) -> Result<()> {
+fn finish(source: Vm, destination: &Vm) -> Result<()> {
+    complete(source)?;
+    destination.expect_work()
+}
+
+/// A dead daemon cannot say that its guest has left.
+fn finish_without_source(site: &Site, source: Vm, destination: &Vm) -> Result<()> {
+    complete(source)?;
+    site.cluster.finish_migration(DISK)?;
+    destination.expect_work()
+}
+
+fn complete(mut source: Vm) -> Result<()> {
     source.set_migration_limits(FULL_SPEED, LONG_PAUSE)?;
     source.wait_for_migration("completed")?;
-    source.kill()?;
-    destination.expect_work()
+    source.kill().map(drop)
 }

@@ -273,7 +273,8 @@ fn a_guest_whose_disk_was_handed_to_another_host_does_not_migrate() -> Result<()
     let cluster = cluster_with_shared_disk()?;
     let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
-    let move_disk = |to| cluster.migrate(DISK, to).and_then(|_| cluster.finish_migration(DISK));
+    let finish = ["disk", "migrate", DISK, "--finish", "--force"];
+    let move_disk = |to| cluster.migrate(DISK, to).and_then(|_| cluster.run(&finish));
     let expect_refusal = |from: &Libvirtd, to| {
         move_disk("h3")?;
         let refusal = from.migrate_to(to).err().context("the old guest was let in")?.to_string();

@@ -108,6 +108,10 @@ fn migrate(site: &Site, vm: &mut Vm, plan: &Plan) -> Result<Duration> {
     })?;
 
     let has_moved = matches!(plan.ending, Ending::Completes);
+    if has_moved {
+        // The source's daemon may have missed the switch-over, and NBD never shows it.
+        cluster.run(&["disk", "migrate", DISK, "--finish", "--force"])?;
+    }
     if has_moved { &destination } else { &*vm }.expect_work()?;
     let waits = [&vm.long_waits()[earlier_waits..], &destination.long_waits()].concat();
     println!("{plan:?}: {from} restarted in {outage:.2?}, and requests waited {waits:?}");

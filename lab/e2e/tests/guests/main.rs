@@ -68,6 +68,7 @@ over_each_front_end! {
     a_guest_can_be_started_again_as_soon_as_it_is_killed,
     a_qemu_that_closes_the_disk_gives_up_its_place,
     a_shared_disk_does_not_migrate_from_under_a_second_guest,
+    a_forced_out_guest_that_is_migrated_by_hand_does_not_take_its_successors_disk,
     no_guest_migrates_unchecked_while_one_that_was_forced_out_may_run,
     saved_memory_is_restored_by_hand_only_if_the_operator_has_vouched_since_the_last_write,
     after_a_force_an_incoming_qemu_is_let_in_by_an_attach_that_says_resume,
@@ -243,7 +244,7 @@ impl Site {
         self.machine("churn").await_migration(&self.cluster.migrate(DISK, host)?)
     }
 
-    /// Nobody runs `--finish`: the guest's own arrival must move the disk, and nothing before it.
+    /// Over vhost-user nobody runs `--finish`: the guest's own arrival must move the disk, and nothing before it.
     fn move_guest(&self, mut source: Vm, host: &str) -> Result<Vm> {
         let destination = self.prepare_destination(host)?;
         source.expect_work()?;
@@ -252,10 +253,21 @@ impl Site {
 
         source.begin_migration(&destination, FULL_SPEED)?;
         source.wait_for_migration("completed")?;
-        source.kill()?;
+        self.quit_source(source)?;
         destination.expect_work()?;
         assert_eq!(self.owner()?, host);
         Ok(destination)
+    }
+
+    /// NBD does not show the source that its guest has left, so the operator must say so.
+    fn quit_source(&self, source: Vm) -> Result<()> {
+        if !matches!(self.front_end, FrontEnd::Nbd) {
+            return source.kill().map(drop);
+        }
+        let refusal = self.cluster.refusal(&["disk", "migrate", DISK, "--finish"])?;
+        assert!(refusal.contains("has not seen it leave"), "{refusal}");
+        source.kill()?;
+        self.cluster.finish_migration(DISK)
     }
 
     fn crash_under(&self, vm: &Vm, host: &str) -> Result<()> {

@@ -191,6 +191,10 @@ impl<'a> Guest<'a> {
                     }
                 }
                 std::mem::replace(&mut self.vm, destination).kill()?;
+                // The source's daemon may have missed the switch-over, and NBD never shows it.
+                wait_for("the migration to be finished", || {
+                    self.fleet.cluster.finish_migration(&self.disk)
+                })?;
                 return Ok(attempt);
             };
             println!("{} tries again after: {reason}", self.disk);

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
-use tandem_cluster::harness::{Attachment, TIMEOUT};
+use tandem_cluster::harness::{Attachment, TIMEOUT, wait_for};
 use tandem_guest::Client;
 
 use crate::{DISK, FULL_SPEED, Site};
@@ -82,7 +82,7 @@ pub fn no_guest_migrates_unchecked_while_one_that_was_forced_out_may_run(
     let arrived = machine.await_migration(&at_h3)?;
     heir.begin_migration(&arrived, FULL_SPEED)?;
     heir.wait_for_migration("completed")?;
-    heir.kill()?;
+    site.quit_source(heir)?;
     arrived.expect_work()?;
 
     // The old guest has not reconnected, and its host knows of it all the same.
@@ -97,6 +97,35 @@ pub fn no_guest_migrates_unchecked_while_one_that_was_forced_out_may_run(
     }
     old.kill()?;
     site.move_guest(arrived, "h2").map(drop)
+}
+
+/// The operator names the successor's address, and then sends the old guest.
+pub fn a_forced_out_guest_that_is_migrated_by_hand_does_not_take_its_successors_disk(
+    site: &Site,
+) -> Result<()> {
+    let (cluster, machine) = (&site.cluster, site.machine("churn"));
+    let mut old = site.boot_churning()?;
+    cluster.wait_for_disk(DISK, "two copies", |disk| disk.underprotected_bytes == Some(0))?;
+    old.pause()?;
+    cluster.kill("h1")?;
+    let at_h2 = cluster.force_attach(DISK, "h2")?;
+    Client::connect(&at_h2.nbd, TIMEOUT)?.write(0, &vec![0; (CHURNED_MIB << 20) as usize])?;
+    let mut heir = machine.boot(&at_h2)?;
+    heir.expect_work()?;
+    heir.pause()?;
+
+    let mut moved = machine.await_migration(&migrate_from(site, &at_h2, "h3")?)?;
+    old.begin_migration(&moved, FULL_SPEED)?;
+    old.wait_for_migration("completed")?;
+    wait_for("the old guest to go on", || moved.resume())?;
+    site.wait_for_note("its guest has arrived at another host")?;
+    let refusal = cluster.refusal(&["disk", "migrate", DISK, "--finish"])?;
+    assert!(refusal.contains("h2 still has a guest"), "{refusal}");
+
+    heir.resume()?;
+    moved.expect_io_error()?;
+    assert_eq!(site.owner()?, "h2");
+    heir.expect_work()
 }
 
 pub fn after_a_force_an_incoming_qemu_is_let_in_by_an_attach_that_says_resume(

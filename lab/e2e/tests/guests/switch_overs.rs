@@ -1,4 +1,4 @@
-//! An NBD guest writes at its destination although libvirt keeps its source's QEMU, and runs no hook there.
+//! An NBD guest's disk moves when its source's libvirt or hook says that it has left, and not otherwise.
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -7,6 +7,7 @@ use tandem_guest::Client;
 
 use crate::image::Image;
 use crate::libvirt::*;
+use crate::printed::leave_at_both_ends;
 use crate::qmp::Qmp;
 
 #[test]
@@ -45,6 +46,57 @@ fn a_disk_follows_its_guest_during_post_copy() -> Result<()> {
         written.and(moving.join().expect("it does not panic"))
     })?;
     h2.expect_work()
+}
+
+/// The guest is paused, so the source's libvirt is never asked, and only the hook's file can tell the daemon.
+#[test]
+fn a_guest_gets_its_disk_although_the_sources_hook_could_not_reach_etcd() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let domain = write_domain(&Image::build(cluster.dir())?, NBD_EXAMPLE)?;
+    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+    h1.virsh(&format!("create {domain}"))?;
+    h1.expect_work()?;
+    h1.virsh("suspend example")?;
+    h1.virsh("migrate-setspeed example 1")?;
+    let cut_etcd = || {
+        wait_for("memory to be sent", || {
+            ensure!(h1.virsh("domjobinfo example")?.contains("Data processed"));
+            Ok(())
+        })?;
+        cluster.kill("etcd")
+    };
+    std::thread::scope(|scope| {
+        let moving = scope.spawn(|| h1.migrate_to(&h2));
+        let cut = cut_etcd();
+        h1.virsh("migrate-setspeed example 4096")?;
+        cut.and(moving.join().expect("it does not panic"))
+    })?;
+    cluster.kill("h1")?;
+    cluster.start("etcd")?;
+    cluster.start("h1")?;
+    h2.virsh("resume example")?;
+    h2.expect_work()
+}
+
+#[test]
+fn a_copy_gets_the_disk_neither_from_its_sources_death_nor_from_a_fail_over() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+    let copy = leave_at_both_ends(&cluster, [&h1, &h2], NBD_EXAMPLE)?;
+    h2.virsh("resume example")?;
+    wait_for("the copy to ask for the disk", || {
+        ensure!(cluster.run(&["disk", "show", DISK])?.contains("has arrived at another host"));
+        Ok(())
+    })?;
+    cluster.kill("h1")?;
+    cluster.wait_for_disk(DISK, "a caretaker", |it| {
+        it.owner.as_deref().is_some_and(|it| it != "h1")
+    })?;
+    cluster.run(&["host", "failover", "h1"])?;
+    let new = cluster.attach(DISK, "h2")?;
+    ensure!(new.nbd != copy.nbd, "the copy's address serves the disk");
+    ensure!(Client::connect(&new.nbd, TIMEOUT)?.read(0, 16 << 20)? == vec![0; 16 << 20]);
+    Ok(())
 }
 
 fn expect_state(host: &Libvirtd, expected: &str) -> Result<()> {

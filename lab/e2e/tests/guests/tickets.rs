@@ -29,7 +29,7 @@ impl Scene {
     /// Hands the disk over as the end of a migration does, but leaves the guest where it is.
     fn move_disk(&self, to: &str) -> Result<Attachment> {
         let address = self.cluster.migrate(DISK, to)?;
-        self.cluster.finish_migration(DISK).map(|()| address)
+        self.cluster.run(&["disk", "migrate", DISK, "--finish", "--force"]).map(|_| address)
     }
 }
 
@@ -425,6 +425,9 @@ fn a_guest_that_is_saved_before_its_disk_has_followed_it_can_be_restored() -> Re
     h1.migrate_to(h2)?;
     assert_eq!(cluster.show(DISK)?.owner.as_deref(), Some("h1"));
     h2.virsh("save example /run/saved")?;
+    // A save is not the source's word.
+    assert_eq!(cluster.show(DISK)?.owner.as_deref(), Some("h1"));
+    cluster.finish_migration(DISK)?;
     h2.virsh("restore /run/saved")?;
     expect_settled_at(cluster, "h2")
 }

@@ -70,6 +70,8 @@ pub(crate) struct Guests {
     vms: Vec<Vm>,
     /// What libvirt says of any guest, and how long its answer takes.
     libvirt: Option<(GuestState, Duration)>,
+    /// The migration of which the hook has left word that the guest is gone.
+    hooks_word: Option<(DiskId, Generation)>,
     /// The VM behind each request that one made.
     askers: BTreeMap<GuestId, usize>,
     /// What has been answered since somebody last asked, once anybody has.
@@ -165,6 +167,17 @@ impl World {
         self.guests.libvirt = Some((state, delay));
     }
 
+    /// The hook leaves its word that the guest has left, for the disk's present migration.
+    pub fn leave_hooks_word(&mut self, disk: DiskId) {
+        self.guests.hooks_word = self.entry(disk).migration.map(|it| (disk, it.generation));
+    }
+
+    pub(super) fn ask_hook(&mut self, by: Process, disk: DiskId, intent: Generation) {
+        if self.guests.hooks_word == Some((disk, intent)) {
+            self.agenda.after(ms(1), Step::Deliver(by, Event::GuestMigrated { disk, intent }));
+        }
+    }
+
     pub(super) fn ask_libvirt(
         &mut self,
         by: Process,
@@ -196,6 +209,7 @@ impl World {
             generation: like.stamp,
             count,
             qemu,
+            guest: qemu.map(|it| it.id),
             has_guest_left,
             awaited_pid: None,
         };
@@ -205,8 +219,15 @@ impl World {
     /// Says which process, if any, has yet to repeat the writes that it had in flight at a restart.
     pub fn await_repeats(&mut self, like: Connection, awaited_pid: Option<i32>) {
         let (disk, generation) = (like.disk, like.stamp);
-        let clients =
-            Clients { disk, generation, count: 0, qemu: None, has_guest_left: false, awaited_pid };
+        let clients = Clients {
+            disk,
+            generation,
+            count: 0,
+            qemu: None,
+            guest: None,
+            has_guest_left: false,
+            awaited_pid,
+        };
         self.agenda.after(Duration::ZERO, Step::Deliver(like.process, Event::Clients(clients)));
     }
 

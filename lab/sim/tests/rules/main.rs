@@ -125,12 +125,18 @@ needed! {
         RestoreNeedsTicket, a_tool_writes_to_a_disk_that_never_had_a_ticket => OneOwner;
     a_guest_from_a_failed_switch_over_takes_the_disk:
         DoubtLateArrival, the_source_resumes_after_a_cut_at_the_switch_over => OneOwner;
-    a_stale_copy_takes_the_disk_that_its_source_has_unplugged:
-        ShutOutStaleCopy, the_source_writes_after_the_arrival_and_closes_the_disk => OneOwner;
+    a_stale_copy_takes_the_disk_on_an_answer_that_is_out_of_date:
+        ShutOutStaleCopy, the_source_writes_while_libvirts_answer_is_on_its_way => OneOwner;
     a_guests_disks_are_split_between_its_two_copies:
         DisksLeaveTogether, the_source_resumes_after_one_disk_has_left => OneOwner;
     a_stale_copy_that_never_asked_takes_the_disk_of_a_dead_source:
         WatchMigratingGuest, the_source_runs_on_and_dies_before_its_copy_asks => OneOwner;
+    a_stale_copy_takes_the_disk_of_a_dead_source:
+        OnlyOnSourcesWord, an_unwatched_source_runs_on_and_ends => OneOwner;
+    a_fail_over_gives_a_stale_copy_the_disk:
+        ForceIsNoWord, an_unwatched_source_is_failed_over_to_its_copy => OneOwner;
+    a_guest_that_comes_by_hand_takes_anothers_disk:
+        DoubtGuestByHand, another_guest_is_migrated_by_hand => OneOwner;
     a_write_with_one_copy_is_noticed: CommitWithCopies, random_run => Protection;
     an_uncommitted_write_is_seen_and_unseen: ShowOnlyCommitted, random_run => LatestRead;
     a_damaged_draft_passes_for_a_copy: DraftMatchesRecord, a_draft_is_damaged => Protection;

@@ -78,22 +78,23 @@ fn every_disk_follows_a_guest_that_libvirt_has_sent_away_while_its_qemu_stays() 
     (0..4).try_for_each(the_source_resumes_after_one_disk_has_left)
 }
 
+pub fn the_source_writes_while_libvirts_answer_is_on_its_way(seed: u64) -> Verdict {
+    let mut world = migrating(seed)?;
+    let written = DISKS[seed as usize / 2 % 2];
+    world.set_guest_state(GuestState::SentAway, secs(2));
+    let stale = begin_write(&mut world, AWAY, DISKS[0]);
+    world.run_for(secs(1))?;
+    if seed >= 4 {
+        // The write may then be a tool's.
+        world.count_clients(world.connect(HOME, written).expect("it is exported"), 2);
+    }
+    world.write(HOME, written, 0..8)?;
+    forbid(world.succeeds(stale, secs(60))?, "a stale copy has written")
+}
+
 #[test]
 fn a_write_to_either_disk_overrules_an_answer_of_libvirts_that_is_on_its_way() -> Verdict {
-    for seed in 0..8 {
-        let mut world = migrating(seed)?;
-        let written = DISKS[seed as usize / 2 % 2];
-        world.set_guest_state(GuestState::SentAway, secs(2));
-        let stale = begin_write(&mut world, AWAY, DISKS[0]);
-        world.run_for(secs(1))?;
-        if seed >= 4 {
-            // The write may then be a tool's.
-            world.count_clients(world.connect(HOME, written).expect("it is exported"), 2);
-        }
-        world.write(HOME, written, 0..8)?;
-        assert!(!world.succeeds(stale, secs(60))?);
-    }
-    Ok(())
+    (0..8).try_for_each(the_source_writes_while_libvirts_answer_is_on_its_way)
 }
 
 /// The resumed guest has written only before its stale copy did.
@@ -115,8 +116,10 @@ pub fn the_source_runs_on_and_dies_before_its_copy_asks(seed: u64) -> Verdict {
     world.write(HOME, DISKS[0], 0..8)?;
     world.run_for(secs(2))?;
     world.inject(Fault::Destroyed(HOME));
-    copies.into_iter().try_for_each(|copy| {
+    DISKS.into_iter().zip(copies).try_for_each(|(disk, copy)| {
         let stale = world.ask(copy, Ask::Write(0..8));
+        // Even an operator who is mistaken finds no migration to finish.
+        world.command(AWAY, Command::FinishMigration(disk));
         forbid(world.succeeds(stale, secs(120))?, "a stale copy has written")
     })
 }
@@ -240,4 +243,122 @@ fn a_guest_that_no_hook_has_checked_migrates_past_a_void_ticket_only_if_vouched_
     world.require(AWAY, start)?;
     world.set_guest_state(GuestState::SentAway, ms(50));
     world.write(AWAY, DISKS[0], 0..8).map(drop)
+}
+
+/// The guest has gone on at its source, whose libvirt is silent. Then its host dies, or it ends unreported.
+pub fn an_unwatched_source_runs_on_and_ends(seed: u64) -> Verdict {
+    let mut world = migrating(seed)?;
+    world.write(HOME, DISKS[0], 0..8)?;
+    match seed % 4 < 2 {
+        true => world.inject(Fault::Destroyed(HOME)),
+        false => exit(&mut world, HOME),
+    }
+    let stale = begin_write(&mut world, AWAY, DISKS[0]);
+    forbid(world.succeeds(stale, secs(120))?, "a stale copy has written")
+}
+
+/// The source dies, and the disk is failed over or forced to the destination.
+pub fn an_unwatched_source_is_failed_over_to_its_copy(seed: u64) -> Verdict {
+    let (mut world, disk) = (migrating(seed)?, DISKS[0]);
+    world.write(HOME, disk, 0..8)?;
+    world.inject(Fault::Destroyed(HOME));
+    let stale = begin_write(&mut world, AWAY, disk);
+    let take = match seed % 2 {
+        0 => Command::TakeFrom { disk, from: world.entry(disk).attachment.expect("it is").host },
+        _ => Command::Attach { disk, force: true, accept_loss: false },
+    };
+    world.require(AWAY, take)?;
+    forbid(world.succeeds(stale, secs(60))?, "a stale copy has written")?;
+    exit(&mut world, AWAY);
+    world.write(AWAY, disk, 0..8)
+}
+
+#[test]
+fn neither_the_end_of_its_source_nor_a_fail_over_gives_a_copy_the_disk() -> Verdict {
+    (0..4).try_for_each(an_unwatched_source_runs_on_and_ends)?;
+    (0..4).try_for_each(an_unwatched_source_is_failed_over_to_its_copy)
+}
+
+#[test]
+fn a_guest_that_has_taken_one_disk_along_gets_the_other_from_a_fail_over() -> Verdict {
+    let (mut world, disk) = (migrating(1)?, DISKS[1]);
+    world.set_guest_state(GuestState::SentAway, ms(50));
+    world.write(AWAY, DISKS[0], 0..8)?;
+    world.inject(Fault::Destroyed(HOME));
+    let write = begin_write(&mut world, AWAY, disk);
+    let from = world.entry(disk).attachment.expect("it is attached").host;
+    world.require(AWAY, Command::TakeFrom { disk, from })?;
+    assert!(world.succeeds(write, TIMEOUT)?);
+    Ok(())
+}
+
+#[test]
+fn the_hooks_word_outlasts_an_outage_of_etcd_and_a_restart_of_the_source() -> Verdict {
+    let mut world = migrating(1)?;
+    world.leave_hooks_word(DISKS[0]);
+    world.inject_for(Fault::RegistryCut(HOME), secs(30));
+    world.inject_for(Fault::Down(HOME), secs(5));
+    world.write(AWAY, DISKS[0], 0..8)
+}
+
+fn exit(world: &mut World, node: Node) {
+    for disk in DISKS {
+        world.report_qemu(world.connect(node, disk).expect("it is exported"), None);
+    }
+}
+
+/// Without libvirt, a QEMU waits for the guest at the destination.
+fn migrating_by_hand(seed: u64) -> Verdict<World> {
+    let mut world = prepared(seed)?;
+    for disk in DISKS {
+        let qemu = ConnectedQemu { id: QemuId(2), is_incoming: true };
+        world.report_qemu(world.connect(AWAY, disk).expect("it is exported"), Some(qemu));
+    }
+    world.run_for(secs(1)).map(|()| world)
+}
+
+pub fn another_guest_is_migrated_by_hand(seed: u64) -> Verdict {
+    let mut world = migrating_by_hand(seed)?;
+    let stale = begin_write(&mut world, AWAY, DISKS[0]);
+    forbid(world.succeeds(stale, secs(60))?, "another guest has taken the disk")?;
+    world.write(HOME, DISKS[0], 0..8)?;
+    world.run_for(secs(2))?;
+    assert_eq!(world.entry(DISKS[0]).migration, None);
+    Ok(())
+}
+
+#[test]
+fn a_guest_that_comes_by_hand_does_not_take_the_disk_of_one_that_stays() -> Verdict {
+    (0..2).try_for_each(another_guest_is_migrated_by_hand)
+}
+
+#[test]
+fn a_source_remembers_that_all_devices_stopped_after_their_qemu_has_exited() -> Verdict {
+    for (stopped, is_written, follows) in [(2, false, true), (1, false, false), (2, true, false)] {
+        let mut world = migrating_by_hand(1)?;
+        for disk in &DISKS[..stopped] {
+            let qemu = ConnectedQemu { id: QemuId(1), is_incoming: false };
+            world.report_departure(world.connect(HOME, *disk).expect("it is exported"), qemu);
+        }
+        world.run_for(ms(10))?;
+        exit(&mut world, HOME);
+        if is_written {
+            world.write(HOME, DISKS[0], 0..8)?;
+        }
+        world.run_for(ms(10))?;
+        let write = begin_write(&mut world, AWAY, DISKS[0]);
+        assert_eq!(world.succeeds(write, secs(60))?, follows);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_tool_takes_the_disk_under_an_intent_whose_guest_was_refused_and_is_gone() -> Verdict {
+    let mut world = migrating_by_hand(1)?;
+    let stale = begin_write(&mut world, AWAY, DISKS[0]);
+    assert!(!world.succeeds(stale, secs(5))?);
+    world.abandon_request(stale);
+    exit(&mut world, AWAY);
+    world.run_for(secs(1))?;
+    world.write(AWAY, DISKS[0], 0..8)
 }

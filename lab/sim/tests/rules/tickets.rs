@@ -110,11 +110,12 @@ fn after_a_silence_only_a_guest_that_has_left_its_source_gets_the_disk() -> Verd
         the_source_resumes_after_a_cut_at_the_switch_over(seed)?;
         let (mut world, write) = cut_at_the_switch_over(seed)?;
         set_qemu(&mut world, HOME, None)?;
-        let has_hook = seed < 4;
-        if has_hook {
-            world.require(AWAY, Command::FinishMigration(DISK))?;
+        assert!(!world.succeeds(write, secs(120))?);
+        match seed < 4 {
+            true => drop(world.require(AWAY, Command::FinishMigration(DISK))?),
+            false => world.leave_hooks_word(DISK),
         }
-        assert!(world.succeeds(write, if has_hook { secs(1) } else { TIMEOUT })?);
+        assert!(world.succeeds(write, secs(if seed < 4 { 1 } else { 3 }))?);
     }
     Ok(())
 }
@@ -170,7 +171,7 @@ fn a_source_hands_over_once_its_hook_has_said_that_the_guest_has_left() -> Verdi
 }
 
 /// No hook ends its ticket. Meanwhile etcd is away, or the source's daemon restarts, or neither.
-pub fn the_source_writes_after_the_arrival_and_closes_the_disk(seed: u64) -> Verdict {
+fn the_source_writes_after_the_arrival_and_closes_the_disk(seed: u64) -> Verdict {
     let (mut world, write) = guest_at_both_ends(seed)?;
     if seed % 3 == 1 {
         world.inject_for(Fault::RegistryCut(HOME), secs(40));
@@ -265,6 +266,7 @@ fn a_guest_whose_ticket_was_void_before_a_silence_does_not_pass_for_stopped() ->
     world.inject_for(Fault::Isolated(AWAY), secs(10));
     world.run_for(secs(15))?;
     set_qemu(&mut world, HOME, None)?;
+    world.leave_hooks_word(DISK);
     world.write(AWAY, DISK, 0..8)
 }
 
@@ -279,6 +281,8 @@ fn a_first_write_long_into_a_silence_does_not_take_the_disk_from_a_live_source()
     assert!(!world.succeeds(write, secs(30))?);
     world.write(HOME, DISK, 0..8)?;
     world.inject(Fault::Destroyed(HOME));
+    assert!(!world.succeeds(write, secs(120))?);
+    world.require(AWAY, Command::FinishMigration(DISK))?;
     assert!(world.succeeds(write, TIMEOUT)?);
     Ok(())
 }
