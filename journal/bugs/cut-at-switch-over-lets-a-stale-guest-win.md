@@ -131,11 +131,24 @@ The tests are `a_stale_copy_that_never_asked_takes_the_disk_of_a_dead_source` in
 
 The cost is a run of `virsh` each second for each migrating disk, or two if the guest has ever been paused. A cancelled migration of such a guest also ends the disk's, so a printed address must be prepared again.
 
+## The sixth fix: only the source's word counts
+
+Five fixes had each made the source quicker to object, and the copy still won whenever the source could not object in time. The disk moved when the source had lost its lease, 20 s after its QEMU had gone, or when the hook found no reason in libvirt's log.
+The destination sees the same in those cases as after a good switch-over, so no better timer exists. We had kept them so that a rightful guest would need no operator. But a guest whose host dies is restarted anyway, and its data needs nobody.
+
+So the disk now moves only if all of the guest's devices have stopped, if libvirt or its hook says that the guest was sent away, or at `migrate --finish`. Both timers are gone, and so is the destination's memory of having been refused. Three things had leaned on them:
+
+- **The hook read etcd before it told anybody,** and gave up after 15 s. It now renames a file first. A file with the guest's ticket would not do, since a guest of Nova's has none. One with the disk's address could count for a later migration. So the daemon writes the file, with the intent in it.
+- **A QEMU may exit before its copy asks.** The source now remembers that all of its devices had stopped, until somebody writes.
+- **A guest of Nova's that left a dead daemon** got its disk from that death. The hook now finishes its migration.
+
+The hook at the destination also used to finish a migration when the copy was saved there. It now leaves that to the source.
+
+`OnlyOnSourcesWord` names the rule. Its stories are in `lab/sim/tests/rules/switch_overs.rs`, and `lab/e2e/tests/guests/switch_overs.rs` has it with libvirt.
+
 ## What is left, and why
 
-The source needs about a second, libvirt's answer and etcd to end the migration. The copy still gets the disk if the source dies first, or if the resumed guest unplugs the disk or ends unreported before libvirt has answered.
-`lab/known-issues/unwatched_source_loses_to_its_copy.py` shows it with a silent libvirt. The destination then sees what it would see if the source's host or hook had died just after a good switch-over, which must need no operator.
-Holding the source's writes until libvirt has answered would not help: they look like those of a guest that is still being sent.
+If the source dies between the switch-over and its word, the guest waits for `migrate --finish`, or is restarted like that host's other guests.
 
 A rightful guest's first write waits for `migrate --finish` if the operator has destroyed a source's paused copy before then. libvirt no longer knows whether that copy had run.
 [`destroyed_source_holds_the_first_write`](../../lab/known-issues/destroyed_source_holds_the_first_write.py) shows that.

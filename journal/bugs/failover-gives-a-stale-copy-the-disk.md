@@ -22,7 +22,11 @@ The source now [asks libvirt](cut-at-switch-over-lets-a-stale-guest-win.md#the-f
 
 None.
 
+## The second fix: a force is not the source's word
+
+The migration stayed on record if the source's guest was paused, or its libvirt was silent, from the switch-over until the source's death. A fail-over then still gave that copy the disk.
+A fail-over or a force to the destination now makes a new attachment if a guest waits there (`ForceIsNoWord`). The exception is a guest that has taken another disk along under the same ticket, since its source has [given its word](cut-at-switch-over-lets-a-stale-guest-win.md#the-sixth-fix-only-the-sources-word-counts). A tool keeps its connections, as before.
+
 ## What is left
 
-The migration stays on record if the source's guest was paused, or its libvirt was silent, from the switch-over until the source's death. A fail-over still gives that copy the disk.
-The destination could give the disk a new attachment if it has been refused for 5 s. That was not tried.
+A rightful guest that was still waiting gets errors, and must be started again. `migrate --finish` before the fail-over spares it.

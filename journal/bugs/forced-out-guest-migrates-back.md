@@ -106,7 +106,13 @@ QEMU also closes that when a request finds it broken, and may connect again at a
 Refusing while a listed host is *silent* would close the rest, and was rejected. That is the state after every fail-over, and the only one that `--from` exists for. No guest of a dead host could be migrated,
 by hand or by OpenStack, until that host was repaired or retired.
 
+### The third fix: the source must have seen a guest leave
+
+While the old guest's daemon was silent, the operator could give the new guest's address to `--from`, and then send the old guest. No daemon sees where a guest comes from, but the disk's host does see that its own guest has not left.
+So a guest that is migrated by hand now needs [the source's word](cut-at-switch-over-lets-a-stale-guest-win.md#the-sixth-fix-only-the-sources-word-counts) too (`DoubtGuestByHand`). With that rule alone, a routine `--finish` lost the write again. It is therefore refused while the source has a guest that it has not seen leave.
+
+We first counted every unknown vhost-user program as a guest here, as admission does. That would have held up load generators, which have no guest to leave. Such a program now counts only if it negotiates the log of changed pages.
+
 ### What is left, and why
 
-While the old guest's daemon is silent, the operator can give the new guest's address to `--from`, and then send the old guest. Memory that an old guest saved to a file can be restored by hand once its QEMU has gone. In both the daemons see what they see for the rightful guest.
-`lab/known-issues/forced_out_guest_migrated_by_hand.py` shows the first.
+`--finish` is the operator's word. It is believed if the source is silent or has no guest, or with `--force`. Memory that an old guest saved to a file can be restored by hand once its QEMU has gone. In both the daemons see what they see for the rightful guest.

@@ -54,6 +54,7 @@ The systemd unit and the libvirt hook read these from `/etc/tandem/host.env`, an
 | `TANDEM_CONFIG` | `/etc/tandem/tandem.toml` | The config file. |
 | `TANDEM_FLASH_IN_MEMORY` | unset | If it is `1`, a trial whose config has `[array]` may keep flash on tmpfs or a RAM disk. A power cut then loses acknowledged writes. |
 | `TANDEM_HOST` | the machine's short name | Which `[hosts.NAME]` section is this machine's. |
+| `TANDEM_LIBVIRT_LOGS` | `/var/log/libvirt/qemu` | Where libvirt keeps each guest's log, from which the hook learns why a guest has ended. |
 | `TANDEM_LOG` | `info` | How much a daemon logs, as in `debug` or `info,tandem_protocol=debug`. |
 ";
 

@@ -47,9 +47,11 @@ impl Operator {
         self.finish_migration_in(&self.entry(name).await?).await
     }
 
-    /// Fails if the source has a guest that it has not seen leave. The one at the destination may then be another.
+    /// Fails if the source has a guest that it has not seen leave. The one at the destination may then be another,
+    /// unless the libvirt hook has checked it.
     pub(super) async fn refuse_while_guest_stays(&self, entry: &Entry) -> Result<()> {
-        let source = entry.migration.and(attached_to(entry)).filter(|_| !entry.spec.is_shared);
+        let by_hand = entry.migration.filter(|it| !entry.tickets.awaits_run_under(it.generation));
+        let source = by_hand.and(attached_to(entry)).filter(|_| !entry.spec.is_shared);
         let (Some(host), name) = (source, &entry.spec.name) else { return Ok(()) };
         let ask = async { self.client(host).await.ok()?.staying_guests_of(name).await.ok() };
         let guests = timeout(SOURCE_TIMEOUT, ask).await.ok().flatten().unwrap_or_default();
