@@ -76,7 +76,7 @@ QEMU waits for its writes before a switch-over. So a write that reaches the sour
 - Unless the QEMU is the only client, the write may be a tool's. It then only keeps the disk until the hook or the operator speaks.
 - The end of the source's ticket now uses up `--from`, so that a guest which is stopped there without writing counts as stopped.
 
-The tests are `a_stale_copy_takes_the_disk_that_its_source_has_unplugged`, `a_tools_write_at_the_source_does_not_end_a_migration` and `a_guest_that_was_vouched_for_and_is_stopped_at_its_source_keeps_the_disk` in the simulator.
+The tests are `a_stale_copy_takes_the_disk_on_an_answer_that_is_out_of_date`, `a_tools_write_at_the_source_does_not_end_a_migration` and `a_guest_that_was_vouched_for_and_is_stopped_at_its_source_keeps_the_disk` in the simulator.
 The cost is that `migrate --finish` can no longer choose the stale copy, which gets errors.
 
 ## A guest's disks were split

@@ -5,6 +5,7 @@ use rustix::process::Signal;
 use tandem_cluster::harness::{Attachment, TIMEOUT, wait_for};
 use tandem_guest::Client;
 
+use crate::vm::FrontEnd;
 use crate::{DISK, FULL_SPEED, Site};
 
 /// All that the guest writes to.
@@ -99,10 +100,13 @@ pub fn no_guest_migrates_unchecked_while_one_that_was_forced_out_may_run(
     site.move_guest(arrived, "h2").map(drop)
 }
 
-/// The operator names the successor's address, and then sends the old guest.
-pub fn a_forced_out_guest_that_is_migrated_by_hand_does_not_take_its_successors_disk(
-    site: &Site,
-) -> Result<()> {
+/// Over NBD, no guest migrates while its daemon is down.
+#[test]
+fn a_forced_out_guest_that_is_migrated_by_hand_does_not_take_its_successors_disk() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, the_old_guest_is_sent_under_its_successors_address)
+}
+
+fn the_old_guest_is_sent_under_its_successors_address(site: &Site) -> Result<()> {
     let (cluster, machine) = (&site.cluster, site.machine("churn"));
     let mut old = site.boot_churning()?;
     cluster.wait_for_disk(DISK, "two copies", |disk| disk.underprotected_bytes == Some(0))?;

@@ -7,6 +7,7 @@ use tandem_guest::Client;
 
 use crate::image::Image;
 use crate::libvirt::*;
+use crate::nova::with_metadata;
 use crate::printed::leave_at_both_ends;
 use crate::qmp::Qmp;
 
@@ -82,12 +83,10 @@ fn a_guest_gets_its_disk_although_the_sources_hook_could_not_reach_etcd() -> Res
 fn a_copy_gets_the_disk_neither_from_its_sources_death_nor_from_a_fail_over() -> Result<()> {
     let cluster = cluster_with_disk()?;
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
-    let copy = leave_at_both_ends(&cluster, [&h1, &h2], NBD_EXAMPLE)?;
+    let copy = leave_at_both_ends(&cluster, [&h1, &h2], &with_metadata(NBD_EXAMPLE))?;
     h2.virsh("resume example")?;
-    wait_for("the copy to ask for the disk", || {
-        ensure!(cluster.run(&["disk", "show", DISK])?.contains("has arrived at another host"));
-        Ok(())
-    })?;
+    let is_doubted = |detail: &String| detail.contains("has arrived at another host");
+    cluster.wait_for_disk(DISK, "the copy to ask", |it| it.detail.iter().any(is_doubted))?;
     cluster.kill("h1")?;
     cluster.wait_for_disk(DISK, "a caretaker", |it| {
         it.owner.as_deref().is_some_and(|it| it != "h1")
