@@ -163,8 +163,8 @@ impl ControlChannel {
                 reply.send(guests.frontends.is_in_use(disk, generation)).ok();
                 None
             }
-            ControlMessage::HasGuestLeft(disk, reply) => {
-                reply.send(guests.frontends.has_guest_left(disk)).ok();
+            ControlMessage::IsFreeToLeave(disk, reply) => {
+                reply.send(guests.frontends.is_free_to_leave(disk)).ok();
                 None
             }
             ControlMessage::GuestsOf(disk, generation, reply) => {

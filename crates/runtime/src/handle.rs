@@ -59,7 +59,7 @@ pub(crate) enum ControlMessage {
     AttachmentsWithQemu(DiskId, oneshot::Sender<Vec<Generation>>),
     IsInUse(DiskId, Generation, oneshot::Sender<bool>),
     GuestsOf(DiskId, Generation, oneshot::Sender<Vec<Option<Qemu>>>),
-    HasGuestLeft(DiskId, oneshot::Sender<bool>),
+    IsFreeToLeave(DiskId, oneshot::Sender<bool>),
     AdmitGuest(DiskId, Generation, Qemu, oneshot::Sender<Result<QemuId, NotAdmitted>>),
     FailedExports(oneshot::Sender<Vec<(Export, String)>>),
     StartTrace(TraceId),
@@ -200,9 +200,9 @@ impl Handle {
         self.ask_about(disk, |reply| ControlMessage::GuestsOf(disk, generation, reply)).await
     }
 
-    /// Whether the disk's guest has stopped its device for a migration.
-    pub async fn has_guest_left(&self, disk: DiskId) -> Result<bool, Stopped> {
-        self.ask_about(disk, |reply| ControlMessage::HasGuestLeft(disk, reply)).await
+    /// Whether the disk has no guest that can migrate, or only one that has been seen to leave.
+    pub async fn is_free_to_leave(&self, disk: DiskId) -> Result<bool, Stopped> {
+        self.ask_about(disk, |reply| ControlMessage::IsFreeToLeave(disk, reply)).await
     }
 
     /// Lets one running QEMU hot-plug a disk at its fixed address.

@@ -98,7 +98,7 @@ pub(super) struct Selection {
     path = "/v1/guests/{name}/names",
     params(
         ("name" = String, Path, description = "The disk."),
-        ("staying" = Option<bool>, Query, description = "Leave out a guest that has stopped its device for a migration."),
+        ("staying" = Option<bool>, Query, description = "Leave out a guest that cannot migrate, or has been seen to leave."),
     ),
     responses(
         (status = OK, description = "Each one's `-name`, which is empty if it is not known.", body = Vec<String>),
@@ -112,7 +112,7 @@ pub(super) async fn guests_of(
     Query(Selection { staying }): Query<Selection>,
 ) -> Answer<Json<Vec<String>>> {
     let entry = daemon.entry_of(&name).await?;
-    if staying && daemon.ask(daemon.handle.has_guest_left(entry.spec.id)).await? == Some(true) {
+    if staying && daemon.ask(daemon.handle.is_free_to_leave(entry.spec.id)).await? == Some(true) {
         return Ok(Json(Vec::new()));
     }
     let mut rights = entry.attachment.iter().chain(&entry.migration);

@@ -44,7 +44,7 @@ impl Frontends {
             let awaited_pid = self.awaited(disk, None).map(|it| it.pid).min();
             let describe = |it: Qemu| it.describe(self.directory.lock().log.boot_id());
             let qemu = self.sole_qemu(disk).map(describe);
-            let other = || self.other_guest(disk).map(describe);
+            let other = || self.any_guest(disk).map(describe);
             return Some(Clients {
                 disk,
                 generation: export.generation,
@@ -65,8 +65,8 @@ impl Frontends {
         qemus.max_by_key(|it| it.process.started)
     }
 
-    /// Stands for a guest of an unshared disk that can migrate, and whose QEMU is hidden or cannot be seen.
-    fn other_guest(&self, disk: DiskId) -> Option<Qemu> {
+    /// Any guest of an unshared disk that can migrate. If its QEMU is hidden, its client stands in for that.
+    fn any_guest(&self, disk: DiskId) -> Option<Qemu> {
         let mut hidden = self
             .present_clients(disk)
             .filter(|it| it.hidden_guest().is_some() && it.connection.can_migrate_guest());
@@ -77,9 +77,14 @@ impl Frontends {
     }
 
     /// Whether the guest of a disk's latest attachment has stopped its device for a migration.
-    pub fn has_guest_left(&self, disk: DiskId) -> bool {
+    fn has_guest_left(&self, disk: DiskId) -> bool {
+        self.present_clients(disk).any(|it| it.connection.has_guest_left())
+    }
+
+    /// Whether a disk is known to have no guest that can migrate, or only one that has been seen to leave.
+    pub fn is_free_to_leave(&self, disk: DiskId) -> bool {
         self.offers.contains_key(&disk)
-            && self.present_clients(disk).any(|it| it.connection.has_guest_left())
+            && (self.any_guest(disk).is_none() || self.has_guest_left(disk))
     }
 
     /// The attachments of a disk, ended or not, whose QEMU still runs on this host. One that gets only
