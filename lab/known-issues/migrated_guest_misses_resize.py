@@ -11,6 +11,7 @@ with Cluster(hosts=3, flash_size="64M") as c:
         a.booted(); assert a.disk_works(); a.qmp("stop"); c.run("disk", "resize", "d", "--size", "128M")
         with Guest(c, "b", vhost(c.run("disk", "migrate", "d", "--to", "h2")["vhost_user"]) + " -incoming defer") as b:
             uri = f"unix:{b.dir}/m"; b.qmp("migrate-incoming", uri=uri); a.qmp("migrate", uri=uri)
-            assert wait(60, lambda: b.qmp("query-status")["status"] == "paused"); b.qmp("cont"); assert b.disk_works()
+            assert wait(60, lambda: b.qmp("query-status")["status"] == "paused")
+            c.run("disk", "migrate", "d", "--finish", "--force"); b.qmp("cont"); assert b.disk_works()
             has_grown = wait(10, lambda: b.sh("blockdev --getsize64 /dev/vda") == str(128 * M))
 finish(not has_grown, "the guest has not been told of its disk's new size")
