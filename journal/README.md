@@ -71,6 +71,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [one-daemon-a-name.md](one-daemon-a-name.md): refusing a second daemon under a host's name, without slowing a restart.
 - [stuck-daemon.md](stuck-daemon.md): telling a stuck thread from a slow device or a pause, and starting without flash.
 - [keys.md](keys.md): revoking a host's key, why etcd's own permissions would not do, and how a retired host comes back.
+- [one-format.md](one-format.md): asking about old formats once, and the offline commit.
 - [upgrades.md](upgrades.md): two numbers for rolling upgrades, fixtures that find new messages by themselves, and leaving 0.2.
 - [iscsi-fencing.md](iscsi-fencing.md): making a fence that only rises out of SCSI reservations.
 - [iscsi-paths.md](iscsi-paths.md): several portals with one active path, and noticing a controller that has hung.
@@ -86,6 +87,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [openstack.md](openstack.md): the drivers for Cinder and Nova, how they cope with long drains, and what the scenario and tempest showed.
 - [whole-api.md](whole-api.md): every command in the admin API, from the command line's own definitions.
 - [registry-and-admin.md](registry-and-admin.md): how hosts use etcd, and how the operator's commands work.
+- [restored-etcd.md](restored-etcd.md): noticing a restore by the raft index, with no help from any host.
 - [recovery.md](recovery.md): noticing that etcd has lost data, and rebuilding it from the hosts and the array.
 - [recovery-doubts.md](recovery-doubts.md): one simulated procedure for `tandem recover`, doubts that outlast it, and eras that do not repeat.
 - [halting.md](halting.md): which evidence may halt the cluster: stray members, old and foreign flash, and other releases.

@@ -10,7 +10,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [add-misses-journal-after-small-resize.md](add-misses-journal-after-small-resize.md): `disk add` missed a forgotten disk that had last grown by a little.
 - [add-misses-journal-of-odd-size.md](add-misses-journal-of-odd-size.md): `disk add` missed a forgotten disk whose size was not round.
 - [add-recover-recovers-nothing.md](add-recover-recovers-nothing.md): `disk add --recover` recovered nothing, and did not say so.
-- [backup-outlives-its-checkpoint.md](backup-outlives-its-checkpoint.md): `--release` vouched for a backup whose checkpoint had gone. **It is still open for two runs that give one name.**
+- [backup-outlives-its-checkpoint.md](backup-outlives-its-checkpoint.md): `--release` vouched for a backup whose checkpoint had gone.
 - [bad-sector-hides-ledger-from-recovery.md](bad-sector-hides-ledger-from-recovery.md): One bad sector hid a ledger's last change from a recovery.
 - [broken-checkpoint-raises-no-alert.md](broken-checkpoint-raises-no-alert.md): A broken checkpoint raised no problem, metric or alert.
 - [config-is-misread.md](config-is-misread.md): The config misread times, sizes and fault domains.
@@ -35,7 +35,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [flash-overwrites-another-users-drive.md](flash-overwrites-another-users-drive.md): The daemon took a drive that held somebody's file system.
 - [forced-attach-spares-destination.md](forced-attach-spares-destination.md): A guest that was forced out took its disk back.
 - [forced-detach-keeps-acknowledging.md](forced-detach-keeps-acknowledging.md): A forced detach served its client until the drain had ended, and one that timed out was dropped.
-- [forced-out-guest-migrates-back.md](forced-out-guest-migrates-back.md): A guest that was forced out took its disk back by `virsh migrate`. **It is still open without libvirt, if the operator vouches wrongly.**
+- [forced-out-guest-migrates-back.md](forced-out-guest-migrates-back.md): A guest that was forced out took its disk back by `virsh migrate`.
 - [fifteen-seeds.md](fifteen-seeds.md): Fifteen fresh seeds fail, all but one with several drives. **It is open.**
 - [old-skip-map-hides-records.md](old-skip-map-hides-records.md): A drive that had gone back in time kept an old map, which hid later records. **It remains with `skip_map` on.**
 - [forecasts-are-far-off.md](forecasts-are-far-off.md): The forecasts of time to drain and time to full were far off.
@@ -488,6 +488,16 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [write-is-acknowledged-after-its-start-was-lost.md](write-is-acknowledged-after-its-start-was-lost.md): A write was acknowledged after its start was lost.
 - [write-outruns-a-failed-sync.md](write-outruns-a-failed-sync.md): One thread acknowledged a write just after another's sync had failed.
 - [write-through-is-lost-with-its-owner.md](write-through-is-lost-with-its-owner.md): A write-through was lost unnoticed together with its owner.
+
+## Worked on after bd92db90
+
+What the lists above call open may since have become [a limit](../../docs/promises.md#changes-that-tandem-cannot-see).
+
+- [hook-misspells-a-snapshots-ending.md](hook-misspells-a-snapshots-ending.md): The hook did not know libvirt's word for a revert.
+- [lost-disk-acknowledges-writes.md](lost-disk-acknowledges-writes.md): A disk that said `lost` acknowledged writes.
+- [refused-add-fails-a-guests-writes.md](refused-add-fails-a-guests-writes.md): A refused `disk add` failed the writes of the LUN's guest.
+- [torn-physical-sector-takes-a-neighbour.md](torn-physical-sector-takes-a-neighbour.md): A power cut could tear an acknowledged write that shared a physical sector.
+- [torn-snapshot-is-added.md](torn-snapshot-is-added.md): `disk add` took a snapshot that held a state which the guest never had.
 
 ## The scripts, run again
 
