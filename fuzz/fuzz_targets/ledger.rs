@@ -63,7 +63,12 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<Frame>, u8)| {
     }
     let me = Identity { host: "ha".parse().unwrap(), incarnation: Incarnation(1), flash: FLASH };
     let id = tandem_log::DriveId(FLASH.0);
-    let drive = tandem_protocol::DriveConfig { id, geometry: GEOMETRY, is_marked: true, physical_bytes: 512 };
+    let drive = tandem_protocol::DriveConfig {
+        id,
+        geometry: GEOMETRY,
+        is_marked: true,
+        physical_bytes: 512,
+    };
     let drive = tandem_protocol::DriveLedger::read(FLASH, drive, &region, bad_sectors.into());
     let ledger = HostLedger::from_drives(me, GEOMETRY, &[drive]);
     let _ = (ledger.bound_to(), ledger.last_cluster(), ledger.position());
