@@ -16,6 +16,11 @@ A daemon that finds an older format waits with its API up, and does not exit. A 
 
 The first patch also deleted the lowering of a drive's format, as serving only old releases. It is needed between formats 4 and 3 too: blank flash that founds a cluster while etcd is empty takes format 4, and must give that up when the real cluster returns. It was put back.
 
+## Attack
+
+A tester cut running hosts of 0.5.0 off from etcd. The offline commit went by leases alone, succeeded, and every daemon exited when etcd came back. It now also asks each host's admin API.
+A snapshot of etcd from between that commit and the first start had no raft index, so its restore went unnoticed. The commit now writes that key.
+
 ## Tests that changed
 
 | test | change |

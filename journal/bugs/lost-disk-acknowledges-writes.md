@@ -14,6 +14,11 @@ The flag can lag the report by a pause of that task, which is at most 2 s. A wri
 A task of its own, which woke at each change of the owner. That cost a wake-up for each change, and shifted the timing of every simulated run. Three tests then failed that have nothing to do with a loss.
 Two assert figures of known limits. In the third, `cold_reads_do_not_go_one_at_a_time…`, at least one of a hundred seeds took over 2 s. So the window for misses can still collapse under some timing. That was not traced.
 
+## Attack
+
+A tester stopped the held writer. A departed client's write keeps every later request waiting, so intact data could not be copied out. Such writes now fail if none of their parts is under way (`lab/e2e/tests/lost_disk.rs`).
+By reading, one that its client had left before the loss was found still holds reads until the loss is accepted.
+
 ## Test
 
 `a_disk_that_says_lost_acknowledges_writes` in `lab/sim/tests/rules/main.rs`.

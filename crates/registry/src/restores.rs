@@ -5,11 +5,13 @@
 
 use etcd_client::{Client, KeyValue, Txn, TxnOp};
 use tandem_protocol::{Era, FOURTH_FORMAT, Revision};
+use tokio::time::timeout;
 
 use crate::disks::unchanged;
 use crate::format::format_in;
 use crate::keys::{decode, encode, reads_of};
-use crate::{Registry, Result};
+use crate::link::TIMEOUT;
+use crate::{Error, Registry, Result};
 
 /// The index at which the key is raised from `recorded`. A restore is missed once its new log is as long as that key says.
 fn next_raise(recorded: u64) -> u64 {
@@ -26,6 +28,15 @@ impl Registry {
         // This read is linearizable, and must come first: a lagging member has caught up by its end.
         let recorded = index_in(member.get(self.keys().raft_index(), None).await?.kvs().first())?;
         Ok(recorded > 0 && member.status().await?.raft_index() < recorded)
+    }
+
+    /// Records the raft index if that is due, as a host does by itself every few seconds.
+    pub async fn record_raft_index_now(&self) -> Result<()> {
+        let era = self.cluster().await?.era()?;
+        let ask = |mut member: Client| async move { Ok((member.status().await?, member)) };
+        let (status, member) = self.call(ask).await?;
+        let record = self.record_raft_index(member, era, status.raft_index());
+        timeout(TIMEOUT, record).await.map_err(|_| Error::timed_out())?.map(drop)
     }
 
     /// Records that the log of a member which is open in `era` has `reached` an index, if that is due.

@@ -230,3 +230,20 @@ fn no_way_back_is_offered_when_etcd_has_forgotten_a_commit() -> Result<()> {
     ensure!(cluster.run(&["upgrade", "commit"])?.contains("can run any release"));
     Ok(())
 }
+
+#[test]
+#[ignore = "this is `make upgrades`"]
+fn no_offline_commit_is_made_under_hosts_that_have_only_lost_etcd() -> Result<()> {
+    let cluster = Cluster::builder(&*last_release()?).flash_size("32M").netns().up()?;
+    cluster.cut(&HOSTS, &["etcd"])?;
+    let config = tandem_admin::Config::load(&cluster.config_path())?;
+    let registry = config.registry(config.credentials(config.own_role())?);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    wait_until("the leases to lapse", || {
+        runtime.block_on(registry.fleet()).is_ok_and(|fleet| fleet.values().all(|it| !it.live))
+    })?;
+    let outcome = tandem(&cluster, &["upgrade", "commit", "--offline"]);
+    ensure!(outcome.is_err_and(|why| format!("{why:#}").contains("h1, h2, h3")));
+    ensure!(format(&cluster)? == FORMATS.oldest);
+    Ok(())
+}

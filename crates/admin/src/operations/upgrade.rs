@@ -9,6 +9,7 @@ use tandem_registry::{Disk, FormatSurvey};
 
 use super::Operator;
 use crate::Error;
+use crate::api::HostStatus;
 use crate::error::Result;
 
 /// How far an upgrade has come.
@@ -102,11 +103,18 @@ impl Operator {
         loop {
             let seen = self.with_retries(|| self.registry.survey_format()).await?;
             if seen.format >= FORMATS.newest {
+                // No host runs that would do this before the operator takes a snapshot.
+                self.with_retries(|| self.registry.record_raft_index_now()).await?;
                 return self.upgrade_status().await;
             }
-            let live = Vec::from_iter(seen.fleet.iter().filter(|(_, it)| it.live).map(|it| *it.0));
-            if !live.is_empty() {
-                return Err(Error::NotOffline(live));
+            // A host that is only cut off from etcd has no lease. A daemon of this release waits for the commit.
+            let answers = self.ask_all(seen.fleet.keys().copied(), std::future::ready(None)).await;
+            let is_older = |it: &HostStatus| it.version != Release::this().version;
+            let runs =
+                |host: &HostId| seen.fleet[host].live || answers[host].as_ref().is_ok_and(is_older);
+            let running = Vec::from_iter(seen.fleet.keys().copied().filter(runs));
+            if !running.is_empty() {
+                return Err(Error::NotOffline(running));
             }
             self.refuse_unfindable_journals().await?;
             self.with_retries(|| self.registry.raise_format(FORMATS.newest, &seen)).await?;

@@ -321,6 +321,17 @@ impl WritePath<'_> {
         !self.state.admission.is_empty()
     }
 
+    /// Fails the writes of departed clients that wait because the disk says `lost`. Reads would wait behind them.
+    pub fn fail_held_writes(&mut self, is_abandoned: impl Fn(GuestId) -> bool) {
+        if !self.owner.is_lost.get() {
+            return;
+        }
+        for (key, id) in self.state.admission.drop_queued(is_abandoned) {
+            self.state.staging.give_up(key);
+            self.node.act(Action::Answer { id, result: Err(GuestError::Moved) });
+        }
+    }
+
     /// Fails every unanswered write, because the disk has been detached. What has begun may still take effect.
     pub fn fail_writes(&mut self) {
         self.state.staging = Staging::default();
