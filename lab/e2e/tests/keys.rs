@@ -518,7 +518,6 @@ fn a_hosts_key_may_bring_a_disk_to_that_host_and_never_by_force() -> Result<()> 
         (&h2, "h2", "attach?force=true", 403),
         (&h1, "h1", "attach?accept_loss=true", 403),
         (&h1, "h1", "attach?accept_restore=true", 403),
-        (&h2, "h2", "take-from/h1", 403),
         (&h1, "h1", "detach", 403),
         (&h3, "h2", "prepare-migration", 403),
         (&h2, "h2", "prepare-migration", 200),

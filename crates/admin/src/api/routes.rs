@@ -115,7 +115,6 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(command))
         .routes(routes!(change))
         .routes(routes!(witness))
-        .routes(routes!(take_from))
         .routes(routes!(resumption::decide, resumption::has_old_qemu))
         .routes(routes!(drives::add))
         .routes(routes!(drives::remove))
@@ -538,33 +537,6 @@ async fn witness(
         Some(Ok(Outcome::Witness(witness))) => witness,
         _ => Witness::default(),
     }))
-}
-
-/// Attach a disk to this host, if it is still attached to a dead one
-///
-/// Unlike a forced `attach`, it never takes the disk from a third host. It can be repeated.
-#[utoipa::path(
-    post,
-    path = "/v1/disks/{name}/take-from/{host}",
-    params(
-        ("name" = String, Path, description = "The disk."),
-        ("host" = String, Path, description = "The dead host."),
-    ),
-    responses(
-        (status = OK, description = "The disk is served here.", body = Sockets),
-        (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
-        (status = NOT_FOUND, description = "There is no such disk.", body = Problem),
-        (status = CONFLICT, description = "It is attached to neither host, or its data is lost.", body = Problem),
-        (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
-    ),
-)]
-async fn take_from(
-    State(daemon): State<Arc<Daemon>>,
-    Path((name, from)): Path<(String, HostId)>,
-    headers: HeaderMap,
-) -> Answer<Response> {
-    let disk = daemon.disk_to_open(&name).await?;
-    daemon.carry_out(as_of(&headers, Command::TakeFrom { disk, from }), &name, disk).await
 }
 
 impl Daemon {
