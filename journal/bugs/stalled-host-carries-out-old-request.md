@@ -88,3 +88,13 @@ The tests are `a_removal_spares_the_next_drive_at_that_path` in `lab/e2e/tests/l
 If a caller leaves its first request open, or the network loses its close, the stalled host still carries that request out. The host receives the same bytes as from a caller that has sent the command just now, for the new disk, and that one must be obeyed.
 The same goes for an operation that was answered with 202 while etcd took over 1 s, and that nobody cancels. A blank drive has no id, so a `host drive add` that is on its way to the drive's host can land late too.
 Only the caller can tell the two requests apart. Making every request name its disk's id would do that, but would refuse every caller that follows the last release's manual. An optional id would help only a caller that is rewritten, and closing the first connection is less work for it.
+
+## Requests name a version
+
+That remedy has since been built, because an open connection cost a disk. Once the upgrade from 0.5.0 is committed, a request that changes something must send a version as `If-Match`.
+
+- A disk's version is a digest of its id and of the counts that commands move. etcd's revision would not do, since destage keeps changing it. The operation compares it at its own first read of the entry.
+- A host's version is the revision of its record. A flag would not do, since `evacuate` and `resume` bring it back to what it was. The record lists drives too, and a drive's host compares the version itself before it adds one.
+- Versions have routes of their own, and are not fields of the views. `disk show` asks hosts and fails for a missing disk, whereas a version needs only etcd and must exist for `disk create`.
+
+A missing disk always has the same version, so a late `disk create` or `disk add` still goes through if its repeat's disk has been removed again. `host failover`, `excuse` and `retire` compare the version only as they begin.

@@ -5,6 +5,7 @@ import http.client
 import json
 import uuid
 from typing import Any
+from urllib.parse import quote
 
 from cluster import Cluster, CommandError
 from locks_and_keys import config, context, split
@@ -19,12 +20,17 @@ class Api:
         self.host, self.port = split(config(c)["hosts"][host]["admin"])
 
     def ask(
-        self, method: str, path: str, body: object = None, timeout: float = 100
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        timeout: float = 100,
+        headers: dict[str, str] | None = None,
     ) -> tuple[int, Any]:
         """Returns the status, and the document or text."""
         link = http.client.HTTPSConnection(self.host, self.port, context=self.tls, timeout=timeout)
         with contextlib.closing(link):
-            link.request(method, path, None if body is None else json.dumps(body))
+            link.request(method, path, None if body is None else json.dumps(body), headers or {})
             answer = link.getresponse()
             text = answer.read().decode()
         try:
@@ -33,9 +39,16 @@ class Api:
             return answer.status, text
 
     def op(self, command: str, wait: str = "90s", **fields: Any) -> tuple[int, Any]:
-        return self.ask(
-            "PUT", f"/v1/operations/{uuid.uuid4()}?wait={wait}", {"command": command, **fields}
-        )
+        path, body = f"/v1/operations/{uuid.uuid4()}?wait={wait}", {"command": command, **fields}
+        return self.ask("PUT", path, body, headers=self.condition(command, fields.get("name")))
+
+    def condition(self, command: str, name: str | list[str] | None) -> dict[str, str]:
+        """The header that names the present version of what a command is about."""
+        if not name:
+            return {}
+        names = name if isinstance(name, str) else ",".join(name)
+        status, answer = self.ask("GET", f"/v1/versions/{command.split()[0]}s/{quote(names)}")
+        return {"If-Match": answer["etag"]} if status == 200 else {}
 
     def do(self, command: str, **fields: Any) -> Any:
         """Returns the operation's result, or raises."""

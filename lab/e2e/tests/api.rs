@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use rustls::{ClientConnection, StreamOwned};
 use serde_json::{Value, json};
 use tandem_admin::api::{CallError, Overrides, Verb};
+use tandem_admin::operations::Subject;
 use tandem_admin::{Config, Operator};
 use tandem_cluster::harness::{Cable, Ceph, Cluster, KillOnDrop, San, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
@@ -46,12 +47,38 @@ impl Api {
         Ok((status.parse()?, serde_json::from_str(body).context(output.clone())?))
     }
 
+    /// The header that names the present version of what `request` is about. It is read from etcd, since
+    /// some tests cut this host off.
+    fn condition(&self, request: &Value) -> Result<String> {
+        let names = request["name"].as_array().cloned().unwrap_or(vec![request["name"].clone()]);
+        let names = Vec::from_iter(names.iter().filter_map(|it| Some(it.as_str()?.to_owned())));
+        let subject = match names.first() {
+            Some(host) if request["command"].to_string().contains("host ") => {
+                Subject::Host(host.parse()?)
+            }
+            _ => Subject::Disks(names),
+        };
+        let operator = Operator::new(self.config.clone())?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let version = runtime.block_on(operator.within(TIMEOUT, operator.version_of(&subject)))?;
+        Ok(format!("If-Match: \"{version}\""))
+    }
+
+    fn send(&self, method: &str, path: &str, request: &Value) -> Result<(u16, Value)> {
+        self.call(method, path, &["-H", &self.condition(request)?, "-d", &request.to_string()])
+    }
+
     fn put(&self, id_and_query: &str, request: &Value) -> Result<(u16, Value)> {
-        self.call("PUT", &format!("/v1/operations/{id_and_query}"), &["-d", &request.to_string()])
+        self.send("PUT", &format!("/v1/operations/{id_and_query}"), request)
     }
 
     fn post(&self, request: Value) -> Result<(u16, Value)> {
-        self.call("POST", "/v1/operations?wait=1h", &["-d", &request.to_string()])
+        loop {
+            let answer = self.send("POST", "/v1/operations?wait=1h", &request)?;
+            if answer.1["error"]["code"] != "changed" {
+                return Ok(answer);
+            }
+        }
     }
 
     /// Returns the result of a command that succeeds.
@@ -68,7 +95,7 @@ impl Api {
         let tls = ClientConnection::new(keys.client_config(), Role::Host(host).server_name()?)?;
         let socket = TcpStream::connect(&self.config.host(host)?.admin)?;
         let mut connection = KeptConnection(BufReader::new(StreamOwned::new(tls, socket)));
-        connection.ask("GET", "none", "").map(|_| connection)
+        connection.ask("GET", "none", "Accept: */*", "").map(|_| connection)
     }
 
     fn etcdctl(&self, words: &[&str]) -> Result<String> {
@@ -99,16 +126,16 @@ impl Api {
 struct KeptConnection(BufReader<StreamOwned<ClientConnection, TcpStream>>);
 
 impl KeptConnection {
-    fn send(&mut self, method: &str, id: &str, body: &str) -> Result<()> {
-        let head = format!("{method} /v1/operations/{id} HTTP/1.1\r\nhost: any\r\n");
+    fn send(&mut self, method: &str, id: &str, header: &str, body: &str) -> Result<()> {
+        let head = format!("{method} /v1/operations/{id} HTTP/1.1\r\nhost: any\r\n{header}\r\n");
         let request = format!("{head}content-length: {}\r\n\r\n{body}", body.len());
         self.0.get_mut().write_all(request.as_bytes())?;
         Ok(self.0.get_mut().flush()?)
     }
 
     /// Returns the answer's status.
-    fn ask(&mut self, method: &str, id: &str, body: &str) -> Result<u16> {
-        self.send(method, id, body)?;
+    fn ask(&mut self, method: &str, id: &str, header: &str, body: &str) -> Result<u16> {
+        self.send(method, id, header, body)?;
         let lines = self.0.by_ref().lines().map_while(Result::ok);
         let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
         let length = head.iter().find_map(|it| it.strip_prefix("content-length: "));
@@ -263,6 +290,80 @@ fn a_late_repeat_of_a_forced_detach_leaves_the_next_guest_alone() -> Result<()> 
     assert_eq!((200, first.1), api.put("one", &detach)?);
     next.write(0, &[1; 512])?;
     assert_eq!(api.put("one", &json!({ "command": "disk drain", "name": "vm" }))?.0, 409);
+    Ok(())
+}
+
+#[test]
+fn a_late_copy_of_a_request_leaves_alone_what_its_caller_has_done_since() -> Result<()> {
+    let cluster = cluster()?;
+    let (late, other) =
+        (Api::new(&cluster, "h4", "control")?, Api::new(&cluster, "h2", "control")?);
+    cluster.create_disk("vm", "16M")?;
+    let send = |api: &Api, seen: &Value, request: &Value| {
+        let header = format!("If-Match: {}", seen["etag"].as_str().context("no version")?);
+        let options = ["-H", &header, "-d", &request.to_string()];
+        anyhow::Ok(api.call("POST", "/v1/operations?wait=1h", &options)?.1)
+    };
+    let remove = json!({ "command": "disk remove", "name": "vm", "discard": true });
+    let detach = json!({ "command": "disk detach", "name": "vm", "force": true });
+    let evacuate = json!({ "command": "host evacuate", "name": "h3" });
+    let (_, unnamed) = late.call("POST", "/v1/operations?wait=1h", &["-d", &remove.to_string()])?;
+    assert_eq!(unnamed["error"]["code"], "version-needed", "{unnamed}");
+    let attach = ["disk", "attach", "vm", "--host", "h1"];
+    let cases: [(&str, &Value, &[&str]); 3] = [
+        ("disks/vm", &remove, &["disk", "create", "vm", "--size", "16M"]),
+        ("hosts/h3", &evacuate, &["host", "resume", "h3"]),
+        ("disks/vm", &detach, &attach),
+    ];
+    for (subject, request, next) in cases {
+        let (_, seen) = late.call("GET", &format!("/v1/versions/{subject}"), &[])?;
+        assert_eq!(send(&other, &seen, request)?["state"], "done", "{request}");
+        if *request == remove {
+            std::fs::remove_file(cluster.array_path("vm")).ok();
+        }
+        cluster.run(next)?;
+        let answer = send(&late, &seen, request)?;
+        assert_eq!(answer["error"]["code"], "changed", "{answer}");
+    }
+    assert_eq!(late.run(json!({ "command": "disk show", "name": "vm" }))?["attached_to"], "h1");
+    Ok(())
+}
+
+#[test]
+fn an_operation_that_was_accepted_without_etcd_leaves_a_later_attachment_alone() -> Result<()> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(4).flash_size("64M").netns().up()?;
+    let api = Api::new(&cluster, "h4", "control")?;
+    cluster.create_disk("vm", "16M")?;
+    let detach = json!({ "command": "disk detach", "name": "vm", "force": true });
+    let mut ids = 0..;
+    // On a busy machine the cut can outlast the lease, which ends the operation too.
+    wait_for("an operation that outlives the cut", || {
+        let id = ids.next().context("no id")?;
+        cluster.cut(&["h4"], &["etcd"])?;
+        let (status, _) = api.put(&format!("{id}?wait=0"), &detach)?;
+        let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+        cluster.heal()?;
+        let (_, ended) = api.call("GET", &format!("/v1/operations/{id}?wait=1h"), &[])?;
+        assert_ne!(ended["state"], "done", "{ended}");
+        ensure!(status == 202 && ended["error"]["code"] == "changed", "{ended}");
+        Ok(guest.write(0, &[1; 512])?)
+    })
+}
+
+#[test]
+fn a_drives_host_refuses_a_late_addition_of_a_drive_that_was_removed_since() -> Result<()> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(2).flash_size("32M").up()?;
+    let (api, path) = (Api::new(&cluster, "h1", "admin")?, cluster.dir().join("new"));
+    let request =
+        |verb| json!({ "command": format!("host drive {verb}"), "name": "h1", "path": path });
+    let seen = api.condition(&request("add"))?;
+    api.run(request("add"))?;
+    api.run(request("remove"))?;
+    let step = json!({ "path": path, "erase": true }).to_string();
+    let (_, late) = api.call("POST", "/v1/drives", &["-H", &seen, "-d", &step])?;
+    assert_eq!(late["reason"], "changed", "{late}");
     Ok(())
 }
 
@@ -465,8 +566,9 @@ fn an_operation_whose_caller_left_before_its_first_read_is_begun_afresh_by_a_rep
     // On a busy machine the pause can outlast the lease, which ends an operation for good.
     wait_for("a repeat to succeed", || {
         let (id, mut connection) = (ids.next().context("no id")?, api.keep_connection()?);
+        let seen = api.condition(&discard)?;
         cluster.pause("etcd")?;
-        let sent = connection.send("PUT", &id, &discard.to_string());
+        let sent = connection.send("PUT", &id, &seen, &discard.to_string());
         let running = api.call("GET", "/v1/operations", &[]);
         drop(connection);
         cluster.resume("etcd")?;
@@ -489,7 +591,9 @@ fn a_connection_that_has_outlived_a_lease_is_told_to_ask_again() -> Result<()> {
         let lease = api.lease()?;
         api.etcdctl(&["lease", "revoke", &format!("{lease:x}")])?;
         wait_for("h1 to take commands again", || api.run(resume.clone()))?;
-        let mut put = || connection.ask("PUT", &format!("{lease}?wait=1h"), &resume.to_string());
+        let seen = api.condition(&resume)?;
+        let mut put =
+            || connection.ask("PUT", &format!("{lease}?wait=1h"), &seen, &resume.to_string());
         assert_eq!(put()?, 503);
         ensure!(put()? == 200);
         Ok(())

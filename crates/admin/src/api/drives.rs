@@ -161,6 +161,7 @@ pub struct DriveRemoval {
 ))]
 pub(super) async fn add(
     State(daemon): State<Arc<Daemon>>,
+    headers: HeaderMap,
     body: Bytes,
 ) -> Answer<Json<DriveStatus>> {
     let NewDrive { path, size: size_bytes, erase } = from_json(&body)?;
@@ -169,6 +170,7 @@ pub(super) async fn add(
     if daemon.report().await?.flash_failing {
         return Err(Error::NoWorkingDrive(daemon.host).into());
     }
+    daemon.require_own_version(&headers).await?;
     let added = daemon.flash.add(Path::new(&path), AddOptions { size_bytes, erase }).await;
     let id = added.map_err(|error| unusable(error.to_string()))?.to_string();
     let mut could_join = Instant::now();

@@ -25,6 +25,7 @@ mod routes;
 mod steps;
 mod takeovers;
 mod trace;
+mod versions;
 mod volume_path;
 
 use std::collections::BTreeMap;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use serde_json::value::{RawValue, to_raw_value};
 use tandem_registry::HostLease;
@@ -20,10 +20,11 @@ use super::errands::Errands;
 use super::input::{from_json, malformed};
 use super::operation_table::{Failure, Operation, OperationState, OperationTable, Shared};
 use super::routes::Answer;
-use super::{Daemon, Problem, ProblemCode};
+use super::{Daemon, Problem, ProblemCode, versions};
 use crate::Operator;
 use crate::commands::Kind;
 use crate::commands::json::{Request, schema};
+use crate::operations::Subject;
 use crate::units::parse_duration;
 
 const MAX_ID_BYTES: usize = 128;
@@ -31,8 +32,10 @@ const USUAL_WAIT: Duration = Duration::from_secs(10);
 /// How long even `wait=0` waits for an operation's first read, so that it is tied to its disk before its caller leaves.
 const FIRST_READ_WAIT: Duration = Duration::from_secs(1);
 
-/// Who has sent a request, under which lease of this host's, and over which connection.
-type Origin = (Extension<Role>, Extension<Option<HostLease>>, Extension<CallerSocket>);
+/// Who has sent a request, under which lease of this host's, over which connection, and with which headers.
+type Origin = (Extension<Role>, Extension<Option<HostLease>>, Extension<CallerSocket>, HeaderMap);
+/// What a request changes, and the version of it that the request names.
+type Condition = (Subject, Option<String>);
 type Report = (StatusCode, Json<Operation>);
 
 #[derive(serde::Deserialize, utoipa::IntoParams)]
@@ -68,7 +71,7 @@ impl utoipa::ToSchema for Command {}
     put,
     path = "/v1/operations/{id}",
     operation_id = "put_operation",
-    params(("id" = String, Path, description = "A new name for it, such as a UUID."), Wait),
+    params(("id" = String, Path, description = "A new name for it, such as a UUID."), Wait, ("If-Match" = Option<String>, Header, description = "What `/v1/versions` gave. A command that changes something needs it.")),
     request_body = Command,
     responses(
         (status = OK, description = "It is done.", body = Operation),
@@ -85,7 +88,7 @@ pub(super) async fn begin_as(
     State(daemon): State<Arc<Daemon>>,
     Extension(table): Extension<Arc<OperationTable>>,
     Extension(errands): Extension<Errands>,
-    (Extension(caller), Extension(lease), Extension(socket)): Origin,
+    (Extension(caller), Extension(lease), Extension(socket), headers): Origin,
     Path(id): Path<String>,
     Query(wait): Query<Wait>,
     body: Bytes,
@@ -115,6 +118,8 @@ pub(super) async fn begin_as(
         let why = "this host has been out of touch with etcd since it last answered on this connection: send the request again if it is still wanted";
         return Err(Problem::unavailable(why));
     }
+    let subject = lease.map(|_| versions::subject_of(&request.command, &fields)).transpose()?;
+    let condition = subject.map(|it| (it, versions::named_in(&headers)));
     let (operation, callers, is_new) = table.enter(&id, caller, &fields, socket.clone())?;
     let _waiting = callers.note_waiting(socket);
     if is_new {
@@ -123,7 +128,8 @@ pub(super) async fn begin_as(
         tracing::info!(id, command = %shown, "an operation begins");
         let ties = lease.map(|it| (it, callers.clone()));
         tokio::spawn(
-            supervise(errands, caller, ties, request, operation.clone()).in_current_span(),
+            supervise(errands, caller, ties, condition, request, operation.clone())
+                .in_current_span(),
         );
     }
     if lease.is_some() {
@@ -145,7 +151,7 @@ pub(super) async fn begin_as(
     post,
     path = "/v1/operations",
     operation_id = "post_operation",
-    params(Wait),
+    params(Wait, ("If-Match" = Option<String>, Header, description = "What `/v1/versions` gave. A command that changes something needs it.")),
     request_body = Command,
     responses(
         (status = OK, description = "It is done.", body = Operation),
@@ -248,6 +254,7 @@ async fn supervise(
     errands: Errands,
     caller: Role,
     ties: Option<(HostLease, Callers)>,
+    condition: Option<Condition>,
     request: Request,
     operation: Shared,
 ) {
@@ -256,7 +263,7 @@ async fn supervise(
         if let Some((lease, callers)) = ties {
             operator.stop_with(lease, callers);
         }
-        carry_out(operator, request, &followed).await
+        carry_out(operator, condition, request, &followed).await
     });
     let (result, error) = tokio::select! {
         outcome = work => outcome.unwrap_or_else(|Problem { code, reason, message }| {
@@ -270,11 +277,17 @@ async fn supervise(
 
 async fn carry_out(
     operator: &Operator,
+    condition: Option<Condition>,
     Request { timeout, command }: Request,
     operation: &Shared,
 ) -> (Option<Box<RawValue>>, Option<Failure>) {
     let (limit, mut progress) = (timeout.unwrap_or(command.time_limit()), operator.progress());
-    let mut work = std::pin::pin!(operator.within(limit, command.run(operator)));
+    let mut work = std::pin::pin!(operator.within(limit, async {
+        if let Some((subject, version)) = &condition {
+            operator.hold_to(subject, version.as_deref()).await?;
+        }
+        command.run(operator).await
+    }));
     let outcome = loop {
         tokio::select! {
             outcome = &mut work => break outcome,

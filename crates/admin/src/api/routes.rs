@@ -122,6 +122,8 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(guests::start))
         .routes(routes!(guests::guests_of))
         .routes(routes!(guests::user_of, guests::admit_guest))
+        .routes(routes!(super::versions::of_disks))
+        .routes(routes!(super::versions::of_host))
         .routes(routes!(operations::begin, operations::list))
         .routes(routes!(operations::begin_as, operations::follow, operations::cancel))
 }

@@ -38,7 +38,14 @@ impl Operator {
             let (old, revision) = found.ok_or(Error::NoSuchHost(host))?;
             match is_overtaken {
                 true if old.evacuating == evacuating => return Ok(old),
-                true => self.require_waiting_caller()?,
+                true => self.yield_to_rival(host)?,
+                false
+                    if self
+                        .seen_host_version()
+                        .is_some_and(|it| it != super::version_of_host(Some(revision))) =>
+                {
+                    self.yield_to_rival(host)?
+                }
                 false => is_overtaken = true,
             }
             let new = HostRecord { evacuating, ..old };

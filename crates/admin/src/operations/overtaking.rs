@@ -22,6 +22,13 @@ impl Operator {
         }
     }
 
+    /// For an operation that finds `subject` changed by another. It fails if its request named a version, since an
+    /// open connection does not show that the caller has not gone on to other commands.
+    pub(super) fn yield_to_rival(&self, subject: impl ToString) -> Result<()> {
+        self.require_waiting_caller()?;
+        if self.seen.borrow().is_stated { Err(Error::Changed(subject.to_string())) } else { Ok(()) }
+    }
+
     /// For an operation that has read what it is about, but no entry. It fails if its host has lost its lease or
     /// no caller waits. Otherwise it can go on without its callers from here.
     pub(super) async fn outlive_waiting_caller(&self) -> Result<()> {
@@ -31,10 +38,10 @@ impl Operator {
         Ok(())
     }
 
-    /// Like [`Self::require_waiting_caller`], if another command has changed this `part` of the entry since the operation first read it.
+    /// Like [`Self::yield_to_rival`], if another command has changed this `part` of the entry since the operation first read it.
     pub(super) fn keep_to<T: PartialEq>(&self, now: &Entry, part: fn(&Entry) -> T) -> Result<()> {
         let is_unchanged = self.meant.borrow().get(&now.spec.name).map(part) == Some(part(now));
-        if is_unchanged { Ok(()) } else { self.require_waiting_caller() }
+        if is_unchanged { Ok(()) } else { self.yield_to_rival(&now.spec.name) }
     }
 
     /// Keeps [`Self::keep_to`] from taking the operation's own `change` for another's.

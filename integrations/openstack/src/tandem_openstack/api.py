@@ -13,6 +13,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 LOG = logging.getLogger(__name__)
 
@@ -29,6 +30,8 @@ ARRAY_SECONDS = 15
 PAUSE_SECONDS = 0.5
 # How many of a host's 128 operations a back end's waits of one kind may take.
 WAITS_AT_ONCE = 8
+# These do no harm if they are carried out late, so they name no version.
+HARMLESS = ("disk show", "disk list", "disk drain", "host list")
 
 
 class TandemError(Exception):
@@ -73,17 +76,35 @@ class _Operation:
     id: uuid.UUID
     was_sent: bool = False
 
+    def _connection(self) -> http.client.HTTPSConnection:
+        return http.client.HTTPSConnection(self.address, context=self.tls, timeout=ANSWER_SECONDS)
+
+    def _condition(self, body: Json) -> dict[str, str]:
+        """The header that keeps a stalled host from applying `body` to a later state."""
+        if body["command"] in HARMLESS or "name" not in body:
+            return {}
+        kind, name = body["command"].split()[0], body["name"]
+        names = quote(name if isinstance(name, str) else ",".join(name), safe=",")
+        with contextlib.closing(self._connection()) as connection:
+            connection.request("GET", f"/v1/versions/{kind}s/{names}")
+            response = connection.getresponse()
+            answer = json.load(response)
+        if response.status == http.HTTPStatus.OK:
+            return {"If-Match": answer["etag"]}
+        if answer["code"] == "unavailable":
+            raise _Unavailable(answer["message"])
+        # 0.5.0 has no versions. Any other cause fails the command too, which then names it.
+        return {}
+
     def ask(self, method: str, body: Json | None = None) -> Json:
-        connection = http.client.HTTPSConnection(
-            self.address, context=self.tls, timeout=ANSWER_SECONDS
-        )
+        headers, connection = self._condition(body) if body else {}, self._connection()
         query = "" if method == "DELETE" else f"?wait={WAIT_SECONDS}s"
         with contextlib.closing(connection):
             connection.connect()
             connection.sock.settimeout(WAIT_SECONDS + ANSWER_SECONDS)
             self.was_sent = True
             content = json.dumps(body) if body else None
-            connection.request(method, f"/v1/operations/{self.id}{query}", content)
+            connection.request(method, f"/v1/operations/{self.id}{query}", content, headers)
             answer: Json = json.load(connection.getresponse())
         problem = answer["error"] if "state" in answer else answer
         if not problem:
@@ -125,6 +146,10 @@ class Api:
                     LOG.debug("%s %s: %s", command, fields.get("name"), answer["progress"])
                     answer = operation.ask("GET")
                 return dict(answer["result"])
+            except TandemError as error:
+                if error.code != "changed":
+                    raise
+                deadline.pause_or_raise(error)
             except _NO_ANSWER as cause:
                 why = f"Tandem's host at {operation.address} did not carry out `{command}`: {cause}"
                 LOG.warning(why)
