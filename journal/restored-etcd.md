@@ -14,6 +14,8 @@ Each earlier fix had asked more hosts, and none could ask those that were off.
 - **It is written only in format 4.** The `tandem recover` of 0.5.0 would not delete it, and etcd would be halted again after every recovery.
 - **It is checked only at a new connection.** No restore keeps a connection, and the client never dials again by itself.
 
+The check first shared the 1.5 s in which a member must answer. With 200 ms of delay, its two round trips made hosts give up a sound etcd, so it has its own time.
+
 ## What it misses
 
 A data directory that is copied back keeps its log, and so does `--force-new-cluster`. A snapshot from before the commit has no key. Another client can also write past the key before any of Tandem's connects.

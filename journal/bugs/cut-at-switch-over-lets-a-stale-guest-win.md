@@ -152,3 +152,14 @@ If the source dies between the switch-over and its word, the guest waits for `mi
 
 A rightful guest's first write waits for `migrate --finish` if the operator has destroyed a source's paused copy before then. libvirt no longer knows whether that copy had run.
 [`destroyed_source_holds_the_first_write`](../../lab/known-issues/destroyed_source_holds_the_first_write.py) shows that.
+
+## Attack on the source's word
+
+A tester migrated a guest by hand to a paused copy, continued the source, let it write, and then saved it to a file. A save stops the devices just as a migration does, so that passed for the source's word, and the stale copy overwrote newer writes.
+Now only a guest's first stop under an intent counts (`FirstStopOnly`). Counting stops until the first write would not do: a disk that had not been written would leave, and take the others along.
+The source keeps that fact in memory, so by reading, a restart of its daemon between the two stops forgets it.
+
+The same tester found two waits, which are open, and which 0.5.0 does not have.
+
+- The hook only renames a note that the daemon writes once it has read the intent. A source that was cut off all along writes none, so its guest waits for `--finish`. The hook could write the word itself, naming the departed run's ticket.
+- A QEMU that boots under an intent counts as a migrated one, and a source without a guest never gives its word. A QEMU that is known not to be incoming has no stale memory, so the source could agree.

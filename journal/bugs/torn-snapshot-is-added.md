@@ -33,3 +33,7 @@ The last three tests in `lab/e2e/tests/checkpoints.rs`. One takes snapshots all 
 
 A copy that lacks the superblock, as an RBD clone does, cannot be judged. Nor can a snapshot from the middle of a detach that was made before format 4.
 A snapshot after `disk drain` of a frozen guest is good, but needs the flag. So can one of a disk that was detached on a full pool, or before format 4.
+
+## Attack
+
+A tester rolled a removed disk's own LUN back to a torn snapshot, and `disk add` took it, since only another volume was judged. A volume whose fence is older than its disk's removal is now judged too.

@@ -33,6 +33,8 @@ pub enum Rule {
     DoubtLateArrival,
     /// That also holds for a guest that libvirt has not brought.
     DoubtGuestByHand,
+    /// Only a guest's first stop of its devices during a migration is its source's word. A later one may be for a save.
+    FirstStopOnly,
     /// A source's silence or death does not give the disk to the guest at the destination.
     OnlyOnSourcesWord,
     /// A force at a migration's destination makes a new attachment, unless the guest there has had its source's word.

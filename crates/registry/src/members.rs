@@ -151,16 +151,21 @@ impl Registry {
     async fn ask<'a>(&self, address: &'a str) -> std::result::Result<Answer<'a>, NoMember> {
         let asking = async {
             let client = self.connect(address).await?;
-            let standing = match self.standing(client.clone()).await? {
-                Standing::Open(era, _) if self.is_restored(client.clone()).await? => {
-                    Standing::Restored(era)
-                }
-                standing => standing,
-            };
-            Ok(Answer { address, standing, client })
+            Ok(Answer { address, standing: self.standing(client.clone()).await?, client })
         };
-        let answer = timeout(CONNECT_TIMEOUT, asking).await;
-        answer.unwrap_or_else(|_| Err(Error::timed_out())).map_err(|it| NoMember::at(address, it))
+        let checking = async {
+            let timed_out = |_| Error::timed_out();
+            let mut answer = timeout(CONNECT_TIMEOUT, asking).await.map_err(timed_out).flatten()?;
+            // These two round trips get their own time, or a member that is merely slow would be left.
+            let member = answer.client.clone();
+            if let Standing::Open(era, _) = answer.standing
+                && timeout(CONNECT_TIMEOUT, self.is_restored(member)).await.map_err(timed_out)??
+            {
+                answer.standing = Standing::Restored(era);
+            }
+            Ok(answer)
+        };
+        checking.await.map_err(|it| NoMember::at(address, it))
     }
 
     /// Each member that cannot serve a read within `patience`, and why. A lone member is not asked,

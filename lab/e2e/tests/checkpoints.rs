@@ -475,6 +475,25 @@ fn a_snapshot_of_a_disk_in_use_is_added_only_if_a_checkpoint_was_on_the_array() 
 }
 
 #[test]
+fn a_removed_disks_volume_is_not_added_once_it_is_rolled_back_to_when_it_was_in_use() -> Result<()>
+{
+    let cluster = builder().set("hold", "1h").up()?;
+    let mut disk = open_disk(&cluster)?;
+    (1..=50).try_for_each(|number| write(&mut disk, number))?;
+    snapshot(&cluster, "dirty")?;
+    cluster.force_detach("vm")?;
+    cluster.run(&["disk", "remove", "vm"])?;
+    cluster.kill("array")?;
+    let mut restore = std::process::Command::new("cp");
+    run_tool(restore.args([cluster.array_path("dirty"), cluster.array_path("vm")]))?;
+    cluster.start("array")?;
+    let size = DISK_BYTES.to_string();
+    is_refused_as_torn(
+        &mut cluster.command(&["disk", "add", "vm", "--volume", "vm.raw", "--size", &size]),
+    )
+}
+
+#[test]
 fn a_snapshot_of_a_disk_that_is_unused_or_detached_or_writes_through_is_added() -> Result<()> {
     let cluster = builder().up()?;
     cluster.create_disk("vm", &DISK_BYTES.to_string())?;

@@ -332,6 +332,21 @@ fn a_guest_that_comes_by_hand_does_not_take_the_disk_of_one_that_stays() -> Verd
     (0..2).try_for_each(another_guest_is_migrated_by_hand)
 }
 
+/// It writes only to the first disk, and the copy asks for the other.
+pub fn the_source_runs_on_and_is_saved(seed: u64) -> Verdict {
+    let mut world = migrating_by_hand(seed)?;
+    let qemu = ConnectedQemu { id: QemuId(1), is_incoming: false };
+    let links = DISKS.map(|disk| world.connect(HOME, disk).expect("it is exported"));
+    links.into_iter().for_each(|it| world.report_departure(it, qemu));
+    world.run_for(ms(10))?;
+    links.into_iter().for_each(|it| world.report_qemu(it, Some(qemu)));
+    world.write(HOME, DISKS[0], 0..8)?;
+    links.into_iter().for_each(|it| world.report_departure(it, qemu));
+    world.run_for(ms(10))?;
+    let stale = begin_write(&mut world, AWAY, DISKS[1]);
+    forbid(world.succeeds(stale, secs(60))?, "a copy from the first stop has taken a disk")
+}
+
 #[test]
 fn a_source_remembers_that_all_devices_stopped_after_their_qemu_has_exited() -> Verdict {
     for (stopped, is_written, follows) in [(2, false, true), (1, false, false), (2, true, false)] {
