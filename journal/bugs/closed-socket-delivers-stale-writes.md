@@ -138,3 +138,21 @@ And a session can be ended only at its own portal. When a portal fails, its owne
 Waiting only for the portals that answer would remove a fraction of a second from a window that the operator has to hit, and leave both cases.
 
 What is left needs an operator to drop the LUN's reservation while `status` says not to. No initiator can prevent that, or make a write that has already been sent conditional.
+
+## Attack on the limit
+
+A second reader tried to refute that section, with `held_write_lands_on_unreserved_lun.py` rewritten for hosts of this release alone.
+
+The first version did not show the bug. Each write now follows a look at the reservation, so a proxy that is shut beforehand holds only that look. It must shut at the first write.
+
+**On tgt, a session can be ended at any portal.** With the proxy unreachable and a second portal in order, `status` said `stale-sessions`, and yet no write landed in 4 runs. They landed in 4 runs of 4 when that second portal took no login after the taker's fence.
+
+So neither reason for not waiting holds on tgt, the one target that is known to drop a reservation and keep its sessions. No host of 0.3.0 can run any more, and a taker that can log in at one portal can normally end the sessions there.
+It could write nothing to the LUN but its fence until the ending had succeeded at its own portal. That would have stopped the script's loss, and a dead portal would hold up nothing. It was not built.
+
+That wait would not close these cases:
+
+- The target admits the taker, but refuses the old owner's name, as with an access list or a CHAP secret for each host. Waiting would then make one host's death need an operator.
+- The portals are separate target ports, as on LIO, the old owner's is down, and somebody clears the reservation.
+
+**Verdict.** Those two are limits, since the choice is between an outage after one failure and trusting the operator to heed the warning. The script's case has a sound fix, so it is a bug, though it needs a held write, two failed portals and an ignored warning.

@@ -46,3 +46,17 @@ The test is `each_command_of_a_long_trim_follows_a_look_at_the_reservation` in `
 ## What is left, and why
 
 A swap that happens between the look and the write's arrival cannot be seen: `still_open_a_write_that_is_on_its_way_during_a_swap…`. Only the target can close that, by the unit attention that the standard asks for.
+
+## Attack on the limit
+
+A second reader looked for a write that the other LUN would refuse. This was reasoned from the standards, and none of it was run.
+
+| idea | why it fails |
+| --- | --- |
+| A command that names its LUN, as EXTENDED COPY does | Its data must first be on some LUN, and that write has the same gap. tgt lacks the command too. |
+| COMPARE AND WRITE over the blocks and a mark | It takes one range, so the mark would have to lie beside every block. The volume would no longer be a plain image. |
+| Protection information with a tag for each disk | A write is checked against the tag that it carries, and not against the one on the medium. |
+| Sending the data only when the target asks for it | The swap can come before the command, and the new LUN then asks. A look between the two steps would narrow the gap, but adds a round trip to each write. |
+| Reading the blocks just before, and putting them back | The read can reach the old LUN and the write the new one. Putting them back is a second write to somebody else's data. |
+
+**Verdict.** The limit stands. The target redirects a command that has left the host, and nothing in a write can say which LUN it was meant for.
