@@ -31,3 +31,6 @@ A snapshot of etcd from between that commit and the first start had no raft inde
 | three in `scarcity.rs` | They filled the journal with the unpacked frames of format 1. They now begin with a journal that is full of packed frames, and keep their loads and limits. |
 | `array_errors.rs` | Its unpacked frame now holds a write's data. |
 | `garbled.rs` | It reaches `AppendStaged` through writes with escaped sectors. |
+
+A second reader put these back, in the formats and beside the release that now run: the lost write-through before a commit, known rot in either format, two of the four upgrade tests, and the check in `scarcity.rs` that the journal is still full, with its mirror destroyed.
+That check now compares with the packed journal's own size when full, about 163 KiB, since packed frames do not reach the old figure of a fifth of the journal.

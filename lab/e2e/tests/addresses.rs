@@ -73,6 +73,20 @@ fn forced_out_clients_get_errors_from_a_restarted_daemon_while_the_disk_is_away(
 }
 
 #[test]
+fn so_does_the_only_writer_of_a_disk_that_is_not_shared() -> Result<()> {
+    for is_fixed in [false, true] {
+        let (cluster, printed) = disk_at_h1()?;
+        let mut client = QemuIo::start(&if is_fixed { printed.fixed("vm")? } else { printed })?;
+        assert!(client.writes()?);
+        cluster.kill("h1")?;
+        cluster.force_attach("vm", "h2")?;
+        cluster.start("h1")?;
+        assert!(!client.writes()?);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_client_that_starts_as_soon_as_attach_returns_is_served_at_the_fixed_address() -> Result<()> {
     let (cluster, _) = disk_at_h1()?;
     for host in ["h2", "h1"].repeat(10) {

@@ -247,3 +247,45 @@ fn no_offline_commit_is_made_under_hosts_that_have_only_lost_etcd() -> Result<()
     ensure!(format(&cluster)? == FORMATS.oldest);
     Ok(())
 }
+
+#[test]
+#[ignore = "this is `make upgrades`"]
+fn a_detach_is_finished_by_hosts_of_the_last_release() -> Result<()> {
+    let cluster = Cluster::builder(&*last_release()?).flash_size("32M").set("hold", "1h").up()?;
+    cluster.create_disk("vm", "8M")?;
+    cluster.stop("h1")?;
+    cluster.start_as("h1", Path::new(TANDEM))?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    cluster.wait_for_disk("vm", "a mirror", |it| it.state == "write-back")?;
+    guest.write(0, &[2; 4096])?;
+    cluster.pause("array")?;
+    tandem(&cluster, &["disk", "detach", "vm", "--force", "--no-wait"])?;
+    ensure!(guest.write(0, &[3; 4096]).is_err());
+    cluster.kill("h1")?;
+    cluster.resume("array")?;
+    tandem(&cluster, &["disk", "detach", "vm"])?;
+    ensure!(std::fs::read(cluster.array_path("vm"))?[..4096] == [2; 4096]);
+    ensure!(cluster.show("vm")?.state == "detached");
+    Ok(())
+}
+
+#[test]
+#[ignore = "this is `make upgrades`"]
+fn an_old_owner_is_told_of_a_release_that_was_made_while_its_disk_was_detached() -> Result<()> {
+    let cluster = Cluster::builder(&*last_release()?).flash_size("64M").up()?;
+    let checkpoint = |flags: &[&str]| {
+        tandem(&cluster, &[&["disk", "checkpoint", "vm", "--job"], flags].concat())
+    };
+    let attach = || {
+        cluster.attach("vm", "h1")?;
+        cluster.wait_for_disk("vm", "a mirror", |it| it.state == "write-back")
+    };
+    cluster.create_disk("vm", "8M")?;
+    attach()?;
+    checkpoint(&["monday"])?;
+    cluster.force_detach("vm")?;
+    let release = checkpoint(&["monday", "--release"]);
+    ensure!(release.is_err_and(|why| format!("{why:#}").contains("it had broken")));
+    attach()?;
+    checkpoint(&["tuesday"]).map(drop)
+}

@@ -66,7 +66,7 @@ fn a_draft_that_was_never_numbered_takes_no_flash_and_is_never_read() -> Verdict
 }
 
 #[test]
-fn large_writes_have_keyed_digests_and_a_power_cut_keeps_them() -> Verdict {
+fn a_power_cut_keeps_large_writes_with_and_without_keyed_digests() -> Verdict {
     let mut layout = Layout::plain(3);
     layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
     let (mut world, keyed) = (World::new(layout, 1), Rc::new(RefCell::new(0)));
@@ -78,7 +78,7 @@ fn large_writes_have_keyed_digests_and_a_power_cut_keeps_them() -> Verdict {
         message
     });
     world.write(OWNER, DISK, 3..300)?;
-    keyed.replace(0);
+    assert_eq!(*keyed.borrow(), 0, "a write with escaped sectors has no key");
     world.write(OWNER, DISK, 203..500)?;
     assert_eq!(*keyed.borrow(), 5);
     world.inject(Fault::Destroyed(OWNER));

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tandem_log::{Geometry, SECTOR_BYTES};
-use tandem_protocol::{Command, DiskState, Tuning};
+use tandem_protocol::{Command, DiskState, FORMATS, Tuning};
 use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const OWNER: Node = Node(0);
@@ -278,11 +278,15 @@ fn nor_do_requests_that_wait_for_that_write() -> Verdict {
 fn write_to_a_bad_sector_with_a_full_journal(followers: fn(u64) -> Vec<Ask>) -> Verdict {
     let mut world = full_packed_journal()?;
     let (disk, sectors) = (world.disks()[0], |block| block * 256..block * 256 + 8);
+    let full_bytes = world.report(OWNER)?.expect("it runs").counters.journal_bytes;
+    world.inject(Fault::Destroyed(Node(1)));
     let (guest, bad) =
         (world.connect(OWNER, disk).expect("it is attached"), sectors(LONG_LOG_BLOCKS - 1).end);
     world.spoil_sector(disk, bad, Fault::UnwritableSectors(disk));
     (2000..2500).for_each(|block| _ = world.ask(guest, Ask::Write(sectors(block))));
     world.run_for(secs(8))?;
+    let counters = world.report(OWNER)?.expect("it runs").counters;
+    assert!(counters.journal_bytes >= full_bytes, "the journal has room again");
     write_to_the_bad_sector(world, bad, followers)?;
 
     let mut world = full_packed_journal()?;
@@ -307,7 +311,7 @@ fn write_to_the_bad_sector(mut world: World, bad: u64, followers: fn(u64) -> Vec
 /// Without that room they would hold the watermark back, and nothing would empty the journal.
 #[test]
 fn a_deep_queue_leaves_the_journal_room_for_unwritable_blocks() -> Verdict {
-    [1, 2].into_iter().try_for_each(deep_queue_beside_unwritable_blocks)
+    (FORMATS.oldest..=FORMATS.newest).try_for_each(deep_queue_beside_unwritable_blocks)
 }
 
 fn deep_queue_beside_unwritable_blocks(format: u16) -> Verdict {

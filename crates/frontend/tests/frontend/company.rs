@@ -133,6 +133,34 @@ fn after_a_restart_another_process_reads_only_once_the_guest_has_repeated_its_wr
 }
 
 #[test]
+fn its_reads_wait_on_a_disk_that_is_not_shared_too() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, _vmm) = Guest::boot(&host, "a");
+    begin_a_write(&host, &guest);
+    assert_eq!(awaited_pid(&host), None);
+    drop(host);
+
+    let host = MemoryHost::start_empty(dir.path(), SocketStore::default());
+    host.stall(Some("a"));
+    host.export("a", 1);
+    let count = |is_meant: fn(&GuestOp) -> bool| {
+        host.with(move |state| state.waiting.iter().filter(|it| is_meant(&it.op)).count())
+    };
+    wait_until("the guest's write is in", || count(|it| matches!(it, GuestOp::Write { .. })) == 1);
+    let mut tool = crate::returning::Guest::named("qemu-io");
+    tool.connect(&host.addresses("a"));
+    tool.say("aio_read -P 7 0 512");
+    // The refusal shows that the read has arrived.
+    assert!(!tool.can("write"));
+    assert_eq!(count(|it| matches!(it, GuestOp::Read { .. })), 0);
+
+    host.stall(None);
+    let output = tool.say("aio_flush") + &tool.say("length");
+    assert!(output.contains("read 512/512") && !output.contains("failed"), "{output}");
+}
+
+#[test]
 fn nobody_waits_after_a_restart_for_a_device_that_was_stopped() {
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());

@@ -30,8 +30,8 @@ struct Rights {
     attached: BTreeSet<Generation>,
     /// The newest that a guest or the operator has seen being served.
     served: Generation,
-    /// The newest that the operator has been told is detached.
-    detached: Option<Attachment>,
+    /// Those that the operator has been told are detached, apart from any that a later one covers.
+    detached: Vec<Attachment>,
 }
 
 impl Ownership {
@@ -73,9 +73,8 @@ impl Ownership {
     /// The operator has been told that an attachment is over, so no later request of its guest may succeed.
     pub fn detached(&mut self, disk: DiskId, right: Attachment) {
         let Rights { detached, .. } = self.disks.entry(disk).or_default();
-        if detached.is_none_or(|it| it.generation <= right.generation) {
-            *detached = Some(right);
-        }
+        detached.retain(|it| it.generation >= right.generation);
+        detached.push(right);
     }
 
     pub fn was_served(&self, disk: DiskId, generation: Generation) -> bool {
@@ -86,9 +85,9 @@ impl Ownership {
         let Connection { disk, generation, process, .. } = connection;
         let right = Attachment { host: process.node.id(), generation };
         // A restored registry can give one generation to two hosts.
-        let has_ended = |it: Attachment| generation < it.generation || it == right;
+        let has_ended = |it: &Attachment| generation < it.generation || *it == right;
         let rights = self.disks.get(&disk);
-        rights.is_some_and(|it| generation < it.served || it.detached.is_some_and(has_ended))
+        rights.is_some_and(|it| generation < it.served || it.detached.iter().any(has_ended))
     }
 
     /// A stale connection gets only errors, and a live one gets none.

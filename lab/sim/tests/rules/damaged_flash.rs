@@ -1,7 +1,7 @@
 //! Scenes in which a start must find, or doubt, a record that has only one copy left.
 
 use tandem_log::DiskId;
-use tandem_protocol::{Command, DiskState, GuestError};
+use tandem_protocol::{Command, DiskState, FORMATS, GuestError, GuestId};
 use tandem_sim::{
     Ask, Defect, DiskLayout, Fault, Layout, Node, Promise, Verdict, Violation, World, ms, secs,
 };
@@ -140,9 +140,7 @@ pub fn a_large_write_spans_a_loss(seed: u64) -> Verdict {
 }
 
 /// The same loss, but the owner keeps its epoch, and the array returns and takes the rest of the write.
-pub fn a_large_write_ends_after_a_loss(seed: u64) -> Verdict {
-    // That rule holds only the parts which have not begun when the loss is found.
-    tandem_protocol::rules::also_waive(&[tandem_protocol::rules::Rule::HoldWritesWhileLost]);
+fn a_large_write_waits_after_a_loss(seed: u64) -> Verdict<(World, GuestId)> {
     let mut layout = Layout::plain(2);
     layout.speeds.link_bytes_per_second = 100_000_000;
     let mut world = scene(layout, seed)?;
@@ -157,6 +155,25 @@ pub fn a_large_write_ends_after_a_loss(seed: u64) -> Verdict {
     world.retire(MIRROR);
     world.run_for(secs(10))?;
     assert_eq!((world.state(DISK)?, world.answer(large)), (Some(DiskState::Lost), None));
+    Ok((world, large))
+}
+
+#[test]
+fn a_held_write_that_has_lost_its_first_parts_fails_once_the_loss_is_accepted() -> Verdict {
+    for seed in 0..4 {
+        let (mut world, large) = a_large_write_waits_after_a_loss(seed)?;
+        assert!(!world.succeeds(large, secs(60))?);
+        world.require(OWNER, Command::Attach { disk: DISK, force: true, accept_loss: true })?;
+        assert!(!world.succeeds(large, secs(60))?);
+        assert!(matches!(world.answer(large), Some((Err(GuestError::Damaged), _))));
+    }
+    Ok(())
+}
+
+pub fn a_large_write_ends_after_a_loss(seed: u64) -> Verdict {
+    // That rule holds only the parts which have not begun when the loss is found.
+    tandem_protocol::rules::also_waive(&[tandem_protocol::rules::Rule::HoldWritesWhileLost]);
+    let (mut world, large) = a_large_write_waits_after_a_loss(seed)?;
     if world.succeeds(large, secs(60))? {
         let detail = "a write was acknowledged after the loss of its first parts".into();
         return Err(Violation { promise: Promise::Protection, detail });
@@ -223,7 +240,7 @@ fn once_the_loss_is_accepted_the_segment_is_mended_and_one_copy_is_enough_again(
 
 /// The scrub finds the rot while the owner is away. After the restart it is too slow to matter.
 pub fn a_mirror_restarts_with_known_rot(seed: u64) -> Verdict {
-    let layout = Layout::plain(2);
+    let layout = Layout { format: FORMATS.oldest + seed as u16 % 2, ..Layout::plain(2) };
     let mut tuning = layout.hosts[MIRROR.0].tuning;
     let mut world = scene(layout, seed)?;
     let cuts = [OWNER, MIRROR].map(Fault::ArrayCut);

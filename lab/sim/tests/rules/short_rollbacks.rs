@@ -3,7 +3,7 @@
 
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
-use tandem_protocol::{Command, DiskState, Policy};
+use tandem_protocol::{Command, DiskState, FORMATS, Policy};
 use tandem_sim::{
     Ask, DiskLayout, Fault, JOB, Layout, Node, TIMEOUT, Verdict, World, ms, secs, us,
 };
@@ -345,6 +345,16 @@ fn a_counter_that_cannot_be_written_is_reported_and_holds_no_write_back() -> Ver
     world.write(OWNER, DISK, 0..8)?;
     assert!(!is_reported(&mut world)?);
     Ok(())
+}
+
+#[test]
+fn a_lost_write_through_stops_the_disk_before_an_upgrade_is_committed_too() -> Verdict {
+    let mut world = with_snapshot(Layout { format: FORMATS.oldest, ..writing_through() }, 1)?;
+    // The first one brings the superblock's entry up to date.
+    world.write(OWNER, DISK, 0..8)?;
+    world.snapshot_volume(DISK);
+    world.write(OWNER, DISK, 0..8)?;
+    stops_after_a_power_cut(&mut world)
 }
 
 #[test]
