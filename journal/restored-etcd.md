@@ -14,7 +14,8 @@ Each earlier fix had asked more hosts, and none could ask those that were off.
 - **It is written only in format 4.** The `tandem recover` of 0.5.0 would not delete it, and etcd would be halted again after every recovery.
 - **It is checked only at a new connection.** No restore keeps a connection, and the client never dials again by itself.
 
-The check first shared the 1.5 s in which a member must answer. With 200 ms of delay, its two round trips made hosts give up a sound etcd, so it has its own time.
+The check first added two round trips to each connection, and with 200 ms of delay a host then never connected. Giving it its own time did not help, because a call waits only 2 s for a connection.
+It now goes out together with the first read, and asks for the index again only if that seemed too low.
 
 ## What it misses
 

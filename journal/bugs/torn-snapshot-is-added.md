@@ -37,3 +37,6 @@ A snapshot after `disk drain` of a frozen guest is good, but needs the flag. So 
 ## Attack
 
 A tester rolled a removed disk's own LUN back to a torn snapshot, and `disk add` took it, since only another volume was judged. A volume whose fence is older than its disk's removal is now judged too.
+
+Two more finds are open. Only the owner that held a checkpoint waits for the superblock to show its release, so after a restart destage can pass a checkpoint that the superblock still vouches for. A takeover should hold destage and write-throughs until that write is done.
+And nothing writes the superblock when the old log of a disk that now writes through is gone, so a good snapshot of it is refused.

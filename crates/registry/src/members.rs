@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use etcd_client::Client;
 use futures_util::StreamExt;
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, try_join};
 use futures_util::stream::FuturesUnordered;
 use tandem_protocol::{Era, Revision};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -151,21 +151,15 @@ impl Registry {
     async fn ask<'a>(&self, address: &'a str) -> std::result::Result<Answer<'a>, NoMember> {
         let asking = async {
             let client = self.connect(address).await?;
-            Ok(Answer { address, standing: self.standing(client.clone()).await?, client })
+            let found = try_join(self.standing(client.clone()), self.is_restored(client.clone()));
+            let standing = match Box::pin(found).await? {
+                (Standing::Open(era, _), true) => Standing::Restored(era),
+                (standing, _) => standing,
+            };
+            Ok(Answer { address, standing, client })
         };
-        let checking = async {
-            let timed_out = |_| Error::timed_out();
-            let mut answer = timeout(CONNECT_TIMEOUT, asking).await.map_err(timed_out).flatten()?;
-            // These two round trips get their own time, or a member that is merely slow would be left.
-            let member = answer.client.clone();
-            if let Standing::Open(era, _) = answer.standing
-                && timeout(CONNECT_TIMEOUT, self.is_restored(member)).await.map_err(timed_out)??
-            {
-                answer.standing = Standing::Restored(era);
-            }
-            Ok(answer)
-        };
-        checking.await.map_err(|it| NoMember::at(address, it))
+        let answer = timeout(CONNECT_TIMEOUT, asking).await;
+        answer.unwrap_or_else(|_| Err(Error::timed_out())).map_err(|it| NoMember::at(address, it))
     }
 
     /// Each member that cannot serve a read within `patience`, and why. A lone member is not asked,

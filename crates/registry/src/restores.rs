@@ -4,6 +4,7 @@
 //! log has reached, and a member whose log is shorter than that has been restored.
 
 use etcd_client::{Client, KeyValue, Txn, TxnOp};
+use futures_util::future::try_join;
 use tandem_protocol::{Era, FOURTH_FORMAT, Revision};
 use tokio::time::timeout;
 
@@ -25,9 +26,12 @@ fn index_in(pair: Option<&KeyValue>) -> Result<u64> {
 impl Registry {
     /// Whether this member's data has come from a snapshot since the last recovery.
     pub(crate) async fn is_restored(&self, mut member: Client) -> Result<bool> {
-        // This read is linearizable, and must come first: a lagging member has caught up by its end.
-        let recorded = index_in(member.get(self.keys().raft_index(), None).await?.kvs().first())?;
-        Ok(recorded > 0 && member.status().await?.raft_index() < recorded)
+        let mut other = member.clone();
+        let (found, status) =
+            try_join(member.get(self.keys().raft_index(), None), other.status()).await?;
+        let recorded = index_in(found.kvs().first())?;
+        // The read is linearizable, so a lagging member has caught up by its end. Only a later index counts against it.
+        Ok(status.raft_index() < recorded && member.status().await?.raft_index() < recorded)
     }
 
     /// Records the raft index if that is due, as a host does by itself every few seconds.
