@@ -642,3 +642,13 @@ Second readers judged the changed tests. Two had required a wrong answer: `nothi
 An audit beside an earlier release now empties a wiped host's flash file, where it used to delete it. The test of a medium error no longer needs its warning from the first read. The others are as strict.
 
 The table above this section is now out of date. Each of its ideas has been built or argued against, and the bugs' files say how that ended. No second reader has checked those new arguments.
+
+## Tests that became less strict after bd92db90
+
+A second reader compared every changed test with its old form, and restored what it could. These stay weaker.
+
+- `long_migrations` and `random_migrations` always run `--finish`, so they no longer show that a vhost-user guest gets its disk unaided.
+- The audit shares every disk, so it never runs the default of one writer.
+- Seed 920310516 has no test, and nor has an earlier flash file under a mount point.
+- Three tests of libvirt on a cluster without tickets are gone, and none runs libvirt in format 3.
+- A quarter of the simulator's runs begin before the commit. It was three in eight.

@@ -147,7 +147,8 @@ fn a_forced_attach_forces_once_although_its_daemon_restarts() -> Result<()> {
     cluster.start("h2")?;
     cluster.resume("array")?;
     ensure!(attach.wait()?.success());
-    cluster.edit_entry("vm", |entry| assert_eq!(entry.times_forced, 1))
+    assert_eq!(cluster.entry("vm")?.times_forced, 1);
+    Ok(())
 }
 
 /// A recovery would bring the attachment back if only etcd knew of its end.

@@ -37,6 +37,14 @@ impl Cluster {
         copied.map(|_| EtcdSnapshot(snapshot))
     }
 
+    /// A disk's entry, as etcd has it now.
+    pub fn entry(&self, name: &str) -> Result<Entry> {
+        let config = Config::load(&self.config_path())?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let registry = config.registry(config.credentials(Role::Admin)?);
+        Ok(runtime.block_on(registry.find(name))?.context("there is no such disk")?.entry)
+    }
+
     /// Changes the entry of a disk that no host has had yet, to one that no command would make.
     pub fn edit_entry(&self, name: &str, change: impl FnOnce(&mut Entry)) -> Result<()> {
         let config = Config::load(&self.config_path())?;
