@@ -797,7 +797,7 @@ fn a_host_that_a_recovery_has_forgotten_can_be_retired_again() -> Result<()> {
     cluster.run(&retire)?;
     // The machine may come back with new flash, and with its old guest still running.
     wait_for("the entry", || {
-        cluster.edit_entry("vm", |it| assert_eq!(it.forced_out.hosts().len(), 1))
+        cluster.entry("vm").map(|it| assert_eq!(it.forced_out.hosts().len(), 1))
     })?;
     cluster.drain("vm")?;
     cluster.kill_together(&["h1", "h2", "h3", "etcd"])?;
@@ -814,7 +814,7 @@ fn a_host_that_a_recovery_has_forgotten_can_be_retired_again() -> Result<()> {
     })?;
     cluster.run(&retire)?;
     cluster.attach("vm", "h1")?;
-    wait_for("the entry", || cluster.edit_entry("vm", |it| assert_eq!(it.forced_out.hosts(), [])))
+    wait_for("the entry", || cluster.entry("vm").map(|it| assert_eq!(it.forced_out.hosts(), [])))
 }
 
 #[test]

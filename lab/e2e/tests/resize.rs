@@ -538,7 +538,7 @@ fn a_first_superblock_does_not_keep_a_disk_that_was_never_served_from_being_adde
     for _ in 0..2 {
         let cluster = builder().hosts(2).up()?;
         cluster.run(&["disk", "add", "vm", "--size", "8M", "--volume", &uri, flag])?;
-        cluster.edit_entry("vm", |entry| assert_ne!(entry.stamp, Default::default()))?;
+        cluster.entry("vm").map(|entry| assert_ne!(entry.stamp, Default::default()))?;
     }
     Ok(())
 }

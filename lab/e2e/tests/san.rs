@@ -656,7 +656,7 @@ fn an_add_that_is_cut_off_in_its_trial_leaves_no_sector_in_a_larger_disk() -> Re
 fn an_add_stores_what_its_trial_has_shown() -> Result<()> {
     let (san, cluster) = (San::tgt(LUN_BYTES)?, cluster()?);
     cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
-    cluster.edit_entry("vm", |entry| assert!(entry.spec.volume.uri.contains("unmap=tried")))
+    cluster.entry("vm").map(|entry| assert!(entry.spec.volume.uri.contains("unmap=tried")))
 }
 
 #[test]

@@ -284,7 +284,7 @@ fn the_session_of_a_disk_add_whose_write_is_held_does_not_outlast_its_disk() -> 
             command.kill()?;
         }
         assert_eq!(command.wait()?.success(), !is_killed);
-        cluster.edit_entry("vm", |entry| assert!(is_killed || entry.logins.is_empty()))?;
+        cluster.entry("vm").map(|entry| assert!(is_killed || entry.logins.is_empty()))?;
         assert_eq!(stale_sessions(&cluster), json!([]));
         cluster.run(&["disk", "remove", "vm"])?;
         wait_until("the target to end that session", || held.answers.is_finished())?;
