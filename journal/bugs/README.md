@@ -494,7 +494,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 What the lists above call open may since have become [a limit](../../docs/promises.md#changes-that-tandem-cannot-see).
 
 - [hook-misspells-a-snapshots-ending.md](hook-misspells-a-snapshots-ending.md): The hook did not know libvirt's word for a revert.
-- [lost-disk-acknowledges-writes.md](lost-disk-acknowledges-writes.md): A disk that said `lost` acknowledged writes.
+- [lost-disk-acknowledges-writes.md](lost-disk-acknowledges-writes.md): A disk that says `lost` acknowledges writes, and why they are not held.
 - [refused-add-fails-a-guests-writes.md](refused-add-fails-a-guests-writes.md): A refused `disk add` failed the writes of the LUN's guest.
 - [torn-physical-sector-takes-a-neighbour.md](torn-physical-sector-takes-a-neighbour.md): A power cut could tear an acknowledged write that shared a physical sector.
 - [torn-snapshot-is-added.md](torn-snapshot-is-added.md): `disk add` took a snapshot that held a state which the guest never had.

@@ -195,8 +195,6 @@ pub enum Rule {
     FailWritesAcrossLoss,
     /// A write fails if, by the time of its last part, a record since its first is known to be lost.
     FailWritesWithLostParts,
-    /// No new write begins while the disk says `lost`.
-    HoldWritesWhileLost,
     /// A range with such an unfinished write is not read until the write has been completed.
     RepeatBeforeReads,
     /// A drain's sweep skips nothing.

@@ -4,11 +4,20 @@ use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Result, ensure};
-use tandem_cluster::harness::{Cluster, TIMEOUT};
-use tandem_guest::{Client, Request};
+use tandem_cluster::harness::{Cluster, TIMEOUT, wait_for};
+use tandem_guest::Client;
 
 #[test]
-fn its_intact_data_can_be_read_after_a_held_writer_has_left() -> Result<()> {
+fn its_mirrored_writes_outlast_the_acceptance_of_the_loss() -> Result<()> {
+    write_after_a_loss(true)
+}
+
+#[test]
+fn its_writes_without_a_mirror_outlast_the_acceptance_of_the_loss() -> Result<()> {
+    write_after_a_loss(false)
+}
+
+fn write_after_a_loss(has_mirror: bool) -> Result<()> {
     let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).hosts(2).flash_size("32M");
     let cluster = builder.set("hold", "1h").up()?;
     cluster.create_disk("vm", "16M")?;
@@ -18,6 +27,7 @@ fn its_intact_data_can_be_read_after_a_held_writer_has_left() -> Result<()> {
     cluster.drain("vm")?;
     cluster.wait_for_disk("vm", "a mirror", |it| it.state == "write-back")?;
     guest.write(0, &[2; 4096])?;
+    guest.write(2 << 20, &[9; 4096])?;
     for host in cluster.hosts() {
         let path = cluster.flash_path(&host)?;
         let flash = OpenOptions::new().write(true).open(&path)?;
@@ -30,12 +40,17 @@ fn its_intact_data_can_be_read_after_a_held_writer_has_left() -> Result<()> {
     ensure!(guest.read(0, 4096).is_err(), "both copies have rotted");
     cluster.wait_for_disk("vm", "the loss", |it| it.state == "lost")?;
 
-    for (id, data) in [(1, &[3; 4096][..]), (2, &[3; 256 << 10])] {
-        guest.submit(id, Request::Write { offset: id << 21, data, fua: false })?;
+    if !has_mirror {
+        cluster.kill("h2")?;
+        wait_for("the retirement", || cluster.run(&["host", "retire", "h2"]))?;
+        cluster.wait_for_disk("vm", "the loss", |it| it.state == "lost")?;
     }
-    // The daemon takes one connection's requests in order, so it holds both writes by this answer.
-    ensure!(guest.read(1 << 20, 4096)? == [1; 4096]);
+    guest.write(2 << 20, &[3; 4096])?;
+    guest.write(4 << 20, &[4; 256 << 10])?;
     drop(guest);
-    ensure!(Client::connect(&uri, TIMEOUT)?.read(1 << 20, 4096)? == [1; 4096]);
+    cluster.run(&["disk", "attach", "vm", "--host", "h1", "--force", "--accept-loss"])?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    ensure!(guest.read(1 << 20, 4096)? == [1; 4096] && guest.read(2 << 20, 4096)? == [3; 4096]);
+    ensure!(guest.read(4 << 20, 256 << 10)? == [4; 256 << 10]);
     Ok(())
 }

@@ -87,7 +87,6 @@ impl Owner {
             });
             join_all(unasked.iter().map(|host| self.take_inventory(*host))).await;
 
-            self.hold_writes_while_lost();
             let short = self.underprotected();
             let (work, needed) =
                 if short.is_empty() { (self.away(), false) } else { (short, true) };

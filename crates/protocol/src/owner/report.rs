@@ -4,7 +4,6 @@ use tandem_log::{SECTOR_BYTES, Span};
 
 use super::{JournalDamage, Owner, Phase};
 use crate::fullness::Fullness;
-use crate::rules::{Rule, holds};
 use crate::takeover::BlockedReason;
 use crate::write::throttle::Usage;
 use crate::*;
@@ -14,17 +13,6 @@ impl Owner {
     pub fn loss(&self) -> Option<String> {
         let reason = self.blocked.borrow();
         reason.as_ref().filter(|it| it.waiting_for.is_empty()).map(|it| it.what.clone())
-    }
-
-    /// A guest's new write may build on data that is gone, and the operator has yet to decide what becomes
-    /// of the disk. So writes wait until the data is back, is no longer needed, or has been given up.
-    pub(super) fn hold_writes_while_lost(&self) {
-        let is_hopeless = |it: BlockedReason| it.waiting_for.is_empty();
-        let is_lost = holds(Rule::HoldWritesWhileLost)
-            && self.stalled_load().map_or_else(|| self.has_holes(), is_hopeless);
-        if self.is_lost.replace(is_lost) && !is_lost {
-            self.admissible.notify();
-        }
     }
 
     pub fn report(&self) -> DiskReport {

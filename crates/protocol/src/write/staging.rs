@@ -162,11 +162,6 @@ impl Staging {
         self.confirmed_at = now;
     }
 
-    /// Drops all drafts of a write that has been given up, since its key may go to another.
-    pub fn give_up(&mut self, write: WriteKey) {
-        self.drafts.retain(|it| it.write != write);
-    }
-
     /// Drops the drafts of a write that has been admitted as far as `until`.
     pub fn admitted(&mut self, write: WriteKey, until: Sector) {
         let is_done = |it: &mut Staged| it.write == write && it.draft.range().end <= until;

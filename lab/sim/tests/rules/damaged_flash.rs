@@ -1,7 +1,7 @@
 //! Scenes in which a start must find, or doubt, a record that has only one copy left.
 
 use tandem_log::DiskId;
-use tandem_protocol::{Command, DiskState, FORMATS, GuestError, GuestId};
+use tandem_protocol::{Command, DiskState, FORMATS, GuestError};
 use tandem_sim::{
     Ask, Defect, DiskLayout, Fault, Layout, Node, Promise, Verdict, Violation, World, ms, secs,
 };
@@ -140,7 +140,7 @@ pub fn a_large_write_spans_a_loss(seed: u64) -> Verdict {
 }
 
 /// The same loss, but the owner keeps its epoch, and the array returns and takes the rest of the write.
-fn a_large_write_waits_after_a_loss(seed: u64) -> Verdict<(World, GuestId)> {
+pub fn a_large_write_ends_after_a_loss(seed: u64) -> Verdict {
     let mut layout = Layout::plain(2);
     layout.speeds.link_bytes_per_second = 100_000_000;
     let mut world = scene(layout, seed)?;
@@ -155,52 +155,12 @@ fn a_large_write_waits_after_a_loss(seed: u64) -> Verdict<(World, GuestId)> {
     world.retire(MIRROR);
     world.run_for(secs(10))?;
     assert_eq!((world.state(DISK)?, world.answer(large)), (Some(DiskState::Lost), None));
-    Ok((world, large))
-}
-
-#[test]
-fn a_held_write_that_has_lost_its_first_parts_fails_once_the_loss_is_accepted() -> Verdict {
-    for seed in 0..4 {
-        let (mut world, large) = a_large_write_waits_after_a_loss(seed)?;
-        assert!(!world.succeeds(large, secs(60))?);
-        world.require(OWNER, Command::Attach { disk: DISK, force: true, accept_loss: true })?;
-        assert!(!world.succeeds(large, secs(60))?);
-        assert!(matches!(world.answer(large), Some((Err(GuestError::Damaged), _))));
-    }
-    Ok(())
-}
-
-pub fn a_large_write_ends_after_a_loss(seed: u64) -> Verdict {
-    // That rule holds only the parts which have not begun when the loss is found.
-    tandem_protocol::rules::also_waive(&[tandem_protocol::rules::Rule::HoldWritesWhileLost]);
-    let (mut world, large) = a_large_write_waits_after_a_loss(seed)?;
     if world.succeeds(large, secs(60))? {
         let detail = "a write was acknowledged after the loss of its first parts".into();
         return Err(Violation { promise: Promise::Protection, detail });
     }
     assert!(matches!(world.answer(large), Some((Err(GuestError::Damaged), _))));
     Ok(())
-}
-
-pub fn a_guest_writes_after_a_loss(seed: u64) -> Verdict {
-    let mut world = scene(Layout::plain(2), seed)?;
-    world.inject_for(Fault::ArrayDown, secs(20));
-    world.write(OWNER, DISK, 8..16)?;
-    world.allow_loss();
-    world.inject(Fault::FlashErased(OWNER));
-    world.inject(Fault::Destroyed(MIRROR));
-    world.run_for(secs(5))?;
-    world.retire(MIRROR);
-    world.run_for(secs(20))?;
-    assert_eq!(world.state(DISK)?, Some(DiskState::Lost));
-    let write = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(64..72));
-    if world.succeeds(write, secs(60))? {
-        let detail = "a write was acknowledged while its disk said `lost`".into();
-        return Err(Violation { promise: Promise::Protection, detail });
-    }
-    world.require(OWNER, Command::Attach { disk: DISK, force: true, accept_loss: true })?;
-    assert!(world.succeeds(write, secs(60))?);
-    world.read(OWNER, DISK, 64..72)
 }
 
 pub fn the_last_copy_has_bad_sectors(seed: u64) -> Verdict {

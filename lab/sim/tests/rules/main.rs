@@ -250,8 +250,6 @@ needed! {
         FailWritesAcrossLoss, a_large_write_spans_a_loss => Protection;
     a_write_is_acknowledged_without_its_start:
         FailWritesWithLostParts, a_large_write_ends_after_a_loss => Protection;
-    a_disk_that_says_lost_acknowledges_writes:
-        HoldWritesWhileLost, a_guest_writes_after_a_loss => Protection;
     an_adopted_write_is_read_and_comes_back:
         RepeatBeforeReads, unanswered_writes_are_adopted => LatestRead;
     a_drain_that_skips_leaves_a_hole:

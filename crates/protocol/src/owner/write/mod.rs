@@ -146,7 +146,7 @@ impl WritePath<'_> {
     /// Admits one write, or one part of it, unless all must wait. Returns the bytes that it logged.
     fn admit_next(&mut self) -> Option<u64> {
         let key = self.state.admission.next(self.large_may_go());
-        let key = key.filter(|_| self.owner.takes_writes() && !self.owner.is_lost.get())?;
+        let key = key.filter(|_| self.owner.takes_writes())?;
         match self.route() {
             Route::Log => Some(self.admit_to_log(key)),
             Route::Through(priority) => {
@@ -319,17 +319,6 @@ impl WritePath<'_> {
 
     pub fn has_unfinished_writes(&self) -> bool {
         !self.state.admission.is_empty()
-    }
-
-    /// Fails the writes of departed clients that wait because the disk says `lost`. Reads would wait behind them.
-    pub fn fail_held_writes(&mut self, is_abandoned: impl Fn(GuestId) -> bool) {
-        if !self.owner.is_lost.get() {
-            return;
-        }
-        for (key, id) in self.state.admission.drop_queued(is_abandoned) {
-            self.state.staging.give_up(key);
-            self.node.act(Action::Answer { id, result: Err(GuestError::Moved) });
-        }
     }
 
     /// Fails every unanswered write, because the disk has been detached. What has begun may still take effect.
