@@ -1,6 +1,6 @@
 # A migration completes without its relay, and the destination refuses the guest
 
-This is still open for a guest that uses its disk during the migration, on QEMU before 10.1.
+This is still open for a guest that uses its disk during the migration, on QEMU before 10.1, where [no other relay can take the connection over](reset-device-loses-its-mark.md#a-will-for-the-relay).
 
 ## How it showed
 
@@ -25,7 +25,7 @@ For the rest, a fix must do one of four things, with no process of Tandem's aliv
 | Mend the pages at the destination | It does not know which they are, because descriptors are reused and the log is gone. Nor does it know their contents: the guest may have overwritten the sectors since it read them |
 | Have nothing uncollected that the guest has seen | Each read would have to wait until QEMU has collected its pages, which is once in a pass over memory. That is seconds or minutes for every read in every migration, and breaks the limit of 3 s that `make restarts` checks |
 
-Only the last is safe, and it would stop the disk of every migrating guest to spare a rare one a second try. These are arguments, and none of the four was built. By its source, QEMU 10.1 fails such a migration itself.
+Only the last is safe, and it would stop the disk of every migrating guest to spare a rare one a second try. These are arguments. The second [was built later](reset-device-loses-its-mark.md#a-will-for-the-relay), and the others were not. By its source, QEMU 10.1 fails such a migration itself.
 
 ## Test
 

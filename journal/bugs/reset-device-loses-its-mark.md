@@ -1,6 +1,9 @@
 # A guest that resets its device in a migration that has lost its relay has no mark
 
-This is still open if the device is stopped at the switch-over, or has had no request since its reset. It is also open [for a legacy driver, and if the destination has lost a relay too](#attack).
+A relay that is killed in a migration [now has an heir](#a-will-for-the-relay), so QEMU keeps its log and no mark is needed. This is still open where the connection closes all the same:
+if the daemon is killed too and systemd does not run it, or if the relay dies in the act of passing a message on.
+
+The mark then fails if the device is stopped at the switch-over, or has had no request since its reset. It also fails [for a legacy driver, and if the destination has lost a relay too](#attack).
 
 ## How it showed
 
@@ -27,6 +30,8 @@ A guest that starts that device itself has made no request yet, so this one has 
 
 ## What is left, and why
 
+This section and the next are about a connection that has closed.
+
 Take two migrations in which the guest reads its disk, the source's daemon is killed, and the guest unloads its driver. In the first the relay lives. Its memory is whole, and the guest must run at the destination.
 In the second the relay is killed with the daemon, and the guest must not run. A fix has to act at one of the two hosts.
 
@@ -43,7 +48,7 @@ In the second the relay is killed with the daemon, and the guest must not run. A
 | The relay leaves its own end of the socket unread in QEMU's, so that it never closes | No later daemon could take it back or close it. The disk would hang, and QEMU would abort if the migration was then cancelled |
 | A mark outside the rings | All other memory is the guest's. The device's configuration is migrated and survives a reset, but QEMU never shows it to the destination's back end |
 
-These follow from QEMU's source, and none was built. A third process, or systemd, could keep the socket open, and so make this need one more death. It would need the device's whole state, and would stop the guest at its switch-over until a daemon was back.
+These follow from QEMU's source, and none was built. What was built is [to keep the socket open](#a-will-for-the-relay) in the daemon and in systemd.
 
 New rings with no request are the same case, since the guest could as well have started them just after the switch-over. So is an unplugged disk, which the destination does not have at all.
 
@@ -62,10 +67,58 @@ So a refusal does nothing: QEMU runs a guest whose device is stopped whether or 
 - **It is a race.** In the first row the guest unloaded its driver and was running elsewhere within 0.21 s. A destination takes 0.5 s to call its source silent, and a stall that comes late freezes a guest whose source has already stopped.
 - **Silence is all that it has to go on** when the daemon is killed with its relay. It would therefore also stall every migration away from a daemon that has merely died, which works today and is the way off a host whose daemon will not start.
 
-One narrowing is untried. If only the relay dies, its daemon still has a copy of QEMU's socket. It could keep that open, and serve no requests, until QEMU has collected the log. It would have to answer QEMU's messages meanwhile, from state that only the relay has today.
+## A will for the relay
+
+QEMU drops its log only when the socket closes, so the socket must outlive the relay, together with the state that is needed to answer on it.
+
+While QEMU logs, the relay keeps a will: one packet, with the messages that would set the device up again and copies of every descriptor. The packet lies unread in a socket pair, called the safe.
+The daemon has the safe's reading end, and stores it in systemd with `FDPOLL=0`. The relay replaces the will without help from either, so it stays right while the daemon is paused or dead.
+When the writing end closes with a will inside, the daemon, or the next one, gives the safe to a live relay. The code is in `will.rs` and `keeper.rs`, in `crates/frontend/src/vhost_user/relay`.
+
+The first plan was for the heir to connect to the daemon afresh. It could then have told QEMU that a ring had stopped while the daemon still served the old connection.
+So the will holds the daemon's socket too. A live daemon never sees the connection end, and the heir finds a dead one as any relay does.
+
+The known issue's script was also run with its source's daemon under systemd 252, once plain and once with `reload legacy`, on each of QEMU 7.2 and 10.0.
+In all four runs the guest's unloading waited for the next daemon, the destination's guest had the right data, and the safe left the store afterwards.
+The unit had the package's `Type`, `Restart`, `KillMode` and descriptor store, under a user's manager, with `RestartSec=3s`. The package's own unit was not run.
+
+### What the will leaves
+
+- **No systemd, and both processes killed.** Nothing is left to hold the safe. A third process of Tandem's would only ask for one more kill.
+- **A relay that dies with a message in hand.** Reading a message, or replying, and recording that are two system calls. An heir that guessed wrong would leave QEMU waiting for ever, or give it a reply too many.
+  So the relay revokes its will first, and the socket closes if it dies then. The wait for the daemon's reply is covered. The hand-over to a new daemon is not, nor is a wait for room in a paused daemon's socket.
+  A relay that crashes on a message is in this gap too, which also keeps its heirs from crashing in turn.
+  It might be closed by having the kernel keep the record: `sendmmsg` and `recvmmsg` store their counts in the caller's memory, which could be shared with the heir. That was not tried.
+- **`systemctl stop`** empties the store, and so does a daemon that starts afresh. A relay that is killed after that has no heir.
+
+### Other ways
+
+These were weighed against QEMU's source, mostly that of 10.0.2, and not built. What is said of libvirt was not checked against its source.
+
+| idea | what stands in the way |
+| --- | --- |
+| `-object dbus-vmstate`, whose helper must be there at the switch-over | It does fail the migration if the helper is dead. But the object must be in the source's QEMU, and libvirt lets a hook change a definition only as a guest arrives or is restored. So every guest would need an edit. And `dbus_vmstate_complete` connects to the bus once, so after a restart of the bus no migration of that guest succeeds until the object is replaced |
+| The hook or the daemon cancels the migration | libvirt calls no hook between the start of a migration and the guest's running at the destination. The daemon is dead in the case that is left, and a live one has the will |
+| Replies that are written in advance, with the relay's own end left unread among them | QEMU would hold the socket open itself, and get through the device's stop. But a live relay could then not make it wait for the requests in flight |
+| Make QEMU collect the log before each read completes | It collects as the migration asks, as the device stops, and as the log changes size. No message from a back end causes any of those |
+
+### What the will costs
+
+Only a migration's source writes wills, two for each message that has a reply. Requests never pass through the relay, and cost no more.
+These are medians of 500 round trips of `GET_FEATURES` from a Python client, in one run of a development build on a loaded machine. A switch-over takes one or two round trips for each queue.
+
+| queues | with no will, µs | with one, µs |
+| --- | --- | --- |
+| 2 | 59 | 49 |
+| 8 | 57 | 88 |
+| 64 | 56 | 513 |
+
+If both processes are killed under systemd, QEMU waits at its next message until a daemon has started a relay. That comes before the daemon needs etcd. Before, such a migration went on, and its guest was held at the destination.
+Release 0.5.0 does not open a safe. If it is the next daemon after both were killed, QEMU waits until the unit is stopped.
 
 ## Test
 
+`lab/e2e/tests/guests/relay_killed_in_migration.rs` tests the will with real guests, and plays systemd itself. The mark has
 `a_device_that_was_reset_while_its_migration_had_no_relay_does_not_pass_as_idle` and `a_guest_that_arrives_with_a_request_on_rings_that_no_relay_has_seen_is_held`, in `crates/frontend/tests/frontend/vhost_relay.rs`.
 `a_guest_can_leave_a_dead_daemon_with_the_first_request_of_a_ring` shows what the signature is for.
 

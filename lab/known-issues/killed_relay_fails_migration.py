@@ -1,4 +1,4 @@
-"""A host's daemon and its relay are both killed while a vhost-user guest migrates away. The source's QEMU says `completed`, but the destination refuses to run the guest.
+"""A host's daemon and its relay are both killed while a vhost-user guest migrates away, with no systemd to keep its connection. The source's QEMU says `completed`, but the destination refuses to run the guest.
 The source can go on, unless somebody has quit it on that word.
 
 Cause: QEMU forgets which pages the back end has written when its socket closes, so the destination's memory may be wrong. The destination sees that by a mark

@@ -1,4 +1,4 @@
-"""A guest reads its disk in mid-migration, and its host's daemon and relay are killed. It then unbinds the disk's driver, and the migration completes.
+"""A guest reads its disk in mid-migration, and its host's daemon and relay are killed, with no systemd to keep its connection. It then unbinds the disk's driver, and the migration completes.
 The destination runs the guest, whose memory lacks what it has read. With the argument `reload` the guest binds the driver again before the switch-over, and is held.
 It is not held if `legacy` gives it a legacy device as well, or if `reconnect` kills the destination's relay before the migration.
 With `refuse` or `stall` the destination knows of the kill at once, and hangs up on its QEMU or blocks that QEMU's main loop.

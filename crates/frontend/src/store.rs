@@ -8,11 +8,15 @@ use std::os::unix::net::UnixListener;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use rustix::net::sockopt::socket_cookie;
 use sd_notify::NotifyState;
 use tandem_log::DiskId;
 
 use crate::closer::Closer;
 use crate::listener::{Protocol, Scope};
+
+/// How the name of a relay's safe begins. No disk's id does.
+const SAFE_PREFIX: &str = "safe.";
 
 /// Listening sockets that systemd kept while the daemon restarted. The default has none.
 #[derive(Debug, Default)]
@@ -56,6 +60,16 @@ impl SocketStore {
         stale.into_iter().for_each(|(label, socket)| self.discard(&label, socket));
     }
 
+    pub(crate) fn for_safes(&self) -> SafeStore {
+        SafeStore { supervised: self.supervised }
+    }
+
+    /// The safes of earlier daemons' relays, which may be alive or dead.
+    pub(crate) fn take_safes(&mut self) -> Vec<StoredSafe> {
+        let safes = self.inherited.extract_if(|label, _| label.starts_with(SAFE_PREFIX));
+        safes.map(|(label, socket)| StoredSafe { socket, label: Some(label) }).collect()
+    }
+
     fn discard(&self, label: &str, socket: OwnedFd) {
         self.forget(label);
         Closer::default().close(socket);
@@ -67,16 +81,62 @@ impl SocketStore {
     }
 
     pub(crate) fn forget(&self, label: &str) {
-        let state = [NotifyState::FdStoreRemove, NotifyState::FdName(label)];
-        self.tell_systemd(|| sd_notify::notify(&state));
+        self.tell_systemd(|| remove(label));
     }
 
     fn tell_systemd(&self, send: impl FnOnce() -> io::Result<()>) {
-        if self.supervised
-            && let Err(error) = send()
-        {
-            tracing::warn!(%error, "cannot reach systemd; a socket may not survive a restart");
+        if self.supervised {
+            warn_on_error(send());
         }
+    }
+}
+
+/// Gives systemd the sockets in which a relay leaves its wills.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SafeStore {
+    supervised: bool,
+}
+
+impl SafeStore {
+    pub fn keep(self, socket: OwnedFd) -> StoredSafe {
+        let cookie = socket_cookie(&socket).ok().filter(|_| self.supervised);
+        let label = cookie.map(|it| format!("{SAFE_PREFIX}{it}"));
+        if let Some(label) = &label {
+            // systemd would otherwise close it as the relay dies, which is just when it is needed.
+            let state =
+                [NotifyState::FdStore, NotifyState::FdName(label), NotifyState::Custom("FDPOLL=0")];
+            warn_on_error(sd_notify::notify_with_fds(&state, &[socket.as_fd()]));
+        }
+        StoredSafe { socket, label }
+    }
+}
+
+/// systemd lets go of it when this is dropped.
+#[derive(Debug)]
+pub struct StoredSafe {
+    pub socket: OwnedFd,
+    label: Option<String>,
+}
+
+impl StoredSafe {
+    pub fn leave_to_the_next_daemon(mut self) {
+        self.label = None;
+    }
+}
+
+impl Drop for StoredSafe {
+    fn drop(&mut self) {
+        self.label.iter().for_each(|label| warn_on_error(remove(label)));
+    }
+}
+
+fn remove(label: &str) -> io::Result<()> {
+    sd_notify::notify(&[NotifyState::FdStoreRemove, NotifyState::FdName(label)])
+}
+
+fn warn_on_error(sent: io::Result<()>) {
+    if let Err(error) = sent {
+        tracing::warn!(%error, "cannot reach systemd; a socket may not survive a restart");
     }
 }
 

@@ -124,6 +124,7 @@ impl Runtime {
 
     /// Has guests' vhost-user connections go through `relay`.
     pub fn set_relay(&mut self, relay: Relay) {
+        relay.keep_wills_in(&mut self.kept_sockets);
         self.relay = Some(relay);
     }
 

@@ -8,7 +8,7 @@ use crate::vm::{FrontEnd, IMPOSSIBLE_PAUSE, LONG_PAUSE, Vm};
 use crate::{CRAWL, DISK, FULL_SPEED, Site};
 
 /// QEMU collects the dirty log once in each pass, and at this speed a pass takes minutes.
-const STANDSTILL: u64 = 16 << 10;
+pub const STANDSTILL: u64 = 16 << 10;
 
 #[test]
 fn pages_read_before_the_sources_daemon_restarts_reach_the_destination() -> Result<()> {
@@ -122,7 +122,7 @@ fn a_guest_arrives_at_a_daemon_that_restarted_while_its_qemu_waited() -> Result<
 }
 
 /// Returns in mid-migration, with pages that only the uncollected dirty log knows to have changed.
-fn read_into_pages_already_sent(site: &Site) -> Result<(Vm, Vm)> {
+pub fn read_into_pages_already_sent(site: &Site) -> Result<(Vm, Vm)> {
     let mut source = site.boot_churning()?;
     let destination = site.prepare_destination("h2")?;
     source.set_migration_limits(16 << 20, IMPOSSIBLE_PAUSE)?;
@@ -145,7 +145,7 @@ fn finish_without_source(site: &Site, source: Vm, destination: &Vm) -> Result<()
     destination.expect_work()
 }
 
-fn complete(mut source: Vm) -> Result<()> {
+pub fn complete(mut source: Vm) -> Result<()> {
     source.set_migration_limits(FULL_SPEED, LONG_PAUSE)?;
     source.wait_for_migration("completed")?;
     source.kill().map(drop)

@@ -13,6 +13,7 @@ mod pacemaker;
 mod printed;
 mod qmp;
 mod random_migrations;
+mod relay_killed_in_migration;
 mod sharing;
 mod stale;
 mod switch_overs;

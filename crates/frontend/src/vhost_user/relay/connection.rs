@@ -3,7 +3,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
-use std::os::fd::OwnedFd;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
@@ -20,6 +20,7 @@ use super::address_space::Share;
 use super::message::{self, Message, Received, malformed};
 use super::successor::Successor;
 use super::vmm_state::{RELAY_FEATURES, VmmState};
+use super::will::{Estate, Safe};
 use crate::connection::Complaints;
 use crate::process;
 
@@ -70,18 +71,24 @@ impl Sockets {
 pub fn run(
     attachment: &Attachment,
     sockets: &Sockets,
+    estate: Option<Estate>,
+    keeper: BorrowedFd,
     share: Share,
     complaints: &Mutex<Complaints>,
 ) {
     let (disk, state) = (attachment.export.name.as_str(), VmmState::new(attachment, share));
-    let mut connection = Connection { disk, sockets, complaints, state, peer: Peer::default() };
+    let (safe, is_will_current, peer) = Default::default();
+    let mut connection =
+        Connection { safe, is_will_current, keeper, attachment, sockets, complaints, state, peer };
     let outcome = set_timeouts(&sockets.vmm())
         // The least buffer holds a few messages. So few descriptors wait for a daemon that is busy.
         .and_then(|()| Ok(set_socket_send_buffer_size(&sockets.daemon, 0)?))
         .and_then(|()| connection.identify_peer())
-        .and_then(|()| connection.forward())
+        .and_then(|()| estate.map_or(Ok(None), |estate| connection.inherit(estate)))
+        .and_then(|unanswered| connection.forward(unanswered))
         .and_then(|()| attachment.address.as_ref().map_or(Ok(()), |it| connection.stand_in(it)));
-    let Connection { state, peer, .. } = connection;
+    let Connection { safe, state, peer, .. } = connection;
+    drop(safe);
     let has_stale_memory = state.has_stale_memory();
     drop(state);
     if has_stale_memory {
@@ -125,7 +132,12 @@ impl Peer {
 }
 
 struct Connection<'a> {
-    disk: &'a str,
+    /// Only while the VMM logs. Dropped first, so that a will never has the last copy of a descriptor.
+    safe: Option<Safe>,
+    /// Nothing has happened since the will was written, or found to be needless or impossible.
+    is_will_current: bool,
+    keeper: BorrowedFd<'a>,
+    attachment: &'a Attachment,
     sockets: &'a Sockets,
     /// Shared by the attachment's connections, so that they cannot fill the log.
     complaints: &'a Mutex<Complaints>,
@@ -145,18 +157,65 @@ impl Connection<'_> {
         Ok(())
     }
 
+    /// Takes the place of a relay that was killed. Returns what the daemon has yet to answer.
+    fn inherit(&mut self, estate: Estate) -> io::Result<Option<Message>> {
+        let (setup, unanswered) = estate.unpack()?;
+        setup.iter().try_for_each(|message| self.state.observe(message))?;
+        self.write_will(unanswered.as_ref());
+        let disk = &self.attachment.export.name;
+        tracing::warn!(disk, "a migrating guest's relay was killed, and another has taken over");
+        Ok(unanswered)
+    }
+
+    /// Comes before each wait. Without a will the connection goes on, and closes if the relay dies.
+    fn write_will(&mut self, unanswered: Option<&Message>) {
+        if std::mem::replace(&mut self.is_will_current, true) {
+            return;
+        }
+        if !self.state.is_logging() {
+            self.safe = None;
+            return;
+        }
+        let safe = self.safe.take().map_or_else(|| Safe::deposit(self.keeper), Ok);
+        let written = safe.and_then(|safe| {
+            let mut attachment = self.attachment.clone();
+            attachment.export.size_bytes = self.state.size_bytes;
+            let sockets = [&*self.sockets.vmm(), &self.sockets.daemon];
+            self.safe.insert(safe).put(attachment, sockets, &self.state.bequest(), unanswered)
+        });
+        // A daemon that has gone adds nothing to the log, and the next has a relay of its own.
+        if let Err(error) = written
+            && !is_hangup(&error)
+            && self.complaints.lock().worth_logging()
+        {
+            let disk = &self.attachment.export.name;
+            tracing::warn!(disk, %error, "a migration will not survive a kill of the relay");
+        }
+    }
+
+    /// Comes before anything is read or sent that would make the will wrong.
+    fn revoke_will(&mut self) {
+        self.is_will_current = false;
+        self.safe.iter().for_each(Safe::revoke);
+    }
+
     /// Passes messages both ways. Returns `Ok` when the daemon has gone, and the VMM has had every
     /// reply that it waited for.
-    fn forward(&mut self) -> io::Result<()> {
+    fn forward(&mut self, mut unanswered: Option<Message>) -> io::Result<()> {
         let daemon = &self.sockets.daemon;
-        let mut unanswered: Option<Message> = None;
         loop {
+            self.write_will(unanswered.as_ref());
             // A VMM sends nothing while it waits for a reply. If it does, that waits its turn.
             let wanted = if unanswered.is_some() { PollFlags::RDHUP } else { PollFlags::IN };
             let vmm = self.sockets.vmm();
             let quiet = (unanswered.is_none() && self.state.owes_new_size()).then_some(QUIET);
             let [from_vmm, from_daemon] =
                 self.peer.wait([(&vmm, wanted), (daemon, PollFlags::IN)], quiet)?;
+            if from_daemon && rustix::io::ioctl_fionread(daemon) == Ok(0) {
+                // The will stands, because the relay may be about to follow its daemon.
+                break;
+            }
+            self.revoke_will();
             if from_daemon {
                 match Received::read(daemon) {
                     Ok(Received::Message(mut reply)) => {
@@ -191,13 +250,16 @@ impl Connection<'_> {
             }
         }
         self.state.daemon_gone()?;
-        unanswered.map_or(Ok(()), |message| self.answer(&message))
+        let Some(message) = unanswered else { return Ok(()) };
+        self.revoke_will();
+        self.answer(&message)
     }
 
     /// Answers for a daemon that has gone, until the one that listens at `address` has taken over.
     fn stand_in(&mut self, address: &Path) -> io::Result<()> {
         let (mut successor, mut next_try) = (None, Instant::now());
         loop {
+            self.write_will(None);
             let vmm = self.sockets.vmm();
             if successor.is_none() && Instant::now() >= next_try {
                 successor = Successor::call(address).ok();
@@ -213,10 +275,12 @@ impl Connection<'_> {
                 }
             };
             if from_vmm {
+                self.revoke_will();
                 self.accept_message()?.map_or(Ok(()), |message| self.answer(&message))?;
             } else if let Some(Ok(ready)) =
                 successor.take_if(|_| has_answered).map(Successor::greet)
             {
+                self.revoke_will();
                 match ready.take_over(self.state.replay(), &vmm) {
                     Ok(()) => return Ok(()),
                     Err(_) => next_try = Instant::now() + REFUSAL_INTERVAL,
@@ -288,7 +352,8 @@ impl Connection<'_> {
             if warn_at.take_if(|at| Instant::now() >= *at).is_some()
                 && self.complaints.lock().worth_logging()
             {
-                tracing::warn!(disk = self.disk, "a VMM does not read the relay's reply");
+                let disk = &self.attachment.export.name;
+                tracing::warn!(disk, "a VMM does not read the relay's reply");
             }
         }
         self.peer.owes_a_read = false;

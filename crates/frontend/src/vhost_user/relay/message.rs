@@ -14,6 +14,7 @@ use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags,
     SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketType, recvmsg, sendmsg,
 };
+use serde::{Deserialize, Serialize};
 use vhost::vhost_user::message::BackendReq;
 use vhost::vhost_user::message::{
     FrontendReq, MAX_ATTACHED_FD_ENTRIES, MAX_MSG_SIZE, VhostUserHeaderFlag, VhostUserMemoryRegion,
@@ -48,6 +49,22 @@ pub struct Message {
     flags: u32,
     body: Vec<u8>,
     files: Vec<Rc<OwnedFd>>,
+}
+
+/// A message in a [will](super::will): its request, flags, body and number of descriptors.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Packed(u32, u32, Vec<u8>, usize);
+
+impl Packed {
+    pub fn unpack(self, files: impl Iterator<Item = OwnedFd>) -> io::Result<Message> {
+        let Self(code, flags, body, count) = self;
+        let request = code.try_into().map_err(|_| malformed("an unknown message"))?;
+        let files: Vec<_> = files.take(count).map(Rc::new).collect();
+        if files.len() < count {
+            return Err(malformed("a missing descriptor"));
+        }
+        Ok(Message { request, flags, body, files })
+    }
 }
 
 pub fn malformed(what: &str) -> io::Error {
@@ -134,6 +151,12 @@ impl Message {
 
     pub fn with_file(self, file: Rc<OwnedFd>) -> Self {
         Self { files: vec![file], ..self }
+    }
+
+    /// Adds its descriptors to `files`.
+    pub fn pack<'a>(&'a self, files: &mut Vec<BorrowedFd<'a>>) -> Packed {
+        files.extend(self.files.iter().map(AsFd::as_fd));
+        Packed(self.request.into(), self.flags, self.body.clone(), self.files.len())
     }
 
     pub fn has_files(&self) -> bool {

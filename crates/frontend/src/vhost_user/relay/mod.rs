@@ -10,16 +10,18 @@
 //! and then hands the connection to its [`successor`]. Requests never pass through the relay: the
 //! daemon gets the guest's memory and eventfds, and uses them itself.
 //!
-//! If the relay is itself killed in a migration, the destination's relay can tell by a [`marker`],
-//! and does not let the guest run.
+//! If the relay is itself killed in a migration, another carries on from its [`will`]. Where that is
+//! lost too, the destination's relay can tell by a [`marker`], and does not let the guest run.
 
 mod address_space;
 mod connection;
+mod keeper;
 mod marker;
 mod message;
 mod setup;
 mod successor;
 mod vmm_state;
+mod will;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -32,7 +34,6 @@ use std::sync::{Arc, Weak};
 use std::thread::{self, ScopedJoinHandle};
 
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use serde::{Deserialize, Serialize};
 use tandem_log::DiskId;
@@ -40,9 +41,12 @@ use tandem_protocol::{Export, Generation};
 
 use self::address_space::AddressSpace;
 use self::connection::Sockets;
+use self::keeper::Keeper;
 pub(super) use self::message::{HAND_OVER, announce_size, dismiss, take_hand_over};
+use self::will::Estate;
 use crate::closer::Interruptions;
 use crate::connection::Complaints;
+use crate::store::SocketStore;
 
 /// Four times the daemon's own limit, which does not count those that wait to be closed.
 const MAX_CONNECTIONS_PER_ATTACHMENT: usize = 16;
@@ -50,10 +54,9 @@ const MAX_CONNECTIONS_PER_ATTACHMENT: usize = 16;
 const MAX_ATTACHMENT_BYTES: usize = 16 << 10;
 
 type AttachmentId = (DiskId, Generation);
-type Launch = Box<dyn FnMut(OwnedFd) -> io::Result<()> + Send>;
 
 /// What a connection belongs to.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Attachment {
     /// With the generation that the connection is stamped with.
     pub export: Export,
@@ -71,8 +74,7 @@ pub struct Relay {
     /// Whether a VMM may share memory that is a file on a disk or a network. A data thread waits for
     /// each page of it, and so do all of that thread's disks.
     pub allows_files: bool,
-    launch: Launch,
-    socket: OwnedFd,
+    keeper: Arc<Keeper>,
 }
 
 impl Relay {
@@ -98,14 +100,18 @@ impl Relay {
     pub fn start(
         launch: impl FnMut(OwnedFd) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
-        let mut launch: Launch = Box::new(launch);
-        Ok(Self { socket: connect(&mut launch)?, launch, allows_files: false })
+        Ok(Self { keeper: Keeper::start(Box::new(launch))?, allows_files: false })
+    }
+
+    /// Has systemd keep this relay's wills, and carries out those that it has kept from earlier ones.
+    pub fn keep_wills_in(&self, store: &mut SocketStore) {
+        *self.keeper.store.lock() = store.for_safes();
+        store.take_safes().into_iter().for_each(|safe| self.keeper.watch(safe));
     }
 
     /// Whether it has so many connections still to take that another might not fit.
     pub(crate) fn is_behind(&self) -> bool {
-        let mut room = [PollFd::new(&self.socket, PollFlags::OUT)];
-        poll(&mut room, Some(&Timespec::default())) == Ok(0)
+        self.keeper.is_behind()
     }
 
     /// Gives a VMM's new connection to the relay, and returns the socket to serve in its place.
@@ -118,29 +124,23 @@ impl Relay {
         ours.set_nonblocking(true)?;
         // A relay that has room for only one descriptor loses the VMM's, while ours is still open.
         let (text, sockets) = (serde_json::to_vec(attachment)?, [theirs.as_fd(), vmm.as_fd()]);
-        if let Err(error) = message::send(&self.socket, &text, &sockets) {
-            if !connection::is_hangup(&error) {
-                let reason = format!("the vhost-user relay is not taking connections: {error}");
-                return Err(io::Error::other(reason));
-            }
-            self.socket = connect(&mut self.launch)?;
-            message::send(&self.socket, &text, &sockets)?;
-        }
-        Ok(ours)
+        self.keeper.send(&text, &sockets).map(|()| ours)
     }
 
     /// The relay itself. Returns when the daemon has gone, and every connection has been handed
     /// over or closed.
     pub fn serve(daemon: impl AsFd) -> io::Result<()> {
-        let space = &AddressSpace::default();
+        let (space, daemon) = (&AddressSpace::default(), daemon.as_fd());
         thread::scope(|scope| {
             let mut threads: Vec<(AttachmentId, Weak<Sockets>, ScopedJoinHandle<()>)> = Vec::new();
             let mut complaints: BTreeMap<AttachmentId, Arc<Mutex<Complaints>>> = BTreeMap::new();
             loop {
-                let (attachment, sockets) = match next_connection(&daemon) {
+                let (attachment, sockets, estate) = match next_connection(daemon) {
                     Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),
                     // Out of descriptors. The VMM sees its connection close, and tries again.
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => continue,
+                    // The daemon has gone with a safe unread. The connections that it sent come next.
+                    Err(error) if error.kind() == io::ErrorKind::ConnectionReset => continue,
                     received => received?,
                 };
                 let id = (attachment.export.disk, attachment.export.generation);
@@ -163,8 +163,10 @@ impl Relay {
                     let sockets = sockets;
                     // A VMM that reconnects must not have its rings served twice, even for a moment.
                     siblings.iter().filter_map(Weak::upgrade).for_each(|it| it.pass_on_hangup());
-                    let run =
-                        || connection::run(&attachment, &sockets, space.open(id), &complaints);
+                    let share = space.open(id);
+                    let run = || {
+                        connection::run(&attachment, &sockets, estate, daemon, share, &complaints);
+                    };
                     if catch_unwind(AssertUnwindSafe(run)).is_err() {
                         let disk = &attachment.export.name;
                         tracing::error!(disk, "a bug in the relay closed a vhost-user connection");
@@ -184,17 +186,20 @@ impl Relay {
     }
 }
 
-fn next_connection(daemon: impl AsFd) -> io::Result<(Attachment, Sockets)> {
+/// The daemon sends a new connection's two sockets, or the safe of a relay that was killed.
+fn next_connection(daemon: impl AsFd) -> io::Result<(Attachment, Sockets, Option<Estate>)> {
     let (mut packet, mut files) = (vec![0; MAX_ATTACHMENT_BYTES], Vec::new());
     let len = message::receive_once(daemon, &mut packet, &mut files)?;
+    if &packet[..len] == will::SAFE {
+        let taken = files.pop().and_then(|safe| Estate::take(safe).ok());
+        let (estate, [vmm, daemon]) = taken.ok_or(io::ErrorKind::InvalidData)?;
+        return Ok((estate.will.attachment.clone(), Sockets::new(vmm, daemon), Some(estate)));
+    }
     let [daemon, vmm] = <[OwnedFd; 2]>::try_from(files).map_err(|_| io::ErrorKind::InvalidData)?;
     let sockets = Sockets::new(vmm.into(), daemon.into());
-    Ok((serde_json::from_slice(&packet[..len])?, sockets))
+    Ok((serde_json::from_slice(&packet[..len])?, sockets, None))
 }
 
-fn connect(launch: &mut Launch) -> io::Result<OwnedFd> {
-    let (ours, theirs) =
-        socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-    rustix::io::ioctl_fionbio(&ours, true)?;
-    launch(theirs).map(|()| ours)
+fn packet_pair() -> io::Result<(OwnedFd, OwnedFd)> {
+    Ok(socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?)
 }
