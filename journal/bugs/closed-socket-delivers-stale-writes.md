@@ -156,3 +156,22 @@ That wait would not close these cases:
 - The portals are separate target ports, as on LIO, the old owner's is down, and somebody clears the reservation.
 
 **Verdict.** Those two are limits, since the choice is between an outage after one failure and trusting the operator to heed the warning. The script's case has a sound fix, so it is a bug, though it needs a held write, two failed portals and an ignored warning.
+
+## Ending them first
+
+That wait is now built, as `Rule::EndSessionsFirst` in `owner/array/predecessors.rs`, and the script is gone. The ending at every portal is unchanged, and still decides who is listed.
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| What waits? | The fence, every write, or every write but the superblock's. | The last. A disk is served only once its superblock is written, so the others would add eight logins to each fail-over, and let a portal that takes no login stop reads. |
+| When does it begin? | At the fence, or at the first write. | At the first write. The ending in the background has usually finished by then, and any login since the epoch's first fence counts. |
+| Which portal? | The owner's own, or any. | Its own, and then the others. With its own alone, a portal that keeps its sessions and takes no new one would stop destage while another worked. |
+| What if the target hangs up on the old name, and gives no status? | Wait, or write. | Write, if the host's own name gets in and a second try fails too. So writes wait only while the host could not log in itself. |
+| What of LIO's silence while one of the dead host's LUNs is stalled? | Wait, or write. | Write. Waiting would let one stalled LUN stop the destage of all its neighbours, and trying the next portal would silence that too. |
+| How does a stale owner keep from ending its successor's sessions? | Read the entry, as the other ending does, or look at the reservation. | The reservation. Otherwise an outage of etcd just after a move would stop a write-through disk. |
+| Does a migration wait? | No, since its source is alive. Or yes. | Yes. A source can die just after the handover, and was left alone for 15 s. It normally leaves the list with one swap, and gets 2 s for that. |
+
+`a_lun_that_is_mapped_anew_while_a_dead_owner_is_listed_loses_nothing` in `lab/e2e` is the script's case. The tests with `predecessor` in their names, in `crates/array/tests/iscsi_sessions.rs`, have the table's other rows on tgt and LIO.
+The simulator's `a_sources_held_write_outlasts_the_reservation` has the migration.
+
+The two limits above remain, and LIO's silence is a third. A held write of the superblock or of the fence's copy can still land on a newer one, but only before the new owner has written any data.

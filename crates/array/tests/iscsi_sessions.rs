@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use common::{Host, block_on, token, write};
 use tandem_array::{ArrayAdmin, ClientOptions, initiator_name};
-use tandem_cluster::harness::{Cable, CableFault, San, Valve, wait_until};
+use tandem_cluster::harness::{Cable, CableFault, Door, Reaction, San, Valve, wait_until};
 use tandem_log::{DiskId, Epoch};
 use tandem_protocol::{ArrayOp, DiskSpec, Entry, JOURNAL_BYTES, SessionsOf, Volume};
 
@@ -227,4 +227,117 @@ fn ending_a_session_on_tgt_does_not_wait_for_a_write_that_is_running() {
     assert_eq!(first_byte(&san), 0);
     san.release_writes().unwrap();
     wait_until("the write", || first_byte(&san) == 1).unwrap();
+}
+
+fn predecessor(initiator: &str) -> SessionsOf {
+    SessionsOf::Predecessor { host: "old".parse().unwrap(), initiator: initiator.into() }
+}
+
+/// A host that has fenced through the first of two doors to one target port.
+fn taker_behind_doors(san: &San, volume: &Volume) -> (Host, [Door; 2]) {
+    let doors = [(); 2].map(|()| Door::new(san.portal()).unwrap());
+    let mut paths = through(volume, san, doors[0].address());
+    paths.uri += &format!("&portal={}", doors[1].address());
+    paths.identity = Some(block_on(admin().inspect(&san.uri().parse().unwrap())).unwrap().identity);
+    let mut new = host("new", &paths);
+    doors[1].shut();
+    new.fence(token(2, 0));
+    doors[1].open();
+    (new, doors)
+}
+
+fn one_portal_is_enough_to_end_a_predecessors_session(san: &San, shut: usize) {
+    let (volume, valve) = (adopt(san), Valve::new(san.portal()).unwrap());
+    let mut old = host("old", &through(&volume, san, valve.address()));
+    old.fence(token(1, 0));
+    hold_writes(&mut old, 0, &valve);
+    let (mut new, doors) = taker_behind_doors(san, &volume);
+    drop(old);
+
+    doors.iter().for_each(Door::shut);
+    let why = new.end_sessions(predecessor(initiator_name())).unwrap_err().to_string();
+    assert!(doors.iter().all(|it| why.contains(&it.address().to_string())), "{why}");
+    doors[1 - shut].open();
+    // An emulated LIO can be so slow that it passes for silent. A repeat makes only the logins that failed.
+    (0..3).for_each(|_| new.must_end_sessions(predecessor(initiator_name())));
+    new.run(token(2, 0), ArrayOp::Write { offset: 0, data: vec![2; 512].into(), durable: true })
+        .unwrap();
+    deliver_without_a_reservation(&volume, &valve);
+    assert_eq!(first_byte(san), 2);
+}
+
+#[test]
+fn a_predecessors_session_is_ended_at_the_takers_own_portal_on_tgt() {
+    one_portal_is_enough_to_end_a_predecessors_session(&San::tgt(LUN_BYTES).unwrap(), 1);
+}
+
+#[test]
+fn a_predecessors_session_is_ended_at_the_takers_own_portal_on_lio() {
+    one_portal_is_enough_to_end_a_predecessors_session(&San::lio(LUN_BYTES).unwrap(), 1);
+}
+
+#[test]
+fn a_predecessors_session_is_ended_elsewhere_if_the_takers_portal_takes_no_login_on_tgt() {
+    one_portal_is_enough_to_end_a_predecessors_session(&San::tgt(LUN_BYTES).unwrap(), 0);
+}
+
+#[test]
+fn a_predecessors_session_is_ended_elsewhere_if_the_takers_portal_takes_no_login_on_lio() {
+    one_portal_is_enough_to_end_a_predecessors_session(&San::lio(LUN_BYTES).unwrap(), 0);
+}
+
+#[test]
+fn a_predecessor_whose_name_the_target_refuses_holds_up_no_write() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let (mut new, _doors) = taker_behind_doors(&san, &adopt(&san));
+    san.admit_only(initiator_name()).unwrap();
+    new.end_sessions(predecessor("iqn.other")).unwrap();
+    let all = SessionsOf::Host { host: "old".parse().unwrap(), initiator: "iqn.other".into() };
+    assert!(new.end_sessions(all).is_err(), "that host must stay listed");
+}
+
+fn a_predecessor_whose_logins_get_no_answer_holds_up_no_write(san: &San) {
+    let (mut new, doors) = taker_behind_doors(san, &adopt(san));
+    for reaction in [Reaction::HangUp, Reaction::Ignore] {
+        doors.iter().for_each(|door| door.react_to(b"InitiatorName=iqn.other", reaction));
+        new.end_sessions(predecessor("iqn.other")).unwrap();
+        new.run(token(2, 0), write(0, 2, 512)).unwrap();
+    }
+}
+
+#[test]
+fn a_predecessor_whose_logins_get_no_answer_holds_up_no_write_on_tgt() {
+    a_predecessor_whose_logins_get_no_answer_holds_up_no_write(&San::tgt(LUN_BYTES).unwrap());
+}
+
+#[test]
+fn a_predecessor_whose_logins_get_no_answer_holds_up_no_write_on_lio() {
+    a_predecessor_whose_logins_get_no_answer_holds_up_no_write(&San::lio(LUN_BYTES).unwrap());
+}
+
+/// LIO is silent like this while it ends a session that has a stalled command.
+#[test]
+fn a_portal_that_answers_no_login_on_lio_holds_up_no_write_and_spares_the_other() {
+    let san = San::lio(LUN_BYTES).unwrap();
+    let (mut new, doors) = taker_behind_doors(&san, &adopt(&san));
+    doors[0].react_to(b"InitiatorName=", Reaction::Ignore);
+    let before = doors[1].admitted();
+    new.end_sessions(predecessor(initiator_name())).unwrap();
+    assert_eq!(doors[1].admitted(), before);
+}
+
+#[test]
+fn a_predecessor_whose_sessions_have_ended_since_the_fence_needs_no_login() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let (mut new, doors) = taker_behind_doors(&san, &adopt(&san));
+    new.must_end_sessions(sessions_of("old"));
+    let before = doors.each_ref().map(Door::admitted);
+    new.end_sessions(predecessor(initiator_name())).unwrap();
+    assert_eq!(doors.each_ref().map(Door::admitted), before);
+
+    // That host may have had the disk in between.
+    new.release(token(2, 0));
+    new.fence(token(4, 0));
+    doors.iter().for_each(Door::shut);
+    new.end_sessions(predecessor(initiator_name())).unwrap_err();
 }

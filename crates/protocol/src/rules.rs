@@ -165,6 +165,8 @@ pub enum Rule {
     ArrayEnforcesFence,
     /// An owner ends the iSCSI sessions of former owners, since a LUN can lose its reservation.
     EndSessions,
+    /// It writes no data to the LUN until it has ended them at one portal, or the target has refused that.
+    EndSessionsFirst,
     /// On Ceph, the fence stops naming a client only once that is blocklisted, or has let go itself.
     BlocklistHolder,
     /// A Ceph client lets go only if none of its writes can still land.

@@ -102,3 +102,25 @@ fn a_taker_that_is_cut_off_from_the_registry_does_not_end_a_later_owners_session
     assert_eq!(world.session_endings(), endings);
     Ok(())
 }
+
+#[test]
+fn a_destinations_writes_go_on_without_the_registry_while_its_source_is_listed() -> Verdict {
+    let mut world = attached(6)?;
+    world.require(NEW, Command::PrepareMigration(DISK))?;
+    world.inject(Fault::RegistryCut(OLD));
+    world.require(NEW, Command::FinishMigration(DISK))?;
+    world.inject(Fault::RegistryCut(NEW));
+    world.write(NEW, DISK, 0..8)?;
+    assert_eq!((former(&world), world.session_endings()), (vec![OLD], 1));
+    Ok(())
+}
+
+#[test]
+fn a_write_just_after_a_migration_ends_no_session() -> Verdict {
+    let mut world = attached(7)?;
+    world.require(NEW, Command::PrepareMigration(DISK))?;
+    world.write(NEW, DISK, 0..8)?;
+    world.run_for(secs(30))?;
+    assert_eq!((former(&world), world.session_endings()), (vec![], 0));
+    Ok(())
+}

@@ -83,23 +83,87 @@ impl Endings {
     /// others all the same, unless it is an ending that has silenced one.
     pub(super) async fn end(&self, lun: &Lun, sessions: &[(Nexus, Instant)]) -> Result<(), Fault> {
         let (asked_at, mut failures) = (Instant::now(), Vec::new());
-        for (nexus @ Nexus { name, portal }, since) in sessions {
+        for (nexus @ Nexus { portal, .. }, since) in sessions {
             if failures.iter().any(|(failed, _)| *failed == portal) {
                 continue;
             }
-            let trial = Step::Trial { portal: portal.clone(), initiator: name.usual().initiator };
-            let [trial, login] =
-                [trial, Step::Login(nexus.clone())].map(|it| self.progress(lun, it));
-            let end = async {
-                trial.once(lun, *since, asked_at, try_ending(nexus, lun)).await?;
-                login.once(lun, *since, asked_at, self.end_one(nexus, lun)).await
-            };
-            failures.extend(end.await.err().map(|fault| (portal, fault)));
+            let ended = self.end_after_trial(nexus, lun, *since, asked_at).await;
+            failures.extend(ended.err().map(|fault| (portal, fault)));
         }
         match failures.first() {
             Some((portal, fault)) => Err(Fault::Lost(format!("through {portal}, {fault}"))),
             None => Ok(()),
         }
+    }
+
+    /// Ends a former owner's sessions at `own_portal`, or else at the first other one that answers. On tgt
+    /// that ends them at all portals.
+    ///
+    /// Writes wait for this. So it fails only while this host could not log in either, and gives up with a
+    /// warning if the target will not end those sessions.
+    pub(super) async fn end_at_one_portal(
+        &self,
+        lun: &Lun,
+        host: HostId,
+        initiator: &str,
+        own_portal: &str,
+        since: Instant,
+    ) -> Result<(), Fault> {
+        let (mut portals, mut failures) = (lun.portals.clone(), Vec::new());
+        portals.sort_by_key(|it| it != own_portal);
+        for portal in portals {
+            // Only on LIO does the silence of one portal say anything of the others.
+            let known = if lun.is_on_lio() { lun.portals.clone() } else { vec![portal.clone()] };
+            let sessions = all_of(host, initiator, lun, std::slice::from_ref(&portal), since);
+            match self.end_unless_refused(&Lun { portals: known, ..lun.clone() }, &sessions).await {
+                Ok(None) => return Ok(()),
+                Ok(Some(why)) => {
+                    tracing::warn!(%lun, %host, %why, "writing although a former owner may have sessions");
+                    return Ok(());
+                }
+                Err(fault) => failures.push(format!("through {portal}, {fault}")),
+            }
+        }
+        Err(Fault::Lost(failures.join("; ")))
+    }
+
+    /// Ends sessions that are all at one portal, or returns the target's reason not to. It fails if that portal is down.
+    async fn end_unless_refused(
+        &self,
+        lun: &Lun,
+        sessions: &[(Nexus, Instant)],
+    ) -> Result<Option<Fault>, Fault> {
+        let end = async || {
+            let asked_at = Instant::now();
+            for (nexus, since) in sessions {
+                self.end_after_trial(nexus, lun, *since, asked_at).await?;
+            }
+            Ok(())
+        };
+        let began_at = Instant::now();
+        match end().await {
+            // LIO stays silent for as long as any of that host's LUNs is stalled.
+            Err(Fault::Lost(_)) if !lun.is_on_lio() || began_at.elapsed() < PATIENCE => {}
+            ended => return Ok(ended.err()),
+        }
+        // A target may hang up on a name that it does not admit.
+        let [name, ..] = names::of_command();
+        Session::log_in(&Nexus { name, portal: sessions[0].0.portal.clone() }, lun, true).await?;
+        Ok(end().await.err())
+    }
+
+    async fn end_after_trial(
+        &self,
+        nexus: &Nexus,
+        lun: &Lun,
+        since: Instant,
+        asked_at: Instant,
+    ) -> Result<(), Fault> {
+        let Nexus { name, portal } = nexus;
+        let trial = Step::Trial { portal: portal.clone(), initiator: name.usual().initiator };
+        let [trial, login] = [trial, Step::Login(nexus.clone())].map(|it| self.progress(lun, it));
+        trial.once(lun, since, asked_at, try_ending(nexus, lun)).await?;
+        login.once(lun, since, asked_at, self.end_one(nexus, lun)).await
     }
 
     async fn end_one(&self, nexus: &Nexus, lun: &Lun) -> Result<(), Fault> {

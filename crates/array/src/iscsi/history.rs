@@ -31,6 +31,7 @@ pub(super) struct History {
     /// Since the last fence, a session has been closed with a command that may be in the LUN's drive.
     has_lost_commands: Cell<bool>,
     epoch: Cell<Epoch>,
+    fence: RefCell<Option<(Instant, String)>>,
     /// The endings that have not succeeded yet in that epoch, and when each was first asked for.
     requests: RefCell<Vec<(Request, Instant)>>,
 }
@@ -78,7 +79,14 @@ impl History {
             || self.sessions.borrow().iter().any(|it| it.traffic.borrow().owed(lun.number).drive)
     }
 
-    pub(super) fn note_fence(&self, side: Side) {
+    /// When this epoch first fenced the LUN, and through which portal it last did.
+    pub(super) fn fence(&self) -> Option<(Instant, String)> {
+        self.fence.borrow().clone()
+    }
+
+    pub(super) fn note_fence(&self, side: Side, portal: &str) {
+        let first_at = self.fence.take().map_or_else(Instant::now, |(at, _)| at);
+        self.fence.replace(Some((first_at, portal.to_owned())));
         self.side.set(Some(side));
         self.has_lost_commands.set(false);
     }
@@ -112,6 +120,7 @@ impl History {
     pub(super) fn note_epoch(&self, epoch: Epoch) {
         if self.epoch.replace(epoch) != epoch {
             self.requests.take();
+            self.fence.take();
         }
     }
 

@@ -86,6 +86,11 @@ impl OwnSessions {
                 SessionsOf::Host { host, initiator } if Some(*host) == own => {
                     ending::all_of(*host, initiator, &lun, &portals, started_at)
                 }
+                SessionsOf::Predecessor { host, initiator } => {
+                    let (since, portal) =
+                        history.fence().unwrap_or_else(|| (Instant::now(), portals[0].clone()));
+                    return endings.end_at_one_portal(&lun, *host, initiator, &portal, since).await;
+                }
                 // A repeat leaves out what has worked. That host may be alive, and have other LUNs.
                 SessionsOf::Host { host, initiator } => {
                     let request = (whose.clone(), lost_portal);

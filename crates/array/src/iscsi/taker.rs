@@ -19,9 +19,6 @@ use super::reservation::{self, Key, Registrar, Reservations};
 use super::scsi::Fault;
 use super::uri::Lun;
 
-/// How the identity of each of LIO's LUNs starts: NAA type 6, and its company's number.
-const LIO_IDENTITY: &str = "naa.6001405";
-
 /// The reservations of a real LUN, for a taker.
 pub(super) struct Taker<'a> {
     registrar: &'a Registrar<'a>,
@@ -44,10 +41,9 @@ impl<'a> Taker<'a> {
         displaced: &'a Cell<Option<Key>>,
         caller: &Caller,
     ) -> Self {
-        let is_lio = lun.identity.as_ref().is_some_and(|it| it.0.starts_with(LIO_IDENTITY));
         let could_block = lun.abort
             && caller.has_neighbours()
-            && (is_lio || caller.history.may_have_stalled(lun));
+            && (lun.is_on_lio() || caller.history.may_have_stalled(lun));
         Self { registrar, lun, settled, displaced, could_block: could_block.into() }
     }
 

@@ -78,6 +78,11 @@ impl fmt::Debug for Chap {
 }
 
 impl Lun {
+    /// The identity of each of LIO's LUNs starts with NAA type 6, and its company's number.
+    pub(super) fn is_on_lio(&self) -> bool {
+        self.identity.as_ref().is_some_and(|it| it.0.starts_with("naa.6001405"))
+    }
+
     /// Parses what follows `iscsi://`. A password may hold any character.
     pub(crate) fn parse(text: &str, identity: Option<VolumeId>) -> Result<Self, BadUri> {
         let (chap, text) = match text.rsplit_once('@') {

@@ -1,8 +1,8 @@
 //! Ending the iSCSI sessions of a disk's former owners, and taking those hosts off the entry's list.
 //!
 //! A host that has lost a disk or given it up ends its own sessions, which takes no login if all its
-//! writes were answered. The next owner ends those of a host that may be unable to. Nothing waits for
-//! either, since the reservation refuses old writes meanwhile.
+//! writes were answered. The next owner ends those of a host that may be unable to. That takes every
+//! portal, so nothing waits for it. `owner/array/predecessors.rs` has the part that writes do wait for.
 
 use std::rc::Rc;
 use std::sync::Arc;

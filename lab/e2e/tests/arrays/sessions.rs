@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use tandem_cluster::harness::{Cable, CableFault, Cluster, San, TIMEOUT, Valve, wait_until};
+use tandem_cluster::harness::{
+    Cable, CableFault, Cluster, Door, Reaction, San, TIMEOUT, Valve, wait_until,
+};
 use tandem_guest::Client;
 
 const BYTES: usize = 1 << 20;
@@ -67,6 +69,72 @@ fn a_dead_owners_held_writes_do_not_land_on_a_lun_that_is_mapped_anew() -> Resul
     let cluster = cluster_with_a_disk(&san.uri_at(valve.address()), &[])?;
     replace_an_owner_whose_writes_are_held(&cluster, &valve)?;
     wait_until("the sessions' end", || stale_sessions(&cluster) == json!([]))?;
+    wait_until("an idle LUN", || san.remap(&san.lun_path()).is_ok())?;
+    held_writes_do_not_land(&san, &valve)
+}
+
+/// h1's destage is held, and the only portal takes no login after the next fence, so h2 cannot end h1's session.
+fn new_data_waits_for_the_end_of_a_held_session(
+    san: &San,
+    move_disk: impl FnOnce(&Cluster) -> Result<Client>,
+    meanwhile: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let valve = Valve::new(san.portal())?;
+    let door = Door::new(valve.address())?;
+    let cluster = cluster_with_a_disk(&san.uri_at(door.address()), &[])?;
+    hold_destage(&cluster, &valve)?;
+    valve.spare_new_connections();
+    door.react_to(b"TNDMFNC1", Reaction::Shut);
+    let mut guest = move_disk(&cluster)?;
+    guest.write(0, &[2; BYTES])?;
+
+    let mut drain = cluster.command(&["disk", "drain", "vm"]).spawn()?;
+    let is_on_lun = || std::fs::read(san.lun_path()).is_ok_and(|it| it[..BYTES].contains(&2));
+    let says_why = |status: Value| status.to_string().contains("the end of h1's sessions");
+    wait_until("destage to write or wait", || is_on_lun() || cluster.status().is_ok_and(says_why))?;
+    assert!(!is_on_lun(), "a held write could land on this");
+    drain.kill().and_then(|()| drain.wait())?;
+    assert_eq!(stale_sessions(&cluster), json!(["h1"]));
+
+    meanwhile()?;
+    valve.allow(usize::MAX);
+    wait_until("the old owner's session to end", || valve.is_drained())?;
+    door.open();
+    cluster.drain("vm")?;
+    held_writes_do_not_land(san, &valve)
+}
+
+fn take_over(cluster: &Cluster) -> Result<Client> {
+    cluster.kill("h1")?;
+    Ok(Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?)
+}
+
+#[test]
+fn a_lun_that_is_mapped_anew_while_a_dead_owner_is_listed_loses_nothing() -> Result<()> {
+    let san = San::tgt(LUN_BYTES)?;
+    let remap = || wait_until("an idle LUN", || san.map_anew().is_ok());
+    new_data_waits_for_the_end_of_a_held_session(&san, take_over, remap)
+}
+
+#[test]
+fn new_data_waits_for_the_end_of_a_dead_owners_session_on_lio() -> Result<()> {
+    new_data_waits_for_the_end_of_a_held_session(&San::lio(LUN_BYTES)?, take_over, || Ok(()))
+}
+
+#[test]
+fn a_dead_owners_held_writes_do_not_land_after_a_takeover_with_one_portal_down() -> Result<()> {
+    let san = San::tgt(LUN_BYTES)?;
+    let (valve, second) = (Valve::new(san.portal())?, Door::new(san.portal())?);
+    let first = Door::new(valve.address())?;
+    let portal = ["--portal", &second.address().to_string()];
+    let cluster = cluster_with_a_disk(&san.uri_at(first.address()), &portal)?;
+    second.shut();
+    hold_destage(&cluster, &valve)?;
+    first.shut();
+    second.open();
+    take_over(&cluster)?.write(0, &[2; BYTES])?;
+    cluster.drain("vm")?;
+    assert_eq!(stale_sessions(&cluster), json!(["h1"]));
     wait_until("an idle LUN", || san.remap(&san.lun_path()).is_ok())?;
     held_writes_do_not_land(&san, &valve)
 }

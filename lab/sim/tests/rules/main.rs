@@ -220,6 +220,8 @@ needed! {
     an_unfenced_owner_destages_old_over_new: ArrayEnforcesFence, random_run => OneOwner;
     a_held_write_lands_on_a_lun_that_is_mapped_anew:
         EndSessions, a_held_write_outlasts_the_reservation => OneOwner;
+    a_held_write_lands_on_data_that_was_written_before_its_session_ended:
+        EndSessionsFirst, a_sources_held_write_outlasts_the_reservation => OneOwner;
     a_ceph_client_that_is_not_blocklisted_destages_old_over_new: BlocklistHolder, random_run => OneOwner;
     a_write_in_flight_outlasts_a_handover_on_ceph: LetGoOnlyWhenQuiet, random_run => OneOwner;
     an_osd_with_an_old_map_takes_an_old_write: FetchLatestMap, random_run => OneOwner;

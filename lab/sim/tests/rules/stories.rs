@@ -630,6 +630,28 @@ pub fn a_failed_write_through_outlives_its_owner(seed: u64) -> Verdict {
     world.read(heir, DISK, 0..8)
 }
 
+/// A migration's source dies with a write held up, and the LUN loses its reservation while that host is listed.
+pub fn a_sources_held_write_outlasts_the_reservation(seed: u64) -> Verdict {
+    let (mut layout, heir) = (Layout::plain(3), Node(1));
+    layout.disks[0].put_on_a_lun();
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let mut world = World::new(layout, seed);
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.run_for(secs(1))?;
+    world.require(heir, Command::PrepareMigration(DISK))?;
+    world.inject(Fault::ArrayStalls(OWNER));
+    world.command(OWNER, Command::Drain(DISK));
+    world.run_for(ms(200))?;
+    world.require(heir, Command::FinishMigration(DISK))?;
+    world.inject(Fault::Down(OWNER));
+    world.write(heir, DISK, 0..8)?;
+    world.require(heir, Command::Drain(DISK))?;
+    world.map_anew(DISK);
+    world.lift(Fault::ArrayStalls(OWNER));
+    world.run_for(secs(30))
+}
+
 /// A dead owner's write is held up in the network until the LUN has lost its reservation.
 pub fn a_held_write_outlasts_the_reservation(seed: u64) -> Verdict {
     let (mut layout, heir) = (Layout::plain(3), Node(1));

@@ -124,6 +124,16 @@ impl San {
         run_tool(command.args(["-c", script]).arg(file)).map(drop)
     }
 
+    /// On tgt, maps the LUN anew with its own file and identity, as is done to grow it.
+    pub fn map_anew(&self) -> Result<()> {
+        self.remap(&self.lun_path())?;
+        let script = "PATH=$PATH:/usr/sbin tgtadm --lld iscsi --mode logicalunit --tid 1 --lun 1 \
+            --op update --params scsi_id=$(cat identity),thin_provisioning=1";
+        let mut command = Command::new("sh");
+        command.env("TGT_IPC_SOCKET", self.dir.path().join("control"));
+        run_tool(command.args(["-c", script]).current_dir(self.dir.path())).map(drop)
+    }
+
     /// On tgt, has later sessions wait to be asked for the data of every write.
     pub fn turn_off_immediate_data(&self) -> Result<()> {
         self.change_target(&["update", "--name", "ImmediateData", "--value", "No"])

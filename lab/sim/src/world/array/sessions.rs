@@ -23,7 +23,9 @@ impl Array {
     ) {
         let (node, only) = match whose {
             SessionsOf::ThisRun => (by.node, Some(by)),
-            SessionsOf::Host { host, .. } => (Node::of(*host), None),
+            SessionsOf::Host { host, .. } | SessionsOf::Predecessor { host, .. } => {
+                (Node::of(*host), None)
+            }
         };
         let is_theirs = |it: &Request| (it.disk, it.by.node) == (disk, node);
         let logs_in = only.is_none_or(|run| {
