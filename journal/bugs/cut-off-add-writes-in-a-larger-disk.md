@@ -74,16 +74,30 @@ Four more writes of one sector went through sessions that no entry listed. On LI
 | --- | --- |
 | `disk add`, in its trial on a target that must be sent a sector | It lists [unknown sessions](add-recover-ends-no-session.md#listing-unknown-sessions). Its own write was answered, but an earlier command's may not have been. |
 | `disk add --force`, for a forged copy of the fence | It no longer erases that copy, and names the sector for the operator to zero. |
-| `recover` | It records each login in etcd before it makes it, and deletes the record when the write has been answered. It lists the records that are left in the entries that it stores. |
-| `disk remove --discard` | It keeps the same record. If the discard finishes, only `disk add --recover` takes its reservation over, and that lists unknown sessions. |
+| `recover`, and `disk remove --discard` | They send only a write that fails if it is late, as the next section says. |
 
-Listing unknown sessions at `disk add --recover` seemed to cover a discard. But an interrupted discard leaves a stopped disk, which `recover` can open again, so it needs the record too.
+The tests are the `…discarded…` and `…had_to_send_data…` ones in `lab/e2e/tests/arrays/sessions.rs`.
 
-One name for all recoveries was rejected. A recovery fences 16 LUNs at once, and logins with equal ISIDs at one target end each other. So each try has a random name.
-A fence costs two more writes to etcd, and only if it writes to a LUN.
+## A write that needs no listing
 
-The tests are the `…interrupted…`, `…discarded…` and `…had_to_send_data…` ones in `lab/e2e/tests/arrays/sessions.rs`.
+At first `recover` and `disk remove --discard` recorded each login in etcd until its write had been answered, and a recovery listed the records that were left. But those commands run when etcd is least to be trusted.
+On LIO a recovery was killed with its write held, and etcd was lost again. The write replaced a larger disk's data after the LUN had been given back. So did a discard's.
 
-## What is left
+Their write is now a COMPARE AND WRITE of the copy that they have just read under their reservation. Copies only rise, and a removal writes its own. So a late one finds other bytes, and does nothing.
+tgt was thought to have that command too. It rejects it, which an older test showed. But on a target without PREEMPT AND ABORT every taker resets the LUN, a removal included. So there a plain write is sent
+[as a WRITE SAME is](stale-zeros-pass-tgts-fence.md): with its data, straight after a look at the reservation, and with nothing else under way that could take the reset's unit attention.
 
-The record is lost if etcd is lost again before a recovery has finished. That is known only by reading.
+The records in etcd are gone, with the `fence-` names and two writes to etcd for each LUN. No release had them.
+
+| other remedy | why not |
+| --- | --- |
+| One name for all of a LUN's fences, whose sessions every removal ends | Ending a session takes its initiator name, and nothing would record the name of the machine on which the command ran. |
+| List unknown sessions at every recovery | Each LUN would need `disk vouch` after any loss of etcd. |
+| List them only if the holder's key is above the copy | The next fence erases that sign, and it can be interrupted too. |
+| Take only the reservation, and write nothing | On a target that forgets its reservations, the copy refuses the old owner until the next one has come, whatever etcd says. |
+
+Zeros are not compared and replaced, since they may be a later user's data. So a recovery no longer places a copy on a LUN that has none. There, and on a target that offers neither way, the command
+takes only the reservation, and the next owner writes the copy. If such a target forgets its reservation before then, an old owner must still ask etcd, which refuses it.
+
+The tests are the `…spares_the_next_disk…` ones in `lab/e2e/tests/arrays/sessions.rs`, and `a_commands_fence_…` in `crates/array/tests/iscsi.rs`.
+The first form of those on LIO passed without the fix, because LIO ended the held session for its unanswered pings. The proxy now answers them, and the tests check that the session is still there.

@@ -399,19 +399,9 @@ impl ArrayAdmin {
 
     /// Fences a volume against every lower token. A later fence is left as it is.
     ///
-    /// Unless it `may_place_copy`, a LUN gets no copy of its fence where it has none, since that place may be
-    /// the guest's after a resize. The copy is written through the sessions of `listed_as`, and only if
-    /// `is_recorded`, which it asks before it logs those in.
-    pub async fn fence(
-        &self,
-        volume: &Volume,
-        token: Token,
-        may_place_copy: bool,
-        listed_as: HostId,
-        is_recorded: impl Future<Output = bool>,
-    ) -> Result<(), AdminError> {
-        let backend = self.of(volume)?;
-        with_recheck(listed_as, is_recorded, |it| backend.fence(token, may_place_copy, it)).await
+    /// It sends nothing that could change data if it were held up, so nobody need end its sessions.
+    pub async fn fence(&self, volume: &Volume, token: Token) -> Result<(), AdminError> {
+        self.of(volume)?.fence(token).await
     }
 
     /// Ends every iSCSI session that `host` can have to a volume under this initiator name: at

@@ -196,15 +196,9 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         extents: [Range<u64>; 2],
     ) -> Result<(Token, [Option<Bytes>; 2]), AdminError>;
 
-    /// Raises the fence to `token`, unless it is there or higher already. Unless it `may_place_copy`, it
-    /// writes a copy of the fence only over an earlier one. It asks `recheck` before any login whose session
-    /// could hold that write.
-    async fn fence(
-        &self,
-        token: Token,
-        may_place_copy: bool,
-        recheck: Recheck,
-    ) -> Result<(), AdminError>;
+    /// Raises the fence to `token`, unless it is there or higher already. No entry lists its sessions, so
+    /// whatever it sends must be harmless at any later time.
+    async fn fence(&self, token: Token) -> Result<(), AdminError>;
 
     /// Durably zeroes parts of a journal that is on the volume, under a fence in `epoch`, which no host will ever use.
     async fn zero(

@@ -336,24 +336,95 @@ fn try_fence(uri: &str) -> Result<tandem_array::FenceTrial, AdminError> {
     block_on(admin().try_fence(&volume, false, false))
 }
 
-fn fence(volume: &Volume, token: Token, may_place_copy: bool) -> Result<(), AdminError> {
-    let name = format!("fence-{:08x}", fastrand::u32(..)).parse().unwrap();
-    block_on(admin().fence(volume, token, may_place_copy, name, async { true }))
+fn fence(volume: &Volume, token: Token) -> Result<(), AdminError> {
+    block_on(admin().fence(volume, token))
+}
+
+/// The sector that has the copy of the fence.
+fn copy_of_the_fence(lun: &Added) -> Vec<u8> {
+    let copy = DISK_BYTES + lun.volume.journal_bytes;
+    std::fs::read(lun.raw_file()).unwrap()[copy as usize..][..512].to_vec()
+}
+
+/// The LUN's volume, behind a relay that may `spoil` each command.
+fn spoiled(lun: &Added, spoil: fn(&mut [u8])) -> Volume {
+    let relay = spoiling_relay(lun.socket(), spoil);
+    let uri = lun.volume.uri.replace(&lun.socket().to_string(), &relay.to_string());
+    Volume { uri, ..lun.volume.clone() }
+}
+
+#[test]
+fn a_commands_fence_outlasts_a_restart_of_the_target() {
+    let mut lun = Added::tgt();
+    let mut owner = lun.host();
+    owner.fence(token(1, 0));
+    fence(&lun.volume, token(2, 0)).unwrap();
+    lun.san.restart().unwrap();
+    assert!(is_broken(&owner.run(token(1, 0), write(0, 1, 512))));
+    assert_eq!(owner.run(token(1, 1), ArrayOp::Fence), Err(ArrayError::Fenced));
+}
+
+#[test]
+fn a_commands_fence_raises_its_copy_on_lio() {
+    let lun = Added::lio();
+    lun.host().fence(token(1, 0));
+    let old = copy_of_the_fence(&lun);
+    fence(&lun.volume, token(2, 0)).unwrap();
+    let new = copy_of_the_fence(&lun);
+    assert!(new[..8] == old[..8] && new[8..16] > old[8..16]);
+}
+
+#[test]
+fn a_commands_fence_writes_nothing_on_lio_without_compare_and_write() {
+    let lun = Added::lio();
+    let volume = spoiled(&lun, |cdb| {
+        if cdb[0] == 0x89 {
+            cdb[0] = 0x20;
+        }
+    });
+    let mut owner = lun.host();
+    owner.fence(token(1, 0));
+    let old = copy_of_the_fence(&lun);
+    for _ in 0..2 {
+        fence(&volume, token(2, 0)).unwrap();
+        assert_eq!(copy_of_the_fence(&lun), old);
+        assert!(owner.run(token(1, 0), write(0, 1, 512)).is_err());
+    }
+    assert_eq!(owner.run(token(1, 1), ArrayOp::Fence), Err(ArrayError::Fenced));
+    owner.fence(token(3, 0));
+    assert_ne!(copy_of_the_fence(&lun), old);
+}
+
+#[test]
+fn a_commands_fence_on_lio_spares_data_that_takes_its_copys_place_at_the_last_moment() {
+    static PLACE: Mutex<Option<(std::fs::File, u64)>> = Mutex::new(None);
+    let lun = Added::lio();
+    let volume = spoiled(&lun, |cdb| {
+        let is_write = [0x8a, 0x89].contains(&cdb[0]);
+        if let Some((file, offset)) = PLACE.lock().unwrap().take_if(|_| is_write) {
+            file.write_all_at(&[7; 512], offset).unwrap();
+        }
+    });
+    lun.host().fence(token(1, 0));
+    let file = std::fs::File::options().write(true).open(lun.raw_file()).unwrap();
+    *PLACE.lock().unwrap() = Some((file, DISK_BYTES + lun.volume.journal_bytes));
+    assert!(fence(&volume, token(2, 0)).is_err());
+    assert_eq!(copy_of_the_fence(&lun), [7; 512]);
 }
 
 #[test]
 fn a_discards_fence_leaves_a_guests_data_where_its_copy_once_was() {
     let lun = Added::tgt();
     let (mut owner, copy) = (lun.host(), DISK_BYTES + lun.volume.journal_bytes);
-    let sector = || std::fs::read(lun.raw_file()).unwrap()[copy as usize..][..512].to_vec();
+    let sector = || copy_of_the_fence(&lun);
     owner.fence(token(1, 0));
     let old = sector();
-    fence(&lun.volume, token(2, 0), false).unwrap();
+    fence(&lun.volume, token(2, 0)).unwrap();
     assert!(sector() != old && sector()[..8] == old[..8], "a copy that is there rises");
 
     owner.fence(token(3, 0));
     owner.run(token(3, 0), write(copy, 7, 512)).unwrap();
-    fence(&lun.volume, token(4, 0), false).unwrap();
+    fence(&lun.volume, token(4, 0)).unwrap();
     assert!(sector() == [7; 512]);
     assert!(owner.run(token(3, 0), write(0, 1, 512)).is_err());
 }
@@ -375,17 +446,17 @@ fn a_recoverys_fence_can_be_repeated_wherever_it_was_cut_short() {
         let ending = Token::ending(Epoch(epoch), Era(1));
         owner.fence(token(epoch, 0));
         COUNTDOWN.store(commands, SeqCst);
-        let first = fence(&cut_short, ending, true);
+        let first = fence(&cut_short, ending);
         assert!(first.is_ok() || commands < 39, "the fence has more commands than are tried");
         for _ in 0..2 {
-            fence(&lun.volume, ending, true).unwrap();
+            fence(&lun.volume, ending).unwrap();
             assert!(owner.run(token(epoch, 0), write(0, 1, 512)).is_err(), "after {commands}");
         }
         assert_eq!(owner.run(token(epoch, 1), ArrayOp::Fence), Err(ArrayError::Fenced));
     }
     // A later owner is left alone.
     owner.fence(token(50, 0));
-    fence(&lun.volume, Token::ending(Epoch(49), Era(1)), true).unwrap();
+    fence(&lun.volume, Token::ending(Epoch(49), Era(1))).unwrap();
     owner.run(token(50, 0), write(0, 1, 512)).unwrap();
 }
 

@@ -54,14 +54,6 @@ impl Keys {
         format!("{}/last-recovery", self.prefix)
     }
 
-    pub fn fencing_logins(&self) -> String {
-        format!("{}/fencing/", self.prefix)
-    }
-
-    pub fn fencing_login(&self, disk: DiskId, name: HostId) -> String {
-        format!("{}{disk}/{name}", self.fencing_logins())
-    }
-
     pub fn last_batch(&self) -> String {
         format!("{}/last-batch", self.prefix)
     }

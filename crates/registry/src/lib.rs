@@ -6,7 +6,6 @@
 
 mod cluster;
 mod disks;
-mod fencing_logins;
 mod fleet;
 mod follow;
 mod format;
@@ -32,7 +31,6 @@ use tandem_protocol::Versions;
 
 pub use cluster::{Admission, Cluster};
 pub use disks::{Disk, Insertion};
-pub use fencing_logins::FencingLogin;
 pub use fleet::FleetNews;
 pub use follow::Watches;
 pub use format::FormatSurvey;

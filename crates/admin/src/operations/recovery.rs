@@ -14,8 +14,7 @@ use tandem_protocol::recovery::{
     Plan, Precondition, Refused, RegistryFacts, Rewrite, VolumeFacts,
 };
 use tandem_protocol::{DiskSpec, Doubt, Entry, Era, FIRST_FORMAT, Revision, Token};
-use tandem_registry::{FencingLogin, HostRecord};
-use tokio::sync::OnceCell;
+use tandem_registry::HostRecord;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Operator, POLL};
@@ -44,11 +43,9 @@ impl Operator {
     /// then does whatever is left.
     pub async fn recover(&self, options: &Options) -> Result<Plan> {
         loop {
-            let site = Site::new(self, options);
-            match recovery::recover(&site, options).await {
-                Ok(plan) => return site.forget_listed_logins(&plan).await.map(|()| plan),
+            match recovery::recover(&Site::new(self, options), options).await {
                 Err(Error::Recovery(overtaken @ Refused::Overtaken)) => self.note(overtaken),
-                Err(error) => return Err(error),
+                result => return result,
             }
             while self.with_retries(|| self.registry.cluster()).await?.era().is_err() {
                 sleep(POLL).await;
@@ -72,37 +69,12 @@ struct Site<'a> {
     formats: RefCell<BTreeMap<HostId, u16>>,
     /// What the hosts and etcd last said.
     facts: RefCell<Facts>,
-    /// The fences that have not been answered, as they were after this run's own.
-    unanswered: OnceCell<Vec<FencingLogin>>,
 }
 
 impl<'a> Site<'a> {
     fn new(operator: &'a Operator, options: &'a Options) -> Self {
-        let (records, clients, opened, left_stopped, formats, facts, unanswered) =
-            Default::default();
-        Self {
-            operator,
-            options,
-            records,
-            clients,
-            opened,
-            left_stopped,
-            formats,
-            facts,
-            unanswered,
-        }
-    }
-
-    /// Drops the records of the unanswered fences that `plan` has listed in entries.
-    async fn forget_listed_logins(&self, plan: &Plan) -> Result<()> {
-        let Operator { registry, .. } = self.operator;
-        let is_listed = |login: &&FencingLogin| {
-            plan.applied && plan.rewrites.iter().any(|it| it.entry.spec.id == login.disk)
-        };
-        for login in self.unanswered.get().into_iter().flatten().filter(is_listed) {
-            self.operator.with_retries(|| registry.forget_fencing_login(login)).await?;
-        }
-        Ok(())
+        let (records, clients, opened, left_stopped, formats, facts) = Default::default();
+        Self { operator, options, records, clients, opened, left_stopped, formats, facts }
     }
 
     /// The newest format of any of this cluster's hosts that has recorded a disk. Other hosts may have theirs from a cluster
@@ -324,7 +296,7 @@ impl Deployment for Site<'_> {
     ) -> BTreeMap<DiskId, std::result::Result<VolumeFacts, String>> {
         let array = self.operator.array();
         let fence_and_read = async |spec: &DiskSpec, token: &Token| {
-            self.operator.fence(spec, *token, true).await?;
+            array.fence(&spec.volume, *token).await?;
             array.read_facts(spec).await
         };
         let fences = disks.iter().map(|(spec, token)| (spec, *token));
@@ -339,15 +311,7 @@ impl Deployment for Site<'_> {
 
     async fn rewrite(&self, what: &Rewrite, only_if: Precondition) -> Result<bool> {
         self.operator.note(format!("{} has not been written to etcd", what.entry.spec.name));
-        let (registry, mut what) = (&self.operator.registry, what.clone());
-        // A fence that begins after this reading finds this run's in place, and writes nothing.
-        let read = || self.operator.with_retries(|| registry.fencing_logins());
-        for FencingLogin { disk, name, initiator } in self.unanswered.get_or_try_init(read).await? {
-            if *disk == what.entry.spec.id && !what.entry.removed {
-                what.entry.list_command(*name, initiator);
-            }
-        }
-        self.operator.with_retries(|| registry.rewrite(&what, only_if)).await
+        self.operator.with_retries(|| self.operator.registry.rewrite(what, only_if)).await
     }
 
     async fn restore_host(&self, host: HostId, history: &FlashHistory) -> Result<()> {

@@ -182,12 +182,11 @@ impl Operator {
             if may_fence {
                 // If the volume is there after all, this shuts out an owner that is cut off from etcd.
                 self.note("the array has not answered");
-                let _ = timeout(ARRAY_LAST_CALL, self.fence(&disk.entry.spec, fence, false)).await;
+                let _ = timeout(ARRAY_LAST_CALL, array.fence(volume, fence)).await;
             }
             is_removed_now = self.with_retries(|| self.registry.remove(&disk)).await?;
             if is_removed_now {
                 self.announce_removal(disk.entry.spec.id).await?;
-                self.forget_fencing_logins(disk.entry.spec.id).await?;
             }
             if is_removed_now && may_fence {
                 let _ = timeout(ARRAY_LAST_CALL, array.erase_journal(volume, fence)).await;

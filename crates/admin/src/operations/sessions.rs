@@ -1,62 +1,24 @@
 //! The iSCSI sessions of a disk's former owners, which must end before its LUN loses its reservation.
 
-use std::cell::Cell;
-
-use tandem_array::{AdminError, initiator_name};
-use tandem_log::{DiskId, HostId};
-use tandem_protocol::{DiskSpec, Entry, Login, Token, Volume};
-use tandem_registry::{Disk, FencingLogin};
+use tandem_array::AdminError;
+use tandem_log::HostId;
+use tandem_protocol::{Entry, Login, Volume};
+use tandem_registry::Disk;
 
 use super::Operator;
 use crate::Error;
 use crate::error::Result;
 
-/// How the name of each [`FencingLogin`] starts.
-const FENCING: &str = "fence-";
 const UNKNOWN: &str =
     "nothing records which they are, so count every session that is not a running host's as one";
 
 impl Operator {
-    /// Makes one try at a fence. Its write of a LUN's copy may be held on its way, so etcd has a record of the
-    /// login from before it is made until that write has been answered. A recovery lists what is left in the entry.
-    pub(super) async fn fence(
-        &self,
-        spec: &DiskSpec,
-        token: Token,
-        may_place_copy: bool,
-    ) -> std::result::Result<(), AdminError> {
-        let tag = getrandom::u32().expect("the kernel has randomness");
-        let name = format!("{FENCING}{tag:08x}").parse().expect("it is a host name");
-        let login = FencingLogin { disk: spec.id, name, initiator: initiator_name().into() };
-        let is_recorded = Cell::new(false);
-        let record = async {
-            let recorded = self.with_retries(|| self.registry.record_fencing_login(&login)).await;
-            is_recorded.set(recorded.is_ok());
-            is_recorded.get()
-        };
-        self.array().fence(&spec.volume, token, may_place_copy, name, record).await?;
-        if is_recorded.get() {
-            // A record that stays costs only the logins that end its sessions.
-            let _ = self.registry.forget_fencing_login(&login).await;
-        }
-        Ok(())
-    }
-
-    /// For a disk that has been discarded. Its LUN stays reserved, and `disk add --recover` presumes such sessions.
-    pub(super) async fn forget_fencing_logins(&self, disk: DiskId) -> Result<()> {
-        let logins = self.with_retries(|| self.registry.fencing_logins()).await?;
-        for login in logins.iter().filter(|it| it.disk == disk) {
-            self.with_retries(|| self.registry.forget_fencing_login(login)).await?;
-        }
-        Ok(())
-    }
-
     /// Takes the operator's word that the target has no session of `host` to this disk's LUN. For the
     /// disk's owner, that counts only for portals that have been taken away.
     pub async fn vouch(&self, name: &str, host: HostId) -> Result<()> {
         let spec = self.disk(name).await?.entry.spec;
         let commands = [spec.adding_command(), spec.volume.removing_command()];
-        if !commands.contains(&host) && !host.as_str().starts_with(FENCING) {
+        if !commands.contains(&host) {
             self.client(host).await?;
         }
         loop {

@@ -121,6 +121,11 @@ pub(super) fn write(offset: u64, own: Mark) -> Vec<Command> {
     vec![Command::write(offset, encode(own).into()), Command::synchronize_cache()]
 }
 
+/// The command that writes `new`, and does nothing once the sector holds anything but `old`.
+pub(super) fn replace(offset: u64, old: Mark, new: Mark) -> Command {
+    Command::compare_and_write(offset, &encode(old), &encode(new))
+}
+
 fn encode(Mark { key, ignores_unmap }: Mark) -> Vec<u8> {
     let mut sector = [*MAGIC, key.0.to_be_bytes()].concat();
     sector.extend((crc_fast::checksum(Crc32Iscsi, &sector) as u32).to_be_bytes());

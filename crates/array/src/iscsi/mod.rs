@@ -192,13 +192,8 @@ impl Backend for Lun {
         probe::peek(self.clone(), extents).await
     }
 
-    async fn fence(
-        &self,
-        token: Token,
-        may_place_copy: bool,
-        recheck: Recheck,
-    ) -> Result<(), AdminError> {
-        probe::fence(self.clone(), token, may_place_copy, recheck).await
+    async fn fence(&self, token: Token) -> Result<(), AdminError> {
+        probe::fence(self.clone(), token).await
     }
 
     async fn zero(

@@ -436,12 +436,7 @@ async fn read_finding_bad_sectors(
 
 /// Raises the fence to `token`, unless it is there or higher already. A key alone does not show that:
 /// a try that was cut short may have registered it, and preempted nobody.
-pub(super) async fn fence(
-    lun: Lun,
-    token: Token,
-    may_place_copy: bool,
-    recheck: Recheck,
-) -> Result<(), AdminError> {
+pub(super) async fn fence(lun: Lun, token: Token) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
         let (own, channel) = (Key::of(token)?, login(lun).await?);
         let registrar = Registrar { channel: &channel, abort: false };
@@ -461,19 +456,12 @@ pub(super) async fn fence(
             ));
         }
         let key = next_key(&keys, token.epoch)?.max(own);
-        let listed_as = recheck.listed_as;
-        if !recheck.passes().await {
-            return Err(Fault::Lost("its login could not be recorded in etcd".into()));
-        }
-        let begin = async {
-            let look = Look::for_listed_command(lun, key, listed_as).await?;
-            Tenure::begin(look, lun, key, may_place_copy || mark.is_some()).await
-        };
-        match begin.await {
+        let fence = async { Tenure::fence(Look::for_command(lun, key).await?, lun, key).await };
+        match fence.await {
             Err(Fault::Fenced | Fault::TokenUsed) => {
                 Err(Fault::Lost("somebody else is fencing it".into()))
             }
-            begun => begun.map(drop),
+            result => result,
         }
     })
     .await
@@ -492,7 +480,8 @@ async fn take_for_removal(lun: &Lun, epoch: Epoch, recheck: Recheck) -> Result<T
     confirm_unused(recheck).await?;
     let key = next_key(&keys, epoch)?.max(Key::of(Token::giving_back(epoch))?);
     let look = Look::for_listed_command(lun, key, listed_as).await?;
-    let tenure = Tenure::begin(look, lun, key, false).await?;
+    mark::check(look.mark, key)?;
+    let tenure = Tenure::take(look, lun, key).await?;
     if mark.is_some() && tenure.found_no_mark.get() {
         Registrar { channel: &tenure.channel, abort: false }.register(Key::NONE).await?;
         return Err(Fault::Lost("the copy of its fence has gone".into()));

@@ -228,10 +228,16 @@ impl Command {
         Self::on_range(WRITE, 0, offset, data.len() as u64, Transfer::Out(data))
     }
 
+    /// Writes `new` only if the sectors hold `old`, which is as long.
+    pub(super) fn compare_and_write(offset: u64, old: &[u8], new: &[u8]) -> Self {
+        let both = Transfer::Out([old, new].concat().into());
+        Self::on_range(COMPARE_AND_WRITE, 0, offset, old.len() as u64, both)
+    }
+
     /// Writes zeros over a sector only if it holds zeros, so it changes nothing whenever it lands.
     pub(super) fn rewrite_zeros(offset: u64) -> Self {
-        let sectors = Bytes::from_static(&[0; 2 * SECTOR_BYTES as usize]);
-        Self::on_range(COMPARE_AND_WRITE, 0, offset, SECTOR_BYTES, Transfer::Out(sectors))
+        let zeros = [0; SECTOR_BYTES as usize];
+        Self::compare_and_write(offset, &zeros, &zeros)
     }
 
     /// WRITE SAME.

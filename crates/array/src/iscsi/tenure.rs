@@ -107,23 +107,50 @@ impl Limits {
 }
 
 impl Tenure {
-    /// Raises the fence to `key`, for a caller that has just read the disk's entry.
-    pub(super) async fn begin(
-        look: Look,
-        lun: &Lun,
-        key: Key,
-        writes_mark: bool,
-    ) -> Result<Self, Fault> {
+    /// Raises the fence to `key`, for a command whose sessions no entry lists. Its write could be held up until
+    /// the mark's place is somebody's data. So it only replaces a mark, and only in a way that a late write
+    /// must fail. If there is no mark or no such way, the next owner writes the mark.
+    pub(super) async fn fence(look: Look, lun: &Lun, key: Key) -> Result<(), Fault> {
         mark::check(look.mark, key)?;
-        let tenure = Self::take(look, lun, key).await?;
-        if writes_mark {
-            tenure.complete().await?;
-        }
-        Ok(tenure)
+        let (tenure, _) = Self::reserve(look, lun, key).await?;
+        let raise = async {
+            let Some(offset) = tenure.mark_offset else { return Ok(()) };
+            let found = tenure.watched(mark::read_whole(&tenure.channel, offset)).await?;
+            let Some(old) = found else { return Ok(()) };
+            mark::check(Some(old.key), key)?;
+            let new = Mark { key, ..old };
+            match tenure.run(&mark::replace(offset, old, new)).await {
+                Err(Fault::Unsupported(_)) if tenure.can_send_alone() => {
+                    for command in mark::write(offset, new) {
+                        tenure.run_alone_if(command.is_change(), &command).await?;
+                    }
+                    Ok(())
+                }
+                Err(Fault::Unsupported(_)) => Ok(()),
+                Err(fault) => Err(fault),
+                Ok(_) => tenure.run_all(&[Command::synchronize_cache()]).await,
+            }
+        };
+        let raised = raise.await;
+        tenure.confirm().await.and(raised)
     }
 
     /// Takes the reservation. It raises the mark too, unless the LUN has none or had no owner.
     pub(super) async fn take(look: Look, lun: &Lun, key: Key) -> Result<Self, Fault> {
+        let (tenure, had_an_owner) = Self::reserve(look, lun, key).await?;
+        if let Some(offset) = tenure.mark_offset {
+            let started = Instant::now();
+            let raised = tenure.raise_mark(offset, lun, had_an_owner).await;
+            // A target whose queue is full of slow commands is silent too, and would be on any path.
+            tenure.channel.be_patient_for(2 * started.elapsed());
+            // If it was preempted meanwhile, that is the better reason.
+            tenure.confirm().await.and(raised)?;
+        }
+        Ok(tenure)
+    }
+
+    /// Takes the reservation, and writes nothing. It also returns whether the LUN had an owner.
+    async fn reserve(look: Look, lun: &Lun, key: Key) -> Result<(Self, bool), Fault> {
         let taken = look.take(lun, key).await?;
         if !lun.abort {
             initiator::outwait_losers(&taken, key).await?;
@@ -161,15 +188,7 @@ impl Tenure {
             is_fenced_by_reset: !lun.abort,
             sending: RwLock::default(),
         };
-        if let Some(offset) = tenure.mark_offset {
-            let started = Instant::now();
-            let raised = tenure.raise_mark(offset, lun, had_an_owner).await;
-            // A target whose queue is full of slow commands is silent too, and would be on any path.
-            tenure.channel.be_patient_for(2 * started.elapsed());
-            // If it was preempted meanwhile, that is the better reason.
-            tenure.confirm().await.and(raised)?;
-        }
-        Ok(tenure)
+        Ok((tenure, had_an_owner))
     }
 
     async fn raise_mark(&self, offset: u64, lun: &Lun, had_an_owner: bool) -> Result<(), Fault> {
@@ -351,8 +370,17 @@ impl Tenure {
 
     /// Runs a command, and never sends it again without knowing that the reservation is still ours.
     async fn run(&self, command: &Command) -> Result<Bytes, Fault> {
+        self.run_alone_if(self.is_fenced_by_reset && command.is_write_same(), command).await
+    }
+
+    /// Whether [`Self::send_alone`] makes a write fail if it arrives after the next taker.
+    fn can_send_alone(&self) -> bool {
+        self.is_fenced_by_reset && self.channel.session.has_immediate_data()
+    }
+
+    async fn run_alone_if(&self, is_alone: bool, command: &Command) -> Result<Bytes, Fault> {
         for _ in 0..MAX_ATTENTIONS {
-            let answer = match self.is_fenced_by_reset && command.is_write_same() {
+            let answer = match is_alone {
                 true => self.send_alone(command).await,
                 false => self.send_beside_others(command).await,
             };

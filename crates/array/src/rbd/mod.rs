@@ -124,7 +124,7 @@ impl Backend for RbdImage {
         self.administer(move |uri| probe::has_gone_back(uri, disk_bytes)).await
     }
 
-    async fn fence(&self, token: Token, _: bool, _: Recheck) -> Result<(), AdminError> {
+    async fn fence(&self, token: Token) -> Result<(), AdminError> {
         self.administer(move |uri| probe::fence(uri, token)).await
     }
 

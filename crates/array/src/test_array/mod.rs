@@ -136,7 +136,7 @@ impl Backend for TestVolume {
         Ok((self.inspect().await?.fence, bytes))
     }
 
-    async fn fence(&self, token: Token, _: bool, _: Recheck) -> Result<(), AdminError> {
+    async fn fence(&self, token: Token) -> Result<(), AdminError> {
         let (volume, identity) = (self.name.clone(), self.identity.clone());
         match self.array.exchange(Call::Io { volume, identity, token, op: ArrayOp::Fence }).await? {
             Ok(_) | Err(ArrayError::Fenced | ArrayError::TokenUsed) => Ok(()),

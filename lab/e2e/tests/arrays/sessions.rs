@@ -280,6 +280,12 @@ impl Held {
     }
 }
 
+/// The NOP-Out for a NOP-In. It has the same LUN and tags, and the sequence numbers that the target expects.
+fn answer_to_ping(ping: &[u8]) -> Vec<u8> {
+    let flags = [0x40, 0x80, 0, 0, 0, 0, 0, 0];
+    [&flags, &ping[8..24], &ping[28..32], &ping[24..28], &[0; 16]].concat()
+}
+
 /// A portal that holds each write whose data `is_wanted`, and hangs up on its sender if it `cuts`.
 fn holding_portal(
     target: SocketAddr,
@@ -305,10 +311,19 @@ fn editing_portal(
         let (stop, stopped) = mpsc::channel();
         let answers = thread::spawn(move || {
             let mut buffer = vec![0; 1 << 16];
-            while let Ok(len @ 1..) = from.read(&mut buffer)
-                && stopped.try_recv().is_err()
-                && back.write_all(&buffer[..len]).is_ok()
-            {}
+            let mut is_holding = false;
+            while let Ok(len @ 1..) = from.read(&mut buffer) {
+                is_holding |= stopped.try_recv().is_ok();
+                let passed_on = match &buffer[..len] {
+                    answer if !is_holding => back.write_all(answer),
+                    // LIO would end a session that left its pings unanswered.
+                    ping @ [0x20, ..] => from.write_all(&answer_to_ping(ping)),
+                    _ => break,
+                };
+                if passed_on.is_err() {
+                    break;
+                }
+            }
             let _ = back.shutdown(Shutdown::Both);
         });
         let mut pdu = vec![0; 48];
@@ -316,6 +331,12 @@ fn editing_portal(
             let data_bytes = u32::from_be_bytes([0, pdu[5], pdu[6], pdu[7]]) as usize;
             pdu.resize(48 + data_bytes.next_multiple_of(4), 0);
             initiator.read_exact(&mut pdu[48..])?;
+            // LIO takes the first choice, and this reads no digests.
+            let (offer, plain) = (b"HeaderDigest=CRC32C,None", b"HeaderDigest=None,CRC32C");
+            let is_login = pdu[0] & 0x3f == 3;
+            if is_login && let Some(at) = pdu.windows(offer.len()).position(|it| it == offer) {
+                pdu[at..][..plain.len()].copy_from_slice(plain);
+            }
             edit(&mut pdu[..48]);
             if is_wanted(&pdu[48..]) {
                 let _ = (stop.send(()), hold.send(Held { pdu, target, answers }));
@@ -528,33 +549,82 @@ fn a_discarded_disks_lun_is_not_given_back_while_the_discards_write_is_held() ->
     is_given_back_only_on_a_vouch(&recover_elsewhere(&san)?, &san)
 }
 
-#[test]
-fn the_session_of_an_interrupted_discard_does_not_outlast_a_disk_that_is_kept() -> Result<()> {
-    let san = San::tgt(LUN_BYTES)?;
-    let (cluster, writes) = a_disk_whose_fence_can_be_held(&san)?;
+/// It has room for a disk whose data covers the place of the first disk's copy of the fence.
+const LARGER_LUN_BYTES: u64 = 160 << 20;
+
+/// Gives the LUN back, has a larger disk's guest write where the fence's copy was, and then delivers `held`.
+fn a_held_fence_spares_the_next_disk(cluster: &Cluster, san: &San, held: Held) -> Result<()> {
+    let lun = std::fs::read(san.lun_path())?;
+    let copy = lun.chunks(512).position(|it| it.starts_with(b"TNDMFNC1")).expect("it has one");
+    let (place, uri) = (copy as u64 * 512, san.uri());
+    let add =
+        ["disk", "add", "vm", "--size", "88M", "--allow-preempt-without-abort", "--volume", &uri];
     cluster.force_detach("vm")?;
-    let held = interrupt(&cluster, &writes, &["disk", "remove", "vm", "--discard"])?;
-    cluster.run(&["recover", "--yes", "--accept-loss", "vm"])?;
     cluster.run(&["disk", "remove", "vm"])?;
-    wait_until("the target to end that session", || held.answers.is_finished())
+    cluster.run(&add)?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(place, &[7; 4096])?;
+    cluster.force_detach("vm")?;
+    cluster.run(&["disk", "remove", "vm"])?;
+    // On LIO this takes the unit attention that would have failed the held write.
+    cluster.run(&add)?;
+    assert!(!held.answers.is_finished(), "its session has ended, so nothing is tested");
+    held.deliver();
+    let mut sector = [0; 512];
+    std::fs::File::open(san.lun_path())?.read_exact_at(&mut sector, place)?;
+    assert!(sector == [7; 512], "the guest's data now starts with {}", sector[..8].escape_ascii());
+    Ok(())
 }
 
-#[test]
-fn the_session_of_an_interrupted_recovery_is_ended_by_the_disks_owner() -> Result<()> {
-    let san = San::tgt(LUN_BYTES)?;
-    let (cluster, writes) = a_disk_whose_fence_can_be_held(&san)?;
+/// Restarts everything with an empty etcd, and waits until a recovery could rebuild the disk.
+fn lose_etcd(cluster: &Cluster) -> Result<()> {
     cluster.kill_together(&["h1", "h2", "h3", "etcd"])?;
     cluster.replace_etcd_data(None)?;
     ["etcd", "h1", "h2", "h3"].into_iter().try_for_each(|process| cluster.start(process))?;
     wait_until("every host's ledger", || {
         let plan = cluster.command(&["recover", "--json"]).output();
         let plan = plan.ok().and_then(|it| serde_json::from_slice::<Value>(&it.stdout).ok());
-        plan.is_some_and(|it| it["disks"][0]["remedy"] == "rebuild")
-    })?;
+        plan.is_some_and(|it| it["waiting_for"] == json!({}) && it["disks"][0]["name"] == "vm")
+    })
+}
+
+fn an_interrupted_discard_spares_the_next_disk(san: &San, loses_etcd: bool) -> Result<()> {
+    let (cluster, writes) = a_disk_whose_fence_can_be_held(san)?;
+    cluster.force_detach("vm")?;
+    let held = interrupt(&cluster, &writes, &["disk", "remove", "vm", "--discard"])?;
+    if loses_etcd {
+        lose_etcd(&cluster)?;
+    }
+    cluster.run(&["recover", "--yes", "--accept-loss", "vm"])?;
+    a_held_fence_spares_the_next_disk(&cluster, san, held)
+}
+
+#[test]
+fn an_interrupted_discard_spares_the_next_disk_on_tgt() -> Result<()> {
+    an_interrupted_discard_spares_the_next_disk(&San::tgt(LARGER_LUN_BYTES)?, false)
+}
+
+#[test]
+fn an_interrupted_discard_spares_the_next_disk_on_lio_although_etcd_is_lost() -> Result<()> {
+    an_interrupted_discard_spares_the_next_disk(&San::lio(LARGER_LUN_BYTES)?, true)
+}
+
+fn an_interrupted_recovery_spares_the_next_disk(san: &San) -> Result<()> {
+    let (cluster, writes) = a_disk_whose_fence_can_be_held(san)?;
+    lose_etcd(&cluster)?;
     let held = interrupt(&cluster, &writes, &["recover", "--yes"])?;
+    lose_etcd(&cluster)?;
     cluster.run(&["recover", "--yes"])?;
-    wait_until("the target to end that session", || held.answers.is_finished())?;
-    wait_until("an empty list", || stale_sessions(&cluster) == json!([]))
+    a_held_fence_spares_the_next_disk(&cluster, san, held)
+}
+
+#[test]
+fn an_interrupted_recovery_spares_the_next_disk_on_tgt_although_etcd_is_lost_again() -> Result<()> {
+    an_interrupted_recovery_spares_the_next_disk(&San::tgt(LARGER_LUN_BYTES)?)
+}
+
+#[test]
+fn an_interrupted_recovery_spares_the_next_disk_on_lio_although_etcd_is_lost_again() -> Result<()> {
+    an_interrupted_recovery_spares_the_next_disk(&San::lio(LARGER_LUN_BYTES)?)
 }
 
 #[test]
