@@ -413,3 +413,23 @@ fn a_long_survey_ends(meanwhile: impl FnOnce(&mut World)) -> Verdict {
     assert!(world.report(MIRROR)?.expect("it runs").drives.iter().all(|it| it.state.is_working()));
     Ok(())
 }
+
+/// The slow drive's frame says that the other has the one before. An idle host writes no further frame, so
+/// the other then looks like an older copy, which only a start can see.
+#[test]
+fn an_idle_host_gets_its_drives_back_although_one_takes_a_late_frame_after_both_were_erased()
+-> Verdict {
+    for erased_after in (0..40).map(|step| ms(5) * step) {
+        let mut layout = Layout::plain(2);
+        (layout.hosts[MIRROR.0].drives, layout.hosts[MIRROR.0].geometry.segments) = (2, 16);
+        let mut world = World::new(layout, 1);
+        world.inject(Fault::Drive(IsSlow, MIRROR, 1));
+        world.run_for(erased_after)?;
+        world.inject(Fault::FlashErased(MIRROR));
+        world.heal();
+        world.run_for(secs(5))?;
+        world.restart_hosts_without_drives()?;
+        world.check_drives()?;
+    }
+    Ok(())
+}

@@ -230,13 +230,15 @@ impl World {
         Ok(())
     }
 
-    /// Whether a host uses all of its drives, but rot has left one looking like an older copy. Only a
-    /// start reads the ledger, so the host cannot know before then.
-    fn has_unseen_rot_in_a_ledger(&self, node: Node) -> bool {
+    /// Whether a host uses all of its drives, but rot or an erasure has left one looking like an older copy, and
+    /// it has taken no frame since. Only a start reads the ledger, so the host cannot know before then.
+    fn has_unseen_damage_in_a_ledger(&self, node: Node) -> bool {
         let (flash, lost) = (&self.machines[node.0].flash, self.lost_drives(node));
+        let has_gone_back =
+            |id| flash.bays().any(|bay| flash.drive_id(bay) == id && flash.has_gone_back(bay));
         self.has_all_drives(node)
             && !lost.is_empty()
-            && lost.iter().all(|id| flash.has_rot_in_last_frame(*id))
+            && lost.iter().all(|id| flash.has_rot_in_last_frame(*id) || has_gone_back(*id))
     }
 
     /// Checks that in a calm world every host comes to use all of its drives, and to miss none.
@@ -248,7 +250,7 @@ impl World {
             if !can_be || self.run_until(TIMEOUT, is_whole)? {
                 continue;
             }
-            if self.has_unseen_rot_in_a_ledger(node) {
+            if self.has_unseen_damage_in_a_ledger(node) {
                 self.reboot(node);
                 self.run_until(TIMEOUT, is_whole)?;
             }
