@@ -1,7 +1,11 @@
 """Tandem in front of Ceph: `volume_driver = tandem_openstack.volume.rbd.Driver`."""
 
+import abc
+import os
+import tempfile
 from typing import Any
 
+from cinder.objects.snapshot import Snapshot
 from cinder.objects.volume import Volume
 from cinder.volume import configuration, volume_utils
 from cinder.volume.drivers import rbd
@@ -21,8 +25,94 @@ OPTIONS = [
 ]
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 
+# A snapshot's `provider_location` is this and the size of the disk, if its volume was one.
+DISK_BYTES = "tandem-disk-bytes:"
 
-class Driver(Cached, rbd.RBDDriver):
+
+class ShortImage:
+    """An open image that seems to end where its disk does."""
+
+    def __init__(self, image: Any, disk_bytes: int) -> None:
+        self._image, self._disk_bytes = image, disk_bytes
+
+    def size(self) -> int:
+        return self._disk_bytes
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._image, name)
+
+
+def disk_bytes_at(snapshot: Snapshot) -> int | None:
+    note = snapshot.provider_location or ""
+    return int(note.removeprefix(DISK_BYTES)) if note.startswith(DISK_BYTES) else None
+
+
+class WithoutStamps(rbd.RBDDriver):
+    """A disk's image is larger than the disk, by the room for its stamp. This keeps that out of copies.
+
+    The size that Cinder lists would not do, since an encrypted volume has its header on top of that.
+    """
+
+    @abc.abstractmethod
+    def _bytes_in_tandem(self, volume: Volume) -> int | None:
+        """The size of the volume's disk, if it is one."""
+
+    def _cut_off_tandems_room(self, copy: Volume, disk_bytes: int | None, source_size: int) -> None:
+        """A copy that is to be larger than its source is cut too, so that its new space is zeros."""
+        if disk_bytes is None:
+            return
+        self._resize(copy, size=disk_bytes)
+        if copy.size > source_size:
+            header_bytes = disk_bytes - source_size * GIB if copy.encryption_key_id else 0
+            self._resize(copy, size=copy.size * GIB + header_bytes)
+
+    def create_snapshot(self, snapshot: Snapshot) -> Any:
+        disk_bytes = self._bytes_in_tandem(snapshot.volume)
+        super().create_snapshot(snapshot)
+        return {"provider_location": f"{DISK_BYTES}{disk_bytes}"} if disk_bytes else None
+
+    def create_cloned_volume(self, volume: Volume, src_vref: Volume) -> Any:
+        disk_bytes = self._bytes_in_tandem(src_vref)
+        changes = super().create_cloned_volume(volume, src_vref)
+        self._cut_off_tandems_room(volume, disk_bytes, src_vref.size)
+        return changes
+
+    def create_volume_from_snapshot(self, volume: Volume, snapshot: Snapshot) -> Any:
+        changes = super().create_volume_from_snapshot(volume, snapshot)
+        self._cut_off_tandems_room(volume, disk_bytes_at(snapshot), snapshot.volume_size)
+        return changes
+
+    def revert_to_snapshot(self, context: Any, volume: Volume, snapshot: Snapshot) -> None:
+        super().revert_to_snapshot(context, volume, snapshot)
+        self._cut_off_tandems_room(volume, disk_bytes_at(snapshot), snapshot.volume_size)
+
+    def copy_volume_to_image(
+        self, context: Any, volume: Volume, image_service: Any, image_meta: Json
+    ) -> None:
+        is_compressed = image_meta.get("container_format") == "compressed"
+        is_streamed = image_meta["disk_format"] == "raw" and not is_compressed
+        if is_streamed or not (disk_bytes := self._bytes_in_tandem(volume)):
+            super().copy_volume_to_image(context, volume, image_service, image_meta)
+            return
+        with tempfile.TemporaryDirectory(dir=volume_utils.image_conversion_dir()) as folder:
+            path, pool = os.path.join(folder, volume.name), self.configuration.rbd_pool
+            self._try_execute(
+                "rbd", "export", "--pool", pool, volume.name, path, *self._ceph_args()
+            )
+            os.truncate(path, disk_bytes)
+            volume_utils.upload_volume(context, image_service, image_meta, path, volume)
+
+    def _get_rbd_handle(self, volume: Volume) -> Any:
+        """An upload only reads, so its connection must not take the volume out of Tandem."""
+        disk_bytes = self._bytes_in_tandem(volume)
+        connection = rbd.RBDDriver.initialize_connection(self, volume, {})
+        handle = volume_utils.brick_get_connector("rbd")._get_rbd_handle(connection["data"])
+        if disk_bytes:
+            handle._rbd_volume.image = ShortImage(handle.rbd_image, disk_bytes)
+        return handle
+
+
+class Driver(Cached, WithoutStamps):
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self.configuration.append_config_values(OPTIONS)
@@ -31,6 +121,10 @@ class Driver(Cached, rbd.RBDDriver):
         settings = self.configuration
         query = f"conf={settings.tandem_ceph_conf}&id={settings.tandem_ceph_user}"
         return {"volume": f"rbd://{settings.rbd_pool}/{volume.name}?{query}"}
+
+    def _bytes_in_tandem(self, volume: Volume) -> int | None:
+        view = self._tandem_disk(volume).show()
+        return int(view["size"]) if view else None
 
     def _size_past_tandem(self, volume: Volume) -> int:
         with rbd.RBDVolumeProxy(self, volume.name, read_only=True) as image:
@@ -43,8 +137,3 @@ class Driver(Cached, rbd.RBDDriver):
         if not backup.snapshot_id and "backup.drivers.ceph" in backup.service and users_of(volume):
             return volume, False
         return super().get_backup_device(context, backup)
-
-    def _get_rbd_handle(self, volume: Volume) -> Any:
-        """An upload only reads, so its connection must not take the volume out of Tandem."""
-        connection = rbd.RBDDriver.initialize_connection(self, volume, {})
-        return volume_utils.brick_get_connector("rbd")._get_rbd_handle(connection["data"])
