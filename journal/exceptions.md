@@ -16,7 +16,7 @@ one of the [known issues](../README.md#known-issues), with a script in `lab/know
 | X8 | etcd and every ledger lose a resize. | mostly fixed | A recovery [takes the size from the volume](bugs/recovery-misses-resized-journal.md): `a_second_recovery_opens_a_disk_whose_resize_only_its_lun_knows_of_with_its_journal`. On Ceph: `a_recovery_finds_the_size_of_a_disk_on_ceph_that_no_ledger_knows_to_have_grown`. Open: `still_open_a_guests_superblock…`, `still_open_two_restores…` and `still_open_an_entry_from_before…`. |
 | X9 | A write outlives a plain PREEMPT. | fixed on tgt | `without_abort_a_fence_waits_for_a_write_that_is_held_up_in_the_target`. A target that neither aborts nor waits at a reset gives a host no way to end a write. A write that is held up on its way to a LUN is another bug, which [ending its session](bugs/closed-socket-delivers-stale-writes.md#ending-the-sessions) has fixed. |
 | X10 | Old or foreign data lands on an RBD image. | fixed for expiry | `no_fence_relies_on_a_short_ban_that_another_program_has_made`. No client can keep another from writing, or an administrator from lifting a ban. |
-| X11 | An RBD image is rolled back. | open | `rbd_rollback_goes_unnoticed`. All of the image is the guest's, so it has no stamp. One in an attribute of its first object [damaged snapshots](bugs/rbd-rollback-goes-unnoticed.md#attack), and was undone. |
+| X11 | An RBD image is rolled back. | closed | Every image has [a stamp past its snapshots](bugs/rbd-rollback-goes-unnoticed.md#a-stamp-past-every-snapshot). |
 | X12 | A LUN is swapped under a session. | narrowed | An idle session [looks before it writes](bugs/swapped-lun-is-written.md). No write is conditional on a LUN's identity, so one that is on its way can still land. |
 | X13 | A host's key can write etcd. | no fix | Any host must be able to take over any disk, and [etcd's permissions do not hold](keys.md#keeping-a-key-out-of-etcd). Only a trusted service in front of etcd and the array could limit that, which is another design. |
 | X14 | A slow clock lets a stale owner read. | fixed | `slow_clocks.rs`. [Each read waits for a round trip](bugs/slow-clock-lets-stale-owner-read.md), so a hit takes two to three times as long. |

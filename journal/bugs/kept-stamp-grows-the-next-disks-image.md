@@ -14,7 +14,7 @@ The record of the stamp outlasted its disk, and an owner takes up any record tha
 
 ## Test
 
-`an_earlier_disks_stamp_does_not_grow_the_image_of_the_next` in `lab/e2e/tests/arrays/ceph.rs`.
+`an_earlier_disks_stamp_neither_stops_the_next_nor_leaves_its_image_larger` in `lab/e2e/tests/arrays/ceph.rs`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # The roll-back of an RBD image goes unnoticed
 
-**It is narrowed** by [a lock and a stamp](#the-lock-and-a-stamp-past-the-disk), and by [samples](#samples). An earlier fix was undone because it damaged snapshots.
+**It is fixed** by [a stamp past every snapshot](#a-stamp-past-every-snapshot). [A lock](#the-lock-and-a-stamp-past-the-disk) and [samples](#samples) had narrowed it. An earlier fix was undone because it damaged snapshots.
 
 ## How it showed
 
@@ -41,7 +41,7 @@ The first could be avoided by leaving migrating images without stamps. The secon
 
 ## Test
 
-`lab/known-issues/rbd_rollback_goes_unnoticed.py` shows what is left of the bug. `an_object_that_the_guest_does_not_write_is_left_as_its_snapshot_has_it` in `lab/e2e/tests/arrays/ceph.rs` is the second case above, and fails with the attribute.
+`an_object_that_the_guest_does_not_write_is_left_as_its_snapshot_has_it` in `lab/e2e/tests/arrays/ceph.rs` is the second case above, and fails with the attribute.
 
 ## Cost
 
@@ -127,7 +127,31 @@ Tests: `a_roll_back_that_undoes_only_a_trim_is_noticed…` and `a_roll_back_is_n
 
 Cost: each trim or zeroing of an image waits for one more read. Overwrites of the latest sample can write the attribute three more times between two superblocks. Neither was timed.
 
+## A stamp past every snapshot
+
+Samples missed a roll-back that changed none of their bytes. A stamp missed half a roll-back, since librbd restores objects from the first on, and the stamp is in the last.
+
+**Every image now has a stamp, and its owner grows it for that.** The first is put past the image's end, so it overwrites nothing. `disk remove` takes the room back, or each removal and addition would make the disk larger.
+It first reads the room, and leaves the size alone if that has anything but zeros and stamps.
+
+**Each stamp lies past the end of every snapshot.** Before librbd restores any object, it gives the image the snapshot's size. That cuts the stamp off, so a roll-back that has changed anything is noticed, whatever becomes of its lock or its snapshot.
+The owner makes the snapshots, so it knows of them without asking Ceph. One that comes after a stamp has all the data that this vouches for.
+A dead program's lock is therefore no evidence any longer, and a login breaks it. Without this, giving every image a stamp would have had every disk wait for `rbd lock rm` after such a death.
+
+| option | why not |
+| --- | --- |
+| A second stamp at the image's start | Those bytes are the guest's, and moving the disk would end the image's use as a plain one. |
+| Refuse images without room | It breaks the manual's `disk add`, and does nothing for the disks that exist. |
+| Grow images before the commit | 0.5.0 keeps up such a stamp, but its `disk remove` would leave the image larger. |
+| Have Cinder's driver cut copies to the listed size | An encrypted volume has its header on top of that. So the driver asks for the disk's size, and notes it with each snapshot. |
+| Delete the samples | Until the commit they are all that some images have, and they show some writes of other programs. |
+
+Tests: `a_roll_back_that_changes_no_sampled_byte…`, `half_a_roll_back_is_noticed…` and `snapshots_pass_for_no_roll_back…` in `crates/array/tests/rbd_rollbacks.rs`;
+`an_idle_disk_gets_its_stamp_at_the_commit…` and `a_removal_takes_back_the_room…` in `lab/e2e/tests/arrays/ceph.rs`; `integrations/openstack/tests/volume/test_rbd.py`, which has files in place of librbd.
+
+Cost: every image pays for the stamp's writes. The first stamp after a snapshot asks the monitors whether the pool is full, and resizes the image. None of that was timed.
+Copies that are made with `rbd` have the room too. A shrink by hand of an image that has snapshots now stops its disk as gone back.
+
 ## What is left
 
-On an image without a stamp, a roll-back that changes no sampled byte goes unnoticed. It may undo only bytes past the first 4 KiB of a write or a trim, or follow an owner of an earlier release. The script shows the first.
-A checksum of all of each write would take a login a read of that size for each sample, and would still miss a snapshot that happens to have the sampled bytes. Only a stamp shows every roll-back.
+An image that 0.5.0 added has what that release gave it until its disk is attached after the commit.

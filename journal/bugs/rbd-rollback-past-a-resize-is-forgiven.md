@@ -26,7 +26,9 @@ The two tests `a_roll_back_to_before_a_resize_is_noticed…` in `crates/array/te
 A login reads up to eight more samples, for the eight largest of those sizes. A disk whose image has shrunk is removed only after `disk resize`, or with `--discard`.
 A shrink to exactly a snapshot's size [stops the disk](regrown-rbd-image-loses-its-dirty-data.md) if it cuts a sampled write off. The manual says how to keep the dirty data.
 
-## What is left
+## A deleted snapshot
 
-Another tester of the arrays made that trim, rolled back, and deleted the snapshot before `disk resize`. The image then passes for a shrunk one, and the guest reads older data from below the cut.
-`lab/known-issues/deleted_snapshot_hides_a_rollback_past_a_resize.py` shows it. Storing the snapshots' sizes with the samples should end it. That was found too close to the release, and has not been tried.
+Another tester of the arrays made that trim, rolled back, and deleted the snapshot before `disk resize`. The image then passed for a shrunk one, and the guest read older data from below the cut.
+Every image now has [a stamp](rbd-rollback-goes-unnoticed.md#a-stamp-past-every-snapshot), which remembers that a snapshot ended before it.
+
+Test: `a_roll_back_to_before_a_resize_stops_its_disk_although_the_snapshot_is_deleted` in `lab/e2e/tests/arrays/ceph.rs`.

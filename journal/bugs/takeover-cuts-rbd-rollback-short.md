@@ -62,6 +62,6 @@ An image with a stamp now has [samples](rbd-rollback-goes-unnoticed.md#samples) 
 
 Test: `a_roll_back_that_has_not_reached_the_stamp_is_noticed_without_its_lock`.
 
-## What is left
+## Half a roll-back that changes no sample
 
-Half a roll-back whose lock has been freed goes unnoticed if it has changed no sampled byte.
+That went unnoticed once its lock had been freed. The stamp now lies [past every snapshot](rbd-rollback-goes-unnoticed.md#a-stamp-past-every-snapshot), where a roll-back's first step cuts it off.

@@ -467,8 +467,9 @@ impl ArrayAdmin {
 
     /// Deletes the journal of a disk that has been removed, if it is kept apart and would outlast the volume.
     /// `fence` is the one that the removal left. It does nothing to a later disk's journal.
-    pub async fn erase_journal(&self, volume: &Volume, fence: Token) -> Result<(), AdminError> {
-        self.of(volume)?.erase_journal(fence).await
+    /// An RBD image also loses its stamp, and the room that it was given for that. Returns false if its pool is too full.
+    pub async fn erase_journal(&self, spec: &DiskSpec, fence: Token) -> Result<bool, AdminError> {
+        self.of(&spec.volume)?.erase_journal(spec.size_bytes, fence).await
     }
 
     /// The counters of the test array at `address`.

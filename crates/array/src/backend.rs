@@ -219,8 +219,9 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     }
 
     /// Deletes a journal that is kept apart, unless the volume has been fenced since `fence`.
-    async fn erase_journal(&self, _fence: Token) -> Result<(), AdminError> {
-        Ok(())
+    /// Returns false if a lack of space has kept something of Tandem's past the disk.
+    async fn erase_journal(&self, _disk_bytes: u64, _fence: Token) -> Result<bool, AdminError> {
+        Ok(true)
     }
 }
 
@@ -236,6 +237,8 @@ pub(crate) trait Session {
 
 /// What all of a host's sessions share.
 pub(crate) struct HostResources {
+    /// Whether any request has had [`DiskOnVolume::may_make_room`], which can come in the middle of a session.
+    pub may_make_room: Rc<std::cell::Cell<bool>>,
     pub complete: Complete,
     pub outdated: Option<OutdatedLogins>,
     pub keep_alive: KeepAlive,

@@ -64,6 +64,7 @@ impl ArrayClient {
             let iscsi = OwnSessions::new(options.host);
             let host = HostResources {
                 iscsi,
+                may_make_room: Rc::default(),
                 complete,
                 outdated: options.outdated.clone(),
                 keep_alive,
@@ -160,6 +161,7 @@ impl Router {
                 });
             }
             Order::Submit { op, volume, disk, token, request } => {
+                self.host.may_make_room.update(|it| it || disk.may_make_room);
                 match self.session_for(volume, disk, token, &request) {
                     Ok(session) => session.submit(op, request),
                     Err(error) => (self.host.complete)(op, Err(error)),

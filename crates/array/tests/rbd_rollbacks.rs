@@ -44,7 +44,10 @@ fn has_gone_back(host: &mut Host, own: Token) -> bool {
 fn begin_rollback(ceph: &Ceph, image_bytes: u64) -> (Host, KillOnDrop, UnixStream) {
     ceph.create_image("vm", image_bytes).unwrap();
     // The object map goes back first, and would hide a stamp whose object the snapshot lacks.
-    let mut host = stamp(ceph, "vm", 1);
+    begin_rollback_behind(ceph, stamp(ceph, "vm", 1))
+}
+
+fn begin_rollback_behind(ceph: &Ceph, mut host: Host) -> (Host, KillOnDrop, UnixStream) {
     ceph.run("rbd snap create vm@old").unwrap();
     stamp_under(ceph, "vm", &mut host, token(1, 1), 1);
     let (report, mut stderr) = UnixStream::pair().unwrap();
@@ -330,6 +333,78 @@ fn an_image_that_ends_before_its_stamp_has_gone_back_only_if_a_snapshot_does_too
     ceph.run("rbd snap rm vm@without").unwrap();
     let own = log_in(&mut host, 3);
     assert!(has_gone_back(&mut host, own));
+}
+
+/// A host that may make room in the image "vm", which is as large as its disk.
+fn host_after_the_commit(ceph: &Ceph) -> Host {
+    ceph.create_image("vm", DISK_BYTES).unwrap();
+    let (mut host, _) = host_on(&add(ceph, "vm"));
+    host.may_make_room = true;
+    host
+}
+
+#[test]
+fn a_roll_back_that_changes_no_sampled_byte_is_noticed_whichever_snapshot_it_is_to() {
+    let ceph = Ceph::start().unwrap();
+    let mut host = host_after_the_commit(&ceph);
+    ceph.run("rbd group create all").unwrap();
+    ceph.run("rbd group image add all vm").unwrap();
+    let mut own = log_in(&mut host, 1);
+    // The first is from before the image had room.
+    for (epoch, kind, snapshot) in
+        [(2, "snap", "vm@a"), (3, "snap", "vm@b"), (4, "group snap", "all@c")]
+    {
+        host.run(own, write(0, 1, 8192)).unwrap();
+        // A group's snapshot needs the lock for itself.
+        stamp_under(&ceph, "vm", &mut host, own, 0);
+        ceph.run(&format!("rbd {kind} create {snapshot}")).unwrap();
+        own = log_in(&mut host, 2 * epoch);
+        let snapshot_bytes = ceph.export("vm").unwrap().metadata().unwrap().len();
+        let data = [[1; 4096], [2; 4096]].concat().into();
+        host.run(own, ArrayOp::Write { offset: 0, data, durable: false }).unwrap();
+        stamp_under(&ceph, "vm", &mut host, own, 1);
+        assert!(
+            ceph.export("vm").unwrap().metadata().unwrap().len() > snapshot_bytes,
+            "{snapshot}"
+        );
+
+        ceph.run(&format!("rbd {kind} rollback {snapshot}")).unwrap();
+        ceph.run(&format!("rbd {kind} rm {snapshot}")).unwrap();
+        own = log_in(&mut host, 2 * epoch + 1);
+        assert!(has_gone_back(&mut host, own), "{snapshot}");
+        write_superblock(&mut host, own);
+        assert!(!has_gone_back(&mut host, own), "{snapshot}");
+    }
+}
+
+#[test]
+fn half_a_roll_back_is_noticed_without_samples_and_its_lock_needs_no_operator() {
+    let ceph = Ceph::start().unwrap();
+    let mut host = host_after_the_commit(&ceph);
+    stamp_under(&ceph, "vm", &mut host, token(1, 0), 1);
+    let (mut host, rollback, _report) = begin_rollback_behind(&ceph, host);
+    let is_cut = || ceph.export("vm").unwrap().metadata().unwrap().len() == 17 << 20;
+    wait_until("its first step", is_cut).unwrap();
+    let other = ceph.lock_holder("vm").unwrap().unwrap();
+    drop(rollback);
+    let own = log_in(&mut host, 2);
+    assert!(has_gone_back(&mut host, own));
+    assert!(ceph.blocklist().unwrap().contains_key(&other));
+}
+
+#[test]
+fn snapshots_pass_for_no_roll_back_and_take_little_room() {
+    let ceph = Ceph::start().unwrap();
+    let mut host = host_after_the_commit(&ceph);
+    for epoch in 1..=3 {
+        let own = log_in(&mut host, epoch);
+        assert!(epoch == 1 || !has_gone_back(&mut host, own));
+        (0..2).for_each(|_| write_superblock(&mut host, own));
+        ceph.run(&format!("rbd snap create vm@{epoch}")).unwrap();
+    }
+    let image = std::fs::read(ceph.export("vm").unwrap()).unwrap();
+    assert_eq!(image.len() as u64, DISK_BYTES + (1 << 20) + 2 * 4096);
+    assert_eq!(image.chunks(512).filter(|it| **it != [0; 512]).count(), 1);
 }
 
 #[test]

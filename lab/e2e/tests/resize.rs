@@ -36,6 +36,14 @@ struct Disk {
 }
 
 impl Disk {
+    /// The image must have the disk's bytes, and after those only the room for its stamp.
+    fn check_rbd_image(&self, ceph: &Ceph) -> Result<()> {
+        let image = fs::read(ceph.export("vm")?)?;
+        let room = image.strip_prefix(&self.image[..]).map(<[u8]>::len);
+        ensure!(room == Some(MIB as usize), "the image is not the disk and its room: {room:?}");
+        Ok(())
+    }
+
     fn attach(cluster: &Cluster, size_bytes: u64) -> Result<Self> {
         let uri = cluster.attach("vm", "h1")?.nbd;
         Ok(Self { uri, image: vec![0; size_bytes as usize], version: 0 })
@@ -921,7 +929,7 @@ fn a_disk_on_ceph_grows_with_its_image_and_keeps_what_only_its_journal_had() -> 
     resize(&cluster, 21 * MIB)?;
     disk.uri = cluster.attach("vm", "h3")?.nbd;
     disk.check(21 * MIB)?;
-    ensure!(fs::read(ceph.export("vm")?)? == disk.image, "the image is not the disk");
+    disk.check_rbd_image(&ceph)?;
     Ok(())
 }
 
@@ -943,7 +951,7 @@ fn only_its_owner_grows_an_image_and_the_new_space_is_zeros_whatever_the_image_h
 
     cluster.pause("h1")?;
     cluster.refusal(&["disk", "resize", "vm", "--size", "24M", "--timeout", "3s"])?;
-    ensure!(fs::read(ceph.export("vm")?)? == disk.image, "the image is not the disk");
+    disk.check_rbd_image(&ceph)?;
     Ok(())
 }
 
@@ -974,7 +982,7 @@ fn a_disk_whose_image_has_been_made_smaller_keeps_its_writes_until_that_is_resto
 
         resize(&cluster, 16 * MIB)?;
         cluster.drain("vm")?;
-        ensure!(fs::read(ceph.export("vm")?)? == disk.image, "the image is not the disk");
+        disk.check_rbd_image(&ceph)?;
     }
     Ok(())
 }

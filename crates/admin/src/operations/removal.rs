@@ -21,6 +21,20 @@ const BEING_DISCARDED: &str = "`disk remove --discard` has begun, and must be re
 /// How long a removal first leaves the LUN to another that has overtaken it. That doubles each time.
 const FIRST_TURN: Duration = Duration::from_secs(5);
 
+/// When a disk was removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Removed {
+    /// By an earlier command, in whichever way.
+    Before,
+    /// By this one.
+    Now,
+    /// By this one, but its RBD image keeps its stamp or the room for that.
+    OnFullPool {
+        /// Where the disk ended.
+        disk_bytes: u64,
+    },
+}
+
 impl Operator {
     /// Returns once another removal has finished with this disk, or has had `turn` to do so. Two that both went
     /// on would keep ending each other's sessions.
@@ -67,9 +81,9 @@ impl Operator {
     }
 
     /// Forgets a disk that is at rest. Its volume stays, as a plain image, and is opened to other
-    /// programs unless `keep_fence`. Returns false if it had been removed before, in whichever way.
-    pub async fn remove(&self, name: &str, keep_fence: bool) -> Result<bool> {
-        let mut is_removed_now = false;
+    /// programs unless `keep_fence`.
+    pub async fn remove(&self, name: &str, keep_fence: bool) -> Result<Removed> {
+        let (mut is_removed_now, mut removed) = (false, Removed::Now);
         let (mut last_epoch, mut turn) = (None, FIRST_TURN);
         while let Some(mut disk) = self.find(name).await? {
             // An entry that is not sound says nothing of its log, except that no host has any of it.
@@ -148,10 +162,13 @@ impl Operator {
             if is_removed_now && gives_back {
                 let (array, fence) = (self.array(), Token::giving_back(disk.entry.epoch));
                 self.note("the disk has been removed, but the array has not deleted its journal");
-                self.ask_array(|| array.erase_journal(&disk.entry.spec.volume, fence)).await?;
+                if !self.ask_array(|| array.erase_journal(&disk.entry.spec, fence)).await? {
+                    removed = Removed::OnFullPool { disk_bytes: disk.entry.spec.size_bytes };
+                }
             }
         }
-        self.confirm_removed(name, is_removed_now).await.map(|()| is_removed_now)
+        self.confirm_removed(name, is_removed_now).await?;
+        Ok(if is_removed_now { removed } else { Removed::Before })
     }
 
     /// Forgets a disk in any state, with its attachment and its dirty data. It is for one whose volume
@@ -189,7 +206,8 @@ impl Operator {
                 self.announce_removal(disk.entry.spec.id).await?;
             }
             if is_removed_now && may_fence {
-                let _ = timeout(ARRAY_LAST_CALL, array.erase_journal(volume, fence)).await;
+                let _ =
+                    timeout(ARRAY_LAST_CALL, array.erase_journal(&disk.entry.spec, fence)).await;
             }
         }
         self.confirm_removed(name, is_removed_now).await

@@ -532,6 +532,15 @@ impl Image {
 
     /// The lock's holder does it, and refuses a size that is below the one that it knows.
     pub(super) fn resize_without_shrinking(&self, size_bytes: u64) -> Result<(), Fault> {
+        self.resize(size_bytes, false)
+    }
+
+    /// Discards all that lies past `size_bytes`.
+    pub(super) fn shrink(&self, size_bytes: u64) -> Result<(), Fault> {
+        self.resize(size_bytes, true)
+    }
+
+    fn resize(&self, size_bytes: u64, may_shrink: bool) -> Result<(), Fault> {
         unsafe extern "C" fn ignore_progress(_: u64, _: u64, _: *mut c_void) -> c_int {
             0
         }
@@ -540,7 +549,7 @@ impl Image {
             (self.client.api.rbd_resize2)(
                 self.handle,
                 size_bytes,
-                false,
+                may_shrink,
                 ignore_progress,
                 null_mut(),
             )
@@ -548,7 +557,7 @@ impl Image {
         // librbd 16 answers from a callback that goes on to use the image, and aborts the process if that
         // has been closed meanwhile. librados makes one callback at a time, so any later one will do.
         let _ = futures_executor::block_on(self.client.read_attribute(c"tandem_none", c"none"));
-        Fault::check("grow the image", code).map(drop)
+        Fault::check(if may_shrink { "shrink the image" } else { "grow the image" }, code).map(drop)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! librbd would take it from anybody. A live holder then cancels what it was doing, which leaves a roll-back half
 //! done. A silent one may wake and go on writing. So the first is waited for, and the second is banned,
-//! or left to the operator if the image has a stamp. All of these calls block.
+//! or left to the operator if the image has a stamp that would not show half a roll-back. All of these calls block.
 #![allow(unsafe_code)]
 
 use std::ffi::{CStr, CString};
@@ -130,9 +130,9 @@ fn evict(connection: &Connection, other: &Holder) -> Result<(), Fault> {
         )));
     }
     // A fence has banned each of Tandem's clients for years. Any other may have been rolling the image back.
-    // The stamp goes back last, so only this lock shows that.
+    // A stamp that lies within a snapshot goes back last, so only this lock shows that.
     if !bans::lasts_for_years(&objects.client, address)?
-        && block_on(SpareStamp::recorded(connection))?.is_some()
+        && block_on(SpareStamp::recorded(connection))?.is_some_and(|it| !it.is_past_snapshots)
     {
         return Err(Fault::LockLeftBehind(address.clone()));
     }

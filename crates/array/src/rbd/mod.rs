@@ -1,6 +1,6 @@
 //! Volumes on Ceph, through librbd, fenced by its blocklist. [`fence`] has the rules.
 //!
-//! The image is the guest's disk, and may have a [stamp](spare) after it. To a host the volume still goes on past the disk's
+//! The image is the guest's disk, followed by a [stamp](spare). To a host the volume still goes on past the disk's
 //! end, into the journal, which is in objects of its own in the same pool.
 
 mod aio;
@@ -26,6 +26,7 @@ mod threads;
 mod trial;
 mod uri;
 
+use std::cell::Cell;
 use std::fmt;
 use std::ops::Range;
 use std::rc::Rc;
@@ -77,7 +78,8 @@ impl Backend for RbdImage {
         host: &mut HostResources,
     ) -> Rc<dyn Session> {
         let (opener, standby) = (Opener::new(self, disk, host), host.ceph_standbys.take(self));
-        let login = ImageLogin { opener, disk, standby, outdated: host.outdated.clone() };
+        let (outdated, may_make_room) = (host.outdated.clone(), host.may_make_room.clone());
+        let login = ImageLogin { opener, disk, standby, outdated, may_make_room };
         login::session(login, token, host.complete.clone())
     }
 
@@ -132,8 +134,8 @@ impl Backend for RbdImage {
         self.administer(move |uri| probe::give_back(uri, epoch)).await
     }
 
-    async fn erase_journal(&self, fence: Token) -> Result<(), AdminError> {
-        self.administer(move |uri| removal::erase_journal(uri, fence)).await
+    async fn erase_journal(&self, disk_bytes: u64, fence: Token) -> Result<bool, AdminError> {
+        self.administer(move |uri| removal::erase_journal(uri, disk_bytes, fence)).await
     }
 }
 
@@ -173,6 +175,7 @@ struct ImageLogin {
     opener: Opener,
     disk: DiskOnVolume,
     outdated: Option<OutdatedLogins>,
+    may_make_room: Rc<Cell<bool>>,
     /// Only a migration's destination has one.
     standby: Option<Standby>,
 }
@@ -199,7 +202,9 @@ impl Login for ImageLogin {
             };
             let is_handover = self.standby.is_some() || token.number() > 0;
             let grace = if is_handover { fence::HANDOVER_GRACE } else { fence::GRACE };
-            Tenure::begin(open, self.disk.size_bytes, self.opener.uri.has_spare, token, grace).await
+            let (has_spare, may_make_room) =
+                (self.opener.uri.has_spare, self.may_make_room.clone());
+            Tenure::begin(open, self.disk.size_bytes, has_spare, may_make_room, token, grace).await
         };
         let tenure = Rc::new(begin.await.map_err(|fault| fault.to_array_error(self))?);
         let (watched, disk, mut task) = (tenure.clone(), self.disk.id, JoinSet::new());

@@ -158,7 +158,7 @@ pub(super) fn has_gone_back(uri: &RbdImage, disk_bytes: u64) -> Result<bool, Fau
 }
 
 /// Gives a new disk's image its fence's object, since a full pool could not make that later. An earlier disk's
-/// stamp would have the owner grow an image that has no room for one.
+/// stamp would pass for this one's, and the image for one that has gone back.
 pub(super) fn prepare_for_new_disk(uri: &RbdImage) -> Result<(), Fault> {
     let Connection { objects, .. } = Connection::open(uri, false)?;
     if !uri.has_spare {

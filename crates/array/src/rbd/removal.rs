@@ -40,15 +40,17 @@ pub(super) fn erase_under(
 }
 
 /// Deletes what is left of a disk that etcd no longer has, and whose last fence was `fence`.
-pub(super) fn erase_journal(uri: &RbdImage, fence: Token) -> Result<(), Fault> {
+/// Returns false if a full pool has kept the stamp or its room in the image.
+pub(super) fn erase_journal(uri: &RbdImage, disk_bytes: u64, fence: Token) -> Result<bool, Fault> {
     let client = Client::connect(uri)?;
     let own_id = image_id_in(uri, &client)?;
     if let Some(image_id) = own_id {
         unless_full(client.set_flag(REMOVED_LIST, image_id, true))?;
     }
     let token = Token { connection: fence.connection + 1, ..fence };
+    let mut is_plain = true;
     let erased = erase_under(uri, token, |connection| {
-        unless_full(SpareStamp::erase(connection))?;
+        is_plain = unless_full(SpareStamp::erase(connection, disk_bytes, !uri.has_spare))?;
         connection.objects.remove_journal()
     });
     match unless_missing(erased) {
@@ -70,13 +72,13 @@ pub(super) fn erase_journal(uri: &RbdImage, fence: Token) -> Result<(), Fault> {
             }
         }
     }
-    Ok(())
+    Ok(is_plain)
 }
 
 /// Removing disks is how a full pool gets room. What cannot be written then costs only a fence that stays, or a
-/// stamp that stays in the image.
-fn unless_full(result: Result<(), Fault>) -> Result<(), Fault> {
-    result.or_else(|fault| if fault.is_no_space() { Ok(()) } else { Err(fault) })
+/// stamp that stays in the image. Returns whether it was written.
+fn unless_full(result: Result<(), Fault>) -> Result<bool, Fault> {
+    result.map(|()| true).or_else(|fault| if fault.is_no_space() { Ok(false) } else { Err(fault) })
 }
 
 /// The id that the disk's image had, if that was in this client's pool.

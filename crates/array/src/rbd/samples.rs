@@ -1,5 +1,5 @@
 //! Checksums of an owner's last writes and trims, by which the next notices `rbd snap rollback` of an image that has
-//! no room for a [stamp](super::spare), or one that ended before it had reached the stamp.
+//! no [stamp](super::spare) past its snapshots yet, and some of what other programs write to any image.
 //!
 //! They are stored before each write of the superblock, and one is withdrawn before any of its bytes is written
 //! again. The latest is not withdrawn, but made to allow both the old bytes and the new, so that an owner which dies

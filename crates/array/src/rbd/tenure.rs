@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::convert::Infallible;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use tandem_log::SECTOR_BYTES;
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{ArrayOp, JOURNAL_BYTES, Token};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::sleep;
 
 use super::aio::Change;
@@ -21,7 +22,7 @@ use super::fence::{self, Record};
 use super::full::{ASK_EVERY, WhenFull, Writer, may_change_client};
 use super::open_image::{Held, OpenImage};
 use super::samples::{Edit, Samples};
-use super::spare::{SPARE_BYTES, SpareStamp};
+use super::spare::SpareStamp;
 use super::{bans, image_lock, threads};
 
 /// librbd may hold a blocklisted client's requests for ever, so one that waits looks at the fence this often.
@@ -43,6 +44,8 @@ pub(crate) struct Tenure {
     journal_offset: u64,
     /// Held while the stamp is compared or written.
     spare: Mutex<Option<SpareStamp>>,
+    /// The image may be grown for its stamp.
+    may_make_room: Rc<Cell<bool>>,
     samples: Samples,
     /// This client has changed the disk's data since it last wrote the stamp.
     is_stamp_owed: Cell<bool>,
@@ -63,6 +66,7 @@ impl Tenure {
         open: OpenImage,
         journal_offset: u64,
         has_spare: bool,
+        may_make_room: Rc<Cell<bool>>,
         token: Token,
         grace: Duration,
     ) -> Result<Self, Fault> {
@@ -82,6 +86,7 @@ impl Tenure {
             own,
             journal_offset,
             spare: Mutex::default(),
+            may_make_room,
             samples: Samples::default(),
             is_stamp_owed: false.into(),
             added: Cell::default(),
@@ -182,7 +187,7 @@ impl Tenure {
                         self.is_stamp_owed.set(true);
                     }
                     if in_journal.start >= SUPERBLOCK_START
-                        && let Some(stamp) = self.spare.lock().await.as_mut()
+                        && let Some(stamp) = self.stamp_to_write().await?.as_mut()
                     {
                         if JournalSuperblock::starts_slot(&data) {
                             self.raise_before_superblock(stamp).await?;
@@ -205,9 +210,12 @@ impl Tenure {
             }
             ArrayOp::Grow { size_bytes, offset, len } => {
                 self.change(async {
+                    // No first stamp may be put at the image's old end meanwhile.
+                    let mut spare = self.stamp_to_write().await?;
                     let old_bytes = self.open.call(Image::size_bytes).await?;
-                    self.move_stamp_past(size_bytes).await?;
+                    self.move_stamp_past(spare.as_mut(), size_bytes).await?;
                     self.grow(size_bytes).await?;
+                    drop(spare);
                     // Only the lock's holder is sure to know the image's size.
                     if old_bytes < size_bytes && self.open.call(image_lock::is_held).await? {
                         self.added.set((old_bytes, size_bytes));
@@ -286,21 +294,40 @@ impl Tenure {
             && !self.open.call(move |image| stamp.is_cut_off(image)).await?)
     }
 
-    /// Writes the next stamp at `offset`. A roll-back or a resize can have left the image without room for it.
-    async fn raise(&self, stamp: &mut SpareStamp, offset: u64) -> Result<(), Fault> {
-        if self.open.call(Image::size_bytes).await? < offset + SECTOR_BYTES {
-            self.grow(offset + SPARE_BYTES).await?;
+    /// An image that has no stamp gets one past its end, since what lies before that may be a resize's or another program's.
+    async fn stamp_to_write(&self) -> Result<MutexGuard<'_, Option<SpareStamp>>, Fault> {
+        let mut spare = self.spare.lock().await;
+        if spare.is_none() && self.may_make_room.get() {
+            *spare = Some(SpareStamp::unwritten(self.open.call(Image::size_bytes).await?));
         }
-        let last = *stamp;
-        let next = self.open.call(move |image| last.next(offset, image)).await?;
-        self.write(offset, next.encode(), false).await?;
-        next.record(&self.open.connection).await.map(|()| *stamp = next)
+        Ok(spare)
+    }
+
+    /// Writes the next stamp past `disk_bytes`, and grows the image if that has no room for it.
+    async fn raise(&self, stamp: &mut SpareStamp, disk_bytes: u64) -> Result<(), Fault> {
+        let (last, may_move) = (*stamp, self.may_make_room.get());
+        let plan = move |it: &Image| Ok((last.next(disk_bytes, may_move, it)?, it.size_bytes()?));
+        let (next, image_bytes) = self.open.call(plan).await?;
+        if image_bytes < next.offset + SECTOR_BYTES {
+            // librbd would give up an object map that it could not grow.
+            if self.open.is_pool_full(ASK_EVERY).await? {
+                return Err(Fault::PoolFull);
+            }
+            self.grow(next.image_bytes(disk_bytes)).await?;
+        }
+        self.write(next.offset, next.encode(), false).await?;
+        next.record(&self.open.connection).await?;
+        *stamp = next;
+        if last.is_written() && last.offset != next.offset {
+            self.zero(last.offset, SECTOR_BYTES as usize, true, false).await?;
+        }
+        Ok(())
     }
 
     /// A full pool must not keep a disk from opening, so a write that vouches for no new data can do without.
     async fn raise_before_superblock(&self, stamp: &mut SpareStamp) -> Result<(), Fault> {
         let was_owed = self.is_stamp_owed.take();
-        let Err(fault) = self.raise(stamp, stamp.offset).await else { return Ok(()) };
+        let Err(fault) = self.raise(stamp, self.journal_offset).await else { return Ok(()) };
         self.is_stamp_owed.update(|is_owed| is_owed || was_owed);
         if was_owed || !fault.is_no_space() || self.is_rolled_back(Some(*stamp)).await? {
             return Err(fault);
@@ -311,9 +338,12 @@ impl Tenure {
     }
 
     /// Takes the stamp out of a growing disk's way. A new one would hide a roll-back, so the old one is read first.
-    async fn move_stamp_past(&self, size_bytes: u64) -> Result<(), Fault> {
-        let mut spare = self.spare.lock().await;
-        let Some(stamp) = spare.as_mut().filter(|it| it.offset < size_bytes) else { return Ok(()) };
+    async fn move_stamp_past(
+        &self,
+        spare: Option<&mut SpareStamp>,
+        size_bytes: u64,
+    ) -> Result<(), Fault> {
+        let Some(stamp) = spare.filter(|it| it.offset < size_bytes) else { return Ok(()) };
         if self.is_rolled_back(Some(*stamp)).await? {
             return Err(Fault::Unusable("it has been rolled back".into()));
         }

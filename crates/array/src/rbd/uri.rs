@@ -17,7 +17,7 @@ pub(crate) struct RbdImage {
     pub(super) conf: Option<String>,
     /// Without `client.`. The default is `admin`.
     pub(super) user: Option<String>,
-    /// The image is larger than its disk, so that it has room for a [stamp](super::spare).
+    /// The image was larger than its disk when that was added, so the room for its [stamp](super::spare) is its own.
     pub(super) has_spare: bool,
     /// What every login must find there. It is kept beside the URI, and not in it.
     pub(super) identity: Option<VolumeId>,

@@ -118,6 +118,8 @@ pub struct Host {
     volume: Arc<Volume>,
     /// It matters only to an RBD image.
     pub disk_bytes: u64,
+    /// So does this.
+    pub may_make_room: bool,
     completions: mpsc::Receiver<(OpId, Outcome)>,
     done: HashMap<OpId, Outcome>,
     submitted: u64,
@@ -137,6 +139,7 @@ impl Host {
             client: client.unwrap(),
             volume,
             disk_bytes: 0,
+            may_make_room: false,
             completions,
             done: HashMap::new(),
             submitted: 0,
@@ -154,7 +157,11 @@ impl Host {
         self.client.submit(
             OpId(self.submitted),
             self.volume.clone(),
-            DiskOnVolume { size_bytes: self.disk_bytes, ..Default::default() },
+            DiskOnVolume {
+                size_bytes: self.disk_bytes,
+                may_make_room: self.may_make_room,
+                ..Default::default()
+            },
             token,
             request,
         );

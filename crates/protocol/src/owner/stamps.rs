@@ -344,6 +344,15 @@ impl Owner {
         self.stamping.stamps.borrow_mut().wish(self.node.now());
     }
 
+    /// An RBD image gets room for a stamp with the next one, which an idle disk would never write.
+    pub fn stamp_rbd_image(&self) {
+        if self.entry().spec.volume.uri.starts_with("rbd://") {
+            self.require_stamp();
+            self.stamping.stamps.borrow_mut().hurry();
+            self.changed.notify();
+        }
+    }
+
     /// Waits until the registry has a stamp that vouches for all that is durable on the volume now.
     pub(super) async fn stamp_volume(&self) {
         self.stamp_written().await;

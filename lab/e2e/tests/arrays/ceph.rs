@@ -131,7 +131,8 @@ fn an_owner_whose_writes_are_held_in_the_network_cannot_change_the_image_after_a
     wait_until("the old owner's client to end", || {
         ceph.ports_of(pid).is_ok_and(|it| it.is_empty())
     })?;
-    assert!(fs::read(ceph.export("vm")?)? == before);
+    // The new owner may have raised its stamp.
+    assert!(fs::read(ceph.export("vm")?)?.starts_with(&before[..DISK_BYTES as usize]));
     Ok(())
 }
 
@@ -221,11 +222,11 @@ fn a_removed_disks_journal_goes_at_once_and_its_fence_once_its_image_has() -> Re
 
     cluster.run(&["disk", "remove", "removed"])?;
     cluster.run(&["disk", "remove", "discarded", "--discard"])?;
-    assert_eq!((count("journal")?, count("fence")?), (4, 4));
+    assert_eq!((count("journal")?, count("fence")?), (6, 4));
     let delete = |name| wait_for("the image to be closed", || ceph.run(&format!("rbd rm {name}")));
     delete("deleted")?;
     cluster.run(&["disk", "remove", "deleted", "--discard"])?;
-    assert_eq!((count("journal")?, count("fence")?), (2, 3));
+    assert_eq!((count("journal")?, count("fence")?), (3, 3));
 
     delete("removed")?;
     ceph.run("rbd trash mv discarded")?;
@@ -280,9 +281,80 @@ fn the_roll_back_of_an_image_with_room_past_its_disk_stops_that_disk() -> Result
     cluster.force_detach("vm")?;
     cluster.run(&["disk", "remove", "vm"])?;
     let image = fs::read(ceph.export("vm")?)?;
-    assert!(image.len() == 17 << 20 && image[4096..].iter().all(|byte| *byte == 0));
+    assert!(image.len() == (17 << 20) + 4096 && image[4096..].iter().all(|byte| *byte == 0));
     ceph.run("rbd object-map check --no-progress vm")?;
     assert!(!ceph.run("rbd info vm")?.contains("invalid"));
+    Ok(())
+}
+
+/// No sample shows this roll-back, which undoes only the later part of a write.
+#[test]
+fn an_idle_disk_gets_its_stamp_at_the_commit_and_stops_after_a_roll_back() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().hosts(2).flash_size("64M").up()?);
+    cluster.start_again_uncommitted()?;
+    let mut guest = Client::connect(&add(&cluster, &ceph, "vm")?, TIMEOUT)?;
+    guest.write(0, &[1; 8192])?;
+    cluster.drain("vm")?;
+    ceph.run("rbd snap create --no-progress vm@old")?;
+    guest.write(0, &[[1; 4096], [2; 4096]].concat())?;
+    cluster.drain("vm")?;
+    assert_eq!(ceph.export("vm")?.metadata()?.len(), DISK_BYTES);
+
+    cluster.run(&["upgrade", "commit"])?;
+    wait_until("the stamp's record", || {
+        tandem_objects(&ceph).is_ok_and(|all| all.iter().any(|it| it.ends_with(".16")))
+    })?;
+    cluster.kill_together(&["h1", "h2"])?;
+    wait_for("the roll-back", || ceph.run("rbd snap rollback --no-progress vm@old"))?;
+    ["h1", "h2"].into_iter().try_for_each(|host| cluster.start(host))?;
+    let refusal = cluster.refusal(&["disk", "attach", "vm", "--host", "h1"])?;
+    assert!(refusal.contains("gone back in time"), "{refusal}");
+    Ok(())
+}
+
+#[test]
+fn a_roll_back_to_before_a_resize_stops_its_disk_although_the_snapshot_is_deleted() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().hosts(2).flash_size("64M").up()?);
+    let socket = add(&cluster, &ceph, "vm")?;
+    Client::connect(&socket, TIMEOUT)?.write(0, &[1; 8192])?;
+    cluster.drain("vm")?;
+    ceph.run("rbd snap create --no-progress vm@old")?;
+    cluster.run(&["disk", "resize", "vm", "--size", "128M"])?;
+    // No sample shows the loss of this.
+    Client::connect(&socket, TIMEOUT)?.write(0, &[[1; 4096], [2; 4096]].concat())?;
+    cluster.force_detach("vm")?;
+    wait_for("the roll-back", || ceph.run("rbd snap rollback --no-progress vm@old"))?;
+    ceph.run("rbd snap rm --no-progress vm@old")?;
+
+    cluster.run(&["disk", "resize", "vm", "--size", "128M"])?;
+    let refusal = cluster.refusal(&["disk", "attach", "vm", "--host", "h2"])?;
+    assert!(refusal.contains("gone back in time"), "{refusal}");
+    Ok(())
+}
+
+#[test]
+fn a_removal_takes_back_the_room_for_the_stamp_unless_that_has_other_data() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().hosts(2).flash_size("64M").up()?);
+    for name in ["plain", "grown"] {
+        cluster.run(&["disk", "add", name, "--volume", &ceph.create_image(name, 8 << 20)?])?;
+        if name == "grown" {
+            ceph.run("rbd resize --no-progress grown --size 12M")?;
+            ceph.run("rbd bench --io-type write --io-size 4M --io-total 12M --io-threads 1 grown")?;
+        }
+        let before = fs::read(ceph.export(name)?)?;
+        let mut guest = Client::connect(&cluster.attach(name, "h1")?.nbd, TIMEOUT)?;
+        ceph.run(&format!("rbd snap create --no-progress {name}@old"))?;
+        guest.write(0, &before[..4096])?;
+        cluster.force_detach(name)?;
+        assert!(ceph.export(name)?.metadata()?.len() > before.len() as u64);
+
+        cluster.run(&["disk", "remove", name])?;
+        let after = fs::read(ceph.export(name)?)?;
+        let rest = after.strip_prefix(&before[..]).expect("the image has its data");
+        assert!(rest.iter().all(|byte| *byte == 0) && rest.is_empty() == (name == "plain"));
+        ceph.run(&format!("rbd object-map check --no-progress {name}"))?;
+        assert!(!ceph.run(&format!("rbd info {name}"))?.contains("invalid"));
+    }
     Ok(())
 }
 
@@ -302,7 +374,7 @@ fn no_command_calls_an_image_complete_that_is_smaller_than_its_disk() -> Result<
 }
 
 #[test]
-fn an_earlier_disks_stamp_does_not_grow_the_image_of_the_next() -> Result<()> {
+fn an_earlier_disks_stamp_neither_stops_the_next_nor_leaves_its_image_larger() -> Result<()> {
     let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
     let uri = ceph.create_image("vm", 9 << 20)?;
     for name in ["with-stamp", "without"] {
@@ -315,6 +387,7 @@ fn an_earlier_disks_stamp_does_not_grow_the_image_of_the_next() -> Result<()> {
             wait_for("a shrink", || ceph.run("rbd resize vm --size 8M --allow-shrink"))?;
         }
     }
+    cluster.run(&["disk", "remove", "without"])?;
     assert_eq!(fs::read(ceph.export("vm")?)?.len(), 8 << 20);
     Ok(())
 }
@@ -383,6 +456,34 @@ fn a_disk_that_has_never_been_opened_is_removed_on_a_full_pool() -> Result<()> {
     cluster.run(&["disk", "add", "vm", "--volume", &ceph.create_image("vm", DISK_BYTES)?])?;
     ceph.set_full(true)?;
     cluster.run(&["disk", "remove", "vm"]).map(drop)
+}
+
+#[test]
+fn a_removal_on_a_full_pool_says_how_to_cut_off_the_room_for_the_stamp() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().hosts(2).flash_size("64M").up()?);
+    for image in ["plain", "parent"] {
+        ceph.create_image(image, 8 << 20)?;
+    }
+    for step in ["snap create parent@s", "snap protect parent@s", "clone parent@s clone"] {
+        ceph.run(&format!("rbd {step}"))?;
+    }
+    let names = ["plain", "clone"];
+    for name in names {
+        cluster.run(&["disk", "add", name, "--volume", &ceph.uri(name)])?;
+        Client::connect(&cluster.attach(name, "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+        cluster.force_detach(name)?;
+    }
+    ceph.set_full(true)?;
+    let answers = names.map(|name| cluster.run(&["disk", "remove", name]));
+    ceph.set_full(false)?;
+    for (name, answer) in names.into_iter().zip(answers) {
+        let answer = answer?;
+        let advice = answer.split('`').nth(1).unwrap_or_else(|| panic!("no advice: {answer}"));
+        ceph.run(&advice.replace("POOL/IMAGE", name))?;
+        let image = fs::read(ceph.export(name)?)?;
+        assert!(image.len() == 8 << 20 && image.starts_with(&[1; 4096]), "{name}");
+    }
+    Ok(())
 }
 
 #[test]
