@@ -83,7 +83,7 @@ Sending the id in place of the path was not chosen, since only the host can foll
 
 The tests are `a_removal_spares_the_next_drive_at_that_path` in `lab/e2e/tests/late_commands.rs`, and `a_command_for_a_drive…` in `lab/e2e/tests/api.rs`. The cost is one more call. A caller with `wait=0` gets `unavailable` if that takes over 1 s.
 
-## What is left, and why
+## What a host cannot tell by itself
 
 If a caller leaves its first request open, or the network loses its close, the stalled host still carries that request out. The host receives the same bytes as from a caller that has sent the command just now, for the new disk, and that one must be obeyed.
 The same goes for an operation that was answered with 202 while etcd took over 1 s, and that nobody cancels. A blank drive has no id, so a `host drive add` that is on its way to the drive's host can land late too.
@@ -97,4 +97,25 @@ That remedy has since been built, because an open connection cost a disk. Once t
 - A host's version is the revision of its record. A flag would not do, since `evacuate` and `resume` bring it back to what it was. The record lists drives too, and a drive's host compares the version itself before it adds one.
 - Versions have routes of their own, and are not fields of the views. `disk show` asks hosts and fails for a missing disk, whereas a version needs only etcd and must exist for `disk create`.
 
-A missing disk always has the same version, so a late `disk create` or `disk add` still goes through if its repeat's disk has been removed again. `host failover`, `excuse` and `retire` compare the version only as they begin.
+## Versions that never recur, and cover all that a command changes
+
+That left three cases, which were found by reading and then reproduced. A missing disk always had the same version, so a late `disk create` or `disk add` went through once its repeat's disk had been removed again.
+`host failover`, `excuse` and `retire` compared the version only as they began. And a forced attach or a migration moved the other disks of a group, which were not compared.
+
+| option | verdict |
+| --- | --- |
+| Wrap every transaction of a request in its condition. | It reaches too little. Most changes are made by another host, in that host's own transaction, and an excuse is never stored. It would also fail an evacuation that is only waiting. |
+| One counter of commands for the whole cluster. | Any two callers would fail each other. |
+| Every command for a host writes the host's record as it begins. | Two fail-overs that are repeated on `changed` could overtake each other for ever, since each asks witnesses before it acts. |
+| A version covers all that the command can change and never recurs, and what was compared is the condition of the change. | Chosen. |
+
+- A vacant name's version is the revision at which the index gained the last disk of that name. The insertion is conditional on the index having no later one, which replaces counting tombstones just before it. Nothing new is stored.
+- A host's version is the revisions of its record and of its run. Every command changes the record through one function, which compares the version, swaps on it, and writes even if nothing changes.
+  A fail-over does that after it has read its disks' counts of decisions, which the takers compare. An excuse sends the version along, and each host compares it with etcd.
+- A disk's version has a second part for its group. Only the commands that move a group compare it, so callers that attach a guest's disks side by side do not fail each other.
+  An attach or a migration then judges whether a disk has changed hands from the entry that was compared, and not from a later read.
+
+The first guess was that comparing the host's record more often would do. But a host that returns as it was does not write its record, and neither did a repeat that found nothing to do.
+
+The tests are `a_late_request_…`, `…_that_has_waited_…` and `a_force_that_stalls…` in `lab/e2e/tests/api.rs`, and `a_late_insertion…` in `crates/registry/tests/registry.rs`.
+The cost is one write to etcd for a fail-over, an excuse or a retirement that finds nothing to do, and a read of the group for a version. Of two such requests for one host at once, one may fail with `changed`.

@@ -27,7 +27,7 @@ async fn add_disk(registry: &Registry, id: u64) {
         1 << 30,
         Volume { uri: name, identity: None, journal_bytes: 0 },
     ));
-    answered(async || registry.insert(&entry).await).await;
+    answered(async || registry.insert(&entry, Default::default()).await).await;
     advance(registry, id, 0).await;
 }
 

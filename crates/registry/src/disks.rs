@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use etcd_client::{Compare, CompareOp, GetOptions, GetResponse, KeyValue, Txn, TxnOp, TxnResponse};
+use etcd_client::{
+    Compare, CompareOp, GetOptions, GetResponse, KeyValue, SortOrder, SortTarget, Txn, TxnOp,
+    TxnResponse,
+};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::{
     DiskSpec, Entry, RegistryConnection, RegistryOp, RegistryReply, Revision, Stored, Volume,
@@ -13,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::keys::{decode, encode, reads_of, revision_of};
 use crate::link::{REFUSED_PAUSE, RETRY_PAUSE, TIMEOUT};
 use crate::scan::NOW;
-use crate::{Error, Registry, Result};
+use crate::{Error, Label, Registry, Result};
 
 /// A disk that exists.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +27,10 @@ pub struct Disk {
     pub revision: Revision,
 }
 
+/// A stretch of time in which no disk has some name. It is known by when the last disk of that name was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Vacancy(pub Revision);
+
 /// What came of making a disk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Insertion {
@@ -31,6 +38,8 @@ pub enum Insertion {
     Made,
     /// A disk has that name already.
     NameTaken,
+    /// A disk has had that name since the caller looked, and has been removed.
+    NameUsedSince,
     /// This other disk has the volume.
     VolumeTaken(String),
     /// This other disk has a volume of the same identity, at another address.
@@ -165,6 +174,24 @@ impl Registry {
         Ok(Disk::from_stored(self.get(decode(pair)?).await?))
     }
 
+    /// Like [`Self::find`], but tells one vacancy of the name from the next.
+    pub async fn look_up(&self, name: &str) -> Result<std::result::Result<Disk, Vacancy>> {
+        let last = GetOptions::new().with_prefix().with_limit(1);
+        let last = last.with_sort(SortTarget::Create, SortOrder::Descend);
+        let reads =
+            [TxnOp::get(self.keys().name(name), None), TxnOp::get(self.bearers(name), Some(last))];
+        let mut found = reads_of(&self.transact(Txn::new().and_then(reads)).await?);
+        let [named, last] = [(); 2].map(|()| found.next().flatten());
+        let vacancy = Vacancy(Revision(last.map_or(0, |it| it.create_revision().cast_unsigned())));
+        let Some(pair) = named else { return Ok(Err(vacancy)) };
+        Ok(Disk::from_stored(self.get(decode(&pair)?).await?).ok_or(vacancy))
+    }
+
+    /// The folder that has a key for each disk that has had this name.
+    fn bearers(&self, name: &str) -> String {
+        self.keys().index(&Label::Name(name).path())
+    }
+
     /// The name of the disk that has this volume.
     pub async fn user_of(&self, volume: &VolumeId) -> Result<Option<String>> {
         self.read(self.keys().volume_id(volume), None).await?.kvs().first().map(decode).transpose()
@@ -175,18 +202,20 @@ impl Registry {
         self.read(self.keys().volume(volume), None).await?.kvs().first().map(decode).transpose()
     }
 
-    /// Makes a disk, unless its name or its volume is taken.
-    pub async fn insert(&self, entry: &Entry) -> Result<Insertion> {
+    /// Makes a disk, unless its volume is taken or that `vacancy` of its name has ended.
+    pub async fn insert(&self, entry: &Entry, vacancy: Vacancy) -> Result<Insertion> {
         let era = self.cluster().await?.era()?;
         let (entry, spec) = (&Entry { era, ..entry.clone() }, &entry.spec);
         let (key, unique) = (self.keys().disk(spec.id), self.unique_keys(spec));
         let puts = self.take_unique_keys(spec).into_iter().chain(self.index(spec));
+        let (bearers, end) = (self.bearers(&spec.name), vacancy.0.0.cast_signed() + 1);
+        let is_vacant = Compare::create_revision(bearers, CompareOp::Less, end).with_prefix();
         let insert = Txn::new()
             .when(
                 unique
                     .iter()
                     .map(|key| absent(key))
-                    .chain([self.is_open_in(era)])
+                    .chain([is_vacant, self.is_open_in(era)])
                     .collect::<Vec<_>>(),
             )
             .and_then(puts.chain([TxnOp::put(key, encode(entry), None)]).collect::<Vec<_>>())
@@ -195,6 +224,9 @@ impl Registry {
         let mut found = reads_of(&response);
         Ok(match [(); 3].map(|()| found.next().flatten()) {
             [None, None, None] if response.succeeded() => Insertion::Made,
+            [None, ..] if self.look_up(&spec.name).await?.is_err_and(|now| now != vacancy) => {
+                Insertion::NameUsedSince
+            }
             [None, None, None] => return Err(Error::Unavailable("it was halted meanwhile".into())),
             [Some(_), ..] => Insertion::NameTaken,
             [_, Some(user), _] => Insertion::VolumeTaken(decode(&user)?),

@@ -9,7 +9,7 @@ use tandem_protocol::recovery::FlashHistory;
 use tandem_protocol::{DriveStage, Era, HostInfo, Release, Revision, UnknownFields, domain_key};
 
 use crate::disks::unchanged;
-use crate::keys::{decode, encode};
+use crate::keys::{decode, encode, reads_of, revision_of};
 use crate::{Registry, Result};
 
 /// What a host said of itself when it last started, and what the operator has said of it.
@@ -131,6 +131,19 @@ impl HostRecord {
     }
 }
 
+/// When a host's record was last written, and when the host last joined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HostVersion {
+    record: Revision,
+    run: Revision,
+}
+
+impl std::fmt::Display for HostVersion {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}-{}", self.record.0, self.run.0)
+    }
+}
+
 /// A host that has joined at some time.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
@@ -160,32 +173,41 @@ impl Registry {
         change: impl Fn(Option<HostRecord>) -> Option<HostRecord>,
     ) -> Result<Option<HostRecord>> {
         loop {
-            let (old, revision) = self.host_record(host).await?.unzip();
+            let (old, version) = self.host_record(host).await?;
             let Some(new) = change(old.clone()).filter(|new| Some(new) != old.as_ref()) else {
                 return Ok(old);
             };
-            if self.swap_host_record(host, revision.unwrap_or(Revision(0)), &new).await? {
+            if self.swap_host_record(host, version, &new).await?.is_some() {
                 return Ok(Some(new));
             }
         }
     }
 
-    /// A host's record, and the revision at which it was last written.
-    pub async fn host_record(&self, host: HostId) -> Result<Option<(HostRecord, Revision)>> {
-        let found = self.read(&*self.keys().record(host), None).await?.take_kvs().pop();
-        found.map(|it| Ok((decode(&it)?, Revision(it.mod_revision().cast_unsigned())))).transpose()
+    /// A host's record, if it has one, and its version.
+    pub async fn host_record(&self, host: HostId) -> Result<(Option<HostRecord>, HostVersion)> {
+        let reads =
+            [self.keys().record(host), self.keys().run(host)].map(|it| TxnOp::get(it, None));
+        let mut found = reads_of(&self.transact(Txn::new().and_then(reads)).await?);
+        let found = [(); 2].map(|()| found.next().flatten());
+        let [record, run] = found
+            .each_ref()
+            .map(|it| Revision(it.as_ref().map_or(0, |it| it.mod_revision().cast_unsigned())));
+        Ok((found[0].as_ref().map(decode).transpose()?, HostVersion { record, run }))
     }
 
-    /// Writes a host's record, unless it has been written since `revision`. Returns whether it did.
+    /// Writes a host's record if the host is still at `version`, and then returns its new version.
     pub async fn swap_host_record(
         &self,
         host: HostId,
-        revision: Revision,
+        version: HostVersion,
         new: &HostRecord,
-    ) -> Result<bool> {
-        let key = self.keys().record(host);
-        let put = TxnOp::put(&*key, encode(new), None);
-        let swap = Txn::new().when([unchanged(&key, revision)]).and_then([put]);
-        Ok(self.transact(swap).await?.succeeded())
+    ) -> Result<Option<HostVersion>> {
+        let (key, run) = (self.keys().record(host), self.keys().run(host));
+        let swap = Txn::new()
+            .when([unchanged(&key, version.record), unchanged(&run, version.run)])
+            .and_then([TxnOp::put(key, encode(new), None)]);
+        let response = self.transact(swap).await?;
+        let record = Revision(revision_of(response.header()).cast_unsigned());
+        Ok(response.succeeded().then_some(HostVersion { record, ..version }))
     }
 }

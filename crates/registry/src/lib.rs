@@ -30,12 +30,12 @@ use tandem_log::{ClusterId, FlashId, HostId};
 use tandem_protocol::Versions;
 
 pub use cluster::{Admission, Cluster};
-pub use disks::{Disk, Insertion};
+pub use disks::{Disk, Insertion, Vacancy};
 pub use fleet::FleetNews;
 pub use follow::Watches;
 pub use format::FormatSurvey;
 pub use groups::MOST_DISKS_IN_GROUP;
-pub use hosts::{DriveRecord, Fleet, HostRecord, Member};
+pub use hosts::{DriveRecord, Fleet, HostRecord, HostVersion, Member};
 pub use index::Label;
 pub use join::{BoundPort, Run};
 pub use link::{Registry, Settings};

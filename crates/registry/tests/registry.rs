@@ -67,7 +67,7 @@ async fn create(registry: &Registry, id: u64) -> Disk {
     if answered(async || registry.cluster().await).await.admission.is_none() {
         registry.enter(None, Default::default()).await.unwrap();
     }
-    answered(async || registry.insert(&entry(id, &name, &name)).await).await;
+    answered(async || insert_now(registry, &entry(id, &name, &name)).await).await;
     answered(async || registry.find(&name).await).await.unwrap()
 }
 
@@ -119,12 +119,38 @@ async fn see_live(fleet: &mut watch::Receiver<Fleet>, name: &str, live: bool) {
     in_time("the change in liveness", shown).await.unwrap();
 }
 
+async fn insert_now(registry: &Registry, entry: &Entry) -> Result<Insertion, Error> {
+    let vacancy = registry.look_up(&entry.spec.name).await?.err();
+    registry.insert(entry, vacancy.unwrap_or_default()).await
+}
+
+#[tokio::test]
+async fn a_late_insertion_is_refused_once_its_name_has_been_used_again() {
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    registry.enter(None, Default::default()).await.unwrap();
+    let look_up = async || answered(async || registry.look_up("vm").await).await;
+    // The ids fall, so the last disk of the name is not the last in its folder.
+    for id in [9, 8, 7] {
+        let vacancy = look_up().await.unwrap_err();
+        let insert = async |id| {
+            answered(async || registry.insert(&entry(id, "vm", "lun"), vacancy).await).await
+        };
+        create(&registry, 100 + id).await;
+        insert(id).await;
+        let disk = look_up().await.unwrap();
+        answered(async || registry.remove(&disk).await).await;
+        assert_eq!(insert(1).await, Insertion::NameUsedSince);
+        assert_ne!(look_up().await.unwrap_err(), vacancy);
+    }
+}
+
 #[tokio::test]
 async fn a_name_and_a_volume_each_belong_to_one_disk_until_it_is_removed() {
     let etcd = Etcd::start(1);
     let registry = etcd.registry();
     registry.enter(None, Default::default()).await.unwrap();
-    let insert = async |entry| answered(async || registry.insert(&entry).await).await;
+    let insert = async |entry| answered(async || insert_now(&registry, &entry).await).await;
 
     insert(entry(1, "vm", "iscsi://ann:secret@san/iqn/1")).await;
     assert_eq!(insert(entry(2, "vm", "iscsi://san/iqn/2")).await, Insertion::NameTaken);
@@ -930,7 +956,7 @@ async fn a_search_by_label_finds_the_disks_and_tombstones_that_the_previous_rele
     let add_and_remove = async |id, name| {
         let mut entry = entry(id, name, "lun");
         entry.spec.volume.identity = Some(lun.clone());
-        answered(async || registry.insert(&entry).await).await;
+        answered(async || insert_now(&registry, &entry).await).await;
         let disk = answered(async || registry.find(name).await).await.unwrap();
         answered(async || registry.remove(&disk).await).await;
     };

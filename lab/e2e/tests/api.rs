@@ -81,6 +81,32 @@ impl Api {
         }
     }
 
+    /// Reads the version for `request`, and sends the request only after `meanwhile`. It must be refused.
+    fn send_late<T>(&self, request: &Value, meanwhile: impl FnOnce() -> Result<T>) -> Result<T> {
+        let (seen, outcome) = (self.condition(request)?, meanwhile()?);
+        let options = ["-H", &seen, "-d", &request.to_string()];
+        let (_, answer) = self.call("POST", "/v1/operations?wait=1h", &options)?;
+        ensure!(answer["error"]["code"] == "changed", "{answer}");
+        Ok(outcome)
+    }
+
+    /// Leaves `request` waiting for `what` while `meanwhile` runs. It must then give up.
+    fn stall(&self, request: &Value, what: &str, meanwhile: impl Fn() -> Result<()>) -> Result<()> {
+        let (mut ids, mut id) = (1.., 0);
+        wait_for(what, || {
+            let (status, operation) = self.put(&format!("{id}?wait=0"), request)?;
+            if status == 422 {
+                id = ids.next().context("no id")?;
+            }
+            ensure!(operation["progress"].to_string().contains(what), "{operation}");
+            Ok(())
+        })?;
+        meanwhile()?;
+        let (_, ended) = self.call("GET", &format!("/v1/operations/{id}?wait=1h"), &[])?;
+        ensure!(ended["error"]["code"] == "unavailable", "{ended}");
+        Ok(())
+    }
+
     /// Returns the result of a command that succeeds.
     fn run(&self, request: Value) -> Result<Value> {
         let (status, mut operation) = self.post(request)?;
@@ -327,6 +353,134 @@ fn a_late_copy_of_a_request_leaves_alone_what_its_caller_has_done_since() -> Res
     }
     assert_eq!(late.run(json!({ "command": "disk show", "name": "vm" }))?["attached_to"], "h1");
     Ok(())
+}
+
+#[test]
+fn a_late_request_does_not_bring_back_a_disk_that_was_made_and_removed_since() -> Result<()> {
+    let cluster = cluster()?;
+    let (late, other) =
+        (Api::new(&cluster, "h4", "control")?, Api::new(&cluster, "h2", "control")?);
+    let create = json!({ "command": "disk create", "name": "vm", "size": "16M" });
+    let add = json!({ "command": "disk add", "name": "vm", "size": "16M", "volume": "vm.raw" });
+    for request in [create, add] {
+        late.send_late(&request, || {
+            other.run(request.clone())?;
+            cluster.run(&["disk", "remove", "vm"])?;
+            if request["command"] == "disk create" {
+                std::fs::rename(cluster.array_path("vm"), cluster.array_path("kept"))?;
+            }
+            Ok(())
+        })?;
+        assert!(cluster.refusal(&["disk", "show", "vm"])?.contains("no disk"));
+        std::fs::rename(cluster.array_path("kept"), cluster.array_path("vm")).ok();
+    }
+    Ok(())
+}
+
+#[test]
+fn a_late_request_for_a_disk_leaves_alone_what_has_been_done_to_its_group_since() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h4", "control")?;
+    for disk in ["root", "data"] {
+        cluster.create_disk(disk, "16M")?;
+        cluster.run(&["disk", "set", disk, "--group", "web"])?;
+    }
+    cluster.attach("root", "h1")?;
+    for request in [
+        json!({ "command": "disk attach", "name": "root", "host": "h2", "force": true }),
+        json!({ "command": "disk migrate", "name": "root", "to": "h2" }),
+        json!({ "command": "disk migrate", "name": "root", "abort": true }),
+        json!({ "command": "disk migrate", "name": "root", "finish": true }),
+    ] {
+        let sockets = api.send_late(&request, || cluster.attach("data", "h1"))?;
+        Client::connect(&sockets.nbd, TIMEOUT)?.write(0, &[1; 512])?;
+        cluster.run(&["disk", "detach", "data", "--force"])?;
+    }
+    // A command that concerns one disk alone does not mind the others.
+    let detach = json!({ "command": "disk detach", "name": "root" });
+    let seen = api.condition(&detach)?;
+    cluster.attach("data", "h1")?;
+    let options = ["-H", &seen, "-d", &detach.to_string()];
+    let (status, answer) = api.call("POST", "/v1/operations?wait=1h", &options)?;
+    ensure!(status == 200, "{answer}");
+    Ok(())
+}
+
+#[test]
+fn a_late_request_for_a_host_is_refused_after_its_repeat_or_the_hosts_return() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h4", "admin")?;
+    let failover = json!({ "command": "host failover", "name": "h1", "force": true });
+    let excuse = json!({ "command": "host excuse", "name": "h1" });
+    let retire = json!({ "command": "host retire", "name": "h1", "keep_key": true });
+    for request in [&failover, &excuse, &retire] {
+        cluster.kill("h1")?;
+        api.send_late(request, || {
+            cluster.start("h1")?;
+            cluster.wait_until_up("h1")
+        })?;
+    }
+    cluster.kill("h1")?;
+    // These find nothing to do, except for the first retirement.
+    for request in [&failover, &excuse, &retire, &retire] {
+        let seen = api.condition(request)?;
+        api.send_late(request, || wait_for("the repeat", || api.run(request.clone())))?;
+        let (_, step) = api.call("POST", "/v1/excuses/h1", &["-H", &seen])?;
+        assert_eq!(step["reason"], "changed", "{step}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_failover_that_has_waited_leaves_alone_a_host_that_has_returned() -> Result<()> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(4).flash_size("64M").netns().up()?;
+    let api = Api::new(&cluster, "h4", "control")?;
+    cluster.create_disk("vm", "16M")?;
+    let sockets = cluster.attach("vm", "h1")?;
+    cluster.kill("h1")?;
+    cluster.cut(&["h4"], &["h3"])?;
+    let failover = json!({ "command": "host failover", "name": "h1", "to": "h3", "force": true });
+    api.stall(&failover, "h3 is not up", || {
+        cluster.start("h1")?;
+        cluster.wait_until_up("h1")?;
+        cluster.heal()
+    })?;
+    Ok(wait_for("h1 to serve", || Ok(Client::connect(&sockets.nbd, TIMEOUT)?))?
+        .write(0, &[1; 512])?)
+}
+
+#[test]
+fn a_retirement_that_has_waited_yields_to_a_later_command() -> Result<()> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(3).flash_size("64M").netns().up()?;
+    cluster.cut(&["h3"], &["h1", "h2"])?;
+    let retire = json!({ "command": "host retire", "name": "h3", "keep_key": true });
+    Api::new(&cluster, "h1", "admin")?.stall(&retire, "still renews its lease", || {
+        cluster.run(&["host", "resume", "h3"])?;
+        cluster.kill("h3")
+    })?;
+    // It refuses a host that is retired.
+    cluster.run(&["host", "resume", "h3"]).map(drop)
+}
+
+#[test]
+fn an_excuse_that_has_waited_yields_to_a_later_command() -> Result<()> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(3).flash_size("64M").set("hold", "1h").up()?;
+    let api = Api::new(&cluster, "h1", "admin")?;
+    let mut guest = api.dirty_disk()?;
+    std::thread::scope(|scope| {
+        scope.spawn(|| while guest.write(0, &[1; 4096]).is_ok() {});
+        cluster.kill_together(&["h1", "h2", "h3"])
+    })?;
+    cluster.start("h1")?;
+    let absent = wait_for("the disk to wait", || {
+        let disk: Value = cluster.json(&["disk", "show", "vm"])?;
+        Ok(disk["waiting_for"][0].as_str().context("it waits for nobody")?.to_owned())
+    })?;
+    let excuse = json!({ "command": "host excuse", "name": absent, "timeout": "60s" });
+    api.stall(&excuse, "disks that wait", || cluster.run(&["host", "resume", &absent]).map(drop))
 }
 
 #[test]
@@ -669,10 +823,7 @@ fn an_overtaken_resize_is_not_made_late() -> Result<()> {
     overtake(grow, &keep)?.run(&keep).map(drop)
 }
 
-#[test]
-fn an_overtaken_evacuation_or_resumption_is_not_made_late() -> Result<()> {
-    let cluster = cluster()?;
-    let api = Api::new(&cluster, "h4", "control")?;
+fn cable_from_h4_to_etcd(cluster: &Cluster, api: &Api) -> Result<Cable> {
     let etcd = api.config.etcd.addresses().next().context("no etcd")?.to_owned();
     let cable = Cable::new(etcd.parse()?)?;
     let use_etcd_at =
@@ -682,6 +833,36 @@ fn an_overtaken_evacuation_or_resumption_is_not_made_late() -> Result<()> {
     cluster.start("h4")?;
     cluster.wait_until_up("h4")?;
     use_etcd_at(etcd)?;
+    Ok(cable)
+}
+
+#[test]
+fn a_force_that_stalls_after_comparing_its_version_leaves_the_next_guest_alone() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h4", "control")?;
+    cluster.create_disk("vm", "16M")?;
+    let cable = cable_from_h4_to_etcd(&cluster, &api)?;
+    cable.delay_by(Duration::from_millis(100));
+    let force = json!({ "command": "disk attach", "name": "vm", "host": "h3", "force": true });
+    // Another force comes between two of h4's reads of the entry, and a later two each time.
+    for (id, host) in ["h1", "h2"].repeat(3).into_iter().enumerate() {
+        wait_for("h4 to take it", || {
+            ensure!(api.put(&format!("{id}?wait=0"), &force)?.0 != 503);
+            Ok(())
+        })?;
+        std::thread::sleep(Duration::from_millis(300) * u32::try_from(id)?);
+        let sockets = wait_for("the other force", || cluster.force_attach("vm", host))?;
+        api.call("GET", &format!("/v1/operations/{id}?wait=1h"), &[])?;
+        Client::connect(&sockets.nbd, TIMEOUT)?.write(0, &[1; 512])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_overtaken_evacuation_or_resumption_is_not_made_late() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h4", "control")?;
+    let cable = cable_from_h4_to_etcd(&cluster, &api)?;
     // Other commands now fit between h4's read of a host's record and its swap.
     cable.delay_by(Duration::from_millis(200));
     let rival = Operator::new(api.config.clone())?;

@@ -170,7 +170,7 @@ pub(super) async fn add(
     if daemon.report().await?.flash_failing {
         return Err(Error::NoWorkingDrive(daemon.host).into());
     }
-    daemon.require_own_version(&headers).await?;
+    daemon.require_version_of(daemon.host, &headers).await?;
     let added = daemon.flash.add(Path::new(&path), AddOptions { size_bytes, erase }).await;
     let id = added.map_err(|error| unusable(error.to_string()))?.to_string();
     let mut could_join = Instant::now();

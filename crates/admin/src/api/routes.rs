@@ -328,13 +328,16 @@ async fn note_removal(
     responses(
         (status = OK, description = "The takeovers that wait for it have been told.", body = Object),
         (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
+        (status = CONFLICT, description = "`If-Match` names an earlier version of that host.", body = Problem),
         (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
     ),
 )]
 async fn excuse(
     State(daemon): State<Arc<Daemon>>,
     Path(host): Path<HostId>,
+    headers: HeaderMap,
 ) -> Answer<Json<serde_json::Value>> {
+    daemon.require_version_of(host, &headers).await?;
     daemon.ask(daemon.handle.command(Command::Excuse(host))).await?;
     Ok(Json(serde_json::json!({})))
 }

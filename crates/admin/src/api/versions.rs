@@ -14,7 +14,7 @@ use super::input::malformed;
 use super::routes::{ASK_AGAIN, Answer};
 use super::{Daemon, Problem};
 use crate::commands::{Command, LOOK_LIMIT};
-use crate::operations::{Subject, version_of_host};
+use crate::operations::Subject;
 use crate::{Error, Operator};
 
 /// The state of some disks or of a host.
@@ -68,7 +68,7 @@ async fn read(errands: Errands, caller: Role, subject: Subject) -> Answer<Tagged
     let work = async move |operator: &Operator| {
         operator.within(LOOK_LIMIT, operator.version_of(&subject)).await
     };
-    let etag = format!("\"{}\"", errands.run(caller, work).await??);
+    let etag = quoted(&errands.run(caller, work).await??);
     Ok(([(header::ETAG, etag.clone())], Json(Version { etag })))
 }
 
@@ -76,6 +76,16 @@ async fn read(errands: Errands, caller: Role, subject: Subject) -> Answer<Tagged
 pub(super) fn named_in(headers: &HeaderMap) -> Option<String> {
     let value = headers.get(header::IF_MATCH)?;
     Some(String::from_utf8_lossy(value.as_bytes()).trim_matches('"').to_owned())
+}
+
+/// The header that names a `version`.
+pub(super) fn naming(version: Option<&str>) -> HeaderMap {
+    let value = version.and_then(|it| quoted(it).parse().ok());
+    HeaderMap::from_iter(value.map(|it| (header::IF_MATCH, it)))
+}
+
+fn quoted(version: &str) -> String {
+    format!("\"{version}\"")
 }
 
 /// What the `command` that was parsed from these `fields` is about.
@@ -92,13 +102,12 @@ pub(super) fn subject_of(command: &Command, fields: &Map<String, Value>) -> Answ
 }
 
 impl Daemon {
-    /// Fails if a step names another version of this host than its present one.
-    pub(super) async fn require_own_version(&self, headers: &HeaderMap) -> Answer<()> {
+    /// Fails if a step names another version of `host` than its present one.
+    pub(super) async fn require_version_of(&self, host: HostId, headers: &HeaderMap) -> Answer<()> {
         let Some(seen) = named_in(headers) else { return Ok(()) };
-        let (registry, host) = (self.registry.clone(), self.host);
+        let registry = self.registry.clone();
         let found = self.registry_thread.spawn(async move { registry.host_record(host).await });
-        let found = found.await.map_err(Problem::unavailable)?.map_err(Problem::unavailable)?;
-        let is_as_seen = seen == version_of_host(found.map(|(_, revision)| revision));
-        if is_as_seen { Ok(()) } else { Err(Error::Changed(host.to_string()).into()) }
+        let (_, now) = found.await.map_err(Problem::unavailable)?.map_err(Problem::unavailable)?;
+        if seen == now.to_string() { Ok(()) } else { Err(Error::Changed(host.to_string()).into()) }
     }
 }

@@ -97,7 +97,7 @@ impl Operator {
             if overrides.force {
                 return self.force_once(host, name, verb, overrides).await;
             }
-            let found = self.entry(name).await?;
+            let found = self.entry_as_seen(&self.entry(name).await?);
             self.unlist_departed_guests(name, host).await?;
             // In every other case the host finds its work done, or refuses and says where the disk is.
             let is_superseded = |now: &Entry| {
@@ -134,7 +134,7 @@ impl Operator {
     ) -> Result<Sockets> {
         let rights = |entry: &Entry| (entry.attachment, entry.migration);
         let mut entry = self.entry(name).await?;
-        let found = entry.clone();
+        let found = self.entry_as_seen(&entry);
         loop {
             let is_here = entry.attachment.is_some_and(|right| right.host == host);
             let has_taken_effect =

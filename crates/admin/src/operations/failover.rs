@@ -153,6 +153,9 @@ impl Operator {
                     true => self.confirm_no_disks(dead).await.map(|()| Vec::new())?,
                     false => self.silent_hosts(dead, &fleet, answers).await,
                 };
+                if run.first_asked.is_none() {
+                    self.amend(dead, |_| {}).await?;
+                }
                 let disks = run.done.into_values().collect();
                 return Ok(Failover { host: dead, disks, unconfirmed });
             }
@@ -160,7 +163,7 @@ impl Operator {
             let mut plan = BTreeMap::<HostId, Vec<Vec<Taking>>>::new();
             let (groups, mut heirs) =
                 (run.movable_groups(&entries, &members, dead), Witnesses::new());
-            let mut planned = BTreeSet::new();
+            let (mut planned, mut moving) = (BTreeSet::new(), Vec::new());
             if !groups.is_empty() {
                 let survey = self.survey_survivors(dead, &fleet, force, survey_timeout);
                 let Some(witnesses) = survey.await? else { continue };
@@ -177,7 +180,6 @@ impl Operator {
                     continue;
                 }
                 let alive = self.live_destinations(&groups, dead, &heirs, &fleet, force).await?;
-                let mut moving = Vec::new();
                 let hosts = choose_hosts(&groups, &heirs, &alive, &run.unbound, to);
                 for (group, host) in groups.iter().zip(hosts) {
                     let mut group = group.clone();
@@ -191,7 +193,6 @@ impl Operator {
                     plan.entry(host).or_default().push(takings.collect::<Result<_>>()?);
                     moving.extend(group);
                 }
-                self.remember(dead, &moving).await?;
             }
             let grouped = BTreeSet::from_iter(groups.iter().flatten().map(|it| it.spec.id));
             for entry in entries.iter().filter(|it| !grouped.contains(&it.spec.id)) {
@@ -206,6 +207,13 @@ impl Operator {
             }
             if run.first_asked.is_some() {
                 self.renew_counts(dead, plan.values_mut().flatten().flatten()).await?;
+            }
+            // The host's version is compared after the counts have been read, and the takers compare those.
+            let noted = &fleet[&dead].record.failed_over;
+            if run.first_asked.is_none() || moving.iter().any(|it| !noted.contains(&it.spec.name)) {
+                self.remember(dead, &moving).await?;
+            } else {
+                self.host_as_seen(dead).await?;
             }
 
             self.note(format!("{} of {dead}'s disks are being taken over", entries.len()));
@@ -422,7 +430,7 @@ impl Operator {
             record.failed_over.sort();
             record.failed_over.dedup();
         };
-        self.amend(dead, add).await.map(drop)
+        self.amend(dead, add).await
     }
 }
 

@@ -91,6 +91,11 @@ impl Operator {
             let is_gathered =
                 group.iter().all(|it| attached_to(it) == Some(host) && it.migration.is_none());
             let has_changed = !group.iter().map(rights).eq(found.iter().map(rights));
+            if is_gathered {
+                for now in &group {
+                    self.note_own_change(&now.spec.name, |it| it.clone_from(now));
+                }
+            }
             match attempt {
                 _ if is_gathered && has_changed => return Ok(true),
                 Some(Attempt::Declined(why)) => return Err(Error::GroupNotMoved(why)),

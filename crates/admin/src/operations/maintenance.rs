@@ -30,27 +30,14 @@ impl Operator {
         self.set_evacuating(host, true).await.map(drop)
     }
 
-    /// It writes the record even if that does not change, so that no earlier command's swap can land afterwards.
     async fn set_evacuating(&self, host: HostId, evacuating: bool) -> Result<HostRecord> {
-        let mut is_overtaken = false;
         loop {
-            let found = self.with_retries(|| self.registry.host_record(host)).await?;
-            let (old, revision) = found.ok_or(Error::NoSuchHost(host))?;
-            match is_overtaken {
-                true if old.evacuating == evacuating => return Ok(old),
-                true => self.yield_to_rival(host)?,
-                false
-                    if self
-                        .seen_host_version()
-                        .is_some_and(|it| it != super::version_of_host(Some(revision))) =>
-                {
-                    self.yield_to_rival(host)?
-                }
-                false => is_overtaken = true,
-            }
-            let new = HostRecord { evacuating, ..old };
-            if self.with_retries(|| self.registry.swap_host_record(host, revision, &new)).await? {
+            if let Some(new) = self.try_to_amend(host, |it| it.evacuating = evacuating).await? {
                 return Ok(new);
+            }
+            match self.with_retries(|| self.registry.host_record(host)).await?.0 {
+                Some(now) if now.evacuating == evacuating => return Ok(now),
+                _ => self.yield_to_rival(host)?,
             }
         }
     }
@@ -165,9 +152,8 @@ impl Operator {
     /// for it.
     pub async fn retire_flash(&self, host: HostId) -> Result<()> {
         // Read first, so that flash which joins after the last call is not the one retired.
-        let record = match self.amend(host, |_| {}).await {
-            Err(Error::NoSuchHost(_)) => return self.retire_forgotten_host(host).await,
-            record => record?,
+        let (Some(record), _) = self.host_as_seen(host).await? else {
+            return self.retire_forgotten_host(host).await;
         };
         // Entries can list flash from before the record kept a history.
         let disks = self.with_retries(|| self.registry.scan(std::slice::from_ref(&host))).await?;
@@ -184,7 +170,7 @@ impl Operator {
             record.retired.retain(|flash| !flashes.contains(flash));
             record.retired.extend(&flashes);
         };
-        self.amend(host, retire).await.map(drop)
+        self.amend(host, retire).await
     }
 
     /// A recovery gives no record to a host that has left the config, but entries may still list its forced-out guests.
@@ -203,6 +189,7 @@ impl Operator {
         };
         for name in disks.iter().map(|it| &it.entry.spec.name) {
             let ask = async |at| {
+                self.host_as_seen(host).await?;
                 self.decide_resumption(name, at, Resumption::OldGuestsGone(vec![host])).await
             };
             self.route(name, &route, ask).await?;
@@ -236,19 +223,6 @@ impl Operator {
                 sleep(POLL).await;
             }
         }
-    }
-
-    pub(super) async fn amend(
-        &self,
-        host: HostId,
-        change: impl Fn(&mut HostRecord),
-    ) -> Result<HostRecord> {
-        let changed = |mut record: Option<HostRecord>| {
-            record.iter_mut().for_each(&change);
-            record
-        };
-        let record = self.with_retries(|| self.registry.update_host(host, changed)).await?;
-        record.ok_or(Error::NoSuchHost(host))
     }
 }
 

@@ -220,13 +220,10 @@ impl Operator {
         if is_removed_now {
             return Ok(());
         }
-        let is_removed = self.times_removed(name).await? > 0;
+        let is_removed =
+            self.entries_with(Label::Name(name)).await?.iter().any(|it| it.entry.removed);
         is_removed.then_some(()).ok_or_else(|| Error::NoSuchDisk(name.to_owned()))?;
         self.confirm_by_ledgers().await
-    }
-
-    pub(super) async fn times_removed(&self, name: &str) -> Result<usize> {
-        Ok(self.entries_with(Label::Name(name)).await?.iter().filter(|it| it.entry.removed).count())
     }
 
     /// Puts the tombstone in the ledgers, so that no recovery brings the disk back. A host that does not
