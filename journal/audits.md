@@ -648,7 +648,7 @@ The table above this section is now out of date. Each of its ideas has been buil
 A second reader compared every changed test with its old form, and restored what it could. These stay weaker.
 
 - `long_migrations` and `random_migrations` always run `--finish`, so they no longer show that a vhost-user guest gets its disk unaided.
-- The audit shares every disk, so it never runs the default of one writer.
+- The audit shares the disks of all but [two scenarios](bugs/audit-passes-what-it-cannot-see.md#later-san-power-cuts-and-the-default-of-one-writer), so only those run the default of one writer.
 - Seed 920310516 has no test, and nor has an earlier flash file under a mount point.
 - Three tests of libvirt on a cluster without tickets are gone, and none runs libvirt in format 3.
 - A quarter of the simulator's runs begin before the commit. It was three in eight.

@@ -24,3 +24,14 @@ Nine new histories in `lab/audit/selftest.py`.
 ## Cost
 
 A restart of any host excuses a repeated write, and not only that of its own. A trim that takes effect twice passes, since all zeros look alike.
+
+## Later: `san-power-cuts`, and the default of one writer
+
+A whole run ended with status 2, because no power cut in `san-power-cuts-288953043` lost an unsynced write. The same had happened at 0979a5b8.
+The cuts come at random times, and destage syncs soon after it writes, so all of a round's cuts can find nothing to lose.
+More cuts would only make that rarer. The new episode `array_power_cut_amid_a_sync` makes a volume hold back a sync of 16 blocks or more, and cuts the power then.
+Each block is lost with a chance of 0.6, so fewer than one such cut in a million loses none. The random cuts stay, and so does the test for a vacuous round.
+
+Every disk was also set `--shared`, since each of the audit's clients is a process. Taking that off would have left the existing scenarios one writer where they have two, and so weakened them.
+They stay as they are. The new `one-writer` and `one-writer-storm` play the same episodes on disks that are not shared, with one guest on either front end.
+The episode `second_writer` checks the new promise V10. With its disks set `--shared`, it fails at its first write, as it should.

@@ -278,6 +278,24 @@ def array_power_cuts(r, disk):
         r.rig.sleep(0, 0.5)
 
 
+@episode("B1 A6")
+def array_power_cut_amid_a_sync(r, disk):
+    """A volume has unsynced writes only for moments, which cuts at random times can all miss. This one waits for such a moment."""
+    drive = r.rig.volume_drives[disk.name]
+    disk.vary("mixed")
+    r.strike()
+    with contextlib.ExitStack() as outage:
+        with r.rig.flawed(disk.name, "lagging"):
+            met = drive.flaws_met()
+            disk.wait(lambda: drive.flaws_met() > met, "audit", "a sync of many blocks", despite_faults=True, every=0.01)
+            disk.spare_evidence()
+            outage.enter_context(r.rig.killed("array"))
+        r.rig.sleep(0, 0.3)
+    r.served()
+    with r.rng.choice([r.rig.killed, r.rig.destroyed])(disk.host):
+        r.rig.sleep(0, 0.5)
+
+
 @episode("B8 F3")
 def second_loss_after_repair(r, disk):
     """As soon as `underprotected_bytes` is 0, while the first host is still away."""

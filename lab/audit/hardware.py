@@ -31,8 +31,10 @@ class Drive(FaultyFile):
       full         writes to them fail for want of space
       slow         each read and write of them takes `seconds`
       unsyncable   one sync in five fails, as does a rare write that syncs itself, and loses some of what had not been synced
+      lagging      a sync of LAGGING_BLOCKS or more waits until the flaw or the power is gone
     """
     MODES = ["ok", "eio", "hang", "off"]
+    LAGGING_BLOCKS = 16  # enough that a power cut is all but sure to lose one
 
     def __init__(self, path, is_thin=False):
         super().__init__(path)
@@ -89,11 +91,14 @@ class Drive(FaultyFile):
             self._met[0] += 1
             heapq.heappush(late, (time.time() + seconds, request, error))
 
-        def meet_flaw(op, request):
-            """Returns whether the flaw has taken the request."""
+        def current_flaw():
             with contextlib.suppress(ValueError):  # It is being changed.
                 flaw[:] = json.loads(self._flaw[:])
-            kind, places, seconds = flaw
+            return flaw
+
+        def meet_flaw(op, request):
+            """Returns whether the flaw has taken the request."""
+            kind, places, seconds = current_flaw()
             offset, length = struct.unpack_from("QI", request + bytes(8), 48)
             syncs = op == FSYNC or op == WRITE and struct.unpack_from("I", request, 72)[0] & os.O_DSYNC
             met = [(max(start, offset), min(end, offset + length)) for start, end in places if op != FSYNC and start < offset + length and offset < end]
@@ -143,7 +148,9 @@ class Drive(FaultyFile):
                 op, request = waiting.pop(0)
                 if op == FSYNC and mode == "ok":  # It takes a while, so that most power cuts find one under way.
                     time.sleep(0.001)
-                    if self.ctl[0]:
+                    lags = current_flaw()[0] == "lagging" and len(unsynced) >= self.LAGGING_BLOCKS
+                    self._met[0] += lags
+                    if self.ctl[0] or lags:
                         waiting.append((op, request))
                         continue
                 if mode != "ok":

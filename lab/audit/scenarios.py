@@ -8,6 +8,7 @@ from relogging import amid_copies
 from sessions import sessions_counted
 from silences import boot_behind_cuts, faults_while_idle, live_host_failed_over
 from tenants import hostile_vmms
+from writers import second_writer
 
 
 @dataclass
@@ -29,6 +30,7 @@ LOSSES = [owner_destroyed, host_destroyed_amid_outages, everything_killed_and_on
 AMID = [outages, forced_attach_amid_outages, migrations_amid_outages, host_destroyed_amid_outages, everything_killed, rolling_restart]
 OPERATIONS = (drain, resize, change, checkpoint, checkpoint, retune)
 ONE_DISK, TWO_DISKS = ({},), ({}, {"base_mib": 4084})
+UNSHARED = ({"shared": False}, {"shared": False, "base_mib": 4084}, {"shared": False, "copies": 3})
 MANY_DISKS = ({"span_mib": 6, "pace": 0.2},) * 12
 SHARING = [storm, forced_attach, forced_attach_amid_outages, outages, maintenance, sessions_counted]  # for disks that share a host's sessions with the array
 ROOMY, ANY_FLASH, SCRUB = {"flash_mib": 256}, {"flash": "any", "flash_mib": 64}, {"scrub_bytes_per_second": 64 * MIB}
@@ -64,6 +66,11 @@ SCENARIOS = {
     "etcd-lost": Scenario([etcd_lost, etcd_restored, etcd_mislaid, etcd_and_a_host_lost, migrations_amid_outages], "fault: etcd emptied, fault: etcd restored"),
     "services": Scenario([etcd_or_array_away, etcd_or_array_away, outages, detached, detached_without_waiting, refusals, invalid_requests], "move: detach, detaches that did not wait", (drain,), ROOMY),
     "beyond-repair": Scenario([volume_rolled_back, migrations], "fault: volume rolled back, disks that said lost", endings=(every_copy_destroyed,)),
+
+    # Disks that are not shared, as by default
+    "one-writer": Scenario([second_writer, second_writer, *AMID[:3], everything_killed, owner_destroyed],
+                           "second writers refused, second writers refused after a restart", disks=UNSHARED),
+    "one-writer-storm": Scenario([storm, storm, rolling_restart, detached], "move: migration, move: forced attach", OPERATIONS, {"flash": "any"}, disks=UNSHARED),
 
     # Commands amid faults
     "changes": Scenario([*AMID, migrations], "resizes, settings changed, drains compared", (drain, resize, resize, change, change, retune)),
@@ -107,7 +114,7 @@ SCENARIOS = {
     "staggered-boots": Scenario([staggered_boot, one_host_boots_much_later, one_host_is_excused], "staggered boots", cluster={"hosts": 5, "flash_mib": 64}),
     "unheard-hosts": Scenario([boot_behind_cuts, live_host_failed_over], "staggered boots, live hosts failed over without --force",
                               cluster={"hosts": 5, "flash_mib": 64}, disks=TWO_DISKS),
-    "san-power-cuts": Scenario([*[array_power_cuts] * 3, everything_killed, forced_attach_amid_outages, migrations_amid_outages],
+    "san-power-cuts": Scenario([*[array_power_cuts] * 3, array_power_cut_amid_a_sync, everything_killed, forced_attach_amid_outages, migrations_amid_outages],
                                "fault: array power cut that lost unsynced writes", (drain, resize, change, checkpoint),
                                {"hosts": 3, "flash_mib": 64, "san": True}, disks=TWO_DISKS, array_has_cache=True),
     "failing-flash": Scenario([flash_fails, flash_fails, outages, migrations], cluster={"hosts": 5, "flash_mib": 64, "drives": ("h1", "h2")}),
