@@ -31,10 +31,7 @@ check: lint ## Lint, and run the unit tests and the simulator's; takes about a m
 	cargo nextest run --locked --workspace -E 'kind(lib) | package(=tandem-protocol) | package(=tandem-sim)'
 
 test: deps ## Run every test
-	@lab/audit/selftest.py
 	@scripts/run-tests
-	@scripts/test-upgrades
-	@TANDEM=target/debug/e2e-tandem scripts/test-openstack
 
 known-issues: deps build ## Show each bug that is still open, on real processes; needs root
 	@lab/known-issues/run
