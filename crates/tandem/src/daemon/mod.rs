@@ -31,6 +31,10 @@ use self::control::Control;
 use crate::global::Global;
 use crate::operate::block_on;
 
+/// The control thread's futures are large. A release build has used 1 MiB, and a debug build has
+/// overflowed the default of 2 MiB. Only the pages that are touched take memory.
+const CONTROL_STACK_BYTES: usize = 8 << 20;
+
 pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     let cores = sched_getaffinity(None).context("cannot tell which cores this process has")?;
     let Err(error) = serve(global, host) else { return Ok(()) };
@@ -109,7 +113,7 @@ fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
 
     let (joined, gateway) = mpsc::channel();
     let late_flash = runtime.late_flash()?;
-    let beside = std::thread::Builder::new().name("control".into());
+    let beside = std::thread::Builder::new().name("control".into()).stack_size(CONTROL_STACK_BYTES);
     let control = beside.spawn(move || {
         // A handover waits for etcd's answer, and this thread shares its core with the bulk thread.
         tandem_runtime::ask_for_short_slices();
