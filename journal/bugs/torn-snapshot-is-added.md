@@ -27,7 +27,7 @@ The field was at first a part of the log's state, which made that write compulso
 
 ## Test
 
-The last three tests in `lab/e2e/tests/checkpoints.rs`. One takes snapshots all through a drain, a checkpoint's drain and a detach, and requires each torn one to be refused.
+The tests from `a_snapshot_of_a_disk_in_use…` on in `lab/e2e/tests/checkpoints.rs`. One takes snapshots all through a drain, a checkpoint's drain and a detach, and requires each torn one to be refused.
 
 ## What is left
 
@@ -38,5 +38,25 @@ A snapshot after `disk drain` of a frozen guest is good, but needs the flag. So 
 
 A tester rolled a removed disk's own LUN back to a torn snapshot, and `disk add` took it, since only another volume was judged. A volume whose fence is older than its disk's removal is now judged too.
 
-Two more finds are open. Only the owner that held a checkpoint waits for the superblock to show its release, so after a restart destage can pass a checkpoint that the superblock still vouches for. A takeover should hold destage and write-throughs until that write is done.
-And nothing writes the superblock when the old log of a disk that now writes through is gone, so a good snapshot of it is refused.
+### A superblock that could not be written went on vouching
+
+Only the owner that held a checkpoint waited for the superblock to show its release. If the array refused that write and the daemon restarted, the next epoch opened on its witnesses' word, and destaged past the checkpoint.
+
+Now a claim that finds a checkpoint in the superblock, or cannot read a slot, changes no data in place until it has written a slot or the counter (`WithdrawOldCheckpoint`).
+`disk add` believes no checkpoint in a slot whose epoch is older than the counter's. Both are in the formats that 0.5.0 has, but an owner of that release does not wait.
+
+| option | verdict |
+| --- | --- |
+| Wait for a slot. | That was the first idea. Two bad sectors would keep a disk from ever destaging, although the counter can stand in for its stamps. |
+| Go by the version's sector. | It is written beside a slot, so a good snapshot from between the two writes would be refused. |
+| Wait for every superblock that vouches. | This was built, on the wrong guess that a new attachment or a change to write-back had the same gap. The simulator showed that neither serves without the superblock. It would also have held back the trims that free a full pool. |
+
+The wait costs little, since a volume that takes neither a stamp nor the counter frees no flash and answers no write-through anyway.
+A good snapshot of a checkpoint needs `--accept-loss` if it is from a later epoch that could write neither slot.
+
+The tests are in `lab/sim/tests/rules/torn_snapshots.rs`. They judge the volume after every step.
+
+### A good snapshot of a disk that wrote through was refused
+
+The superblock kept the watermark from the change of policy, since nothing wrote it again when the old log was gone. The owner now does, once.
+The tests are `a_disk_that_is_set_to_write_through…` in the same file, and `a_snapshot_is_added_once_a_disk…` in `lab/e2e/tests/checkpoints.rs`.

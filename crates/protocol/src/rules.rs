@@ -310,6 +310,9 @@ pub enum Rule {
     BreakBeforeWritingPast,
     /// The superblock says so too, before anything newer than the checkpoint reaches the volume.
     SuperblockBeforeWritingPast,
+    /// If an earlier epoch's superblock has a checkpoint on the volume, a claim changes no data in place until it has
+    /// written a slot or the counter.
+    WithdrawOldCheckpoint,
     /// A read of a checkpoint counts only if the checkpoint is still held when it ends.
     CheckAfterReadingImage,
     /// A command that begins a checkpoint is given none that another has begun.

@@ -517,6 +517,18 @@ fn a_snapshot_of_a_disk_that_is_unused_or_detached_or_writes_through_is_added() 
     run_tool(&mut snapshot(&cluster, "through")?).map(drop)
 }
 
+#[test]
+fn a_snapshot_is_added_once_a_disk_that_was_set_to_write_through_has_destaged_its_log() -> Result<()>
+{
+    let cluster = builder().up()?;
+    let mut disk = open_disk(&cluster)?;
+    (1..=50).try_for_each(|number| write(&mut disk, number))?;
+    cluster.run(&["disk", "set", "vm", "--policy", "write-through"])?;
+    wait_for("a snapshot that is added", || run_tool(&mut snapshot(&cluster, "idle")?))?;
+    ensure!(moment_of(&back_up(&cluster, &cluster.attach("idle", "h2")?.nbd)?)? == 50);
+    Ok(())
+}
+
 /// Snapshots are taken all through each drain. Any that is added must be an image.
 #[test]
 fn no_snapshot_from_the_middle_of_a_drain_is_added() -> Result<()> {

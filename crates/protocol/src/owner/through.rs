@@ -150,6 +150,7 @@ impl Owner {
             unless(self.changed.until(|| !self.array.is_fenced() && log_takes_it()), self.fenced())
                 .await
                 .ok_or(Failure::Disconnected)?;
+            self.withdraw_old_checkpoint().await.then_some(()).ok_or(Failure::Rejected)?;
             let work = async {
                 // It keeps its old place in the list until it has a new one, unless others need the room.
                 listed.take_if(|_| self.unfinished.is_crowded());

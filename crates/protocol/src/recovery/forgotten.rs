@@ -8,7 +8,7 @@ use tandem_log::Epoch;
 use super::finding::SKIPPED;
 use super::{JournalSuperblock, VolumeFacts};
 use crate::limits::EPOCHS_SKIPPED_BY_GROWTH;
-use crate::{DiskSpec, Doubt, Entry, Era, Floor, Generation, Policy, Token, Unproved};
+use crate::{DiskSpec, Doubt, Entry, Era, Floor, Generation, Token, Unproved};
 
 /// A copy of a volume may lack its fence, so a superblock may be this far ahead of that. It is a
 /// small part of the 2^28 epochs that a LUN's fence can hold.
@@ -50,10 +50,17 @@ impl VolumeFacts {
     /// The same, if that disk may have acknowledged writes that are not in place on the volume. A
     /// detach is not noted there, so only a removal shows that it has none.
     pub fn unfinished_entry(&self) -> Option<&Entry> {
-        // A disk that writes through may still have a log from when it did not.
-        let may_be_dirty =
-            |it: &Entry| it.spec.policy == Policy::WriteBack || it.watermark < it.committed;
-        self.last_entry().filter(|it| may_be_dirty(it) && !self.was_given_back())
+        self.last_entry().filter(|it| it.may_be_dirty() && !self.was_given_back())
+    }
+
+    /// Whether the superblock shows that the volume holds its last disk as that was at one instant. A later
+    /// epoch that could write only the counter may have gone past the checkpoint that the slots have.
+    pub fn vouches_for_an_image(&self) -> bool {
+        self.last_entry().is_some_and(|last| {
+            let counter = self.superblock.counter(&last.spec);
+            let is_stale = counter.is_some_and(|it| it.counter.epoch() > last.log.opened);
+            last.vouches_for_an_image() && !(is_stale && last.has_checkpoint_on_volume())
+        })
     }
 
     /// Whether some disk has fenced the volume, and has its superblock elsewhere or none. The place

@@ -20,6 +20,7 @@ mod stories;
 mod switch_overs;
 mod tickets;
 mod timed_lease;
+mod torn_snapshots;
 mod unfinished_writes;
 mod witnesses;
 
@@ -40,6 +41,7 @@ use switch_overs::*;
 use tandem_protocol::rules::{Rule, waive};
 use tandem_sim::{Promise, Verdict};
 use tickets::*;
+use torn_snapshots::*;
 use unfinished_writes::*;
 use witnesses::*;
 
@@ -334,6 +336,8 @@ needed! {
     a_write_through_changes_a_checkpoint: BreakBeforeWritingPast, random_run => Checkpoint;
     a_restored_checkpoint_shows_later_writes:
         SuperblockBeforeWritingPast, a_released_checkpoint_is_restored => Checkpoint;
+    a_stale_superblock_vouches_for_a_torn_volume:
+        WithdrawOldCheckpoint, a_superblock_keeps_a_released_checkpoint => Checkpoint;
     a_slow_read_of_a_checkpoint_sees_what_came_after_its_end:
         CheckAfterReadingImage, random_run => Checkpoint;
     a_backup_is_given_the_image_of_an_earlier_run:

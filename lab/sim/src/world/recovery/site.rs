@@ -203,7 +203,8 @@ impl World {
         HostFacts { ledger, fleet: BTreeMap::new() }
     }
 
-    fn volume_facts(&self, spec: &DiskSpec) -> Result<VolumeFacts, String> {
+    /// What an operator's command would read from a volume, or from a snapshot that was taken now.
+    pub fn volume_facts(&self, spec: &DiskSpec) -> Result<VolumeFacts, String> {
         let outages = [Fault::ArrayDown, Fault::ArrayPowerLoss, Fault::VolumeOffline(spec.id)];
         let is_up = !outages.into_iter().any(|fault| self.suffers(fault));
         let volume = self
