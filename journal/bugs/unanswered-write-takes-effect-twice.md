@@ -68,6 +68,9 @@ So an attachment now has [one writing process](second-qemu-behind-another-proces
 
 These cases remain where two writers share a process, where the disk is `--shared`, and where the first writer's process does not outlast the restart in the daemon's sight.
 That last is so for a client outside the daemon's PID namespace, and for one behind a proxy that forks.
+Either could keep its right only if something ended that right, or a writer that exits during a restart would lock its disk until an operator came.
+`open_by_handle_at` finds a process by its pidfd's inode, but on Linux 7.3 it gave `ESTALE` for a live process outside the caller's namespace, just as for a dead one.
+A proxy's parent process outlives all of its clients, and is the same for each.
 
 An NBD client that sends an unanswered write again after a reconnection cannot be told from one that makes a new write of the same bytes, which must take effect.
 Others cannot wait for it either, because QEMU's NBD client stays away until its guest's next request.

@@ -63,3 +63,6 @@ The tests are `a_missing_file_is_never_made…` in `crates/runtime/src/flash/set
 ## What is left, and why
 
 A file that 0.4.0 or the operator has put under the mount point is taken for the flash at a start that has no `mounts.json`. Nothing tells it from a drive that was put back or replaced. Delete such a file before upgrading.
+
+This was tried by swapping the files of both hosts that held a dirty disk. The disk said `lost` and served nothing. With the real files back it opened by itself, with its data.
+Refusing a file whose id etcd has as an earlier one of the host's would not do, since the real file has just such an id once the host has started on the other.
