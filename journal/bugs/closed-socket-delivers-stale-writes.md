@@ -175,3 +175,12 @@ That wait is now built, as `Rule::EndSessionsFirst` in `owner/array/predecessors
 The simulator's `a_sources_held_write_outlasts_the_reservation` has the migration.
 
 The two limits above remain, and LIO's silence is a third. A held write of the superblock or of the fence's copy can still land on a newer one, but only before the new owner has written any data.
+
+### The owner's own sessions
+
+The same loss needed no second host, and `status` gave no warning of it. An owner whose write is overdue goes on in its other session, and one that restarts replaces only the sessions that it logs in to. The held one stayed.
+So each connection's first write now waits for the end of those too. That takes no login unless a write is unanswered or the daemon has restarted.
+
+Two cases are left out. On LIO such a login can silence the portal for as long as any of the host's LUNs is stalled. And a session that still answers and serves other LUNs is spared: nothing holds it up, and tgt never answers a write that it has aborted.
+
+`an_owners_own_held_writes_do_not_land_on_a_lun_that_is_mapped_anew` in `lab/e2e` has the overdue write, and `crates/array/tests/iscsi_sessions.rs` has that and the restart.

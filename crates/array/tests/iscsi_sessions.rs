@@ -11,7 +11,7 @@ use common::{Host, block_on, token, write};
 use tandem_array::{ArrayAdmin, ClientOptions, initiator_name};
 use tandem_cluster::harness::{Cable, CableFault, Door, Reaction, San, Valve, wait_until};
 use tandem_log::{DiskId, Epoch};
-use tandem_protocol::{ArrayOp, DiskSpec, Entry, JOURNAL_BYTES, SessionsOf, Volume};
+use tandem_protocol::{ArrayOp, DiskSpec, Entry, JOURNAL_BYTES, SessionsOf, Token, Volume};
 
 const DISK_BYTES: u64 = 32 << 20;
 const LUN_BYTES: u64 = DISK_BYTES + JOURNAL_BYTES + 512;
@@ -340,4 +340,51 @@ fn a_predecessor_whose_sessions_have_ended_since_the_fence_needs_no_login() {
     new.fence(token(4, 0));
     doors.iter().for_each(Door::shut);
     new.end_sessions(predecessor(initiator_name())).unwrap_err();
+}
+
+/// Checks that the owner's present session has been spared, and that nothing held lands on what it writes.
+fn goes_on_unharmed(owner: &mut Host, token: Token, san: &San, valve: &Valve) {
+    owner
+        .run(token, ArrayOp::Write { offset: 0, data: vec![2; 512].into(), durable: true })
+        .unwrap();
+    wait_until("an idle LUN", || san.map_anew().is_ok()).unwrap();
+    valve.allow(usize::MAX);
+    wait_until("the old session's end", || valve.is_drained()).unwrap();
+    // tgt keeps a LUN for as long as it runs a command.
+    wait_until("an idle LUN", || san.map_anew().is_ok()).unwrap();
+    assert_eq!(first_byte(san), 2);
+}
+
+#[test]
+fn a_host_ends_the_session_that_it_has_left_with_a_write_unanswered() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let (volume, valve) = (adopt(&san), Valve::new(san.portal()).unwrap());
+    let door = Door::new(valve.address()).unwrap();
+    let mut owner = host("old", &through(&volume, &san, door.address()));
+    owner.fence(token(1, 0));
+    let before = door.admitted();
+    owner.end_sessions(SessionsOf::EarlierTokens).unwrap();
+    assert_eq!(door.admitted(), before, "nothing is unanswered yet");
+
+    hold_writes(&mut owner, 0, &valve);
+    owner.release(token(1, 0));
+    owner.fence(token(1, 1));
+    owner.must_end_sessions(SessionsOf::EarlierTokens);
+    goes_on_unharmed(&mut owner, token(1, 1), &san, &valve);
+}
+
+#[test]
+fn a_host_that_has_restarted_ends_the_session_that_its_own_login_has_not_replaced() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let (volume, valve) = (adopt(&san), Valve::new(san.portal()).unwrap());
+    let volume = through(&volume, &san, valve.address());
+    let mut earlier = host("old", &volume);
+    (0..2).for_each(|connection| earlier.fence(token(1, connection)));
+    hold_writes(&mut earlier, 1, &valve);
+    drop(earlier);
+
+    let mut owner = host("old", &volume);
+    owner.fence(token(2, 0));
+    owner.must_end_sessions(predecessor(initiator_name()));
+    goes_on_unharmed(&mut owner, token(2, 0), &san, &valve);
 }

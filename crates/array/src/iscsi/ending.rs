@@ -12,7 +12,7 @@ use tandem_log::HostId;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::names;
+use super::names::{self, SessionName};
 use super::scsi::Fault;
 use super::session::{Nexus, PATIENCE, Session, SessionState};
 use super::uri::{Chap, Lun};
@@ -96,29 +96,49 @@ impl Endings {
         }
     }
 
-    /// Ends a former owner's sessions at `own_portal`, or else at the first other one that answers. On tgt
-    /// that ends them at all portals.
+    /// Those of this host's names that have had no login since their times. Ending another would end a live
+    /// session, if the portals share a target port.
+    pub(super) fn not_reused(
+        &self,
+        lun: &Lun,
+        mut names: Vec<(SessionName, Instant)>,
+    ) -> Vec<(SessionName, Instant)> {
+        let steps = self.steps.borrow();
+        names.retain(|(name, since)| {
+            lun.portals.iter().all(|portal| {
+                let login = Step::Login(Nexus { name: name.clone(), portal: portal.clone() });
+                steps
+                    .get(&(lun.target.clone(), login))
+                    .is_none_or(|it| it.done_at.get() <= Some(*since))
+            })
+        });
+        names
+    }
+
+    /// Sees that each name has had a login since its time, at `own_portal` or else at the first other one
+    /// that answers. On tgt that ends its sessions at all portals.
     ///
     /// Writes wait for this. So it fails only while this host could not log in either, and gives up with a
     /// warning if the target will not end those sessions.
     pub(super) async fn end_at_one_portal(
         &self,
         lun: &Lun,
-        host: HostId,
-        initiator: &str,
+        names: &[(SessionName, Instant)],
         own_portal: &str,
-        since: Instant,
     ) -> Result<(), Fault> {
         let (mut portals, mut failures) = (lun.portals.clone(), Vec::new());
         portals.sort_by_key(|it| it != own_portal);
         for portal in portals {
             // Only on LIO does the silence of one portal say anything of the others.
             let known = if lun.is_on_lio() { lun.portals.clone() } else { vec![portal.clone()] };
-            let sessions = all_of(host, initiator, lun, std::slice::from_ref(&portal), since);
+            let at_portal =
+                |name: &SessionName| Nexus { name: name.clone(), portal: portal.clone() };
+            let sessions: Vec<_> =
+                names.iter().map(|(name, since)| (at_portal(name), *since)).collect();
             match self.end_unless_refused(&Lun { portals: known, ..lun.clone() }, &sessions).await {
                 Ok(None) => return Ok(()),
                 Ok(Some(why)) => {
-                    tracing::warn!(%lun, %host, %why, "writing although a former owner may have sessions");
+                    tracing::warn!(%lun, %why, "writing although a former owner may have sessions");
                     return Ok(());
                 }
                 Err(fault) => failures.push(format!("through {portal}, {fault}")),

@@ -9,6 +9,7 @@ use tandem_log::Epoch;
 use tandem_protocol::SessionsOf;
 use tokio::sync::watch;
 
+use super::names::SessionName;
 use super::pair::Side;
 use super::scsi::Fault;
 use super::session::{Nexus, SessionState};
@@ -31,7 +32,7 @@ pub(super) struct History {
     /// Since the last fence, a session has been closed with a command that may be in the LUN's drive.
     has_lost_commands: Cell<bool>,
     epoch: Cell<Epoch>,
-    fence: RefCell<Option<(Instant, String)>>,
+    fence: RefCell<Option<(Instant, Nexus)>>,
     /// The endings that have not succeeded yet in that epoch, and when each was first asked for.
     requests: RefCell<Vec<(Request, Instant)>>,
 }
@@ -79,14 +80,14 @@ impl History {
             || self.sessions.borrow().iter().any(|it| it.traffic.borrow().owed(lun.number).drive)
     }
 
-    /// When this epoch first fenced the LUN, and through which portal it last did.
-    pub(super) fn fence(&self) -> Option<(Instant, String)> {
+    /// When this epoch first fenced the LUN, and through which session it last did.
+    pub(super) fn fence(&self) -> Option<(Instant, Nexus)> {
         self.fence.borrow().clone()
     }
 
-    pub(super) fn note_fence(&self, side: Side, portal: &str) {
+    pub(super) fn note_fence(&self, side: Side, nexus: &Nexus) {
         let first_at = self.fence.take().map_or_else(Instant::now, |(at, _)| at);
-        self.fence.replace(Some((first_at, portal.to_owned())));
+        self.fence.replace(Some((first_at, nexus.clone())));
         self.side.set(Some(side));
         self.has_lost_commands.set(false);
     }
@@ -109,6 +110,19 @@ impl History {
         self.note_closed_sessions(lun);
         let cut_short = self.cut_short.borrow().clone();
         cut_short.into_iter().filter(|(nexus, _)| portals.contains(&nexus.portal)).collect()
+    }
+
+    /// Closes each session but `present` that has a change of the LUN unanswered, unless it still works for
+    /// other LUNs. Returns the names of those and of all earlier such sessions, each with when it was closed.
+    pub(super) fn close_replaced(&self, lun: &Lun, present: &Nexus) -> Vec<(SessionName, Instant)> {
+        for session in self.unanswered(lun, &lun.portals) {
+            let is_shared = session.traffic.borrow().serves_others_than(lun.number);
+            if session.nexus != *present && (!is_shared || session.overdue_silence().is_some()) {
+                session.end(Fault::Lost(format!("its session had a write to {lun} unanswered")));
+            }
+        }
+        self.note_closed_sessions(lun);
+        self.cut_short.borrow().iter().map(|(nexus, at)| (nexus.name.clone(), *at)).collect()
     }
 
     /// Notes that the target has ended a session that was closed at this time.

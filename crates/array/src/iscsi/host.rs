@@ -86,10 +86,25 @@ impl OwnSessions {
                 SessionsOf::Host { host, initiator } if Some(*host) == own => {
                     ending::all_of(*host, initiator, &lun, &portals, started_at)
                 }
-                SessionsOf::Predecessor { host, initiator } => {
-                    let (since, portal) =
-                        history.fence().unwrap_or_else(|| (Instant::now(), portals[0].clone()));
-                    return endings.end_at_one_portal(&lun, *host, initiator, &portal, since).await;
+                SessionsOf::Predecessor { .. } | SessionsOf::EarlierTokens => {
+                    let not_fenced = || Fault::Lost("this host has not fenced it".into());
+                    let (fenced_at, present) = history.fence().ok_or_else(not_fenced)?;
+                    let names_of = |host, initiator, since| {
+                        let names = names::of_host(host, initiator, &lun).concat();
+                        names.into_iter().map(|name| (name, since)).collect::<Vec<_>>()
+                    };
+                    let names = match &whose {
+                        SessionsOf::Predecessor { host, initiator } if Some(*host) != own => {
+                            names_of(*host, initiator, fenced_at)
+                        }
+                        // On LIO such a login can silence the portal on which this host's other LUNs depend.
+                        _ if lun.is_on_lio() => Vec::new(),
+                        SessionsOf::Predecessor { host, initiator } => {
+                            endings.not_reused(&lun, names_of(*host, initiator, started_at))
+                        }
+                        _ => endings.not_reused(&lun, history.close_replaced(&lun, &present)),
+                    };
+                    return endings.end_at_one_portal(&lun, &names, &present.portal).await;
                 }
                 // A repeat leaves out what has worked. That host may be alive, and have other LUNs.
                 SessionsOf::Host { host, initiator } => {

@@ -116,7 +116,7 @@ impl Look {
                     Err(fault) => return Err(fault),
                     Ok(()) => {
                         channel.session.fences.borrow_mut().insert(lun.number, key);
-                        caller.history.note_fence(side, &channel.session.state.nexus.portal);
+                        caller.history.note_fence(side, &channel.session.state.nexus);
                         // That one holds nothing, and the key stays registered through the holder.
                         if let Some(channel) = &spare.filter(|_| registered[side.other() as usize])
                         {

@@ -286,7 +286,7 @@ impl SessionState {
     }
 
     /// The longest silence that is allowed, if the present one has lasted that long.
-    fn overdue_silence(&self) -> Option<Duration> {
+    pub(super) fn overdue_silence(&self) -> Option<Duration> {
         let silence = Some(self.silent_since.get()?.elapsed()).filter(|it| *it >= PATIENCE)?;
         Some(self.traffic.borrow().patience().max(PATIENCE)).filter(|limit| silence >= *limit)
     }

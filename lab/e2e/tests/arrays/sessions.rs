@@ -139,6 +139,22 @@ fn a_dead_owners_held_writes_do_not_land_after_a_takeover_with_one_portal_down()
     held_writes_do_not_land(&san, &valve)
 }
 
+/// h1 keeps the disk, and goes on in another session than the one whose write is held.
+#[test]
+fn an_owners_own_held_writes_do_not_land_on_a_lun_that_is_mapped_anew() -> Result<()> {
+    let san = San::tgt(LUN_BYTES)?;
+    let valve = Valve::new(san.portal())?;
+    let cluster = crate::cluster().flash_size("64M").set("hold", "1h");
+    let cluster = cluster.set("array_deadline", "2s").up()?;
+    cluster.run(&adding(&san.uri_at(valve.address())))?;
+    hold_destage(&cluster, &valve)?;
+    valve.spare_new_connections();
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[2; BYTES])?;
+    cluster.drain("vm")?;
+    wait_until("an idle LUN", || san.map_anew().is_ok())?;
+    held_writes_do_not_land(&san, &valve)
+}
+
 #[test]
 fn a_dead_owners_held_writes_do_not_land_on_the_lun_of_a_removed_disk() -> Result<()> {
     let san = San::lio(LUN_BYTES)?;

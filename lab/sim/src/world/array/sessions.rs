@@ -1,7 +1,7 @@
 //! iSCSI sessions, which can outlive both their host and their LUN's reservation.
 
 use tandem_log::DiskId;
-use tandem_protocol::{ArrayError, ArrayOp, Event, OpId, SessionsOf};
+use tandem_protocol::{ArrayError, ArrayOp, Event, OpId, SessionsOf, Token};
 use tracing::info;
 
 use super::{Array, Request};
@@ -21,13 +21,21 @@ impl Array {
         whose: &SessionsOf,
         agenda: &mut Agenda,
     ) {
-        let (node, only) = match whose {
-            SessionsOf::ThisRun => (by.node, Some(by)),
+        // A host spares its own present session.
+        let (node, only, below) = match whose {
+            SessionsOf::ThisRun => (by.node, Some(by), None),
+            SessionsOf::EarlierTokens => (by.node, Some(by), Some(self.volume(disk).fence)),
+            SessionsOf::Predecessor { host, .. } if *host == by.node.id() => {
+                (by.node, None, Some(self.volume(disk).fence))
+            }
             SessionsOf::Host { host, .. } | SessionsOf::Predecessor { host, .. } => {
-                (Node::of(*host), None)
+                (Node::of(*host), None, None)
             }
         };
-        let is_theirs = |it: &Request| (it.disk, it.by.node) == (disk, node);
+        let is_chosen = |(it, token): (DiskId, Token), opener: Node| {
+            (it, opener) == (disk, node) && below.is_none_or(|fence| token < fence)
+        };
+        let is_theirs = |it: &Request| is_chosen((it.disk, it.token), it.by.node);
         let logs_in = only.is_none_or(|run| {
             self.in_flight.values().any(|it| is_theirs(it) && it.by == run && it.is_write())
         });
@@ -41,7 +49,7 @@ impl Array {
         if logs_in && !is_cut_off {
             info!("{by:?} ends the sessions of {node:?} to d{}", disk.0);
             self.session_endings += 1;
-            self.disconnect(agenda, |key, opener| (key.0, opener) == (disk, node));
+            self.disconnect(agenda, is_chosen);
             self.in_flight.retain(|_, it| !is_theirs(it));
         }
         agenda.after(agenda.speeds.array, Step::Deliver(by, Event::ArrayDone { op, result }));
