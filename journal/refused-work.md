@@ -17,3 +17,13 @@ Its runs also left leads that nobody has followed up:
 - Simulated maintenance of 12 hosts filled one host's flash, where 0.3.0 reached 88%.
 - A benchmark of ten minutes with 16 GB dirty did not finish.
 - Beside 500 disks, each heartbeat could hold a write up for about 3 ms.
+
+## Looking for that drain
+
+Neither its seed nor the build with the denser faults was kept, so it cannot be replayed, and its cause is still not known. The report also named bad sectors and `--accept-loss`.
+
+A scratch build of 0.6.0's simulator gave every run several drives and faults beyond repair, doubled the moves against drives, made over half of those a death, and added bad sectors to flash.
+In 2,200 seeds 5,841 drives died and 1,122 losses were accepted. No drain hung. So few seeds do not show that the bug has gone.
+
+Two of them failed in another way: a recovery froze another cluster's flash. In both, etcd had been emptied, each of the cluster's three hosts had lost its flash or a drive, and one foreign host answered.
+By reading, `own_clusters` in `recovery/survey.rs` then takes the only cluster with a disk for the one that etcd has lost, since no readable ledger says otherwise. That was not confirmed, and has no test.
