@@ -100,6 +100,11 @@ pub trait Connection {
     fn has_guest_left(&self) -> bool {
         false
     }
+
+    /// Whether no migration had stopped the device before its last start, even while no daemon ran.
+    fn has_no_earlier_stop(&self) -> bool {
+        false
+    }
     /// False if its set-up shows that the client cannot migrate a running guest.
     fn can_migrate_guest(&self) -> bool {
         true

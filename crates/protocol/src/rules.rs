@@ -35,6 +35,8 @@ pub enum Rule {
     DoubtGuestByHand,
     /// Only a guest's first stop of its devices during a migration is its source's word. A later one may be for a save.
     FirstStopOnly,
+    /// A source that has not served the disk since before the intent may have missed a stop. Only a device's very first then counts.
+    DoubtUnwatchedStop,
     /// A source's silence or death does not give the disk to the guest at the destination.
     OnlyOnSourcesWord,
     /// A force at a migration's destination makes a new attachment, unless the guest there has had its source's word.

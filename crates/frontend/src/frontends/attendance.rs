@@ -53,6 +53,9 @@ impl Frontends {
                 qemu,
                 guest: qemu.or_else(other).map(|it| it.id),
                 has_guest_left: self.has_guest_left(disk),
+                is_first_stop: self.present_clients(disk).any(|it| {
+                    it.connection.has_guest_left() && it.connection.has_no_earlier_stop()
+                }),
             });
         }
     }

@@ -10,6 +10,7 @@ use virtio_queue::{Queue, QueueState, QueueT};
 use super::Fault;
 use super::block::{MAX_QUEUE_SIZE, Request, Status};
 use super::chain::Spares;
+use super::history::History;
 use super::interrupt::Interrupt;
 use super::memory::{Memory, WatchedField};
 use super::outstanding::Rings;
@@ -57,6 +58,8 @@ pub struct Device {
     pub arrived: bool,
     /// A ring was stopped while the VMM was migrating its guest, and none has started since.
     pub has_left: bool,
+    /// Up to the last start of its rings.
+    pub history: History,
     /// The VMM has agreed on the log of changed pages, which it needs to migrate a running guest.
     pub can_log: bool,
     /// The VMM has just offered an eventfd for a ring's errors, as QEMU does when it creates a device.
@@ -89,6 +92,7 @@ impl Device {
             slots: Vec::new(),
             arrived: false,
             has_left: false,
+            history: History::default(),
             can_log: false,
             was_offered_error_event: false,
             was_given_a_ring: false,
@@ -127,7 +131,9 @@ impl Device {
             self.arrived |= !self.awaits_guest;
         }
         self.slots[index].ring = Some(ring);
-        self.has_left = false;
+        if std::mem::take(&mut self.has_left) {
+            self.history = History::MayHaveStopped;
+        }
         // The previous daemon may have died between a completion and its interrupt.
         self.slots[index].interrupt();
         Ok(())

@@ -9,6 +9,7 @@ mod block;
 mod chain;
 mod control;
 mod device;
+mod history;
 mod interrupt;
 mod memory;
 mod messages;

@@ -8,6 +8,7 @@ use tandem_protocol::{Export, GuestError, GuestOp, ReadData};
 
 use super::control::Control;
 use super::device::Device;
+use super::history::History;
 use super::traffic::Traffic;
 use super::{Kicks, Reaper, Violation, WatchedField};
 use crate::budget::{Class, Permit};
@@ -160,6 +161,10 @@ impl Connection for Server {
 
     fn can_migrate_guest(&self) -> bool {
         self.device.can_log
+    }
+
+    fn has_no_earlier_stop(&self) -> bool {
+        self.device.history == History::NeverStopped
     }
 
     fn has_guest_left(&self) -> bool {

@@ -786,3 +786,50 @@ fn a_guest_has_left_only_while_a_migration_has_its_device_stopped() {
     guest.start_rings(&mut vmm);
     assert!(!has_left(), "it has been resumed");
 }
+
+/// QEMU reads the disk's size as it creates a device, and not when it reconnects.
+#[test]
+fn a_stop_is_the_first_only_if_no_daemon_and_no_relay_can_have_seen_another() {
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Before {
+        Nothing,
+        Pause,
+        Stop,
+        StopWithoutDaemon,
+        Reconnection,
+    }
+    use Before::*;
+    let stop = |vmm: &Frontend| [0, 1].map(|queue| vmm.get_vring_base(queue).unwrap());
+    for before in [Nothing, Pause, Stop, StopWithoutDaemon, Reconnection] {
+        for restarts in usize::from(before == StopWithoutDaemon)..3 {
+            let dir = tempdir().unwrap();
+            let mut host = MemoryHost::start(dir.path());
+            let mut guest = Guest::new();
+            let mut vmm = guest.connect(&host, "a");
+            if before != Reconnection {
+                vmm.get_config(0, 8, VhostUserConfigFlags::empty(), &[0; 8]).unwrap();
+            }
+            guest.start_rings(&mut vmm);
+            let stop_and_go_on = |vmm: &mut Frontend, now| {
+                if before == now {
+                    stop(vmm);
+                    guest.start_rings(vmm);
+                }
+            };
+            stop_and_go_on(&mut vmm, Pause);
+            let _log = Guest::begin_migration(&vmm);
+            stop_and_go_on(&mut vmm, Stop);
+            for _ in 0..restarts {
+                drop(host);
+                stop_and_go_on(&mut vmm, StopWithoutDaemon);
+                host = MemoryHost::start(dir.path());
+                assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
+            }
+            stop(&vmm);
+            let clients = host.with(|it| it.frontends.next_client_count().unwrap());
+            assert!(clients.has_guest_left);
+            let is_first = matches!(before, Nothing | Pause);
+            assert_eq!(clients.is_first_stop, is_first, "{before:?}, {restarts} restarts");
+        }
+    }
+}

@@ -2,7 +2,8 @@
 
 use anyhow::Result;
 use rustix::process::Signal;
-use tandem_cluster::harness::wait_until;
+use serde_json::json;
+use tandem_cluster::harness::{wait_for, wait_until};
 
 use crate::vm::{FrontEnd, IMPOSSIBLE_PAUSE, LONG_PAUSE, Vm};
 use crate::{CRAWL, DISK, FULL_SPEED, Site};
@@ -86,6 +87,8 @@ fn a_guest_whose_relay_is_killed_too_never_runs_at_the_destination_and_can_try_a
         site.cluster.start("h1")?;
         source.resume()?;
         source.expect_work()?;
+        // The source cannot tell that no copy from the first attempt is left.
+        site.cluster.run(&["disk", "migrate", DISK, "--abort"])?;
         site.move_guest(source, "h2").map(drop)
     })
 }
@@ -119,6 +122,48 @@ fn a_guest_arrives_at_a_daemon_that_restarted_while_its_qemu_waited() -> Result<
         // A QEMU 7.2 that has missed one disconnection misses all the later ones too.
         site.crash_under(&destination, "h2")
     })
+}
+
+#[test]
+fn a_save_after_a_restart_does_not_give_the_disk_to_a_copy_that_stayed_paused() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let mut source = site.boot_churning()?;
+        let copy = leave_paused_copy(site, &mut source, || Ok(()))?;
+        site.crash_under(&source, "h1")?;
+        save_and_continue_copy(site, source, copy)
+    })
+}
+
+#[test]
+fn a_save_does_not_give_the_disk_to_a_copy_that_was_made_while_the_daemon_was_down() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let mut source = site.boot_churning()?;
+        let copy = leave_paused_copy(site, &mut source, || site.cluster.kill("h1"))?;
+        site.cluster.start("h1")?;
+        save_and_continue_copy(site, source, copy)
+    })
+}
+
+/// The guest is migrated after `fault`, and then runs on at its source.
+fn leave_paused_copy(site: &Site, source: &mut Vm, fault: impl Fn() -> Result<()>) -> Result<Vm> {
+    let mut copy = site.prepare_destination("h2")?;
+    copy.pause()?;
+    fault()?;
+    source.begin_migration(&copy, FULL_SPEED)?;
+    source.wait_for_migration("completed")?;
+    wait_for("the source to go on", || source.resume()).map(|()| copy)
+}
+
+fn save_and_continue_copy(site: &Site, mut source: Vm, mut copy: Vm) -> Result<()> {
+    source.expect_work()?;
+    source.call("migrate", json!({"uri": "exec:cat >/dev/null"}))?;
+    source.wait_for_migration("completed")?;
+    copy.resume()?;
+    site.wait_for_note("its guest has arrived at another host")?;
+    assert_eq!(site.owner()?, "h1");
+    wait_for("the source to go on", || source.resume())?;
+    source.expect_work()?;
+    copy.expect_io_error()
 }
 
 /// Returns in mid-migration, with pages that only the uncollected dirty log knows to have changed.

@@ -1,6 +1,6 @@
 //! Guests: single requests for stories, and VMs that keep asking by themselves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -72,6 +72,8 @@ pub(crate) struct Guests {
     libvirt: Option<(GuestState, Duration)>,
     /// The migration of which the hook has left word that the guest is gone.
     hooks_word: Option<(DiskId, Generation)>,
+    /// The devices that a migration has stopped at some time, as their relays know.
+    stopped: BTreeSet<(DiskId, u64)>,
     /// The VM behind each request that one made.
     askers: BTreeMap<GuestId, usize>,
     /// What has been answered since somebody last asked, once anybody has.
@@ -211,6 +213,8 @@ impl World {
             qemu,
             guest: qemu.map(|it| it.id),
             has_guest_left,
+            is_first_stop: has_guest_left
+                && qemu.is_some_and(|it| self.guests.stopped.insert((like.disk, it.id.0))),
             awaited_pid: None,
         };
         self.agenda.after(Duration::ZERO, Step::Deliver(like.process, Event::Clients(clients)));
@@ -226,6 +230,7 @@ impl World {
             qemu: None,
             guest: None,
             has_guest_left: false,
+            is_first_stop: false,
             awaited_pid,
         };
         self.agenda.after(Duration::ZERO, Step::Deliver(like.process, Event::Clients(clients)));

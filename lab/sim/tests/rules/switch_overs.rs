@@ -347,6 +347,89 @@ pub fn the_source_runs_on_and_is_saved(seed: u64) -> Verdict {
     forbid(world.succeeds(stale, secs(60))?, "a copy from the first stop has taken a disk")
 }
 
+/// The guest at home stops both of its devices for a migration or a save, or runs with both.
+fn set_stopped(world: &mut World, is_stopped: bool) -> Verdict {
+    let qemu = ConnectedQemu { id: QemuId(1), is_incoming: false };
+    for disk in DISKS {
+        let link = world.connect(HOME, disk).expect("it is exported");
+        match is_stopped {
+            true => world.report_departure(link, qemu),
+            false => world.report_qemu(link, Some(qemu)),
+        }
+    }
+    world.run_for(ms(10))
+}
+
+fn restart_source(world: &mut World, seconds: u64) -> Verdict {
+    world.inject_for(Fault::Down(HOME), secs(seconds));
+    world.run_for(secs(seconds + 10))?;
+    set_stopped(world, false)
+}
+
+/// Between its two stops the source's daemon restarts. Or the source is cut off until after the first, and so
+/// has not heard of the intent.
+pub fn the_source_misses_a_stop_and_its_guest_is_saved(seed: u64) -> Verdict {
+    let mut world = migrating_by_hand(seed)?;
+    let faults = [Fault::Isolated(HOME), Fault::RegistryCut(HOME)];
+    let is_cut_off = seed % 3 == 2;
+    if is_cut_off {
+        for disk in DISKS {
+            world.require(AWAY, Command::AbortMigration(disk))?;
+        }
+        world.run_for(secs(1))?;
+        faults.into_iter().for_each(|it| world.inject(it));
+        world.run_for(secs(60))?;
+        for disk in DISKS {
+            world.require(AWAY, Command::PrepareMigration(disk))?;
+            let qemu = ConnectedQemu { id: QemuId(3), is_incoming: true };
+            world.report_qemu(world.connect(AWAY, disk).expect("it is exported"), Some(qemu));
+        }
+    }
+    set_stopped(&mut world, true)?;
+    set_stopped(&mut world, false)?;
+    match is_cut_off {
+        true => faults.into_iter().for_each(|it| world.lift(it)),
+        false => restart_source(&mut world, [1, 60][seed as usize % 3])?,
+    }
+    world.run_for(secs(30))?;
+    world.write(HOME, DISKS[0], 0..8)?;
+    set_stopped(&mut world, true)?;
+    let stale = begin_write(&mut world, AWAY, DISKS[1]);
+    forbid(world.succeeds(stale, secs(60))?, "a copy from the first stop has taken a disk")
+}
+
+#[test]
+fn a_save_is_not_the_sources_word_after_a_restart_or_a_cut() -> Verdict {
+    (0..6).try_for_each(the_source_misses_a_stop_and_its_guest_is_saved)
+}
+
+#[test]
+fn a_guest_takes_its_disks_along_although_the_source_has_restarted_in_mid_migration() -> Verdict {
+    for seconds in [1, 60] {
+        let mut world = migrating_by_hand(seconds)?;
+        restart_source(&mut world, seconds)?;
+        world.write(HOME, DISKS[0], 0..8)?;
+        set_stopped(&mut world, true)?;
+        DISKS.into_iter().try_for_each(|disk| world.write(AWAY, disk, 0..8))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stop_under_an_earlier_intent_does_not_hold_up_the_next_migration() -> Verdict {
+    let mut world = migrating_by_hand(1)?;
+    set_stopped(&mut world, true)?;
+    restart_source(&mut world, 1)?;
+    for disk in DISKS {
+        world.require(AWAY, Command::AbortMigration(disk))?;
+        world.require(AWAY, Command::PrepareMigration(disk))?;
+        let qemu = ConnectedQemu { id: QemuId(3), is_incoming: true };
+        world.report_qemu(world.connect(AWAY, disk).expect("it is exported"), Some(qemu));
+    }
+    set_stopped(&mut world, true)?;
+    DISKS.into_iter().try_for_each(|disk| world.write(AWAY, disk, 0..8))
+}
+
 #[test]
 fn a_source_remembers_that_all_devices_stopped_after_their_qemu_has_exited() -> Verdict {
     for (stopped, is_written, follows) in [(2, false, true), (1, false, false), (2, true, false)] {
