@@ -393,7 +393,9 @@ impl EventLoop {
             }
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),
-            Action::AskHook { disk, intent } => self.guests.frontends.ask_hook(disk, intent),
+            Action::AskHook { disk, intent, run } => {
+                self.guests.frontends.ask_hook(disk, intent, run)
+            }
             Action::AskLibvirt { disk, run, question } => {
                 self.guests.ask_libvirt(disk, run, question)
             }

@@ -7,6 +7,7 @@ use tandem_protocol::{Clients, Generation};
 use super::hidden_guests::Behind;
 use super::{Client, Frontends};
 use crate::connection::{Hangup, RingState};
+use crate::departure;
 use crate::listener::Protocol;
 use crate::offer_log::Attendance;
 use crate::process::{self, Process};
@@ -37,6 +38,9 @@ impl Frontends {
             let (export, attendance) = (&offer.export, self.attendance(disk));
             if let Err(error) = self.directory.lock().log.set_attendance(export, attendance) {
                 tracing::debug!(disk = export.name, %error, "cannot note the disk's clients");
+            }
+            if self.present_clients(disk).next().is_some() {
+                departure::forget_sending(&self.directory.lock().path, disk);
             }
             let count = self.present_clients(disk).count() + offer.absentees.count_nbd();
             // An absent VMM is not added to that, since a relay may have connected to hand it over.
@@ -69,7 +73,7 @@ impl Frontends {
     }
 
     /// Any guest of an unshared disk that can migrate. If its QEMU is hidden, its client stands in for that.
-    fn any_guest(&self, disk: DiskId) -> Option<Qemu> {
+    pub(super) fn any_guest(&self, disk: DiskId) -> Option<Qemu> {
         let mut hidden = self
             .present_clients(disk)
             .filter(|it| it.hidden_guest().is_some() && it.connection.can_migrate_guest());

@@ -25,13 +25,15 @@ impl Frontends {
     }
 
     /// Tells the hook that the disk's guest is migrating under `intent`, and looks for its word that it has left.
-    pub fn ask_hook(&mut self, disk: DiskId, intent: Generation) {
-        let Some(name) = self.offers.get(&disk).map(|it| it.export.name.clone()) else { return };
+    pub fn ask_hook(&mut self, disk: DiskId, intent: Generation, run: Option<Ticket>) {
+        let Some(export) = self.offers.get(&disk).map(|it| it.export.clone()) else { return };
+        let has_no_guest = self.any_guest(disk).is_none();
         let qemu = self.sole_qemu(disk).filter(|it| it.is_libvirts);
         let dir = self.directory.lock().path.clone();
         let ask = move || {
             let guest = qemu.and_then(|it| it.name());
-            departure::has_happened(&dir, &name, disk, intent, guest.as_deref())
+            departure::has_happened(&dir, &export.name, disk, intent, guest.as_deref())
+                || has_no_guest && departure::was_sent(&dir, &export, run)
         };
         if let Err(error) = self.departures.begin((disk, intent), ask) {
             tracing::debug!(%error, "cannot start a thread to look for the hook's word");

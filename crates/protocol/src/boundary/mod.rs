@@ -252,7 +252,8 @@ pub enum Action {
     /// Ask libvirt about the disk's guest, whose `run` has arrived elsewhere. There may be no answer.
     AskLibvirt { disk: DiskId, run: crate::Ticket, question: Question },
     /// Tell libvirt's hook that the disk's guest is migrating under this intent, and look for its word.
-    AskHook { disk: DiskId, intent: Generation },
+    /// `run` is the disk's present ticket, by which the hook names a migration that this host had not heard of.
+    AskHook { disk: DiskId, intent: Generation, run: Option<crate::Ticket> },
     /// The disk's checkpoint has ended. Its clients may be kept, to get errors.
     WithdrawCheckpoint(DiskId),
     /// Completes [`Event::Command`].

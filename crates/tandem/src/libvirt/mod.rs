@@ -83,7 +83,17 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         let is_its_own = |name: &str, tag: &str| {
             disks.contains(name) || addresses.iter().any(|it| it.contains(&format!("-{tag}.")))
         };
-        departure::note_end(socket_dir, guest, Ending::of(guest) == Ending::Migrated, is_its_own);
+        let has_migrated = Ending::of(guest) == Ending::Migrated;
+        departure::note_end(socket_dir, guest, has_migrated, is_its_own);
+        // After a failure, the hook's other ways of telling the daemons remain.
+        if has_migrated {
+            for (name, run) in disks.iter().filter_map(|it| Some((it, domain.ticket?))) {
+                departure::note_sent_run(socket_dir, name, run).ok();
+            }
+            for socket in &addresses {
+                departure::note_sent_address(socket_dir, socket).ok();
+            }
+        }
     }
     let volumes = nova::follow(global, host, socket_dir, &domain, &args.operation);
     if disks.is_empty() && printed.is_empty() {

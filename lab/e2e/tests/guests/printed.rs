@@ -29,7 +29,12 @@ pub fn start_paused(
 }
 
 /// Writes the running guest's definition with the new address, and returns its path.
-fn moved(cluster: &Cluster, host: &Libvirtd, old: &Attachment, new: &Attachment) -> Result<String> {
+pub fn moved(
+    cluster: &Cluster,
+    host: &Libvirtd,
+    old: &Attachment,
+    new: &Attachment,
+) -> Result<String> {
     let (xml, path) =
         (host.virsh("dumpxml example --migratable")?, cluster.dir().join("moved.xml"));
     fs::write(&path, xml.replace(&stem_of(old)?, &stem_of(new)?))?;

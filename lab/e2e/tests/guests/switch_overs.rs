@@ -1,14 +1,17 @@
 //! An NBD guest's disk moves when its source's libvirt or hook says that it has left, and not otherwise.
 
-use anyhow::{Result, ensure};
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tandem_cluster::harness::{TIMEOUT, wait_for};
+use tandem_cluster::harness::{Cluster, TIMEOUT, wait_for, wait_until};
 use tandem_guest::Client;
 
 use crate::image::Image;
 use crate::libvirt::*;
 use crate::nova::with_metadata;
-use crate::printed::leave_at_both_ends;
+use crate::printed::{leave_at_both_ends, moved, start_paused};
 use crate::qmp::Qmp;
 
 #[test]
@@ -77,6 +80,67 @@ fn a_guest_gets_its_disk_although_the_sources_hook_could_not_reach_etcd() -> Res
     cluster.start("h1")?;
     h2.virsh("resume example")?;
     h2.expect_work()
+}
+
+/// Kills etcd just before the source's hook hears that the guest has left.
+fn migrate_without_etcd(cluster: &Cluster, [h1, h2]: [&Libvirtd; 2], flags: &str) -> Result<()> {
+    let wait = "touch /run/released; until [ -e /run/go ]; do sleep 0.1; done";
+    h1.add_hook("aa", &format!("[ $2 != release ] || {{ {wait}; }}"))?;
+    std::thread::scope(|scope| {
+        let moving = scope.spawn(|| h1.migrate_with(flags, h2));
+        let cut = wait_until("the release", || h1.path_of("/run/released").exists())
+            .and_then(|()| cluster.kill("etcd"));
+        fs::write(h1.path_of("/run/go"), "")?;
+        moving.join().expect("it does not panic").and(cut)
+    })
+}
+
+#[test]
+fn a_guest_gets_its_disk_from_a_source_that_had_not_heard_of_the_migration() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let domain = write_domain(&Image::build(cluster.dir())?, NBD_EXAMPLE)?;
+    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+    h1.virsh(&format!("create {domain}"))?;
+    h1.expect_work()?;
+    h1.virsh("suspend example")?;
+    cluster.kill("h1")?;
+    migrate_without_etcd(&cluster, [&h1, &h2], "--live")?;
+    cluster.start("etcd")?;
+    cluster.start("h1")?;
+    h2.virsh("resume example")?;
+    h2.expect_work()
+}
+
+/// Its volume has no ticket, so the word names its address.
+#[test]
+fn a_guest_of_novas_gets_its_volume_from_such_a_source_unless_that_has_had_a_client_since()
+-> Result<()> {
+    for has_had_client in [false, true] {
+        let cluster = cluster_with_disk()?;
+        let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+        let old = cluster.attach(DISK, "h1")?;
+        start_paused(&cluster, &h1, &with_metadata(NBD_EXAMPLE), &old)?;
+        h1.virsh("resume example")?;
+        h1.expect_work()?;
+        h1.virsh("suspend example")?;
+        cluster.kill("h1")?;
+        let moved = moved(&cluster, &h1, &old, &cluster.migrate(DISK, "h2")?)?;
+        migrate_without_etcd(&cluster, [&h1, &h2], &format!("--live --xml {moved}"))?;
+        cluster.start("etcd")?;
+        cluster.start("h1")?;
+        if has_had_client {
+            let folder = old.vhost_user.as_deref().and_then(Path::parent).context("no socket")?;
+            let is_word = |it: fs::DirEntry| it.path().extension() == Some("sent".as_ref());
+            let has_word = || anyhow::Ok(fs::read_dir(folder)?.flatten().any(is_word));
+            ensure!(has_word()?);
+            Client::connect(&old.nbd, TIMEOUT)?.read(0, 512)?;
+            ensure!(!has_word()?, "the word would count for that client's migration");
+        } else {
+            h2.virsh("resume example")?;
+            h2.expect_work()?;
+        }
+    }
+    Ok(())
 }
 
 #[test]

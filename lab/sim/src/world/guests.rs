@@ -72,6 +72,8 @@ pub(crate) struct Guests {
     libvirt: Option<(GuestState, Duration)>,
     /// The migration of which the hook has left word that the guest is gone.
     hooks_word: Option<(DiskId, Generation)>,
+    /// The run of which it has said so without knowing the migration.
+    sent_run: Option<(DiskId, Ticket)>,
     /// The devices that a migration has stopped at some time, as their relays know.
     stopped: BTreeSet<(DiskId, u64)>,
     /// The VM behind each request that one made.
@@ -174,8 +176,20 @@ impl World {
         self.guests.hooks_word = self.entry(disk).migration.map(|it| (disk, it.generation));
     }
 
-    pub(super) fn ask_hook(&mut self, by: Process, disk: DiskId, intent: Generation) {
-        if self.guests.hooks_word == Some((disk, intent)) {
+    /// The hook leaves its word that the run with this ticket has left.
+    pub fn leave_hooks_word_of_run(&mut self, disk: DiskId, run: Ticket) {
+        self.guests.sent_run = Some((disk, run));
+    }
+
+    pub(super) fn ask_hook(
+        &mut self,
+        by: Process,
+        disk: DiskId,
+        intent: Generation,
+        run: Option<Ticket>,
+    ) {
+        let was_sent = run.is_some_and(|it| self.guests.sent_run == Some((disk, it)));
+        if was_sent || self.guests.hooks_word == Some((disk, intent)) {
             self.agenda.after(ms(1), Step::Deliver(by, Event::GuestMigrated { disk, intent }));
         }
     }

@@ -301,6 +301,32 @@ fn the_hooks_word_outlasts_an_outage_of_etcd_and_a_restart_of_the_source() -> Ve
     world.write(AWAY, DISKS[0], 0..8)
 }
 
+#[test]
+fn the_hooks_word_for_a_run_counts_at_a_source_that_had_not_heard_of_the_migration() -> Verdict {
+    let faults = [&[Fault::Down(HOME)][..], &[Fault::Isolated(HOME), Fault::RegistryCut(HOME)]];
+    for (faults, run) in faults.into_iter().flat_map(|it| [(it, 1), (it, 7)]) {
+        let mut world = prepared(1)?;
+        for disk in DISKS {
+            world.require(AWAY, Command::AbortMigration(disk))?;
+        }
+        world.run_for(secs(1))?;
+        let link = world.connect(HOME, DISKS[0]).expect("it is exported");
+        faults.iter().for_each(|it| world.inject(*it));
+        world.run_for(secs(60))?;
+        for disk in DISKS {
+            world.require(AWAY, Command::PrepareMigration(disk))?;
+        }
+        start(&mut world, AWAY, 2)?;
+        world.report_qemu(link, None);
+        world.leave_hooks_word_of_run(DISKS[0], Ticket(run));
+        let write = begin_write(&mut world, AWAY, DISKS[0]);
+        world.run_for(secs(10))?;
+        faults.iter().for_each(|it| world.lift(*it));
+        assert_eq!(world.succeeds(write, secs(60))?, run == 1, "{faults:?}");
+    }
+    Ok(())
+}
+
 fn exit(world: &mut World, node: Node) {
     for disk in DISKS {
         world.report_qemu(world.connect(node, disk).expect("it is exported"), None);
