@@ -61,6 +61,9 @@ pub struct Qemu {
     /// libvirt has started it, so the hook or OpenStack decides whether its guest may resume.
     #[serde(default)]
     pub is_libvirts: bool,
+    /// Its guest is known to have booted in it. Another VMM's command line does not show that.
+    #[serde(default)]
+    pub has_booted: bool,
 }
 
 impl Qemu {
@@ -107,9 +110,10 @@ impl Qemu {
         let mut arguments = command_line.split(|&byte| byte == 0).skip(1);
         let program = program_name(command_line);
         // Red Hat installs it as `qemu-kvm`, and Debian and Proxmox also as `kvm`.
+        let is_other_vmm = OTHER_VMMS.iter().any(|it| program.starts_with(it));
         let has_its_name = program.starts_with(b"qemu-system-")
             || matches!(program, b"qemu-kvm" | b"kvm" | b"qemu")
-            || OTHER_VMMS.iter().any(|it| program.starts_with(it));
+            || is_other_vmm;
         // QEMU's tools spell these with two hyphens.
         let is_its_option =
             |it: &[u8]| matches!(it, b"-machine" | b"-drive" | b"-blockdev" | b"-chardev");
@@ -119,7 +123,8 @@ impl Qemu {
         let is_incoming = arguments
             .any(|it| matches!(it, b"-incoming" | b"--incoming" | b"-loadvm" | b"--loadvm"));
         let is_libvirts = command_line.windows(LIBVIRTS_KEY.len()).any(|it| it == LIBVIRTS_KEY);
-        is_qemu.then_some(Self { process, is_incoming, is_libvirts })
+        let has_booted = !is_incoming && !is_other_vmm;
+        is_qemu.then_some(Self { process, is_incoming, is_libvirts, has_booted })
     }
 }
 
@@ -178,6 +183,15 @@ mod tests {
         for program in ["/opt/cloud-hypervisor-static", "crosvm", "firecracker-v1.7.0-x86_64"] {
             assert_eq!(is_incoming(program), Some(false), "{program}");
         }
+    }
+
+    #[test]
+    fn only_qemus_own_command_line_shows_that_a_guest_has_booted() {
+        let process = Process { pid: 7, started: Tick(1), inode: 0 };
+        let has_booted =
+            |it: &str| Qemu::from_command_line(process, it.as_bytes()).unwrap().has_booted;
+        let commands = ["kvm\0-S", "kvm\0-incoming", "kvm\0-loadvm", "cloud-hypervisor"];
+        assert_eq!(commands.map(has_booted), [true, false, false, false]);
     }
 
     /// An emulator's wrapper script often takes its place, and runs it under another name.

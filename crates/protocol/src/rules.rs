@@ -37,6 +37,8 @@ pub enum Rule {
     FirstStopOnly,
     /// A source that has not served the disk since before the intent may have missed a stop. Only a device's very first then counts.
     DoubtUnwatchedStop,
+    /// A guest that boots at a migration's destination gets the disk only if the source has no client, and has had no write since the destination read.
+    BootTakesOnlyUnused,
     /// A source's silence or death does not give the disk to the guest at the destination.
     OnlyOnSourcesWord,
     /// A force at a migration's destination makes a new attachment, unless the guest there has had its source's word.

@@ -56,6 +56,7 @@ impl Frontends {
                 awaited_pid,
                 qemu,
                 guest: qemu.or_else(other).map(|it| it.id),
+                has_guest_booted: self.sole_qemu(disk).is_some_and(|it| it.has_booted),
                 has_guest_left: self.has_guest_left(disk),
                 is_first_stop: self.present_clients(disk).any(|it| {
                     it.connection.has_guest_left() && it.connection.has_no_earlier_stop()
@@ -77,7 +78,8 @@ impl Frontends {
         let mut hidden = self
             .present_clients(disk)
             .filter(|it| it.hidden_guest().is_some() && it.connection.can_migrate_guest());
-        let stand_in = |process| Qemu { process, is_incoming: false, is_libvirts: false };
+        let stand_in =
+            |process| Qemu { process, is_incoming: false, is_libvirts: false, has_booted: false };
         let guest =
             self.qemus(disk).next().or_else(|| hidden.find_map(|it| it.process).map(stand_in));
         guest.filter(|_| !self.offers[&disk].export.is_shared)
@@ -184,6 +186,7 @@ impl Frontends {
                 process,
                 is_incoming: false,
                 is_libvirts: false,
+                has_booted: false,
             }),
         }
     }

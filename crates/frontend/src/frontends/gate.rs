@@ -149,7 +149,7 @@ impl Frontends {
 
     /// Judges a QEMU that would be served under the disk's latest attachment.
     fn judge_qemu(&mut self, disk: DiskId, scope: Scope, qemu: Qemu) -> Result<(), Refusal> {
-        let Qemu { process, is_incoming, is_libvirts } = qemu;
+        let Qemu { process, is_incoming, is_libvirts, .. } = qemu;
         let name = &self.offers[&disk].export.name;
         tracing::debug!(
             disk = name,

@@ -430,7 +430,7 @@ mod tests {
         attendance.add(
             process,
             Protocol::Nbd,
-            Some(Qemu { process, is_incoming: false, is_libvirts: false }),
+            Some(Qemu { process, is_incoming: false, is_libvirts: false, has_booted: false }),
             false,
         );
         log.note(&export(1, 1), Tick(1)).unwrap();

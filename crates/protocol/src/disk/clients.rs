@@ -112,6 +112,18 @@ impl Disk {
         self.clients_at(generation)?.guest
     }
 
+    /// That guest, if it is known to have booted here.
+    pub fn booted_guest_at(&self, generation: Generation) -> Option<QemuId> {
+        self.clients_at(generation).filter(|it| it.has_guest_booted)?.guest
+    }
+
+    /// Whether this host's attachment is known to have no client, connected or expected back.
+    pub fn is_unused(&self) -> bool {
+        let clients = self.attached().and_then(|right| self.clients_at(right.generation));
+        clients.is_some_and(|it| it.count == 0 && it.guest.is_none())
+            && self.node.now() >= self.clients.back_by.get()
+    }
+
     /// The QEMU that has this host's attachment.
     pub fn qemu(&self) -> Option<QemuId> {
         self.attached().and_then(|right| self.clients_at(right.generation)?.qemu).map(|it| it.id)

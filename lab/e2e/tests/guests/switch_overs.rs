@@ -162,6 +162,28 @@ fn a_copy_gets_the_disk_neither_from_its_sources_death_nor_from_a_fail_over() ->
     Ok(())
 }
 
+#[test]
+fn a_guest_that_boots_at_the_destination_gets_the_disk_of_a_source_without_one() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+    let example = with_metadata(NBD_EXAMPLE);
+    let mut address = cluster.attach(DISK, "h1")?;
+    for (libvirtd, host, next) in [(&h1, "h1", "h2"), (&h2, "h2", "h1"), (&h1, "h1", "h2")] {
+        start_paused(&cluster, libvirtd, &example, &address)?;
+        libvirtd.virsh("resume example")?;
+        libvirtd.expect_work()?;
+        expect_settled_at(&cluster, host)?;
+        libvirtd.virsh("destroy example")?;
+        // The second source has restarted, and has had no client since.
+        if host == "h2" {
+            cluster.kill(host)?;
+            cluster.start(host)?;
+        }
+        address = cluster.migrate(DISK, next)?;
+    }
+    Ok(())
+}
+
 fn expect_state(host: &Libvirtd, expected: &str) -> Result<()> {
     let state = host.virsh("domstate example --reason")?;
     ensure!(state.starts_with(expected), "{state}");

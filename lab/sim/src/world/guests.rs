@@ -226,6 +226,7 @@ impl World {
             count,
             qemu,
             guest: qemu.map(|it| it.id),
+            has_guest_booted: qemu.is_some_and(|it| !it.is_incoming),
             has_guest_left,
             is_first_stop: has_guest_left
                 && qemu.is_some_and(|it| self.guests.stopped.insert((like.disk, it.id.0))),
@@ -243,6 +244,7 @@ impl World {
             count: 0,
             qemu: None,
             guest: None,
+            has_guest_booted: false,
             has_guest_left: false,
             is_first_stop: false,
             awaited_pid,

@@ -476,6 +476,51 @@ fn a_source_remembers_that_all_devices_stopped_after_their_qemu_has_exited() -> 
     Ok(())
 }
 
+fn boot_at_the_destination(world: &mut World) -> Verdict {
+    for disk in DISKS {
+        let qemu = ConnectedQemu { id: QemuId(2), is_incoming: false };
+        world.report_qemu(world.connect(AWAY, disk).expect("it is exported"), Some(qemu));
+    }
+    world.run_for(secs(1))
+}
+
+#[test]
+fn a_guest_that_boots_at_the_destination_gets_the_disks_that_the_source_does_not_use() -> Verdict {
+    for is_restarted in [false, true] {
+        let mut world = prepared(1)?;
+        if is_restarted {
+            restart_source(&mut world, 1)?;
+        }
+        world.report_qemu(world.connect(HOME, DISKS[0]).expect("it is exported"), None);
+        boot_at_the_destination(&mut world)?;
+        world.write(AWAY, DISKS[0], 0..8)?;
+        let write = begin_write(&mut world, AWAY, DISKS[1]);
+        assert!(!world.succeeds(write, secs(60))?);
+        world.write(HOME, DISKS[1], 0..8)?;
+    }
+    Ok(())
+}
+
+/// The source's guest runs on, or it stops only after it has changed what the other has read.
+pub fn a_guest_boots_at_the_destination_beside_another(seed: u64) -> Verdict {
+    let mut world = prepared(seed)?;
+    boot_at_the_destination(&mut world)?;
+    if seed % 2 == 1 {
+        let read =
+            world.ask(world.connect(AWAY, DISKS[0]).expect("it is exported"), Ask::Read(0..8));
+        assert!(world.succeeds(read, TIMEOUT)?);
+        world.write(HOME, DISKS[0], 0..8)?;
+        exit(&mut world, HOME);
+    }
+    let write = begin_write(&mut world, AWAY, DISKS[0]);
+    forbid(world.succeeds(write, secs(60))?, "a second guest has taken the disk")
+}
+
+#[test]
+fn a_guest_that_boots_at_the_destination_does_not_take_a_disk_that_was_in_use() -> Verdict {
+    (0..2).try_for_each(a_guest_boots_at_the_destination_beside_another)
+}
+
 #[test]
 fn a_tool_takes_the_disk_under_an_intent_whose_guest_was_refused_and_is_gone() -> Verdict {
     let mut world = migrating_by_hand(1)?;
