@@ -157,9 +157,36 @@ A rightful guest's first write waits for `migrate --finish` if the operator has 
 
 A tester migrated a guest by hand to a paused copy, continued the source, let it write, and then saved it to a file. A save stops the devices just as a migration does, so that passed for the source's word, and the stale copy overwrote newer writes.
 Now only a guest's first stop under an intent counts (`FirstStopOnly`). Counting stops until the first write would not do: a disk that had not been written would leave, and take the others along.
-The source keeps that fact in memory, so by reading, a restart of its daemon between the two stops forgets it.
 
-The same tester found two waits, which are open, and which 0.5.0 does not have.
+### A restart between the two stops
 
-- The hook only renames a note that the daemon writes once it has read the intent. A source that was cut off all along writes none, so its guest waits for `--finish`. The hook could write the word itself, naming the departed run's ticket.
-- A QEMU that boots under an intent counts as a migrated one, and a source without a guest never gives its word. A QEMU that is known not to be incoming has no stale memory, so the source could agree.
+The source kept the first stop in memory, so a restart of its daemon forgot it.
+
+| option | verdict |
+| --- | --- |
+| Store the stop in a file or in the entry. | It was our first plan. But the relay completes a switch-over while no daemon runs, and then nobody would store it. A source that is cut off does not even know the intent. |
+| Count no stop after a restart. | A restart in an ordinary migration would need `--finish`. |
+| Compare the rings' positions at the two ends. | It needs a new message, and a disk that had not been used would match. |
+| Have the relay remember, since it sees every stop. | Chosen. |
+
+The relay tells its successor that no migration has stopped the device, in a write to an unused part of its configuration, which every release accepts. A connection that is not told knows nothing.
+A source that was not serving the disk when the intent was made goes by that account alone (`DoubtUnwatchedStop`).
+The tests are `a_save_after_a_restart_passes_for_the_sources_word` in the simulator, `a_stop_is_the_first_only_if_no_daemon_and_no_relay_can_have_seen_another` in the front ends,
+and `a_save_after_a_restart_does_not_give_the_disk_to_a_copy_that_stayed_paused` with QEMU.
+
+### A source that had not heard of the migration
+
+The hook only renamed a note that the daemon writes once it has read the intent. A source that was down or cut off all along wrote none, so its guest waited for `--finish`.
+
+The hook now also leaves a word of its own, in a `.sent` file for each disk. At a fixed address it names the run's ticket, and counts while that is the disk's present one. A guest of Nova's has none, so at a printed address
+it names the address, and the daemon removes it when a client connects. Neither counts while the disk has a guest. One file for the whole run would also have covered a disk that the guest had unplugged.
+The daemon's note stays, for a guest at a fixed address that has no ticket. The tests are `a_guest_gets_its_disk_from_a_source_that_had_not_heard_of_the_migration` and the one after it, with libvirt.
+
+### A guest that boots under an intent
+
+Every QEMU counted as a migrated one, and a source without a guest never gives its word. The destination now says that its guest has booted, if QEMU's command line shows that. Other VMMs' do not.
+The source agrees if it has no client, and has taken no write since it answered a read of the destination's (`BootTakesOnlyUnused`). No other disk follows on that.
+
+Treating that guest as a tool, as 0.5.0 did, would take the disk from a running guest. A new message would have left the wait in place until the upgrade was committed, so the run's number carries the fact.
+A source that is silent may still have a guest, so the boot waits for it or for `--finish`.
+The test is `a_guest_that_boots_at_the_destination_gets_the_disk_of_a_source_without_one`.
