@@ -1,4 +1,4 @@
-//! An NBD guest's disk moves when its source's libvirt or hook says that it has left, and not otherwise.
+//! A guest's disk moves when its source's libvirt or hook says that it has left, and not otherwise.
 
 use std::fs;
 use std::path::Path;
@@ -95,10 +95,11 @@ fn migrate_without_etcd(cluster: &Cluster, [h1, h2]: [&Libvirtd; 2], flags: &str
     })
 }
 
+/// It uses vhost-user, because no guest migrates over NBD while its daemon is down.
 #[test]
 fn a_guest_gets_its_disk_from_a_source_that_had_not_heard_of_the_migration() -> Result<()> {
     let cluster = cluster_with_disk()?;
-    let domain = write_domain(&Image::build(cluster.dir())?, NBD_EXAMPLE)?;
+    let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
     h1.virsh(&format!("create {domain}"))?;
     h1.expect_work()?;
@@ -119,7 +120,7 @@ fn a_guest_of_novas_gets_its_volume_from_such_a_source_unless_that_has_had_a_cli
         let cluster = cluster_with_disk()?;
         let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
         let old = cluster.attach(DISK, "h1")?;
-        start_paused(&cluster, &h1, &with_metadata(NBD_EXAMPLE), &old)?;
+        start_paused(&cluster, &h1, &with_metadata(VHOST_USER_EXAMPLE), &old)?;
         h1.virsh("resume example")?;
         h1.expect_work()?;
         h1.virsh("suspend example")?;
@@ -164,22 +165,20 @@ fn a_copy_gets_the_disk_neither_from_its_sources_death_nor_from_a_fail_over() ->
 
 #[test]
 fn a_guest_that_boots_at_the_destination_gets_the_disk_of_a_source_without_one() -> Result<()> {
-    let cluster = cluster_with_disk()?;
-    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
-    let example = with_metadata(NBD_EXAMPLE);
-    let mut address = cluster.attach(DISK, "h1")?;
-    for (libvirtd, host, next) in [(&h1, "h1", "h2"), (&h2, "h2", "h1"), (&h1, "h1", "h2")] {
-        start_paused(&cluster, libvirtd, &example, &address)?;
-        libvirtd.virsh("resume example")?;
-        libvirtd.expect_work()?;
-        expect_settled_at(&cluster, host)?;
-        libvirtd.virsh("destroy example")?;
-        // The second source has restarted, and has had no client since.
-        if host == "h2" {
-            cluster.kill(host)?;
-            cluster.start(host)?;
+    for is_restarted in [false, true] {
+        let cluster = cluster_with_disk()?;
+        let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+        let example = with_metadata(NBD_EXAMPLE);
+        start_paused(&cluster, &h1, &example, &cluster.attach(DISK, "h1")?)?;
+        h1.virsh("destroy example")?;
+        if is_restarted {
+            cluster.kill("h1")?;
+            cluster.start("h1")?;
         }
-        address = cluster.migrate(DISK, next)?;
+        start_paused(&cluster, &h2, &example, &cluster.migrate(DISK, "h2")?)?;
+        h2.virsh("resume example")?;
+        h2.expect_work()?;
+        expect_settled_at(&cluster, "h2")?;
     }
     Ok(())
 }
