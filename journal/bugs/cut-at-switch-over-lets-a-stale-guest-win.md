@@ -174,6 +174,12 @@ A source that was not serving the disk when the intent was made goes by that acc
 The tests are `a_save_after_a_restart_passes_for_the_sources_word` in the simulator, `a_stop_is_the_first_only_if_no_daemon_and_no_relay_can_have_seen_another` in the front ends,
 and `a_save_after_a_restart_does_not_give_the_disk_to_a_copy_that_stayed_paused` with QEMU.
 
+The cost falls on a guest without libvirt whose source restarts under the intent. It needs `--finish` if the relay cannot vouch for its device: after an earlier migration or save has stopped it in that QEMU,
+after QEMU has had to reconnect, or if it has run since 0.5.0. A second attempt under one intent now always needs `--finish`, or `--abort` first.
+
+By reading, one case is left. QEMU tells a stopped device nothing of a migration. So if the guest is paused or has no driver while it is copied, runs on at its source and is then saved, that save is its first stop.
+Counting a resumption as a stop would close it for a paused guest. The daemon would have to clear the relay's account at each new intent, or one pause would hold up every later migration.
+
 ### A source that had not heard of the migration
 
 The hook only renamed a note that the daemon writes once it has read the intent. A source that was down or cut off all along wrote none, so its guest waited for `--finish`.
