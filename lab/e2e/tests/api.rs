@@ -842,15 +842,15 @@ fn a_force_that_stalls_after_comparing_its_version_leaves_the_next_guest_alone()
     let api = Api::new(&cluster, "h4", "control")?;
     cluster.create_disk("vm", "16M")?;
     let cable = cable_from_h4_to_etcd(&cluster, &api)?;
-    cable.delay_by(Duration::from_millis(100));
     let force = json!({ "command": "disk attach", "name": "vm", "host": "h3", "force": true });
-    // Another force comes between two of h4's reads of the entry, and a later two each time.
-    for (id, host) in ["h1", "h2"].repeat(3).into_iter().enumerate() {
+    // The answer 202 follows h4's first read of the entry, and another force then fits before its second.
+    for (id, host) in ["h1", "h2"].into_iter().enumerate() {
+        cable.delay_by(Duration::from_millis(15));
         wait_for("h4 to take it", || {
             ensure!(api.put(&format!("{id}?wait=0"), &force)?.0 != 503);
             Ok(())
         })?;
-        std::thread::sleep(Duration::from_millis(300) * u32::try_from(id)?);
+        cable.delay_by(Duration::from_millis(150));
         let sockets = wait_for("the other force", || cluster.force_attach("vm", host))?;
         api.call("GET", &format!("/v1/operations/{id}?wait=1h"), &[])?;
         Client::connect(&sockets.nbd, TIMEOUT)?.write(0, &[1; 512])?;
