@@ -110,3 +110,25 @@ pub fn edit_json(truth: &str, edits: &[Edit]) -> Vec<u8> {
     }
     json
 }
+
+/// Mostly small, or a value at which arithmetic goes wrong.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub enum Word {
+    Small(u8),
+    Sectors(u8),
+    Pair(u8, u16),
+    NearPowerOfTwo(u8, i8),
+    Any(u64),
+}
+
+impl Word {
+    pub fn get(self) -> u64 {
+        match self {
+            Self::Small(value) => value.into(),
+            Self::Sectors(count) => u64::from(count) * 512,
+            Self::Pair(low, high) => u64::from(low) | u64::from(high) << 32,
+            Self::NearPowerOfTwo(log, off) => (1u64 << (log % 64)).wrapping_add_signed(off.into()),
+            Self::Any(value) => value,
+        }
+    }
+}

@@ -15,6 +15,7 @@ use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use mio::{Events, Poll, Token};
 use rustix::fs::{MemfdFlags, memfd_create};
 use tandem_frontend::{Addresses, Frontends, Relay, SocketDirectory, SocketStore};
+use tandem_fuzz::Word;
 use tandem_log::DiskId;
 use tandem_protocol::{Export, Generation, GuestError, GuestOp, GuestRequest, MAX_REQUEST_BYTES};
 use vhost::vhost_user::message::FrontendReq::{self, *};
@@ -31,28 +32,6 @@ const HEADERS: u64 = 0x300;
 const VERSION: u32 = 1;
 const NEED_REPLY: u32 = 8;
 const HEADER_BYTES: usize = 12;
-
-/// Mostly small, or a value at which arithmetic goes wrong.
-#[derive(Arbitrary, Clone, Copy, Debug)]
-enum Word {
-    Small(u8),
-    Sectors(u8),
-    Pair(u8, u16),
-    NearPowerOfTwo(u8, i8),
-    Any(u64),
-}
-
-impl Word {
-    fn get(self) -> u64 {
-        match self {
-            Self::Small(value) => value.into(),
-            Self::Sectors(count) => u64::from(count) * 512,
-            Self::Pair(low, high) => u64::from(low) | u64::from(high) << 32,
-            Self::NearPowerOfTwo(log, off) => (1u64 << (log % 64)).wrapping_add_signed(off.into()),
-            Self::Any(value) => value,
-        }
-    }
-}
 
 #[derive(Arbitrary, Clone, Copy, Debug)]
 enum Shared {

@@ -116,7 +116,28 @@ These are medians of 500 round trips of `GET_FEATURES` from a Python client, in 
 If both processes are killed under systemd, QEMU waits at its next message until a daemon has started a relay. That comes before the daemon needs etcd. Before, such a migration went on, and its guest was held at the destination.
 Release 0.5.0 does not open a safe. If it is the next daemon after both were killed, QEMU waits until the unit is stopped.
 
+### A second reading
+
+A second reader, a model that had not written the will, agrees that the first gap cannot reasonably be closed, and does not agree about the second.
+
+**With no systemd and both processes killed,** some live process must hold the socket, and only QEMU is left. It keeps the in-flight region's descriptor, but maps it, so that cannot be a safe.
+Holding each read until QEMU has collected its bit from the log would need no holder, but would stall the guest's reads for a whole pass over its memory. What remains is the supervisor's job.
+The daemon asks it only for `FDSTORE` and `LISTEN_FDS`, so any supervisor that offers those closes this gap.
+
+**A message in hand can be covered,** because the kernel can keep both facts that the heir lacks. These two steps were tried on a socket pair, and not in the relay:
+
+| what the heir must know | how |
+| --- | --- |
+| whether a message was read | Peek at it with `SO_PEEK_OFF`, put it in the will, and then read it. The socket's offset is the message's length until that read, and 0 after it. |
+| whether a reply was sent | Put it in a pipe that the will holds, and `splice` it to the socket. It is then either in the pipe or sent. |
+
+A message with descriptors cannot be spliced, so it would need the count of `sendmmsg` in shared memory. A will would also have to be replaced with no moment in which there is none.
+That is a rewrite of the relay's loop, and a relay that crashes on a message must still have no heir. So this gap is left for its cost, and stays a known issue.
+The relay is in it only while it handles a message, but a guest that unloads its driver causes such messages itself.
+
 ## Test
+
+`fuzz/fuzz_targets/relay_will.rs` gives an heir damaged wills.
 
 `lab/e2e/tests/guests/relay_killed_in_migration.rs` tests the will with real guests, and plays systemd itself. The mark has
 `a_device_that_was_reset_while_its_migration_had_no_relay_does_not_pass_as_idle` and `a_guest_that_arrives_with_a_request_on_rings_that_no_relay_has_seen_is_held`, in `crates/frontend/tests/frontend/vhost_relay.rs`.
