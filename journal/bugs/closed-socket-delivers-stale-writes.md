@@ -181,6 +181,9 @@ The two limits above remain, and LIO's silence is a third. A held write of the s
 The same loss needed no second host, and `status` gave no warning of it. An owner whose write is overdue goes on in its other session, and one that restarts replaces only the sessions that it logs in to. The held one stayed.
 So each connection's first write now waits for the end of those too. That takes no login unless a write is unanswered or the daemon has restarted.
 
-Two cases are left out. On LIO such a login can silence the portal for as long as any of the host's LUNs is stalled. And a session that still answers and serves other LUNs is spared: nothing holds it up, and tgt never answers a write that it has aborted.
+Two cases are left out. On LIO such a login can silence the portal for as long as any of the host's LUNs is stalled. And a session that serves other LUNs is spared if it answers a new ping: nothing holds it up, and tgt never answers a write that it has aborted.
+
+At first such a session was spared unless it had been silent for 4 s. But a disk can log in again sooner, as after `disk set --copies`, and its held write then landed on newer data.
+`a_host_ends_a_session_that_holds_its_write_although_another_lun_uses_it` has that case.
 
 `an_owners_own_held_writes_do_not_land_on_a_lun_that_is_mapped_anew` in `lab/e2e` has the overdue write, and `crates/array/tests/iscsi_sessions.rs` has that and the restart.

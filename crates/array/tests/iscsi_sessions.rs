@@ -388,3 +388,49 @@ fn a_host_that_has_restarted_ends_the_session_that_its_own_login_has_not_replace
     owner.must_end_sessions(predecessor(initiator_name()));
     goes_on_unharmed(&mut owner, token(2, 0), &san, &valve);
 }
+
+/// A host that has gone on in its other session, and has left writes at the valve in one that a second LUN uses.
+fn leave_shared_session(san: &mut San) -> (Host, Volume, Valve) {
+    let uri = san.restart_with_neighbours(1).unwrap().remove(0);
+    let neighbour = Volume { uri, identity: None, journal_bytes: JOURNAL_BYTES };
+    let neighbour = block_on(admin().adopt(&neighbour, DISK_BYTES, true)).unwrap().volume;
+    let (volume, valve) = (adopt(san), Valve::new(san.portal()).unwrap());
+    let [volume, neighbour] = [volume, neighbour].map(|it| {
+        let mut paths = through(&it, san, valve.address());
+        paths.uri += &format!("&portal={}", san.portal());
+        paths
+    });
+    let mut owner = host("old", &neighbour);
+    owner.fence(token(1, 0));
+    owner.at(&volume).fence(token(1, 0));
+    hold_writes(&mut owner, 0, &valve);
+    owner.release(token(1, 0));
+    owner.fence(token(1, 1));
+    (owner, neighbour, valve)
+}
+
+#[test]
+fn a_host_ends_a_session_that_holds_its_write_although_another_lun_uses_it() {
+    let mut san = San::tgt(LUN_BYTES).unwrap();
+    let (mut owner, neighbour, valve) = leave_shared_session(&mut san);
+    owner.must_end_sessions(SessionsOf::EarlierTokens);
+    owner.run(token(1, 1), write(0, 2, 512)).unwrap();
+    wait_until("an idle LUN", || san.map_anew().is_ok()).unwrap();
+    valve.allow(usize::MAX);
+    // An answer would come through the old session, behind the writes.
+    let probe = owner.at(&neighbour).run(token(1, 0), ArrayOp::Probe);
+    wait_until("an idle LUN", || san.map_anew().is_ok()).unwrap();
+    assert_eq!(first_byte(&san), 2);
+    assert!(common::is_broken(&probe), "{probe:?}");
+}
+
+#[test]
+fn a_host_spares_a_shared_session_that_has_delivered_its_writes() {
+    let mut san = San::tgt(LUN_BYTES).unwrap();
+    let (mut owner, neighbour, valve) = leave_shared_session(&mut san);
+    let ending = owner.begin_ending(SessionsOf::EarlierTokens);
+    valve.allow(usize::MAX);
+    owner.wait(ending).unwrap();
+    owner.at(&neighbour).run(token(1, 0), write(0, 3, 512)).unwrap();
+    assert_eq!(first_byte(&san), 0);
+}

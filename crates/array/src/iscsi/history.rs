@@ -112,12 +112,16 @@ impl History {
         cut_short.into_iter().filter(|(nexus, _)| portals.contains(&nexus.portal)).collect()
     }
 
-    /// Closes each session but `present` that has a change of the LUN unanswered, unless it still works for
-    /// other LUNs. Returns the names of those and of all earlier such sessions, each with when it was closed.
-    pub(super) fn close_replaced(&self, lun: &Lun, present: &Nexus) -> Vec<(SessionName, Instant)> {
+    /// Closes each session but `present` that has a change of the LUN unanswered, unless other LUNs use it and the
+    /// target has that change. Returns the names of those and of all earlier such sessions, each with when it was closed.
+    pub(super) async fn close_replaced(
+        &self,
+        lun: &Lun,
+        present: &Nexus,
+    ) -> Vec<(SessionName, Instant)> {
         for session in self.unanswered(lun, &lun.portals) {
             let is_shared = session.traffic.borrow().serves_others_than(lun.number);
-            if session.nexus != *present && (!is_shared || session.overdue_silence().is_some()) {
+            if session.nexus != *present && !(is_shared && session.has_delivered_all().await) {
                 session.end(Fault::Lost(format!("its session had a write to {lun} unanswered")));
             }
         }

@@ -102,7 +102,7 @@ impl OwnSessions {
                         SessionsOf::Predecessor { host, initiator } => {
                             endings.not_reused(&lun, names_of(*host, initiator, started_at))
                         }
-                        _ => endings.not_reused(&lun, history.close_replaced(&lun, &present)),
+                        _ => endings.not_reused(&lun, history.close_replaced(&lun, &present).await),
                     };
                     return endings.end_at_one_portal(&lun, &names, &present.portal).await;
                 }

@@ -14,7 +14,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::net::lookup_host;
 use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::task;
-use tokio::time::interval;
+use tokio::time::{interval, sleep, timeout};
 
 use super::context::Context;
 use super::names::SessionName;
@@ -27,6 +27,7 @@ use crate::liveness;
 
 /// How long a session may leave a ping unanswered, if a new login could take another path.
 pub(super) const PATIENCE: Duration = Duration::from_secs(4);
+const PONG_POLL: Duration = Duration::from_millis(5);
 const MAX_REDIRECTIONS: usize = 4;
 
 /// The login statuses that an access list gives: authentication failure, authorization failure, not found.
@@ -274,10 +275,9 @@ impl SessionState {
         if self.silent_since.get().is_none() {
             self.silent_since.set(Some(Instant::now()));
         } else if self.is_logged_in.get() && self.step.borrow().is_none() {
-            self.step.replace(Some(oneshot::channel().0));
             // If this process has been paused, the silence so far is not the target's.
             self.silent_since.set(Instant::now().checked_sub(liveness::CHECK_EVERY));
-            self.with(Context::ping)?;
+            drop(self.ping()?);
         }
         match self.overdue_silence().filter(|_| self.has_other_paths.get()) {
             Some(limit) => Err(Fault::Lost(format!("this path has been silent for {limit:?}"))),
@@ -285,9 +285,34 @@ impl SessionState {
         }
     }
 
+    /// No other ping may be unanswered.
+    fn ping(&self) -> Result<Completion, Fault> {
+        self.with(Context::ping)?;
+        let (completer, completion) = oneshot::channel();
+        self.step.replace(Some(completer));
+        self.wake.notify_one();
+        Ok(completion)
+    }
+
+    /// Whether the target is known to have received every command that has been sent so far. A ping is
+    /// numbered like a command, so the answer to a new one shows that.
+    pub(super) async fn has_delivered_all(&self) -> bool {
+        let pong = async {
+            while self.step.borrow().is_some() {
+                sleep(PONG_POLL).await;
+            }
+            self.ping().ok()?.await.ok()?.ok()
+        };
+        timeout(self.patience(), pong).await.is_ok_and(|it| it.is_some())
+    }
+
+    fn patience(&self) -> Duration {
+        self.traffic.borrow().patience().max(PATIENCE)
+    }
+
     /// The longest silence that is allowed, if the present one has lasted that long.
-    pub(super) fn overdue_silence(&self) -> Option<Duration> {
+    fn overdue_silence(&self) -> Option<Duration> {
         let silence = Some(self.silent_since.get()?.elapsed()).filter(|it| *it >= PATIENCE)?;
-        Some(self.traffic.borrow().patience().max(PATIENCE)).filter(|limit| silence >= *limit)
+        Some(self.patience()).filter(|limit| silence >= *limit)
     }
 }
