@@ -177,8 +177,9 @@ and `a_save_after_a_restart_does_not_give_the_disk_to_a_copy_that_stayed_paused`
 The cost falls on a guest without libvirt whose source restarts under the intent. It needs `--finish` if the relay cannot vouch for its device: after an earlier migration or save has stopped it in that QEMU,
 after QEMU has had to reconnect, or if it has run since 0.5.0. A second attempt under one intent now always needs `--finish`, or `--abort` first.
 
-By reading, one case is left. QEMU tells a stopped device nothing of a migration. So if the guest is paused or has no driver while it is copied, runs on at its source and is then saved, that save is its first stop.
+One case is left, which `lab/known-issues/save_gives_the_disk_to_a_paused_guests_copy.py` shows. QEMU tells a stopped device nothing of a migration. So if the guest is paused or has no driver while it is copied, runs on at its source and is then saved, that save is its first stop.
 Counting a resumption as a stop would close it for a paused guest. The daemon would have to clear the relay's account at each new intent, or one pause would hold up every later migration.
+Or the relay could mark the rings that it stops for a migration, and a stop could count only for a copy that has that mark. That would need a new message.
 
 ### A source that had not heard of the migration
 
