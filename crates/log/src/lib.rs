@@ -13,6 +13,7 @@ pub mod index;
 pub mod outline;
 pub mod record;
 pub mod segment;
+mod write_data;
 
 pub use ids::{
     BadHostName, ClusterId, DiskId, DriveId, Epoch, FlashId, HostId, SECTOR_BYTES, Sector, Seq,
@@ -20,6 +21,7 @@ pub use ids::{
 };
 pub use record::cut;
 pub use segment::Geometry;
+pub use write_data::WriteData;
 
 /// The checksum of every format: CRC-32C.
 pub fn checksum(bytes: &[u8]) -> u32 {

@@ -197,12 +197,19 @@ fn finish_header(
     sector[MAGIC.len()..CHECKED_FROM].copy_from_slice(&sum.to_le_bytes());
 }
 
+/// A buffer of `capacity` bytes that holds a sector of zeros, for a header.
+pub(crate) fn free_sector(capacity: usize) -> BytesMut {
+    let mut bytes = buffer::take(capacity);
+    bytes.resize(SECTOR, 0);
+    bytes
+}
+
 impl Header {
-    /// A buffer of `capacity` bytes that holds the sector of this header, without its checksums.
-    fn begin(&self, data: &[u8], capacity: usize) -> BytesMut {
+    /// Writes all but its checksums to a sector of zeros.
+    fn begin(&self, sector: &mut [u8], data_bytes: usize, escaped: u64) {
         let RecordMeta { seqs, kind, range } = &self.meta;
         assert!(self.meta.is_sound());
-        assert_eq!(data.len() as u64, if *kind == Kind::Data { range.bytes() } else { 0 });
+        assert_eq!(data_bytes as u64, if *kind == Kind::Data { range.bytes() } else { 0 });
         let raw = RawHeader {
             magic: MAGIC,
             checksum: 0.into(),
@@ -215,14 +222,11 @@ impl Header {
             record_sectors: (seqs.sectors() as u16).into(),
             kind: (*kind as u16).into(),
             block_checksums: Default::default(),
-            escaped: 0.into(),
+            escaped: escaped.into(),
             digest: 0.into(),
             digest_key: 0.into(),
         };
-        let mut bytes = buffer::take(capacity);
-        bytes.extend_from_slice(raw.as_bytes());
-        bytes.resize(SECTOR, 0);
-        bytes
+        raw.write_to_prefix(sector).expect("a header fits in a sector");
     }
 
     /// Reads a header without verifying it.
@@ -329,12 +333,17 @@ static ZEROS: [u8; MAX_RECORD_SECTORS as usize * SECTOR] = [0; _];
 impl Record {
     /// Builds a record. `data` covers the header's range, or is empty for kinds without data.
     pub fn new(header: Header, data: &[u8]) -> Self {
-        let len = header.meta.seqs.bytes() as usize;
-        let mut bytes = header.begin(data, len);
+        let mut bytes = free_sector(header.meta.seqs.bytes() as usize);
         bytes.extend_from_slice(data);
         let escaped = escape::remove_marks(&mut bytes[SECTOR..]);
-        RawHeader::mut_from_prefix(&mut bytes).expect("it has a header").0.escaped.set(escaped);
-        bytes.resize(len, 0);
+        Self::in_place(header, bytes, escaped)
+    }
+
+    /// Makes a record of a sector of zeros and the escaped data that follows it.
+    pub(crate) fn in_place(header: Header, mut bytes: BytesMut, escaped: u64) -> Self {
+        let (sector, data) = bytes.split_at_mut(SECTOR);
+        header.begin(sector, data.len(), escaped);
+        bytes.resize(header.meta.seqs.bytes() as usize, 0);
         write_checksums(&mut bytes);
         Self { header, front: bytes.freeze(), apart: Bytes::new() }
     }
@@ -347,7 +356,8 @@ impl Record {
         whole_blocks: &[u32],
         digest: Option<KeyedDigest>,
     ) -> Self {
-        let (mut sector, checked) = (header.begin(&data, SECTOR), whole_blocks.len() * BLOCK);
+        let (mut sector, checked) = (free_sector(SECTOR), whole_blocks.len() * BLOCK);
+        header.begin(&mut sector, data.len(), 0);
         let rest_bytes = header.meta.seqs.bytes() as usize - SECTOR - checked;
         let mut rest = data[checked..].to_vec();
         rest.resize(rest_bytes, 0);
@@ -438,6 +448,11 @@ impl Record {
     pub fn keyed_digest(&self) -> Option<KeyedDigest> {
         let raw = self.raw_header();
         raw.key().map(|key| KeyedDigest { key, value: raw.digest.get() })
+    }
+
+    /// The data of a record that was made in place, without its padding.
+    pub(crate) fn stored_data(&self) -> Bytes {
+        self.front.slice(SECTOR..SECTOR + self.meta().range.bytes() as usize)
     }
 
     fn raw_header(&self) -> &RawHeader {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tandem_log::record::Header;
-use tandem_log::{ClusterId, DiskId, DriveId, FlashId, Geometry, HostId};
+use tandem_log::{ClusterId, DiskId, DriveId, FlashId, Geometry, HostId, WriteData};
 use tandem_protocol::*;
 
 const OWNER: usize = 0;
@@ -96,8 +96,10 @@ impl Pair {
     /// Puts a write in the owner's inbox. The writes go round the disk's first 4 MiB.
     fn write(&mut self, data: &Bytes) {
         self.writes += 1;
-        let op =
-            GuestOp::Write { offset: self.writes * 37 % 1024 * BLOCK as u64, data: data.clone() };
+        let op = GuestOp::Write {
+            offset: self.writes * 37 % 1024 * BLOCK as u64,
+            data: WriteData::copy_of(data),
+        };
         let request = GuestRequest {
             id: GuestId(self.writes),
             disk: DISK,

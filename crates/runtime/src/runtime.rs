@@ -34,7 +34,8 @@ use crate::relief::Backlogs;
 use crate::{FlashSettings, Settings};
 
 /// The buffers that a thread's first burst of requests needs, as lengths and counts.
-const PREFAULTED: [(usize, usize); 3] = [(4 << 10, 256), (32 << 10, 32), (128 << 10, 8)];
+const PREFAULTED: [(usize, usize); 4] =
+    [(4 << 10, 256), (8 << 10, 256), (32 << 10, 32), (128 << 10, 8)];
 
 /// Room for a whole fleet that calls at once.
 const LISTEN_BACKLOG: i32 = 1024;

@@ -2,9 +2,9 @@
 
 use std::io::{ErrorKind, IoSliceMut};
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use mio::net::UnixStream;
-use tandem_log::buffer;
+use tandem_log::WriteData;
 
 use super::PIECE_BYTES;
 use crate::closer::Guarded;
@@ -128,20 +128,22 @@ impl Inbox {
 #[derive(Debug)]
 pub struct Payload {
     data: BytesMut,
+    /// This and `len` count the sector that is left free for a record's header.
     filled: usize,
     len: usize,
 }
 
 impl Payload {
     pub fn new(len: usize) -> Self {
-        Self { data: buffer::take(len), filled: 0, len }
+        let data = WriteData::room_for(len);
+        Self { filled: data.len(), len: data.len() + len, data }
     }
 
     pub fn missing_bytes(&self) -> usize {
         self.len - self.filled
     }
 
-    pub fn into_bytes(self) -> Bytes {
-        self.data.freeze()
+    pub fn into_data(self) -> WriteData {
+        WriteData::filled(self.data)
     }
 }

@@ -232,7 +232,7 @@ impl Server {
     fn end_request(&mut self) -> Progress {
         match mem::replace(&mut self.expect, Expect::Request) {
             Expect::Payload { asker, offset, payload, permit } => {
-                let write = GuestOp::Write { offset, data: payload.into_bytes() };
+                let write = GuestOp::Write { offset, data: payload.into_data() };
                 self.enqueue(asker, permit, write);
             }
             Expect::Refuse { asker, errno, permit, .. } => {

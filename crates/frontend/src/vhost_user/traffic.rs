@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use slab::Slab;
-use tandem_log::buffer;
+use tandem_log::WriteData;
 use tandem_protocol::{GuestError, GuestOp, ReadData, Time};
 
 use super::Fault;
@@ -229,9 +229,9 @@ impl Traffic {
                     self.transfers.begin_write(request, permit, offset, &device.memory);
                     return Ok(0);
                 }
-                let (len, mut data) = (len as usize, buffer::take(len as usize));
+                let (len, mut data) = (len as usize, WriteData::room_for(len as usize));
                 request.data.gather(&device.memory, &mut data, len)?;
-                (GuestOp::Write { offset, data: data.freeze() }, len)
+                (GuestOp::Write { offset, data: WriteData::filled(data) }, len)
             }
         };
         self.submit(request, permit, op, device, session, intake);
@@ -319,7 +319,7 @@ impl Traffic {
             progressed = true;
             match copied {
                 Copied::Write { request, permit, offset, data } => {
-                    let op = GuestOp::Write { offset, data };
+                    let op = GuestOp::Write { offset, data: data.into() };
                     self.submit(request, permit, op, device, session, intake);
                 }
                 Copied::Read { mut request, permit } => match request.next_part() {

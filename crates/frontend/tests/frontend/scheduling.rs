@@ -116,7 +116,7 @@ fn a_small_write_overtakes_a_large_one_which_other_threads_copy_in_any_order() {
         }
         frontends.poll(waiting);
         assert_eq!(shapes(waiting), [(OUT, 4096), (OUT, MIB)]);
-        assert!(matches!(&waiting[1].op, GuestOp::Write { data, .. } if *data == written));
+        assert!(matches!(&waiting[1].op, GuestOp::Write { data, .. } if **data == written));
     });
 }
 

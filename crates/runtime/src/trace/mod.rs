@@ -173,14 +173,13 @@ impl Tracer {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
     use tandem_log::DiskId;
     use tandem_protocol::Generation;
 
     use super::*;
 
     fn write(tracer: &mut Tracer) {
-        let (id, op) = (GuestId(0), GuestOp::Write { offset: 0, data: Bytes::from(vec![0; 512]) });
+        let (id, op) = (GuestId(0), GuestOp::Write { offset: 0, data: vec![0; 512].into() });
         let request =
             GuestRequest { id, disk: DiskId(1), generation: Generation(1), seen: Time(0), op };
         tracer.submitting(&request, clock::now);

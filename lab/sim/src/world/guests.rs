@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_log::{DiskId, SECTOR_BYTES, WriteData};
 use tandem_protocol::{
     Clients, ConnectedQemu, Event, Export, Generation, GuestError, GuestId, GuestOp, GuestRequest,
     GuestState, Question, Ticket, Time,
@@ -263,7 +263,8 @@ impl World {
         let op = match ask {
             Ask::Read(at) => GuestOp::Read { offset: offset(&at), len: len(&at) },
             Ask::Write(at) => {
-                GuestOp::Write { offset: offset(&at), data: Stamp::fill(disk, id, at) }
+                let offset = offset(&at);
+                GuestOp::Write { offset, data: WriteData::copy_of(&Stamp::fill(disk, id, at)) }
             }
             Ask::Zero(at) => {
                 GuestOp::Zero { offset: offset(&at), len: len(&at), unmap: !id.0.is_multiple_of(3) }

@@ -167,7 +167,7 @@ impl WritePath<'_> {
             (&*self.state, self.entry.spec.copies);
         self.probe(|| Probe::Appended { write: admission.id(key), seq: commits.next(), copies });
         let first_step = |range| self.owner.index.borrow().first_step(range);
-        let (part, data) = self.state.admission.take_record(key, first_step);
+        let part = self.state.admission.take_record(key, first_step);
         let header = self.next_header(self.state.admission.kind(key), part.range.clone());
         let log_bytes = header.meta.seqs.bytes();
         let (record, staged) = match self.state.staging.next_of(key) {
@@ -176,7 +176,7 @@ impl WritePath<'_> {
                     staged.draft.record(header, None).expect("drafts are cut as records are");
                 (record, Some((staged.id, staged.holders(self.node.now()))))
             }
-            None => (Record::new(header, &data.unwrap_or_default()), None),
+            None => (self.state.admission.record(key, header), None),
         };
         self.state.staging.admitted(key, part.range.end);
         self.push(record, staged, Waiter::Guest(part));
