@@ -28,7 +28,7 @@ pub use ledger::LedgerImage;
 pub use open::{FlashContents, Medium, examine_flash, ready_flash};
 pub use set::{AddOptions, DriveSlot, FlashKeeper, MountNote, Opener};
 pub use superblock::{SEGMENTS_OFFSET, Superblock};
-use tandem_protocol::{FlashFailed, FlashOp, OpId, Time, Urgency};
+use tandem_protocol::{FlashFailed, FlashOp, OpId, SMALL_REQUEST_BYTES, Time, Urgency};
 pub use watch::{Request, Watch};
 
 use self::device::{Completion, Device, MAX_IN_FLIGHT, Ticket};
@@ -38,6 +38,16 @@ use crate::clock;
 const BACKGROUND_WINDOW_BYTES: u64 = 256 << 10;
 /// The same for each of guests' writes, their small reads and their large reads.
 const GUEST_WINDOW_BYTES: u64 = 2 << 20;
+/// While there are small writes, no more of large reads than this, or than one operation, is at the
+/// device. The same goes for background work.
+const PACED_WINDOW_BYTES: u64 = 32 << 10;
+/// Yet each may always go at this pace, which is 1 GB/s. A device that works on many operations at once
+/// has no queue then, and one slow operation does not hold up the others.
+const PACE_NANOS_PER_BYTE: u64 = 1;
+/// After a small write, more are expected for this long.
+const SMALL_WRITES_LAST: Duration = Duration::from_millis(1);
+/// The record of a small write is no longer, whatever the sector size.
+const SMALL_WRITE_BYTES: u64 = SMALL_REQUEST_BYTES + (4 << 10);
 /// What even the smallest operation counts for in a window.
 const OPERATION_BYTES: u64 = 8 << 10;
 /// Guests' reads start this much at a time, so that they hold up no write for long.
@@ -64,16 +74,28 @@ struct Queue {
     waiting: VecDeque<(OpId, FlashOp)>,
     in_flight_bytes: u64,
     window_bytes: u64,
+    /// Until then, an operation starts only if it fits in [`PACED_WINDOW_BYTES`].
+    paced_until: Time,
 }
 
 impl Queue {
     fn new(window_bytes: u64) -> Self {
-        Self { waiting: VecDeque::new(), in_flight_bytes: 0, window_bytes }
+        Self { waiting: VecDeque::new(), in_flight_bytes: 0, window_bytes, paced_until: Time(0) }
     }
 
-    fn can_start(&self) -> bool {
-        !self.waiting.is_empty() && self.in_flight_bytes < self.window_bytes
+    /// When its next operation may start, unless that must wait for another to finish.
+    fn next_start(&self) -> Option<Time> {
+        let (_, next) =
+            self.waiting.front().filter(|_| self.in_flight_bytes < self.window_bytes)?;
+        let fits =
+            self.in_flight_bytes == 0 || self.in_flight_bytes + length(next) <= PACED_WINDOW_BYTES;
+        Some(if fits { Time(0) } else { self.paced_until })
     }
+}
+
+fn length(request: &FlashOp) -> u64 {
+    let extent = request.extent();
+    extent.end - extent.start
 }
 
 /// Operations on their way to the device and back. The host bounds how many it asks for.
@@ -89,6 +111,9 @@ pub struct Flash {
     /// Done by the device, and waiting out the injected latency. The earliest due is first.
     finished: VecDeque<Completion>,
     failures: u64,
+    small_writes_until: Time,
+    /// Reads the clock, which a test can replace.
+    now: fn() -> Time,
 }
 
 impl Flash {
@@ -108,6 +133,8 @@ impl Flash {
             started,
             finished,
             failures: 0,
+            small_writes_until: Time(0),
+            now: clock::now,
         }
     }
 
@@ -176,21 +203,32 @@ impl Flash {
 
     /// When the loop must next come here, even if the device does not wake it.
     pub fn deadline(&self) -> Option<Time> {
-        if !self.submitted || self.queues.iter().any(Queue::can_start) {
+        if !self.submitted {
             return Some(Time(0));
         }
-        self.finished.front().map(|(ticket, _)| ticket.due)
+        let next_due = self.finished.front().map(|(ticket, _)| ticket.due);
+        self.queues.iter().filter_map(Queue::next_start).chain(next_due).min()
     }
 
     /// Starts operations until they count for `batch_bytes`. Returns whether there were any.
     fn start(&mut self, class: Class, batch_bytes: u64) -> bool {
         let (queue, mut started_bytes) = (&mut self.queues[class as usize], 0);
         while started_bytes < batch_bytes
-            && queue.can_start()
+            && let Some(at) = queue.next_start()
+            && let now = (self.now)()
+            && at <= now
             && let Some((op, mut request)) = queue.waiting.pop_front()
         {
-            let extent = request.extent();
-            let len = extent.end - extent.start;
+            let len = length(&request);
+            match class {
+                Class::GuestWrite if len <= SMALL_WRITE_BYTES => {
+                    self.small_writes_until = now + SMALL_WRITES_LAST;
+                }
+                Class::LargeRead | Class::Background if now < self.small_writes_until => {
+                    queue.paced_until = now + Duration::from_nanos(len * PACE_NANOS_PER_BYTE);
+                }
+                _ => {}
+            }
             let (FlashOp::Read { offset, .. }
             | FlashOp::Write { offset, .. }
             | FlashOp::WriteVectored { offset, .. }) = &mut request;
@@ -200,7 +238,7 @@ impl Flash {
             self.started.push(op);
             let is_read = matches!(request, FlashOp::Read { .. });
             let latency = if is_read { self.read_latency } else { self.latency };
-            let ticket = Ticket { op, class, len, due: clock::now() + latency };
+            let ticket = Ticket { op, class, len, due: now + latency };
             self.device.start(ticket, request);
         }
         started_bytes > 0

@@ -795,6 +795,49 @@ fn neither_a_write_nor_a_small_read_waits_for_large_reads() {
     assert!(flash.next_done(clock::now()).is_none());
 }
 
+#[test]
+fn bulk_goes_to_the_device_an_operation_at_a_time_while_there_are_small_writes() {
+    const START: Time = Time(1_000_000_000);
+    const LEN: u64 = 64 << 10;
+    for urgency in [Urgency::GuestBulk, Urgency::Background] {
+        let mut flash = Rig::never_helped();
+        let start_bulk = |flash: &mut Flash| {
+            while flash.start_large_reads() || flash.step() {}
+            flash.take_started().count()
+        };
+        flash.now = || START;
+        let write = FlashOp::Write { offset: 0, data: vec![1; 4608].into() };
+        flash.enqueue(OpId(0), Urgency::Guest, write);
+        flash.start_urgent();
+        assert!(flash.take_started().eq([OpId(0)]) && flash.next_done(START).is_some());
+        for op in 1..=4 {
+            flash.enqueue(OpId(op), urgency, FlashOp::Read { offset: 0, len: LEN });
+        }
+        assert_eq!(start_bulk(&mut flash), 1);
+
+        // The first never finishes.
+        assert_eq!(flash.deadline(), Some(Time(START.0 + LEN)));
+        flash.now = || Time(START.0 + LEN);
+        assert_eq!(start_bulk(&mut flash), 1);
+
+        flash.now = || START + SMALL_WRITES_LAST;
+        assert_eq!(start_bulk(&mut flash), 2);
+    }
+}
+
+#[test]
+fn paced_reads_do_not_wait_for_a_device_that_has_finished_the_last() {
+    let mut flash = Flash::new(Box::new(device::Missing::default()), Duration::ZERO);
+    flash.now = || Time(1);
+    flash.enqueue(OpId(0), Urgency::Guest, FlashOp::Write { offset: 0, data: vec![1; 512].into() });
+    flash.start_urgent();
+    for op in 1..=4 {
+        flash.enqueue(OpId(op), Urgency::GuestBulk, FlashOp::Read { offset: 0, len: 64 << 10 });
+    }
+    while flash.start_large_reads() {}
+    assert_eq!(flash.take_started().count(), 5);
+}
+
 /// Says that a test cannot run here. A passing test's output is hidden, so `scripts/run-tests` also
 /// collects these in a file, and prints that last.
 pub fn skip(needs: &str) {
