@@ -350,6 +350,30 @@ fn a_commit_answers_its_small_write_and_leaves_the_next_large_records_to_a_step(
     assert_eq!(pair.tallies[OWNER].messages, sent + 4);
 }
 
+/// Tells the owner of a read from the disk's start. Returns whether that at once went to flash.
+fn read_starts_at_once(pair: &mut Pair, len: u64) -> bool {
+    let (id, op) = (GuestId(0), GuestOp::Read { offset: 0, len });
+    let request = GuestRequest { id, disk: DISK, generation: Generation(1), seen: Time(0), op };
+    pair.hosts[OWNER].handle(pair.now, Event::Guest(request));
+    let actions = std::iter::from_fn(|| pair.hosts[OWNER].next_action());
+    actions.filter(|it| matches!(it, Action::Flash { .. })).count() > 0
+}
+
+#[test]
+fn a_large_hit_goes_to_flash_without_a_task_unless_it_has_many_pieces() {
+    let mut pair = Pair::new();
+    pair.run(&data(BLOCK), 1024, 1);
+    assert!(read_starts_at_once(&mut pair, 8 * BLOCK as u64));
+    assert!(!read_starts_at_once(&mut pair, 9 * BLOCK as u64));
+}
+
+#[test]
+fn a_read_that_needs_a_task_takes_little_memory_before_its_first_step() {
+    let mut pair = Pair::new();
+    let counted = allocation_counter::measure(|| assert!(!read_starts_at_once(&mut pair, 1 << 20)));
+    assert!(counted.bytes_total < 2 << 10, "{counted:?}");
+}
+
 #[test]
 #[ignore = "a measurement: run it in a release build, with --nocapture"]
 fn measure() {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tandem_log::{DiskId, SECTOR_BYTES};
-use tandem_sim::{Fault, Layout, Node, TIMEOUT, Verdict, World, secs};
+use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -91,4 +91,18 @@ fn a_bad_sector_between_two_records_that_are_read_together_fails_neither() -> Ve
     world.inject(Fault::Destroyed(Node(1)));
     world.lose_data(OWNER, DISK, 100);
     world.read(OWNER, DISK, 0..16)
+}
+
+#[test]
+fn a_large_hit_has_zeros_between_its_pieces_and_goes_round_damage() -> Verdict {
+    let mut world = attached(3)?;
+    let guest = world.connect(OWNER, DISK).expect("the host exports the disk");
+    let zero = world.ask(guest, Ask::Zero(0..256));
+    assert!(world.succeeds(zero, TIMEOUT)?);
+    for sectors in [3..67, 100..101, 128..250] {
+        world.write(OWNER, DISK, sectors)?;
+    }
+    world.read(OWNER, DISK, 0..256)?;
+    world.rot_data(OWNER, DISK, 140);
+    world.read(OWNER, DISK, 0..256)
 }

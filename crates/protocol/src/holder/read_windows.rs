@@ -41,9 +41,16 @@ impl ReadWindows {
         Self { small, background, large: shared.0.clone(), place_in_line: Window::new(1) }
     }
 
-    /// Room for a small read that cannot wait.
-    pub fn try_take<'a>(&self, pieces: impl IntoIterator<Item = &'a Piece>) -> Option<Room> {
-        self.small.try_take(cost(pieces))
+    /// Room for a guest's read that cannot wait.
+    pub fn try_take<'a>(
+        &self,
+        pieces: impl IntoIterator<Item = &'a Piece>,
+        urgency: Urgency,
+    ) -> Option<Room> {
+        match urgency {
+            Urgency::Guest => self.small.try_take(cost(pieces)),
+            _ => self.place_in_line.try_take(1).and_then(|_| self.large.try_take(cost(pieces))),
+        }
     }
 
     async fn take(&self, pieces: &[Piece], urgency: Urgency) -> Room {

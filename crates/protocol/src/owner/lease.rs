@@ -14,8 +14,6 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use super::Owner;
 use super::write::WriteState;
 use crate::message::{AppendContext, Body};
@@ -24,14 +22,14 @@ use crate::read::proof::{Moment, Proof, Step};
 use crate::rules::{Rule, holds};
 use crate::task::{Alarm, Signal, unless};
 use crate::write::replica_set::ReplicaSet;
-use crate::{Action, ArrayOp, GuestRequest, Lane, RegistryConnection, Time};
+use crate::{Action, ArrayOp, GuestRequest, Lane, ReadData, RegistryConnection, Time};
 
 const RETRY: Duration = Duration::from_millis(20);
 
 pub struct Lease {
     proof: RefCell<Proof>,
     /// Direct reads whose data has come before their lease.
-    waiting: RefCell<Vec<(Moment, GuestRequest, Bytes)>>,
+    waiting: RefCell<Vec<(Moment, GuestRequest, ReadData)>>,
     /// Rings when an answer that reads wait for is late.
     alarm: Alarm,
     probing: Cell<bool>,
@@ -125,7 +123,7 @@ impl Owner {
         if self.lease.proof.borrow_mut().prove(number) {
             let mut waiting = self.lease.waiting.borrow_mut();
             for (_, request, data) in waiting.extract_if(.., |it| self.lease.covers(it.0)) {
-                self.node.act(Action::Answer { id: request.id, result: Ok(data.into()) });
+                self.node.act(Action::Answer { id: request.id, result: Ok(data) });
             }
             self.lease.renewed.notify();
         }
@@ -140,9 +138,9 @@ impl Owner {
     }
 
     /// Answers a direct read as soon as a lease covers it.
-    pub fn answer_under_lease(&self, request: GuestRequest, moment: Moment, data: Bytes) {
+    pub fn answer_under_lease(&self, request: GuestRequest, moment: Moment, data: ReadData) {
         if self.has_lease_for_read(moment) {
-            self.node.act(Action::Answer { id: request.id, result: Ok(data.into()) });
+            self.node.act(Action::Answer { id: request.id, result: Ok(data) });
         } else if self.entry.borrow().attachment.is_none() {
             self.disk.submit(request);
         } else {

@@ -1,6 +1,7 @@
 //! A guest's read.
 //!
-//! A small read of data that is all on this flash is a *direct read*: plain calls, with no lock. Every
+//! A small read of data that is all on this flash is a *direct read*: plain calls, with no lock. So
+//! is one of up to a slice, except that a short task waits for its data to be verified. Every
 //! other read is a task, and so is a direct read that meets trouble.
 
 use std::ops::Range;
@@ -10,12 +11,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use futures_util::{StreamExt, stream};
+use tandem_log::excerpt::{BadExcerpt, Excerpt};
 use tandem_log::index::BLOCK_SECTORS;
 use tandem_log::{Sector, Span, buffer};
 
 use super::Owner;
 use super::array::Backoff;
-use super::fetch::{Part, join};
+use super::fetch::{Part, join, unpinned, zeros};
 use super::locks::Mode;
 use crate::holder::{Batch, Reader, Stream};
 use crate::rules::{Rule, holds};
@@ -26,6 +28,8 @@ use crate::{GuestError, GuestRequest, ReadData, SMALL_REQUEST_BYTES, Urgency};
 /// A large read is done in slices, each by a task of its own, so that a poll advances only one.
 pub const SLICE_SECTORS: u64 = 256;
 const SLICES_AT_ONCE: usize = 8;
+/// A large read of more pieces than this is a task, since looking them up would hold up small requests.
+const DIRECT_PIECES: usize = 8;
 const RETRY: Duration = Duration::from_millis(10);
 
 /// The data of consecutive parts, and whether any came from the array.
@@ -61,7 +65,8 @@ impl Owner {
         request: GuestRequest,
         range: &Range<Sector>,
     ) -> Result<(), GuestRequest> {
-        if read_urgency(range) != Urgency::Guest
+        let urgency = read_urgency(range);
+        if range.sectors() > SLICE_SECTORS
             || self.node.holder.responsiveness.is_slow()
             || self.is_in_doubt(range)
             || self.locks.borrow().has_writer(range)
@@ -74,6 +79,7 @@ impl Owner {
         for piece in pieces {
             let end = piece.range.end;
             let is_at_hand = piece.range.start == reached
+                && (urgency == Urgency::Guest || batch.wanted().len() < DIRECT_PIECES)
                 && (piece.version.is_zero()
                     || self.node.add_to_batch(&mut batch, self.disk.id, piece));
             if !is_at_hand {
@@ -83,14 +89,14 @@ impl Owner {
         }
         drop(index);
         let pieces = batch.wanted().iter().map(|wanted| &wanted.piece);
-        let room = self.disk.read_windows.try_take(pieces);
+        let room = self.disk.read_windows.try_take(pieces, urgency);
         let Some(room) = room.filter(|_| reached == range.end && !batch.wanted().is_empty()) else {
             self.node.recycle_batch(batch);
             return Err(request);
         };
         self.clean.stream_for(range);
         let reader = Reader::Guest(request, self.epoch, self.ask_for_lease());
-        self.node.start_batch(batch, Urgency::Guest, room, reader);
+        self.node.start_batch(batch, urgency, room, reader);
         Ok(())
     }
 
@@ -110,6 +116,25 @@ impl Owner {
                 joined.freeze()
             }
         };
+        self.figures.borrow_mut().read_hits += 1;
+        Some(data)
+    }
+
+    /// The same for a large one, given what became of verifying each of its pieces.
+    pub fn finish_large_read(
+        &self,
+        range: &Range<Sector>,
+        batch: &Batch,
+        verified: Vec<Result<Excerpt, BadExcerpt>>,
+    ) -> Option<ReadData> {
+        let (mut data, mut reached) = (ReadData::default(), range.start);
+        for (wanted, found) in batch.wanted().iter().zip(verified) {
+            // What lies between the pieces that were read is zeros.
+            data.push(zeros(&(reached..wanted.piece.range.start)));
+            data.push(unpinned(self.trusted_data(self.node.accept(wanted, found).ok()?)?));
+            reached = wanted.piece.range.end;
+        }
+        data.push(zeros(&(reached..range.end)));
         self.figures.borrow_mut().read_hits += 1;
         Some(data)
     }
