@@ -183,7 +183,9 @@ impl Flash {
 
     /// The next operation that is complete at `now`.
     pub fn next_done(&mut self, now: Time) -> Option<(OpId, Result<Bytes, FlashFailed>)> {
-        self.reap();
+        if self.finished.front().is_none_or(|(ticket, _)| ticket.due > now) {
+            self.reap();
+        }
         let (ticket, result) = self.finished.pop_front_if(|(ticket, _)| ticket.due <= now)?;
         let result = result.map_err(|error| {
             self.failures += 1;

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
+use std::mem::ManuallyDrop;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -48,6 +49,10 @@ pub enum Syncs {
 pub struct Ring {
     ring: IoUring,
     wake: WakeSource,
+    /// Entries that go into the kernel's queue together, so that its tail is written once.
+    staged: Vec<squeue::Entry>,
+    /// The keys and results that have left the kernel's queue together.
+    reaped: Vec<(u64, i32)>,
     /// Some entries have been queued that the kernel has not been told of.
     has_unsubmitted: bool,
     file: Arc<File>,
@@ -180,6 +185,8 @@ impl Ring {
         }
         Ok(Self {
             wake: WakeSource::new(ring.as_raw_fd(), registry, token)?,
+            staged: Vec::new(),
+            reaped: Vec::new(),
             has_unsubmitted: false,
             ring,
             entry_flags: entry_flags(&file),
@@ -253,9 +260,7 @@ impl Ring {
     /// # Safety
     /// Whatever `entry` points to must stay in place, untouched, until its completion is reaped.
     unsafe fn push(&mut self, entry: &squeue::Entry) {
-        // SAFETY: the caller keeps the memory, and the file stays open.
-        unsafe { self.ring.submission().push(entry) }
-            .expect("the ring has room for all that may be in flight");
+        self.staged.push(entry.clone());
         self.has_unsubmitted = true;
     }
 
@@ -334,6 +339,12 @@ impl Device for Ring {
     }
 
     fn submit(&mut self) -> bool {
+        if !self.staged.is_empty() {
+            // SAFETY: the callers of `push` keep the memory, and the file stays open.
+            unsafe { self.ring.submission().push_multiple(&self.staged) }
+                .expect("the ring has room for all that may be in flight");
+            self.staged.clear();
+        }
         if self.has_unsubmitted && self.ring.submit().is_ok() {
             // The kernel may be short of memory for a moment. What it did not take stays queued.
             self.has_unsubmitted =
@@ -347,21 +358,29 @@ impl Device for Ring {
     }
 
     fn reap(&mut self) -> Option<Completion> {
-        if self.is_idle() {
+        if self.is_idle() || !self.done.is_empty() {
             return self.done.pop_front();
         }
+        // Dropping a view of a queue stores its index, in a cache line that the kernel's side uses
+        // too. So a look that changes nothing drops none.
         // Any system call posts the completions that wait. If this one fails, the flag stays set.
-        if self.ring.submission().taskrun() {
+        if ManuallyDrop::new(self.ring.submission()).taskrun() {
             self.ring.submit().ok();
         }
-        while let Some(entry) = { self.ring.completion().next() } {
+        let (mut reaped, queue) =
+            (std::mem::take(&mut self.reaped), ManuallyDrop::new(self.ring.completion()));
+        if !queue.is_empty() {
+            reaped.extend(ManuallyDrop::into_inner(queue).map(|it| (it.user_data(), it.result())));
+        }
+        for (key, result) in reaped.drain(..) {
             self.wake.count_completion();
-            let result = usize::try_from(entry.result()).map_err(|_| -entry.result());
-            match entry.user_data() {
+            let result = usize::try_from(result).map_err(|_| -result);
+            match key {
                 SYNC_KEY => self.shared.end(result.map(drop), &mut self.done),
                 key => self.finish(key as usize, result),
             }
         }
+        self.reaped = reaped;
         self.push_what_fits();
         if self.shared.begin() {
             let sync = opcode::Fsync::new(Fd(self.file.as_raw_fd())).flags(FsyncFlags::DATASYNC);
@@ -410,7 +429,7 @@ mod tests {
             let ticket = Ticket { op, class, len: 4096, due: Default::default() };
             ring.start(ticket, FlashOp::Read { offset: 0, len: 4096 });
             (0..MAX_REPEATS).for_each(|_| ring.finish(0, answer));
-            assert!(ring.done.is_empty() && ring.ring.submission().len() > 1);
+            assert!(ring.done.is_empty() && ring.staged.len() > 1);
             ring.finish(0, answer);
             assert!(ring.done.pop_front().is_some_and(|(_, result)| result.is_err()));
         }
@@ -432,7 +451,7 @@ mod tests {
             let (op, class) = (tandem_protocol::OpId(1), crate::flash::Class::GuestRead);
             let ticket = Ticket { op, class, len: 8192, due: Default::default() };
             (0..10).for_each(|_| ring.start(ticket, FlashOp::Read { offset: 0, len: 8192 }));
-            assert_eq!(ring.ring.submission().len(), given_to_the_kernel);
+            assert_eq!(ring.staged.len(), given_to_the_kernel);
             rings.push(ring);
         }
         for ring in rings.iter_mut().rev() {
