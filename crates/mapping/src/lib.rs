@@ -8,7 +8,7 @@
 use std::ffi::{c_int, c_void};
 use std::fs::File;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering, compiler_fence, fence};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering, compiler_fence, fence};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::{io, mem, ptr};
 
@@ -19,8 +19,18 @@ use vm_memory::{FileOffset, MmapRegion};
 #[derive(Clone, Debug, Default)]
 pub struct Fuse(Arc<AtomicBool>);
 
+static BLOWN_FUSES: AtomicU64 = AtomicU64::new(0);
+
 impl Fuse {
+    /// A number that changes after any fuse of the process has blown. Whoever has many fuses need
+    /// only look at them then.
+    #[inline]
+    pub fn count_blown() -> u64 {
+        BLOWN_FUSES.load(Ordering::Acquire)
+    }
+
     /// Whether an earlier access, on any thread, may have met blank memory in place of the file.
+    #[inline]
     pub fn is_blown(&self) -> bool {
         // The handler runs in the middle of an earlier access, which must not move past this.
         compiler_fence(Ordering::SeqCst);
@@ -131,6 +141,7 @@ fn blank_out(address: usize) -> Option<()> {
     let (region, fuse) =
         guarded().iter().filter(|it| it.addresses.contains(&address)).find_map(if_mapped)?;
     fuse.0.store(true, Ordering::SeqCst);
+    BLOWN_FUSES.fetch_add(1, Ordering::SeqCst);
     let access = ProtFlags::READ | ProtFlags::WRITE;
     let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
     // SAFETY: the range is exactly a live mapping of ours, and stays mapped with the same access, so

@@ -222,7 +222,7 @@ impl Frontends {
             Vec::from_iter(exits).into_iter().for_each(|disk| self.clients_changed(disk));
             self.admit_from_lobby();
         }
-        self.lookout.stirred().for_each(|key| self.to_poll.push(key));
+        self.lookout.look(|key| self.to_poll.push(key));
         let enough = requests.len() + POLL_REQUESTS;
         let mut first_served = None;
         for _ in 0..self.to_poll.len() {
@@ -262,6 +262,7 @@ impl Frontends {
         let outcome = client.connection.poll(&client.session, &mut intake);
         if intake.may_have_other_rings {
             self.lookout.watch(key, client.connection.watch_rings());
+            self.to_poll.push(key);
         }
         let Intake { has_device_changed, speaks_like_qemu, sets_a_ring_up, .. } = intake;
         if has_device_changed {

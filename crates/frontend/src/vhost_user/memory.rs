@@ -74,17 +74,21 @@ impl SharedMemory {
 /// A field of a ring, which can be read without a search through the regions. It keeps its region mapped.
 pub struct WatchedField {
     field: *const AtomicU16,
-    last_seen: Option<u16>,
-    mapping: Mapping,
+    last_seen: u16,
+    _mapping: Mapping,
 }
 
 impl WatchedField {
-    /// Whether it differs from what the last call saw, or its memory has been lost.
+    /// Whether it differs from what it was at the last call, or at first.
     #[inline]
     pub fn has_changed(&mut self) -> bool {
-        // SAFETY: it came from a reference into the region that `mapping` keeps mapped.
+        // SAFETY: it came from a reference into the region that `_mapping` keeps mapped.
         let value = unsafe { &*self.field }.load(Ordering::Acquire);
-        self.last_seen.replace(value) != Some(value) || self.mapping.fuse().is_blown()
+        let has_changed = value != self.last_seen;
+        if has_changed {
+            self.last_seen = value;
+        }
+        has_changed
     }
 }
 
@@ -249,10 +253,11 @@ impl Memory {
 
     /// Returns `None` if there is no such field.
     pub fn watch(&self, address: GuestAddress) -> Option<WatchedField> {
-        let field = ptr::from_ref(self.field(address).ok()?);
+        let field = self.field(address).ok()?;
+        let (last_seen, field) = (field.load(Ordering::Acquire), ptr::from_ref(field));
         let has_it = |it: &&Region| field.addr().wrapping_sub(it.start.addr()) < it.len as usize;
-        let mapping = self.regions.iter().find(has_it)?.mapping.clone();
-        Some(WatchedField { field, last_seen: None, mapping })
+        let _mapping = self.regions.iter().find(has_it)?.mapping.clone();
+        Some(WatchedField { field, last_seen, _mapping })
     }
 
     /// Comes after the write: the VMM clears a page's bit before it sends the page.
