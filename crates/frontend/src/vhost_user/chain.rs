@@ -13,6 +13,8 @@ use super::Fault;
 use super::memory::Memory;
 
 pub const MAX_DESCRIPTORS: usize = 1024;
+/// An indirect table, a header, four pages and a status.
+const PREFETCHED_DESCRIPTORS: usize = 7;
 const DESCRIPTOR_BYTES: u32 = size_of::<Descriptor>() as u32;
 
 /// Scattered guest memory, used as one stream of bytes. A guest may cut a request up anywhere.
@@ -143,6 +145,13 @@ pub struct Table {
 }
 
 impl Table {
+    /// Begins to fetch the short chain that starts at `head`.
+    pub fn prefetch(self, memory: &Memory, head: u16) {
+        for index in [u64::from(head), u64::from(head) + 2] {
+            memory.prefetch(self.address.unchecked_add(index * u64::from(DESCRIPTOR_BYTES)), false);
+        }
+    }
+
     fn check(self, index: u16) -> Result<(), Fault> {
         let inside = u32::from(index) < self.len;
         inside.then_some(()).ok_or(Fault::Index { index, table_len: self.len })
@@ -176,6 +185,11 @@ impl Chain {
             let descriptor = table.get(memory, index)?;
             chain.descriptors += 1;
             let (address, len) = (descriptor.addr(), descriptor.len());
+            // The header, the data and the status are each in another core's cache. Their fetches
+            // overlap, and the status is ours by the time of the answer.
+            if chain.descriptors <= PREFETCHED_DESCRIPTORS {
+                memory.prefetch(address, descriptor.is_write_only());
+            }
             if descriptor.refers_to_indirect_table() {
                 if indirect || !len.is_multiple_of(DESCRIPTOR_BYTES) {
                     return Err(Fault::IndirectTable);

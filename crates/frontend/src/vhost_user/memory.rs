@@ -92,6 +92,24 @@ impl WatchedField {
     }
 }
 
+#[inline]
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+fn prefetch(line: *const u8, to_write: bool) {
+    // SAFETY: a prefetch cannot fault, and changes nothing that a program can see.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        use std::arch::asm;
+        match to_write {
+            true => {
+                asm!("prefetchw [{}]", in(reg) line, options(nostack, readonly, preserves_flags))
+            }
+            false => {
+                asm!("prefetcht0 [{}]", in(reg) line, options(nostack, readonly, preserves_flags))
+            }
+        }
+    }
+}
+
 impl Memory {
     pub fn reaped_by(reaper: Reaper) -> Self {
         Self { reaper: Some(reaper), ..Self::default() }
@@ -176,6 +194,15 @@ impl Memory {
         })
     }
 
+    /// Begins to fetch the cache line at `address`, which the guest's core is likely to have. If
+    /// `to_write`, that core loses its copy now, and not while the write waits.
+    #[inline]
+    pub fn prefetch(&self, address: GuestAddress, to_write: bool) {
+        if let Some(line) = self.locate(address, 1) {
+            prefetch(line, to_write);
+        }
+    }
+
     pub fn contains(&self, address: GuestAddress, len: usize) -> bool {
         self.locate(address, len).is_some() || self.guest.check_range(address, len)
     }
@@ -237,8 +264,12 @@ impl Memory {
     pub fn store_bits(&self, address: GuestAddress, mask: u16, value: u16) -> Result<(), Fault> {
         // No loop, which a guest could keep going.
         let field = self.field(address)?;
-        field.fetch_and((value | !mask).to_le(), Ordering::SeqCst);
-        field.fetch_or((value & mask).to_le(), Ordering::SeqCst);
+        if value & mask != mask {
+            field.fetch_and((value | !mask).to_le(), Ordering::SeqCst);
+        }
+        if value & mask != 0 {
+            field.fetch_or((value & mask).to_le(), Ordering::SeqCst);
+        }
         self.mark_dirty(address, 2)
     }
 

@@ -124,12 +124,18 @@ impl Ring {
         memory: &Memory,
         spares: &mut Spares,
     ) -> Result<Option<(u16, Chain)>, Fault> {
-        match self.rings.available_index(memory)?.wrapping_sub(self.next_available) {
+        let offered = match self.rings.available_index(memory)?.wrapping_sub(self.next_available) {
             0 => return Ok(None),
             offered if offered > self.rings.size => return Err(Fault::RingOverrun),
-            _ => {}
-        }
+            offered => offered,
+        };
         let head = self.rings.head(memory, self.next_available)?;
+        self.table.prefetch(memory, head);
+        if offered > 1 {
+            let next = self.rings.head(memory, self.next_available.wrapping_add(1))?;
+            self.table.prefetch(memory, next);
+        }
+        memory.prefetch(self.rings.used_entry(self.next_available), true);
         self.next_available = self.next_available.wrapping_add(1);
         self.inherited = self.inherited.saturating_sub(1);
         self.outstanding.taken(head)?;
