@@ -3,9 +3,8 @@
 //! `virtio-queue`'s iterator would not do: it ends quietly on a bad descriptor, which would turn a
 //! broken request into a shorter one.
 
-use std::collections::VecDeque;
-
 use bytes::BytesMut;
+use smallvec::SmallVec;
 use virtio_queue::desc::split::Descriptor;
 use vm_memory::{Address, ByteValued, Bytes, GuestAddress};
 
@@ -20,8 +19,10 @@ const DESCRIPTOR_BYTES: u32 = size_of::<Descriptor>() as u32;
 /// Scattered guest memory, used as one stream of bytes. A guest may cut a request up anywhere.
 #[derive(Clone, Debug, Default)]
 pub struct Buffers {
-    /// None is empty.
-    pieces: VecDeque<(GuestAddress, usize)>,
+    /// None is empty. A header and one buffer, or a buffer and a status, need no allocation.
+    pieces: SmallVec<[(GuestAddress, usize); 2]>,
+    /// How many of those have been used up.
+    taken: usize,
     len: usize,
 }
 
@@ -75,15 +76,18 @@ impl Buffers {
     }
 
     pub fn split_off_last_byte(&mut self) -> Result<GuestAddress, Fault> {
-        let (address, len) = self.pieces.pop_back().ok_or(Fault::ShortRequest)?;
-        self.len -= len;
-        self.push(address, len - 1);
-        Ok(address.unchecked_add(len as u64 - 1))
+        let (address, len) = self.pieces[self.taken..].last_mut().ok_or(Fault::ShortRequest)?;
+        (*len, self.len) = (*len - 1, self.len - 1);
+        let last_byte = address.unchecked_add(*len as u64);
+        if *len == 0 {
+            self.pieces.pop();
+        }
+        Ok(last_byte)
     }
 
     fn push(&mut self, address: GuestAddress, len: usize) {
         if len > 0 {
-            self.pieces.push_back((address, len));
+            self.pieces.push((address, len));
             self.len += len;
         }
     }
@@ -96,10 +100,12 @@ impl Buffers {
     ) -> Result<(), Fault> {
         let mut done = 0;
         while done < len {
-            let (address, available) = self.pieces.pop_front().ok_or(Fault::ShortRequest)?;
+            let piece = self.pieces.get_mut(self.taken).ok_or(Fault::ShortRequest)?;
+            let (address, available) = *piece;
             let count = available.min(len - done);
-            if count < available {
-                self.pieces.push_front((address.unchecked_add(count as u64), available - count));
+            match count < available {
+                true => *piece = (address.unchecked_add(count as u64), available - count),
+                false => self.taken += 1,
             }
             self.len -= count;
             copy(address, done, count)?;
@@ -109,28 +115,7 @@ impl Buffers {
     }
 }
 
-/// Empty [`Buffers`] that keep their memory, so that a request allocates none.
 #[derive(Debug, Default)]
-pub struct Spares(Vec<Buffers>);
-
-impl Spares {
-    const MAX_COUNT: usize = 256;
-    /// As many as a guest that keeps to `seg_max` can need.
-    const MAX_PIECES: usize = 128;
-
-    pub fn take(&mut self) -> Buffers {
-        self.0.pop().unwrap_or_default()
-    }
-
-    pub fn put(&mut self, Buffers { mut pieces, .. }: Buffers) {
-        if self.0.len() < Self::MAX_COUNT && pieces.capacity() <= Self::MAX_PIECES {
-            pieces.clear();
-            self.0.push(Buffers { pieces, len: 0 });
-        }
-    }
-}
-
-#[derive(Debug)]
 pub struct Chain {
     pub readable: Buffers,
     pub writable: Buffers,
@@ -173,21 +158,16 @@ impl Table {
 }
 
 impl Chain {
-    pub fn walk(
-        memory: &Memory,
-        mut table: Table,
-        head: u16,
-        spares: &mut Spares,
-    ) -> Result<Self, Fault> {
-        let mut chain = Self { readable: spares.take(), writable: spares.take(), descriptors: 0 };
+    /// Reads the chain that starts at `head` into this one, which must be empty.
+    pub fn walk(&mut self, memory: &Memory, mut table: Table, head: u16) -> Result<(), Fault> {
         let (mut index, mut indirect) = (head, false);
         for _ in 0..=MAX_DESCRIPTORS {
             let descriptor = table.get(memory, index)?;
-            chain.descriptors += 1;
+            self.descriptors += 1;
             let (address, len) = (descriptor.addr(), descriptor.len());
             // The header, the data and the status are each in another core's cache. Their fetches
             // overlap, and the status is ours by the time of the answer.
-            if chain.descriptors <= PREFETCHED_DESCRIPTORS {
+            if self.descriptors <= PREFETCHED_DESCRIPTORS {
                 memory.prefetch(address, descriptor.is_write_only());
             }
             if descriptor.refers_to_indirect_table() {
@@ -199,12 +179,12 @@ impl Chain {
                 continue;
             }
             match descriptor.is_write_only() {
-                true => chain.writable.push(address, len as usize),
-                false if chain.writable.len() == 0 => chain.readable.push(address, len as usize),
+                true => self.writable.push(address, len as usize),
+                false if self.writable.len() == 0 => self.readable.push(address, len as usize),
                 false => return Err(Fault::BufferOrder),
             }
             if !descriptor.has_next() {
-                return Ok(chain);
+                return Ok(());
             }
             index = descriptor.next();
         }

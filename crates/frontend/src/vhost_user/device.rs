@@ -9,7 +9,7 @@ use virtio_queue::{Queue, QueueState, QueueT};
 
 use super::Fault;
 use super::block::{MAX_QUEUE_SIZE, Request, Status};
-use super::chain::Spares;
+use super::chain::Chain;
 use super::history::History;
 use super::interrupt::Interrupt;
 use super::memory::{Memory, WatchedField};
@@ -79,7 +79,6 @@ pub struct Device {
     memory_complaints: Complaints,
     /// Where the search for the next request begins, so that queues take turns.
     next_slot: usize,
-    spares: Spares,
 }
 
 impl Device {
@@ -103,7 +102,6 @@ impl Device {
             complaints: Complaints::default(),
             memory_complaints: Complaints::default(),
             next_slot: 0,
-            spares: Spares::default(),
         }
     }
 
@@ -212,7 +210,8 @@ impl Device {
             let Slot { ring: Some(ring), enabled: true, .. } = &mut self.slots[index] else {
                 continue;
             };
-            let taken = ring.take(&self.memory, &mut self.spares);
+            let mut chain = Chain::default();
+            let taken = ring.take(&self.memory, &mut chain);
             if let Err(fault @ Fault::NotYetMapped { .. }) = &taken {
                 ring.put_back();
                 self.lacks_memory = true;
@@ -222,24 +221,16 @@ impl Device {
                 }
                 break;
             }
-            if let Some((head, chain)) = taken? {
+            if let Some(head) = taken? {
                 self.next_slot = index + 1;
                 self.arrived |= std::mem::take(&mut self.awaits_guest);
-                return Request::parse(
-                    (index, head),
-                    chain,
-                    &self.memory,
-                    &self.export,
-                    &mut self.spares,
-                )
-                .map(Some);
+                return Request::parse((index, head), chain, &self.memory, &self.export).map(Some);
             }
         }
         Ok(None)
     }
 
     pub fn complete(&mut self, request: Request, status: Status) -> Result<(), Fault> {
-        self.spares.put(request.data);
         self.memory.write(&[status as u8], request.status_address)?;
         let Some(ring) = &mut self.slots[request.ring].ring else { return Ok(()) };
         ring.give_back(&self.memory, request.head, request.written_bytes as u32 + 1)
@@ -247,7 +238,6 @@ impl Device {
 
     /// Undoes a [`Self::take`]. Only for when no request of that ring has been begun and is unfinished.
     pub fn put_back(&mut self, request: Request) {
-        self.spares.put(request.data);
         self.slots[request.ring].ring.as_mut().expect("a ring stops only when empty").put_back();
     }
 

@@ -13,7 +13,7 @@ use virtio_queue::{Queue, QueueT};
 use vm_memory::{Address, GuestAddress};
 
 use super::Fault;
-use super::chain::{Chain, Spares, Table};
+use super::chain::{Chain, Table};
 use super::memory::{Memory, WatchedField};
 use super::outstanding::{HOLD_TAG, NO_KICK, Outstanding, Rings};
 
@@ -118,12 +118,8 @@ impl Ring {
         memory.watch(self.rings.available.unchecked_add(2))
     }
 
-    /// The next request, if there is one.
-    pub fn take(
-        &mut self,
-        memory: &Memory,
-        spares: &mut Spares,
-    ) -> Result<Option<(u16, Chain)>, Fault> {
+    /// The head of the next request, if there is one. Its buffers go into `chain`.
+    pub fn take(&mut self, memory: &Memory, chain: &mut Chain) -> Result<Option<u16>, Fault> {
         let offered = match self.rings.available_index(memory)?.wrapping_sub(self.next_available) {
             0 => return Ok(None),
             offered if offered > self.rings.size => return Err(Fault::RingOverrun),
@@ -143,7 +139,7 @@ impl Ring {
         if std::mem::take(&mut self.armed) && !self.has_event_index {
             memory.store_bits(self.rings.used, NO_KICK, NO_KICK)?;
         }
-        Ok(Some((head, Chain::walk(memory, self.table, head, spares)?)))
+        chain.walk(memory, self.table, head).map(|()| Some(head))
     }
 
     /// Leaves the last unfinished entry of the available ring to be taken again.
@@ -218,7 +214,7 @@ mod tests {
     /// Completes `count` requests, and returns whether that interrupts the guest.
     fn complete(ring: &mut Ring, memory: &Memory, count: u16) -> bool {
         for _ in 0..count {
-            let (head, _) = ring.take(memory, &mut Spares::default()).unwrap().unwrap();
+            let head = ring.take(memory, &mut Chain::default()).unwrap().unwrap();
             ring.give_back(memory, head, 1).unwrap();
         }
         ring.wants_interrupt(memory).unwrap()
@@ -261,6 +257,6 @@ mod tests {
     fn an_available_index_that_runs_ahead_of_the_ring_is_a_fault() {
         let (mut ring, memory) = ring(true, 0);
         memory.store(RINGS.available.unchecked_add(2), 7).unwrap();
-        assert!(matches!(ring.take(&memory, &mut Spares::default()), Err(Fault::RingOverrun)));
+        assert!(matches!(ring.take(&memory, &mut Chain::default()), Err(Fault::RingOverrun)));
     }
 }
