@@ -4,6 +4,7 @@
 //! takes several times as long, and is left those that cross regions or fail.
 #![allow(unsafe_code)]
 
+use std::cell::OnceCell;
 use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU16, Ordering};
@@ -45,6 +46,8 @@ pub struct Memory {
     pub guest: GuestMemoryMmap,
     pub fuse: Fuse,
     pub logging: bool,
+    /// The present layout, once a large request has needed it. It is dropped before the regions.
+    shared: OnceCell<Arc<SharedMemory>>,
     regions: Vec<Region>,
     log: Option<(Mapping, Option<Reaped>)>,
     /// Without one, a region is unmapped by whichever thread lets go of it last.
@@ -52,6 +55,7 @@ pub struct Memory {
 }
 
 /// The guest's memory as it was laid out at one moment, for any thread. It keeps that mapped.
+#[derive(Debug)]
 pub struct SharedMemory {
     guest: GuestMemoryMmap,
     /// Each region, and its address for the guest.
@@ -121,12 +125,15 @@ impl Memory {
         Ok((mapping, reaped))
     }
 
-    pub fn share(&self) -> SharedMemory {
-        let regions = self.regions.iter().map(|it| (it.guest_address, it.mapping.clone()));
-        SharedMemory { guest: self.guest.clone(), regions: regions.collect() }
+    pub fn share(&self) -> Arc<SharedMemory> {
+        Arc::clone(self.shared.get_or_init(|| {
+            let regions = self.regions.iter().map(|it| (it.guest_address, it.mapping.clone()));
+            Arc::new(SharedMemory { guest: self.guest.clone(), regions: regions.collect() })
+        }))
     }
 
     pub fn clear(&mut self) {
+        self.shared.take();
         self.guest = GuestMemoryMmap::default();
         self.regions.clear();
     }
@@ -149,6 +156,7 @@ impl Memory {
             GuestRegionMmap::with_arc(Arc::clone(mapping.region()), GuestAddress(guest_address))
                 .ok_or_else(|| io::Error::other("a region runs past the last address"))?;
         self.guest = self.guest.insert_region(Arc::new(placed)).map_err(io::Error::other)?;
+        self.shared.take();
         let (vmm_address, start) = (region.user_addr, mapping.region().as_ptr());
         self.regions.push(Region { guest_address, vmm_address, len, start, mapping, _reaped });
         Ok(())
@@ -158,6 +166,7 @@ impl Memory {
         let (address, len) = (region.guest_phys_addr, region.memory_size);
         (self.guest, _) =
             self.guest.remove_region(GuestAddress(address), len).map_err(io::Error::other)?;
+        self.shared.take();
         self.regions.retain(|region| region.guest_address != address);
         Ok(())
     }
@@ -321,6 +330,24 @@ impl Memory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn other_threads_are_given_the_layout_as_it_is_after_each_change() {
+        let mut memory = Memory::blank(4096);
+        let reach = |memory: &Memory| {
+            [0, 4096].map(|it| memory.share().on_this_thread().contains(GuestAddress(it), 1))
+        };
+        assert_eq!(reach(&memory), [true, false]);
+        let (file, region) =
+            (tempfile::tempfile().unwrap(), VhostUserMemoryRegion::new(4096, 4096, 1 << 20, 0));
+        file.set_len(4096).unwrap();
+        memory.add(&region, file).unwrap();
+        assert_eq!(reach(&memory), [true, true]);
+        memory.remove(&region).unwrap();
+        assert_eq!(reach(&memory), [true, false]);
+        memory.clear();
+        assert_eq!(reach(&memory), [false, false]);
+    }
 
     #[test]
     fn an_access_may_cross_into_the_next_region_and_not_into_a_hole() {

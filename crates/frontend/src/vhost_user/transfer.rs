@@ -130,7 +130,7 @@ impl Transfers {
     }
 
     fn begin(&mut self, request: Request, permit: Permit, data: Data, memory: &Memory) -> usize {
-        let (memory, rest) = (memory.share().into(), request.data.clone());
+        let (memory, rest) = (memory.share(), request.data.clone());
         self.all.insert(Transfer { request, permit, memory, rest, data, jobs: 0, fault: None })
     }
 
