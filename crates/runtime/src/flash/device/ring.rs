@@ -315,7 +315,7 @@ impl Device for Ring {
         let (fd, len) = (Fd(self.file.as_raw_fd()), ticket.len as u32);
         let (entry, kind, memory) = match request {
             FlashOp::Read { offset, .. } => {
-                let mut buffer = Buffer::new(len as usize, DIRECT_ALIGN);
+                let mut buffer = Buffer::new(len as usize, self.sector_bytes);
                 let target = buffer.unfilled(len as usize).as_mut_ptr().cast();
                 let read = opcode::Read::new(fd, target, len).offset(offset);
                 (read.build(), Kind::Read, Memory::Own(buffer))
