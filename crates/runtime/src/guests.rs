@@ -151,6 +151,6 @@ impl Guests {
     }
 
     pub fn latencies(&self) -> Latencies {
-        self.stopwatch.latencies.clone()
+        self.stopwatch.latencies()
     }
 }

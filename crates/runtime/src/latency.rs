@@ -10,6 +10,8 @@ use crate::trace::Unanswered;
 
 /// Longer waits are recorded as this, an hour.
 const LONGEST_NANOS: u64 = 3_600_000_000_000;
+/// Requests are counted this many at a time, so that their histograms' cache misses overlap.
+const BATCH: usize = 32;
 const HOST_DIGITS: u8 = 2;
 const DISK_DIGITS: u8 = 1;
 
@@ -61,6 +63,7 @@ fn histogram(digits: u8) -> Histogram<u64> {
 }
 
 /// With the bytes of data.
+#[derive(Clone, Copy)]
 enum Kind {
     Read(u64),
     Write(u64),
@@ -71,12 +74,24 @@ enum Kind {
 pub(crate) struct Stopwatch {
     /// By id. The front ends reuse ids, so they stay small.
     running: Vec<Option<(DiskId, Kind, Time)>>,
-    pub latencies: Latencies,
+    /// Answered, and not yet in `latencies`. Each has its nanoseconds.
+    stopped: Vec<(DiskId, Kind, u64)>,
+    latencies: Latencies,
 }
 
 impl Stopwatch {
     pub fn new() -> Self {
-        Self { running: Vec::new(), latencies: Latencies::default() }
+        Self { running: Vec::new(), stopped: Vec::new(), latencies: Latencies::default() }
+    }
+
+    pub fn latencies(&self) -> Latencies {
+        let mut latencies = self.latencies.clone();
+        self.stopped.iter().for_each(|it| latencies.count(*it));
+        latencies
+    }
+
+    fn count_stopped(&mut self) {
+        self.stopped.drain(..).for_each(|it| self.latencies.count(it));
     }
 
     pub fn unanswered_writes(&self, now: Time) -> BTreeMap<DiskId, Unanswered> {
@@ -92,6 +107,7 @@ impl Stopwatch {
     }
 
     pub fn add_disk(&mut self, disk: DiskId) {
+        self.count_stopped();
         self.latencies.disks.entry(disk).or_insert_with(|| {
             let [read, write] = [DISK_DIGITS; 2].map(histogram);
             DiskTraffic { read, write, flushes: 0, read_bytes: 0, written_bytes: 0 }
@@ -125,8 +141,16 @@ impl Stopwatch {
         else {
             return;
         };
-        let nanos = (now - started).as_nanos() as u64;
-        let Latencies { read, write, flush, disks } = &mut self.latencies;
+        self.stopped.push((disk, kind, (now - started).as_nanos() as u64));
+        if self.stopped.len() == BATCH {
+            self.count_stopped();
+        }
+    }
+}
+
+impl Latencies {
+    fn count(&mut self, (disk, kind, nanos): (DiskId, Kind, u64)) {
+        let Self { read, write, flush, disks } = self;
         let traffic = disks.get_mut(&disk);
         let (of_host, of_disk) = match kind {
             Kind::Read(len) => (read, traffic.map(|it| (&mut it.read, &mut it.read_bytes, len))),
@@ -168,10 +192,28 @@ mod tests {
         }
         stopwatch.stop(GuestId(2), Time(130));
         stopwatch.stop(GuestId(1), Time(120));
-        let Latencies { read, write, flush, disks } = stopwatch.latencies;
+        let Latencies { read, write, flush, disks } = stopwatch.latencies();
         assert_eq!((read.max(), write.max(), flush.len()), (30, 20, 0));
         let DiskTraffic { read, write, read_bytes, written_bytes, .. } = &disks[&disk];
         assert_eq!((write.len(), write.max(), read.len()), (1, 20, 1));
         assert_eq!((*read_bytes, *written_bytes), (512, 0));
+    }
+
+    #[test]
+    fn each_request_counts_once_and_at_once_and_not_for_a_later_export_of_its_disk() {
+        let (mut stopwatch, disk, id) = (Stopwatch::new(), DiskId(4), GuestId(0));
+        stopwatch.add_disk(disk);
+        let (generation, seen) = (Generation(1), Time(0));
+        let requests = 2 * BATCH as u64 + 1;
+        for count in 1..=requests {
+            stopwatch.start(&GuestRequest { id, disk, generation, seen, op: GuestOp::Flush }, seen);
+            stopwatch.stop(id, Time(1));
+            let Latencies { flush, disks, .. } = stopwatch.latencies();
+            assert_eq!((flush.len(), disks[&disk].flushes), (count, count));
+        }
+        stopwatch.remove_disk(disk);
+        stopwatch.add_disk(disk);
+        let Latencies { flush, disks, .. } = stopwatch.latencies();
+        assert_eq!((flush.len(), disks[&disk].flushes), (requests, 0));
     }
 }
