@@ -413,7 +413,7 @@ def flash_full(r, disk):
 
 @episode("D2 F28")
 def tides(r, disk):
-    """Guests go from all that they can send to nothing, so that shards change threads. No request may be left behind when the load ends."""
+    """Guests go from all that they can send to nothing, so that link threads take turns, sleep and wake. No request may be left behind when the load ends."""
     for _ in range(5):
         for each in r.disks:
             each.vary()

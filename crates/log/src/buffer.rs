@@ -9,8 +9,6 @@
 //! A buffer is handed out empty, so safe code cannot read what its last user left in it. Whoever
 //! calls `set_len` must have written every byte, padding included.
 
-#![allow(clippy::disallowed_methods, reason = "the pool keeps only buffers, which are `Send`")]
-
 use std::cell::RefCell;
 use std::collections::VecDeque;
 

@@ -13,6 +13,7 @@ pub mod index;
 pub mod outline;
 pub mod record;
 pub mod segment;
+pub mod transit;
 mod write_data;
 
 pub use ids::{

@@ -375,6 +375,13 @@ impl Record {
         Ok(Self { header: verified.header, front: bytes.slice(..len), apart: Bytes::new() })
     }
 
+    /// The record at the start of `bytes`, which [`Self::parse`] has accepted.
+    pub(crate) fn parse_again(mut bytes: Bytes) -> Self {
+        let header = Header::peek(&bytes).expect("it has been verified");
+        bytes.truncate(header.meta.seqs.bytes() as usize);
+        Self { header, front: bytes, apart: Bytes::new() }
+    }
+
     /// Whether all of its data is of the write that made its header. Checksums cannot show that where
     /// a write may have been torn, since a guest can have left old data that has them too.
     pub fn is_untorn(&self) -> bool {

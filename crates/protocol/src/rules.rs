@@ -4,8 +4,6 @@
 //! daemon the answer is the constant `true`. The simulator's tests take one rule away at a time,
 //! to show that it is needed and that the checkers would notice.
 
-#![allow(clippy::disallowed_methods, reason = "only the simulator waives rules, on its one thread")]
-
 /// A rule of the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {

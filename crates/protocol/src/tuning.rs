@@ -64,8 +64,8 @@ pub struct Tuning {
     /// Whether a read that misses also caches what follows it, up to a multiple of 64 KiB. Turn it off if
     /// the array is short of bandwidth rather than of operations.
     pub fetch_ahead: bool,
-    /// How many shards a host has. With 0, it has one for each of its `cores` but the first or, if it
-    /// has been given none, up to three.
+    /// How many shards a host has. With 0, it has one for every three of its `cores` but the first, and
+    /// at least one.
     pub shards: usize,
     /// How long an array command may take before its connection is replaced. The deadline doubles
     /// each time that it is missed, so an array that is slower than this still makes progress.

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 
 use tandem_array::ArrayClient;
 use tandem_protocol::{
-    ArrayOp, CommandId, DiskOnVolume, DriveIndex, Event, Message, OpId, Outcome, Refusal, Roster,
+    ArrayOp, CommandId, DiskOnVolume, DriveIndex, Event, OpId, Outcome, Refusal, Roster,
     SessionsOf, Token, Volume,
 };
 
@@ -13,7 +13,6 @@ use crate::FlashKeeper;
 use crate::flash::Drives;
 use crate::guests::Guests;
 use crate::handle::{ControlMessage, Handle, RegistryCall, Reply};
-use crate::relief::Records;
 
 /// An action that another thread carries out.
 #[allow(clippy::large_enum_variant, reason = "a box would only add an allocation to each reply")]
@@ -67,19 +66,6 @@ impl ControlChannel {
 
     pub fn shards(&self) -> Arc<Handle> {
         self.services.shards.clone()
-    }
-
-    pub fn is_for_this_shard(&self, message: &Message) -> bool {
-        message.shard(self.services.shards.count()).is_none_or(|shard| shard == self.shard)
-    }
-
-    /// Passes an event on to the shard that it is for.
-    pub fn forward(&self, event: Event) {
-        self.services.shards.deliver(event);
-    }
-
-    pub fn ask_to_send(&self, sibling: usize, records: Records) {
-        self.services.shards.ask_to_send(sibling, records);
     }
 
     pub fn defer(&mut self, call: impl Into<DeferredCall>) {
@@ -188,7 +174,6 @@ impl ControlChannel {
                 self.services.array.share_thread(async move { reply.send(()).unwrap_or_default() });
                 None
             }
-            ControlMessage::Send(_) => unreachable!("the loop gives these to its links"),
             ControlMessage::Stop => {
                 self.stopped = true;
                 None

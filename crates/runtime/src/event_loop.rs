@@ -1,37 +1,37 @@
-//! One shard: its host, and all that the host is connected to. A small request goes from the guest's
-//! ring to the socket and the flash, and back, without leaving it, unless the shard is behind: see
-//! [`crate::relief`].
+//! One shard: its host, and all that the host is connected to. It makes every decision about its disks,
+//! and leaves the bytes that cross the network to [other threads](crate::links).
 //!
-//! Nothing here waits. [`crate::data_thread`] decides which step comes next, and on which thread.
+//! Nothing here waits but [`EventLoop::sleep`]. [`crate::data_thread`] decides which step comes next.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use mio::{Events, Poll, Token};
-use tandem_protocol::{
-    Action, Event, GuestOp, GuestRequest, Host, Lane, Message, SMALL_REQUEST_BYTES, Time, Urgency,
-};
+use tandem_protocol::{Action, Event, Host, Lane, Time, Urgency};
 
-use crate::bulk::{BulkQueue, Job};
-use crate::bulk_share::{BulkShare, SHORT_JOB_BYTES};
+use crate::bulk::{self, BulkQueue, Job};
 use crate::clock::{self, Alarm};
 use crate::control_channel::{ControlChannel, DeferredCall};
-use crate::data_thread::ShardSet;
 use crate::doorbell::Doorbell;
 use crate::flash::Drives;
 use crate::guests::Guests;
-use crate::handle::{ControlMessage, RegistryCall};
+use crate::handle::RegistryCall;
+use crate::links::Links;
 use crate::pacing::Activity;
-use crate::peers::{PeerEvent, Peers};
-use crate::relief::Relief;
+use crate::peers::PeerEvent;
 use crate::trace::Work;
 
 /// For whatever only has to end a sleep.
 pub const WAKE: Token = Token(0);
 pub const FIRST_GUEST: Token = Token(1);
-pub const FIRST_PEER: Token = Token(1 << 30);
 
+/// A vhost-user guest's requests need no system call, so quiet sockets are looked at only this often.
+const QUIET_SOCKETS_EVERY: Duration = Duration::from_micros(100);
+/// Sockets count as quiet once none has stirred for this long.
+const SOCKETS_QUIET_AFTER: Duration = Duration::from_millis(200);
+/// Waking another thread takes a shard longer than copying or verifying this much does.
+const SHORT_JOB_BYTES: u64 = 64 << 10;
 /// Setting a timer, sleeping and waking use more of the core than spinning for this long does.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
 /// Large requests take steps for this long in a turn. Many steps cost less than the turn around them.
@@ -46,17 +46,11 @@ const EVENTS_PER_TURN: usize = 256;
 type Step = fn(&mut EventLoop) -> bool;
 
 /// The stages of large requests, which take it in turns.
-const LARGE: [Step; 6] = [
+const LARGE: [Step; 4] = [
     |this| this.control.make_deferred_calls(),
     |this| this.work_left && this.host.work_for_large_requests(clock::now()),
     |this| this.flash.start_large_reads(),
-    |this| {
-        let received = this.peers.receive_once(Lane::Bulk);
-        this.guests.tracer.tried(Work::PeersBulk, received);
-        received
-    },
-    |this| this.bulk.run_kept(),
-    EventLoop::help_with_bulk,
+    |this| this.kept.take().map(|work| work()).is_some(),
 ];
 
 /// The kinds of background work, which take it in turns.
@@ -67,14 +61,13 @@ const BACKGROUND: [Step; 2] = [|this| this.work_left && this.work(), |this| this
 /// A backlog, such as the answer to a large read, is flushed once a turn. If it were flushed at
 /// every step of background work, turns would be several times as long.
 struct Outlets {
-    peers: bool,
     guests: bool,
     flash: bool,
 }
 
 impl Outlets {
-    const ALL: Self = Self { peers: true, guests: true, flash: true };
-    const NONE: Self = Self { peers: false, guests: false, flash: false };
+    const ALL: Self = Self { guests: true, flash: true };
+    const NONE: Self = Self { guests: false, flash: false };
 }
 
 /// What a step found of its kind of work.
@@ -91,9 +84,8 @@ pub struct Wiring {
     pub alarm: Alarm,
     pub bell: Arc<Doorbell>,
     pub flash: Drives,
-    pub peers: Peers<Message>,
+    pub links: Links,
     pub bulk: Arc<BulkQueue>,
-    pub relief: Relief,
     pub guests: Guests,
     pub control: ControlChannel,
 }
@@ -105,22 +97,26 @@ pub struct EventLoop {
     alarm: Alarm,
     bell: Arc<Doorbell>,
     flash: Drives,
-    peers: Peers<Message>,
-    bulk: BulkShare,
-    relief: Relief,
+    links: Links,
+    bulk: Arc<BulkQueue>,
+    /// A short job that it has not woken another thread for.
+    kept: Option<bulk::Work>,
     guests: Guests,
     control: ControlChannel,
     /// What has happened since the thread last asked.
     activity: Option<Activity>,
     /// The host has had an event since it last worked, or said then that it had more to do.
     work_left: bool,
+    /// When its sockets were last looked at, and when one last had something.
+    sockets_polled: Time,
+    sockets_stirred: Time,
     next_background: usize,
     next_large: usize,
 }
 
 impl EventLoop {
     pub fn new(host: Host, wiring: Wiring) -> Self {
-        let Wiring { poll, alarm, bell, flash, peers, bulk, relief, guests, control } = wiring;
+        let Wiring { poll, alarm, bell, flash, links, bulk, guests, control } = wiring;
         Self {
             host,
             poll,
@@ -128,21 +124,18 @@ impl EventLoop {
             alarm,
             bell,
             flash,
-            peers,
-            bulk: BulkShare::new(bulk, control.shard()),
-            relief,
+            links,
+            bulk,
+            kept: None,
             guests,
             control,
             activity: None,
             work_left: true,
+            sockets_polled: Time(0),
+            sockets_stirred: Time(0),
             next_background: 0,
             next_large: 0,
         }
-    }
-
-    /// A data thread is about to take a step here. It has spent the time since the last on `meanwhile`.
-    pub fn resume(&mut self, thread: usize, meanwhile: Work) {
-        self.guests.tracer.resume(thread, meanwhile);
     }
 
     pub fn take_activity(&mut self) -> Option<Activity> {
@@ -153,80 +146,86 @@ impl EventLoop {
         self.control.is_stopped()
     }
 
-    /// Serves small requests, and whatever else cannot wait. Other threads have the shards `elsewhere`.
-    pub fn serve_urgent(&mut self, elsewhere: ShardSet) -> io::Result<Served> {
-        self.collect_events()?;
-        self.peers.take_reports();
-        self.peers.receive_fast();
+    /// Serves small requests, and whatever else cannot wait. The last step ended at about `before`.
+    pub fn serve_urgent(&mut self, before: Time) -> io::Result<Served> {
+        self.guests.tracer.did(Work::Polling);
+        if before < self.sockets_stirred + SOCKETS_QUIET_AFTER
+            || before >= self.sockets_polled + QUIET_SOCKETS_EVERY
+        {
+            self.collect_events(before, Some(Duration::ZERO))?;
+        }
+        self.links.count_arrivals();
         let now = clock::now();
-        let mut served = self.serve_small_requests(elsewhere, now);
+        let mut served = self.serve_small_requests(now);
         served.has_more |= self.clear_the_way();
         // Timers do not wait for a turn: one of them sends a late record to a standby.
         if self.host.deadline().is_some_and(|deadline| deadline <= now) {
             self.work();
             self.guests.tracer.did(Work::Background);
         }
+        served.has_more |= self.links.flush();
         Ok(served)
     }
 
-    fn collect_events(&mut self) -> io::Result<()> {
-        match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
+    fn collect_events(&mut self, now: Time, timeout: Option<Duration>) -> io::Result<()> {
+        match self.poll.poll(&mut self.events, timeout) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
-            _ => self.bell.reset(),
+            _ => self.sockets_polled = now,
         }
-        for event in &self.events {
-            match event.token() {
-                WAKE => {}
-                token if token >= FIRST_PEER => self.peers.ready(event),
-                _ => self.guests.frontends.ready(event),
-            }
+        for event in self.events.iter().filter(|it| it.token() != WAKE) {
+            self.guests.frontends.ready(event);
+            self.sockets_stirred = now;
         }
         Ok(())
     }
 
-    /// Arranges to be woken by anything that matters. Returns false if something already does.
-    pub fn prepare_to_sleep(&mut self, now: Time) -> io::Result<bool> {
-        let deadlines = [self.host.deadline(), self.flash.deadline(), self.guests.deadline()];
-        match deadlines.into_iter().flatten().chain(self.bulk.deadline()).min() {
+    /// Sleeps until something matters. Returns false if something already does.
+    pub fn sleep(&mut self, now: Time) -> io::Result<bool> {
+        let Self { host, flash, guests, links, .. } = self;
+        let deadlines = [host.deadline(), flash.deadline(), guests.deadline(), links.deadline()];
+        match deadlines.into_iter().flatten().min() {
             Some(deadline) if deadline <= now + SHORTEST_SLEEP => return Ok(false),
             Some(deadline) => self.alarm.ring_by(deadline)?,
             None => {}
         }
-        Ok(self.flash.prepare_to_sleep()
-            && self.guests.frontends.prepare_to_sleep()
-            && self.bell.prepare_to_sleep())
+        let may_sleep = !self.control.is_stopped()
+            && self.kept.is_none()
+            && !links.flush()
+            && flash.prepare_to_sleep()
+            && guests.frontends.prepare_to_sleep()
+            && self.bell.prepare_to_sleep();
+        if may_sleep {
+            self.collect_events(now, None)?;
+            self.bell.reset();
+            // The socket that has ended the sleep may be the start of a flow.
+            self.sockets_stirred = clock::now();
+            self.guests.tracer.did(Work::Asleep);
+        }
+        Ok(may_sleep)
     }
 
     /// Does all that small requests may be waiting for.
-    fn serve_small_requests(&mut self, elsewhere: ShardSet, now: Time) -> Served {
+    fn serve_small_requests(&mut self, now: Time) -> Served {
         let any = self.take_completions(now);
         let has_more = (0..MESSAGES_PER_TURN).all(|_| self.take_control_message());
-        // What a sibling passes on for a guest has precedence too.
-        let any = any || matches!(self.activity, Some(Activity::Guest));
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.serve_reads();
-        self.send_local_output();
+        self.send_output(Outlets::NONE);
         self.guests.tracer.tried(Work::SmallRequests, any);
-        let mut arrived = None;
+        let mut arrived = false;
         let looked = if any { clock::now() } else { now };
         let busy = self.guests.poll(looked, |now, event| {
             self.activity = Some(Activity::Guest);
-            if let Event::Guest(GuestRequest { op: GuestOp::Write { data, .. }, .. }) = &event
-                && data.len() as u64 <= SMALL_REQUEST_BYTES
-            {
-                self.bulk.note_small_write(now);
-            }
             self.host.handle(now, event);
             self.work_left = true;
-            arrived.get_or_insert((0, now)).0 += 1;
+            arrived = true;
         });
-        if let Some((requests, now)) = arrived {
-            self.relief.found(requests, elsewhere, now);
+        if arrived {
             self.serve_reads();
         }
         self.send_output(Outlets::ALL);
         self.guests.tracer.tried(Work::SmallRequests, busy);
-        Served { any: any || arrived.is_some(), has_more: busy || has_more }
+        Served { any: any || arrived, has_more: busy || has_more }
     }
 
     fn serve_reads(&mut self) {
@@ -237,28 +236,30 @@ impl EventLoop {
         }
     }
 
-    /// Takes a step of the bulk that small requests are queued behind, and hands out what other
+    /// Takes a step of a large answer over NBD, which small ones wait behind, and hands out what other
     /// threads can do. Returns whether there was a step.
     fn clear_the_way(&mut self) -> bool {
-        // Over NBD, small answers wait in the stream behind a large one.
-        let answered = self.guests.frontends.step();
-        for copy in self.guests.frontends.take_jobs() {
-            match copy.is_short {
-                true => self.bulk.keep_or_hand_out(Box::new(|| copy.run()), clock::now()),
-                false => self.bulk.hand_out(Job::Run(Box::new(|| copy.run())), clock::now()),
-            }
+        let stepped = self.guests.frontends.step();
+        for copy in Vec::from_iter(self.guests.frontends.take_jobs()) {
+            self.hand_out(copy.is_short, Box::new(|| copy.run()), clock::now());
         }
-        // A disk's small writes commit behind its large records.
-        let stepped = self.peers.send_once(Lane::Fast) || answered;
         self.guests.tracer.tried(Work::LargeRequests, stepped);
         stepped
     }
 
-    /// Gives large requests a slice that began at `began`.
-    pub fn serve_large(&mut self, began: Time) -> Served {
+    fn hand_out(&mut self, is_short: bool, work: bulk::Work, now: Time) {
+        if is_short && self.kept.is_none() && self.bulk.is_asleep() {
+            self.kept = Some(work);
+        } else {
+            self.bulk.push(Job::Run(work), self.control.shard(), now);
+        }
+    }
+
+    /// Gives large requests a slice that began at `began`. Returns whether there were any.
+    pub fn serve_large(&mut self, began: Time) -> bool {
         let any = self.step_large_request();
         while any && clock::now() < began + LARGE_SLICE && self.step_large_request() {}
-        Served { any, has_more: any || !self.peers.is_idle() }
+        any
     }
 
     fn step_large_request(&mut self) -> bool {
@@ -271,17 +272,8 @@ impl EventLoop {
         stepped
     }
 
-    fn help_with_bulk(&mut self) -> bool {
-        let helped = self.bulk.help(&mut self.peers);
-        self.guests.tracer.tried(Work::PeersBulk, helped);
-        if helped {
-            self.activity = Some(Activity::Guest);
-        }
-        helped
-    }
-
     /// Tells the host what flash and peers have finished. Returns whether there was anything.
-    /// `now` must have been read since the last message was received.
+    /// `now` must have been read since the links' arrivals were counted.
     fn take_completions(&mut self, now: Time) -> bool {
         let mut any = false;
         self.flash.take_started().for_each(|op| self.host.flash_started(op));
@@ -289,21 +281,14 @@ impl EventLoop {
             self.tell(now, Event::FlashDone { op, result });
             any = true;
         }
-        while let Some(event) = self.peers.next_event() {
+        while let Some(event) = self.links.next_event(now) {
             match event {
                 PeerEvent::Message { from, lane, message } => {
                     self.guests.tracer.received(&message);
-                    message.precompute();
-                    if message.has_whole_record() {
-                        self.bulk.note_small_write(now);
-                    }
                     if message.is_for_a_guest(lane) {
                         self.activity = Some(Activity::Guest);
                     }
-                    // A peer with another number of shards cannot know which of ours has a disk.
-                    let is_ours = self.control.is_for_this_shard(&message);
-                    let event = Event::Message { from, message };
-                    if is_ours { self.tell(now, event) } else { self.control.forward(event) }
+                    self.tell(now, Event::Message { from, message });
                 }
                 PeerEvent::Unreachable(host) => self.tell(now, Event::Unreachable(host)),
             }
@@ -324,40 +309,18 @@ impl EventLoop {
     /// Carries out the host's urgent actions, and queues the others.
     ///
     /// Each outlet in `outlets`, or that the host has just used, moves a bounded amount.
-    fn send_output(&mut self, outlets: Outlets) {
-        let outlets = self.route_actions(outlets);
-        self.flush(outlets);
-    }
-
-    /// The same for answers and flash alone. A send takes as long as ten of those, and the turn's
-    /// acknowledgements can share it with its new records.
-    fn send_local_output(&mut self) {
-        let outlets = self.route_actions(Outlets::NONE);
-        self.flush(Outlets { peers: false, ..outlets });
-    }
-
-    /// Queues the host's actions, and adds the outlets that have been given urgent ones to `outlets`.
-    fn route_actions(&mut self, mut outlets: Outlets) -> Outlets {
+    fn send_output(&mut self, mut outlets: Outlets) {
         let mut now = None;
         while let Some(action) = self.host.next_action() {
-            outlets.peers |= matches!(action, Action::Send { lane: Lane::Fast, .. });
             outlets.guests |= matches!(action, Action::Answer { .. });
             outlets.flash |= matches!(action, Action::Flash { urgency: Urgency::Guest, .. });
             self.route(*now.get_or_insert_with(clock::now), action);
         }
-        if let Some((sibling, records)) = self.relief.take() {
-            self.control.ask_to_send(sibling, records);
-        }
-        outlets
-    }
-
-    fn flush(&mut self, outlets: Outlets) {
-        // An answer costs next to nothing. The mirror's copy has further to go than our own.
         if outlets.guests {
             self.guests.flush();
         }
-        if outlets.peers {
-            self.peers.send_small();
+        if now.is_some() {
+            self.links.flush();
         }
         if outlets.flash {
             self.flash.start_urgent();
@@ -368,12 +331,9 @@ impl EventLoop {
         match action {
             Action::Answer { id, result } => self.guests.answer(now, id, result),
             Action::Send { to, lane: Lane::Bulk, message } => {
-                self.bulk.hand_out(Job::Send { to, message }, now);
+                self.bulk.push(Job::Send { to, message }, self.control.shard(), now);
             }
-            Action::Send { to, message, .. } if self.relief.is_for_sibling(&message, now) => {
-                self.relief.hold(to, message);
-            }
-            Action::Send { to, lane, message } => self.peers.enqueue(to, lane, message),
+            Action::Send { to, lane: Lane::Fast, message } => self.links.send(to, message, now),
             Action::Flash { op, drive, urgency, request } => {
                 if urgency != Urgency::Background {
                     self.activity.get_or_insert(Activity::Flash);
@@ -386,10 +346,7 @@ impl EventLoop {
                     work.run();
                     shards.deliver(Event::Computed { op });
                 });
-                match is_short {
-                    true => self.bulk.keep_or_hand_out(work, now),
-                    false => self.bulk.hand_out(Job::Run(work), now),
-                }
+                self.hand_out(is_short, work, now);
             }
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),
@@ -444,6 +401,7 @@ impl EventLoop {
             }
             self.guests.tracer.did(Work::Background);
             (any, idle_kinds) = (true, 0);
+            self.links.count_arrivals();
             if self.take_completions(clock::now()) {
                 self.send_output(Outlets::NONE);
                 self.guests.tracer.did(Work::SmallRequests);
@@ -463,14 +421,7 @@ impl EventLoop {
 
     fn take_control_message(&mut self) -> bool {
         let Some(message) = self.control.next_message() else { return false };
-        if let ControlMessage::Send(records) = message {
-            self.activity = Some(Activity::Guest);
-            records.into_iter().for_each(|(to, record)| self.peers.enqueue(to, Lane::Fast, record));
-        } else if let Some(event) = self.control.open(message, &mut self.guests, &mut self.flash) {
-            if matches!(&event, Event::Message { message, .. } if message.is_for_a_guest(Lane::Bulk))
-            {
-                self.activity = Some(Activity::Guest);
-            }
+        if let Some(event) = self.control.open(message, &mut self.guests, &mut self.flash) {
             self.tell(clock::now(), event);
         }
         self.host.set_probing(self.guests.tracer.is_on());

@@ -1,7 +1,8 @@
 //! How other threads reach the shards.
 
-use std::sync::Arc;
+use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
 
 use futures_util::future::{join_all, try_join_all};
 use tandem_frontend::{NotAdmitted, Qemu};
@@ -12,9 +13,10 @@ use tandem_protocol::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
+use crate::doorbell::Doorbell;
+use crate::event_loop::WAKE;
 use crate::flash::device::Drive;
 use crate::peers::Addresses;
-use crate::relief::Records;
 use crate::trace::{Summary, TraceId};
 use crate::{Latencies, doorbell};
 
@@ -45,13 +47,7 @@ pub(crate) type Reply = oneshot::Sender<Result<Outcome, Refusal>>;
 #[allow(clippy::large_enum_variant, reason = "nearly all of them are events")]
 pub(crate) enum ControlMessage {
     Event(Event),
-    /// From a sibling that is behind. Its disks' send windows bound these.
-    Send(Records),
-    Command {
-        id: CommandId,
-        command: Command,
-        reply: Reply,
-    },
+    Command { id: CommandId, command: Command, reply: Reply },
     OpenDrive(DriveIndex, DriveConfig, Arc<Drive>),
     CloseDrive(DriveIndex),
     Abandon(CommandId),
@@ -68,11 +64,27 @@ pub(crate) enum ControlMessage {
     Stop,
 }
 
+/// How other threads reach a shard or a carrier, and what that sleeps on.
+pub(crate) struct Inbox {
+    pub poll: mio::Poll,
+    pub bell: Arc<Doorbell>,
+    pub messages: mpsc::Receiver<ControlMessage>,
+}
+
+impl Inbox {
+    pub fn new() -> io::Result<(doorbell::Sender<ControlMessage>, Self)> {
+        let poll = mio::Poll::new()?;
+        let bell = Doorbell::new(poll.registry(), WAKE)?;
+        let (sender, messages) = bell.channel();
+        Ok((sender, Self { poll, bell, messages }))
+    }
+}
+
 /// The way into a [`Runtime`](crate::Runtime) from any thread. Nothing here blocks.
 #[derive(Clone)]
 pub struct Handle {
     shards: Arc<[doorbell::Sender<ControlMessage>]>,
-    bulk_thread: Option<doorbell::Sender<ControlMessage>>,
+    carriers: Arc<[doorbell::Sender<ControlMessage>]>,
     addresses: watch::Sender<Addresses>,
     commands: Arc<AtomicU64>,
     traces: Arc<Semaphore>,
@@ -81,23 +93,20 @@ pub struct Handle {
 impl Handle {
     pub(crate) fn new(
         shards: Vec<doorbell::Sender<ControlMessage>>,
-        bulk_thread: Option<doorbell::Sender<ControlMessage>>,
+        carriers: Vec<doorbell::Sender<ControlMessage>>,
         addresses: watch::Sender<Addresses>,
     ) -> Self {
         let traces = Arc::new(Semaphore::new(MOST_TRACES));
-        Self { shards: shards.into(), bulk_thread, addresses, commands: Arc::default(), traces }
+        let (shards, carriers) = (shards.into(), carriers.into());
+        Self { shards, carriers, addresses, commands: Arc::default(), traces }
     }
 
     fn threads(&self) -> impl Iterator<Item = &doorbell::Sender<ControlMessage>> {
-        self.shards.iter().chain(&self.bulk_thread)
+        self.shards.iter().chain(&*self.carriers)
     }
 
     pub(crate) fn count(&self) -> usize {
         self.shards.len()
-    }
-
-    pub(crate) fn ask_to_send(&self, shard: usize, records: Records) {
-        self.shards[shard].send(ControlMessage::Send(records));
     }
 
     /// Gives every shard a drive. The first shard hears of it last: it is the one that lets a drive
@@ -301,13 +310,12 @@ mod tests {
     use std::task::{Context, Waker};
 
     use super::*;
-    use crate::doorbell::Doorbell;
 
     #[test]
     fn only_a_command_that_is_dropped_unfinished_is_abandoned() {
         let poll = mio::Poll::new().unwrap();
         let (mail, inbox) = Doorbell::new(poll.registry(), mio::Token(0)).unwrap().channel();
-        let handle = Handle::new(vec![mail], None, watch::Sender::default());
+        let handle = Handle::new(vec![mail], Vec::new(), watch::Sender::default());
         let mut context = Context::from_waker(Waker::noop());
         for finish in [true, false] {
             let mut future = Box::pin(handle.command(Command::Report));

@@ -1,15 +1,14 @@
 //! The daemon's driver for [`tandem_protocol::Host`].
 //!
-//! The data path is one or more *shards*, each with its own disks, peer links and queue at
-//! the flash. A shard takes a guest's write, sends it to the mirror, writes it to flash and answers.
-//! Whatever is slow and not urgent (TLS handshakes, the array, the registry, operators) runs on
-//! other threads, and reaches a shard through a channel.
+//! A *shard* takes a guest's write, gives it a place in the log, writes it to flash and answers. *Carriers*
+//! move its bytes to and from other hosts. Whatever is slow and not urgent (TLS handshakes, the array, the
+//! registry, operators) runs on yet other threads, and reaches a shard through a channel.
 //!
-//! Start with `event_loop.rs`, which is one shard, and `data_thread/`, which runs the shards.
-//! [`Runtime`] sets them up, and a [`Handle`] talks to them.
+//! Start with `event_loop.rs`, which is one shard, and `carrier.rs`. [`Runtime`] sets them up, and a
+//! [`Handle`] talks to them.
 
 mod bulk;
-mod bulk_share;
+mod carrier;
 mod clock;
 mod control_channel;
 mod data_thread;
@@ -20,9 +19,10 @@ mod guests;
 mod handle;
 pub mod inspect;
 mod latency;
+mod links;
 mod pacing;
 mod peers;
-mod relief;
+mod pipe;
 mod runtime;
 mod settings;
 pub mod trace;

@@ -4,7 +4,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::panic::resume_unwind;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
@@ -18,19 +18,21 @@ use tandem_protocol::{
 };
 use tokio::sync::watch;
 
-use crate::bulk::{BulkQueue, BulkThread, Job};
+use crate::bulk::{BulkQueue, Job};
+use crate::carrier::{Carrier, Pipes};
 use crate::clock::{self, Alarm};
 use crate::control_channel::{ControlChannel, Services};
-use crate::data_thread::{DataThread, Role, Roster};
-use crate::doorbell::{self, Doorbell};
-use crate::event_loop::{EventLoop, FIRST_GUEST, FIRST_PEER, WAKE, Wiring};
+use crate::data_thread::DataThread;
+use crate::doorbell::Doorbell;
+use crate::event_loop::{EventLoop, FIRST_GUEST, WAKE, Wiring};
 use crate::flash::device::Drive;
 use crate::flash::{Drives, FlashError, FlashKeeper, MakeDevice, Opener};
 use crate::guests::Guests;
-use crate::handle::{ControlMessage, Handle, RegistryCall};
+use crate::handle::{Handle, Inbox, RegistryCall};
+use crate::links::Links;
 use crate::pacing::{Linger, Poller, scheduler};
-use crate::peers::{self, Addresses, Endpoint, Local, Peers};
-use crate::relief::Backlogs;
+use crate::peers::{self, Addresses, Endpoint, Local};
+use crate::pipe::pipe;
 use crate::{FlashSettings, Settings};
 
 /// The buffers that a thread's first burst of requests needs, as lengths and counts.
@@ -62,7 +64,8 @@ pub struct Runtime {
     ledger: HostLedger,
     drive_ledgers: Vec<DriveLedger>,
     inboxes: Vec<Inbox>,
-    bulk_inbox: Option<Inbox>,
+    /// The link threads', and then the bulk thread's.
+    carrier_inboxes: Vec<Inbox>,
     flash_keeper: FlashKeeper,
     /// The drives that may only be late.
     late_drives: Vec<FlashSettings>,
@@ -91,12 +94,12 @@ impl Runtime {
         let identity = Identity { host: settings.name, incarnation, flash };
 
         let address = settings.listen;
-        let channels = settings.shard_cores.iter().map(|_| Inbox::new());
-        let (senders, inboxes) = channels.collect::<io::Result<(Vec<_>, Vec<_>)>>()?;
-        let (bulk_sender, bulk_inbox) =
-            settings.has_bulk_thread.then(Inbox::new).transpose()?.unzip();
+        let open = |count| (0..count).map(|_| Inbox::new()).collect::<io::Result<(_, _)>>();
+        let (senders, inboxes) = open(settings.shard_cores.len())?;
+        let (carriers, carrier_inboxes) =
+            open(settings.link_cores.len() + usize::from(settings.has_bulk_thread))?;
         let (publish, addresses) = watch::channel(Addresses::new());
-        let handle = Handle::new(senders, bulk_sender, publish);
+        let handle = Handle::new(senders, carriers, publish);
         let flash_keeper = FlashKeeper::new(opener.clone(), found, handle.clone())?;
         Ok(Self {
             ledger: HostLedger::from_drives(identity, geometry, &drive_ledgers),
@@ -110,7 +113,7 @@ impl Runtime {
                 tuning: settings.tuning,
             },
             inboxes,
-            bulk_inbox,
+            carrier_inboxes,
             flash_keeper,
             late_drives,
             opener,
@@ -182,7 +185,7 @@ impl Runtime {
     pub fn run(self, registry: impl Fn(RegistryCall) + Send + Sync + 'static) -> Result<(), Error> {
         let flash = self.flash_keeper();
         let drives = flash.start(self.config.drives.len())?;
-        let Self { settings, config, inboxes, bulk_inbox, handle, .. } = self;
+        let Self { settings, config, inboxes, carrier_inboxes, handle, .. } = self;
         let (count, credentials) = (inboxes.len(), settings.credentials.clone());
 
         let source = Some(settings.listen.ip()).filter(|ip| !ip.is_unspecified());
@@ -214,12 +217,14 @@ impl Runtime {
 
         let sector_bytes = config.geometry.sector_bytes;
         let local = Local { identity: config.identity, source, sector_bytes, credentials };
-        let threads = peers::Threads { shards: count, has_bulk_thread: bulk_inbox.is_some() };
-        let mut endpoints = peers::listen(local, self.listener, self.addresses, threads)?;
-        let bell = |inbox: &Inbox| inbox.bell.clone();
-        let bulk =
-            BulkQueue::new(bulk_inbox.as_ref().map(bell), inboxes.iter().map(bell).collect());
-        let bulk_thread = bulk_inbox.zip(endpoints.split_off(count).pop());
+        let (links, has_bulk_thread) = (settings.link_cores.len(), settings.has_bulk_thread);
+        let threads = peers::Threads { links, has_bulk_thread };
+        let endpoints = peers::listen(local, self.listener, self.addresses, threads)?;
+        let bells = |inboxes: &[Inbox]| Vec::from_iter(inboxes.iter().map(|it| it.bell.clone()));
+        let (shard_bells, carrier_bells) = (bells(&inboxes), bells(&carrier_inboxes));
+        let (shards_ends, carriers_ends) = lay_pipes(&shard_bells, &carrier_bells, links);
+        let (link_bells, bulk_bell) = (&carrier_bells[..links], carrier_bells.get(links));
+        let bulk = BulkQueue::new(bulk_bell.cloned(), link_bells.into(), shard_bells).into();
         let path = settings.socket_dir.clone();
         let directory = SocketDirectory::open(path.clone(), self.kept_sockets, count)
             .map_err(|error| Error::SocketDir { path, error })?;
@@ -230,38 +235,26 @@ impl Runtime {
             directory.set_relay(relay);
         }
 
-        let (bulk, backlogs) = (bulk.into(), Backlogs::new(count));
-        let seat = |inbox: &Inbox| Ok((inbox.poll.registry().try_clone()?, bell(inbox)));
-        let roster = Roster::new(inboxes.iter().map(seat).collect::<io::Result<_>>()?);
-        let common = &Common {
-            roster,
-            settings,
-            config,
-            drives: vec![drives; count].into(),
-            directory,
-            services,
-            bulk,
-            backlogs,
-        };
+        let drives = vec![drives; count].into();
+        let common = &Common { settings, config, drives, directory, services, bulk };
         let shards = Shard::split(count);
         shards[0].give_ledgers(self.drive_ledgers);
-        let mut shards = shards.into_iter().zip(inboxes).zip(endpoints).zip(Role::all(count));
-        let (((first, inbox), endpoint), role) = shards.next().expect("there is a shard");
+        let mut shards = shards.into_iter().zip(inboxes).zip(shards_ends);
+        let ((first, inbox), first_links) = shards.next().expect("there is a shard");
+        let carriers = carrier_inboxes.into_iter().zip(endpoints).zip(carriers_ends).enumerate();
         std::thread::scope(|scope| {
-            let spawn = |(((shard, inbox), endpoint), role): (((Shard, _), _), _)| {
-                let thread = std::thread::Builder::new().name(format!("data-{}", shard.index()));
-                thread.spawn_scoped(scope, move || {
-                    common.run_data_thread(shard, inbox, endpoint, role)
-                })
-            };
-            let spawn_bulk = |(inbox, endpoint)| {
-                let thread = std::thread::Builder::new().name("bulk".into());
-                thread.spawn_scoped(scope, move || common.run_bulk_thread(inbox, endpoint))
-            };
-            let others = shards.map(spawn).chain(bulk_thread.map(spawn_bulk));
-            let others = others.collect::<io::Result<Vec<_>>>();
+            let named = |name| std::thread::Builder::new().name(name);
+            let shards = shards.map(|((shard, inbox), links)| {
+                named(format!("data-{}", shard.index()))
+                    .spawn_scoped(scope, move || common.run_shard(shard, inbox, links))
+            });
+            let carriers = carriers.map(|(index, ((inbox, endpoint), pipes))| {
+                named(if index < links { format!("link-{index}") } else { "bulk".into() })
+                    .spawn_scoped(scope, move || common.run_carrier(index, inbox, endpoint, pipes))
+            });
+            let others = shards.chain(carriers).collect::<io::Result<Vec<_>>>();
             let others = others.inspect_err(|_| common.services.shards.stop())?;
-            let result = common.run_data_thread(first, inbox, endpoint, role);
+            let result = common.run_shard(first, inbox, first_links);
             let joined =
                 others.into_iter().map(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)));
             Ok(joined.fold(result, Result::and)?)
@@ -269,25 +262,32 @@ impl Runtime {
     }
 }
 
-/// How other threads reach one shard, and what it sleeps on.
-struct Inbox {
-    poll: mio::Poll,
-    bell: Arc<Doorbell>,
-    messages: mpsc::Receiver<ControlMessage>,
+/// Joins every shard to every carrier, of which the first `links` are link threads. Returns the ends of each.
+fn lay_pipes(
+    shards: &[Arc<Doorbell>],
+    carriers: &[Arc<Doorbell>],
+    links: usize,
+) -> (Vec<Links>, Vec<Pipes>) {
+    let mut far_ends = Vec::from_iter(carriers.iter().map(|_| Pipes::default()));
+    let join = |shard| {
+        let (mut outgoing, mut incoming) = (Vec::new(), Vec::new());
+        for (index, (carrier, far)) in carriers.iter().zip(&mut far_ends).enumerate() {
+            let (inlet, outlet) = pipe(shard);
+            far.incoming.push(inlet);
+            incoming.push(outlet);
+            if index < links {
+                let (inlet, outlet) = pipe(carrier);
+                outgoing.push(inlet);
+                far.outgoing.push(outlet);
+            }
+        }
+        Links::new(outgoing, incoming)
+    };
+    (shards.iter().map(join).collect(), far_ends)
 }
 
-impl Inbox {
-    fn new() -> io::Result<(doorbell::Sender<ControlMessage>, Self)> {
-        let poll = mio::Poll::new()?;
-        let bell = Doorbell::new(poll.registry(), WAKE)?;
-        let (sender, messages) = bell.channel();
-        Ok((sender, Self { poll, bell, messages }))
-    }
-}
-
-/// What every shard starts from.
+/// What every thread starts from.
 struct Common {
-    roster: Roster,
     settings: Settings,
     config: HostConfig,
     /// The drives that the run starts with. Each shard takes one of these lists.
@@ -295,41 +295,49 @@ struct Common {
     directory: SocketDirectory,
     services: Services,
     bulk: Arc<BulkQueue>,
-    backlogs: Backlogs,
 }
 
 impl Common {
-    /// A host with one shard missing would look alive and serve only some disks, so all end together.
-    fn run_data_thread(
-        &self,
-        shard: Shard,
-        inbox: Inbox,
-        endpoint: Endpoint,
-        role: Role,
-    ) -> io::Result<()> {
-        let (index, seat) = (shard.index(), self.roster.shard(shard.index()));
-        let linger =
-            self.settings.shard_cores[index].map_or(Linger::ON_ANY_CORE, |_| Linger::ON_OWN_CORE);
-        let poller = Poller::new(self.settings.polling, linger);
-        let started = seat.fill(|| self.start_shard(shard, inbox, endpoint));
-        let result = started.and_then(|()| DataThread::new(&self.roster, index, poller).run(role));
-        self.services.shards.stop();
-        self.services.flash.stop();
-        self.roster.stop();
-        seat.clear();
+    /// A host with one thread missing would look alive and serve only some requests, so all end together.
+    fn run_shard(&self, shard: Shard, inbox: Inbox, links: Links) -> io::Result<()> {
+        let poller = self.poller(self.settings.shard_cores[shard.index()]);
+        let mut thread = self
+            .start_shard(shard, inbox, links)
+            .inspect_err(|_| self.stop())
+            .map(|it| DataThread::new(it, poller))?;
+        let result = thread.run();
+        self.stop();
         result
     }
 
-    fn run_bulk_thread(&self, inbox: Inbox, endpoint: Endpoint) -> io::Result<()> {
-        let Inbox { poll, bell, messages: inbox } = inbox;
-        let result = poll.registry().try_clone().and_then(|tokens| {
+    fn run_carrier(
+        &self,
+        index: usize,
+        inbox: Inbox,
+        endpoint: Endpoint,
+        pipes: Pipes,
+    ) -> io::Result<()> {
+        let run = || {
+            let poller = match self.settings.link_cores.get(index) {
+                Some(&core) => settle_on(core).map(|()| self.poller(core))?,
+                None => Poller::new(self.settings.polling, Linger::BETWEEN_JOBS),
+            };
             prefault_buffers();
-            let peers = Peers::new(endpoint, (tokens, FIRST_PEER), &bell);
-            let (queue, shards) = (self.bulk.clone(), self.services.shards.clone());
-            BulkThread { poll, bell, inbox, peers, queue, shards }.run(self.settings.polling)
-        });
-        self.services.shards.stop();
+            Carrier::new(inbox, endpoint, pipes, self.bulk.clone(), poller)?.run()
+        };
+        let result = run();
+        self.stop();
         result
+    }
+
+    fn stop(&self) {
+        self.services.shards.stop();
+        self.services.flash.stop();
+    }
+
+    fn poller(&self, own_core: Option<usize>) -> Poller {
+        let linger = own_core.map_or(Linger::ON_ANY_CORE, |_| Linger::ON_OWN_CORE);
+        Poller::new(self.settings.polling, linger)
     }
 
     /// Call it before the thread is pinned. A device's own threads keep the cores that its maker has, so
@@ -351,15 +359,14 @@ impl Common {
         }))
     }
 
-    fn start_shard(&self, shard: Shard, inbox: Inbox, endpoint: Endpoint) -> io::Result<EventLoop> {
+    fn start_shard(&self, shard: Shard, inbox: Inbox, links: Links) -> io::Result<EventLoop> {
         let (Inbox { poll, bell, messages }, index, count) = (inbox, shard.index(), shard.count());
         let tokens = || poll.registry().try_clone();
         let make_device = self.device_maker(index, tokens()?, bell.clone())?;
         let mut flash = Drives::new(make_device, self.settings.flash[0].latency);
         let drives = self.drives.lock().expect("a panic ends the daemon").pop();
         drives.into_iter().flatten().try_for_each(|drive| flash.open(drive))?;
-        self.settings.shard_cores[index].map_or(Ok(()), scheduler::pin_to)?;
-        scheduler::ask_for_short_slices();
+        settle_on(self.settings.shard_cores[index])?;
         prefault_buffers();
 
         let serves = move |disk| shard_of(disk, count) == index;
@@ -369,10 +376,9 @@ impl Common {
             host.handle(clock::now(), Event::FormerExport { disk, generation });
         }
         let wiring = Wiring {
-            relief: self.backlogs.relief_for(index),
             alarm: Alarm::new(poll.registry(), WAKE)?,
             flash,
-            peers: Peers::new(endpoint, (tokens()?, FIRST_PEER), &bell),
+            links,
             guests: Guests::new(frontends),
             control: ControlChannel::new(index, messages, self.services.clone()),
             bulk: self.bulk.clone(),
@@ -381,6 +387,12 @@ impl Common {
         };
         Ok(EventLoop::new(host, wiring))
     }
+}
+
+/// Prepares this thread to serve small requests, perhaps on a core of its own.
+fn settle_on(own_core: Option<usize>) -> io::Result<()> {
+    scheduler::ask_for_short_slices();
+    own_core.map_or(Ok(()), scheduler::pin_to)
 }
 
 fn prefault_buffers() {

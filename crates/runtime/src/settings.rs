@@ -32,6 +32,8 @@ pub struct Settings {
     pub polling: Polling,
     /// Its data threads: for each, the core that it is pinned to, if any. There is at least one.
     pub shard_cores: Vec<Option<usize>>,
+    /// The same for its link threads.
+    pub link_cores: Vec<Option<usize>>,
     /// Whether there is a core to spare for a thread that only moves bulk bytes between hosts.
     pub has_bulk_thread: bool,
 }
@@ -73,7 +75,7 @@ impl StandIn {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Polling {
-    /// Never sleep, and so use a whole core for each shard, and one for the bulk thread.
+    /// Never sleep, and so use a whole core for each shard, each link thread and the bulk thread.
     // Not the default. It shortens small writes' p99 under `mixed` by about a tenth: 408 and 312 µs
     // against 440 and 359 (journal/mixed-traffic.md). It is off because it burns all its cores on an idle
     // host too, and because on shared cores it fell over a second behind at the peak

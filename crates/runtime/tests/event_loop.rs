@@ -43,6 +43,7 @@ impl Daemon {
             tuning: Tuning::default(),
             polling,
             has_bulk_thread: true,
+            link_cores: vec![None; 2],
             shard_cores: vec![None; 3],
         };
         let runtime = Runtime::open(settings).expect("a runtime");

@@ -1,7 +1,5 @@
 //! A readable account of one run: every line has the virtual time, and the host that spoke.
 
-#![allow(clippy::disallowed_methods, reason = "the simulator moves no host between threads")]
-
 use std::cell::Cell;
 use std::fmt;
 

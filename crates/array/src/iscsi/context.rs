@@ -1,6 +1,5 @@
 //! A safe face on one libiscsi context. It never blocks, and never reconnects.
 #![allow(unsafe_code)]
-#![allow(clippy::disallowed_methods, reason = "no shard runs on the array client's thread")]
 
 use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};

@@ -1,7 +1,5 @@
 //! What waits for what. Most of these tests run on the loop's thread and make its calls themselves.
 
-#![allow(clippy::disallowed_methods, reason = "it keeps only counts")]
-
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::os::fd::AsRawFd;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use loom::sync::atomic::AtomicU8;
+use loom::sync::atomic::{AtomicU8, fence};
 use loom::sync::{Condvar, Mutex};
 
 #[path = "state.rs"]
@@ -40,6 +40,7 @@ impl Shared {
             while !std::mem::take(&mut *is_set) {
                 is_set = self.eventfd.1.wait(is_set).unwrap();
             }
+            self.bell.reset();
         }
     }
 }
@@ -61,10 +62,7 @@ fn model(turn: fn(&Shared) -> bool) {
 
 #[test]
 fn a_loop_never_sleeps_while_work_waits_for_it() {
-    model(|shared| {
-        shared.bell.reset();
-        shared.has_all_work()
-    });
+    model(Shared::has_all_work);
 }
 
 #[test]

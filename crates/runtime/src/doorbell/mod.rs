@@ -5,7 +5,7 @@ mod interleavings;
 mod state;
 
 use std::io;
-use std::sync::atomic::AtomicU8;
+use std::sync::atomic::{AtomicU8, fence};
 use std::sync::{Arc, mpsc};
 
 use mio::{Registry, Token, Waker};
@@ -31,7 +31,7 @@ impl Doorbell {
         (Sender { items, bell: self.clone() }, receiver)
     }
 
-    /// Whether the loop may sleep. If so, the next ring will wake it.
+    /// Whether the loop may sleep. If so, the next ring will wake it. If not, it must look at every channel before it asks again.
     pub fn prepare_to_sleep(&self) -> bool {
         self.state.prepare_to_sleep()
     }
@@ -41,7 +41,7 @@ impl Doorbell {
         self.state.is_asleep()
     }
 
-    /// Forgets earlier rings. The loop must look at every channel before it next sleeps.
+    /// Ends a sleep. The loop must look at every channel before it next sleeps.
     pub fn reset(&self) {
         self.state.reset();
     }
@@ -100,8 +100,8 @@ mod tests {
             if bell.prepare_to_sleep() {
                 poll.poll(&mut events, Some(Duration::from_secs(60))).unwrap();
                 assert!(!events.is_empty(), "slept through message {received}");
+                bell.reset();
             }
-            bell.reset();
             for _ in receiver.try_iter() {
                 received += 1;
                 confirm.send(()).unwrap();

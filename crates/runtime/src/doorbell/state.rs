@@ -2,12 +2,13 @@
 
 use std::sync::atomic::Ordering;
 
-use super::AtomicU8;
+use super::{AtomicU8, fence};
 
 const AWAKE: u8 = 0;
 const RUNG: u8 = 1;
 const ASLEEP: u8 = 2;
 
+#[repr(align(128))]
 pub struct State(AtomicU8);
 
 impl State {
@@ -16,7 +17,9 @@ impl State {
     }
 
     pub fn prepare_to_sleep(&self) -> bool {
-        self.0.compare_exchange(AWAKE, ASLEEP, Ordering::AcqRel, Ordering::Acquire).is_ok()
+        let falls_asleep =
+            self.0.compare_exchange(AWAKE, ASLEEP, Ordering::AcqRel, Ordering::Acquire);
+        falls_asleep.inspect_err(|_| self.reset()).is_ok()
     }
 
     pub fn is_asleep(&self) -> bool {
@@ -25,10 +28,12 @@ impl State {
 
     pub fn reset(&self) {
         self.0.swap(AWAKE, Ordering::AcqRel);
+        fence(Ordering::SeqCst);
     }
 
-    /// Returns whether the loop must be woken.
+    /// Returns whether the loop must be woken. The bell of a loop that polls stays rung, so this only reads.
     pub fn ring(&self) -> bool {
-        self.0.swap(RUNG, Ordering::AcqRel) == ASLEEP
+        fence(Ordering::SeqCst);
+        self.0.load(Ordering::Relaxed) != RUNG && self.0.swap(RUNG, Ordering::AcqRel) == ASLEEP
     }
 }

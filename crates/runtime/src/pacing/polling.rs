@@ -37,7 +37,7 @@ impl Linger {
     pub const ON_ANY_CORE: Self = Self(Duration::from_millis(5));
     /// Each wake of the bulk thread holds a shard up for as long as a small write does. So it polls
     /// through the pauses of a steady flow of large requests. See journal/mixed-traffic.md.
-    pub const BETWEEN_JOBS: Self = Self(Duration::from_micros(500));
+    pub const BETWEEN_JOBS: Self = Self(Duration::from_millis(2));
 }
 
 /// A reason to poll.
@@ -102,10 +102,6 @@ impl Poller {
             Polling::Adaptive => now >= self.retreat_until && now < self.poll_until,
         };
         polls.then_some(quiet)
-    }
-
-    pub fn never_sleeps(&self) -> bool {
-        self.mode == Polling::Always
     }
 
     pub fn should_poll(&self, now: Time) -> bool {

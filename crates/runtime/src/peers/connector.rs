@@ -57,22 +57,22 @@ const BULK_THREAD: ShardIndex = ShardIndex::MAX;
 /// The threads of a daemon that have links.
 #[derive(Clone, Copy)]
 pub struct Threads {
-    pub shards: usize,
+    pub links: usize,
     /// It comes after the shards.
     pub has_bulk_thread: bool,
 }
 
 impl Threads {
     fn names(self) -> impl Iterator<Item = ShardIndex> {
-        let shards = ShardIndex::try_from(self.shards).expect("a daemon has under 256 shards");
+        let shards = ShardIndex::try_from(self.links).expect("a daemon has under 256 shards");
         (0..shards).chain(self.has_bulk_thread.then_some(BULK_THREAD))
     }
 
     /// Which of them has this name, or stands in for a peer's thread that has.
     fn place_of(self, name: ShardIndex) -> usize {
         match name {
-            BULK_THREAD if self.has_bulk_thread => self.shards,
-            _ => usize::from(name) % self.shards,
+            BULK_THREAD if self.has_bulk_thread => self.links,
+            _ => usize::from(name) % self.links,
         }
     }
 }

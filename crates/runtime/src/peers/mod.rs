@@ -3,12 +3,11 @@
 //! A link promises nothing but to try. When it may have lost messages it says so, and the
 //! protocol sends again what still matters.
 //!
-//! On a shard, no call that sends or receives "once" takes much more than 15 µs, however long the
+//! On a link thread, no call that sends or receives "once" takes much more than 15 µs, however long the
 //! messages.
 //!
-//! Each shard of a daemon has links of its own, behind one port ([`listen`]). A call from shard `i`
-//! reaches the peer's shard `i % count`, so hosts with equally many shards pair them off. Otherwise
-//! a message may arrive at any shard of its host. Bulk threads are paired in the same way.
+//! Each [carrier](crate::carrier) of a daemon has links of its own, behind one port ([`listen`]). A call from
+//! link thread `i` reaches the peer's link thread `i % count`, and one from the bulk thread reaches its like.
 
 mod connection;
 mod connector;
@@ -140,11 +139,10 @@ impl<M: Payload> Peers<M> {
         }
     }
 
-    /// Reads once from each fast connection that has something.
-    pub fn receive_fast(&mut self) {
-        for _ in 0..self.agendas[Lane::Fast as usize].receive.len() {
-            self.receive_once(Lane::Fast);
-        }
+    /// Reads once from each fast connection that has something. Returns whether any had.
+    pub fn receive_fast(&mut self) -> bool {
+        let ready = self.agendas[Lane::Fast as usize].receive.len();
+        (0..ready).fold(false, |any, _| self.receive_once(Lane::Fast) | any)
     }
 
     /// Writes once to each fast link that has small messages, and sends nothing else.

@@ -60,7 +60,7 @@ impl Node {
         let address = listener.local_addr().unwrap();
         let local = Local { identity, source: Some(address.ip()), sector_bytes, credentials };
         let addresses = watch::Sender::default();
-        let threads = Threads { shards: count, has_bulk_thread: false };
+        let threads = Threads { links: count, has_bulk_thread: false };
         let endpoints = listen(local, listener, addresses.subscribe(), threads).unwrap();
         let start = |endpoint| {
             let (poll, addresses) = (Poll::new().unwrap(), addresses.clone());

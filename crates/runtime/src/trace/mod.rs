@@ -38,8 +38,6 @@ struct Tracing {
     /// The writes whose answers are queued in the front end.
     answered: Vec<GuestId>,
     received_bulk: bool,
-    /// The data thread that took the last step.
-    thread: Option<usize>,
     summaries: BTreeMap<TraceId, Summary>,
 }
 
@@ -64,7 +62,6 @@ impl Tracer {
                 writes: Writes::default(),
                 answered: Vec::new(),
                 received_bulk: false,
-                thread: None,
                 summaries: BTreeMap::new(),
             })
         });
@@ -90,17 +87,6 @@ impl Tracer {
     #[inline]
     pub fn did(&mut self, work: Work) {
         self.if_on(|it| _ = it.did(work));
-    }
-
-    /// The same for the time that a data thread has spent away from this shard.
-    #[inline]
-    pub fn resume(&mut self, thread: usize, meanwhile: Work) {
-        self.if_on(|it| {
-            if it.thread.replace(thread) != Some(thread) {
-                it.timeline.change_thread(clock::now());
-            }
-            it.did(meanwhile);
-        });
     }
 
     /// The same if it found `any` to do. Otherwise it has only polled.

@@ -3,8 +3,6 @@
 //! It keeps running totals and no history, so what the thread did during a write of any length is
 //! the difference between two copies of them.
 
-#![allow(clippy::disallowed_methods, reason = "the tests' clock is a number")]
-
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -48,11 +46,6 @@ impl Timeline {
         let (spent, looks) = (Spent::default(), VecDeque::with_capacity(LOOKS));
         let checked = (now, thread_time());
         Self { spent, until: now, watched: (now, spent), looks, thread_time, checked }
-    }
-
-    /// The calling thread has taken the shard over, and has a clock of its own.
-    pub fn change_thread(&mut self, now: Time) {
-        self.checked = (now, (self.thread_time)());
     }
 
     pub fn spent(&self) -> &Spent {

@@ -9,18 +9,22 @@ use tandem_protocol::MAX_SHARDS;
 pub struct Placement {
     /// There is a data thread for each shard. These are the cores that they have to themselves, if any.
     pub shards: Vec<Option<usize>>,
+    /// The same for the link threads.
+    pub links: Vec<Option<usize>>,
     /// The cores of all other threads. With none, they may use any.
     pub others: Vec<usize>,
-    /// Whether the shards leave a core for the bulk thread, which is one of those others.
+    /// Whether those leave a core for the bulk thread, which is one of the others.
     pub has_bulk_thread: bool,
 }
 
-/// A host that has been given no cores has up to this many shards. They sleep while they are idle.
-const DEFAULT_SHARDS: usize = 3;
+/// One link thread cannot receive all of one disk's surge, and a shard cannot keep a third busy.
+const LINKS_PER_SHARD: usize = 2;
+/// A host that has been given no cores has the threads of up to this many. They sleep while they are idle.
+const DEFAULT_CORES: usize = 4;
 /// It has one for this many of the machine's cores, so that guests keep most of them.
-const MACHINE_CORES_PER_SHARD: usize = 4;
+const MACHINE_CORES_PER_THREAD: usize = 4;
 /// It has one for this much flash, because a small host may be one of hundreds on its machine.
-const FLASH_BYTES_PER_SHARD: u64 = 1 << 30;
+const FLASH_BYTES_PER_THREAD: u64 = 512 << 20;
 
 /// What decides the threads of a host that has been given no cores.
 #[derive(Clone, Copy)]
@@ -37,25 +41,30 @@ impl Machine {
 }
 
 impl Placement {
-    /// The bulk thread, the array client and etcd would each hold up a shard that shared their core.
-    /// So they keep one, and with too few cores nothing is pinned.
+    /// The array client and etcd would each hold up a thread that shared their core. So they keep one, with
+    /// the bulk thread or else the only link thread. With too few cores nothing is pinned.
     pub fn new(cores: &[usize], wanted_shards: usize, machine: Machine) -> Self {
-        let count = match (wanted_shards, cores.len()) {
-            (0, 0) => {
-                let by_flash = machine.flash_bytes.unwrap_or(u64::MAX) / FLASH_BYTES_PER_SHARD;
-                DEFAULT_SHARDS.min(machine.cores / MACHINE_CORES_PER_SHARD).min(by_flash as usize)
-            }
-            (0, cores) => cores - 1,
-            (wanted, _) => wanted,
+        let by_flash = machine.flash_bytes.unwrap_or(u64::MAX) / FLASH_BYTES_PER_THREAD;
+        let threads = match cores.len() {
+            0 => DEFAULT_CORES.min(machine.cores / MACHINE_CORES_PER_THREAD).min(by_flash as usize),
+            given => given,
         };
-        let count = count.clamp(1, MAX_SHARDS);
-        if count >= cores.len() {
-            let has_bulk_thread = cores.is_empty() && machine.cores > 1;
-            return Self { shards: vec![None; count], others: cores.to_vec(), has_bulk_thread };
+        let for_own_use = threads.saturating_sub(1);
+        let shards = match wanted_shards {
+            0 => for_own_use / (1 + LINKS_PER_SHARD),
+            wanted => wanted,
+        };
+        let shards = shards.clamp(1, MAX_SHARDS);
+        let links = for_own_use.saturating_sub(shards).min(LINKS_PER_SHARD * shards);
+        let pinned = Some(shards + links).filter(|it| *it < cores.len()).unwrap_or(0);
+        let (others, own) = cores.split_at(cores.len() - pinned);
+        let mut own = own.iter().rev().copied();
+        Self {
+            shards: (0..shards).map(|_| own.next()).collect(),
+            links: (0..links.max(1)).map(|_| own.next()).collect(),
+            others: others.to_vec(),
+            has_bulk_thread: links > 0,
         }
-        let (others, shards) = cores.split_at(cores.len() - count);
-        let shards = shards.iter().copied().map(Some).collect();
-        Self { shards, others: others.to_vec(), has_bulk_thread: true }
     }
 }
 
@@ -83,30 +92,34 @@ mod tests {
     use super::*;
 
     #[test]
-    fn shards_get_every_core_but_one_and_share_what_there_is_if_that_is_too_little() {
+    fn shards_and_then_links_get_every_core_but_one_and_share_what_there_is_if_that_is_too_little()
+    {
         let place = |cores: &[usize], wanted| {
             let machine = Machine { cores: 2, flash_bytes: None };
-            let Placement { shards, others, .. } = Placement::new(cores, wanted, machine);
-            (shards, others)
+            let it = Placement::new(cores, wanted, machine);
+            (it.shards, it.links, it.others, it.has_bulk_thread)
         };
-        assert_eq!(place(&[4, 5, 6, 7], 0), (vec![Some(5), Some(6), Some(7)], vec![4]));
-        assert_eq!(place(&[4, 5, 6, 7], 2), (vec![Some(6), Some(7)], vec![4, 5]));
-        assert_eq!(place(&[4], 0), (vec![None], vec![4]));
-        assert_eq!(place(&[], 0), (vec![None], vec![]));
-        assert_eq!(place(&[4, 5], 3), (vec![None; 3], vec![4, 5]));
+        let own = |cores: &[usize]| Vec::from_iter(cores.iter().copied().map(Some));
+        assert_eq!(place(&[4, 5, 6, 7], 0), (own(&[7]), own(&[6, 5]), vec![4], true));
+        assert_eq!(place(&[4, 5, 6, 7], 2), (own(&[7, 6]), own(&[5]), vec![4], true));
+        assert_eq!(place(&[4, 5, 6, 7], 3), (own(&[7, 6, 5]), vec![None], vec![4], false));
+        assert_eq!(place(&[3, 4, 5, 6, 7], 0), (own(&[7]), own(&[6, 5]), vec![3, 4], true));
+        assert_eq!(place(&[1, 2, 3, 4, 5, 6, 7], 0).0, own(&[7, 6]));
+        assert_eq!(place(&[4, 5], 0), (own(&[5]), vec![None], vec![4], false));
+        assert_eq!(place(&[4], 0), (vec![None], vec![None], vec![4], false));
+        assert_eq!(place(&[], 0), (vec![None], vec![None], vec![], false));
+        assert_eq!(place(&[4, 5], 3), (vec![None; 3], vec![None], vec![4, 5], false));
     }
 
     #[test]
     fn a_host_with_no_cores_setting_gets_threads_by_the_size_of_its_machine_and_its_flash() {
-        let threads = |given: &[usize], cores, flash_bytes| {
-            let placement = Placement::new(given, 0, Machine { cores, flash_bytes });
-            (placement.shards.len(), placement.has_bulk_thread)
+        let threads = |cores, flash_bytes| {
+            let placement = Placement::new(&[], 0, Machine { cores, flash_bytes });
+            (placement.shards.len(), placement.links.len(), placement.has_bulk_thread)
         };
-        assert_eq!(threads(&[], 64, None), (3, true));
-        assert_eq!(threads(&[], 8, None), (2, true));
-        assert_eq!(threads(&[], 64, Some(32 << 20)), (1, true));
-        assert_eq!(threads(&[], 1, None), (1, false));
-        assert_eq!(threads(&[4], 64, None), (1, false));
-        assert_eq!(threads(&[4, 5], 64, None), (1, true));
+        assert_eq!(threads(64, None), (1, 2, true));
+        assert_eq!(threads(12, None), (1, 1, true));
+        assert_eq!(threads(64, Some(32 << 20)), (1, 1, false));
+        assert_eq!(threads(1, None), (1, 1, false));
     }
 }

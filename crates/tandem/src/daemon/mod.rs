@@ -1,4 +1,4 @@
-//! `tandem host run`: the data path on the main thread and one more for each further shard, and
+//! `tandem host run`: the data path on the main thread and others for further shards and for links, and
 //! all else beside it.
 
 mod afresh;
@@ -84,6 +84,7 @@ fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
         tuning: config.tuning,
         polling: section.polling,
         has_bulk_thread: placement.has_bulk_thread,
+        link_cores: placement.links.clone(),
         shard_cores: placement.shards.clone(),
     };
     let mut runtime = Runtime::open(settings)?;

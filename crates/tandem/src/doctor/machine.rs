@@ -22,16 +22,20 @@ const IN_MEMORY: [u64; 2] = [0x0102_1994, 0x8584_58f6];
 
 pub fn cores(Subject { name, section, config, .. }: &Subject) -> Vec<Finding> {
     let machine = Machine::this(section.total_flash_size());
-    let Placement { shards, .. } = Placement::new(&section.cores, config.tuning.shards, machine);
+    let placement = Placement::new(&section.cores, config.tuning.shards, machine);
     // This check has a thread of its own.
     if let Err(error) = confine_to(&section.cores) {
         return vec![failed(error, format!("correct hosts.{name}.cores"))];
     }
-    let (threads, own) =
-        (count(shards.len(), "data thread"), Vec::from_iter(shards.into_iter().flatten()));
+    let Placement { shards, links, .. } = placement;
+    let threads =
+        [count(shards.len(), "data thread"), count(links.len(), "link thread")].join(" and ");
+    let own = Vec::from_iter(shards.into_iter().chain(links).flatten());
     if own.is_empty() {
-        let remedy = format!("for a steady tail, give hosts.{name}.cores one core more than that");
-        return vec![warning(format!("{threads} with no core to itself"), remedy)];
+        let remedy = format!(
+            "for a steady tail, give hosts.{name}.cores four cores, and more than there are shards"
+        );
+        return vec![warning(format!("{threads}, none with a core to itself"), remedy)];
     }
     let mut findings = vec![ok(format!("{threads}, on cores {own:?}"))];
     let intruders = Vec::from_iter(qemus_on(&own));

@@ -103,5 +103,11 @@ fn through_the_wire(message: &Message) -> Verdict<Message> {
     let data = message.clone().split(&mut head);
     let len = head.len() + data.len();
     ensure!(len <= MAX_MESSAGE_BYTES, Promise::Boundary, "a message of {len} bytes");
-    Message::join(&head, data).map_err(|error| Promise::Boundary.broken(error.to_string()))
+    let joined = Message::join(&head, data);
+    let mut message = joined.map_err(|error| Promise::Boundary.broken(error.to_string()))?;
+    // A driver may or may not, and the outcome must be the same.
+    if head.len().is_multiple_of(2) {
+        message.precompute();
+    }
+    Ok(message)
 }

@@ -220,7 +220,7 @@ impl WritePath<'_> {
         store_locally(owner, pending);
         if wakes {
             for host in replicas.standbys() {
-                let (asked, record) = (owner.asking(), pending.record.bytes());
+                let (asked, record) = (owner.asking(), pending.record.bytes().into());
                 self.node.send(host, Lane::Fast, Body::Append { asked, record });
             }
         }
@@ -347,7 +347,7 @@ fn send_to_mirrors(
                     None => Body::AppendStaged { asked, record: staged },
                 }
             }
-            None => Body::Append { asked, record: record.bytes() },
+            None => Body::Append { asked, record: record.bytes().into() },
         };
         owner.node.probe(asked.disk, || Probe::Sent { seq: record.seqs().start, to: host });
         owner.node.send(host, Lane::Fast, body);
