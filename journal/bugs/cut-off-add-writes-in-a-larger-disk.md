@@ -84,8 +84,7 @@ At first `recover` and `disk remove --discard` recorded each login in etcd until
 On LIO a recovery was killed with its write held, and etcd was lost again. The write replaced a larger disk's data after the LUN had been given back. So did a discard's.
 
 Their write is now a COMPARE AND WRITE of the copy that they have just read under their reservation. Copies only rise, and a removal writes its own. So a late one finds other bytes, and does nothing.
-tgt was thought to have that command too. It rejects it, which an older test showed. But on a target without PREEMPT AND ABORT every taker resets the LUN, a removal included. So there a plain write is sent
-[as a WRITE SAME is](stale-zeros-pass-tgts-fence.md): with its data, straight after a look at the reservation, and with nothing else under way that could take the reset's unit attention.
+tgt was thought to have that command too. It rejects it, which an older test showed. So there they take only the reservation.
 
 The records in etcd are gone, with the `fence-` names and two writes to etcd for each LUN. No release had them.
 
@@ -94,9 +93,10 @@ The records in etcd are gone, with the `fence-` names and two writes to etcd for
 | One name for all of a LUN's fences, whose sessions every removal ends | Ending a session takes its initiator name, and nothing would record the name of the machine on which the command ran. |
 | List unknown sessions at every recovery | Each LUN would need `disk vouch` after any loss of etcd. |
 | List them only if the holder's key is above the copy | The next fence erases that sign, and it can be interrupted too. |
-| Take only the reservation, and write nothing | On a target that forgets its reservations, the copy refuses the old owner until the next one has come, whatever etcd says. |
+| Take only the reservation on every target | Where a copy can be raised safely, it refuses the old owner until the next one has come, whatever etcd says. |
+| On tgt, send a plain write [as a WRITE SAME is sent](stale-zeros-pass-tgts-fence.md), so that the next taker's unit attention fails it | This was built. But mapping the LUN anew, which is how it grows on tgt, drops that attention and keeps the session. A recovery's held write then replaced the next user's data. |
 
-Zeros are not compared and replaced, since they may be a later user's data. So a recovery no longer places a copy on a LUN that has none. There, and on a target that offers neither way, the command
+Zeros are not compared and replaced, since they may be a later user's data. So a recovery no longer places a copy on a LUN that has none. There, and on a target without COMPARE AND WRITE, the command
 takes only the reservation, and the next owner writes the copy. If such a target forgets its reservation before then, an old owner must still ask etcd, which refuses it.
 
 The tests are the `…spares_the_next_disk…` ones in `lab/e2e/tests/arrays/sessions.rs`, and `a_commands_fence_…` in `crates/array/tests/iscsi.rs`.

@@ -354,13 +354,33 @@ fn spoiled(lun: &Added, spoil: fn(&mut [u8])) -> Volume {
 }
 
 #[test]
-fn a_commands_fence_outlasts_a_restart_of_the_target() {
+fn an_owner_that_a_command_has_fenced_needs_etcds_word_after_a_restart_of_the_target() {
     let mut lun = Added::tgt();
     let mut owner = lun.host();
     owner.fence(token(1, 0));
     fence(&lun.volume, token(2, 0)).unwrap();
     lun.san.restart().unwrap();
     assert!(is_broken(&owner.run(token(1, 0), write(0, 1, 512))));
+    assert_eq!(owner.run(token(1, 1), ArrayOp::Fence), Err(ArrayError::FirstFence));
+
+    lun.host().fence(token(3, 0));
+    lun.san.restart().unwrap();
+    assert_eq!(owner.run(token(1, 2), ArrayOp::Fence), Err(ArrayError::Fenced));
+}
+
+/// Mapping the LUN anew would drop the unit attention that could fail a late one.
+#[test]
+fn a_commands_fence_sends_tgt_no_plain_write() {
+    static WRITES: AtomicI32 = AtomicI32::new(0);
+    let lun = Added::tgt();
+    let volume = spoiled(&lun, |cdb| {
+        WRITES.fetch_add((cdb[0] == 0x8a).into(), SeqCst);
+    });
+    let mut owner = lun.host();
+    owner.fence(token(1, 0));
+    fence(&volume, token(2, 0)).unwrap();
+    assert_eq!(WRITES.load(SeqCst), 0);
+    assert!(owner.run(token(1, 0), write(0, 1, 512)).is_err());
     assert_eq!(owner.run(token(1, 1), ArrayOp::Fence), Err(ArrayError::Fenced));
 }
 
@@ -420,7 +440,7 @@ fn a_discards_fence_leaves_a_guests_data_where_its_copy_once_was() {
     owner.fence(token(1, 0));
     let old = sector();
     fence(&lun.volume, token(2, 0)).unwrap();
-    assert!(sector() != old && sector()[..8] == old[..8], "a copy that is there rises");
+    assert!(sector() == old, "tgt has no write that fails if it is late");
 
     owner.fence(token(3, 0));
     owner.run(token(3, 0), write(copy, 7, 512)).unwrap();

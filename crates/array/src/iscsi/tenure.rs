@@ -108,8 +108,8 @@ impl Limits {
 
 impl Tenure {
     /// Raises the fence to `key`, for a command whose sessions no entry lists. Its write could be held up until
-    /// the mark's place is somebody's data. So it only replaces a mark, and only in a way that a late write
-    /// must fail. If there is no mark or no such way, the next owner writes the mark.
+    /// the mark's place is somebody's data. So it only replaces a mark, and only with COMPARE AND WRITE.
+    /// If there is no mark or no such command, the next owner writes the mark.
     pub(super) async fn fence(look: Look, lun: &Lun, key: Key) -> Result<(), Fault> {
         mark::check(look.mark, key)?;
         let (tenure, _) = Self::reserve(look, lun, key).await?;
@@ -120,12 +120,6 @@ impl Tenure {
             mark::check(Some(old.key), key)?;
             let new = Mark { key, ..old };
             match tenure.run(&mark::replace(offset, old, new)).await {
-                Err(Fault::Unsupported(_)) if tenure.can_send_alone() => {
-                    for command in mark::write(offset, new) {
-                        tenure.run_alone_if(command.is_change(), &command).await?;
-                    }
-                    Ok(())
-                }
                 Err(Fault::Unsupported(_)) => Ok(()),
                 Err(fault) => Err(fault),
                 Ok(_) => tenure.run_all(&[Command::synchronize_cache()]).await,
@@ -370,17 +364,8 @@ impl Tenure {
 
     /// Runs a command, and never sends it again without knowing that the reservation is still ours.
     async fn run(&self, command: &Command) -> Result<Bytes, Fault> {
-        self.run_alone_if(self.is_fenced_by_reset && command.is_write_same(), command).await
-    }
-
-    /// Whether [`Self::send_alone`] makes a write fail if it arrives after the next taker.
-    fn can_send_alone(&self) -> bool {
-        self.is_fenced_by_reset && self.channel.session.has_immediate_data()
-    }
-
-    async fn run_alone_if(&self, is_alone: bool, command: &Command) -> Result<Bytes, Fault> {
         for _ in 0..MAX_ATTENTIONS {
-            let answer = match is_alone {
+            let answer = match self.is_fenced_by_reset && command.is_write_same() {
                 true => self.send_alone(command).await,
                 false => self.send_beside_others(command).await,
             };
