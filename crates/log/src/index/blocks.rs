@@ -3,6 +3,9 @@
 //! The disk is cut into chunks of 4,096 blocks. A chunk is a sorted vector of words: 12 bits of
 //! address above 52 bits of version. So there is no table to rehash, the longest pause is one
 //! 32 KiB copy, and address order comes free.
+//!
+//! A block that a write cuts through becomes extents, and is often written whole again soon. Closing
+//! the gap and opening it again would each move half of the chunk, so its word stays, as a *vacancy*.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,6 +19,8 @@ const CHUNK_OVERHEAD_BYTES: usize = 72;
 const SEARCH_STEP_WORDS: usize = CHUNK_BLOCKS as usize;
 /// Going on to another chunk is a cache miss, which takes as long as this many words.
 const CHUNK_COST_WORDS: usize = 128;
+/// No record of data has this version, since it would end beyond the last position.
+pub(super) const VACANT: Version = Version((1 << Version::BITS) - 1);
 
 #[derive(Debug, Default)]
 pub(super) struct Blocks {
@@ -27,8 +32,8 @@ pub(super) fn word(block: u64, version: Version) -> u64 {
     (block % CHUNK_BLOCKS) << Version::BITS | version.0
 }
 
-fn version(word: u64) -> Version {
-    Version(word & ((1 << Version::BITS) - 1))
+fn version(word: u64) -> Option<Version> {
+    Some(Version(word & VACANT.0)).filter(|it| *it != VACANT)
 }
 
 /// Where `block`, or else the next one after it, is in the words of `chunk`.
@@ -63,7 +68,8 @@ impl Blocks {
             let at = position(words, chunk, here.start);
             let last_slot = (here.end - 1) % CHUNK_BLOCKS;
             let old = words[at..].iter().take_while(|word| **word >> Version::BITS <= last_slot);
-            let old_count = old.inspect(|word| replaced(version(**word))).count();
+            let old_count =
+                old.inspect(|it| version(**it).into_iter().for_each(&mut replaced)).count();
             let (len, count) = (words.len(), (here.end - here.start) as usize);
             if count > old_count {
                 let capacity = words.capacity();
@@ -77,6 +83,15 @@ impl Blocks {
             }
             words[at..].iter_mut().zip(here).for_each(|(slot, block)| *slot = word(block, new));
         }
+    }
+
+    /// Takes a block out, and leaves a vacancy.
+    pub fn vacate(&mut self, block: u64) -> Option<Version> {
+        let (chunk, vacancy) = (block / CHUNK_BLOCKS, word(block, VACANT));
+        let words = self.chunks.get_mut(&chunk)?;
+        let at = position(words, chunk, block);
+        let found = words.get_mut(at).filter(|word| **word | VACANT.0 == vacancy)?;
+        version(std::mem::replace(found, vacancy))
     }
 
     /// Makes a new chunk from words in the order of their writing, and returns how many blocks it
@@ -106,7 +121,7 @@ impl Blocks {
         count as u64
     }
 
-    /// Removes a range of blocks, and shows `removed` each that was there.
+    /// Removes a range of blocks and vacancies, and shows `removed` each block that was there.
     pub fn remove(&mut self, blocks: Range<u64>, mut removed: impl FnMut(Version)) {
         if blocks.is_empty() {
             return;
@@ -114,7 +129,7 @@ impl Blocks {
         let mut emptied = Vec::new();
         for (&chunk, words) in self.chunks.range_mut(chunks_of(&blocks)) {
             let within = position(words, chunk, blocks.start)..position(words, chunk, blocks.end);
-            words.drain(within).map(version).for_each(&mut removed);
+            words.drain(within).filter_map(version).for_each(&mut removed);
             if words.is_empty() || words.capacity() > words.len() + words.len() / 4 + 4 {
                 self.capacity_words -= words.capacity();
                 words.shrink_to_fit();
@@ -129,8 +144,8 @@ impl Blocks {
         }
     }
 
-    /// The blocks in a range, in order.
-    pub fn iter(&self, blocks: Range<u64>) -> impl Iterator<Item = (u64, Version)> {
+    /// The blocks and vacancies in a range, in order.
+    pub fn iter(&self, blocks: Range<u64>) -> impl Iterator<Item = (u64, Option<Version>)> {
         self.chunks.range(chunks_of(&blocks)).flat_map(move |(&chunk, words)| {
             words[position(words, chunk, blocks.start)..]
                 .iter()
@@ -147,7 +162,7 @@ impl Blocks {
             if cost > 0 && cost + rest.len() > SEARCH_STEP_WORDS {
                 return Search::ResumeAt(chunk * CHUNK_BLOCKS);
             }
-            if let Some(word) = rest.iter().find(|word| wanted(version(**word))) {
+            if let Some(word) = rest.iter().find(|word| version(**word).is_some_and(&wanted)) {
                 return Search::Found(chunk * CHUNK_BLOCKS + (word >> Version::BITS));
             }
             cost += CHUNK_COST_WORDS + rest.len();

@@ -5,16 +5,18 @@
 //! is not in the index is current on the array.
 
 mod blocks;
+mod extents;
 mod replay;
 #[cfg(test)]
 mod tests;
 
 use std::ops::Range;
 
-use rangemap::RangeMap;
+use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
-use self::blocks::{Blocks, CHUNK_BLOCKS};
+use self::blocks::{Blocks, CHUNK_BLOCKS, VACANT};
+use self::extents::{Extents, MOST_NEW};
 pub use self::replay::{REGION_SECTORS, Replay};
 use crate::record::{
     BLOCK_BYTES, Kind, MAX_DATA_SECTORS, MAX_RANGE_SECTORS, RecordMeta, SECTOR_LIMIT,
@@ -24,8 +26,6 @@ use crate::{SECTOR_BYTES, Sector, Seq, Span};
 /// The sectors in a 4 KiB block.
 pub const BLOCK_SECTORS: u64 = 8;
 const WINDOW_SECTORS: u64 = CHUNK_BLOCKS * BLOCK_SECTORS;
-/// An entry in a B-tree whose nodes are two thirds full.
-const EXTENT_BYTES: usize = 40;
 /// One step of a search looks at this many extents, which takes a few microseconds.
 const SEARCH_STEP_EXTENTS: usize = 128;
 /// Forgetting this many extents takes some tens of microseconds, and so does this many blocks.
@@ -131,7 +131,7 @@ impl Piece {
     pub fn is_sound(&self) -> bool {
         let Self { range, version } = self;
         let fits = version.is_zero() || range.sectors() <= MAX_DATA_SECTORS;
-        fits && version.0 < Version::ZERO << 1
+        fits && version.unsettled() != VACANT && version.0 < Version::ZERO << 1
     }
 }
 
@@ -151,7 +151,7 @@ pub enum Search<T> {
 pub struct Index {
     blocks: Blocks,
     /// Zeros, and parts of blocks. No sector is both here and in `blocks`.
-    extents: RangeMap<Sector, Version>,
+    extents: Extents,
     sectors: u64,
     dirty_sectors: u64,
     dirty_zero_sectors: u64,
@@ -170,6 +170,27 @@ fn sectors_of(blocks: Range<u64>) -> Range<Sector> {
     Sector(blocks.start * BLOCK_SECTORS)..Sector(blocks.end * BLOCK_SECTORS)
 }
 
+/// Takes out the blocks that a range's edges cut through, and shows `replaced` how much of each is in
+/// the range. Returns what is left of them before the range and after it.
+fn split_blocks(
+    blocks: &mut Blocks,
+    range: &Range<Sector>,
+    mut replaced: impl FnMut(u64, Version),
+) -> [Option<Piece>; 2] {
+    let cut = |at: Sector| (!at.0.is_multiple_of(BLOCK_SECTORS)).then_some(at.0 / BLOCK_SECTORS);
+    let (first, last) = (cut(range.start), cut(range.end));
+    let (mut before, mut after) = (None, None);
+    for block in first.into_iter().chain(last.filter(|_| last != first)) {
+        let Some(version) = blocks.vacate(block) else { continue };
+        let old = sectors_of(block..block + 1);
+        replaced(old.overlap(range).map_or(0, |both| both.sectors()), version);
+        let rest = |range: Range<_>| (!range.is_empty()).then_some(Piece { range, version });
+        before = before.or(rest(old.start..range.start));
+        after = rest(range.end..old.end);
+    }
+    [before, after]
+}
+
 impl Index {
     /// Makes a record the latest word on its range. Log records are dirty; fills are not.
     pub fn apply(&mut self, meta: &RecordMeta) {
@@ -181,38 +202,33 @@ impl Index {
         if range.is_empty() {
             return;
         }
-        self.split_block_at(range.start);
-        self.split_block_at(range.end);
-
         let Self { blocks, extents, sectors, dirty_sectors, dirty_zero_sectors } = self;
         let mut forget = |count: u64, old: Version| {
             *sectors -= count;
             *dirty_sectors -= count * u64::from(old.is_dirty());
             *dirty_zero_sectors -= count * u64::from(old.is_dirty() && old.is_zero());
         };
+        let [before, after] = split_blocks(blocks, &range, &mut forget);
         let whole = whole_blocks_of(&range);
-        // The part that must end up with no extent: data's whole blocks, or all of a range that is left
-        // to the array. The rest becomes extents, which replace any old ones.
-        let middle = match version {
-            Some(version) if version.is_zero() || whole.is_empty() => range.end..range.end,
-            Some(_) => sectors_of(whole.clone()),
-            None => range.clone(),
-        };
-        let mut is_middle_clear = true;
-        for (extent, old) in extents.overlapping(&range) {
-            forget(extent.overlap(&range).map_or(0, |both| both.sectors()), *old);
-            is_middle_clear &= extent.overlap(&middle).is_none();
-        }
-        if !is_middle_clear {
-            extents.remove(middle.clone());
-        }
-        match version.filter(|_| !middle.is_empty()) {
+        let data = version.filter(|it| !it.is_zero() && !whole.is_empty());
+        // All but data's whole blocks becomes extents.
+        let middle = data.map_or(range.end..range.end, |_| sectors_of(whole.clone()));
+        let edges = [range.start..middle.start, middle.end..range.end];
+        let edges = edges.into_iter().filter(|it| !it.is_empty());
+        let edges = edges.filter_map(|range| Some(Piece { range, version: version? }));
+        let reach = before.as_ref().map_or(range.start, |it| it.range.start)
+            ..after.as_ref().map_or(range.end, |it| it.range.end);
+        let new: ArrayVec<_, MOST_NEW> = before.into_iter().chain(edges).chain(after).collect();
+        extents.replace(reach, &new, &mut forget);
+        match data {
             Some(version) => blocks.insert(whole, version, |old| forget(BLOCK_SECTORS, old)),
-            None => blocks.remove(whole, |old| forget(BLOCK_SECTORS, old)),
+            None => {
+                // Each vacancy must have an extent in it, or vacancies could pile up.
+                let gone = if version.is_some() { whole } else { blocks_of(&range) };
+                blocks.remove(gone, |old| forget(BLOCK_SECTORS, old));
+            }
         }
         if let Some(version) = version {
-            let edges = [range.start..middle.start, middle.end..range.end];
-            extents.extend(edges.into_iter().filter(|it| !it.is_empty()).map(|it| (it, version)));
             *sectors += range.sectors();
             *dirty_sectors += range.sectors() * u64::from(version.is_dirty());
             *dirty_zero_sectors +=
@@ -225,10 +241,8 @@ impl Index {
     pub fn first_step(&self, range: Range<Sector>) -> Range<Sector> {
         let boundary = |at: Sector| Sector(at.0 / BLOCK_SECTORS * BLOCK_SECTORS);
         let mut end = range.end.min(boundary(range.start + MAX_RANGE_SECTORS));
-        if let Some((extent, _)) =
-            self.extents.overlapping(range.start..end).nth(CHANGE_STEP_EXTENTS)
-        {
-            end = boundary(extent.start);
+        if let Some(extent) = self.extents.overlapping(range.start..end).nth(CHANGE_STEP_EXTENTS) {
+            end = boundary(extent.range.start);
         }
         let block = self.blocks.iter(blocks_of(&(range.start..end))).nth(CHANGE_STEP_BLOCKS);
         range.start..block.map_or(end, |(block, _)| Sector(block * BLOCK_SECTORS))
@@ -249,28 +263,23 @@ impl Index {
         end
     }
 
-    /// Turns the block that `edge` cuts through into an extent, so that a part can be replaced.
-    fn split_block_at(&mut self, edge: Sector) {
-        if !edge.0.is_multiple_of(BLOCK_SECTORS) {
-            let block = edge.0 / BLOCK_SECTORS..edge.0 / BLOCK_SECTORS + 1;
-            let whole = sectors_of(block.clone());
-            self.blocks.remove(block, |version| self.extents.insert(whole.clone(), version));
-        }
-    }
-
     /// What it has within a range, in address order.
     pub fn pieces(&self, range: Range<Sector>) -> impl Iterator<Item = Piece> {
         let blocks =
             self.blocks.iter(blocks_of(&range)).map(|(n, version)| (sectors_of(n..n + 1), version));
-        let extents = self.extents.overlapping(range.clone()).map(|(at, v)| (at.clone(), *v));
+        let extents =
+            self.extents.overlapping(range.clone()).map(|it| (it.range.clone(), Some(it.version)));
         let (mut blocks, mut extents) = (blocks.peekable(), extents.peekable());
+        // Vacancies are merged too, so that no look-up passes more of them than it does extents.
         let merged = std::iter::from_fn(move || match (blocks.peek(), extents.peek()) {
             (Some(block), Some(extent)) if extent.0.start < block.0.start => extents.next(),
             (Some(_), _) => blocks.next(),
             (None, _) => extents.next(),
         });
         let mut clipped = merged
-            .filter_map(move |(at, version)| Some(Piece { range: at.overlap(&range)?, version }))
+            .filter_map(move |(at, version)| {
+                Some(Piece { range: at.overlap(&range)?, version: version? })
+            })
             .peekable();
         std::iter::from_fn(move || {
             let mut piece = clipped.next()?;
@@ -299,7 +308,9 @@ impl Index {
             Search::ResumeAt(block) => (Search::ResumeAt(sector(block)), sector(block)),
             Search::Exhausted => (Search::Exhausted, SECTOR_LIMIT.max(from)),
         };
-        for (passed, (at, version)) in self.extents.overlapping(from..reached).enumerate() {
+        for (passed, Piece { range: at, version }) in
+            self.extents.overlapping(from..reached).enumerate()
+        {
             if due(*version) {
                 return Search::Found(at.start.max(from));
             }
@@ -312,7 +323,7 @@ impl Index {
 
     /// Frees a little more of its memory at each step.
     pub fn dismantle(self) -> impl Iterator<Item = ()> {
-        self.blocks.dismantle().chain(self.extents.into_iter().map(drop))
+        self.blocks.dismantle().chain(self.extents.dismantle())
     }
 
     /// How much of the disk it knows.
@@ -332,6 +343,6 @@ impl Index {
 
     /// The RAM that it takes.
     pub fn memory_bytes(&self) -> u64 {
-        (self.blocks.memory_bytes() + self.extents.len() * EXTENT_BYTES) as u64
+        (self.blocks.memory_bytes() + self.extents.memory_bytes()) as u64
     }
 }

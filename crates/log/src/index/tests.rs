@@ -62,6 +62,25 @@ fn every_block_is_found_however_full_its_chunk_is() {
     }
 }
 
+#[test]
+fn a_block_that_is_cut_keeps_its_place_until_its_sectors_are_forgotten() {
+    let mut index = Index::default();
+    (0..100).for_each(|block| index.apply(&meta(block, Kind::Data, block * 8..block * 8 + 8)));
+    let cut = |block: u64| meta(100 + block, Kind::Data, block * 8 + 3..block * 8 + 5);
+    (0..100).for_each(|block| index.apply(&cut(block)));
+    assert!(index.blocks.iter(0..100).eq((0..100).map(|block| (block, None))));
+    assert_eq!((index.sectors(), index.pieces(Sector(0)..SECTOR_LIMIT).count()), (800, 300));
+    (0..800).for_each(|at| index.set(Sector(at)..Sector(at + 1), None));
+    assert_eq!((index.sectors(), index.memory_bytes()), (0, 0));
+}
+
+#[test]
+fn no_sound_piece_can_be_taken_for_a_vacancy() {
+    for version in [VACANT, VACANT.settled()] {
+        assert!(!Piece { range: Sector(0)..Sector(8), version }.is_sound());
+    }
+}
+
 proptest! {
     #[test]
     fn it_agrees_with_a_table_of_every_sector(
