@@ -47,8 +47,22 @@ thread_local! {
 /// An empty buffer with a capacity of exactly `len`, at a multiple of [`ALIGN`]. If it is made to
 /// grow beyond that, it moves to memory that is neither aligned nor pooled.
 pub fn take(len: usize) -> BytesMut {
+    let mut buffer = take_at_least(len, RECENT_CHECKS);
+    if len < buffer.capacity() {
+        drop(buffer.split_off(len));
+    }
+    buffer
+}
+
+/// Like [`take`], for a record, and perhaps with more capacity. The records that were made last are
+/// still in flight, and their reference counts are in other cores' caches, so those are left alone.
+pub(crate) fn take_for_record(len: usize) -> BytesMut {
+    take_at_least(len, 0)
+}
+
+fn take_at_least(len: usize, recent_checks: usize) -> BytesMut {
     let class = CAPACITIES.iter().position(|capacity| len <= *capacity);
-    let pooled = |class: usize| POOL.try_with(|pool| pool.borrow_mut()[class].take(len)).ok();
+    let pooled = |at: usize| POOL.try_with(|pool| pool.borrow_mut()[at].take(recent_checks)).ok();
     class.and_then(pooled).unwrap_or_else(|| allocate(len))
 }
 
@@ -101,8 +115,8 @@ impl Class {
         Self { capacity, lent: VecDeque::new(), free: Vec::new() }
     }
 
-    fn take(&mut self, len: usize) -> BytesMut {
-        let reused = self.reclaim_recent().or_else(|| {
+    fn take(&mut self, recent_checks: usize) -> BytesMut {
+        let reused = self.reclaim_recent(recent_checks).or_else(|| {
             self.collect();
             self.free.pop()
         });
@@ -112,17 +126,14 @@ impl Class {
             }
             allocate(self.capacity)
         });
-        let mut buffer = handle.split_off(0);
+        let buffer = handle.split_off(0);
         self.lent.push_back(handle);
-        if len < self.capacity {
-            drop(buffer.split_off(len));
-        }
         buffer
     }
 
     /// The last buffer that was lent and is free again, if it is recent.
-    fn reclaim_recent(&mut self) -> Option<BytesMut> {
-        let mut recent = self.lent.iter_mut().enumerate().rev().take(RECENT_CHECKS);
+    fn reclaim_recent(&mut self, checks: usize) -> Option<BytesMut> {
+        let mut recent = self.lent.iter_mut().enumerate().rev().take(checks);
         let place = recent.find_map(|(place, it)| it.try_reclaim(self.capacity).then_some(place));
         self.lent.remove(place?)
     }
@@ -176,6 +187,10 @@ mod tests {
 
     #[test]
     fn steady_traffic_stays_in_few_buffers_after_a_burst_and_beside_long_lived_ones() {
+        [take, take_for_record].into_iter().for_each(stays_in_few_buffers);
+    }
+
+    fn stays_in_few_buffers(take: fn(usize) -> BytesMut) {
         prefault(4096, 1000);
         let _long_lived: Vec<_> = (0..20).map(|_| take(4096)).collect();
         let mut in_flight: VecDeque<_> = (0..8).map(|_| take(4096)).collect();

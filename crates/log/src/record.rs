@@ -197,9 +197,9 @@ fn finish_header(
     sector[MAGIC.len()..CHECKED_FROM].copy_from_slice(&sum.to_le_bytes());
 }
 
-/// A buffer of `capacity` bytes that holds a sector of zeros, for a header.
+/// A buffer of at least `capacity` bytes that holds a sector of zeros, for a header.
 pub(crate) fn free_sector(capacity: usize) -> BytesMut {
-    let mut bytes = buffer::take(capacity);
+    let mut bytes = buffer::take_for_record(capacity);
     bytes.resize(SECTOR, 0);
     bytes
 }
