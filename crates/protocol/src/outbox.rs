@@ -25,7 +25,13 @@ impl Outbox {
     }
 
     pub fn pop(&mut self) -> Option<Action> {
-        self.queue.pop_front().inspect(|_| self.taken += 1)
+        if self.queue.is_empty() {
+            // That rewinds the ring, so the next turn's actions go where the processor's cache is warm.
+            self.queue.clear();
+            return None;
+        }
+        self.taken += 1;
+        self.queue.pop_front()
     }
 
     /// The action, unless the driver has taken it.

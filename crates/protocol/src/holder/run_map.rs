@@ -36,8 +36,13 @@ impl<V: Copy + Eq> RunMap<V> {
 
     /// The runs that have any of `seqs`, whole and in order.
     pub fn overlapping(&self, seqs: &Range<Seq>) -> impl Iterator<Item = (&Range<Seq>, &V)> {
+        // A mirror asks this of each new record, which lies just past the growing run.
+        let is_clear =
+            |run: &Growing<V>| run.seqs.start <= seqs.start && seqs.end <= run.free_until;
+        let tree = Some(&self.tree).filter(|_| !self.growing.as_ref().is_some_and(is_clear));
+        let mut others =
+            tree.map(|it| it.overlapping(seqs.clone())).into_iter().flatten().peekable();
         let mut growing = self.growing.as_ref().filter(|run| run.seqs.overlap(seqs).is_some());
-        let mut others = self.tree.overlapping(seqs.clone()).peekable();
         std::iter::from_fn(move || {
             let other = others.peek().map(|(seqs, _)| seqs.start);
             let first = growing.take_if(|run| other.is_none_or(|other| run.seqs.start < other));

@@ -148,6 +148,10 @@ impl<W> CommitQueue<W> {
             self.next - self.committed <= UNCOMMITTED_LIMIT_SECTORS,
             "a void must cover the tail"
         );
+        if self.pending.is_empty() {
+            // That rewinds the ring, which a surge may have made far larger than the processor's cache.
+            self.pending.clear();
+        }
         let (local, nobody) = (LocalCopy::Missing, MemberSet::default());
         self.pending.push_back_mut(Pending {
             record,

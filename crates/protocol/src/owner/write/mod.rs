@@ -133,7 +133,10 @@ impl WritePath<'_> {
     pub fn admit_step(&mut self) -> bool {
         let (mut spent_bytes, mut has_more) = (0, true);
         while has_more && spent_bytes < STEP_BYTES {
-            self.stage();
+            // A large write that has no draft would be sent whole.
+            if spent_bytes == 0 || self.state.staging.oldest().is_none() {
+                self.stage();
+            }
             match self.admit_next() {
                 Some(log_bytes) => spent_bytes += log_bytes.max(SMALL_REQUEST_BYTES),
                 None => has_more = false,
@@ -148,7 +151,13 @@ impl WritePath<'_> {
         let key = self.state.admission.next(self.large_may_go());
         let key = key.filter(|_| self.owner.takes_writes())?;
         match self.route() {
-            Route::Log => Some(self.admit_to_log(key)),
+            Route::Log(pressure) => {
+                let log_bytes = self.admit_to_log(key);
+                if pressure > Fullness::SLOW {
+                    self.charge(log_bytes);
+                }
+                Some(log_bytes)
+            }
             Route::Through(priority) => {
                 self.admit_to_array(key, priority);
                 Some(0)
@@ -180,7 +189,6 @@ impl WritePath<'_> {
         };
         self.state.staging.admitted(key, part.range.end);
         self.push(record, staged, Waiter::Guest(part));
-        self.charge(log_bytes);
         log_bytes
     }
 
@@ -214,7 +222,8 @@ impl WritePath<'_> {
             let meta = record.meta();
             owner.index.borrow_mut().change(&meta.range, |index| index.apply(meta));
         }
-        let wakes = commits.must_wake_members() && commits.oldest().is_none();
+        let is_oldest = commits.oldest().is_none();
+        let wakes = is_oldest && commits.must_wake_members();
         let pending = commits.push(record, waiter, self.node.now());
         send_to_mirrors(owner, replicas, pending, staged);
         store_locally(owner, pending);
@@ -224,7 +233,10 @@ impl WritePath<'_> {
                 self.node.send(host, Lane::Fast, Body::Append { asked, record });
             }
         }
-        self.watch_oldest();
+        // Otherwise the alarm is set for an older record, and that one's commit sets it again.
+        if is_oldest {
+            self.watch_oldest();
+        }
     }
 
     /// This host's flash has finished writing some records.
@@ -293,7 +305,7 @@ impl WritePath<'_> {
         }
         if self.state.commits.committed() > before {
             owner.progress.notify();
-            if self.pressure() >= Fullness::SHORT && owner.sweeps.borrow().is_resting() {
+            if owner.sweeps.borrow().is_resting() && self.pressure() >= Fullness::SHORT {
                 owner.changed.notify();
             }
             self.admit_soon();

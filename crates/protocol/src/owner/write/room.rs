@@ -19,7 +19,8 @@ const OVERDUE_PACE_ENDS: Fullness = Fullness(880);
 
 /// Where the next write goes.
 pub(super) enum Route {
-    Log,
+    /// To the log, under this [`WritePath::pressure`].
+    Log(Fullness),
     Through(Priority),
     /// It waits until this time, or else until the next commit or heartbeat.
     Wait(Hold, Option<Time>),
@@ -34,9 +35,10 @@ impl WritePath<'_> {
         if !self.has_room_to_append() {
             return Route::Wait(Hold::Window, None);
         }
-        if let Err(why) = self.check_write_back() {
-            return self.fall_back(why);
-        }
+        let pressure = match self.check_write_back() {
+            Ok(pressure) => pressure,
+            Err(why) => return self.fall_back(why),
+        };
         if self.state.unmirrored_since.take().is_some_and(|since| now - since > MIRROR_GRACE) {
             tracing::info!(disk = self.entry.spec.name, "back to write-back");
         }
@@ -49,7 +51,7 @@ impl WritePath<'_> {
                 return Route::Wait(Hold::FullCache, Some(until));
             }
         }
-        Route::Log
+        Route::Log(pressure)
     }
 
     /// Without mirrors or space, writes go through to the array. None is acknowledged unprotected.
@@ -102,16 +104,20 @@ impl WritePath<'_> {
             && self.state.send_window.has_room(bytes, self.is_overdue())
     }
 
-    pub fn check_write_back(&self) -> Result<(), NoWriteBack> {
+    /// Returns the [`Self::pressure`], if writes may go to the log.
+    pub fn check_write_back(&self) -> Result<Fullness, NoWriteBack> {
         if !self.state.replicas.is_mirrored(self.node) {
             let flash_works = self.node.flash_state().is_working();
-            Err(if flash_works { NoWriteBack::Mirrors } else { NoWriteBack::FlashAndMirrors })
-        } else if !self.node.index_fullness().has_room() {
-            Err(NoWriteBack::IndexMemory)
-        } else if !self.pressure().has_room() {
-            Err(NoWriteBack::Space)
-        } else {
-            Ok(())
+            return Err(if flash_works {
+                NoWriteBack::Mirrors
+            } else {
+                NoWriteBack::FlashAndMirrors
+            });
+        }
+        match self.pressure() {
+            pressure if pressure.has_room() => Ok(pressure),
+            _ if self.node.index_fullness().has_room() => Err(NoWriteBack::Space),
+            _ => Err(NoWriteBack::IndexMemory),
         }
     }
 
