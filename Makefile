@@ -5,7 +5,7 @@ TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build check test known-issues demo lint openapi reference fixtures deb upgrades packages sim storms full-size chaos audit power-cuts flood alerts migrations pacemaker openstack paths ceph checkpoints restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build check test known-issues demo lint openapi reference fixtures deb upgrades packages sim storms full-size chaos audit power-cuts flood alerts migrations adoptions pacemaker openstack paths ceph checkpoints restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -99,6 +99,9 @@ alerts: deps ## Fire each alert by its real fault, and sit out the rules' real w
 
 migrations: deps ## Migrate real guests 100 times while daemons are killed; takes SEED and QEMU=backports
 	cargo test --locked --package tandem-e2e --test guests -- --ignored --nocapture a_hundred_migrations
+
+adoptions: deps ## Kill `guest adopt` and `guest release` at each step, on iSCSI and Ceph; needs root
+	cargo test --locked --package tandem-e2e --test guests -- --ignored --nocapture adoption::
 
 pacemaker: deps ## Have Pacemaker restart a dead host's guest on another; needs root
 	cargo test --locked --package tandem-e2e --test guests -- --ignored --nocapture pacemaker::

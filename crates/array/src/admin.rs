@@ -106,6 +106,27 @@ impl ArrayAdmin {
         self.of(volume)?.adopt(journal_of(volume, disk_bytes), allow_preempt_without_abort).await
     }
 
+    /// The same for a volume that a guest of this machine has open, and will only read under the fence.
+    pub async fn survey_beside_guest(
+        &self,
+        volume: &Volume,
+        disk_bytes: u64,
+        allow_preempt_without_abort: bool,
+    ) -> Result<Adopted, AdminError> {
+        let journal = journal_of(volume, disk_bytes);
+        self.of(volume)?.adopt_beside_guest(journal, allow_preempt_without_abort).await
+    }
+
+    /// Has a guest that no longer writes to the volume give up whatever would keep an owner out.
+    pub async fn relieve_guest(&self, volume: &Volume) -> Result<(), AdminError> {
+        self.of(volume)?.relieve_guest().await
+    }
+
+    /// Ends the reservation of a [`try_fence`](Self::try_fence) that was interrupted. It fails if there is any other.
+    pub async fn end_trial(&self, volume: &Volume) -> Result<(), AdminError> {
+        self.of(volume)?.end_trial().await
+    }
+
     /// Tries a surveyed volume's fence, which fails the writes of anybody who uses it. It changes no data. A
     /// volume that a forgotten disk has reserved stays so throughout.
     pub async fn try_fence(

@@ -115,6 +115,25 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     async fn adopt(&self, journal: Range<u64>, allow_no_abort: bool)
     -> Result<Adopted, AdminError>;
 
+    /// The same for a volume that a guest of this machine has open, and will only read under the fence.
+    async fn adopt_beside_guest(
+        &self,
+        journal: Range<u64>,
+        allow_no_abort: bool,
+    ) -> Result<Adopted, AdminError> {
+        self.adopt(journal, allow_no_abort).await
+    }
+
+    /// Has a guest that no longer writes to the volume give up whatever would keep an owner out.
+    async fn relieve_guest(&self) -> Result<(), AdminError> {
+        Ok(())
+    }
+
+    /// Ends the reservation of a [`Self::try_fence`] that was interrupted. It fails if there is any other.
+    async fn end_trial(&self) -> Result<(), AdminError> {
+        Ok(())
+    }
+
     /// If an earlier disk's reservation keeps [`Self::adopt`] out, returns what that would put in the
     /// entry, as far as reading goes. It changes nothing.
     async fn lay_out_if_reserved(

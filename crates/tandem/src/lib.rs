@@ -10,6 +10,7 @@ mod daemon;
 mod doctor;
 mod failure;
 mod global;
+mod guest;
 mod host;
 mod inspect;
 mod libvirt;
@@ -57,6 +58,9 @@ enum Command {
     /// Run a host, or take one out of service
     #[command(subcommand)]
     Host(host::Command),
+    /// Put a running libvirt guest's disks behind Tandem, or take them out
+    #[command(subcommand)]
+    Guest(guest::Command),
     /// Rebuild etcd from the hosts' flash and the array, after it was lost or restored
     Recover(recover::Args),
     /// Make or renew the certificates of everything in the config; check, revoke or rotate them
@@ -92,6 +96,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<u8> {
         Command::Status(args) => return status::run(&global, &args),
         Command::Disk(command) => shared::run(&global, commands::Command::Disk(command)),
         Command::Host(command) => host::run(&global, command),
+        Command::Guest(command) => guest::run(&global, command),
         Command::Recover(args) => recover::run(&global, args),
         Command::Doctor(args) => doctor::run(&global, args),
         Command::Upgrade(command) => upgrade::run(&global, command),

@@ -9,7 +9,7 @@ pub use tandem_admin::commands::CHANGE_LIMIT;
 use tandem_admin::commands::LOOK_LIMIT;
 use tandem_admin::operations::Progress;
 use tandem_admin::units::format_seconds;
-use tandem_admin::{Error, Operator};
+use tandem_admin::{Config, Error, Operator};
 use tandem_log::HostId;
 use tandem_tls::Role;
 use tokio::sync::watch;
@@ -55,7 +55,7 @@ pub fn act<T>(
     operation: impl AsyncFnOnce(&Operator) -> Result<T, Error>,
 ) -> anyhow::Result<T> {
     let config = global.load_config()?;
-    anyhow::ensure!(!config.tls || config.own_role() == Role::Admin, Error::Forbidden);
+    check_admin(&config)?;
     let operator = Operator::with_role(Role::Admin, config)?;
     let command = command_line(std::env::args_os().skip(1));
     let operation = wait_for(global, &operator, default_limit, operation);
@@ -64,6 +64,12 @@ pub fn act<T>(
         eprintln!("tandem: no host answered, so this command is in no host's log");
     }
     Ok(outcome?)
+}
+
+/// Fails unless this user has the admin's key.
+pub fn check_admin(config: &Config) -> anyhow::Result<()> {
+    anyhow::ensure!(!config.tls || config.own_role() == Role::Admin, Error::Forbidden);
+    Ok(())
 }
 
 /// Runs an operation with a host's own key. The daemons that it asks put it on record.

@@ -132,6 +132,10 @@ impl Backend for Lun {
         probe::survey(self.clone(), journal, allow_no_abort).await
     }
 
+    async fn end_trial(&self) -> Result<(), AdminError> {
+        probe::end_trial(self.clone()).await
+    }
+
     async fn lay_out_if_reserved(&self, journal: Range<u64>) -> Result<Option<Volume>, AdminError> {
         probe::lay_out_if_reserved(self.clone(), journal).await
     }

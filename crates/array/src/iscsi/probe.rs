@@ -146,6 +146,19 @@ async fn lacks_abort(lun: &Lun, loser_key: Key) -> Result<bool, Fault> {
     Ok(is_rejected? || first.and(second).map(|()| false)?)
 }
 
+/// Ends the reservation of a [`try_fence`] that was interrupted. It fails if a disk has the LUN.
+pub(super) async fn end_trial(lun: Lun) -> Result<(), AdminError> {
+    on_own_thread(Lun { abort: false, ..lun }, async move |lun| {
+        let keys = registered_keys(&login(lun).await?).await?;
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let taken = login_and_take(lun, next_key(&keys, Epoch(0))?).await?;
+        Registrar { channel: &taken.channel, abort: false }.register(Key::NONE).await
+    })
+    .await
+}
+
 /// Has one session fence another. Every other initiator's writes fail meanwhile.
 pub(super) async fn try_fence(
     lun: Lun,

@@ -63,6 +63,11 @@ fn take_if_free(connection: &Connection) -> Result<(), Fault> {
     {
         return Err(Fault::LockInUse(other.address));
     }
+    acquire(image)
+}
+
+/// A live holder is asked for the lock, and gives it up once its writes have ended.
+pub(super) fn acquire(image: &Image) -> Result<(), Fault> {
     // This also has librbd refuse the lock to whoever asks for it.
     // SAFETY: the handle is live.
     let code =

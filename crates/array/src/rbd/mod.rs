@@ -25,6 +25,7 @@ mod tenure;
 mod threads;
 mod trial;
 mod uri;
+mod users;
 
 use std::cell::Cell;
 use std::fmt;
@@ -88,7 +89,19 @@ impl Backend for RbdImage {
     }
 
     async fn adopt(&self, journal: Range<u64>, _: bool) -> Result<Adopted, AdminError> {
-        self.administer(|uri| probe::adopt(uri, journal)).await
+        self.administer(|uri| probe::adopt(uri, journal, users::check_none)).await
+    }
+
+    async fn adopt_beside_guest(
+        &self,
+        journal: Range<u64>,
+        _: bool,
+    ) -> Result<Adopted, AdminError> {
+        self.administer(|uri| probe::adopt(uri, journal, users::check_only_guest)).await
+    }
+
+    async fn relieve_guest(&self) -> Result<(), AdminError> {
+        self.administer(users::relieve_guest).await
     }
 
     /// An image needs no superblock.

@@ -46,15 +46,14 @@ pub(super) fn read(uri: &RbdImage, extent: Range<u64>) -> Result<Vec<u8>, Fault>
     block_on(image.read(extent.start, len as usize))
 }
 
-pub(super) fn adopt(uri: &RbdImage, journal: Range<u64>) -> Result<Adopted, Fault> {
+pub(super) fn adopt(
+    uri: &RbdImage,
+    journal: Range<u64>,
+    check_users: fn(&Connection) -> Result<(), Fault>,
+) -> Result<Adopted, Fault> {
     let connection = Connection::open(uri, false)?;
     connection.image.check_settings()?;
-    let watchers = connection.image.watchers()?.join(", ");
-    if !watchers.is_empty() {
-        return Err(Fault::Unusable(format!(
-            "it is open at {watchers}: stop whatever uses it there. A client that has died is listed for 30 s"
-        )));
-    }
+    check_users(&connection)?;
     let fence_epoch = token_of(&connection)?.epoch;
     let (winner, loser) = (Client::connect(uri)?, connection.objects.client.address()?);
     connection.objects.try_writing()?;

@@ -18,11 +18,11 @@ const STURDY_QEMU: Version = (9, 1);
 /// The first with vhost-user disks.
 const OLDEST_LIBVIRT: Version = (7, 1);
 /// The first that passes an NBD disk's `<reconnect>` on to QEMU.
-const LIBVIRT_WITH_NBD_RECONNECT: Version = (9, 2);
-const HOOK: &str = "/etc/libvirt/hooks/qemu.d/tandem";
+pub const LIBVIRT_WITH_NBD_RECONNECT: Version = (9, 2);
+pub const HOOK: &str = "/etc/libvirt/hooks/qemu.d/tandem";
 
 /// The first word that is like `7.2.15`.
-fn version_in(text: &str) -> Option<Version> {
+pub fn version_in(text: &str) -> Option<Version> {
     text.split_whitespace().find_map(|word| {
         let mut parts = word.split('.').map(str::parse);
         Some((parts.next()?.ok()?, parts.next()?.ok()?))
@@ -32,6 +32,10 @@ fn version_in(text: &str) -> Option<Version> {
 fn virsh(args: &[&str]) -> Option<Result<String, String>> {
     let uri = std::env::var("LIBVIRT_DEFAULT_URI").unwrap_or_else(|_| "qemu:///system".into());
     output_of("virsh", &[&["--readonly", "--connect", &uri], args].concat())
+}
+
+pub fn has_hook() -> bool {
+    std::fs::metadata(HOOK).is_ok_and(|it| it.permissions().mode() & 0o100 != 0)
 }
 
 fn libvirt_version() -> Option<Version> {
@@ -73,7 +77,7 @@ pub fn libvirt(Subject { section, .. }: &Subject) -> Vec<Finding> {
     } else {
         ok(found)
     }];
-    if !std::fs::metadata(HOOK).is_ok_and(|it| it.permissions().mode() & 0o100 != 0) {
+    if !has_hook() {
         let found = format!("{HOOK} is missing or not executable, so disks do not follow guests");
         findings.push(warning(found, "reinstall the package, and restart libvirtd"));
     }

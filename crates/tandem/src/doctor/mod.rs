@@ -17,6 +17,7 @@ use tandem_admin::config::HostSection;
 use tandem_admin::problems::count;
 use tandem_log::HostId;
 
+pub use self::hypervisor::{HOOK, LIBVIRT_WITH_NBD_RECONNECT, has_hook, version_in};
 use crate::global::Global;
 use crate::host::machine_name;
 use crate::tables::align;

@@ -12,11 +12,11 @@ mod forced;
 mod identities;
 mod images;
 mod metadata;
-mod note;
+pub mod note;
 mod nova;
 mod origin;
 mod snapshots;
-mod sockets;
+pub mod sockets;
 mod ticket;
 mod unplugged;
 
@@ -64,6 +64,9 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     }
     let xml = xml?;
     let domain = Domain::parse(&xml).context("cannot read the guest's XML")?;
+    if args.operation == "prepare" {
+        crate::guest::check_startable(&xml)?;
+    }
     // A guest that has nothing to do with Tandem starts even where Tandem is not set up.
     let follow_without_disks = || {
         prepare_for_hot_plug(global, &args, &domain).ok();

@@ -24,12 +24,23 @@ pub struct Libvirtd {
 
 impl Libvirtd {
     pub fn start(cluster: &Cluster, host: &str) -> Result<Self> {
+        Self::start_with(cluster, host, None)
+    }
+
+    /// A libvirt that can make NBD reconnect. Its machine has a QEMU with iSCSI and RBD in `/usr/bin`.
+    pub fn start_backported(cluster: &Cluster, host: &str) -> Result<Self> {
+        let fetch = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fetch-guest-tools");
+        let tools = run_tool(Command::new(fetch).arg("--libvirt"))?;
+        Self::start_with(cluster, host, Some(format!("{}/libvirt-backports", tools.trim())))
+    }
+
+    fn start_with(cluster: &Cluster, host: &str, packages: Option<String>) -> Result<Self> {
         let root = cluster.dir().join(host);
         let namespaces = "--pdeathsig KILL unshare --mount --uts --pid --mount-proc --kill-child";
         let mut command = Command::new("setpriv");
         command.args(namespaces.split(' '));
         command.args([concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/run-libvirtd"), host]);
-        command.arg(&root).arg(cluster.dir()).arg(TANDEM).stdin(Stdio::null());
+        command.arg(&root).arg(cluster.dir()).arg(TANDEM).args(packages).stdin(Stdio::null());
         let mut libvirtd = Self { process: KillOnDrop(command.spawn()?), root };
         wait_for("libvirtd to answer", || match libvirtd.process.try_wait()? {
             Some(status) => Ok(Err(anyhow::anyhow!("libvirtd ended: {status}"))),
@@ -105,12 +116,18 @@ impl Libvirtd {
         Ok(fs::set_permissions(path, fs::metadata(TANDEM)?.permissions())?)
     }
 
-    /// What `tandem doctor` says on this libvirtd's machine.
-    fn doctor(&self) -> Result<String> {
+    /// A command on this libvirtd's machine.
+    pub fn tandem(&self, args: &[&str]) -> Command {
         let pid = self.process.id();
         let mut nsenter = Command::new("nsenter");
         nsenter.args(["--mount", "--uts", &format!("--pid=/proc/{pid}/ns/pid_for_children")]);
-        let output = nsenter.args(["--target", &pid.to_string(), TANDEM, "doctor"]).output()?;
+        nsenter.args(["--target", &pid.to_string(), TANDEM]).args(args);
+        nsenter
+    }
+
+    /// What `tandem doctor` says there.
+    fn doctor(&self) -> Result<String> {
+        let output = self.tandem(&["doctor"]).output()?;
         Ok(String::from_utf8([output.stdout, output.stderr].concat())?)
     }
 
@@ -164,7 +181,7 @@ pub fn write_domain_with_renamed_emulator(cluster: &Cluster) -> Result<String> {
     write_domain(&image, VHOST_USER_EXAMPLE)
 }
 
-fn empty_cluster() -> Result<Cluster> {
+pub fn empty_cluster() -> Result<Cluster> {
     run_tool(Command::new("unshare").args(["--net", "--mount", "true"]))
         .context("each libvirtd needs namespaces of its own: run this test as root")?;
     Cluster::builder(TANDEM).flash_size("256M").array_iops(100).up()

@@ -1,5 +1,6 @@
 //! A real Linux guest under QEMU, through migrations, restarts and the loss of its host.
 
+mod adoption;
 mod anywhere;
 mod daemon_lost_in_migration;
 mod early_request;

@@ -1,0 +1,30 @@
+//! What `tandem guest` needs to know of a volume that a running guest has, or is about to get back.
+
+use tandem_array::VolumeUri;
+use tandem_protocol::{Entry, JOURNAL_BYTES, Volume};
+
+use super::Operator;
+use crate::Error;
+use crate::error::Result;
+
+impl Operator {
+    /// The disk of this name, if there is one. It fails if that is on another volume.
+    pub async fn find_on(&self, name: &str, volume: &str) -> Result<Option<Entry>> {
+        let Some(disk) = self.find(name).await? else { return Ok(None) };
+        let place = |uri: &str| uri.parse().map(|it: VolumeUri| it.to_string());
+        if place(&disk.entry.spec.volume.uri)? != place(volume)? {
+            return Err(Error::Different { name: name.to_owned(), field: "volume" });
+        }
+        Ok(Some(disk.entry))
+    }
+
+    /// Fails if any disk is on the volume, or has left it reserved. It ends the reservation that an
+    /// interrupted `disk add` can leave.
+    pub async fn ensure_unreserved(&self, volume: &str) -> Result<()> {
+        let (uri, array): (VolumeUri, _) = (volume.parse()?, self.array());
+        let identity = Some(self.ask_array(|| array.inspect(&uri)).await?.identity);
+        let volume = Volume { uri: uri.to_stored(), identity, journal_bytes: JOURNAL_BYTES };
+        self.refuse_if_in_use(&volume).await?;
+        self.ask_array(|| array.end_trial(&volume)).await
+    }
+}

@@ -1,0 +1,432 @@
+//! `tandem guest adopt` and `release`, on a real guest whose disk is on tgt or Ceph.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use tandem_cluster::harness::{Ceph, Cluster, San, run_tool, wait_for};
+use tempfile::TempDir;
+
+use crate::image::Image;
+use crate::libvirt::{Libvirtd, NBD_EXAMPLE, empty_cluster, write_domain};
+use crate::vm::{STEPS_PER_SWEEP, progress_in};
+
+const DISK_BYTES: u64 = 32 << 20;
+const SECRET: &str = "00000000-0000-4000-8000-000000000001";
+const WITHOUT_ABORT: &str = "--allow-preempt-without-abort";
+
+enum Array {
+    San(San),
+    Ceph(Ceph),
+}
+
+fn lun() -> Result<Array> {
+    San::tgt(DISK_BYTES).map(Array::San)
+}
+
+fn image() -> Result<Array> {
+    let ceph = Ceph::start()?;
+    ceph.create_image("vm", DISK_BYTES).map(|_| Array::Ceph(ceph))
+}
+
+impl Array {
+    /// The guest's `<source>`, its secret, and the option with which virsh reads that.
+    fn source(&self) -> Result<(String, String, &str)> {
+        let auth = |user, kind| {
+            format!(
+                "<auth username='{user}'><secret type='{kind}' uuid='{SECRET}'/></auth></source>"
+            )
+        };
+        Ok(match self {
+            Self::San(san) => {
+                let (uri, portal) = (san.uri(), san.portal());
+                let source = format!(
+                    "<source protocol='iscsi' name='{}'><host name='{}' port='{}'/>",
+                    uri.splitn(4, '/').last().context("it has no target")?,
+                    portal.ip(),
+                    portal.port()
+                );
+                (source + &auth("tandem", "iscsi"), San::PASSWORD.into(), "--plain")
+            }
+            Self::Ceph(ceph) => {
+                let conf = ceph.conf().display().to_string();
+                let source =
+                    format!("<source protocol='rbd' name='rbd/vm'><config file='{conf}'/>");
+                (source + &auth("plain", "ceph"), ceph.run("ceph auth get-key client.plain")?, "")
+            }
+        })
+    }
+
+    fn give_secret_to(&self, host: &Libvirtd) -> Result<()> {
+        let usage = match self {
+            Self::San(_) => "<usage type='iscsi'><target>vm</target></usage>",
+            Self::Ceph(_) => "<usage type='ceph'><name>vm</name></usage>",
+        };
+        let ((_, secret, encoding), file) = (self.source()?, host.path_of("/run/secret"));
+        fs::write(&file, format!("<secret ephemeral='yes'><uuid>{SECRET}</uuid>{usage}</secret>"))?;
+        host.virsh(&format!("secret-define {}", file.display()))?;
+        fs::write(&file, secret)?;
+        host.virsh(&format!("secret-set-value {SECRET} --file {} {encoding}", file.display()))?;
+        Ok(())
+    }
+}
+
+/// A guest that runs on h1, straight on its volume.
+struct Scene {
+    /// A daemon finds a QEMU by its name, and sees those of other tests too.
+    name: String,
+    h1: Libvirtd,
+    cluster: Cluster,
+    array: Array,
+    overlays: TempDir,
+}
+
+impl Scene {
+    fn new(array: Array, job: &str) -> Result<Self> {
+        let scene = Self::without_room(array, job)?;
+        scene.make_room().map(|()| scene)
+    }
+
+    fn without_room(array: Array, job: &str) -> Result<Self> {
+        let cluster = empty_cluster()?;
+        let h1 = Libvirtd::start_backported(&cluster, "h1")?;
+        array.give_secret_to(&h1)?;
+        let disk = format!(
+            "<devices><disk type='network' device='disk'>
+               <driver name='qemu' type='raw' cache='directsync'/>{}
+               <target dev='vda' bus='virtio'/><serial>root-1</serial></disk>",
+            array.source()?.0
+        );
+        let (start, _) = NBD_EXAMPLE.split_once("<qemu:commandline>").context("no arguments")?;
+        let image =
+            Image { qemu: "/usr/bin/qemu-system-x86_64".into(), ..Image::build(cluster.dir())? };
+        let domain = write_domain(&image, &(start.replace("<devices>", &disk) + "</domain>"))?;
+        let folder = cluster.dir().file_name().context("it has no name")?;
+        let name = folder.to_string_lossy().into_owned();
+        let xml = fs::read_to_string(&domain)?.replace("job=churn", &format!("job={job}"));
+        fs::write(&domain, xml.replace(">example<", &format!(">{name}<")))?;
+        h1.virsh(&format!("define {domain}"))?;
+        h1.virsh(&format!("start {name}"))?;
+        h1.expect_work()?;
+        // The cluster's own folder is in memory.
+        Ok(Self {
+            name,
+            h1,
+            cluster,
+            array,
+            overlays: TempDir::new_in(env!("CARGO_TARGET_TMPDIR"))?,
+        })
+    }
+
+    /// `GUEST` stands for the guest's name.
+    fn virsh(&self, line: &str) -> Result<String> {
+        self.h1.virsh(&line.replace("GUEST", &self.name))
+    }
+
+    fn disk(&self) -> String {
+        format!("{}-vda", self.name)
+    }
+
+    fn make_room(&self) -> Result<()> {
+        let Array::San(san) = &self.array else { return Ok(()) };
+        self.virsh("suspend GUEST")?;
+        // tgt reads a LUN's size only when it maps it.
+        fs::File::options().write(true).open(san.lun_path())?.set_len(DISK_BYTES + (65 << 20))?;
+        san.remap(&san.lun_path())?;
+        self.virsh("resume GUEST").map(drop)
+    }
+
+    fn bare(&self, verb: &str) -> Command {
+        let mut command = self.h1.tandem(&["guest", verb, &self.name]);
+        command.env("LIBISCSI_CHAP_PASSWORD", San::PASSWORD);
+        command
+    }
+
+    fn command(&self, verb: &str) -> Command {
+        let mut command = self.bare(verb);
+        if verb == "adopt" {
+            command.args(["--trust-overlay-dir", "--overlay-dir"]).arg(self.overlays.path());
+            match &self.array {
+                Array::San(_) => command.arg(WITHOUT_ABORT),
+                Array::Ceph(ceph) => command.arg("--ceph-conf").arg(ceph.conf()),
+            };
+        }
+        command
+    }
+
+    /// Runs the command to its end, and checks that nothing is left half done.
+    fn finish(&self, verb: &str) -> Result<()> {
+        run_tool(&mut self.command(verb))?;
+        self.expect_adopted(verb == "adopt")
+    }
+
+    fn expect_adopted(&self, is_adopted: bool) -> Result<()> {
+        for dump in ["dumpxml GUEST", "dumpxml GUEST --inactive"] {
+            let xml = self.virsh(dump)?;
+            ensure!(
+                [xml.contains("/run/tandem/"), !xml.contains("<secret ")] == [is_adopted; 2],
+                "{xml}"
+            );
+            ensure!(!xml.contains("type='qcow2'") && !xml.contains("tandem:paused"), "{xml}");
+        }
+        ensure!(self.virsh("dumpxml GUEST --inactive")?.contains("tandem:adopted") == is_adopted);
+        ensure!(self.cluster.show(&self.disk()).is_ok() == is_adopted);
+        ensure!(fs::read_dir(&self.overlays)?.count() == 0, "an overlay is left");
+        ensure!(!self.virsh("domstate GUEST")?.contains("paused"));
+        Ok(())
+    }
+
+    /// Returns false if the command was done before it could be killed.
+    fn interrupt(&self, verb: &str, at: &str, delay: &str) -> Result<bool> {
+        let dir = TempDir::new_in(self.cluster.dir())?;
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/interrupting-virsh");
+        symlink(script, dir.path().join("virsh"))?;
+        let path = format!("{}:{}", dir.path().display(), std::env::var("PATH")?);
+        let variables = [("PATH", &*path), ("KILL_AT", at), ("KILL_DELAY", delay)];
+        let output = self.command(verb).envs(variables).output()?;
+        ensure!(output.status.code() != Some(1), "{}", String::from_utf8_lossy(&output.stderr));
+        eprintln!("{verb}, to be killed at {at} {delay}: {}", output.status);
+        // Nobody repeats the command.
+        wait_for("the guest to go on", || {
+            ensure!(!self.virsh("dumpxml GUEST")?.contains("tandem:paused"), "it is paused");
+            Ok(())
+        })?;
+        ensure!(self.virsh("domstate GUEST")?.contains("running"));
+        Ok(!output.status.success())
+    }
+
+    /// Waits until the guest has checked every sector that it uses.
+    fn expect_sweep(&self) -> Result<()> {
+        (0..STEPS_PER_SWEEP / 4).try_for_each(|_| self.h1.expect_work())
+    }
+
+    /// Cuts the counting guest's power, does `meanwhile`, and checks that its next boot finds its last count.
+    fn power_cycle(&self, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.virsh("destroy GUEST")?;
+        let last = progress_in(&self.h1.console()?)?.context("it has not counted")?;
+        meanwhile()?;
+        if let Err(refusal) = self.virsh("start GUEST") {
+            ensure!(refusal.to_string().contains("Hook script"), "{refusal}");
+            expect_refusal(&mut self.command("release"), "can be started now")?;
+            self.virsh("start GUEST")?;
+        }
+        let found: u64 = wait_for("the guest to read its disk", || {
+            let console = self.h1.console()?;
+            progress_in(&console)?.context("it has not counted")?;
+            Ok(console
+                .lines()
+                .find_map(|it| it.strip_prefix("found "))
+                .context("no count")?
+                .parse()?)
+        })?;
+        ensure!(found >= last, "it had written {last}, and found {found}");
+        Ok(())
+    }
+}
+
+fn expect_refusal(command: &mut Command, reason: &str) -> Result<()> {
+    let refusal = run_tool(command).err().context("it was not refused")?.to_string();
+    ensure!(refusal.contains(reason), "{refusal}");
+    Ok(())
+}
+
+fn adopt_restart_and_release(array: Array) -> Result<()> {
+    let scene = Scene::new(array, "churn")?;
+    ensure!(scene.interrupt("adopt", "blockcopy", "")?);
+    scene.h1.expect_work()?;
+    scene.finish("release")?;
+    scene.h1.expect_work()?;
+
+    ensure!(scene.interrupt("adopt", "--pivot", "")?);
+    scene.finish("adopt")?;
+    scene.finish("adopt")?;
+    scene.cluster.kill("h1")?;
+    scene.cluster.start("h1")?;
+    scene.h1.expect_work()?;
+
+    ensure!(scene.interrupt("release", "blockcopy", "")?);
+    scene.h1.expect_work()?;
+    scene.finish("release")?;
+    scene.finish("release")?;
+    scene.expect_sweep()
+}
+
+#[test]
+fn a_guest_on_a_lun_is_adopted_outlives_its_daemon_and_is_released() -> Result<()> {
+    adopt_restart_and_release(lun()?)
+}
+
+#[test]
+fn a_guest_on_ceph_is_adopted_outlives_its_daemon_and_is_released() -> Result<()> {
+    adopt_restart_and_release(image()?)
+}
+
+#[test]
+fn an_adopted_guest_migrates_and_is_released_only_where_qemu_can_open_its_lun() -> Result<()> {
+    let scene = Scene::new(lun()?, "churn")?;
+    let h2 = Libvirtd::start_backported(&scene.cluster, "h2")?;
+    scene.finish("adopt")?;
+    scene.h1.migrate_guest(&scene.name, "--live --persistent", &h2)?;
+    expect_refusal(&mut scene.command("release"), "attached to h2")?;
+    let mut release = h2.tandem(&["guest", "release", &scene.name]);
+    expect_refusal(&mut release, "the guest stays on Tandem")?;
+    h2.expect_work()?;
+    scene.array.give_secret_to(&h2)?;
+    run_tool(&mut release)?;
+    h2.expect_work()
+}
+
+#[test]
+fn a_guest_that_is_older_than_the_hook_is_adopted_and_migrates() -> Result<()> {
+    let scene = Scene::without_room(lun()?, "count")?;
+    scene.virsh("destroy GUEST")?;
+    scene.h1.virsh_unheard("prepare", &format!("start {}", scene.name))?;
+    scene.h1.expect_work()?;
+    scene.make_room()?;
+    let h2 = Libvirtd::start_backported(&scene.cluster, "h2")?;
+    scene.finish("adopt")?;
+    scene.h1.migrate_guest(&scene.name, "--live --persistent", &h2)?;
+    h2.expect_work()
+}
+
+#[test]
+fn a_guest_that_stops_in_its_adoption_finds_its_data_and_later_boots_on_vhost_user() -> Result<()> {
+    let scene = Scene::new(lun()?, "count")?;
+    ensure!(scene.interrupt("adopt", "blockcopy", "")?);
+    scene.h1.expect_work()?;
+    scene.power_cycle(|| {
+        let refusal = scene.virsh("start GUEST").err().context("it started")?;
+        ensure!(refusal.to_string().contains("while it was being adopted"), "{refusal}");
+        Ok(())
+    })?;
+    scene.finish("adopt")?;
+    scene.h1.expect_work()?;
+    scene.power_cycle(|| Ok(()))?;
+    ensure!(scene.cluster.run(&["disk", "show", &scene.disk()])?.contains("root-1"));
+    expect_refusal(&mut scene.command("release"), "cannot move a vhost-user disk")?;
+    scene.power_cycle(|| scene.finish("release"))
+}
+
+#[test]
+fn an_adoption_that_cannot_be_safe_is_refused_and_leaves_the_guest_as_it_was() -> Result<()> {
+    let scene = Scene::without_room(lun()?, "churn")?;
+    let (adopt, saved) = (|| scene.command("adopt"), || scene.virsh("dumpxml GUEST --inactive"));
+    let before = saved()?;
+    for obstacle in ["grow it by 65M", "is in memory"] {
+        expect_refusal(adopt().args(["--dry-run", "--overlay-dir", "/dev/shm"]), obstacle)?;
+    }
+    scene.make_room()?;
+    expect_refusal(adopt().env_remove("LIBISCSI_CHAP_PASSWORD"), "needs the CHAP password")?;
+    expect_refusal(adopt().args(["--disk", "vdb"]), "has no disk vdb")?;
+    let mut plain = scene.bare("adopt");
+    expect_refusal(plain.arg("--overlay-dir").arg(scene.overlays.path()), "outlive this host")?;
+    expect_refusal(plain.arg("--trust-overlay-dir"), WITHOUT_ABORT)?;
+    ensure!(run_tool(adopt().arg("--dry-run"))?.contains("would become the Tandem disk"));
+    ensure!(saved()? == before);
+    scene.expect_adopted(false)?;
+    scene.h1.expect_work()
+}
+
+#[test]
+fn a_libvirt_that_cannot_reconnect_nbd_is_refused() -> Result<()> {
+    let cluster = empty_cluster()?;
+    let h1 = Libvirtd::start(&cluster, "h1")?;
+    h1.virsh(&format!("define {}", write_domain(&Image::build(cluster.dir())?, NBD_EXAMPLE)?))?;
+    let version = h1.virsh("--version")?;
+    let is_too_old = ["8.", "9.0.", "9.1."].iter().any(|it| version.starts_with(it));
+    let said = String::from_utf8(h1.tandem(&["guest", "adopt", "example"]).output()?.stderr)?;
+    ensure!(said.contains("install libvirt 9.2") == is_too_old, "{version}: {said}");
+    Ok(())
+}
+
+#[test]
+fn all_of_a_guests_disks_are_adopted_unless_one_cannot_be() -> Result<()> {
+    let scene = Scene::new(image()?, "churn")?;
+    let Array::Ceph(ceph) = &scene.array else { unreachable!() };
+    ceph.create_image("data", 1 << 40)?;
+    let (file, swap) = (scene.cluster.dir().join("disk.xml"), scene.cluster.dir().join("swap"));
+    let disk = format!(
+        "<disk type='network'><driver name='qemu' type='raw'/>{}<target dev='sda' bus='usb'/></disk>",
+        scene.array.source()?.0.replace("rbd/vm", "rbd/data")
+    );
+    fs::write(&file, disk)?;
+    fs::write(&swap, [0; 4096])?;
+    scene.virsh(&format!("attach-device GUEST {} --persistent", file.display()))?;
+    scene
+        .virsh(&format!("attach-disk GUEST {} sdb --targetbus usb --persistent", swap.display()))?;
+    expect_refusal(&mut scene.command("adopt"), "sdb: it is not a raw iSCSI LUN")?;
+    scene.expect_adopted(false)?;
+
+    let said = run_tool(scene.command("adopt").args(["--disk", "vda", "--disk", "sda"]))?;
+    ensure!(said.contains("on vhost-user") && said.contains("stays on NBD"), "{said}");
+    scene.expect_adopted(true)?;
+    scene.finish("release")?;
+    scene.h1.expect_work()
+}
+
+/// Kills each command after each of its changes in libvirt, and at times within Tandem's own steps.
+fn at_each_step(mut trial: impl FnMut(&str, &str, &str) -> Result<bool>) -> Result<()> {
+    for (verb, before_own_steps) in [("adopt", "resume"), ("release", "blockcopy")] {
+        for call in 1.. {
+            if !trial(verb, &call.to_string(), "")? {
+                ensure!(call > 8, "{verb} was not killed");
+                break;
+            }
+        }
+        for delay in ["0.1", "0.2", "0.3", "0.5", "0.8", "1.3", "1.6", "2", "3"] {
+            trial(verb, before_own_steps, delay)?;
+        }
+    }
+    Ok(())
+}
+
+fn opposite(verb: &str) -> &str {
+    if verb == "adopt" { "release" } else { "adopt" }
+}
+
+fn kill_at_each_step(array: Array) -> Result<()> {
+    let scene = Scene::new(array, "churn")?;
+    at_each_step(|verb, at, delay| {
+        scene.finish(opposite(verb))?;
+        if verb == "adopt" {
+            scene.interrupt(verb, at, delay)?;
+            scene.finish("release")?;
+        }
+        let was_killed = scene.interrupt(verb, at, delay)?;
+        scene.finish(verb)?;
+        scene.h1.expect_work().map(|()| was_killed)
+    })?;
+    scene.expect_sweep()
+}
+
+#[test]
+#[ignore = "takes half an hour: `make adoptions`"]
+fn every_step_on_a_lun_can_be_repeated_or_undone() -> Result<()> {
+    kill_at_each_step(lun()?)
+}
+
+#[test]
+#[ignore = "takes half an hour: `make adoptions`"]
+fn every_step_on_ceph_can_be_repeated_or_undone() -> Result<()> {
+    kill_at_each_step(image()?)
+}
+
+#[test]
+#[ignore = "takes half an hour: `make adoptions`"]
+fn at_every_step_the_guest_boots_with_its_newest_data_or_not_at_all() -> Result<()> {
+    let scene = Scene::new(lun()?, "count")?;
+    // The first release cuts the LUN to size. Without that, a boot would take the journal's room.
+    scene.finish("adopt")?;
+    at_each_step(|verb, at, delay| {
+        scene.finish(opposite(verb))?;
+        let was_killed = scene.interrupt(verb, at, delay)?;
+        scene.h1.expect_work()?;
+        scene.power_cycle(|| Ok(()))?;
+        match scene.virsh("dumpxml GUEST")?.contains("type='vhostuser'") {
+            true => scene.power_cycle(|| scene.finish("release"))?,
+            false => scene.finish("release")?,
+        }
+        Ok(was_killed)
+    })
+}
