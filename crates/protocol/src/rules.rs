@@ -319,6 +319,8 @@ pub enum Rule {
     CheckAfterReadingImage,
     /// A command that begins a checkpoint is given none that another has begun.
     OneRunPerCheckpoint,
+    /// Once the instant of several disks' checkpoints has come, each fixes its image before it takes a write.
+    FixImageBeforeNextWrite,
     /// Before the journal moves, every record that it holds has its copies on flash, or is destaged.
     EmptyJournalFirst,
     /// The journal's old place is zeroed before a guest can read it.

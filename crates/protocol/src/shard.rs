@@ -42,6 +42,7 @@ pub(crate) struct Common {
     pub copy_pace: Locked<CopyPace>,
     pub relog_pace: Locked<crate::pace::Pacer>,
     pub batch: Locked<crate::owner::progress::Batch>,
+    pub meetings: Locked<crate::owner::Meetings>,
     pub totals: Locked<Vec<Totals>>,
     pub witnesses: Locked<crate::migration::Witnesses>,
 }
@@ -75,6 +76,7 @@ impl Shard {
             witnesses: Locked::default(),
             relog_pace: Locked::default(),
             batch: Locked::default(),
+            meetings: Locked::default(),
             totals: Locked::new(vec![Totals::default(); count]),
         });
         let shard = |index| Self {

@@ -50,7 +50,10 @@ fn describe(outcome: &Outcome) -> String {
             let place = attached_to.map_or("not attached".into(), |it| format!("attached to {it}"));
             format!("{name} is not migrating, and is {place}.")
         }
-        Outcome::Checkpoint { nbd } => align([["nbd".into(), nbd.clone()]]),
+        Outcome::Checkpoint(export) => align([["nbd".into(), export.nbd.clone()]]),
+        Outcome::Checkpoints { disks } => {
+            align(disks.iter().map(|(name, it)| [name.clone(), it.nbd.clone()]))
+        }
         Outcome::Disk(view) => tables::disk(view),
         Outcome::Disks { disks, only_names: true, .. } => {
             disks.iter().map(|it| format!("{}\n", it.name)).collect()

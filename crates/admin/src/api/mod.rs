@@ -154,6 +154,9 @@ pub struct Overrides {
     /// A random number. A request with the same one is a repeat, and is given the checkpoint that this one begins.
     #[param(value_type = Option<u32>)]
     pub caller: Option<Caller>,
+    /// Fix the checkpoint at one instant with those of other disks of this host. Send this many requests at once, one
+    /// for each disk, with the same `caller`. Unless all succeed, release what they have made.
+    pub together: Option<usize>,
     /// Answer a detach before the disk has drained. It travels as the header [`NO_WAIT_HEADER`].
     #[serde(skip)]
     pub no_wait: bool,
@@ -188,7 +191,7 @@ pub(crate) fn new_caller() -> Caller {
 }
 
 impl Verb {
-    fn command(self, disk: DiskId, overrides: Overrides) -> Result<Command, Refusal> {
+    fn command(self, disk: DiskId, overrides: Overrides) -> Result<Command, Problem> {
         let Overrides {
             force,
             accept_loss,
@@ -210,7 +213,15 @@ impl Verb {
                 let job = job.ok_or(Refusal::JobNeeded)?;
                 let begun_by =
                     (!overrides.existing).then(|| overrides.caller.unwrap_or_else(new_caller));
-                Command::Checkpoint { disk, keep_for_seconds, to_array, job, begun_by }
+                match overrides.together {
+                    None => Command::Checkpoint { disk, keep_for_seconds, to_array, job, begun_by },
+                    Some(disks) => {
+                        let caller = overrides.caller.filter(|_| !to_array && !overrides.existing);
+                        let why = "`together` needs `caller`, and goes with neither `to_array` nor `existing`";
+                        let caller = caller.ok_or(Problem::new(ProblemCode::BadRequest, why))?;
+                        Command::CheckpointTogether { disk, keep_for_seconds, job, caller, disks }
+                    }
+                }
             }
             Self::ReleaseCheckpoint => Command::ReleaseCheckpoint(disk, job),
             Self::Drain => Command::Drain(disk),

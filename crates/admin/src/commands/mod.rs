@@ -1,6 +1,7 @@
 //! The `disk` and `host` commands. The command line and the admin API both parse them with these
 //! definitions, and carry them out with this code.
 
+mod checkpoint;
 mod disk;
 mod drive;
 mod host;

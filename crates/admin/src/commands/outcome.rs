@@ -42,8 +42,9 @@ pub enum Outcome {
         name: String,
         attached_to: Option<HostId>,
     },
-    Checkpoint {
-        nbd: String,
+    Checkpoint(CheckpointExport),
+    Checkpoints {
+        disks: BTreeMap<String, CheckpointExport>,
     },
     Disk(Box<DiskView>),
     Disks {
@@ -75,6 +76,13 @@ pub enum Outcome {
         key_revoked: bool,
         not_checked: Option<Vec<Finding>>,
     },
+}
+
+/// Where a checkpoint's image can be read.
+#[derive(Debug, Serialize)]
+pub struct CheckpointExport {
+    /// Its NBD URI.
+    pub nbd: String,
 }
 
 /// What the operator has chosen for a disk. Its id is left out, since that must never reach a guest.

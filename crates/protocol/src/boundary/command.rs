@@ -53,6 +53,15 @@ pub enum Command {
         job: JobName,
         begun_by: Option<Caller>,
     },
+    /// For the owner: make a checkpoint at the instant when `caller` has asked this host that of so many `disks`.
+    /// If the others do not come, it is refused as one that was overtaken.
+    CheckpointTogether {
+        disk: DiskId,
+        keep_for_seconds: u64,
+        job: JobName,
+        caller: Caller,
+        disks: usize,
+    },
     /// For the owner: let the checkpoint go. It is refused if that had broken, and is gone all the same.
     /// Only a checkpoint that release 0.3.0 made without a name is released without one.
     ReleaseCheckpoint(DiskId, Option<JobName>),
@@ -144,6 +153,7 @@ impl Command {
             | Self::RecentForce(disk)
             | Self::Resumption(disk, _)
             | Self::Checkpoint { disk, .. }
+            | Self::CheckpointTogether { disk, .. }
             | Self::ReleaseCheckpoint(disk, _)
             | Self::Change(disk, ..)
             | Self::EndAttachment { disk, .. }

@@ -14,7 +14,7 @@ use tandem_log::{SECTOR_BYTES, Sector, Span};
 use super::Disk;
 use super::commands::owner;
 use crate::message::{Reply, Request};
-use crate::owner::{Backoff, Phase, SLICE_SECTORS};
+use crate::owner::{Backoff, Order, Phase, SLICE_SECTORS};
 use crate::task::{either, unless};
 use crate::write::cut;
 use crate::*;
@@ -24,18 +24,11 @@ const SLICES_AT_ONCE: usize = 8;
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns the checkpoint's id. If the claim ends meanwhile, it goes on with the same checkpoint.
-pub async fn make(
-    disk: &Rc<Disk>,
-    as_of: Option<Decisions>,
-    seconds: u64,
-    to_array: bool,
-    job: JobName,
-    begun_by: Option<Caller>,
-) -> Result<Generation, Refusal> {
+pub async fn make(disk: &Rc<Disk>, order: Order, to_array: bool) -> Result<Generation, Refusal> {
     let checkpoint = loop {
         disk.usable_entry()?.attachment.ok_or(Refusal::NotAttached)?;
         let owner = owner(disk).await?;
-        match unless(owner.ended(), owner.checkpoint(as_of, seconds, job, begun_by)).await {
+        match unless(owner.ended(), owner.checkpoint(order)).await {
             Some(Err(Refusal::NotOwner)) if owner.phase() != Phase::Serving => {}
             Some(result) => break result?,
             None => {}

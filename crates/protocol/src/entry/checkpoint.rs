@@ -113,7 +113,7 @@ impl Checkpoint {
     }
 
     /// Refuses any job but the one that it was made for.
-    pub(crate) fn check_job(&self, job: Option<JobName>) -> Result<(), Refusal> {
+    pub fn check_job(&self, job: Option<JobName>) -> Result<(), Refusal> {
         let named = |name| format!("--job {}", String::from(name));
         let other = || Refusal::CheckpointOfOtherJob(self.job.map_or("no --job".into(), named));
         (self.job == job).then_some(()).ok_or_else(other)
@@ -130,9 +130,9 @@ impl Generation {
         Self(id | Self::FIRST_CHECKPOINT)
     }
 
-    /// Whether it is the id of a checkpoint that `caller` has begun.
-    pub(crate) fn was_begun_by(self, caller: Caller) -> bool {
-        self.0 as u32 == caller.0
+    /// The caller that has begun the checkpoint with this id. Checkpoints that were made together have the same.
+    pub fn begun_by(self) -> Caller {
+        Caller(self.0 as u32)
     }
 
     /// Whether it stamps connections to a checkpoint's export, and not to an attachment.

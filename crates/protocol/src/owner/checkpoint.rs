@@ -34,6 +34,19 @@ const COUNTDOWN_SECONDS: u64 = 60;
 const READS_AT_ONCE: u64 = 16;
 const RETRY: Duration = Duration::from_millis(100);
 
+/// A request for a checkpoint.
+#[derive(Clone, Copy)]
+pub struct Order {
+    /// The count of decisions that came with it.
+    pub as_of: Option<Decisions>,
+    /// How long the checkpoint must be kept.
+    pub seconds: u64,
+    pub job: JobName,
+    pub begun_by: Option<Caller>,
+    /// How many disks of this host its caller wants at one instant.
+    pub disks: usize,
+}
+
 /// What a claim keeps of a checkpoint. From when this is made until it is dropped from
 /// [`Disk::image`](crate::disk::Disk::image), nothing newer than `position` goes to the volume.
 pub struct Image {
@@ -96,13 +109,8 @@ impl Owner {
     }
 
     /// Returns the checkpoint that is held, and makes one at the commit point if there is none.
-    pub async fn checkpoint(
-        self: &Rc<Self>,
-        as_of: Option<Decisions>,
-        seconds: u64,
-        job: JobName,
-        begun_by: Option<Caller>,
-    ) -> Result<Checkpoint, Refusal> {
+    pub async fn checkpoint(self: &Rc<Self>, order: Order) -> Result<Checkpoint, Refusal> {
+        let Order { seconds, job, begun_by, disks, .. } = order;
         // One that is held would run out while its renewal waited.
         if self.entry().held_checkpoint().is_none() {
             self.disk.writes_repeated().await;
@@ -118,7 +126,7 @@ impl Owner {
         // Until the commit, scripts and hosts of 0.5.0 cannot say that they mean the existing one.
         let must_be_own = self.node.has_fourth_format() && holds(Rule::OneRunPerCheckpoint);
         let id = match self.image() {
-            Some(image) if must_be_own && begun_by.is_some_and(|it| !image.id.was_begun_by(it)) => {
+            Some(image) if must_be_own && begun_by.is_some_and(|it| image.id.begun_by() != it) => {
                 return Err(Refusal::CheckpointExists(job.into()));
             }
             Some(image) => {
@@ -127,7 +135,10 @@ impl Owner {
                 self.changed.until(|| !image.is_counting_down.get()).await;
                 image.id
             }
-            None => self.make_checkpoint(as_of, seconds, job, begun_by)?,
+            None => match begun_by.filter(|_| disks > 1) {
+                Some(caller) => self.make_checkpoint_together(order, caller, disks).await?,
+                None => self.make_checkpoint(order)?,
+            },
         };
         // A restart has a guest repeat all of an unanswered write, so nobody may learn of a part of one.
         let begun = Vec::from_iter(self.writes.borrow().admission.begun());
@@ -145,13 +156,8 @@ impl Owner {
         self.held(id)
     }
 
-    fn make_checkpoint(
-        self: &Rc<Self>,
-        as_of: Option<Decisions>,
-        seconds_left: u64,
-        job: JobName,
-        begun_by: Option<Caller>,
-    ) -> Result<Generation, Refusal> {
+    pub(super) fn make_checkpoint(self: &Rc<Self>, order: Order) -> Result<Generation, Refusal> {
+        let Order { as_of, seconds: seconds_left, job, begun_by, .. } = order;
         let entry = self.entry();
         if self.phase() != Phase::Serving {
             return Err(Refusal::NotOwner);

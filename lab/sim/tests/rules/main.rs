@@ -11,6 +11,7 @@ mod forgotten_detach;
 mod forgotten_disks;
 mod idle;
 mod lost_registry;
+mod one_instant;
 mod random_tickets;
 mod refused_marks;
 mod relog;
@@ -32,6 +33,7 @@ use forgotten_detach::*;
 use forgotten_disks::*;
 use idle::*;
 use lost_registry::*;
+use one_instant::*;
 use refused_marks::*;
 use relog::*;
 use saved_cache::*;
@@ -346,6 +348,8 @@ needed! {
         CheckAfterReadingImage, random_run => Checkpoint;
     a_backup_is_given_the_image_of_an_earlier_run:
         OneRunPerCheckpoint, two_runs_of_a_backup_give_one_name => Checkpoint;
+    one_disks_image_is_ahead_of_anothers:
+        FixImageBeforeNextWrite, a_guest_writes_to_two_disks_in_turn => Checkpoint;
     a_journal_that_moves_loses_its_records:
         EmptyJournalFirst, an_owner_without_mirrors_dies_as_its_disk_grows => Protection;
     a_guest_reads_the_old_journal: ZeroOldJournal, a_disk_without_mirrors_grows => LatestRead;

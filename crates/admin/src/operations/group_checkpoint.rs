@@ -1,0 +1,149 @@
+//! Checkpoints of several disks at one instant.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use tandem_protocol::{Caller, Entry, JobName, Refusal};
+use tandem_registry::Disk;
+use tokio::time::sleep;
+
+use super::attachment::ask_the_owner;
+use super::{Operator, POLL};
+use crate::Error;
+use crate::api::{Overrides, Sockets, Verb, new_caller};
+use crate::error::Result;
+
+impl Operator {
+    /// The names of a group's disks. It fails if there is none.
+    pub async fn names_in_group(&self, group: &str) -> Result<BTreeSet<String>> {
+        let names =
+            BTreeSet::from_iter(self.group(group).await?.into_iter().map(|it| it.spec.name));
+        if names.is_empty() { Err(Error::NoSuchGroup(group.to_owned())) } else { Ok(names) }
+    }
+
+    /// [`Self::checkpoint`] for several disks, whose images are of one instant. The URIs are in their order.
+    pub async fn checkpoint_together(
+        &self,
+        names: &BTreeSet<String>,
+        keep_for: Duration,
+        to_array: bool,
+        job: JobName,
+        existing: bool,
+    ) -> Result<Vec<String>> {
+        if !self.has_fourth_format().await? {
+            let why = "that needs every host on this release: run `tandem upgrade commit` first";
+            return Err(Error::NoCommonInstant(why.into()));
+        }
+        let (instant, uris) = loop {
+            let entries = self.entries_of(names).await?;
+            let mut unreleased = entries.iter().filter_map(Entry::unreleased_checkpoint);
+            unreleased
+                .clone()
+                .try_for_each(|it| it.check_job(Some(job)))
+                .map_err(Error::Unusable)?;
+            match unreleased.next() {
+                Some(one) if existing => break (one.id.begun_by(), None),
+                Some(_) => return Err(Error::Unusable(Refusal::CheckpointExists(job.into()))),
+                None => check_one_host(&entries)?,
+            }
+            let caller = new_caller();
+            if let Some(uris) = self.try_together(names, keep_for, job, caller).await? {
+                break (caller, Some(uris));
+            }
+            self.note("the disks have yet to be ready at the same moment");
+            sleep(POLL).await;
+        };
+        self.check_instant(names, instant).await?;
+        if let Some(uris) = uris.filter(|_| !to_array) {
+            return Ok(uris);
+        }
+        let renewals = names.iter().map(|it| self.checkpoint(it, keep_for, to_array, job, true));
+        let uris = try_join_all(Vec::from_iter(renewals)).await?;
+        // If one was released meanwhile, its renewal has made another.
+        self.check_instant(names, instant).await.map(|()| uris)
+    }
+
+    async fn entries_of(&self, names: &BTreeSet<String>) -> Result<Vec<Entry>> {
+        try_join_all(Vec::from_iter(names.iter().map(|it| self.entry(it)))).await
+    }
+
+    /// Each disk's checkpoint is stored by itself, so a command that was interrupted can have left only some.
+    async fn check_instant(&self, names: &BTreeSet<String>, caller: Caller) -> Result<()> {
+        match self.entries_of(names).await?.iter().all(|it| has_checkpoint_of(it, caller)) {
+            true => Ok(()),
+            false => Err(Error::NoCommonInstant(
+                "this job has checkpoints that were not made with all the others: repeat the command \
+                 with --release, and then make new ones"
+                    .into(),
+            )),
+        }
+    }
+
+    /// Makes a checkpoint of every disk, or else releases those that it has made. Returns `None` if another try
+    /// may succeed.
+    async fn try_together(
+        &self,
+        names: &BTreeSet<String>,
+        keep_for: Duration,
+        job: JobName,
+        caller: Caller,
+    ) -> Result<Option<Vec<String>>> {
+        let how = Overrides {
+            keep_for_seconds: Some(keep_for.as_secs().max(1)),
+            job: Some(job),
+            caller: Some(caller),
+            together: Some(names.len()),
+            ..Overrides::default()
+        };
+        let tries = names.iter().map(|name| self.try_one(name, how));
+        let error = match try_join_all(Vec::from_iter(tries)).await {
+            Ok(uris) => return Ok(Some(uris)),
+            Err(error) => error,
+        };
+        for name in names {
+            self.overtake_late_swaps(name).await?;
+            if has_checkpoint_of(&self.entry(name).await?, caller) {
+                self.release_checkpoint(name, Some(job)).await?;
+            }
+        }
+        match error {
+            Error::Refused { problem, .. } if problem.is_overtaken() => Ok(None),
+            error => Err(error),
+        }
+    }
+
+    async fn try_one(&self, name: &str, how: Overrides) -> Result<String> {
+        // A release whose caller has given up may still be on its way.
+        self.overtake_late_swaps(name).await?;
+        let entry = self.entry(name).await?;
+        self.keep_to(&entry, |it| it.decisions)?;
+        let route = async |Disk { entry, .. }: &Disk| match entry.attachment {
+            Some(_) => Ok(ask_the_owner(entry)),
+            None => Err(Error::NothingToCheckpoint(name.to_owned())),
+        };
+        let ask = async |host| {
+            let as_of = Some(entry.decisions);
+            let sockets: Sockets = self.retry(host, name, Verb::Checkpoint, how, as_of).await?;
+            self.keep_export(name, host).await.map(|()| sockets.nbd)
+        };
+        Ok(self.route(name, route, ask).await?.expect("only a host's answer ends it"))
+    }
+}
+
+fn has_checkpoint_of(entry: &Entry, caller: Caller) -> bool {
+    entry.unreleased_checkpoint().is_some_and(|it| it.id.begun_by() == caller)
+}
+
+/// A guest that is migrating has its disks on two hosts for a moment, which the next try waits out.
+fn check_one_host(entries: &[Entry]) -> Result<()> {
+    let mut hosts = BTreeSet::new();
+    for Entry { attachment, spec, .. } in entries {
+        hosts.insert(attachment.ok_or_else(|| Error::NothingToCheckpoint(spec.name.clone()))?.host);
+    }
+    if hosts.len() > 1 && entries.iter().all(|it| it.migration.is_none()) {
+        let why = "they are attached to different hosts: name only the disks of one guest";
+        return Err(Error::NoCommonInstant(why.into()));
+    }
+    Ok(())
+}
