@@ -54,7 +54,9 @@ A LUN has grown for its journal, and QEMU copies only between disks of one size.
 QEMU keeps an image open under its overlay, and `disk add` refuses an image that is open. Adoption requires exactly one client instead, at an address of this machine.
 An image with `journaling` is refused, because librbd is expected to want the exclusive lock for reads there. That was not tried.
 
-QEMU also keeps the image's exclusive lock after its last write, and an owner takes that from no live client. So the command asks librbd for the lock once the guest is on its overlay, and closes the image.
+QEMU also keeps the image's exclusive lock after its last write, and an owner takes that from no live client. So the command asks librbd for the lock, and closes the image.
+Asking once, before the disk was added, was a wrong guess: after one killed command a live client had the lock again, and the attach waited for ever. We think that QEMU took it for a query of allocation.
+The command now asks every 2 s for as long as an attach, a detach or a removal waits.
 
 ## Wrong guesses
 

@@ -66,8 +66,15 @@ fn take_if_free(connection: &Connection) -> Result<(), Fault> {
     acquire(image)
 }
 
-/// A live holder is asked for the lock, and gives it up once its writes have ended.
-pub(super) fn acquire(image: &Image) -> Result<(), Fault> {
+/// Asks a live holder for the lock. A guest gives it up once its writes have ended, and an owner refuses.
+pub(super) fn ask_live_holder(Connection { image, objects, .. }: &Connection) -> Result<(), Fault> {
+    match holder(objects)? {
+        Some(other) if image.watchers()?.contains(&other.address) => acquire(image),
+        _ => Ok(()),
+    }
+}
+
+fn acquire(image: &Image) -> Result<(), Fault> {
     // This also has librbd refuse the lock to whoever asks for it.
     // SAFETY: the handle is live.
     let code =

@@ -51,5 +51,5 @@ pub(super) fn check_only_guest(Connection { image, .. }: &Connection) -> Result<
 /// QEMU keeps the image's lock after its last write, and an owner takes it from no live client. So this asks
 /// for it, and closes the image.
 pub(super) fn relieve_guest(uri: &RbdImage) -> Result<(), Fault> {
-    image_lock::acquire(&Connection::open(uri, true)?.image)
+    image_lock::ask_live_holder(&Connection::open(uri, true)?)
 }

@@ -252,7 +252,8 @@ fn add(guest: &Guest, record: &Record, options: &Options) -> Result<Vec<String>>
 
 fn move_to_tandem(guest: &Guest, record: &Record) -> Result<()> {
     act(guest.global, CHANGE_LIMIT, async |it| {
-        it.attach(&record.name, guest.here, Default::default()).await?;
+        let attach = it.attach(&record.name, guest.here, Default::default());
+        it.beside_guest(&record.name, attach).await?;
         it.admit_guest(&record.name, guest.here, &guest.name).await
     })?;
     guest.note_copy(record, true)?;

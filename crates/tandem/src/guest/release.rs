@@ -179,14 +179,13 @@ pub fn make_startable<T>(guest: &Guest, record: &Record) -> Result<T> {
 
 fn copy_to_volume(guest: &Guest, record: &Record) -> Result<()> {
     // QEMU copies only between disks of one size, and the volume may be larger.
-    let source = rewrite::volume_source(record, Some(guest.virsh.size_bytes(&record.target)?))?;
+    let source = rewrite::volume_source(record, guest.virsh.size_bytes(&record.target)?)?;
     guest.copy_overlay(record, &source).map(drop)
 }
 
-/// A LUN is cut to the disk's size, which keeps the old journal out of the guest's sight.
+/// The volume is cut to the disk's size, which keeps an old journal or stamp out of the guest's sight.
 fn save_with_volume(guest: &Guest, record: &Record, has_overlay: bool) -> Result<()> {
-    let size_bytes = record.volume.starts_with("iscsi:").then_some(record.size_bytes);
-    let source = rewrite::volume_source(record, size_bytes)?;
+    let source = rewrite::volume_source(record, record.size_bytes)?;
     guest.save(&rewrite::with_source(&guest.saved()?, record, &source, has_overlay)?)
 }
 
@@ -202,11 +201,11 @@ fn remove_disk(guest: &Guest, record: &Record) -> Result<()> {
                 // This fails if the force would hit any other guest.
                 it.admit_guest(name, guest.here, &guest.name).await?;
             }
-            it.detach(name, guest.is_live, false).await?;
+            it.beside_guest(name, it.detach(name, guest.is_live, false)).await?;
         }
         // This also fails for a disk that etcd has lost, and that was never drained.
         if entry.is_some() || stage != Stage::OverVolume {
-            it.remove(name, false).await?;
+            it.beside_guest(name, it.remove(name, false)).await?;
         }
         match &login {
             Some(login) => it.ensure_unreserved(login).await,

@@ -47,18 +47,16 @@ pub fn nbd_source(name: &str, socket: &Path) -> String {
     )
 }
 
-/// The disk's `<source>` from before its adoption, cut to `size_bytes` if that is given.
-pub fn volume_source(record: &Record, size_bytes: Option<u64>) -> Result<String> {
+/// The disk's `<source>` from before its adoption, cut to `size_bytes`.
+pub fn volume_source(record: &Record, size_bytes: u64) -> Result<String> {
     let original = Document::parse(&record.original)?;
     let source = child(original.root_element(), "source").context("its record has no source")?;
-    let slice = size_bytes
-        .map(|size| format!("<slices><slice type='storage' offset='0' size='{size}'/></slices>"));
+    let slice = format!("<slices><slice type='storage' offset='0' size='{size_bytes}'/></slices>");
     Ok(format!(
-        "<source{}>{}{}{}</source>",
+        "<source{}>{}{}{slice}</source>",
         attributes(source, &["protocol", "name"]),
         children(source, |it| it != "slices"),
         children(original.root_element(), |it| it == "auth"),
-        slice.unwrap_or_default()
     ))
 }
 
@@ -201,7 +199,7 @@ mod tests {
             has_begun_copy: false,
         };
         let (source, volume) =
-            (volume_source(&record, Some(512)).unwrap(), Source::Volume(record.volume.clone()));
+            (volume_source(&record, 512).unwrap(), Source::Volume(record.volume.clone()));
         let overlay = Source::Overlay { file: record.overlay.clone(), base: volume.clone().into() };
         for (has_overlay, expected) in [(false, volume), (true, overlay)] {
             let xml = with_source(&adopted, &record, &source, has_overlay).unwrap();
