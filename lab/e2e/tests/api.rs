@@ -810,6 +810,25 @@ fn an_overtaken_setting_is_not_made_late() -> Result<()> {
 }
 
 #[test]
+fn a_control_plane_checkpoints_named_disks_together_or_not_at_all() -> Result<()> {
+    let cluster = cluster()?;
+    let api = Api::new(&cluster, "h4", "control")?;
+    for name in ["a", "b", "c"] {
+        cluster.create_disk(name, "1M")?;
+        cluster.attach(name, "h1")?;
+    }
+    cluster.run(&["disk", "set", "c", "--policy", "write-through"])?;
+    let (status, _) =
+        api.post(json!({ "command": "disk checkpoint", "group": "g", "job": "j" }))?;
+    assert_eq!(status, 400);
+    let (_, refused) =
+        api.post(json!({ "command": "disk checkpoint", "name": ["a", "b", "c"], "job": "j" }))?;
+    assert_eq!(refused["error"]["code"], "no-checkpoint");
+    let made = api.run(json!({ "command": "disk checkpoint", "name": ["a", "b"], "job": "k" }))?;
+    ["a", "b"].iter().try_for_each(|name| connect(&made["disks"][name]).map(drop))
+}
+
+#[test]
 fn an_overtaken_checkpoint_is_not_made_late() -> Result<()> {
     let make = json!({ "command": "disk checkpoint", "name": "vm", "job": "one" });
     let cluster = overtake(make, &["disk", "checkpoint", "vm", "--job", "one", "--release"])?;

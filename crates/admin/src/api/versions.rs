@@ -13,7 +13,7 @@ use super::errands::Errands;
 use super::input::malformed;
 use super::routes::{ASK_AGAIN, Answer};
 use super::{Daemon, Problem};
-use crate::commands::{Command, LOOK_LIMIT};
+use crate::commands::{Command, DiskCommand, LOOK_LIMIT};
 use crate::operations::Subject;
 use crate::{Error, Operator};
 
@@ -96,6 +96,9 @@ pub(super) fn subject_of(command: &Command, fields: &Map<String, Value>) -> Answ
         name => Vec::from_iter(name.filter(|it| !it.is_null()).map(word)),
     };
     match command {
+        Command::Disk(DiskCommand::Checkpoint(_)) if names.is_empty() => {
+            Err(malformed("a version is that of named disks: list the group's disks in `name`"))
+        }
         Command::Disk(_) => Ok(Subject::Disks(names)),
         Command::Host(_) => names.concat().parse().map(Subject::Host).map_err(malformed),
     }

@@ -103,7 +103,9 @@ impl Operator {
         };
         for name in names {
             self.overtake_late_swaps(name).await?;
-            if has_checkpoint_of(&self.entry(name).await?, caller) {
+            let entry = self.entry(name).await?;
+            if has_checkpoint_of(&entry, caller) {
+                self.note_own_change(name, |it| it.checkpoint = entry.checkpoint);
                 self.release_checkpoint(name, Some(job)).await?;
             }
         }
