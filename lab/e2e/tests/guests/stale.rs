@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
-use tandem_cluster::harness::{Attachment, TIMEOUT, wait_for};
+use tandem_cluster::harness::{Attachment, TIMEOUT};
 use tandem_guest::Client;
 
 use crate::vm::FrontEnd;
@@ -121,7 +121,8 @@ fn the_old_guest_is_sent_under_its_successors_address(site: &Site) -> Result<()>
     let mut moved = machine.await_migration(&migrate_from(site, &at_h2, "h3")?)?;
     old.begin_migration(&moved, FULL_SPEED)?;
     old.wait_for_migration("completed")?;
-    wait_for("the old guest to go on", || moved.resume())?;
+    moved.wait_until_loaded_paused()?;
+    moved.resume()?;
     site.wait_for_note("its guest has arrived at another host")?;
     let refusal = cluster.refusal(&["disk", "migrate", DISK, "--finish"])?;
     assert!(refusal.contains("h2 still has a guest"), "{refusal}");

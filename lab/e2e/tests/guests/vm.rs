@@ -233,6 +233,15 @@ impl Vm {
         self.qmp.call("stop", json!({})).map(drop)
     }
 
+    /// QEMU accepts `cont` while it is still loading a paused guest, and then leaves it paused.
+    pub fn wait_until_loaded_paused(&mut self) -> Result<()> {
+        wait_for("the guest to be loaded", || {
+            let status = self.call("query-status", json!({}))?;
+            anyhow::ensure!(status["status"] == "paused", "{status}");
+            Ok(())
+        })
+    }
+
     /// Runs the guest on after a pause, or at the source of a migration.
     pub fn resume(&mut self) -> Result<()> {
         self.qmp.call("cont", json!({})).map(drop)
