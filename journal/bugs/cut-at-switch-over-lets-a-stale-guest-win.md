@@ -167,19 +167,33 @@ The source kept the first stop in memory, so a restart of its daemon forgot it.
 | Store the stop in a file or in the entry. | It was our first plan. But the relay completes a switch-over while no daemon runs, and then nobody would store it. A source that is cut off does not even know the intent. |
 | Count no stop after a restart. | A restart in an ordinary migration would need `--finish`. |
 | Compare the rings' positions at the two ends. | It needs a new message, and a disk that had not been used would match. |
-| Have the relay remember, since it sees every stop. | Chosen. |
+| Have the relay remember, since it sees every stop. | Chosen at first, and [replaced](#a-copy-of-a-stopped-device). |
 
-The relay tells its successor that no migration has stopped the device, in a write to an unused part of its configuration, which every release accepts. A connection that is not told knows nothing.
-A source that was not serving the disk when the intent was made goes by that account alone (`DoubtUnwatchedStop`).
-The tests are `a_save_after_a_restart_passes_for_the_sources_word` in the simulator, `a_stop_is_the_first_only_if_no_daemon_and_no_relay_can_have_seen_another` in the front ends,
-and `a_save_after_a_restart_does_not_give_the_disk_to_a_copy_that_stayed_paused` with QEMU.
+The relay told its successor that no migration had ever stopped the device. A source that was not serving the disk when the intent was made went by that account alone.
+The tests are `a_save_after_a_restart_passes_for_the_sources_word` in the simulator, and `a_save_after_a_restart_does_not_give_the_disk_to_a_copy_that_stayed_paused` with QEMU.
 
-The cost falls on a guest without libvirt whose source restarts under the intent. It needs `--finish` if the relay cannot vouch for its device: after an earlier migration or save has stopped it in that QEMU,
-after QEMU has had to reconnect, or if it has run since 0.5.0. A second attempt under one intent now always needs `--finish`, or `--abort` first.
+### A copy of a stopped device
 
-One case is left, which `lab/known-issues/save_gives_the_disk_to_a_paused_guests_copy.py` shows. QEMU tells a stopped device nothing of a migration. So if the guest is paused or has no driver while it is copied, runs on at its source and is then saved, that save is its first stop.
-Counting a resumption as a stop would close it for a paused guest. The daemon would have to clear the relay's account at each new intent, or one pause would hold up every later migration.
-Or the relay could mark the rings that it stops for a migration, and a stop could count only for a copy that has that mark. That would need a new message.
+QEMU tells a stopped device nothing of a migration. So if the guest was paused or had no driver while it was copied, ran on at its source and was then saved, that save was its first stop, and the copy took the disk.
+
+| option | verdict |
+| --- | --- |
+| Count a resumption as a stop. | The daemon would have to clear the relay's account at each new intent, and has no way to tell the relay. |
+| Compare the rings' positions at the two ends. | It needs a new message, and positions wrap and start again at a reset. |
+| Count a break only once a write has followed it. | A disk that had not been written would leave, and take the others along. |
+| Mark the rings that a migration stops, and count a stop only for a copy with that mark. | It would spare a guest that was booting at `--to`, but needs a new message, and so a second rule until the upgrade is committed. |
+| Compare the time of the device's last start with that of the intent. | Chosen. |
+
+A stop now counts only if the device has run without a break since before the intent (`FirstStopOnly`). That one test replaces the memory of the first stop, of having seen the intent made, and of every earlier stop.
+A source notes the intent's time in a file, but only if it serves the disk as it learns of it, since a destination is not prepared until the owner has answered (`DoubtUnwatchedStop`).
+The relay tells its successor when the device started, in a write to an unused part of its configuration, which every release accepts. A connection that is not told counts from its own first ring, which is never too early.
+
+The tests are `a_save_is_not_the_sources_word_after_a_pause` in the simulator, `a_stop_is_the_first_only_if_the_device_has_had_no_break_since_before_the_intent` in the front ends,
+and `a_save_does_not_give_the_disk_to_a_copy_that_was_made_while_the_guest_was_paused` with QEMU.
+
+The cost falls on a guest without libvirt. It needs `--finish` if it is paused, resumed or booted between `--to` and the switch-over, if its QEMU has to reconnect then, or if the source's daemon was not serving the disk at `--to`.
+One test ran `--to` before its guest had booted, and now waits for that.
+A second attempt under one intent needs `--finish`, or `--abort` first. What happened before `--to` no longer matters, so an earlier save or reconnection costs nothing.
 
 ### A source that had not heard of the migration
 

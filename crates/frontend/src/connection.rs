@@ -101,10 +101,11 @@ pub trait Connection {
         false
     }
 
-    /// Whether no migration had stopped the device before its last start, even while no daemon ran.
-    fn has_no_earlier_stop(&self) -> bool {
-        false
+    /// When its device last started, in nanoseconds since boot, even if no daemon ran then.
+    fn last_start(&self) -> Option<u64> {
+        None
     }
+
     /// False if its set-up shows that the client cannot migrate a running guest.
     fn can_migrate_guest(&self) -> bool {
         true

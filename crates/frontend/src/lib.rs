@@ -12,6 +12,7 @@ mod connection;
 pub mod departure;
 mod directory;
 mod frontends;
+mod intent_note;
 mod job;
 pub mod libvirt;
 mod listener;

@@ -27,7 +27,7 @@ pub fn until_next_tick() -> Duration {
     Duration::from_nanos(tick_nanos() - nanos_since_boot() % tick_nanos())
 }
 
-fn nanos_since_boot() -> u64 {
+pub(crate) fn nanos_since_boot() -> u64 {
     let now = clock_gettime(ClockId::Boottime);
     now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
 }

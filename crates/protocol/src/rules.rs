@@ -31,9 +31,9 @@ pub enum Rule {
     DoubtLateArrival,
     /// That also holds for a guest that libvirt has not brought.
     DoubtGuestByHand,
-    /// Only a guest's first stop of its devices during a migration is its source's word. A later one may be for a save.
+    /// A device's stop is its source's word only if it has run without a break since before the intent. Otherwise it may be for a save.
     FirstStopOnly,
-    /// A source that has not served the disk since before the intent may have missed a stop. Only a device's very first then counts.
+    /// Only a source that serves the disk when it learns of an intent knows that no copy has been made under it.
     DoubtUnwatchedStop,
     /// A guest that boots at a migration's destination gets the disk only if the source has no client, and has had no write since the destination read.
     BootTakesOnlyUnused,

@@ -350,6 +350,7 @@ impl EventLoop {
             }
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),
+            Action::NoteIntent { disk, intent } => self.guests.frontends.note_intent(disk, intent),
             Action::AskHook { disk, intent, run } => {
                 self.guests.frontends.ask_hook(disk, intent, run)
             }

@@ -58,9 +58,7 @@ impl Frontends {
                 guest: qemu.or_else(other).map(|it| it.id),
                 has_guest_booted: self.sole_qemu(disk).is_some_and(|it| it.has_booted),
                 has_guest_left: self.has_guest_left(disk),
-                is_first_stop: self.present_clients(disk).any(|it| {
-                    it.connection.has_guest_left() && it.connection.has_no_earlier_stop()
-                }),
+                ran_throughout: self.ran_throughout(disk),
             });
         }
     }

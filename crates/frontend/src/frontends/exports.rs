@@ -283,6 +283,7 @@ impl Frontends {
         }
         let offer = self.offers.remove(&disk).expect("only a disk on offer is closed");
         assert!(offer.clients.is_empty() && offer.listeners.is_empty());
+        crate::intent_note::forget(&dir.path, disk);
         dir.store.discard_inherited(disk);
     }
 

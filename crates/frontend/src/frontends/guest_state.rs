@@ -6,7 +6,7 @@ use tandem_log::DiskId;
 use tandem_protocol::{Generation, GuestState, Question, Ticket};
 
 use super::Frontends;
-use crate::{departure, libvirt};
+use crate::{departure, intent_note, libvirt};
 
 /// The run that a question was for, and the guest's state or why libvirt did not give it.
 pub(super) type Answer = (Ticket, Result<Option<GuestState>, String>);
@@ -22,6 +22,24 @@ impl Frontends {
         {
             tracing::debug!(%error, "cannot start a thread to ask libvirt");
         }
+    }
+
+    /// No copy of the disk's guest has been made under `intent` yet.
+    pub fn note_intent(&self, disk: DiskId, intent: Generation) {
+        let dir = self.directory.lock();
+        if let Err(error) = intent_note::write(&dir.path, dir.log.boot_id(), disk, intent) {
+            let disk = self.offers.get(&disk).map(|it| &it.export.name);
+            tracing::warn!(disk, %error, "cannot note a migration's start: without libvirt, run `disk migrate --finish` after it");
+        }
+    }
+
+    /// The intent from before which the disk's device ran without a break, until its guest left.
+    pub(super) fn ran_throughout(&self, disk: DiskId) -> Option<Generation> {
+        let left = self.present_clients(disk).filter(|it| it.connection.has_guest_left());
+        let started = left.filter_map(|it| it.connection.last_start()).max()?;
+        let dir = self.directory.lock();
+        let (intent, made) = intent_note::read(&dir.path, dir.log.boot_id(), disk)?;
+        (started < made).then_some(intent)
     }
 
     /// Tells the hook that the disk's guest is migrating under `intent`, and looks for its word that it has left.

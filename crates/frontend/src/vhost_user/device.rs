@@ -10,12 +10,12 @@ use virtio_queue::{Queue, QueueState, QueueT};
 use super::Fault;
 use super::block::{MAX_QUEUE_SIZE, Request, Status};
 use super::chain::Chain;
-use super::history::History;
 use super::interrupt::Interrupt;
 use super::memory::{Memory, WatchedField};
 use super::outstanding::Rings;
 use super::reaper::Reaper;
 use super::ring::{Kick, Kicks, Ring};
+use super::uptime::Uptime;
 use crate::connection::Complaints;
 
 /// Where a ring's parts are in the VMM's address space.
@@ -58,8 +58,7 @@ pub struct Device {
     pub arrived: bool,
     /// A ring was stopped while the VMM was migrating its guest, and none has started since.
     pub has_left: bool,
-    /// Up to the last start of its rings.
-    pub history: History,
+    pub uptime: Uptime,
     /// The VMM has agreed on the log of changed pages, which it needs to migrate a running guest.
     pub can_log: bool,
     /// The VMM has just offered an eventfd for a ring's errors, as QEMU does when it creates a device.
@@ -91,7 +90,7 @@ impl Device {
             slots: Vec::new(),
             arrived: false,
             has_left: false,
-            history: History::default(),
+            uptime: Uptime::default(),
             can_log: false,
             was_offered_error_event: false,
             was_given_a_ring: false,
@@ -129,9 +128,8 @@ impl Device {
             self.arrived |= !self.awaits_guest;
         }
         self.slots[index].ring = Some(ring);
-        if std::mem::take(&mut self.has_left) {
-            self.history = History::MayHaveStopped;
-        }
+        self.has_left = false;
+        self.uptime.note_start();
         // The previous daemon may have died between a completion and its interrupt.
         self.slots[index].interrupt();
         Ok(())
@@ -177,6 +175,7 @@ impl Device {
             slot.base = ring.stop(&self.memory);
             self.has_left = self.memory.logging;
         }
+        self.uptime.note_stop();
         self.broken &= self.is_running();
         self.review_memory();
     }

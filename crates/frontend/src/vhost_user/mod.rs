@@ -9,7 +9,6 @@ mod block;
 mod chain;
 mod control;
 mod device;
-mod history;
 mod interrupt;
 mod memory;
 mod messages;
@@ -20,6 +19,7 @@ mod ring;
 mod server;
 mod traffic;
 mod transfer;
+mod uptime;
 
 pub use memory::WatchedField;
 pub use reaper::Reaper;

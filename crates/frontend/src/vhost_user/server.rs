@@ -8,7 +8,6 @@ use tandem_protocol::{Export, GuestError, GuestOp, ReadData};
 
 use super::control::Control;
 use super::device::Device;
-use super::history::History;
 use super::traffic::Traffic;
 use super::{Kicks, Reaper, Violation, WatchedField};
 use crate::budget::{Class, Permit};
@@ -163,8 +162,8 @@ impl Connection for Server {
         self.device.can_log
     }
 
-    fn has_no_earlier_stop(&self) -> bool {
-        self.device.history == History::NeverStopped
+    fn last_start(&self) -> Option<u64> {
+        self.device.uptime.last_start()
     }
 
     fn has_guest_left(&self) -> bool {

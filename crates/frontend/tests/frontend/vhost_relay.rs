@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tandem_frontend::{Addresses, SocketStore};
 use tandem_protocol::Export;
+use tandem_protocol::Generation;
 use tempfile::{TempDir, tempdir};
 use vhost::vhost_user::message::{FrontendReq, VhostUserConfigFlags};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
@@ -787,35 +788,51 @@ fn a_guest_has_left_only_while_a_migration_has_its_device_stopped() {
     assert!(!has_left(), "it has been resumed");
 }
 
-/// QEMU reads the disk's size as it creates a device, and not when it reconnects.
 #[test]
-fn a_stop_is_the_first_only_if_no_daemon_and_no_relay_can_have_seen_another() {
+fn a_stop_is_the_first_only_if_the_device_has_had_no_break_since_before_the_intent() {
     #[derive(Clone, Copy, Debug, PartialEq)]
     enum Before {
         Nothing,
+        PauseBeforeIntent,
+        PauseAcrossIntent,
         Pause,
         Stop,
         StopWithoutDaemon,
-        Reconnection,
+        NoDriver,
+        NoIntent,
     }
     use Before::*;
     let stop = |vmm: &Frontend| [0, 1].map(|queue| vmm.get_vring_base(queue).unwrap());
-    for before in [Nothing, Pause, Stop, StopWithoutDaemon, Reconnection] {
+    let breaks = [PauseBeforeIntent, PauseAcrossIntent, Pause, Stop, StopWithoutDaemon, NoDriver];
+    for before in [Nothing, NoIntent].into_iter().chain(breaks) {
         for restarts in usize::from(before == StopWithoutDaemon)..3 {
             let dir = tempdir().unwrap();
             let mut host = MemoryHost::start(dir.path());
             let mut guest = Guest::new();
             let mut vmm = guest.connect(&host, "a");
-            if before != Reconnection {
-                vmm.get_config(0, 8, VhostUserConfigFlags::empty(), &[0; 8]).unwrap();
-            }
-            guest.start_rings(&mut vmm);
             let stop_and_go_on = |vmm: &mut Frontend, now| {
                 if before == now {
                     stop(vmm);
                     guest.start_rings(vmm);
                 }
             };
+            if before != NoDriver {
+                guest.start_rings(&mut vmm);
+                stop_and_go_on(&mut vmm, PauseBeforeIntent);
+                assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
+            }
+            if before == PauseAcrossIntent {
+                stop(&vmm);
+            }
+            if before != NoIntent {
+                host.with(|it| {
+                    let disk = it.frontends.next_client_count().unwrap().disk;
+                    it.frontends.note_intent(disk, Generation(9));
+                });
+            }
+            if matches!(before, NoDriver | PauseAcrossIntent) {
+                guest.start_rings(&mut vmm);
+            }
             stop_and_go_on(&mut vmm, Pause);
             let _log = Guest::begin_migration(&vmm);
             stop_and_go_on(&mut vmm, Stop);
@@ -828,8 +845,12 @@ fn a_stop_is_the_first_only_if_no_daemon_and_no_relay_can_have_seen_another() {
             stop(&vmm);
             let clients = host.with(|it| it.frontends.next_client_count().unwrap());
             assert!(clients.has_guest_left);
-            let is_first = matches!(before, Nothing | Pause);
-            assert_eq!(clients.is_first_stop, is_first, "{before:?}, {restarts} restarts");
+            let is_first = matches!(before, Nothing | PauseBeforeIntent);
+            assert_eq!(
+                clients.ran_throughout,
+                is_first.then_some(Generation(9)),
+                "{before:?}, {restarts} restarts"
+            );
         }
     }
 }

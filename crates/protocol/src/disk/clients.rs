@@ -52,7 +52,7 @@ impl Disk {
         let Clients { guest, has_guest_left, .. } = clients;
         self.node.shard.common().witnesses.lock().note_guest(self.id, guest, has_guest_left);
         if has_guest_left && !before.is_some_and(|it| it.has_guest_left) {
-            self.switch_over.note_departure(self, clients.is_first_stop);
+            self.switch_over.note_departure(self, clients.ran_throughout);
         }
         self.switch_over.watch_guest(self);
         // A client that merely turns out to be a tool is still there.

@@ -144,6 +144,19 @@ fn a_save_does_not_give_the_disk_to_a_copy_that_was_made_while_the_daemon_was_do
     })
 }
 
+/// QEMU tells a device that is stopped nothing of a migration.
+#[test]
+fn a_save_does_not_give_the_disk_to_a_copy_that_was_made_while_the_guest_was_paused() -> Result<()>
+{
+    Site::run(FrontEnd::VhostUser, |site| {
+        let mut source = site.boot_churning()?;
+        source.pause()?;
+        let mut copy = leave_paused_copy(site, &mut source, || Ok(()))?;
+        copy.wait_until_loaded_paused()?;
+        save_and_continue_copy(site, source, copy)
+    })
+}
+
 /// The guest is migrated after `fault`, and then runs on at its source.
 fn leave_paused_copy(site: &Site, source: &mut Vm, fault: impl Fn() -> Result<()>) -> Result<Vm> {
     let mut copy = site.prepare_destination("h2")?;

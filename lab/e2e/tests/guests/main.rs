@@ -146,6 +146,8 @@ fn a_guest_that_booted_believing_in_a_write_cache_migrates_and_goes_on_flushing(
     Site::run(FrontEnd::VhostUser, |site| {
         let front_end = FrontEnd::VhostUserWithoutCacheMode;
         let vm = Machine { front_end, ..site.machine("churn") }.boot(&site.at_h1)?;
+        // A device that starts after `--to` cannot give the source's word.
+        vm.expect_work()?;
         let vm = site.move_guest(vm, "h2")?;
         site.crash_under(&vm, "h2")?;
         assert_ne!(site.writes_and_flushes("h2")?.1, 0);

@@ -79,6 +79,7 @@ pub fn no_guest_migrates_unchecked_while_one_that_was_forced_out_may_run(
     // A guest that boots expects to find zeros.
     Client::connect(&at_h2.nbd, TIMEOUT)?.write(0, &vec![0; (CHURNED_MIB << 20) as usize])?;
     let mut heir = machine.boot(&at_h2)?;
+    heir.expect_work()?;
     let at_h3 = migrate_from(site, &at_h2, "h3")?;
     let arrived = machine.await_migration(&at_h3)?;
     heir.begin_migration(&arrived, FULL_SPEED)?;

@@ -394,6 +394,7 @@ impl World {
                 self.guests.disconnect(by, disk);
                 self.reconnect_stale_vm(by, disk);
             }
+            Action::NoteIntent { disk, intent } => self.note_intent(by, disk, intent),
             Action::AskHook { disk, intent, run } => self.ask_hook(by, disk, intent, run),
             Action::AskLibvirt { disk, run, question } => self.ask_libvirt(by, disk, run, question),
             Action::Probe(_) => unreachable!("the simulator asks for no probes"),

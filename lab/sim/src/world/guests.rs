@@ -74,8 +74,10 @@ pub(crate) struct Guests {
     hooks_word: Option<(DiskId, Generation)>,
     /// The run of which it has said so without knowing the migration.
     sent_run: Option<(DiskId, Ticket)>,
-    /// The devices that a migration has stopped at some time, as their relays know.
-    stopped: BTreeSet<(DiskId, u64)>,
+    /// The devices that are stopped now.
+    stopped: BTreeSet<(Node, DiskId)>,
+    /// The intent since before which each device has had no break, other than a stop for a migration that still lasts.
+    ran_throughout: BTreeMap<(Node, DiskId), Generation>,
     /// The VM behind each request that one made.
     askers: BTreeMap<GuestId, usize>,
     /// What has been answered since somebody last asked, once anybody has.
@@ -166,6 +168,15 @@ impl World {
         self.report_clients(like, 1, Some(qemu), true);
     }
 
+    /// The guest is paused, or has no driver, until its QEMU is next reported. Its host is told nothing.
+    pub fn stop_device(&mut self, like: Connection) {
+        self.guests.stopped.insert((like.process.node, like.disk));
+    }
+
+    pub(super) fn note_intent(&mut self, by: Process, disk: DiskId, intent: Generation) {
+        self.guests.ran_throughout.insert((by.node, disk), intent);
+    }
+
     /// From now on libvirt gives this state to any host that asks, with this delay.
     pub fn set_guest_state(&mut self, state: GuestState, delay: Duration) {
         self.guests.libvirt = Some((state, delay));
@@ -220,6 +231,12 @@ impl World {
         qemu: Option<ConnectedQemu>,
         has_guest_left: bool,
     ) {
+        let device = (like.process.node, like.disk);
+        if has_guest_left {
+            self.guests.stopped.insert(device);
+        } else if qemu.is_some() && self.guests.stopped.remove(&device) {
+            self.guests.ran_throughout.remove(&device);
+        }
         let clients = Clients {
             disk: like.disk,
             generation: like.stamp,
@@ -228,8 +245,12 @@ impl World {
             guest: qemu.map(|it| it.id),
             has_guest_booted: qemu.is_some_and(|it| !it.is_incoming),
             has_guest_left,
-            is_first_stop: has_guest_left
-                && qemu.is_some_and(|it| self.guests.stopped.insert((like.disk, it.id.0))),
+            ran_throughout: self
+                .guests
+                .ran_throughout
+                .get(&device)
+                .copied()
+                .filter(|_| has_guest_left),
             awaited_pid: None,
         };
         self.agenda.after(Duration::ZERO, Step::Deliver(like.process, Event::Clients(clients)));
@@ -246,7 +267,7 @@ impl World {
             guest: None,
             has_guest_booted: false,
             has_guest_left: false,
-            is_first_stop: false,
+            ran_throughout: None,
             awaited_pid,
         };
         self.agenda.after(Duration::ZERO, Step::Deliver(like.process, Event::Clients(clients)));

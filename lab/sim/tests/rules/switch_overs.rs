@@ -386,6 +386,27 @@ fn set_stopped(world: &mut World, is_stopped: bool) -> Verdict {
     world.run_for(ms(10))
 }
 
+/// The copy is made while the guest's devices are stopped anyway. The source's daemon may restart before the save.
+pub fn a_paused_guest_is_copied_runs_on_and_is_saved(seed: u64) -> Verdict {
+    let mut world = migrating_by_hand(seed)?;
+    for disk in DISKS {
+        world.stop_device(world.connect(HOME, disk).expect("it is exported"));
+    }
+    match seed % 2 {
+        0 => set_stopped(&mut world, false)?,
+        _ => restart_source(&mut world, 1)?,
+    }
+    world.write(HOME, DISKS[0], 0..8)?;
+    set_stopped(&mut world, true)?;
+    let stale = begin_write(&mut world, AWAY, DISKS[1]);
+    forbid(world.succeeds(stale, secs(60))?, "a copy from the pause has taken a disk")
+}
+
+#[test]
+fn a_save_is_not_the_sources_word_after_a_pause() -> Verdict {
+    (0..2).try_for_each(a_paused_guest_is_copied_runs_on_and_is_saved)
+}
+
 fn restart_source(world: &mut World, seconds: u64) -> Verdict {
     world.inject_for(Fault::Down(HOME), secs(seconds));
     world.run_for(secs(seconds + 10))?;
