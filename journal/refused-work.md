@@ -26,4 +26,4 @@ A scratch build of 0.6.0's simulator gave every run several drives and faults be
 In 2,200 seeds 5,841 drives died and 1,122 losses were accepted. No drain hung. So few seeds do not show that the bug has gone.
 
 Two of them failed in another way: a recovery froze another cluster's flash. In both, etcd had been emptied, each of the cluster's three hosts had lost its flash or a drive, and one foreign host answered.
-By reading, `own_clusters` in `recovery/survey.rs` then takes the only cluster with a disk for the one that etcd has lost, since no readable ledger says otherwise. That was not confirmed, and has no test.
+That was [a bug of its own](bugs/recovery-adopts-a-lone-foreign-ledger.md).

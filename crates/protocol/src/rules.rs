@@ -267,6 +267,8 @@ pub enum Rule {
     /// After a recovery has given up one of two histories, its records count for nothing, and the log is
     /// destaged before an epoch opens.
     IgnoreOtherHistory,
+    /// Once a host is given up, one ledger that names no other host does not say which cluster an empty registry has lost.
+    DoubtLoneLedger,
     /// A takeover that has not heard the owner skips more than any flash holds.
     SkipPastSilentMirror,
     /// After a recovery, the log also skips what the takeovers that only the fence shows may have skipped.

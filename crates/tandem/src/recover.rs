@@ -79,6 +79,12 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             "{stopped} disk(s) stay stopped: --accept-loss NAME opens one that may lack \
              acknowledged writes, --size NAME=SIZE one that may have been resized, and --discard ID removes one"
         );
+    } else if plan.clusters.is_empty() && !plan.foreign.is_empty() {
+        bail!(
+            "the flash of {} was left out, because it may be another cluster's: pass --cluster ID for \
+             the cluster which this etcd has lost",
+            names(plan.foreign.keys())
+        );
     } else if !plan.foreign.is_empty() {
         bail!(
             "the flash of {} was left out, because it is another cluster's: erase it or take it back \
@@ -97,7 +103,7 @@ fn describe(plan: &Plan) -> String {
     let mut lines = vec![match &plan.diagnosis {
         Some(diagnosis) => diagnosis.clone(),
         None if plan.clusters.is_empty() && !plan.foreign.is_empty() => {
-            "etcd holds no cluster, and the hosts' flash belongs to several".into()
+            "etcd holds no cluster, and the hosts' flash does not show which one it has lost".into()
         }
         None if plan.disks.is_empty() => "etcd agrees with every host that answers".into(),
         None => "etcd agrees with the hosts, but some disks are stopped".into(),

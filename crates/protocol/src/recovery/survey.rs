@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tandem_log::{ClusterId, DiskId, FlashId, HostId};
 
 use super::{Facts, FlashHistory, HostLedger, LedgerHealth, Options, Refused, RegistryFacts};
+use crate::rules::{Rule, holds};
 use crate::{Entry, Era, Identity, LedgerRecord, Revision};
 
 pub(super) struct Survey<'a> {
@@ -292,10 +293,27 @@ fn own_clusters(facts: &Facts, options: &Options) -> BTreeSet<ClusterId> {
         None => members().collect(),
     };
     let is_in_use = !facts.registry.clusters.is_empty() && !facts.registry.entries.is_empty();
+    // A host that is given up may have been of another cluster, and a lone ledger is no majority over it.
+    let mut given_up = options.gone.iter().chain(&options.gone_drives);
+    let is_doubted = holds(Rule::DoubtLoneLedger)
+        && lone_host(facts, &candidate).is_some_and(|lone| given_up.any(|it| *it != lone));
     let is_evident = !is_in_use
+        && !is_doubted
         && bound.is_subset(&candidate)
         && 2 * ledgers.iter().filter(|it| it.has_been_in(&candidate)).count() > members().count();
     if is_evident { &shown | &candidate } else { shown }
+}
+
+/// The only host that has been in these clusters, if its ledger names no other that is on the roll.
+fn lone_host(facts: &Facts, clusters: &BTreeSet<ClusterId>) -> Option<HostId> {
+    let ledgers = facts.hosts.values().flatten().map(|answer| &answer.ledger);
+    let mut hosts = BTreeSet::new();
+    for ledger in ledgers.filter(|it| it.has_been_in(clusters)) {
+        let holders = ledger.records.iter().flat_map(|it| &it.entry.holders);
+        hosts.extend(holders.map(|it| it.host).filter(|it| facts.hosts.contains_key(it)));
+        hosts.insert(ledger.identity.host);
+    }
+    hosts.pop_first().filter(|_| hosts.is_empty())
 }
 
 /// Adds the clusters whose hosts have shared a disk with these. Disks' ids are random.

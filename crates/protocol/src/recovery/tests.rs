@@ -436,7 +436,9 @@ mod doubts {
 
     #[test]
     fn lost_ledgers_matter_only_if_they_can_hide_a_write_set() {
-        assert_eq!(Scene::new(&[(1, &attached_entry())]).gone(&[3, 4, 5]).verdict(), PROVED);
+        let mut others_gone = Scene::new(&[(1, &attached_entry())]).gone(&[3, 4, 5]);
+        others_gone.options.clusters.push(CLUSTER);
+        assert_eq!(others_gone.verdict(), PROVED);
         assert_eq!(owner_and_another_gone().verdict(), stopped(ledgers_lost(&[1, 3])));
     }
 
@@ -641,6 +643,20 @@ mod hosts {
         for plan in [named.plan(), joined.plan()] {
             assert_eq!((plan.rewrites.len(), plan.clusters), (1, [CLUSTER].into()));
         }
+    }
+
+    #[test]
+    fn a_last_survivor_names_the_cluster_only_if_it_knows_a_host_that_is_gone() {
+        let survivor = || Scene::new(&[(1, &attached_entry())]);
+        assert_eq!(survivor().gone(&[2, 3]).plan().clusters, [CLUSTER].into());
+        let mut alone = survivor();
+        alone.answer(1).ledger.health = LedgerHealth::Unreadable;
+        alone.options.gone_drives.push(host(1));
+        assert_eq!(alone.plan().clusters, [CLUSTER].into());
+        let mut unknown = survivor().gone(&[3, 4]);
+        assert!(!unknown.plan().has_work());
+        unknown.options.clusters.push(CLUSTER);
+        assert_eq!(unknown.plan().clusters, [CLUSTER].into());
     }
 
     #[test]

@@ -1151,3 +1151,21 @@ fn a_takeover_leaves_a_superblock_that_cannot_be_written_for_a_mirror_that_has_r
     world.attach(mirror, DISK)?;
     world.read_back(mirror, DISK)
 }
+
+/// The registry is emptied, and all of the cluster's flash is lost. A machine with another cluster's answers.
+pub fn only_a_stranger_has_a_ledger(seed: u64) -> Verdict {
+    let mut world = World::new(Layout::plain(3), seed);
+    world.attach(Node(0), DiskId(1))?;
+    (0..3).for_each(|node| world.inject(Fault::Destroyed(Node(node))));
+    world.inject_for(Fault::RegistryEmptied, ms(0));
+    world.inject(Fault::ForeignFlash);
+    let outcome = world.run_recoveries(&[(&world.recovery_options(), usize::MAX)])?.remove(0);
+    let plan = outcome.expect("it ran to its end").expect("nothing overtook it");
+    assert!(!plan.applied && plan.clusters.is_empty() && plan.foreign.len() == 1, "{plan:?}");
+    Ok(())
+}
+
+#[test]
+fn a_recovery_asks_before_it_goes_by_a_lone_ledger_that_knows_no_other_host() -> Verdict {
+    only_a_stranger_has_a_ledger(1)
+}

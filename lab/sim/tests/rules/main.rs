@@ -147,6 +147,8 @@ needed! {
         BootTakesOnlyUnused, a_guest_boots_at_the_destination_beside_another => OneOwner;
     a_later_save_passes_for_the_sources_word:
         FirstStopOnly, the_source_runs_on_and_is_saved => OneOwner;
+    a_recovery_adopts_the_only_ledger_that_answers:
+        DoubtLoneLedger, only_a_stranger_has_a_ledger => OneOwner;
     a_write_with_one_copy_is_noticed: CommitWithCopies, random_run => Protection;
     an_uncommitted_write_is_seen_and_unseen: ShowOnlyCommitted, random_run => LatestRead;
     a_damaged_draft_passes_for_a_copy: DraftMatchesRecord, a_draft_is_damaged => Protection;
