@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
 use tandem_log::{Epoch, HostId};
 use tandem_protocol::{
-    ArrayError, ArrayOp, DiskOnVolume, Growth, OpId, SessionsOf, Token, Volume, VolumeId,
+    ArrayError, ArrayOp, DiskOnVolume, Growth, OpId, Scheme, SessionsOf, Token, Volume, VolumeId,
 };
 
 use crate::rbd::{Clients, RbdImage, Standbys};
@@ -277,12 +277,14 @@ pub(crate) fn open(
     identity: Option<VolumeId>,
     options: &ClientOptions,
 ) -> Result<Box<dyn Backend>, BadUri> {
-    match uri.split_once("://") {
+    match Scheme::split(uri) {
         _ if uri.contains('\0') => Err(BadUri("has a NUL character")),
-        Some(("tandem", rest)) => Ok(Box::new(TestVolume::parse(rest, identity, options)?)),
-        Some(("iscsi", rest)) => Ok(Box::new(iscsi::Lun::parse(rest, identity)?)),
-        Some(("rbd", rest)) => Ok(Box::new(RbdImage::parse(rest, identity)?)),
-        _ => Err(BadUri("has an unknown scheme")),
+        Some((Scheme::TestArray, rest)) => {
+            Ok(Box::new(TestVolume::parse(rest, identity, options)?))
+        }
+        Some((Scheme::Iscsi, rest)) => Ok(Box::new(iscsi::Lun::parse(rest, identity)?)),
+        Some((Scheme::Rbd, rest)) => Ok(Box::new(RbdImage::parse(rest, identity)?)),
+        None => Err(BadUri("has an unknown scheme")),
     }
 }
 

@@ -34,7 +34,7 @@ impl Disk {
     /// Ends this host's sessions whenever it has lost the disk or a portal, for as long as it watches the entry.
     pub(super) async fn keep_ending_own_sessions(self: &Rc<Self>) {
         self.changed.until(|| self.entry().is_some()).await;
-        if self.entry().is_some_and(|entry| !entry.spec.volume.is_lun()) {
+        if self.entry().is_some_and(|entry| !entry.spec.volume.traits().sessions_outlive_fence) {
             return std::future::pending().await;
         }
         loop {

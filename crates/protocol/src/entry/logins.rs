@@ -82,7 +82,7 @@ impl Volume {
 impl Entry {
     /// Lists the run that has just made the newest claim, if the volume is a LUN.
     pub(crate) fn list_login(&mut self, run: Identity, initiator: &str) {
-        if !self.spec.volume.is_lun() {
+        if !self.spec.volume.traits().sessions_outlive_fence {
             return;
         }
         // A host that runs 0.3.0 does not list itself.
@@ -100,7 +100,7 @@ impl Entry {
 
     /// Lists a command that writes past the disk's end, if the volume is a LUN.
     pub fn list_command(&mut self, host: HostId, initiator: &str) {
-        if self.spec.volume.is_lun() {
+        if self.spec.volume.traits().sessions_outlive_fence {
             let initiator = Some(initiator.into());
             self.logins.add(Login {
                 host,
@@ -115,7 +115,7 @@ impl Entry {
     /// Notes that `disk add` cannot tell which sessions may hold a write, if the volume is a LUN. They are
     /// listed under that command's name.
     pub fn list_unknown_sessions(&mut self) {
-        if self.spec.volume.is_lun() {
+        if self.spec.volume.traits().sessions_outlive_fence {
             let (host, epoch) = (self.spec.adding_command(), self.epoch);
             self.logins.add(Login { host, initiator: None, lost_portal: None, epoch, run: None });
         }

@@ -44,7 +44,7 @@ impl Owner {
     /// Must be called before the claim's first write.
     pub(in crate::owner) fn hold_writes_for_predecessors(self: &Rc<Self>) {
         let (entry, me) = (self.entry(), self.node.me);
-        if !entry.spec.volume.is_lun()
+        if !entry.spec.volume.traits().sessions_outlive_fence
             || !holds(Rule::EndSessions)
             || !holds(Rule::EndSessionsFirst)
         {

@@ -91,7 +91,11 @@ impl World {
                 Fault::RegistryEmptied | Fault::RegistryRestored | Fault::UnguardedTwin(_)
             )
         });
-        let entry = self.registry.stored(disk).entry.filter(|it| it.spec.volume.is_lun());
+        let entry = self
+            .registry
+            .stored(disk)
+            .entry
+            .filter(|it| it.spec.volume.traits().sessions_outlive_fence);
         ensure!(
             is_excused || entry.is_none_or(|it| it.logins.iter().any(|it| it.host == by.node.id())),
             Promise::OneOwner,

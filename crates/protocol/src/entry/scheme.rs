@@ -1,0 +1,64 @@
+//! The kinds of array, and the traits of each that safety rules depend on.
+//!
+//! The array client opens a volume only by its [`Scheme`], so a new kind does not compile until it has stated them.
+//! They follow from the URI, and are not stored.
+
+/// A kind of array, as a volume's URI names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scheme {
+    /// `tandem://`
+    TestArray,
+    /// `iscsi://`
+    Iscsi,
+    /// `rbd://`
+    Rbd,
+}
+
+/// How a kind of array behaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ArrayTraits {
+    /// The journal takes none of the volume's own space.
+    pub keeps_journal_apart: bool,
+    /// It may go on showing a write that has failed, and later show the data from before it.
+    pub caches_failed_writes: bool,
+    /// A fenced session's write can land once the volume is given back, unless that session has been ended.
+    pub sessions_outlive_fence: bool,
+    /// Its fence shuts out every other program too, so even a trial of it fails their writes.
+    pub is_reserved: bool,
+}
+
+impl Scheme {
+    /// A URI's scheme, and what follows its `://`.
+    pub fn split(uri: &str) -> Option<(Self, &str)> {
+        match uri.split_once("://")? {
+            ("tandem", rest) => Some((Self::TestArray, rest)),
+            ("iscsi", rest) => Some((Self::Iscsi, rest)),
+            ("rbd", rest) => Some((Self::Rbd, rest)),
+            _ => None,
+        }
+    }
+
+    /// How arrays of this kind behave.
+    pub fn traits(self) -> ArrayTraits {
+        match self {
+            Self::TestArray => ArrayTraits {
+                keeps_journal_apart: false,
+                caches_failed_writes: false,
+                sessions_outlive_fence: false,
+                is_reserved: false,
+            },
+            Self::Iscsi => ArrayTraits {
+                keeps_journal_apart: false,
+                caches_failed_writes: true,
+                sessions_outlive_fence: true,
+                is_reserved: true,
+            },
+            Self::Rbd => ArrayTraits {
+                keeps_journal_apart: true,
+                caches_failed_writes: false,
+                sessions_outlive_fence: false,
+                is_reserved: false,
+            },
+        }
+    }
+}
