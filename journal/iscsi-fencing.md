@@ -9,7 +9,7 @@ compare-and-swap either, and a taker can pause between any two commands.
 ## The order
 
 The key is the token: a tag byte, the epoch, the connection number. Three procedures ran against a model of a LUN, with four
-takers that race, pause and die between commands. They are all in `crates/array/src/iscsi/reservation/tests.rs`, where the
+takers that race, pause and die between commands. They are all in `crates/array/src/scsi/reservation/tests.rs`, where the
 two losers show that the check can fail.
 
 | procedure | runs, of 100,000, that break a promise |

@@ -20,7 +20,7 @@ So it takes two registrations under one initiator name, as when two hosts share 
 
 ## Fix
 
-A taker whose step is turned down gives up its registration and registers anew, before it looks and tries again (`register_anew` in `iscsi/reservation.rs`).
+A taker whose step is turned down gives up its registration and registers anew, before it looks and tries again (`register_anew` in `scsi/reservation.rs`).
 It does so only if it has seen since that step that a lower key holds the reservation, so it never gives that up. It names its key in doing so, so a late command cannot remove a later token's.
 
 A key that is away for a moment can make a higher taker's step fail, and in the model that taker then sometimes gave up. So a taker now gives up only if a step that was turned down twice is still needed.

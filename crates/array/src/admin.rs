@@ -1,6 +1,5 @@
 //! What the operator's commands ask of an array.
 
-use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,65 +8,22 @@ use tandem_log::{Epoch, HostId, SECTOR_BYTES};
 use tandem_protocol::recovery::{JournalSuperblock, VolumeFacts};
 use tandem_protocol::{DiskSpec, Entry, Growth, Refusal, Token, Volume};
 
-use crate::backend::{self, Backend};
+use crate::backend::Backend;
 use crate::contents::{self, CutOff};
+use crate::drivers::Driver;
 use crate::journal_area::{ForeignData, foreign_sectors, leftovers};
 use crate::recheck::with_recheck;
 use crate::test_array::{TestArray, TestVolume};
-use crate::{ArrayStats, BadUri, ClientOptions, VolumeFault, VolumeInfo, VolumeUri};
-
-/// How much of a volume a search reads at once.
-pub(crate) const SEARCH_BYTES: u64 = 32 << 20;
-/// How long a recovery's searches wait for a LUN's next answer. Every other disk waits with them. But a
-/// bad sector can take as long to fail as its target waits for the drive, which is usually 30 s.
-pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+use crate::types::{LONGEST_SILENCE, SEARCH_BYTES};
+use crate::{
+    AdminError, Adopted, ArrayStats, BadUri, ClientOptions, FenceTrial, VolumeFault, VolumeInfo,
+    VolumeUri,
+};
 
 /// Makes and examines volumes. Calls need a tokio runtime, and wait for as long as the array lives.
 #[derive(Clone, Debug)]
 pub struct ArrayAdmin {
     options: ClientOptions,
-}
-
-/// Why a call failed.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum AdminError {
-    /// Trying again may help.
-    #[error("cannot reach the array at {address}: {source}; check that it is running")]
-    Unreachable { address: String, source: io::Error },
-    /// Trying again will not help.
-    #[error("{0}")]
-    Refused(String),
-}
-
-impl From<BadUri> for AdminError {
-    fn from(error: BadUri) -> Self {
-        Self::Refused(error.to_string())
-    }
-}
-
-/// A volume that is fit for a disk.
-#[derive(Clone, Debug)]
-pub struct Adopted {
-    /// What to put in the disk's entry.
-    pub volume: Volume,
-    /// The epoch at which the entry must start, since a fence never moves back.
-    pub fence_epoch: Epoch,
-    /// Risks that the operator must be told of.
-    pub warnings: Vec<String>,
-    /// Why it must not get a new disk. A forgotten one may still be brought back, for its dirty data.
-    pub objection: Option<String>,
-}
-
-/// What the trial of a volume's fence has shown.
-#[derive(Clone, Debug)]
-pub struct FenceTrial {
-    /// The URI for the disk's entry, with a note of how the volume is fenced.
-    pub uri: String,
-    /// A risk that the operator must be told of.
-    pub warning: Option<String>,
-    /// It had to send data. So an earlier trial that was cut short may have a write on its way.
-    pub has_sent_data: bool,
 }
 
 impl ArrayAdmin {
@@ -249,7 +205,7 @@ impl ArrayAdmin {
 
     /// Returns what a new disk's volume holds that the disk would be too small for. It changes nothing.
     pub async fn find_cut_off(&self, spec: &DiskSpec) -> Result<Option<CutOff>, AdminError> {
-        contents::find_cut_off(&*self.of(&spec.volume)?, spec).await.map_err(|error| match error {
+        contents::find_cut_off(&self.of(&spec.volume)?, spec).await.map_err(|error| match error {
             AdminError::Refused(why) => AdminError::Refused(format!(
                 "--size cannot be checked against the volume's contents ({why}): if you are sure of it, pass --force"
             )),
@@ -505,12 +461,12 @@ impl ArrayAdmin {
         TestVolume::parse(place, None, &self.options)?.inject(fault).await
     }
 
-    fn at(&self, uri: &VolumeUri) -> Result<Box<dyn Backend>, BadUri> {
-        backend::open(&uri.to_stored(), None, &self.options)
+    fn at(&self, uri: &VolumeUri) -> Result<Driver, BadUri> {
+        Driver::open(&uri.to_stored(), None, &self.options)
     }
 
-    fn of(&self, volume: &Volume) -> Result<Box<dyn Backend>, BadUri> {
-        backend::of(volume, &self.options)
+    fn of(&self, volume: &Volume) -> Result<Driver, BadUri> {
+        Driver::of(volume, &self.options)
     }
 }
 

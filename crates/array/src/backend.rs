@@ -1,4 +1,4 @@
-//! What a kind of array must provide. [`open`] is the only place that tells the kinds apart.
+//! What a kind of array must provide. `drivers.rs` is the only place that tells the kinds apart.
 
 use std::convert::Infallible;
 use std::fmt;
@@ -11,16 +11,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
 use tandem_log::{Epoch, HostId};
-use tandem_protocol::{
-    ArrayError, ArrayOp, DiskOnVolume, Growth, OpId, Scheme, SessionsOf, Token, Volume, VolumeId,
-};
+use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, Growth, OpId, SessionsOf, Token, Volume};
 
-use crate::rbd::{Clients, RbdImage, Standbys};
 use crate::recheck::Recheck;
-use crate::test_array::{Links, TestVolume};
-use crate::{
-    AdminError, Adopted, BadUri, ClientOptions, FenceTrial, OutdatedLogins, VolumeInfo, iscsi,
-};
+use crate::{AdminError, Adopted, BadUri, FenceTrial, OutdatedLogins, VolumeInfo};
 
 /// Where completions go.
 pub(crate) type Complete = Arc<dyn Fn(OpId, Result<Bytes, ArrayError>) + Send + Sync>;
@@ -32,11 +26,6 @@ pub(crate) type Complete = Arc<dyn Fn(OpId, Result<Bytes, ArrayError>) + Send + 
 pub(crate) trait Backend: fmt::Display + Send + Sync {
     /// The URI to keep in the registry, with its password and options.
     fn to_stored(&self) -> String;
-
-    /// Whether the journal takes none of the volume's own space.
-    fn keeps_journal_apart(&self) -> bool {
-        false
-    }
 
     /// The paths to the volume, if Tandem chooses among them.
     fn portals(&self) -> &[String] {
@@ -62,33 +51,6 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     /// disk that has reached `epoch`.
     async fn check_paths(&self, _known: &[String], _epoch: Epoch) -> Result<(), AdminError> {
         Ok(())
-    }
-
-    /// Does the part of a login that fences nobody, if that is slow, since a session will soon follow.
-    fn prepare(
-        &self,
-        _disk: DiskOnVolume,
-        _host: &mut HostResources,
-    ) -> LocalBoxFuture<'static, ()> {
-        Box::pin(async {})
-    }
-
-    /// Begins a host's use of the volume under `token`. The first request will be its fence.
-    fn session(
-        &self,
-        disk: DiskOnVolume,
-        token: Token,
-        host: &mut HostResources,
-    ) -> Rc<dyn Session>;
-
-    /// Ends iSCSI sessions, for a host. No other kind of array has sessions that outlive its fence.
-    fn end_sessions(
-        &self,
-        _whose: SessionsOf,
-        _lost_portal: Option<String>,
-        _host: &mut HostResources,
-    ) -> LocalBoxFuture<'static, Result<(), ArrayError>> {
-        Box::pin(async { Ok(()) })
     }
 
     /// Ends a host's iSCSI sessions, for a command.
@@ -244,6 +206,30 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     }
 }
 
+/// A volume as one host reaches it.
+pub(crate) struct OnHost<'a, V, S> {
+    pub volume: V,
+    /// What the host's sessions on this kind of array share.
+    pub shared: &'a mut S,
+    pub host: &'a Host,
+}
+
+/// What a host asks of a volume. Each kind of array implements it for an [`OnHost`].
+pub(crate) trait Connect {
+    /// Does the part of a login that fences nobody, if that is slow, since a session will soon follow.
+    fn prepare(&mut self, disk: DiskOnVolume) -> LocalBoxFuture<'static, ()>;
+
+    /// Begins a host's use of the volume under `token`. The first request will be its fence.
+    fn session(&mut self, disk: DiskOnVolume, token: Token) -> Rc<dyn Session>;
+
+    /// Succeeds once no write of these sessions can outlive the fence.
+    fn end_sessions(
+        &mut self,
+        whose: SessionsOf,
+        lost_portal: Option<String>,
+    ) -> LocalBoxFuture<'static, Result<(), ArrayError>>;
+}
+
 /// One token's use of one volume. It lives on the array client's thread, and must not block it.
 pub(crate) trait Session {
     /// Starts a request, under the contract of [`ArrayOp`], and completes it exactly once.
@@ -255,40 +241,13 @@ pub(crate) trait Session {
 }
 
 /// What all of a host's sessions share.
-pub(crate) struct HostResources {
+pub(crate) struct Host {
     /// Whether any request has had [`DiskOnVolume::may_make_room`], which can come in the middle of a session.
     pub may_make_room: Rc<std::cell::Cell<bool>>,
     pub complete: Complete,
     pub outdated: Option<OutdatedLogins>,
     pub keep_alive: KeepAlive,
-    pub iscsi: iscsi::OwnSessions,
-    pub test_arrays: Links,
-    /// The second are for images that are journaled or migrating.
-    pub ceph_clients: [Clients; 2],
-    pub ceph_standbys: Standbys,
 }
 
 /// An array client that is dropped waits a little until every copy of this has been.
 pub(crate) type KeepAlive = mpsc::Sender<Infallible>;
-
-/// Parses `uri`. If there is an `identity`, nothing is done to a volume that has another.
-pub(crate) fn open(
-    uri: &str,
-    identity: Option<VolumeId>,
-    options: &ClientOptions,
-) -> Result<Box<dyn Backend>, BadUri> {
-    match Scheme::split(uri) {
-        _ if uri.contains('\0') => Err(BadUri("has a NUL character")),
-        Some((Scheme::TestArray, rest)) => {
-            Ok(Box::new(TestVolume::parse(rest, identity, options)?))
-        }
-        Some((Scheme::Iscsi, rest)) => Ok(Box::new(iscsi::Lun::parse(rest, identity)?)),
-        Some((Scheme::Rbd, rest)) => Ok(Box::new(RbdImage::parse(rest, identity)?)),
-        None => Err(BadUri("has an unknown scheme")),
-    }
-}
-
-/// The same, for a disk's volume.
-pub(crate) fn of(volume: &Volume, options: &ClientOptions) -> Result<Box<dyn Backend>, BadUri> {
-    open(&volume.uri, volume.identity.clone(), options)
-}

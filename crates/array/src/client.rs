@@ -13,8 +13,8 @@ use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, OpId, SessionsOf, Token
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 
-use crate::backend::{self, HostResources, Session};
-use crate::iscsi::OwnSessions;
+use crate::backend::{Host, Session};
+use crate::drivers::{Driver, HostResources};
 use crate::{ClientOptions, wire};
 
 /// Carries out [`ArrayOp`]s on a thread of its own. Dropping it closes every connection.
@@ -59,20 +59,14 @@ impl ArrayClient {
         let (orders, mut inbox) = mpsc::unbounded_channel();
         let (keep_alive, closed) = std::sync::mpsc::channel();
         std::thread::Builder::new().name("array-client".into()).spawn(move || {
-            let (complete, (test_arrays, ceph_clients, ceph_standbys)) =
-                (Arc::new(complete), Default::default());
-            let iscsi = OwnSessions::new(options.host);
-            let host = HostResources {
-                iscsi,
+            let host = Host {
                 may_make_room: Rc::default(),
-                complete,
+                complete: Arc::new(complete),
                 outdated: options.outdated.clone(),
                 keep_alive,
-                test_arrays,
-                ceph_clients,
-                ceph_standbys,
             };
-            let mut router = Router { options, host, sessions: HashMap::new() };
+            let shared = HostResources::new(host, &options);
+            let mut router = Router { options, shared, sessions: HashMap::new() };
             LocalSet::new().block_on(&runtime, async {
                 while let Some(order) = inbox.recv().await {
                     router.route(order);
@@ -135,7 +129,7 @@ impl ArrayClient {
 
 struct Router {
     options: ClientOptions,
-    host: HostResources,
+    shared: HostResources,
     /// Each lasts from its token's fence to its release.
     sessions: HashMap<(Arc<Volume>, Token), Rc<dyn Session>>,
 }
@@ -144,9 +138,9 @@ impl Router {
     fn route(&mut self, order: Order) {
         match order {
             Order::Prepare { op, volume, disk } => {
-                let backend = backend::of(&volume, &self.options);
-                let prepared = backend.map(|backend| backend.prepare(disk, &mut self.host));
-                let complete = self.host.complete.clone();
+                let backend = Driver::of(&volume, &self.options);
+                let prepared = backend.map(|backend| backend.on(&mut self.shared).prepare(disk));
+                let complete = self.shared.host.complete.clone();
                 tokio::task::spawn_local(async move {
                     OptionFuture::from(prepared.ok()).await;
                     complete(op, Ok(Bytes::new()));
@@ -154,24 +148,24 @@ impl Router {
             }
             Order::Find { op, volume } => {
                 let (backend, complete) =
-                    (backend::of(&volume, &self.options), self.host.complete.clone());
+                    (Driver::of(&volume, &self.options), self.shared.host.complete.clone());
                 tokio::task::spawn_local(async move {
                     let found = async { backend?.inspect().await }.await.map(|_| Bytes::new());
                     complete(op, found.map_err(|it| ArrayError::Broken(it.to_string())));
                 });
             }
             Order::Submit { op, volume, disk, token, request } => {
-                self.host.may_make_room.update(|it| it || disk.may_make_room);
+                self.shared.host.may_make_room.update(|it| it || disk.may_make_room);
                 match self.session_for(volume, disk, token, &request) {
                     Ok(session) => session.submit(op, request),
-                    Err(error) => (self.host.complete)(op, Err(error)),
+                    Err(error) => (self.shared.host.complete)(op, Err(error)),
                 }
             }
             Order::EndSessions { op, volume, whose, lost_portal } => {
-                let backend = backend::of(&volume, &self.options);
-                let ending =
-                    backend.map(|backend| backend.end_sessions(whose, lost_portal, &mut self.host));
-                let complete = self.host.complete.clone();
+                let backend = Driver::of(&volume, &self.options);
+                let ending = backend
+                    .map(|backend| backend.on(&mut self.shared).end_sessions(whose, lost_portal));
+                let complete = self.shared.host.complete.clone();
                 tokio::task::spawn_local(async move {
                     let ended =
                         async { ending.map_err(|it| ArrayError::Broken(it.to_string()))?.await };
@@ -197,9 +191,9 @@ impl Router {
         match self.sessions.entry((volume, token)) {
             Entry::Occupied(session) => Ok(session.get().clone()),
             Entry::Vacant(place) if matches!(request, ArrayOp::Fence) => {
-                let backend = backend::of(&place.key().0, &self.options)
+                let backend = Driver::of(&place.key().0, &self.options)
                     .map_err(|error| ArrayError::Broken(error.to_string()))?;
-                Ok(place.insert(backend.session(disk, token, &mut self.host)).clone())
+                Ok(place.insert(backend.on(&mut self.shared).session(disk, token)).clone())
             }
             Entry::Vacant(_) => Err(ArrayError::Broken("this token has not fenced".into())),
         }

@@ -7,11 +7,11 @@ use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{DiskSpec, JOURNAL_BYTES};
 
 use crate::AdminError;
-use crate::admin::SEARCH_BYTES;
-use crate::backend::Backend;
-use crate::iscsi::is_mark;
+use crate::drivers::Driver;
 use crate::journal_area::{SPARE_STAMP_MAGIC, is_unused, is_zeros};
 use crate::labels::{HEAD_BYTES, Label};
+use crate::scsi::mark::is_mark;
+use crate::types::SEARCH_BYTES;
 
 /// How much of a volume's end is always read. Several formats keep a label at the end of their device, and
 /// the volume may since have been grown for the journal.
@@ -39,7 +39,7 @@ impl std::fmt::Display for CutOff {
 /// all that lies past the journal. The journal's own place has a [check of its own](crate::journal_area).
 /// An RBD image has no such place, and all that lies past its disk is read.
 pub(crate) async fn find_cut_off(
-    backend: &dyn Backend,
+    backend: &Driver,
     spec: &DiskSpec,
 ) -> Result<Option<CutOff>, AdminError> {
     let head = backend.read_spare(0..HEAD_BYTES).await?.0;
@@ -61,10 +61,7 @@ pub(crate) async fn find_cut_off(
     find_data(backend, first..end).await
 }
 
-async fn find_data(
-    backend: &dyn Backend,
-    within: Range<u64>,
-) -> Result<Option<CutOff>, AdminError> {
+async fn find_data(backend: &Driver, within: Range<u64>) -> Result<Option<CutOff>, AdminError> {
     let Range { start: first, mut end } = within;
     let mut search = BackwardSearch::default();
     while end > first && !search.is_over(end) {

@@ -3,7 +3,7 @@
 //! Targets agree only up to 255. Above that, most use SAM's flat addressing, while LIO and some arrays
 //! use the bare number. A target may take the other spelling for a different LUN, so it is asked.
 
-use super::scsi::{Fault, field};
+use crate::scsi::{Fault, field};
 
 /// The largest number that flat addressing can spell.
 pub(super) const MAX_LUN: u16 = FLAT - 1;

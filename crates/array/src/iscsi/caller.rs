@@ -9,9 +9,9 @@ use super::channel::{Channel, LOOK_EVERY};
 use super::history::History;
 use super::names::{self, SessionName};
 use super::pair::{Pair, Side};
-use super::scsi::Fault;
 use super::session::{PATIENCE, Session};
 use super::uri::Lun;
+use crate::scsi::Fault;
 
 /// One token's way to its LUN.
 pub(super) struct Caller {

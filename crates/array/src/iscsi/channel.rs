@@ -8,11 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::sleep;
 
-use super::scsi::{Command, Fault};
 use super::session::Session;
 use super::traffic::{ChannelId, Completion, Queue};
 use super::uri::Lun;
 use super::{address, identity};
+use crate::scsi::{Command, Fault, Nexus};
 
 pub(super) const BUSY_PAUSE: Duration = Duration::from_millis(10);
 /// A target may drop a preempted session's commands without a word, so one that waits looks at the
@@ -94,18 +94,6 @@ impl Channel {
         }
     }
 
-    /// Runs a command that is safe to send twice, again after a unit attention. When takers race,
-    /// LIO aborts the commands of bystanders too.
-    pub(super) async fn retry(&self, command: &Command) -> Result<Bytes, Fault> {
-        for _ in 0..MAX_ATTENTIONS {
-            match self.run(command).await {
-                Err(Fault::Attention(_) | Fault::Aborted) => {}
-                result => return result,
-            }
-        }
-        self.run(command).await
-    }
-
     /// Runs a durable write, and fails it if any command meets a deferred medium error meanwhile. The
     /// owner doubts all that is unflushed after any write's failure, and can then look for the bad
     /// sector. Ending the channel would tell it nothing.
@@ -139,6 +127,19 @@ impl Channel {
         self.session.wake();
         let ended = |_| Err(self.end(Fault::Lost("the session has ended".into())));
         completion.await.unwrap_or_else(ended)
+    }
+}
+
+impl Nexus for Channel {
+    /// When takers race, LIO aborts the commands of bystanders too.
+    async fn retry(&self, command: &Command) -> Result<Bytes, Fault> {
+        for _ in 0..MAX_ATTENTIONS {
+            match self.run(command).await {
+                Err(Fault::Attention(_) | Fault::Aborted) => {}
+                result => return result,
+            }
+        }
+        self.run(command).await
     }
 }
 

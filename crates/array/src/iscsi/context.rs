@@ -13,9 +13,9 @@ use rustix::event::PollFlags;
 
 use super::library::{self, Handle, Libiscsi, Task};
 use super::names::SessionName;
-use super::scsi::{Command, Fault, Sense, Transfer};
 use super::traffic::{Answer, Tag};
 use super::uri::{Lun, with_port};
+use crate::scsi::{Command, Fault, Sense, Transfer};
 
 thread_local! {
     /// What libiscsi has called back about during the present call.

@@ -13,9 +13,9 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::names::{self, SessionName};
-use super::scsi::Fault;
 use super::session::{Nexus, PATIENCE, Session, SessionState};
 use super::uri::{Chap, Lun};
+use crate::scsi::Fault;
 
 /// How often a login is made at a portal that works, if other logins under its name keep cutting it.
 const MAX_TRIES: u32 = 8;

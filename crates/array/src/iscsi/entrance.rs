@@ -21,11 +21,12 @@ use tandem_protocol::{ArrayError, ArrayOp};
 
 use super::caller::Caller;
 use super::initiator::Look;
-use super::reservation::Key;
-use super::scsi::Fault;
+use super::layout;
 use super::tenure::Tenure;
 use super::uri::Lun;
-use super::{layout, mark};
+use crate::scsi::Fault;
+use crate::scsi::mark;
+use crate::scsi::reservation::Key;
 use crate::wire;
 
 pub(crate) struct Entrance {

@@ -11,9 +11,9 @@ use tokio::sync::watch;
 
 use super::names::SessionName;
 use super::pair::Side;
-use super::scsi::Fault;
 use super::session::{Nexus, SessionState};
 use super::uri::Lun;
+use crate::scsi::Fault;
 
 /// Whose sessions are to end, and at which lost portal, if not at the present ones.
 pub(super) type Request = (SessionsOf, Option<String>);

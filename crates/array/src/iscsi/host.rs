@@ -13,9 +13,9 @@ use super::ending::{self, Endings};
 use super::history::History;
 use super::names;
 use super::pair::Pair;
-use super::scsi::Fault;
 use super::uri::Lun;
 use crate::liveness::LINGER_AFTER_RELEASE;
+use crate::scsi::Fault;
 
 /// How long a host that has given a LUN up waits for its last writes, before it ends a session that other
 /// LUNs use. A stalled write is answered in the end, but a target may drop an aborted one without a word.

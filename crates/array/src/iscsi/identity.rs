@@ -3,7 +3,7 @@
 use tandem_protocol::VolumeId;
 
 use super::channel::Channel;
-use super::scsi::{Command, Fault, field};
+use crate::scsi::{Command, Fault, Nexus, field};
 
 /// The kinds of designator that are unique worldwide, best first: each one's type and its prefix.
 const KINDS: [(u8, &str); 5] = [(3, "naa"), (2, "eui"), (0xa, "uuid"), (8, "name"), (1, "t10")];

@@ -7,12 +7,13 @@ use tandem_log::HostId;
 
 use super::caller::Caller;
 use super::channel::{Channel, LOOK_EVERY};
+use super::names;
 use super::pair::Side;
-use super::reservation::{self, Key, Registrar, Reservations};
-use super::scsi::Fault;
 use super::taker::Taker;
 use super::uri::Lun;
-use super::{mark, names};
+use crate::scsi::Fault;
+use crate::scsi::mark;
+use crate::scsi::reservation::{self, Key, Registrar, Reservations};
 
 /// How often the two sessions take turns. The holder's name can change while takers race.
 const MAX_TURNS: usize = 12;
@@ -80,10 +81,11 @@ impl Look {
     pub(super) async fn at(caller: Rc<Caller>, lun: &Lun, key: Key) -> Result<Self, Fault> {
         let (side, channel) = caller.open(lun).await?;
         let registrar = Registrar { channel: &channel, abort: false };
-        let mark = unless_fenced(&registrar, key, mark::of(&channel, lun)).await;
+        let mark = unless_fenced(&registrar, key, mark::of(&channel, lun.mark_sector)).await;
         let has_owner =
             async || Ok::<_, Fault>(registrar.keys().await?.into_iter().any(Key::is_an_owners));
-        let mark = if mark::is_bad(&mark, lun) && has_owner().await? { None } else { mark? };
+        let mark =
+            if mark::is_bad(&mark, lun.mark_sector) && has_owner().await? { None } else { mark? };
         let keys = reservation::keys_up_to(&registrar, key).await?;
         if keys.contains(&key) {
             return Err(Fault::TokenUsed);
@@ -146,7 +148,7 @@ impl Look {
 /// The holder's key, if this session holds the reservation. It may have taken that for an earlier token, or
 /// inherited it from an earlier session of its name. Registering would then make it the holder without a
 /// PREEMPT, and so abort nothing. RESERVE succeeds only for the holder, and changes nothing.
-async fn held_by_session(registrar: &Registrar<'_>) -> Result<Option<Key>, Fault> {
+async fn held_by_session(registrar: &Registrar<'_, Channel>) -> Result<Option<Key>, Fault> {
     let Some(holder) = registrar.holder().await? else { return Ok(None) };
     match registrar.reserve(holder).await {
         // LIO gives the second answer if the reservation is changing hands just then.
@@ -179,7 +181,7 @@ pub(super) async fn outwait_losers(taken: &Taken, key: Key) -> Result<(), Fault>
 
 /// Does `work`, and reads the keys while that waits. This also shows that the path is alive.
 async fn unless_fenced<T>(
-    registrar: &Registrar<'_>,
+    registrar: &Registrar<'_, Channel>,
     key: Key,
     work: impl Future<Output = Result<T, Fault>>,
 ) -> Result<T, Fault> {
@@ -189,7 +191,7 @@ async fn unless_fenced<T>(
     }
 }
 
-async fn until_fenced(registrar: &Registrar<'_>, key: Key) -> Result<(), Fault> {
+async fn until_fenced(registrar: &Registrar<'_, Channel>, key: Key) -> Result<(), Fault> {
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         reservation::keys_up_to(registrar, key).await?;

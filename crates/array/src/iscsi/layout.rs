@@ -11,16 +11,16 @@ use tandem_protocol::{Token, Volume};
 
 use super::channel::Channel;
 use super::initiator::login_as;
-use super::mark::is_mark;
 use super::probe::{
     READS_AT_ONCE, confirm_unused, mark_offset, on_own_thread, place_mark, places_for_mark,
     read_unless_bad, run_until_disturbed, searched_places,
 };
-use super::scsi::{Command, Fault};
 use super::tenure::Limits;
 use super::uri::Lun;
 use crate::AdminError;
 use crate::recheck::Recheck;
+use crate::scsi::mark::is_mark;
+use crate::scsi::{Command, Fault, Nexus};
 
 /// Returns the volume with a shorter `journal`, if searches do not read the place where that ends.
 /// Version 0.2.0 laid disks out so.

@@ -1,7 +1,7 @@
 //! Volumes on a real SAN, through libiscsi, fenced by SCSI-3 persistent reservations.
 //!
 //! A host has a [`pair`] of sessions to each target, and each token has a [`channel`] on one of them.
-//! [`reservation`] has the fencing rules, and journal/shared-iscsi-sessions.md says why sharing keeps them.
+//! [`reservation`](crate::scsi::reservation) has the fencing rules, and journal/shared-iscsi-sessions.md says why sharing keeps them.
 
 mod address;
 mod caller;
@@ -15,18 +15,14 @@ mod identity;
 mod initiator;
 mod layout;
 mod library;
-mod mark;
 mod names;
 mod pair;
 mod path;
 mod probe;
-mod reservation;
 mod screen;
-mod scsi;
 mod session;
 mod taker;
 mod tenure;
-mod thin;
 mod traffic;
 mod unmapping;
 mod uri;
@@ -46,13 +42,12 @@ use self::caller::Caller;
 use self::ending::Endings;
 use self::entrance::Entrance;
 pub(crate) use self::host::OwnSessions;
-pub(crate) use self::mark::is_mark;
 pub use self::names::initiator_name;
-use self::reservation::Key;
 pub(crate) use self::uri::Lun;
-use crate::backend::{Backend, HostResources, Session};
+use crate::backend::{Backend, Connect, OnHost, Session};
 use crate::login::{self, Login};
 use crate::recheck::Recheck;
+use crate::scsi::reservation::Key;
 use crate::{AdminError, Adopted, BadUri, FenceTrial, VolumeInfo};
 
 #[async_trait]
@@ -85,27 +80,6 @@ impl Backend for Lun {
 
     async fn check_paths(&self, known: &[String], epoch: Epoch) -> Result<(), AdminError> {
         probe::check_paths(self.clone(), known.to_vec(), epoch).await
-    }
-
-    fn session(
-        &self,
-        disk: DiskOnVolume,
-        token: Token,
-        host: &mut HostResources,
-    ) -> Rc<dyn Session> {
-        let lun = Self { disk: Some(disk.id), ..self.clone() };
-        let caller = host.iscsi.caller(self, token).into();
-        login::session(LunLogin { lun, caller }, token, host.complete.clone())
-    }
-
-    fn end_sessions(
-        &self,
-        whose: SessionsOf,
-        lost_portal: Option<String>,
-        host: &mut HostResources,
-    ) -> LocalBoxFuture<'static, Result<(), ArrayError>> {
-        let (ending, lun) = (host.iscsi.end(self.clone(), whose, lost_portal), self.clone());
-        Box::pin(async move { ending.await.map_err(|fault| fault.to_array_error(&lun)) })
     }
 
     async fn end_sessions_of(
@@ -211,6 +185,28 @@ impl Backend for Lun {
 
     async fn give_back(&self, epoch: Epoch, recheck: Recheck) -> Result<(), AdminError> {
         probe::give_back(self.clone(), epoch, recheck).await
+    }
+}
+
+impl Connect for OnHost<'_, Lun, OwnSessions> {
+    fn prepare(&mut self, _: DiskOnVolume) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    fn session(&mut self, disk: DiskOnVolume, token: Token) -> Rc<dyn Session> {
+        let lun = Lun { disk: Some(disk.id), ..self.volume.clone() };
+        let caller = self.shared.caller(&self.volume, token).into();
+        login::session(LunLogin { lun, caller }, token, self.host.complete.clone())
+    }
+
+    fn end_sessions(
+        &mut self,
+        whose: SessionsOf,
+        lost_portal: Option<String>,
+    ) -> LocalBoxFuture<'static, Result<(), ArrayError>> {
+        let lun = self.volume.clone();
+        let ending = self.shared.end(lun.clone(), whose, lost_portal);
+        Box::pin(async move { ending.await.map_err(|fault| fault.to_array_error(&lun)) })
     }
 }
 

@@ -14,9 +14,9 @@ use tokio::time::timeout;
 use super::ending::Endings;
 use super::names::SessionName;
 use super::path;
-use super::scsi::Fault;
 use super::session::Session;
 use super::uri::Lun;
+use crate::scsi::Fault;
 
 /// A session that other LUNs use is ended for one LUN's sake at most this often. It is the default
 /// `array_deadline`.

@@ -12,10 +12,10 @@ use tokio::time::{sleep, timeout};
 
 use super::channel::Channel;
 use super::names::{self, SessionName};
-use super::reservation::{Key, Registrar, Reservations};
-use super::scsi::Fault;
 use super::session::{Nexus, Session};
 use super::uri::Lun;
+use crate::scsi::Fault;
+use crate::scsi::reservation::{Key, Registrar, Reservations};
 
 /// How long a portal has to itself before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(500);

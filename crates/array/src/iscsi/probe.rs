@@ -20,15 +20,16 @@ use tokio::time::{sleep, timeout};
 use super::caller::Caller;
 use super::channel::{Channel, LOOK_EVERY};
 use super::initiator::{self, Look, login, login_and_take, login_as};
-use super::reservation::{Key, Registrar, Reservations};
-use super::scsi::{Command, Fault};
 use super::tenure::{Limits, Tenure};
 use super::uri::Lun;
-use super::{identity, mark, path, unmapping};
-use crate::admin::LONGEST_SILENCE;
+use super::{identity, path, unmapping};
 use crate::journal_area::is_zeros;
 use crate::labels::{HEAD_BYTES, Label};
 use crate::recheck::Recheck;
+use crate::scsi::mark;
+use crate::scsi::reservation::{Key, Registrar, Reservations};
+use crate::scsi::{Command, Fault, Nexus};
+use crate::types::LONGEST_SILENCE;
 use crate::{AdminError, Adopted, FenceTrial, VolumeInfo};
 
 /// Taken from the journal for the mark, when the LUN has not a sector to spare.
@@ -80,7 +81,7 @@ pub(super) async fn check_paths(
             return Ok(());
         }
         let mut holder = path::check_all(lun, &known).await?;
-        let mark = mark::of(&login(lun).await?, lun).await?;
+        let mark = mark::of(&login(lun).await?, lun.mark_sector).await?;
         // A login may have come in between.
         if holder < mark {
             holder = path::check_all(lun, &known).await?;
@@ -438,10 +439,10 @@ async fn read_finding_bad_sectors(
         Err(fault) if fault.is_vague() && lun.mark_sector.is_some() => fault,
         result => return result,
     };
-    mark::of(channel, lun).await?;
+    mark::of(channel, lun.mark_sector).await?;
     match channel.retry(read).await {
         Err(again @ Fault::Failed { code, .. }) if again == first => {
-            mark::of(channel, lun).await.and(Err(Fault::Medium(code)))
+            mark::of(channel, lun.mark_sector).await.and(Err(Fault::Medium(code)))
         }
         result => result,
     }
@@ -453,7 +454,7 @@ pub(super) async fn fence(lun: Lun, token: Token) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
         let (own, channel) = (Key::of(token)?, login(lun).await?);
         let registrar = Registrar { channel: &channel, abort: false };
-        let (mark, keys) = (mark::of(&channel, lun).await?, registrar.keys().await?);
+        let (mark, keys) = (mark::of(&channel, lun.mark_sector).await?, registrar.keys().await?);
         let holder = registrar.holder().await?;
         // A later owner's mark may have moved with its journal.
         let has_later_owner =
@@ -487,7 +488,7 @@ pub(super) async fn fence(lun: Lun, token: Token) -> Result<(), AdminError> {
 async fn take_for_removal(lun: &Lun, epoch: Epoch, recheck: Recheck) -> Result<Tenure, Fault> {
     let channel = login(lun).await?;
     let mut keys = Registrar { channel: &channel, abort: false }.keys().await?;
-    let mark = mark::of(&channel, lun).await?;
+    let mark = mark::of(&channel, lun.mark_sector).await?;
     keys.extend(mark);
     let listed_as = recheck.listed_as;
     confirm_unused(recheck).await?;

@@ -23,8 +23,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, c
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{interval, timeout};
 
-use super::scsi::{Fault, TARGET_FAILURE, field};
 use crate::liveness;
+use crate::scsi::{Fault, TARGET_FAILURE, field};
 
 const BUFFER_BYTES: usize = 128 << 10;
 const HEADER_BYTES: usize = 48;

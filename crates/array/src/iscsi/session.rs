@@ -18,12 +18,12 @@ use tokio::time::{interval, sleep, timeout};
 
 use super::context::Context;
 use super::names::SessionName;
-use super::reservation::Key;
 use super::screen::{Screen, Terms};
-use super::scsi::Fault;
 use super::traffic::{ChannelId, Completer, Completion, Tag, Traffic};
 use super::uri::Lun;
 use crate::liveness;
+use crate::scsi::Fault;
+use crate::scsi::reservation::Key;
 
 /// How long a session may leave a ping unanswered, if a new login could take another path.
 pub(super) const PATIENCE: Duration = Duration::from_secs(4);

@@ -13,15 +13,16 @@ use std::cell::Cell;
 use tokio::time::sleep;
 
 use super::caller::Caller;
+use super::channel::Channel;
 use super::channel::LOOK_EVERY;
-use super::mark;
-use super::reservation::{self, Key, Registrar, Reservations};
-use super::scsi::Fault;
 use super::uri::Lun;
+use crate::scsi::Fault;
+use crate::scsi::mark;
+use crate::scsi::reservation::{self, Key, Registrar, Reservations};
 
 /// The reservations of a real LUN, for a taker.
 pub(super) struct Taker<'a> {
-    registrar: &'a Registrar<'a>,
+    registrar: &'a Registrar<'a, Channel>,
     lun: &'a Lun,
     /// No key up to this one has a PREEMPT running.
     settled: &'a Cell<Option<Key>>,
@@ -35,7 +36,7 @@ impl<'a> Taker<'a> {
     /// Another host's stalled write cannot be seen, so LIO is always reset. Any other array is reset only if
     /// this host has a command unanswered, since a reset disturbs those who read the LUN.
     pub(super) fn new(
-        registrar: &'a Registrar<'a>,
+        registrar: &'a Registrar<'a, Channel>,
         lun: &'a Lun,
         settled: &'a Cell<Option<Key>>,
         displaced: &'a Cell<Option<Key>>,
@@ -65,8 +66,8 @@ impl<'a> Taker<'a> {
         if !can_tell || Some(key) <= self.settled.get() || self.holder().await? != Some(key) {
             return Ok(false);
         }
-        let mark = mark::of(self.registrar.channel, self.lun).await;
-        Ok(mark::is_bad(&mark, self.lun) || Some(key) > mark?)
+        let mark = mark::of(self.registrar.channel, self.lun.mark_sector).await;
+        Ok(mark::is_bad(&mark, self.lun.mark_sector) || Some(key) > mark?)
     }
 }
 

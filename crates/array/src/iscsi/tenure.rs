@@ -15,12 +15,13 @@ use tokio::time::sleep;
 use self::zeroing::IGNORES_UNMAP;
 use super::channel::{BUSY_PAUSE, Channel, LOOK_EVERY, MAX_ATTENTIONS};
 use super::initiator::Look;
-use super::mark::Mark;
-use super::reservation::{self, Key, Registrar};
-use super::scsi::{Command, Fault, Query, field};
-use super::thin::Granules;
 use super::uri::Lun;
-use super::{identity, initiator, mark};
+use super::{identity, initiator};
+use crate::scsi::mark;
+use crate::scsi::mark::Mark;
+use crate::scsi::reservation::{self, Key, Registrar};
+use crate::scsi::thin::Granules;
+use crate::scsi::{Command, Fault, Nexus, Query, field};
 use crate::wire::RequestClass;
 
 /// Operations in the target from each class. The rest wait here, where urgent ones can pass them.
@@ -187,7 +188,7 @@ impl Tenure {
 
     async fn raise_mark(&self, offset: u64, lun: &Lun, had_an_owner: bool) -> Result<(), Fault> {
         let found = self.watched(mark::read_whole(&self.channel, offset)).await;
-        let is_bad = had_an_owner && mark::is_bad(&found, lun);
+        let is_bad = had_an_owner && mark::is_bad(&found, lun.mark_sector);
         let found = if is_bad { None } else { found? };
         mark::check(found.map(|mark| mark.key), self.key)?;
         self.found_no_mark.set(found.is_none());

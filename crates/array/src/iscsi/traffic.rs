@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::oneshot;
 
-use super::scsi::{Command, Fault, MEDIUM_ERROR};
+use crate::scsi::{Command, Fault, MEDIUM_ERROR};
 
 /// REPORTED LUNS DATA HAS CHANGED, which a target may tell only one of a session's LUNs (SAM-4, 5.14).
 const LUNS_CHANGED: Fault = Fault::Attention(0x3f0e);

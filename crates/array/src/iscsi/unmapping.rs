@@ -8,9 +8,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use tandem_log::{SECTOR_BYTES, frame};
 
-use super::scsi::{Command, Fault};
 use super::tenure::Limits;
 use crate::journal_area::{TRIAL_SECTOR, is_unused};
+use crate::scsi::{Command, Fault};
 
 const ZEROS: [u8; SECTOR_BYTES as usize] = [0; _];
 

@@ -7,7 +7,7 @@ use tandem_log::DiskId;
 use tandem_protocol::VolumeId;
 
 use super::address::MAX_LUN;
-use crate::uri::{BadUri, has_port};
+use crate::types::{BadUri, has_port};
 
 const DEFAULT_PORT: u16 = 3260;
 const MAX_PORTALS: usize = 16;

@@ -38,19 +38,18 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
 use tandem_log::Epoch;
-use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, Growth, Token, Volume};
+use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, Growth, SessionsOf, Token, Volume};
 use tokio::task::JoinSet;
 
 use self::fault::Fault;
 use self::open_image::Opener;
-pub(crate) use self::sharing::Clients;
-use self::standby::Standby;
-pub(crate) use self::standby::Standbys;
+use self::sharing::Clients;
+use self::standby::{Standby, Standbys};
 use self::tenure::Tenure;
 use self::threads::on_own_thread;
 pub use self::trial::{run_ceph_trial, try_ceph_with};
 pub(crate) use self::uri::RbdImage;
-use crate::backend::{Backend, HostResources, Session};
+use crate::backend::{Backend, Connect, OnHost, Session};
 use crate::login::{self, Login};
 use crate::recheck::Recheck;
 use crate::{AdminError, Adopted, OutdatedLogins, VolumeInfo, wire};
@@ -62,26 +61,6 @@ const REMIND_EVERY: Duration = Duration::from_secs(1);
 impl Backend for RbdImage {
     fn to_stored(&self) -> String {
         RbdImage::to_stored(self)
-    }
-
-    fn keeps_journal_apart(&self) -> bool {
-        true
-    }
-
-    fn prepare(&self, disk: DiskOnVolume, host: &mut HostResources) -> LocalBoxFuture<'static, ()> {
-        Box::pin(host.ceph_standbys.prepare(Opener::new(self, disk, host)))
-    }
-
-    fn session(
-        &self,
-        disk: DiskOnVolume,
-        token: Token,
-        host: &mut HostResources,
-    ) -> Rc<dyn Session> {
-        let (opener, standby) = (Opener::new(self, disk, host), host.ceph_standbys.take(self));
-        let (outdated, may_make_room) = (host.outdated.clone(), host.may_make_room.clone());
-        let login = ImageLogin { opener, disk, standby, outdated, may_make_room };
-        login::session(login, token, host.complete.clone())
     }
 
     async fn inspect(&self) -> Result<VolumeInfo, AdminError> {
@@ -181,6 +160,43 @@ impl RbdImage {
             tokio::time::sleep(POLL).await;
         }
         self.administer(move |_| work(&turn)).await
+    }
+}
+
+/// What a host's sessions on Ceph share.
+#[derive(Default)]
+pub(crate) struct Ceph {
+    /// The second are for images that are journaled or migrating.
+    clients: [Clients; 2],
+    standbys: Standbys,
+}
+
+impl OnHost<'_, RbdImage, Ceph> {
+    fn opener(&self) -> Opener {
+        Opener::new(&self.volume, self.shared.clients.clone(), self.host.keep_alive.clone())
+    }
+}
+
+impl Connect for OnHost<'_, RbdImage, Ceph> {
+    fn prepare(&mut self, _: DiskOnVolume) -> LocalBoxFuture<'static, ()> {
+        Box::pin(self.shared.standbys.prepare(self.opener()))
+    }
+
+    fn session(&mut self, disk: DiskOnVolume, token: Token) -> Rc<dyn Session> {
+        let (opener, standby) = (self.opener(), self.shared.standbys.take(&self.volume));
+        let (outdated, may_make_room) =
+            (self.host.outdated.clone(), self.host.may_make_room.clone());
+        let login = ImageLogin { opener, disk, standby, outdated, may_make_room };
+        login::session(login, token, self.host.complete.clone())
+    }
+
+    /// The blocklist keeps a fenced client out for good.
+    fn end_sessions(
+        &mut self,
+        _: SessionsOf,
+        _: Option<String>,
+    ) -> LocalBoxFuture<'static, Result<(), ArrayError>> {
+        Box::pin(async { Ok(()) })
     }
 }
 

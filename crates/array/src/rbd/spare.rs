@@ -25,8 +25,8 @@ use super::client::Image;
 use super::connection::Connection;
 use super::fault::Fault;
 use super::image_lock;
-use crate::admin::SEARCH_BYTES;
 use crate::journal_area::{SPARE_STAMP_MAGIC, is_zeros};
+use crate::types::SEARCH_BYTES;
 
 /// How far past its disk an image is grown at first. Other programs expect round sizes.
 const SPARE_BYTES: u64 = 1 << 20;

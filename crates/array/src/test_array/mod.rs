@@ -11,16 +11,18 @@ use std::{fmt, io};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures_util::future::LocalBoxFuture;
 use tandem_log::Epoch;
 use tandem_protocol::{
-    ArrayError, ArrayOp, DiskOnVolume, Growth, MAX_ARRAY_BYTES, OpId, Token, Volume, VolumeId,
+    ArrayError, ArrayOp, DiskOnVolume, Growth, MAX_ARRAY_BYTES, OpId, SessionsOf, Token, Volume,
+    VolumeId,
 };
 
 use self::dial::dial;
 use self::link::ArrayConnection;
-use crate::backend::{Backend, HostResources, Session};
+use crate::backend::{Backend, Connect, OnHost, Session};
 use crate::recheck::Recheck;
-use crate::uri::{has_port, is_volume_name};
+use crate::types::{has_port, is_volume_name};
 use crate::wire::{self, Answer, Call, Request, Response};
 use crate::{AdminError, Adopted, ArrayStats, BadUri, ClientOptions, VolumeFault, VolumeInfo};
 
@@ -85,15 +87,6 @@ impl fmt::Display for TestVolume {
 impl Backend for TestVolume {
     fn to_stored(&self) -> String {
         self.to_string()
-    }
-
-    fn session(&self, _: DiskOnVolume, token: Token, host: &mut HostResources) -> Rc<dyn Session> {
-        let TestArray { address, options } = &self.array;
-        let link = host.test_arrays.0.entry(address.clone()).or_insert_with(|| {
-            ArrayConnection::spawn(address.clone(), options.clone(), host.complete.clone())
-        });
-        let (volume, identity) = (self.name.clone(), self.identity.clone());
-        Rc::new(TestSession { link: link.clone(), volume, identity, token })
     }
 
     async fn create(&self, size_bytes: u64) -> Result<VolumeInfo, AdminError> {
@@ -167,6 +160,30 @@ impl Backend for TestVolume {
     /// Its fence binds only Tandem's hosts, so there is nothing to undo.
     async fn give_back(&self, _: Epoch, _: Recheck) -> Result<(), AdminError> {
         Ok(())
+    }
+}
+
+impl Connect for OnHost<'_, TestVolume, Links> {
+    fn prepare(&mut self, _: DiskOnVolume) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    fn session(&mut self, _: DiskOnVolume, token: Token) -> Rc<dyn Session> {
+        let TestVolume { array: TestArray { address, options }, name, identity } = &self.volume;
+        let link = self.shared.0.entry(address.clone()).or_insert_with(|| {
+            ArrayConnection::spawn(address.clone(), options.clone(), self.host.complete.clone())
+        });
+        let (volume, identity) = (name.clone(), identity.clone());
+        Rc::new(TestSession { link: link.clone(), volume, identity, token })
+    }
+
+    /// The array compares the token of every request, and never forgets its fence.
+    fn end_sessions(
+        &mut self,
+        _: SessionsOf,
+        _: Option<String>,
+    ) -> LocalBoxFuture<'static, Result<(), ArrayError>> {
+        Box::pin(async { Ok(()) })
     }
 }
 

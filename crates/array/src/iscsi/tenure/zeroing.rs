@@ -6,10 +6,10 @@ use tandem_log::SECTOR_BYTES;
 use tandem_protocol::recovery::JournalSuperblock;
 
 use super::{Tenure, pieces};
-use crate::iscsi::scsi::{Command, Fault, field};
-use crate::iscsi::thin::Granules;
 use crate::iscsi::unmapping;
 use crate::journal_area::is_zeros;
+use crate::scsi::thin::Granules;
+use crate::scsi::{Command, Fault, field};
 
 /// tgt carries out a WRITE SAME one sector at a time, and the session's other commands must wait for it.
 /// Longer runs of zeros go to it as plain writes.

@@ -1,5 +1,5 @@
 use super::*;
-use crate::iscsi::scsi::Query;
+use crate::scsi::Query;
 
 const WINDOW: usize = 64;
 

@@ -5,7 +5,7 @@
 //! writes it, both under that reservation.
 //!
 //! The sector moves when the disk grows, and its old place becomes the guest's. So a copy can refuse a
-//! login, but [admits none](super::entrance).
+//! login, but admits none (`iscsi/entrance.rs`).
 //!
 //! It also tells later owners that the LUN has failed to zero what it had unmapped. They could not
 //! find that out again, since the target's cache may show zeros that it has failed to write. So a
@@ -16,10 +16,8 @@ use tandem_log::SECTOR_BYTES;
 use tandem_protocol::Token;
 use tandem_protocol::recovery::JournalSuperblock;
 
-use super::channel::Channel;
 use super::reservation::Key;
-use super::scsi::{Command, Fault, field};
-use super::uri::Lun;
+use super::{Command, Fault, Nexus, field};
 
 const MAGIC: &[u8; 8] = b"TNDMFNC1";
 /// The byte after the checksum.
@@ -28,26 +26,26 @@ const IGNORES_UNMAP_AT: usize = 20;
 const CONTROL_DISTANCE_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy)]
-pub(super) struct Mark {
+pub(crate) struct Mark {
     pub key: Key,
     pub ignores_unmap: bool,
 }
 
 /// The key in the LUN's mark, if it has one.
-pub(super) async fn of(channel: &Channel, lun: &Lun) -> Result<Option<Key>, Fault> {
-    match lun.mark_sector {
-        Some(sector) => read(channel, sector.saturating_mul(SECTOR_BYTES)).await,
+pub(crate) async fn of(nexus: &impl Nexus, mark_sector: Option<u64>) -> Result<Option<Key>, Fault> {
+    match mark_sector {
+        Some(sector) => read(nexus, sector.saturating_mul(SECTOR_BYTES)).await,
         None => Ok(None),
     }
 }
 
 /// The key in the sector at `offset`, or `None` if it holds anything else.
-pub(super) async fn read(channel: &Channel, offset: u64) -> Result<Option<Key>, Fault> {
-    Ok(read_whole(channel, offset).await?.map(|mark| mark.key))
+pub(crate) async fn read(nexus: &impl Nexus, offset: u64) -> Result<Option<Key>, Fault> {
+    Ok(read_whole(nexus, offset).await?.map(|mark| mark.key))
 }
 
-pub(super) async fn read_whole(channel: &Channel, offset: u64) -> Result<Option<Mark>, Fault> {
-    let read = async |offset| channel.retry(&Command::read(offset, SECTOR_BYTES)).await;
+pub(crate) async fn read_whole(nexus: &impl Nexus, offset: u64) -> Result<Option<Mark>, Fault> {
+    let read = async |offset| nexus.retry(&Command::read(offset, SECTOR_BYTES)).await;
     // tgt calls any failed read a medium error. A bad sector fails between two reads of another that work.
     for _ in 0..2 {
         match read(offset).await {
@@ -72,8 +70,8 @@ fn bad_sector(offset: u64) -> Fault {
 
 /// Whether a read of the mark has met a bad sector. A login takes that for a missing mark, but only while an
 /// owner's key is on the LUN. Without one, that mark may have been all that kept an old owner out.
-pub(super) fn is_bad<T>(read: &Result<T, Fault>, lun: &Lun) -> bool {
-    let bad = lun.mark_sector.map(|sector| bad_sector(sector.saturating_mul(SECTOR_BYTES)));
+pub(crate) fn is_bad<T>(read: &Result<T, Fault>, mark_sector: Option<u64>) -> bool {
+    let bad = mark_sector.map(|sector| bad_sector(sector.saturating_mul(SECTOR_BYTES)));
     read.as_ref().is_err_and(|fault| Some(fault) == bad.as_ref())
 }
 
@@ -89,26 +87,26 @@ pub(crate) fn is_mark(sector: &[u8]) -> bool {
 }
 
 /// The fences of all the marks among whole sectors.
-pub(super) fn tokens_in(sectors: &[u8]) -> Vec<Token> {
+pub(crate) fn tokens_in(sectors: &[u8]) -> Vec<Token> {
     let likely = sectors.chunks(SECTOR_BYTES as usize).filter(|it| is_mark(it));
     likely.filter_map(|sector| decode(sector).ok()??.key.token().ok()).collect()
 }
 
 /// Whether the mark in `sector` says that the LUN ignores unmaps, or may.
-pub(super) async fn may_ignore_unmap(channel: &Channel, sector: u64) -> Result<bool, Fault> {
-    match read_whole(channel, sector.saturating_mul(SECTOR_BYTES)).await {
+pub(crate) async fn may_ignore_unmap(nexus: &impl Nexus, sector: u64) -> Result<bool, Fault> {
+    match read_whole(nexus, sector.saturating_mul(SECTOR_BYTES)).await {
         Err(Fault::Unusable(_) | Fault::Failed { .. }) => Ok(true),
         found => Ok(found?.is_some_and(|mark| mark.ignores_unmap)),
     }
 }
 
 /// Whether a resize that was given up has left its superblock on the mark, whatever that said.
-pub(super) async fn is_covered(channel: &Channel, offset: u64) -> Result<bool, Fault> {
-    Ok(JournalSuperblock::starts_slot(&channel.retry(&Command::read(offset, SECTOR_BYTES)).await?))
+pub(crate) async fn is_covered(nexus: &impl Nexus, offset: u64) -> Result<bool, Fault> {
+    Ok(JournalSuperblock::starts_slot(&nexus.retry(&Command::read(offset, SECTOR_BYTES)).await?))
 }
 
 /// Fails if the mark that was `found` rules `own` out.
-pub(super) fn check(found: Option<Key>, own: Key) -> Result<(), Fault> {
+pub(crate) fn check(found: Option<Key>, own: Key) -> Result<(), Fault> {
     match found {
         Some(key) if key > own => Err(Fault::Fenced),
         Some(key) if key == own => Err(Fault::TokenUsed),
@@ -117,12 +115,12 @@ pub(super) fn check(found: Option<Key>, own: Key) -> Result<(), Fault> {
 }
 
 /// The commands that write the mark durably.
-pub(super) fn write(offset: u64, own: Mark) -> Vec<Command> {
+pub(crate) fn write(offset: u64, own: Mark) -> Vec<Command> {
     vec![Command::write(offset, encode(own).into()), Command::synchronize_cache()]
 }
 
 /// The command that writes `new`, and does nothing once the sector holds anything but `old`.
-pub(super) fn replace(offset: u64, old: Mark, new: Mark) -> Command {
+pub(crate) fn replace(offset: u64, old: Mark, new: Mark) -> Command {
     Command::compare_and_write(offset, &encode(old), &encode(new))
 }
 

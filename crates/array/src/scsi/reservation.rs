@@ -13,24 +13,23 @@
 use tandem_log::Epoch;
 use tandem_protocol::Token;
 
-use super::channel::Channel;
-use super::scsi::{Change, Command, Fault, Query, WRITE_EXCLUSIVE, field};
+use super::{Change, Command, Fault, Nexus, Query, WRITE_EXCLUSIVE, field};
 
 /// A reservation key. Ours have the epoch plus a constant in their upper half and the connection in
 /// their lower, and so are ordered as their tokens are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Key(pub u64);
+pub(crate) struct Key(pub u64);
 
 impl Key {
     /// Registering this gives up a session's key, and its reservation.
-    pub(super) const NONE: Self = Self(0);
+    pub(crate) const NONE: Self = Self(0);
     /// The upper half of the keys of epoch 0, whose first byte is a `T`.
     const FIRST: u64 = (b'T' as u64) << 24;
     /// Version 0.2.0 stopped at 2^24, where the first byte changes. Every other value of the upper
     /// half marks a key as another program's.
-    pub(super) const EPOCHS: u64 = 1 << 28;
+    pub(crate) const EPOCHS: u64 = 1 << 28;
 
-    pub(super) fn of(token: Token) -> Result<Self, Fault> {
+    pub(crate) fn of(token: Token) -> Result<Self, Fault> {
         if token.epoch.0 >= Self::EPOCHS || token.connection >> 32 != 0 {
             return Err(Fault::Unusable(format!("{token:?} does not fit in a reservation key")));
         }
@@ -38,12 +37,12 @@ impl Key {
     }
 
     /// Whether a disk has used it. The keys of epoch zero are those of `disk add`'s trial.
-    pub(super) fn is_an_owners(self) -> bool {
+    pub(crate) fn is_an_owners(self) -> bool {
         self.token().is_ok_and(|token| token.epoch > Epoch(0))
     }
 
     /// Fails if the key is another program's.
-    pub(super) fn token(self) -> Result<Token, Fault> {
+    pub(crate) fn token(self) -> Result<Token, Fault> {
         let epoch = (self.0 >> 32).wrapping_sub(Self::FIRST);
         if epoch >= Self::EPOCHS {
             return Err(Fault::Unusable(format!(
@@ -57,7 +56,7 @@ impl Key {
 }
 
 /// What a taker can ask of a LUN. Each call is atomic, and anything may happen between two.
-pub(super) trait Reservations {
+pub(crate) trait Reservations {
     /// Every registered key.
     async fn keys(&self) -> Result<Vec<Key>, Fault>;
     /// The key that holds the reservation.
@@ -74,7 +73,7 @@ pub(super) trait Reservations {
 /// Takes the reservation for `own`. On success no lower key has it, or can ever get it.
 ///
 /// It gives up with a conflict if the LUN turns the same step down twice, and it is still needed.
-pub(super) async fn take(lun: &impl Reservations, own: Key) -> Result<(), Fault> {
+pub(crate) async fn take(lun: &impl Reservations, own: Key) -> Result<(), Fault> {
     lun.register(own).await?;
     let (mut turned_down, mut turned_down_twice) = (None, None);
     loop {
@@ -118,20 +117,20 @@ async fn register_anew(lun: &impl Reservations, own: Key) -> Result<(), Fault> {
 }
 
 /// The registered keys, unless one of them fences `own`.
-pub(super) async fn keys_up_to(lun: &impl Reservations, own: Key) -> Result<Vec<Key>, Fault> {
+pub(crate) async fn keys_up_to(lun: &impl Reservations, own: Key) -> Result<Vec<Key>, Fault> {
     let keys = lun.keys().await?;
     keys.iter().try_for_each(|key| key.token().map(drop))?;
     if keys.iter().any(|&key| key > own) { Err(Fault::Fenced) } else { Ok(keys) }
 }
 
 /// The reservations of a real LUN.
-pub(super) struct Registrar<'a> {
-    pub channel: &'a Channel,
+pub(crate) struct Registrar<'a, N> {
+    pub channel: &'a N,
     /// Whether preempting also aborts the commands that the loser has in the target.
     pub abort: bool,
 }
 
-impl Registrar<'_> {
+impl<N: Nexus> Registrar<'_, N> {
     /// Changes this session's key, and has the LUN keep its reservations through a power loss if it can.
     async fn replace_key(&self, change: Change, old: Key, new: Key) -> Result<(), Fault> {
         match self.change(change, old, new, true).await {
@@ -153,7 +152,7 @@ impl Registrar<'_> {
     }
 }
 
-impl Reservations for Registrar<'_> {
+impl<N: Nexus> Reservations for Registrar<'_, N> {
     async fn keys(&self) -> Result<Vec<Key>, Fault> {
         let answer = self.channel.retry(&Command::query(Query::Keys)).await?;
         let count = field(&answer, 4, 4)? as usize / 8;
@@ -183,7 +182,7 @@ impl Reservations for Registrar<'_> {
 }
 
 /// The key in an answer to READ RESERVATION.
-pub(super) fn decode_holder(answer: &[u8]) -> Result<Option<Key>, Fault> {
+pub(crate) fn decode_holder(answer: &[u8]) -> Result<Option<Key>, Fault> {
     if field(answer, 4, 4)? == 0 {
         return Ok(None);
     }

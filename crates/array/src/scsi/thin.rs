@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tandem_log::SECTOR_BYTES;
 
-use super::scsi::field;
+use super::field;
 
 /// The bits of READ CAPACITY that say that the LUN is thin (LBPME), and that unmapped sectors read as
 /// zeros (LBPRZ).
@@ -15,7 +15,7 @@ const ALIGNMENT_VALID: u64 = 1 << 31;
 const MAX_BYTES_PER_COMMAND: u64 = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Granules {
+pub(crate) struct Granules {
     bytes: u64,
     /// Where the first one starts.
     first_offset: u64,
@@ -26,7 +26,7 @@ pub(super) struct Granules {
 impl Granules {
     /// Reads the answers to READ CAPACITY and for the Block Limits page. `None` unless the LUN is thin,
     /// and promises zeros.
-    pub(super) fn decode(capacity: &[u8], limits: &[u8]) -> Option<Self> {
+    pub(crate) fn decode(capacity: &[u8], limits: &[u8]) -> Option<Self> {
         if field(capacity, 14, 1).ok()? & THIN_AND_ZEROED != THIN_AND_ZEROED {
             return None;
         }
@@ -43,13 +43,13 @@ impl Granules {
     }
 
     /// The granule that has the byte at `offset`.
-    pub(super) fn around(&self, offset: u64) -> Option<Range<u64>> {
+    pub(crate) fn around(&self, offset: u64) -> Option<Range<u64>> {
         let start = offset - offset.checked_sub(self.first_offset)? % self.bytes;
         Some(start..start + self.bytes)
     }
 
     /// The part of `range` that whole granules fill. If there is none, it is empty and still within `range`.
-    pub(super) fn whole_in(&self, range: &Range<u64>) -> Range<u64> {
+    pub(crate) fn whole_in(&self, range: &Range<u64>) -> Range<u64> {
         let start = range.start.saturating_sub(self.first_offset).next_multiple_of(self.bytes);
         let start = range.end.min(start + self.first_offset);
         start..start + (range.end - start) / self.bytes * self.bytes

@@ -7,7 +7,7 @@ use tandem_log::SECTOR_BYTES;
 use tandem_protocol::{ArrayError, VolumeId};
 
 /// The type of reservation: only its one holder may write, while a backup may still read.
-pub(super) const WRITE_EXCLUSIVE: u8 = 1;
+pub(crate) const WRITE_EXCLUSIVE: u8 = 1;
 const READ: u8 = 0x88;
 const COMPARE_AND_WRITE: u8 = 0x89;
 const WRITE: u8 = 0x8a;
@@ -15,11 +15,11 @@ const WRITE_SAME: u8 = 0x93;
 const SYNCHRONIZE_CACHE: u8 = 0x35;
 /// The status that the screen gives a command which has met iSCSI's "Target Failure". It is ACA ACTIVE,
 /// which libiscsi passes on, and which none of our commands asks for.
-pub(super) const TARGET_FAILURE: u8 = 0x30;
+pub(crate) const TARGET_FAILURE: u8 = 0x30;
 
 const RECOVERED_ERROR: u8 = 1;
 const NOT_READY: u8 = 2;
-pub(super) const MEDIUM_ERROR: u8 = 3;
+pub(crate) const MEDIUM_ERROR: u8 = 3;
 const HARDWARE_ERROR: u8 = 4;
 const ILLEGAL_REQUEST: u8 = 5;
 const UNIT_ATTENTION: u8 = 6;
@@ -35,7 +35,7 @@ const DEFERRED: [u8; 2] = [0x71, 0x73];
 
 /// What comes with a CHECK CONDITION.
 #[derive(Clone, Copy)]
-pub(super) struct Sense {
+pub(crate) struct Sense {
     pub response_code: u8,
     pub key: u8,
     /// The additional sense code and its qualifier.
@@ -43,13 +43,13 @@ pub(super) struct Sense {
 }
 
 #[derive(Clone)]
-pub(super) struct Command {
+pub(crate) struct Command {
     pub cdb: Vec<u8>,
     pub transfer: Transfer,
 }
 
 #[derive(Clone)]
-pub(super) enum Transfer {
+pub(crate) enum Transfer {
     None,
     /// At most this many bytes.
     In(usize),
@@ -58,7 +58,7 @@ pub(super) enum Transfer {
 
 /// Why a command, or a fence, did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum Fault {
+pub(crate) enum Fault {
     #[error("libiscsi is not installed: install it, for example with `apt install libiscsi7`")]
     NoLibrary,
     /// The channel is over, and perhaps its whole session.
@@ -116,7 +116,7 @@ pub(super) enum Fault {
 }
 
 impl Fault {
-    pub(super) fn of_status(status: u8, sense: Sense) -> Option<Self> {
+    pub(crate) fn of_status(status: u8, sense: Sense) -> Option<Self> {
         let Sense { response_code, key, code } = sense;
         Some(match (status, key) {
             (0x00, _) => return None,
@@ -136,18 +136,18 @@ impl Fault {
     }
 
     /// Why a channel ends when its LUN gets another.
-    pub(super) fn superseded() -> Self {
+    pub(crate) fn superseded() -> Self {
         Self::Lost("a later token has taken its place".into())
     }
 
     /// Whether another session could serve a LUN that this one has failed in this way.
-    pub(super) fn is_of_the_session(&self) -> bool {
+    pub(crate) fn is_of_the_session(&self) -> bool {
         matches!(self, Self::Unsuitable | Self::Standby)
     }
 
     /// Whether the target has failed a command with sense data that does not say whose fault it is.
     /// That is all that LIO says of a bad sector, and of a device that is away.
-    pub(super) fn is_vague(&self) -> bool {
+    pub(crate) fn is_vague(&self) -> bool {
         matches!(
             self,
             Self::Failed { status: 0x02, key: RECOVERED_ERROR | NOT_READY | HARDWARE_ERROR, .. }
@@ -156,7 +156,7 @@ impl Fault {
 
     /// The same as the reason why a channel has ended. One command's failure would pass for that of every
     /// later command, which its caller would go on sending to this channel.
-    pub(super) fn of_whole_channel(self) -> Self {
+    pub(crate) fn of_whole_channel(self) -> Self {
         match self {
             Self::Busy
             | Self::Attention(_)
@@ -169,7 +169,7 @@ impl Fault {
     }
 
     /// What a host is told when a command on a fenced LUN ends this way.
-    pub(super) fn to_array_error(&self, lun: &impl fmt::Display) -> ArrayError {
+    pub(crate) fn to_array_error(&self, lun: &impl fmt::Display) -> ArrayError {
         match self {
             Self::Fenced => ArrayError::Fenced,
             Self::TokenUsed => ArrayError::TokenUsed,
@@ -195,14 +195,14 @@ impl From<io::Error> for Fault {
 
 /// Service actions of PERSISTENT RESERVE IN.
 #[derive(Clone, Copy)]
-pub(super) enum Query {
+pub(crate) enum Query {
     Keys = 0,
     Reservation = 1,
 }
 
 /// Service actions of PERSISTENT RESERVE OUT.
 #[derive(Clone, Copy)]
-pub(super) enum Change {
+pub(crate) enum Change {
     Register = 0,
     Reserve = 1,
     Preempt = 4,
@@ -218,84 +218,84 @@ impl Command {
         Self { cdb: cdb.concat(), transfer }
     }
 
-    pub(super) fn read(offset: u64, len: u64) -> Self {
+    pub(crate) fn read(offset: u64, len: u64) -> Self {
         Self::on_range(READ, 0, offset, len, Transfer::In(len as usize))
     }
 
     /// Only SYNCHRONIZE CACHE makes it durable, since the FUA bit cannot be relied on. Over a file, LIO
     /// drops the error of the sync that the bit asks for. Without a write cache, it rejects the bit.
-    pub(super) fn write(offset: u64, data: Bytes) -> Self {
+    pub(crate) fn write(offset: u64, data: Bytes) -> Self {
         Self::on_range(WRITE, 0, offset, data.len() as u64, Transfer::Out(data))
     }
 
     /// Writes `new` only if the sectors hold `old`, which is as long.
-    pub(super) fn compare_and_write(offset: u64, old: &[u8], new: &[u8]) -> Self {
+    pub(crate) fn compare_and_write(offset: u64, old: &[u8], new: &[u8]) -> Self {
         let both = Transfer::Out([old, new].concat().into());
         Self::on_range(COMPARE_AND_WRITE, 0, offset, old.len() as u64, both)
     }
 
     /// Writes zeros over a sector only if it holds zeros, so it changes nothing whenever it lands.
-    pub(super) fn rewrite_zeros(offset: u64) -> Self {
+    pub(crate) fn rewrite_zeros(offset: u64) -> Self {
         let zeros = [0; SECTOR_BYTES as usize];
         Self::compare_and_write(offset, &zeros, &zeros)
     }
 
     /// WRITE SAME.
-    pub(super) fn write_zeros(offset: u64, len: u64, unmap: bool) -> Self {
+    pub(crate) fn write_zeros(offset: u64, len: u64, unmap: bool) -> Self {
         let sector = Bytes::from_static(&[0; SECTOR_BYTES as usize]);
         Self::on_range(WRITE_SAME, u8::from(unmap) << 3, offset, len, Transfer::Out(sector))
     }
 
     /// Whether it can change the LUN's data or its reservations.
-    pub(super) fn is_change(&self) -> bool {
+    pub(crate) fn is_change(&self) -> bool {
         matches!(self.transfer, Transfer::Out(_))
     }
 
     /// Whether it waits while the LUN's drive is stalled.
-    pub(super) fn needs_the_drive(&self) -> bool {
+    pub(crate) fn needs_the_drive(&self) -> bool {
         [READ, WRITE, COMPARE_AND_WRITE, WRITE_SAME, SYNCHRONIZE_CACHE].contains(&self.cdb[0])
     }
 
-    pub(super) fn is_write_same(&self) -> bool {
+    pub(crate) fn is_write_same(&self) -> bool {
         self.cdb[0] == WRITE_SAME
     }
 
-    pub(super) fn synchronize_cache() -> Self {
+    pub(crate) fn synchronize_cache() -> Self {
         Self { cdb: vec![SYNCHRONIZE_CACHE, 0, 0, 0, 0, 0, 0, 0, 0, 0], transfer: Transfer::None }
     }
 
-    pub(super) fn test_unit_ready() -> Self {
+    pub(crate) fn test_unit_ready() -> Self {
         Self { cdb: vec![0; 6], transfer: Transfer::None }
     }
 
     /// It has room for every LUN that can be addressed.
-    pub(super) fn report_luns() -> Self {
+    pub(crate) fn report_luns() -> Self {
         let len = 8 + (8u32 << 14);
         let cdb = [&[0xa0][..], &[0; 5], &len.to_be_bytes(), &[0; 2]].concat();
         Self { cdb, transfer: Transfer::In(len as usize) }
     }
 
-    pub(super) fn read_capacity() -> Self {
+    pub(crate) fn read_capacity() -> Self {
         let cdb = [&[0x9e, 0x10][..], &[0; 8], &32u32.to_be_bytes(), &[0; 2]].concat();
         Self { cdb, transfer: Transfer::In(32) }
     }
 
     /// INQUIRY for the Block Limits page.
-    pub(super) fn block_limits() -> Self {
+    pub(crate) fn block_limits() -> Self {
         Self { cdb: vec![0x12, 1, 0xb0, 0, 64, 0], transfer: Transfer::In(64) }
     }
 
     /// MODE SENSE for the Caching page.
-    pub(super) fn caching() -> Self {
+    pub(crate) fn caching() -> Self {
         Self { cdb: vec![0x1a, 0x08, 0x08, 0, 64, 0], transfer: Transfer::In(64) }
     }
 
     /// INQUIRY for the Device Identification page.
-    pub(super) fn device_identification() -> Self {
+    pub(crate) fn device_identification() -> Self {
         Self { cdb: vec![0x12, 1, 0x83, 0x10, 0, 0], transfer: Transfer::In(0x1000) }
     }
 
-    pub(super) fn query(query: Query) -> Self {
+    pub(crate) fn query(query: Query) -> Self {
         let len: u16 = match query {
             Query::Keys => 8192,
             Query::Reservation => 24,
@@ -305,7 +305,7 @@ impl Command {
     }
 
     /// `persist` asks that reservations outlive a power loss (APTPL).
-    pub(super) fn change(change: Change, own_key: u64, other_key: u64, persist: bool) -> Self {
+    pub(crate) fn change(change: Change, own_key: u64, other_key: u64, persist: bool) -> Self {
         let cdb = vec![0x5f, change as u8, WRITE_EXCLUSIVE, 0, 0, 0, 0, 0, 24, 0];
         let flags = [0, 0, 0, 0, persist.into(), 0, 0, 0];
         let parameters = [own_key.to_be_bytes(), other_key.to_be_bytes(), flags].concat();
@@ -314,7 +314,7 @@ impl Command {
 }
 
 /// The big-endian number in `len` bytes of an answer, from `at`.
-pub(super) fn field(answer: &[u8], at: usize, len: usize) -> Result<u64, Fault> {
+pub(crate) fn field(answer: &[u8], at: usize, len: usize) -> Result<u64, Fault> {
     let bytes = answer.get(at..at + len).ok_or(Fault::Short)?;
     Ok(bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)))
 }
