@@ -192,7 +192,7 @@ The tests are `a_save_is_not_the_sources_word_after_a_pause` in the simulator, `
 and `a_save_does_not_give_the_disk_to_a_copy_that_was_made_while_the_guest_was_paused` with QEMU.
 
 The cost falls on a guest without libvirt. It needs `--finish` if it is paused, resumed or booted between `--to` and the switch-over, if its QEMU has to reconnect then, or if the source's daemon was not serving the disk at `--to`.
-One test ran `--to` before its guest had booted, and now waits for that.
+Two tests ran `--to` before their guests had booted, and now wait for that.
 A second attempt under one intent needs `--finish`, or `--abort` first. What happened before `--to` no longer matters, so an earlier save or reconnection costs nothing.
 
 ### A source that had not heard of the migration

@@ -37,7 +37,12 @@ impl ArrayAdmin {
     /// It can be repeated until the volume is first used. After that it is refused, so that a new
     /// disk never shows old data.
     pub async fn create(&self, uri: &VolumeUri, size_bytes: u64) -> Result<VolumeInfo, AdminError> {
-        self.at(uri)?.create(size_bytes).await
+        match self.at(uri)? {
+            Driver::TestArray(volume) => volume.create(size_bytes).await,
+            _ => {
+                Err(AdminError::Refused("make the volume on the array, then use `disk add`".into()))
+            }
+        }
     }
 
     /// Finds a volume, and changes nothing. A LUN's fence is known only to [`adopt`](Self::adopt).
@@ -80,7 +85,9 @@ impl ArrayAdmin {
 
     /// Ends the reservation of a [`try_fence`](Self::try_fence) that was interrupted. It fails if there is any other.
     pub async fn end_trial(&self, volume: &Volume) -> Result<(), AdminError> {
-        self.of(volume)?.end_trial().await
+        let driver = self.of(volume)?;
+        let Some(lun) = driver.reserved() else { return Ok(()) };
+        lun.end_trial().await
     }
 
     /// Tries a surveyed volume's fence, which fails the writes of anybody who uses it. It changes no data. A
@@ -91,7 +98,11 @@ impl ArrayAdmin {
         is_reserved: bool,
         allow_preempt_without_abort: bool,
     ) -> Result<FenceTrial, AdminError> {
-        self.of(volume)?.try_fence(is_reserved, allow_preempt_without_abort).await
+        let driver = self.of(volume)?;
+        let Some(lun) = driver.reserved() else {
+            return Ok(FenceTrial { uri: driver.to_stored(), warning: None, has_sent_data: false });
+        };
+        lun.try_fence(is_reserved, allow_preempt_without_abort).await
     }
 
     /// [`survey`](Self::survey) and [`try_fence`](Self::try_fence), with no check in between.
@@ -115,7 +126,9 @@ impl ArrayAdmin {
         volume: &Volume,
         disk_bytes: u64,
     ) -> Result<Option<Volume>, AdminError> {
-        self.of(volume)?.lay_out_if_reserved(journal_of(volume, disk_bytes)).await
+        let driver = self.of(volume)?;
+        let Some(lun) = driver.reserved() else { return Ok(None) };
+        lun.lay_out_if_reserved(journal_of(volume, disk_bytes)).await
     }
 
     /// Returns a new disk's volume with a note of whether it zeroes what it unmaps, and a warning if not.
@@ -128,8 +141,11 @@ impl ArrayAdmin {
     ) -> Result<(Volume, Option<String>), AdminError> {
         let ring = spec.size_bytes..JournalSuperblock::extent(spec).start;
         let backend = self.of(&spec.volume)?;
+        let Some(lun) = backend.reserved() else {
+            return Ok((Volume { uri: backend.to_stored(), ..spec.volume.clone() }, None));
+        };
         let (uri, warning) =
-            with_recheck(spec.adding_command(), is_unused, |it| backend.try_unmapping(ring, it))
+            with_recheck(spec.adding_command(), is_unused, |it| lun.try_unmapping(ring, it))
                 .await?;
         Ok((Volume { uri, ..spec.volume.clone() }, warning))
     }
@@ -153,13 +169,16 @@ impl ArrayAdmin {
     /// Returns a disk's volume with a shorter journal, if [`search_for_fences`](Self::search_for_fences)
     /// would not find the disk as it is laid out. It asks the array nothing.
     pub fn with_findable_journal(&self, spec: &DiskSpec) -> Result<Option<Volume>, BadUri> {
-        Ok(self.of(&spec.volume)?.with_findable_journal(spec.size_bytes..spec.journal_end()))
+        let journal = spec.size_bytes..spec.journal_end();
+        Ok(self.of(&spec.volume)?.reserved().and_then(|it| it.with_findable_journal(journal)))
     }
 
     /// The fences that earlier disks of other sizes have left on a LUN, which outlast its reservation. A
     /// guest can have written any of them. It changes nothing.
     pub async fn search_for_fences(&self, volume: &Volume) -> Result<Vec<Token>, AdminError> {
-        self.of(volume)?.search_for_fences(None).await
+        let driver = self.of(volume)?;
+        let Some(lun) = driver.reserved() else { return Ok(Vec::new()) };
+        lun.search_for_fences(None).await
     }
 
     /// The same, in the few places to which a resize can have moved this disk's own.
@@ -173,7 +192,9 @@ impl ArrayAdmin {
         volume: &Volume,
         silence: Duration,
     ) -> Result<Vec<Token>, AdminError> {
-        self.of(volume)?.search_for_fences(Some(silence)).await
+        let driver = self.of(volume)?;
+        let Some(lun) = driver.reserved() else { return Ok(Vec::new()) };
+        lun.search_for_fences(Some(silence)).await
     }
 
     /// Checks that each portal that `volume` adds to the entry's leads to the same LUN, and is under
@@ -182,7 +203,9 @@ impl ArrayAdmin {
         let known = self.of(&entry.spec.volume)?;
         // Any fence on the volume of a disk that has never opened may be an earlier disk's.
         let epoch = if entry.log.opened == Epoch(0) { Epoch(0) } else { entry.epoch };
-        self.of(volume)?.check_paths(known.portals(), epoch).await
+        let driver = self.of(volume)?;
+        let Some(lun) = driver.paths() else { return Ok(()) };
+        lun.check_paths(known.portals(), epoch).await
     }
 
     /// Reads what a disk of `disk_bytes` on an adopted volume would overwrite, and returns what is
@@ -237,7 +260,10 @@ impl ArrayAdmin {
     /// The same for a disk whose stamp is to be checked, and that has no owner to do so.
     pub async fn read_facts_at_rest(&self, spec: &DiskSpec) -> Result<VolumeFacts, AdminError> {
         let (mut facts, backend) = (self.read_facts(spec).await?, self.of(&spec.volume)?);
-        facts.superblock.has_lost_its_data = backend.has_gone_back_alone(spec.size_bytes).await?;
+        facts.superblock.has_lost_its_data = match backend.journal_apart() {
+            Some(image) => image.has_gone_back_alone(spec.size_bytes).await?,
+            None => false,
+        };
         Ok(facts)
     }
 
@@ -285,7 +311,9 @@ impl ArrayAdmin {
         let Some(found) = last.await?.filter(|it| has_served(it) && is_same(it)) else {
             return Ok(None);
         };
-        let uri = self.of(&spec.volume)?.with_journal_end(found.spec.journal_end());
+        let (driver, end) = (self.of(&spec.volume)?, found.spec.journal_end());
+        let uri =
+            driver.reserved().map_or_else(|| driver.to_stored(), |it| it.with_journal_end(end));
         let journal_bytes = found.spec.volume.journal_bytes;
         let volume = Volume { uri: uri.clone(), journal_bytes, ..spec.volume.clone() };
         let grown = DiskSpec { volume, ..found.spec };
@@ -354,7 +382,10 @@ impl ArrayAdmin {
     /// Where a volume has the copy of its fence, if that says an epoch which only a guest would have put
     /// there: one that would leave a new disk too few.
     pub fn forged_fence_copy(&self, adopted: &Adopted) -> Result<Option<u64>, AdminError> {
-        Ok(self.of(&adopted.volume)?.forged_fence_copy(adopted.fence_epoch))
+        Ok(self
+            .of(&adopted.volume)?
+            .reserved()
+            .and_then(|it| it.forged_fence_copy(adopted.fence_epoch)))
     }
 
     /// Makes room on a volume for a disk of `size_bytes`, where the array lets Tandem do that, and
@@ -371,7 +402,9 @@ impl ArrayAdmin {
         disk_bytes: u64,
         may_restore: bool,
     ) -> Result<(), AdminError> {
-        self.of(volume)?.check_size(disk_bytes, may_restore).await
+        let driver = self.of(volume)?;
+        let Some(image) = driver.journal_apart() else { return Ok(()) };
+        image.check_size(disk_bytes, may_restore).await
     }
 
     /// Fences a volume against every lower token. A later fence is left as it is.
@@ -390,7 +423,9 @@ impl ArrayAdmin {
         initiator: &str,
         lost_portal: Option<&str>,
     ) -> Result<(), AdminError> {
-        self.of(volume)?.end_sessions_of(host, initiator, lost_portal).await
+        let driver = self.of(volume)?;
+        let Some(lun) = driver.reserved() else { return Ok(()) };
+        lun.end_sessions_of(host, initiator, lost_portal).await
     }
 
     /// Zeroes what [`Self::find_foreign_data`] would take for data in the journal of a disk at rest. `epoch` is
@@ -423,9 +458,10 @@ impl ArrayAdmin {
     ) -> Result<(), AdminError> {
         let (backend, command) = (self.of(&spec.volume)?, spec.volume.removing_command());
         with_recheck(command, is_wanted, |it| backend.zero(Vec::new(), *epoch, it)).await?;
+        let Some(lun) = backend.reserved() else { return Ok(()) };
         for login in logins.iter().filter(|it| it.host == command) {
             let Some(initiator) = &login.initiator else { continue };
-            backend.end_sessions_of(command, initiator, login.lost_portal.as_deref()).await?;
+            lun.end_sessions_of(command, initiator, login.lost_portal.as_deref()).await?;
         }
         Ok(())
     }
@@ -446,7 +482,9 @@ impl ArrayAdmin {
     /// `fence` is the one that the removal left. It does nothing to a later disk's journal.
     /// An RBD image also loses its stamp, and the room that it was given for that. Returns false if its pool is too full.
     pub async fn erase_journal(&self, spec: &DiskSpec, fence: Token) -> Result<bool, AdminError> {
-        self.of(&spec.volume)?.erase_journal(spec.size_bytes, fence).await
+        let driver = self.of(&spec.volume)?;
+        let Some(image) = driver.journal_apart() else { return Ok(true) };
+        image.erase_journal(spec.size_bytes, fence).await
     }
 
     /// The counters of the test array at `address`.

@@ -1,4 +1,6 @@
 //! What a kind of array must provide. `drivers.rs` is the only place that tells the kinds apart.
+//!
+//! Every kind is a [`Backend`], and can [`Connect`]. The other traits are for what only some kinds have.
 
 use std::convert::Infallible;
 use std::fmt;
@@ -27,53 +29,12 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     /// The URI to keep in the registry, with its password and options.
     fn to_stored(&self) -> String;
 
-    /// The paths to the volume, if Tandem chooses among them.
-    fn portals(&self) -> &[String] {
-        &[]
-    }
-
-    /// The same URI, with these further portals in place of any that it has.
-    fn with_portals(&self, _portals: &[String]) -> Result<String, BadUri> {
-        Err(BadUri("is not a LUN's, and only those have portals"))
-    }
-
-    /// The same URI, with the user and the password of `other`, if that has any.
-    fn with_login_of(&self, _other: &str) -> Result<String, BadUri> {
-        Ok(self.to_stored())
-    }
-
-    /// The same URI, for a disk that has grown so that its journal ends at this offset.
-    fn with_journal_end(&self, _offset: u64) -> String {
-        self.to_stored()
-    }
-
-    /// Checks that each portal that is not `known` leads to the volume, and is under the fence of a
-    /// disk that has reached `epoch`.
-    async fn check_paths(&self, _known: &[String], _epoch: Epoch) -> Result<(), AdminError> {
-        Ok(())
-    }
-
-    /// Ends a host's iSCSI sessions, for a command.
-    async fn end_sessions_of(
-        &self,
-        _host: HostId,
-        _initiator: &str,
-        _lost_portal: Option<&str>,
-    ) -> Result<(), AdminError> {
-        Ok(())
-    }
-
-    /// Makes the volume, where the array lets Tandem do that.
-    async fn create(&self, _size_bytes: u64) -> Result<VolumeInfo, AdminError> {
-        Err(AdminError::Refused("make the volume on the array, then use `disk add`".into()))
-    }
-
     /// Finds the volume, and changes nothing.
     async fn inspect(&self) -> Result<VolumeInfo, AdminError>;
 
     /// Checks that the volume can fence a disk whose journal is to be at `journal`, and says what
     /// to put in that disk's entry. It changes none of the volume's data, and disturbs no user of it. What
-    /// cannot be checked so is left to [`Self::try_fence`].
+    /// cannot be checked so is left to [`Reserved::try_fence`].
     async fn adopt(&self, journal: Range<u64>, allow_no_abort: bool)
     -> Result<Adopted, AdminError>;
 
@@ -91,79 +52,9 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         Ok(())
     }
 
-    /// Ends the reservation of a [`Self::try_fence`] that was interrupted. It fails if there is any other.
-    async fn end_trial(&self) -> Result<(), AdminError> {
-        Ok(())
-    }
-
-    /// If an earlier disk's reservation keeps [`Self::adopt`] out, returns what that would put in the
-    /// entry, as far as reading goes. It changes nothing.
-    async fn lay_out_if_reserved(
-        &self,
-        _journal: Range<u64>,
-    ) -> Result<Option<Volume>, AdminError> {
-        Ok(None)
-    }
-
-    /// The fences that earlier disks may have left in places that depend on their sizes. A guest can
-    /// have written any of them. It changes nothing.
-    async fn search_for_fences(
-        &self,
-        _only_further_on: Option<Duration>,
-    ) -> Result<Vec<Token>, AdminError> {
-        Ok(Vec::new())
-    }
-
-    /// Returns the volume with a shorter `journal`, if [`Self::search_for_fences`] would miss the fence of this one.
-    fn with_findable_journal(&self, _journal: Range<u64>) -> Option<Volume> {
-        None
-    }
-
-    /// Writes a new disk's superblock at both offsets, unless an owner has fenced the volume. Returns false
-    /// if the volume needs none, because it never forgets its fence.
-    async fn write_first_superblock(
-        &self,
-        _slots: [u64; 2],
-        _data: Bytes,
-        _recheck: Recheck,
-    ) -> Result<bool, AdminError> {
-        Ok(false)
-    }
-
-    /// Tries whether unmapping zeroes a part of a new journal's `ring`, and leaves that as it was. Returns
-    /// the URI to store, and a warning if it does not.
-    async fn try_unmapping(
-        &self,
-        _ring: Range<u64>,
-        _recheck: Recheck,
-    ) -> Result<(String, Option<String>), AdminError> {
-        Ok((self.to_stored(), None))
-    }
-
-    /// Makes the checks of an adopted volume that fail another user's writes. One that
-    /// [`Self::lay_out_if_reserved`] has found reserved stays so throughout.
-    async fn try_fence(
-        &self,
-        _is_reserved: bool,
-        _allow_no_abort: bool,
-    ) -> Result<FenceTrial, AdminError> {
-        Ok(FenceTrial { uri: self.to_stored(), warning: None, has_sent_data: false })
-    }
-
-    /// Where the fence's copy is, if a guest can have had that place, and no disk reaches `epoch`.
-    fn forged_fence_copy(&self, _epoch: Epoch) -> Option<u64> {
-        None
-    }
-
     /// Makes room for a disk of `size_bytes` on the volume of the entry, `from`, or checks that there is
     /// room, or leaves both to the owner. It can be repeated, and does no harm if the disk never grows.
     async fn grow(&self, from: &Volume, size_bytes: u64) -> Result<Growth, AdminError>;
-
-    /// Refuses a volume that has been made smaller than its disk. If it `may_restore`, and Tandem is
-    /// what sizes such volumes, it gives it that size again.
-    async fn check_size(&self, _disk_bytes: u64, _may_restore: bool) -> Result<(), AdminError> {
-        Ok(())
-    }
 
     /// Reads a part of the volume's own space, such as the journal's place, without a fence.
     /// It also returns the offset of any other sector
@@ -181,29 +72,107 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     /// whatever it sends must be harmless at any later time.
     async fn fence(&self, token: Token) -> Result<(), AdminError>;
 
-    /// Durably zeroes parts of a journal that is on the volume, under a fence in `epoch`, which no host will ever use.
-    async fn zero(
-        &self,
-        _parts: Vec<Range<u64>>,
-        _epoch: Epoch,
-        _: Recheck,
-    ) -> Result<(), AdminError> {
-        Ok(())
-    }
-
     /// Lets other programs write to the volume again. `epoch` is one that no host will ever use.
     async fn give_back(&self, epoch: Epoch, recheck: Recheck) -> Result<(), AdminError>;
 
+    /// Writes a new disk's superblock at both offsets, unless an owner has fenced the volume. Returns false
+    /// if the volume needs none, because it never forgets its fence.
+    async fn write_first_superblock(
+        &self,
+        slots: [u64; 2],
+        data: Bytes,
+        recheck: Recheck,
+    ) -> Result<bool, AdminError>;
+
+    /// Durably zeroes parts of a journal that is on the volume, under a fence in `epoch`, which no host will ever use.
+    async fn zero(
+        &self,
+        parts: Vec<Range<u64>>,
+        epoch: Epoch,
+        recheck: Recheck,
+    ) -> Result<(), AdminError>;
+}
+
+/// A LUN, whose fence is a reservation that shuts out every other program, with a copy that moves as its disk grows.
+#[async_trait]
+pub(crate) trait Reserved: Sync {
+    /// The same URI, for a disk that has grown so that its journal ends at this offset.
+    fn with_journal_end(&self, offset: u64) -> String;
+
+    /// If an earlier disk's reservation keeps [`Backend::adopt`] out, returns what that would put in the
+    /// entry, as far as reading goes. It changes nothing.
+    async fn lay_out_if_reserved(&self, journal: Range<u64>) -> Result<Option<Volume>, AdminError>;
+
+    /// The fences that earlier disks may have left in places that depend on their sizes. A guest can
+    /// have written any of them. It changes nothing.
+    async fn search_for_fences(
+        &self,
+        only_further_on: Option<Duration>,
+    ) -> Result<Vec<Token>, AdminError>;
+
+    /// Returns the volume with a shorter `journal`, if [`Self::search_for_fences`] would miss the fence of this one.
+    fn with_findable_journal(&self, journal: Range<u64>) -> Option<Volume>;
+
+    /// Tries whether unmapping zeroes a part of a new journal's `ring`, and leaves that as it was. Returns
+    /// the URI to store, and a warning if it does not.
+    async fn try_unmapping(
+        &self,
+        ring: Range<u64>,
+        recheck: Recheck,
+    ) -> Result<(String, Option<String>), AdminError>;
+
+    /// Makes the checks of an adopted volume that fail another user's writes. One that
+    /// [`Self::lay_out_if_reserved`] has found reserved stays so throughout.
+    async fn try_fence(
+        &self,
+        is_reserved: bool,
+        allow_no_abort: bool,
+    ) -> Result<FenceTrial, AdminError>;
+
+    /// Ends the reservation of a [`Self::try_fence`] that was interrupted. It fails if there is any other.
+    async fn end_trial(&self) -> Result<(), AdminError>;
+
+    /// Where the fence's copy is, if a guest can have had that place, and no disk reaches `epoch`.
+    fn forged_fence_copy(&self, epoch: Epoch) -> Option<u64>;
+
+    /// Ends a host's sessions, for a command.
+    async fn end_sessions_of(
+        &self,
+        host: HostId,
+        initiator: &str,
+        lost_portal: Option<&str>,
+    ) -> Result<(), AdminError>;
+}
+
+/// A volume whose paths Tandem chooses among, and logs in to.
+#[async_trait]
+pub(crate) trait Portals: Sync {
+    /// The paths to the volume.
+    fn portals(&self) -> &[String];
+
+    /// The same URI, with these further portals in place of any that it has.
+    fn with_portals(&self, portals: &[String]) -> Result<String, BadUri>;
+
+    /// The same URI, with the user and the password of `other`, if that has any.
+    fn with_login_of(&self, other: &str) -> Result<String, BadUri>;
+
+    /// Checks that each portal that is not `known` leads to the volume, and is under the fence of a
+    /// disk that has reached `epoch`.
+    async fn check_paths(&self, known: &[String], epoch: Epoch) -> Result<(), AdminError>;
+}
+
+/// A volume that Tandem sizes, and whose journal takes none of its own space.
+#[async_trait]
+pub(crate) trait JournalApart: Sync {
+    /// Refuses a volume that has been made smaller than its disk. If it `may_restore`, it gives it that size again.
+    async fn check_size(&self, disk_bytes: u64, may_restore: bool) -> Result<(), AdminError>;
+
     /// Whether a disk's data has gone back in time without its journal, which is kept apart. No owner may be writing.
-    async fn has_gone_back_alone(&self, _disk_bytes: u64) -> Result<bool, AdminError> {
-        Ok(false)
-    }
+    async fn has_gone_back_alone(&self, disk_bytes: u64) -> Result<bool, AdminError>;
 
     /// Deletes a journal that is kept apart, unless the volume has been fenced since `fence`.
     /// Returns false if a lack of space has kept something of Tandem's past the disk.
-    async fn erase_journal(&self, _disk_bytes: u64, _fence: Token) -> Result<bool, AdminError> {
-        Ok(true)
-    }
+    async fn erase_journal(&self, disk_bytes: u64, fence: Token) -> Result<bool, AdminError>;
 }
 
 /// A volume as one host reaches it.

@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use tandem_protocol::{Scheme, Volume, VolumeId};
 
-use crate::backend::{Backend, Connect, Host, OnHost};
+use crate::backend::{Backend, Connect, Host, JournalApart, OnHost, Portals, Reserved};
 use crate::iscsi::{Lun, OwnSessions};
 use crate::rbd::{Ceph, RbdImage};
 use crate::test_array::{Links, TestVolume};
@@ -42,12 +42,32 @@ impl Driver {
 
     /// Whether the journal takes none of the volume's own space.
     pub fn keeps_journal_apart(&self) -> bool {
-        let scheme = match self {
-            Self::TestArray(_) => Scheme::TestArray,
-            Self::Iscsi(_) => Scheme::Iscsi,
-            Self::Rbd(_) => Scheme::Rbd,
-        };
-        scheme.traits().keeps_journal_apart
+        self.journal_apart().is_some()
+    }
+
+    pub fn journal_apart(&self) -> Option<&dyn JournalApart> {
+        match self {
+            Self::Rbd(image) => Some(image),
+            Self::TestArray(_) | Self::Iscsi(_) => None,
+        }
+    }
+
+    pub fn reserved(&self) -> Option<&dyn Reserved> {
+        match self {
+            Self::Iscsi(lun) => Some(lun),
+            Self::TestArray(_) | Self::Rbd(_) => None,
+        }
+    }
+
+    pub fn paths(&self) -> Option<&dyn Portals> {
+        match self {
+            Self::Iscsi(lun) => Some(lun),
+            Self::TestArray(_) | Self::Rbd(_) => None,
+        }
+    }
+
+    pub fn portals(&self) -> &[String] {
+        self.paths().map_or(&[], Portals::portals)
     }
 
     pub fn on<'a>(self, resources: &'a mut HostResources) -> Box<dyn Connect + 'a> {
@@ -84,5 +104,20 @@ impl HostResources {
     pub fn new(host: Host, options: &ClientOptions) -> Self {
         let iscsi = OwnSessions::new(options.host);
         Self { host, iscsi, test_arrays: Links::default(), ceph: Ceph::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_kind_of_array_provides_what_its_traits_tell_hosts_to_expect() {
+        for uri in ["tandem://san:1/a", "iscsi://san:1/iqn.2026-01.example:a/1", "rbd://pool/a"] {
+            let driver = Driver::open(uri, None, &ClientOptions::default()).unwrap();
+            let traits = Scheme::split(uri).unwrap().0.traits();
+            assert_eq!(driver.reserved().is_some(), traits.is_reserved, "{uri}");
+            assert!(traits.is_reserved || !traits.sessions_outlive_fence, "{uri}");
+        }
     }
 }

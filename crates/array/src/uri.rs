@@ -34,13 +34,16 @@ impl VolumeUri {
 
     /// The same LUN, with these further portals in place of any that it has.
     pub fn with_portals(&self, portals: &[String]) -> Result<Self, BadUri> {
-        Driver::open(&self.stored, None, &ClientOptions::default())?.with_portals(portals)?.parse()
+        let driver = Driver::open(&self.stored, None, &ClientOptions::default())?;
+        let lun = driver.paths().ok_or(BadUri("is not a LUN's, and only those have portals"))?;
+        lun.with_portals(portals)?.parse()
     }
 
     /// The same volume, with the user and the password of `other`, if that has any.
     pub fn with_login_of(&self, other: &Self) -> Result<Self, BadUri> {
         let backend = Driver::open(&self.stored, None, &ClientOptions::default())?;
-        backend.with_login_of(&other.stored)?.parse()
+        let Some(lun) = backend.paths() else { return Ok(self.clone()) };
+        lun.with_login_of(&other.stored)?.parse()
     }
 
     /// The text to keep in the registry. Unlike `to_string`, it includes any password and options.

@@ -44,7 +44,7 @@ use self::entrance::Entrance;
 pub(crate) use self::host::OwnSessions;
 pub use self::names::initiator_name;
 pub(crate) use self::uri::Lun;
-use crate::backend::{Backend, Connect, OnHost, Session};
+use crate::backend::{Backend, Connect, OnHost, Portals, Reserved, Session};
 use crate::login::{self, Login};
 use crate::recheck::Recheck;
 use crate::scsi::reservation::Key;
@@ -54,44 +54,6 @@ use crate::{AdminError, Adopted, BadUri, FenceTrial, VolumeInfo};
 impl Backend for Lun {
     fn to_stored(&self) -> String {
         Lun::to_stored(self)
-    }
-
-    fn portals(&self) -> &[String] {
-        &self.portals
-    }
-
-    fn with_portals(&self, portals: &[String]) -> Result<String, BadUri> {
-        let mut lun = self.clone();
-        lun.portals.truncate(1);
-        portals.iter().try_for_each(|portal| lun.add_portal(portal))?;
-        Ok(lun.to_stored())
-    }
-
-    fn with_login_of(&self, other: &str) -> Result<String, BadUri> {
-        let other = other.strip_prefix("iscsi://").ok_or(BadUri("is not a LUN's"))?;
-        let chap = Self::parse(other, None)?.chap.or_else(|| self.chap.clone());
-        Ok(Self { chap, ..self.clone() }.to_stored())
-    }
-
-    fn with_journal_end(&self, offset: u64) -> String {
-        let mark_sector = Some(offset / tandem_log::SECTOR_BYTES);
-        Self { mark_sector, old_mark_sector: None, ..self.clone() }.to_stored()
-    }
-
-    async fn check_paths(&self, known: &[String], epoch: Epoch) -> Result<(), AdminError> {
-        probe::check_paths(self.clone(), known.to_vec(), epoch).await
-    }
-
-    async fn end_sessions_of(
-        &self,
-        host: HostId,
-        initiator: &str,
-        lost_portal: Option<&str>,
-    ) -> Result<(), AdminError> {
-        let portals = ending::portals(self, lost_portal);
-        let sessions = ending::all_of(host, initiator, self, &portals, Instant::now());
-        let end = async move |lun: &Self| Endings::default().end(lun, &sessions).await;
-        probe::on_own_thread(self.clone(), end).await
     }
 
     async fn inspect(&self) -> Result<VolumeInfo, AdminError> {
@@ -106,33 +68,6 @@ impl Backend for Lun {
         probe::survey(self.clone(), journal, allow_no_abort).await
     }
 
-    async fn end_trial(&self) -> Result<(), AdminError> {
-        probe::end_trial(self.clone()).await
-    }
-
-    async fn lay_out_if_reserved(&self, journal: Range<u64>) -> Result<Option<Volume>, AdminError> {
-        probe::lay_out_if_reserved(self.clone(), journal).await
-    }
-
-    async fn search_for_fences(
-        &self,
-        only_further_on: Option<Duration>,
-    ) -> Result<Vec<Token>, AdminError> {
-        probe::search_for_marks(self.clone(), only_further_on).await
-    }
-
-    async fn try_unmapping(
-        &self,
-        ring: Range<u64>,
-        recheck: Recheck,
-    ) -> Result<(String, Option<String>), AdminError> {
-        probe::try_unmapping(self.clone(), ring, recheck).await
-    }
-
-    fn with_findable_journal(&self, journal: Range<u64>) -> Option<Volume> {
-        layout::with_findable_journal(self, journal)
-    }
-
     async fn write_first_superblock(
         &self,
         slots: [u64; 2],
@@ -140,19 +75,6 @@ impl Backend for Lun {
         recheck: Recheck,
     ) -> Result<bool, AdminError> {
         layout::write_unless_reserved(self.clone(), slots, data, recheck).await.map(|()| true)
-    }
-
-    async fn try_fence(
-        &self,
-        is_reserved: bool,
-        allow_no_abort: bool,
-    ) -> Result<FenceTrial, AdminError> {
-        probe::try_fence(self.clone(), is_reserved, allow_no_abort).await
-    }
-
-    fn forged_fence_copy(&self, epoch: Epoch) -> Option<u64> {
-        let sector = self.mark_sector.filter(|_| epoch.0 >= Key::EPOCHS / 2)?;
-        Some(sector * SECTOR_BYTES)
     }
 
     async fn grow(&self, from: &Volume, size_bytes: u64) -> Result<Growth, AdminError> {
@@ -185,6 +107,90 @@ impl Backend for Lun {
 
     async fn give_back(&self, epoch: Epoch, recheck: Recheck) -> Result<(), AdminError> {
         probe::give_back(self.clone(), epoch, recheck).await
+    }
+}
+
+#[async_trait]
+impl Reserved for Lun {
+    fn with_journal_end(&self, offset: u64) -> String {
+        let mark_sector = Some(offset / tandem_log::SECTOR_BYTES);
+        Self { mark_sector, old_mark_sector: None, ..self.clone() }.to_stored()
+    }
+
+    async fn lay_out_if_reserved(&self, journal: Range<u64>) -> Result<Option<Volume>, AdminError> {
+        probe::lay_out_if_reserved(self.clone(), journal).await
+    }
+
+    async fn search_for_fences(
+        &self,
+        only_further_on: Option<Duration>,
+    ) -> Result<Vec<Token>, AdminError> {
+        probe::search_for_marks(self.clone(), only_further_on).await
+    }
+
+    fn with_findable_journal(&self, journal: Range<u64>) -> Option<Volume> {
+        layout::with_findable_journal(self, journal)
+    }
+
+    async fn try_unmapping(
+        &self,
+        ring: Range<u64>,
+        recheck: Recheck,
+    ) -> Result<(String, Option<String>), AdminError> {
+        probe::try_unmapping(self.clone(), ring, recheck).await
+    }
+
+    async fn try_fence(
+        &self,
+        is_reserved: bool,
+        allow_no_abort: bool,
+    ) -> Result<FenceTrial, AdminError> {
+        probe::try_fence(self.clone(), is_reserved, allow_no_abort).await
+    }
+
+    async fn end_trial(&self) -> Result<(), AdminError> {
+        probe::end_trial(self.clone()).await
+    }
+
+    fn forged_fence_copy(&self, epoch: Epoch) -> Option<u64> {
+        let sector = self.mark_sector.filter(|_| epoch.0 >= Key::EPOCHS / 2)?;
+        Some(sector * SECTOR_BYTES)
+    }
+
+    async fn end_sessions_of(
+        &self,
+        host: HostId,
+        initiator: &str,
+        lost_portal: Option<&str>,
+    ) -> Result<(), AdminError> {
+        let portals = ending::portals(self, lost_portal);
+        let sessions = ending::all_of(host, initiator, self, &portals, Instant::now());
+        let end = async move |lun: &Self| Endings::default().end(lun, &sessions).await;
+        probe::on_own_thread(self.clone(), end).await
+    }
+}
+
+#[async_trait]
+impl Portals for Lun {
+    fn portals(&self) -> &[String] {
+        &self.portals
+    }
+
+    fn with_portals(&self, portals: &[String]) -> Result<String, BadUri> {
+        let mut lun = self.clone();
+        lun.portals.truncate(1);
+        portals.iter().try_for_each(|portal| lun.add_portal(portal))?;
+        Ok(lun.to_stored())
+    }
+
+    fn with_login_of(&self, other: &str) -> Result<String, BadUri> {
+        let other = other.strip_prefix("iscsi://").ok_or(BadUri("is not a LUN's"))?;
+        let chap = Self::parse(other, None)?.chap.or_else(|| self.chap.clone());
+        Ok(Self { chap, ..self.clone() }.to_stored())
+    }
+
+    async fn check_paths(&self, known: &[String], epoch: Epoch) -> Result<(), AdminError> {
+        probe::check_paths(self.clone(), known.to_vec(), epoch).await
     }
 }
 

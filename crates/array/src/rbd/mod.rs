@@ -49,7 +49,7 @@ use self::tenure::Tenure;
 use self::threads::on_own_thread;
 pub use self::trial::{run_ceph_trial, try_ceph_with};
 pub(crate) use self::uri::RbdImage;
-use crate::backend::{Backend, Connect, OnHost, Session};
+use crate::backend::{Backend, Connect, JournalApart, OnHost, Session};
 use crate::login::{self, Login};
 use crate::recheck::Recheck;
 use crate::{AdminError, Adopted, OutdatedLogins, VolumeInfo, wire};
@@ -99,10 +99,6 @@ impl Backend for RbdImage {
         Ok(Growth { size_bytes, from, volume, moves_journal_until: None })
     }
 
-    async fn check_size(&self, disk_bytes: u64, may_restore: bool) -> Result<(), AdminError> {
-        self.administer(move |uri| probe::check_size(uri, disk_bytes, may_restore)).await
-    }
-
     async fn read_spare(&self, extent: Range<u64>) -> Result<(Vec<u8>, Option<u64>), AdminError> {
         Ok((self.administer(|uri| probe::read(uri, extent)).await?, None))
     }
@@ -114,16 +110,28 @@ impl Backend for RbdImage {
         self.administer(|uri| probe::peek(uri, extents)).await
     }
 
-    async fn has_gone_back_alone(&self, disk_bytes: u64) -> Result<bool, AdminError> {
-        self.administer(move |uri| probe::has_gone_back(uri, disk_bytes)).await
-    }
-
     async fn fence(&self, token: Token) -> Result<(), AdminError> {
         self.administer(move |uri| probe::fence(uri, token)).await
     }
 
     async fn give_back(&self, epoch: Epoch, _: Recheck) -> Result<(), AdminError> {
         self.administer(move |uri| probe::give_back(uri, epoch)).await
+    }
+
+    /// No part of its journal is on the image.
+    async fn zero(&self, _: Vec<Range<u64>>, _: Epoch, _: Recheck) -> Result<(), AdminError> {
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl JournalApart for RbdImage {
+    async fn check_size(&self, disk_bytes: u64, may_restore: bool) -> Result<(), AdminError> {
+        self.administer(move |uri| probe::check_size(uri, disk_bytes, may_restore)).await
+    }
+
+    async fn has_gone_back_alone(&self, disk_bytes: u64) -> Result<bool, AdminError> {
+        self.administer(move |uri| probe::has_gone_back(uri, disk_bytes)).await
     }
 
     async fn erase_journal(&self, disk_bytes: u64, fence: Token) -> Result<bool, AdminError> {

@@ -61,6 +61,10 @@ impl TestVolume {
         Ok(Self { array, name: name.to_owned(), identity })
     }
 
+    pub(crate) async fn create(&self, size_bytes: u64) -> Result<VolumeInfo, AdminError> {
+        self.array.volume_call(Call::Create { volume: self.name.clone(), size_bytes }).await
+    }
+
     pub(crate) async fn inject(&self, fault: VolumeFault) -> Result<(), AdminError> {
         self.array.call(Call::Inject { volume: self.name.clone(), fault }, |_| Some(())).await
     }
@@ -87,10 +91,6 @@ impl fmt::Display for TestVolume {
 impl Backend for TestVolume {
     fn to_stored(&self) -> String {
         self.to_string()
-    }
-
-    async fn create(&self, size_bytes: u64) -> Result<VolumeInfo, AdminError> {
-        self.array.volume_call(Call::Create { volume: self.name.clone(), size_bytes }).await
     }
 
     async fn inspect(&self) -> Result<VolumeInfo, AdminError> {
@@ -160,6 +160,16 @@ impl Backend for TestVolume {
     /// Its fence binds only Tandem's hosts, so there is nothing to undo.
     async fn give_back(&self, _: Epoch, _: Recheck) -> Result<(), AdminError> {
         Ok(())
+    }
+
+    /// It never forgets its fence.
+    async fn write_first_superblock(
+        &self,
+        _: [u64; 2],
+        _: Bytes,
+        _: Recheck,
+    ) -> Result<bool, AdminError> {
+        Ok(false)
     }
 }
 

@@ -17,8 +17,6 @@ pub enum Scheme {
 /// How a kind of array behaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ArrayTraits {
-    /// The journal takes none of the volume's own space.
-    pub keeps_journal_apart: bool,
     /// It may go on showing a write that has failed, and later show the data from before it.
     pub caches_failed_writes: bool,
     /// A fenced session's write can land once the volume is given back, unless that session has been ended.
@@ -42,19 +40,16 @@ impl Scheme {
     pub fn traits(self) -> ArrayTraits {
         match self {
             Self::TestArray => ArrayTraits {
-                keeps_journal_apart: false,
                 caches_failed_writes: false,
                 sessions_outlive_fence: false,
                 is_reserved: false,
             },
             Self::Iscsi => ArrayTraits {
-                keeps_journal_apart: false,
                 caches_failed_writes: true,
                 sessions_outlive_fence: true,
                 is_reserved: true,
             },
             Self::Rbd => ArrayTraits {
-                keeps_journal_apart: true,
                 caches_failed_writes: false,
                 sessions_outlive_fence: false,
                 is_reserved: false,
