@@ -32,5 +32,5 @@ The tests are in `crates/array/tests/rbd_sharing.rs`. That of the mark fails if 
 
 ## What it costs
 
-- One overdue request, or a move after a failed write, bans a client with a quarter of the pool's disks. If the cause is a stalled OSD, those disks wait for it too, even if they had not needed it. [`overdue_request_stops_its_ceph_client`](../lab/known-issues/overdue_request_stops_its_ceph_client.py) shows that.
+- A move after a failed write bans a client with a quarter of the pool's disks. If the cause is a stalled OSD, those disks wait for it too, even if they had not needed it. An overdue request did the same, until it was [given 16 minutes](one-fault.md).
 - If a taker fails while it replaces a short ban, its mark is collected only an hour after its *client* has ended, which its other images may put off until the daemon restarts.

@@ -26,3 +26,5 @@ The reads of that block wait for several tries until its segment has been checke
 
 Under three writers, a sector of the owner's flash under a dirty block took 4 s to fail, and in another run 12 s. The flash was never given up, every block was right, and no other request took over 1.2 s.
 The first read of that block took seven times as long as the sector, which is 28 s and 84 s. The second took as long as the sector, and the rest did not wait. Such a sector on the mirror held up no request.
+
+That first read is now [raced against another copy](../one-fault.md).

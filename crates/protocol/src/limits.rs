@@ -224,6 +224,8 @@ pub const FLASH_OPERATION_HEARTBEATS: u32 = 15;
 /// That of a single read. A drive may retry a bad sector for many seconds, and only the read's own
 /// error shows that this place is bad, and not the device.
 pub const FLASH_READ_HEARTBEATS: u32 = 150;
+/// A read that a drive has had for so many heartbeats is raced against another copy.
+pub const LATE_READ_HEARTBEATS: u32 = 2;
 /// The most standbys that a write set has, whatever the setting.
 pub const MAX_STANDBYS: usize = 4;
 /// An owner whose flash has failed, three mirrors, and the standbys. Their names must fit in one sector.

@@ -9,7 +9,7 @@
 //! [`Action::WakeShards`](crate::Action::WakeShards).
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tandem_log::DiskId;
@@ -36,6 +36,8 @@ pub(crate) struct Common {
     drives: Box<[SharedDrive; MAX_DRIVES]>,
     /// Counts the segments that have entered any shard's cache, which puts them all in one order.
     insertions: AtomicU64,
+    /// The registry has left the host's last swap unanswered, so no log can be freed.
+    pub is_registry_stuck: AtomicBool,
     pub flash: Locked<FlashStatus>,
     pub chores: Locked<Chores>,
     pub ledger: Locked<LedgerState>,
@@ -69,6 +71,7 @@ impl Shard {
             count,
             drives: Box::new(std::array::from_fn(|_| SharedDrive::new(count))),
             insertions: AtomicU64::new(1),
+            is_registry_stuck: AtomicBool::new(false),
             flash: Locked::new(FlashStatus::new(count)),
             chores: Locked::default(),
             ledger: Locked::default(),

@@ -159,6 +159,8 @@ impl Permit {
             let usual = self.state.work_time.0.get();
             // The baseline may be that of slow volumes.
             let unqueued = unqueued.min(SHORTEST_OVERDUE / OVERDUE_MULTIPLE);
+            // A stall of the whole array is not the fault of those who had its permits.
+            let held = held.min(2 * (usual * OVERDUE_MULTIPLE).max(SHORTEST_OVERDUE));
             let permits = held.saturating_sub(usual).div_duration_f64(usual.max(unqueued));
             self.turn.charge(permits, self.weight);
         }

@@ -68,7 +68,8 @@ pub struct Tuning {
     /// at least one.
     pub shards: usize,
     /// How long an array command may take before its connection is replaced. The deadline doubles
-    /// each time that it is missed, so an array that is slower than this still makes progress.
+    /// each time that it is missed, so an array that is slower than this still makes progress. On Ceph
+    /// it applies only to a login, and other commands may take 16 minutes.
     #[serde(with = "time")]
     pub array_deadline: Duration,
     /// How long data on a volume may wait for the stamp that would show a roll-back past it. A stamp

@@ -941,3 +941,17 @@ fn a_takeover_reads_the_journal_in_long_steps_again_once_its_bad_sectors_have_he
     }
     Ok(())
 }
+
+/// Giving a request up would ban the client that it shares with other disks.
+#[test]
+fn a_request_to_ceph_is_not_given_up_in_a_stall_that_ceph_outlasts() -> Verdict {
+    let mut world = attached(|layout| layout.disks[0].spec.volume.uri = "rbd://pool/image".into())?;
+    world.inject(Fault::ArrayStalls(OWNER));
+    let read = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Read(0..8));
+    world.run_for(secs(600))?;
+    world.heal();
+    assert!(world.succeeds(read, ms(100))?);
+    let Counters { array_timeouts, array_logins, .. } = counters(&mut world)?;
+    assert_eq!((array_timeouts, array_logins), (0, 1));
+    Ok(())
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tandem_log::{DiskId, Geometry};
 use tandem_protocol::{Command, DiskState};
-use tandem_sim::{Ask, Defect, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -29,18 +29,6 @@ fn time(world: &mut World, ask: Ask) -> Verdict<Duration> {
 /// No two of these share an operation of the array.
 fn block(number: u64) -> Range<u64> {
     number * 256..number * 256 + 8
-}
-
-/// The sector takes 4 s to fail, and the mirror has a sound copy.
-#[test]
-fn still_open_the_first_read_of_a_slow_bad_sector_waits_for_it_to_fail_many_times() -> Verdict {
-    let mut world = scene(Layout::plain(2))?;
-    world.write(OWNER, DISK, block(0))?;
-    let offset = world.record_offsets(OWNER, DISK)[0] + 2 * 512;
-    world.spoil_flash(OWNER, offset..offset + 512, Defect::SlowToFail);
-    let took = time(&mut world, Ask::Read(block(0)))?;
-    assert!(took > secs(12), "the bug is fixed: {took:?}");
-    Ok(())
 }
 
 /// The small journal is a 64th of the usual one, so a drain of eight minutes stands for one of hours.

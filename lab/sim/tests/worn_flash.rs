@@ -198,3 +198,27 @@ fn a_sector_that_is_slow_to_fail_costs_its_record_and_not_the_device() -> Verdic
     }
     Ok(())
 }
+
+/// The sector takes 4 s to fail. The other copy is the mirror's, or once it has been drained the array's.
+#[test]
+fn the_first_read_of_a_sector_that_is_slow_to_fail_is_answered_from_another_copy() -> Verdict {
+    for (sectors, is_drained) in [(8, false), (256, false), (8, true), (256, true)] {
+        let mut world = world(|_| {})?;
+        world.write(OWNER, DISK, 0..sectors)?;
+        world.write(OWNER, DISK, 1024..1032)?;
+        let offset = world.record_offsets(OWNER, DISK)[0] + 2 * 512;
+        if is_drained {
+            world.require(OWNER, Command::Drain(DISK))?;
+        }
+        world.spoil_flash(OWNER, offset..offset + 512, Defect::SlowToFail);
+        let began = world.now();
+        world.read(OWNER, DISK, 0..sectors)?;
+        let took = world.now() - began;
+        assert!((ms(200)..ms(450)).contains(&took), "{took:?} for {sectors} sectors");
+
+        let misses = figures(&mut world)?.read_misses;
+        world.read(OWNER, DISK, 1024..1032)?;
+        assert_eq!(figures(&mut world)?.read_misses, misses, "a sound hit went to the array");
+    }
+    Ok(())
+}

@@ -14,7 +14,10 @@
 
 use slab::Slab;
 
-use crate::limits::{FLASH_OPERATION_HEARTBEATS, FLASH_READ_HEARTBEATS, FLASH_SILENT_HEARTBEATS};
+use crate::limits::{
+    FLASH_OPERATION_HEARTBEATS, FLASH_READ_HEARTBEATS, FLASH_SILENT_HEARTBEATS,
+    LATE_READ_HEARTBEATS,
+};
 use crate::{DriveIndex, FlashFailure, FlashState, MAX_DRIVES, OpId};
 
 /// How many heartbeats a suspect device waits before it is written to again. The wait doubles with
@@ -142,6 +145,13 @@ impl<W> Device<W> {
         let any_overdue = overdue.max();
         self.silent_heartbeats = any_overdue.map_or(0, |_| self.silent_heartbeats + 1);
         self.silent_heartbeats >= FLASH_SILENT_HEARTBEATS || any_overdue == Some(true)
+    }
+
+    /// Those who wait for a read that the device has had for too long, as it does at a bad sector.
+    pub fn late_readers(&self) -> impl Iterator<Item = &W> {
+        let is_late =
+            |it: &&Operation<W>| it.is_read && it.heartbeats >= Some(LATE_READ_HEARTBEATS);
+        self.outstanding.iter().map(|(_, it)| it).filter(is_late).flat_map(|it| &it.waiter)
     }
 
     /// Whether the device should be given something else to finish. Its silence may otherwise only

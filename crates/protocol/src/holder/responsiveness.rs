@@ -2,9 +2,14 @@
 //!
 //! This is no verdict of failure: slow flash still counts as a copy. A wrong guess costs only some reads
 //! from peers. It rests on the probe that each heartbeat makes, so no guest's read has to be timed.
+//! A probe seldom meets a sector that is slow to fail, so each heartbeat also notes the records whose reads are late.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::time::Duration;
+
+use tandem_log::index::Piece;
+use tandem_log::{DiskId, Seq};
 
 use super::drive_view::DriveSet;
 use crate::task::Signal;
@@ -23,6 +28,8 @@ pub struct Responsiveness {
     stalled: Cell<DriveSet>,
     /// The stalled drives, and those with several slow probes in a row.
     slow: Cell<DriveSet>,
+    /// Only the reads of these go round, or one bad sector would send all hits to the array.
+    late_records: RefCell<BTreeSet<(DiskId, Seq)>>,
     worsened: Signal,
 }
 
@@ -51,6 +58,29 @@ impl Responsiveness {
         if self.is_slow() {
             self.worsened.notify();
         }
+    }
+
+    pub(super) fn set_late_records(&self, records: BTreeSet<(DiskId, Seq)>) {
+        self.late_records.replace(records);
+        if self.has_late_records() {
+            self.worsened.notify();
+        }
+    }
+
+    pub(super) fn has_late_records(&self) -> bool {
+        !self.late_records.borrow().is_empty()
+    }
+
+    /// Whether a read that begins now may have to go round.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_slow() || self.has_late_records()
+    }
+
+    /// Waits until a read of the record of one of these pieces is late.
+    pub fn late_with(&self, disk: DiskId, pieces: &[Piece]) -> impl Future<Output = ()> {
+        let is_late =
+            move |it: &Piece| self.late_records.borrow().contains(&(disk, it.version.seq()));
+        self.worsened.until(move || self.has_late_records() && pieces.iter().any(is_late))
     }
 
     /// A drive that is out of use is no reason to go round the others.

@@ -32,11 +32,12 @@ impl Owner {
         here: impl Future<Output = Found>,
     ) -> Found {
         let round = async {
+            let flash = &self.node.holder.responsiveness;
             // Destage must not add to the links' load just because flash is busy.
             match urgency {
-                Urgency::Background => self.node.holder.responsiveness.stalled().await,
+                Urgency::Background => flash.stalled().await,
                 Urgency::Guest | Urgency::GuestBulk => {
-                    self.node.holder.responsiveness.slowed().await
+                    either(flash.slowed(), flash.late_with(self.disk.id, pieces)).await
                 }
             }
             Box::pin(self.read_round_own_flash(pieces, urgency)).await
@@ -53,9 +54,15 @@ impl Owner {
         };
         let found: Found =
             stream::iter(pieces).map(fetch).buffered(FETCHES_AT_ONCE).collect().await;
-        if found.iter().any(Option::is_none) {
+        let missing = || pieces.iter().zip(&found).filter(|it| it.1.is_none()).map(|it| it.0);
+        if missing().next().is_some() {
+            let flash = &self.node.holder.responsiveness;
             // The array has too few operations to stand in for a cache that is merely slow.
-            self.node.holder.responsiveness.stalled().await;
+            if self.array.is_fenced() && missing().all(|it| !it.version.is_dirty()) {
+                either(flash.stalled(), flash.late_with(self.disk.id, pieces)).await;
+            } else {
+                flash.stalled().await;
+            }
         }
         found
     }

@@ -67,7 +67,7 @@ impl Owner {
     ) -> Result<(), GuestRequest> {
         let urgency = read_urgency(range);
         if range.sectors() > SLICE_SECTORS
-            || self.node.holder.responsiveness.is_slow()
+            || self.node.holder.responsiveness.is_in_doubt()
             || self.is_in_doubt(range)
             || self.locks.borrow().has_writer(range)
         {

@@ -346,7 +346,7 @@ impl Owner {
 
     /// An RBD image gets room for a stamp with the next one, which an idle disk would never write.
     pub fn stamp_rbd_image(&self) {
-        if self.entry().spec.volume.uri.starts_with("rbd://") {
+        if self.entry().spec.volume.is_rbd_image() {
             self.require_stamp();
             self.stamping.stamps.borrow_mut().hurry();
             self.changed.notify();

@@ -12,7 +12,7 @@
 //! acknowledged from there: if this host died, its successor would read the write, and later lose it.
 //! `super::unfinished` covers a host that dies before it has logged the write.
 //! A write that the array refuses, as when its pool is full, or that finds it away, goes
-//! into the log once write-back works again.
+//! into the log once write-back works again. So does one that is still waiting for its turn at the array.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -28,6 +28,7 @@ use super::payload::Payload;
 use super::write::Waiter;
 use super::{NotLoaded, Owner};
 use crate::rules::{Rule, holds};
+use crate::share::Permit;
 use crate::task::{unless, yield_now};
 use crate::write::admission::WritePart;
 use crate::write::cut;
@@ -67,17 +68,7 @@ impl Owner {
         let mut unwritten = whole.range.clone();
         while let Some(part) = cut(unwritten.clone(), limit).next() {
             // Destage keeps its locks while the array is away, and a write to the log needs none.
-            let has_only_log = || {
-                !self.array.is_fenced()
-                    && self.log_takes_writes()
-                    && self.takes_writes()
-                    && self.write_path().has_room_to_append()
-            };
-            let only_log_is_left = async {
-                self.disconnected().await;
-                self.changed.until(has_only_log).await;
-            };
-            let Some(lock) = unless(only_log_is_left, self.lock_for_write_through(&part)).await
+            let Some(lock) = unless(self.log_opens(), self.lock_for_write_through(&part)).await
             else {
                 unwritten.start = self.log_start_of(&whole, payload.slice(part)).await;
                 continue;
@@ -104,6 +95,17 @@ impl Owner {
     fn log_takes_writes(&self) -> bool {
         self.entry().spec.policy == Policy::WriteBack
             && self.write_path().check_write_back().is_ok()
+    }
+
+    /// Waits until the log is the better way for a write that has not been sent. A disk that is being
+    /// slowed keeps to the array while there is one, or it would take the room as fast as that was freed.
+    fn log_opens(&self) -> impl Future<Output = ()> {
+        self.changed.until(|| {
+            self.log_takes_writes()
+                && self.takes_writes()
+                && self.write_path().has_room_to_append()
+                && !(self.array.is_fenced() && self.write_path().is_slowed())
+        })
     }
 
     /// Logs one record of a part that the array has never been sent, just as admission would have. Returns
@@ -161,7 +163,13 @@ impl Owner {
                 listed = None;
                 self.count_write(round).await
             };
-            self.with_priority(priority, work).await
+            match priority {
+                Priority::AheadOfDestage => work.await,
+                Priority::BesideDestage => {
+                    let permit = unless(self.log_opens(), self.permit_to_write_through()).await;
+                    self.on_permit(permit.ok_or(Failure::Disconnected)?, work).await
+                }
+            }
         };
         while let Err(failure) = attempt().await {
             // The next try waits for the next fence, which backs off by itself. If the log takes the write
@@ -203,13 +211,10 @@ impl Owner {
 
     /// A permit is for one try, so a volume that refuses writes keeps none between them. It pays for the
     /// counter's writes too, which would otherwise take the array from destage.
-    async fn with_priority<T>(&self, priority: Priority, work: impl Future<Output = T>) -> T {
-        if priority == Priority::AheadOfDestage {
-            return work.await;
-        }
-        let gate = self.write_through_gate.take(1).await;
+    async fn permit_to_write_through(&self) -> Permit {
+        let _gate = self.write_through_gate.take(1).await;
         let (share, turn) = (&self.node.share, &self.write_through_turn);
-        let permit = if self.counter.join_batch(self.node.now()) {
+        if self.counter.join_batch(self.node.now()) {
             share.permit_at_once(turn, self.weight())
         } else {
             self.fenced().await;
@@ -218,9 +223,7 @@ impl Owner {
             turn.charge(counter_writes, self.weight());
             self.counter.begin_batch(self.node.now());
             permit
-        };
-        drop(gate);
-        self.on_permit(permit, work).await
+        }
     }
 
     async fn write_timed(&self, write: ArrayOp, priority: Priority) -> Result<(), Failure> {

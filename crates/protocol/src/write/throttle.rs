@@ -105,6 +105,11 @@ impl Throttle {
         Some(self.space.next()).filter(|next| now < *next)
     }
 
+    /// Starts the longest pause afresh.
+    pub fn pause(&mut self, now: Time) {
+        self.charge_space(now, 1, 0.0);
+    }
+
     /// Accounts for the log that admitted writes take, at [`Usage::allowed_bytes_per_second`].
     pub fn charge_space(&mut self, now: Time, log_bytes: u64, bytes_per_second: f64) {
         self.space.charge(now, log_bytes, bytes_per_second);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tandem_cluster::harness::Ceph;
+use tandem_protocol::Cause;
 
 use super::owner::{carries_on, dirty_disk};
 use crate::check::Check::{
@@ -12,14 +13,14 @@ use crate::check::Check::{
 use crate::history::Op;
 use crate::trial::{DISK_SECTORS, Trial};
 
-/// The owner's writes wait in a stalled OSD for longer than their deadline. Then the owner is paused too,
+/// The owner's writes wait in a stalled OSD until it reports that. Then the owner is paused too,
 /// and both wake only after another host has replaced and drained every sector.
 pub fn osd_stalled(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;
     let osd = Ceph::OSDS[trial.rng.usize(..Ceph::OSDS.len())];
     trial.stall_ceph(osd)?;
     trial.wait_for_disk(disk, "to say that the array does not answer", |view| {
-        view.detail.as_ref().is_some_and(|it| it.contains("no answer within"))
+        view.slow.iter().any(|it| it.cause == Cause::ArrayUnreachable)
     })?;
     trial.mark(disk)?;
     trial.pause("h1")?;

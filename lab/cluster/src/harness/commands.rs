@@ -48,6 +48,8 @@ pub struct DiskView {
     pub array_writes: Option<u64>,
     pub read_hits: Option<u64>,
     pub read_misses: Option<u64>,
+    #[serde(default)]
+    pub slow: Vec<tandem_protocol::Slowdown>,
 }
 
 /// Runs any program to its end and returns its stdout. The error holds all that it printed.

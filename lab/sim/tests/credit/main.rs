@@ -1,5 +1,6 @@
 //! What guests see as the flash fills, and how a host comes back from being full.
 
+mod faults;
 mod forecasts;
 mod host;
 mod limits;

@@ -3,10 +3,13 @@
 //! A lost command looks like a slow one. Giving up on a command fences everything that was sent
 //! with it, so under a fixed deadline an array that is always slower would complete nothing. The
 //! deadline therefore doubles when it is missed, and comes down again once answers are prompt.
+//!
+//! Ceph's client repeats a lost request by itself, and giving up on one bans that client with all of
+//! its disks. So there only a fence has this deadline, and the other commands have the longest.
 
 use std::time::Duration;
 
-use crate::Time;
+use crate::{ArrayOp, Time, Volume};
 
 /// A shorter setting would replace connections faster than a fence completes.
 const SHORTEST: Duration = Duration::from_millis(100);
@@ -35,8 +38,11 @@ impl Deadline {
         }
     }
 
-    pub fn current(&self) -> Duration {
-        self.current
+    pub fn limit_for(&self, request: &ArrayOp, volume: &Volume) -> Duration {
+        match volume.is_rbd_image() && !matches!(request, ArrayOp::Fence) {
+            true => LONGEST,
+            false => self.current,
+        }
     }
 
     /// A command that was given `limit` is overdue. Those that were sent together are overdue
@@ -68,9 +74,9 @@ mod tests {
     fn misses(deadline: &mut Deadline, now: &mut Time, latency: Duration, count: u32) -> u32 {
         let mut misses = 0;
         for _ in 0..count {
-            *now = *now + latency.min(deadline.current());
-            if latency > deadline.current() {
-                deadline.missed(deadline.current());
+            *now = *now + latency.min(deadline.current);
+            if latency > deadline.current {
+                deadline.missed(deadline.current);
                 misses += 1;
             } else {
                 deadline.met(*now, latency);
@@ -92,7 +98,7 @@ mod tests {
             // The login comes after a long pause, and the slow command is sent straight after it.
             now = now + USUAL * 2;
             deadline.met(now, Duration::ZERO);
-            let limit = deadline.current();
+            let limit = deadline.current;
             assert_eq!(limit, expected);
             misses(&mut deadline, &mut now, Duration::from_secs(1), limit.as_secs() as u32);
             deadline.missed(limit);
@@ -103,8 +109,8 @@ mod tests {
     fn prompt_answers_bring_the_deadline_back() {
         let (mut deadline, mut now) = (Deadline::new(USUAL), Time(0));
         misses(&mut deadline, &mut now, Duration::MAX, 20);
-        assert_eq!(deadline.current(), LONGEST);
+        assert_eq!(deadline.current, LONGEST);
         misses(&mut deadline, &mut now, Duration::from_secs(1), 120);
-        assert_eq!(deadline.current(), USUAL);
+        assert_eq!(deadline.current, USUAL);
     }
 }

@@ -1,5 +1,7 @@
 //! Whether the next write may go to the log, and at what pace. That depends on mirrors and space.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use tandem_log::record::MAX_DATA_SECTORS;
 use tandem_log::{SECTOR_BYTES, Span};
 
@@ -47,11 +49,33 @@ impl WritePath<'_> {
                 self.send_pending();
             }
             if self.is_slowed() {
+                if self.waits_in_vain() {
+                    return self.route_without_registry();
+                }
                 self.state.timings.throttled.hold(now, until);
                 return Route::Wait(Hold::FullCache, Some(until));
             }
         }
         Route::Log(pressure)
+    }
+
+    /// Only the registry can free log. Without it the pace falls to nothing, while the array may be idle.
+    /// But a checkpoint must be broken before a write-through, and that takes the registry too.
+    fn waits_in_vain(&self) -> bool {
+        self.node.shard.common().is_registry_stuck.load(Relaxed)
+            && self.owner.array.is_fenced()
+            && self.owner.image().is_none()
+    }
+
+    /// The room that is left goes to the disks within their fair shares, and the others write through.
+    fn route_without_registry(&mut self) -> Route {
+        if self.usage().heaviness() <= 1.0 {
+            return Route::Log(self.pressure());
+        }
+        let now = self.node.now();
+        self.state.throttle.pause(now);
+        self.state.timings.fell_back(now, NoWriteBack::Space);
+        Route::Through(Priority::BesideDestage)
     }
 
     /// Without mirrors or space, writes go through to the array. None is acknowledged unprotected.
@@ -75,6 +99,10 @@ impl WritePath<'_> {
         }
         match why {
             NoWriteBack::FlashAndMirrors | NoWriteBack::Mirrors => {
+                Route::Through(Priority::AheadOfDestage)
+            }
+            // No destage frees anything now, so a disk within its share need not wait for it.
+            NoWriteBack::Space if self.waits_in_vain() && self.usage().heaviness() <= 1.0 => {
                 Route::Through(Priority::AheadOfDestage)
             }
             // Going first would starve the destage that frees the space.
