@@ -1,11 +1,11 @@
 # Every target installs what it needs first, so each works alone on a fresh checkout.
 
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
-TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
+PGO := target/pgo
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build check test known-issues demo lint openapi reference fixtures deb upgrades packages sim storms full-size chaos audit power-cuts flood alerts migrations adoptions pacemaker openstack paths ceph checkpoints restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build pgo check test known-issues demo lint openapi reference fixtures deb upgrades packages sim storms full-size chaos audit power-cuts flood alerts migrations adoptions pacemaker openstack paths ceph checkpoints restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -23,6 +23,9 @@ binaries: build-deps
 	cargo build --release --locked --package tandem --package tandem-lab
 
 build: run-deps binaries ## Build tandem and tandem-lab into target/release, ready to run a local cluster
+
+pgo: build ## Build the faster, profile-guided tandem into target/pgo; takes two more builds
+	scripts/build-pgo $(LAB) $(PGO)
 
 demo: build ## Write under load, kill an owner, move a disk, verify every block
 	@$(LAB) demo
@@ -55,8 +58,8 @@ reference: build-deps ## Generate docs/settings.md from the code
 fixtures: run-deps ## Freeze this build's messages, entries and flash; only for a version that no release has shipped
 	cargo test --locked --package tandem-e2e --test fixtures -- --ignored freeze
 
-deb: binaries ## Build the two Debian packages into target/debian
-	@packaging/build-deb $(TANDEM) $(LAB) target/debian
+deb: pgo ## Build the two Debian packages into target/debian
+	@packaging/build-deb $(PGO)/tandem $(LAB) target/debian
 
 upgrades: deps ## Upgrade a dirty cluster from 0.5.0 under load, go back, and commit
 	@scripts/test-upgrades
@@ -65,8 +68,8 @@ packages: deps deb ## Install, upgrade, roll back and purge the packages on syst
 	@scripts/install-deps containers
 	packaging/test/run target/debian
 
-bench: deps build ## Measure Tandem beside the floor and its peers, and redraw docs/plots
-	scripts/bench $(LAB) $(BASELINE)
+bench: deps pgo ## Measure Tandem beside the floor and its peers, and redraw docs/plots
+	scripts/bench $(PGO)/tandem-lab $(BASELINE)
 
 sim: binaries ## Run 100,000 simulator seeds
 	$(LAB) sim --seeds 0..100000
