@@ -5,6 +5,8 @@ use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 use std::thread;
 
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, getpid, pidfd_getfd, pidfd_open};
 use tandem_protocol::Export;
 use tempfile::tempdir;
@@ -162,6 +164,26 @@ fn shrinking_shared_memory_ends_only_that_connection() {
     guest.submit(0, 0, OUT, 0, &[(DATA, 512, 0)]);
     wait_until("the VMM is hung up on", || vmm.get_features().is_err());
     assert_eq!(nbd.read(0, 512), [1; 512]);
+}
+
+/// Its rings have had no request, so the blank memory that replaces them has the same indexes.
+#[test]
+fn an_idle_vmm_whose_rings_are_cut_off_is_hung_up_on_without_a_message_or_a_request() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, vmm) = Guest::boot(&host, "a");
+    let socket = pidfd_open(getpid(), PidfdFlags::empty())
+        .and_then(|this| pidfd_getfd(this, vmm.as_raw_fd(), PidfdGetfdFlags::empty()))
+        .unwrap();
+    wait_until("the guest has arrived", || host.with(|state| state.arrivals == 1));
+    host.with(move |state| {
+        while state.frontends.poll(&mut state.waiting) {}
+        guest.memory.set_len(0).unwrap();
+    });
+    wait_until("the VMM is hung up on", || {
+        let peeked = recv(&socket, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+        matches!(peeked, Ok((0, _)) | Err(Errno::CONNRESET))
+    });
 }
 
 #[test]
