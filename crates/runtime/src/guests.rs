@@ -99,6 +99,7 @@ impl Guests {
         let busy = self.frontends.poll(&mut self.requests);
         if !busy {
             self.tracer.found_nothing();
+            self.stopwatch.count_stopped();
         }
         while let Some(clients) = self.frontends.next_client_count() {
             take(clock::now(), Event::Clients(clients));

@@ -10,7 +10,7 @@ use crate::trace::Unanswered;
 
 /// Longer waits are recorded as this, an hour.
 const LONGEST_NANOS: u64 = 3_600_000_000_000;
-/// Requests are counted this many at a time, so that their histograms' cache misses overlap.
+/// Requests are counted in an idle turn, or when this many have been answered without one.
 const BATCH: usize = 32;
 const HOST_DIGITS: u8 = 2;
 const DISK_DIGITS: u8 = 1;
@@ -90,7 +90,8 @@ impl Stopwatch {
         latencies
     }
 
-    fn count_stopped(&mut self) {
+    /// Call it when there is nothing else to do.
+    pub fn count_stopped(&mut self) {
         self.stopped.drain(..).for_each(|it| self.latencies.count(it));
     }
 
