@@ -120,6 +120,27 @@ fn mirrors_whose_ledgers_are_full_are_not_changed_round_and_round() -> Verdict {
 }
 
 #[test]
+fn a_host_whose_ledger_is_full_of_disks_that_it_mirrors_still_takes_disks_of_its_own() -> Verdict {
+    const MIRROR: Node = Node(1);
+    let mut layout = Layout::plain(2);
+    layout.hosts[0].geometry.least_ledger_bytes = 4 << 20;
+    layout.hosts[1].geometry.segments = 64;
+    layout.disks = (1..=170).map(|number| DiskLayout::new(number, 64 << 10)).collect();
+    let mut world = World::new(layout, 1);
+    world.run_for(secs(1))?;
+    let disks = world.disks();
+    disks.iter().try_for_each(|disk| world.require(OWNER, attach(*disk)))?;
+    world.run_for(secs(10))?;
+    for &disk in &disks[167..] {
+        assert!(!world.entry(disk).concerns(MIRROR.id()), "its ledger has had room for all");
+        world.require(MIRROR, Command::PrepareMigration(disk))?;
+        world.require(MIRROR, Command::FinishMigration(disk))?;
+        world.write(MIRROR, disk, 0..8)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_partner_that_has_dropped_a_disk_for_want_of_room_records_it_again() -> Verdict {
     const PARTNER: Node = Node(1);
     let mut world = write_through(2, 200)?;

@@ -36,9 +36,13 @@ impl Disk {
     /// Refuses to bring a disk to a host whose ledger has no room for it.
     pub(super) fn check_room_in_ledger(self: &Rc<Self>) -> Result<(), Refusal> {
         self.offer_to_ledger();
-        let is_refused = self.node.ledger.is_full() && self.node.ledger.latest(self.id).is_none();
+        let ledger = &self.node.ledger;
+        let is_refused = || ledger.is_full() && ledger.latest(self.id).is_none();
+        if let Some(record) = self.known().filter(|_| is_refused()) {
+            ledger.offer_own(self.node.me.host, record);
+        }
         let is_new_here = self.attached().or(self.incoming()).is_none();
-        if is_refused && is_new_here { Err(Refusal::LedgerFull) } else { Ok(()) }
+        if is_refused() && is_new_here { Err(Refusal::LedgerFull) } else { Ok(()) }
     }
 
     /// Waits until some ledger has a disk that was never opened. One that will have no mirror is also
