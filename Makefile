@@ -5,7 +5,7 @@ LAB := target/release/tandem-lab
 PGO := target/pgo
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build pgo check test known-issues demo lint openapi reference fixtures deb upgrades packages sim storms full-size chaos audit power-cuts flood alerts migrations adoptions pacemaker openstack paths ceph checkpoints restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build pgo check test known-issues demo lint openapi reference fixtures deb upgrades packages sim storms release-storm full-size chaos audit power-cuts flood alerts migrations adoptions pacemaker openstack paths ceph checkpoints restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -76,6 +76,9 @@ sim: binaries ## Run 100,000 simulator seeds
 
 storms: binaries ## Simulate the storms on 240 hosts, and redraw their plots; takes about an hour
 	scripts/storms $(LAB)
+
+release-storm: ## Simulate a round of maintenance on 48 hosts, as every release must; takes a quarter of an hour
+	cargo test --locked --package tandem-sim --test storms -- --ignored --nocapture
 
 full-size: build ## Measure a fail-over, a restart and the index at 3 TB; needs 10 GB of RAM
 	$(LAB) bench full-size-failover

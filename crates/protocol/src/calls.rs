@@ -88,7 +88,10 @@ fn load(request: &Request, urgency: Urgency) -> Option<(Traffic, u64)> {
         }
         Request::Checkpoint(_, range) => Some((Traffic::Checkpoints, range.bytes())),
         // Each reply is one page, and its caller has asked for only a few at a time.
-        Request::Holder(_, HolderRequest::Seal(_))
+        Request::Holder(
+            _,
+            HolderRequest::Seal(_) | HolderRequest::Offer { .. } | HolderRequest::Release(_),
+        )
         | Request::Source(
             _,
             SourceRequest::Follow { .. }

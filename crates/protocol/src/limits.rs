@@ -322,6 +322,11 @@ const _: () = {
     );
 };
 
+/// For each of the two requests by which a holder gives up spare copies.
+pub const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// About how many ranges of the log one of them or its answer names.
+pub const MAX_SPARE_RUNS: usize = 4096;
+
 // How full flash or index memory may get, in thousandths.
 
 impl Fullness {

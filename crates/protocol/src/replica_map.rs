@@ -30,6 +30,8 @@ struct Holding {
     complete: bool,
     /// It has nothing of use from here on.
     until: Seq,
+    /// The end of the last record that it has been told to give up.
+    released_until: Seq,
 }
 
 impl ReplicaMap {
@@ -75,7 +77,8 @@ impl ReplicaMap {
             Some((identity, damage)) if identity == from && damage > health.damage => return None,
             _ => {
                 let said_by = Some((from, health.damage));
-                *holding = Holding { said_by, until: holding.until, ..Holding::default() };
+                let Holding { until, released_until, .. } = *holding;
+                *holding = Holding { said_by, until, released_until, ..Holding::default() };
             }
         }
         Some(holding)
@@ -91,6 +94,27 @@ impl ReplicaMap {
             }
             holding.have.insert(seqs);
         }
+    }
+
+    /// An acknowledgement answers no call, so it may be older than a release.
+    pub fn add_acknowledged(&mut self, from: Identity, health: Health, seqs: Range<Seq>) {
+        let holding = self.0.get(&from.host).filter(|_| holds(Rule::IgnoreReleasedAcks));
+        let start = holding.map_or(Seq(0), |it| it.released_until).max(seqs.start);
+        self.add(from, health, start.min(seqs.end)..seqs.end);
+    }
+
+    /// Stops counting records that a holder is about to give up.
+    pub fn forget(&mut self, host: HostId, released: &[Range<Seq>]) {
+        let Some(holding) = self.0.get_mut(&host) else { return };
+        for seqs in released {
+            holding.have.remove(seqs.clone());
+            holding.released_until = holding.released_until.max(seqs.end);
+        }
+    }
+
+    /// What a holder has said still counts, but it may have more.
+    pub fn ask_again(&mut self, host: HostId) {
+        self.0.entry(host).and_modify(|holding| holding.complete = false);
     }
 
     /// Takes in some or all of a holder's inventory.

@@ -157,8 +157,24 @@ pub enum Rule {
     DetachedDiskDrains,
     /// A migration's destination hears of every write, write-throughs included.
     FollowWriteThroughs,
-    /// Holders free records only below the registry's watermark.
+    /// Holders free records only below the registry's watermark, unless the owner releases them as spare.
     FreeBelowWatermark,
+    /// A copy is spare only if its records have all their copies on other flash that counts.
+    ReleaseOnlySpareCopies,
+    /// A copy is spare only below the entry's commit point. Above it, a takeover takes a missing record for evidence.
+    ReleaseBelowCommitPoint,
+    /// A spare copy stops counting before its holder is told to release it, whatever the outcome.
+    UncountBeforeReleasing,
+    /// A late acknowledgement does not make it count again.
+    IgnoreReleasedAcks,
+    /// A holder releases only what this run has offered, and only if it has not been asked for copies since.
+    ReleaseOnlyAsOffered,
+    /// A holder offers nothing until its ledger has the entry that lists the remaining copies.
+    LedgerBeforeReleasing,
+    /// Released records are not kept as a cache, where they would pass for a later repair's copy.
+    UnmapReleased,
+    /// A released segment is marked as unused before its next use, so that no start believes its old summary.
+    MarkReleased,
     /// Array writes lock their range.
     RangeLock,
     /// An owner fences its own failed connection before it writes again.

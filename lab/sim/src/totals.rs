@@ -39,6 +39,8 @@ pub struct Totals {
     pub guest_flash_read_bytes: u64,
     /// Storms that began after some host had logged data again.
     pub storms_among_relogs: u64,
+    /// Segments of spare copies that holders gave up, each after a check of the other copies.
+    pub released_segments: u64,
     /// Changes to entries.
     pub registry_swaps: u64,
     /// Faults injected, by kind.
@@ -70,6 +72,7 @@ impl Totals {
         self.guest_flash_reads += other.guest_flash_reads;
         self.guest_flash_read_bytes += other.guest_flash_read_bytes;
         self.storms_among_relogs += other.storms_among_relogs;
+        self.released_segments += other.released_segments;
         self.registry_swaps += other.registry_swaps;
         self.fingerprint ^= other.fingerprint;
         for (kind, count) in other.faults {
@@ -92,6 +95,7 @@ impl fmt::Display for Totals {
             ("sizes lost", self.sizes_lost),
             ("losses accepted", self.accepted_losses),
             ("storms among relogs", self.storms_among_relogs),
+            ("segments released", self.released_segments),
             ("entry changes", self.registry_swaps),
             ("faults injected", self.faults.values().sum()),
         ];

@@ -76,37 +76,6 @@ fn still_open_a_disk_stops_for_good_after_many_accepted_losses() -> Verdict {
     panic!("the bug is fixed");
 }
 
-/// Two copies of all dirty data take under half of the flash, and the array is away. Each host is then cut off in turn.
-#[test]
-fn still_open_spare_copies_fill_the_flash_and_end_write_back() -> Verdict {
-    const SECTORS: u64 = 7168;
-    let mut layout = Layout::plain(4);
-    layout.disks = (1..=4).map(|number| DiskLayout::new(number, SECTORS * 512)).collect();
-    let owners = Vec::from_iter(layout.nodes().zip((1..).map(DiskId)));
-    let mut world = scene(layout)?;
-    owners.iter().try_for_each(|(node, disk)| world.attach(*node, *disk))?;
-    world.run_for(secs(1))?;
-    world.inject(Fault::ArrayDown);
-    for first in (0..SECTORS).step_by(64) {
-        owners.iter().try_for_each(|(node, disk)| world.write(*node, *disk, first..first + 64))?;
-    }
-    for (_, disk) in &owners {
-        assert_eq!(world.state(*disk)?, Some(DiskState::WriteBack));
-    }
-    for (node, _) in &owners {
-        world.inject_for(Fault::Isolated(*node), secs(10));
-        world.run_for(secs(20))?;
-    }
-    world.run_for(secs(120))?;
-    for (_, disk) in &owners {
-        let state = world.state(*disk)?;
-        let is_slowed = matches!(state, Some(DiskState::Throttled | DiskState::WriteThrough));
-        assert!(is_slowed, "the bug is fixed: {state:?}");
-    }
-    assert!(world.census(DISK).values().all(|copies| copies.len() > 2));
-    Ok(())
-}
-
 /// One member's flash takes 20 ms, and the quick one stalls once. The disk leaves the slow one only at random.
 #[test]
 fn still_open_a_short_stall_can_leave_a_disk_on_a_slow_mirror_for_over_a_second() -> Verdict {

@@ -1,6 +1,6 @@
 //! What an owner says of its copies is true, whether they are all there or all gone.
 
-use tandem_log::DiskId;
+use tandem_log::{DiskId, Geometry};
 use tandem_protocol::Command;
 use tandem_protocol::DiskState;
 use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
@@ -211,5 +211,59 @@ fn a_member_that_turns_out_to_share_a_fault_domain_is_replaced() -> Verdict {
         world.run_for(secs(2))?;
         assert!(members(&world).len() == 3 && !members(&world).contains(&before[moved]));
     }
+    Ok(())
+}
+
+/// Two copies of all dirty data take under half of the flash, and the array is away. Each host is then cut off in turn.
+#[test]
+fn spare_copies_are_freed_before_they_slow_any_disk() -> Verdict {
+    const SECTORS: u64 = 7168;
+    let mut layout = Layout::plain(4);
+    layout.disks = (1..=4).map(|number| DiskLayout::new(number, SECTORS * 512)).collect();
+    let owners = Vec::from_iter(layout.nodes().zip((1..).map(DiskId)));
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    owners.iter().try_for_each(|(node, disk)| world.attach(*node, *disk))?;
+    world.run_for(secs(1))?;
+    world.inject(Fault::ArrayDown);
+    for first in (0..SECTORS).step_by(64) {
+        owners.iter().try_for_each(|(node, disk)| world.write(*node, *disk, first..first + 64))?;
+    }
+    for (_, disk) in &owners {
+        assert_eq!(world.state(*disk)?, Some(DiskState::WriteBack));
+    }
+    for (node, _) in &owners {
+        world.inject_for(Fault::Isolated(*node), secs(10));
+        world.run_for(secs(20))?;
+    }
+    world.run_for(secs(120))?;
+    for (_, disk) in &owners {
+        assert_eq!(world.state(*disk)?, Some(DiskState::WriteBack));
+        assert!(world.census(*disk).values().all(|copies| copies.len() >= 2));
+    }
+    assert!(world.totals().released_segments > 0);
+    Ok(())
+}
+
+#[test]
+fn no_copy_is_freed_until_the_upgrade_is_committed() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.format = 3;
+    layout.hosts[1..].iter_mut().for_each(|it| it.geometry = Geometry::new(512, 128 << 10, 16));
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.inject(Fault::ArrayDown);
+    world.write(OWNER, DISK, 0..2048)?;
+    for node in [Node(1), Node(2)] {
+        world.inject_for(Fault::Isolated(node), secs(5));
+        world.run_for(secs(15))?;
+    }
+    assert!(world.census(DISK).values().all(|copies| copies.len() == 3));
+    world.commit_upgrade();
+    world.run_for(secs(5))?;
+    assert!(world.census(DISK).values().all(|copies| copies.len() == 2));
     Ok(())
 }

@@ -41,6 +41,13 @@ fn rolling_maintenance_with_stale_owners_leaves_nothing_underprotected() {
     assert_eq!(misses("--storm maintenance --hosts 6"), [""; 0]);
 }
 
+/// Only from this size on do a host's partners have more disks than its ledger has room for.
+#[test]
+#[ignore = "takes a quarter of an hour; `make release-storm` runs it"]
+fn rolling_maintenance_goes_round_a_fleet_whose_hosts_have_all_their_partners() {
+    assert_eq!(misses("--storm maintenance --hosts 48"), [""; 0]);
+}
+
 #[test]
 fn a_dead_rack_loses_nothing_and_repair_leaves_room() {
     assert_eq!(misses("--storm rack --hosts 24 --shrink 50000"), [""; 0]);

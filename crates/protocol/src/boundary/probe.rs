@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tandem_log::{DiskId, HostId, Seq};
+use tandem_log::{DiskId, Epoch, HostId, Seq};
 
-use super::{GuestId, Time};
+use super::{DriveIndex, GuestId, Time};
 
 /// A step in the life of one of a disk's writes.
 #[derive(Clone, Debug)]
@@ -23,6 +23,9 @@ pub enum Probe {
     Committed(Seq),
     /// The rest of this write goes through to the array.
     WritingThrough(GuestId),
+    /// The owner of `epoch` has had this host give up its spare copies in the segments at these offsets.
+    /// This one is sent even to a driver that has asked for no probes.
+    Released { epoch: Epoch, segments: Vec<(DriveIndex, u64)> },
 }
 
 /// A [`Probe`], with its disk and its time.

@@ -94,18 +94,27 @@ impl Node {
         if !pool.lock().take_unmarked(id) {
             return self.has_an_end(id).await;
         }
-        let sectors = (self.geometry.sector_bytes / SECTOR_BYTES) as usize;
-        let data = Bytes::from(UNUSED_MARK.repeat(sectors));
-        let write = |end| FlashOp::Write { offset: self.flash_offset(id, end), data: data.clone() };
-        let head = self.flash(id.drive(), Urgency::Background, write(0)).await;
-        let tail = self.flash(id.drive(), Urgency::Background, write(self.label_offset())).await;
-        if head.is_ok() && tail.is_ok() {
+        let head = self.write_mark(id, 0).await;
+        let tail = self.write_mark(id, self.label_offset()).await;
+        if head && tail {
             pool.lock().give(id);
         } else {
             // A failed write may still land, so no other shard must get the segment. Its test marks it.
             self.holder.store.borrow_mut().quarantine(id);
         }
-        head.is_ok() || tail.is_ok()
+        head || tail
+    }
+
+    /// Makes a segment that has records pass for unused. The summary goes first, since without the
+    /// first record it would be a sign of damage.
+    pub(super) async fn mark_unused(&self, id: SegmentId) -> bool {
+        self.write_mark(id, self.label_offset()).await && self.write_mark(id, 0).await
+    }
+
+    async fn write_mark(&self, id: SegmentId, end: u64) -> bool {
+        let sectors = (self.geometry.sector_bytes / SECTOR_BYTES) as usize;
+        let (offset, data) = (self.flash_offset(id, end), UNUSED_MARK.repeat(sectors).into());
+        self.flash(id.drive(), Urgency::Background, FlashOp::Write { offset, data }).await.is_ok()
     }
 
     async fn has_an_end(&self, id: SegmentId) -> bool {

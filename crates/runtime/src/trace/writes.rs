@@ -152,6 +152,7 @@ impl Writes {
                     find(writes, record.write).into_iter().for_each(|it| it.commit(&record, at));
                 }
             }
+            Probe::Released { .. } => {}
             Probe::WritingThrough(id) => {
                 find(writes, id).into_iter().for_each(|it| it.through = Some(it.admit(disk, at)));
             }

@@ -17,6 +17,7 @@ impl Fleet {
     pub fn maintenance(&mut self, shape: Shape) -> Verdict {
         self.fill(self.habits(shape, 2.0 * ARRAY_OPS_PER_SECOND))?;
         self.begin_watch();
+        let (copies_before, mut most_roles) = (self.world.mean_copies(), 0);
         let (mut moves, mut exposed_bytes, mut timeouts, mut waits) = (0, 0, 0, Vec::new());
         for rack in 0..RACKS.min(self.report.hosts) {
             let hosts = self.rack(rack);
@@ -36,9 +37,14 @@ impl Fleet {
             self.watch_for(secs(1))?;
             hosts.iter().for_each(|node| self.world.set_evacuating(*node, false));
             self.watch_for(ms(500))?;
+            let roles = |node: Node| self.entries().filter(|it| it.concerns(node.id())).count();
+            most_roles = self.world.layout.nodes().map(roles).fold(most_roles, usize::max);
         }
         timeouts += self.array_timeouts((0..self.report.hosts).map(Node))?;
+        let growth = self.world.mean_copies() / copies_before;
         let report = &mut self.report;
+        report.note("growth in the copies of a record, times", growth);
+        report.note("most disks in which one host had a role", most_roles as f64);
         report.note("disks moved", moves as f64);
         let refused = self.watch.served.iter().filter(|it| it.failed).count();
         report.judge("requests of stale guests that were refused", refused as f64, AtLeast(1.0));

@@ -54,6 +54,13 @@ impl World {
         exposed
     }
 
+    /// How many copies a needed record has on flash, on average.
+    pub(super) fn mean_copies(&self) -> f64 {
+        let copies = self.layout.nodes().flat_map(|node| self.needed_records(node));
+        let copies = Vec::from_iter(copies.map(|(_, it)| (it.disk, it.meta.seqs.start)));
+        copies.len() as f64 / BTreeSet::from_iter(&copies).len() as f64
+    }
+
     /// The fewest writes that could bring the array up to date, if every gap could be bridged.
     pub(super) fn fewest_operations(&mut self) -> u64 {
         let (now, mut operations) = (self.promises.tick(), 0);

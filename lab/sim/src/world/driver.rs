@@ -7,7 +7,7 @@ use std::time::Duration;
 use tandem_log::{ClusterId, DiskId, FlashId};
 use tandem_protocol::{
     Action, DiskOnVolume, DriveIndex, DriveLedger, Event, Export, FlashOp, Generation, HostConfig,
-    Identity, Incarnation, OpId, ReadData, RegistryOp, Time, Urgency,
+    Identity, Incarnation, OpId, Probe, ProbeEvent, ReadData, RegistryOp, Time, Urgency,
 };
 use tracing::info;
 
@@ -397,7 +397,10 @@ impl World {
             Action::NoteIntent { disk, intent } => self.note_intent(by, disk, intent),
             Action::AskHook { disk, intent, run } => self.ask_hook(by, disk, intent, run),
             Action::AskLibvirt { disk, run, question } => self.ask_libvirt(by, disk, run, question),
-            Action::Probe(_) => unreachable!("the simulator asks for no probes"),
+            Action::Probe(ProbeEvent {
+                disk, probe: Probe::Released { epoch, segments }, ..
+            }) => self.check_release(by, disk, epoch, &segments)?,
+            Action::Probe(_) => unreachable!("the simulator asks for no other probes"),
             Action::Compute { op, work } => {
                 work.run();
                 let delay = another_threads_delay(agenda);

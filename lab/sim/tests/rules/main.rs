@@ -17,6 +17,7 @@ mod refused_marks;
 mod relog;
 mod saved_cache;
 mod short_rollbacks;
+mod spare_copies;
 mod stories;
 mod switch_overs;
 mod tickets;
@@ -38,6 +39,7 @@ use refused_marks::*;
 use relog::*;
 use saved_cache::*;
 use short_rollbacks::*;
+use spare_copies::*;
 use stories::*;
 use switch_overs::*;
 use tandem_protocol::rules::{Rule, waive};
@@ -225,6 +227,19 @@ needed! {
         FollowWriteThroughs, a_write_through_precedes_a_handover => LatestRead;
     an_impossible_watermark_frees_dirty_data: SoundEntries, an_entry_is_overwritten => LatestRead;
     freeing_above_the_watermark_loses_writes: FreeBelowWatermark, random_run => Protection;
+    a_spare_copy_is_freed_for_one_that_is_leaving:
+        ReleaseOnlySpareCopies, an_evacuated_host_dies_with_the_owner => Drain;
+    a_spare_copy_is_freed_past_the_commit_point:
+        ReleaseBelowCommitPoint, a_third_copy_is_made_while_the_registry_is_away => Protection;
+    a_spare_copy_is_freed_at_two_holders: UncountBeforeReleasing, the_answer_to_a_release_is_lost => Protection;
+    a_spare_copy_counts_again_after_a_late_acknowledgement:
+        IgnoreReleasedAcks, acknowledgements_are_repeated_after_a_release => Protection;
+    a_spare_copy_is_freed_once_it_counts_again: ReleaseOnlyAsOffered, a_release_arrives_late => Protection;
+    a_spare_copy_is_freed_for_a_holder_that_etcd_forgets:
+        LedgerBeforeReleasing, a_holder_is_asked_to_release_for_one_that_it_does_not_know => Drain;
+    a_spare_copy_that_was_freed_passes_for_a_repair: UnmapReleased, released_records_are_needed_again => Protection;
+    a_spare_copy_that_was_overwritten_is_found_at_a_start:
+        MarkReleased, power_fails_as_a_released_segment_is_used_again => Drain;
     unlocked_array_writes_put_old_over_new: RangeLock, random_run => OneOwner;
     a_failed_request_lands_on_newer_data: FenceOwnConnection, random_run => OneOwner;
     an_unfenced_owner_destages_old_over_new: ArrayEnforcesFence, random_run => OneOwner;

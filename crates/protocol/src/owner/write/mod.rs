@@ -267,7 +267,7 @@ impl WritePath<'_> {
         if !seqs.is_empty() {
             self.state.timings.acknowledged(now, from.host, asked.at, took);
         }
-        self.owner.replica_map.borrow_mut().add(from, health, seqs.clone());
+        self.owner.replica_map.borrow_mut().add_acknowledged(from, health, seqs.clone());
         if let Some(member) =
             self.state.replicas.acknowledged(from, asked.at, now, !seqs.is_empty())
         {

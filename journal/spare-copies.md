@@ -1,0 +1,34 @@
+# Freeing spare copies
+
+Repair replaces the copies of a host that is away, and until 0.5.0 only the watermark freed the old ones. One round of maintenance in debt multiplied the needed flash by 1.4 to 1.5.
+[architecture.md](../docs/architecture.md#freeing-spare-copies-ownersparesrs-holdersparesrs) has the design.
+
+## Results
+
+Six real hosts with 256 MiB of flash each had 309 MiB dirty, and destage was held back. Each in turn lost its disks by migration, was evacuated, was killed and came back. The needed flash ended at 0.99 times
+what it had been, the fullest host went from 63% to 61%, and all twelve disks were in write-back at the end. That is one run of a debug build on a busy machine. Some 7% of the data drained meanwhile.
+
+In the simulated `maintenance` storm on 12 hosts, a record had 2.23 copies after the first rack, and 2.30 after the tenth. **The flash still fills there, to 95%, and disks write through from the eighth rack on.**
+Spare copies are no longer the cause. The guests outrun the array throughout, and dirty data grew from 433 to 546 GB a host. A scaled host also has only 441 segments and a role in 100 to 250 disks, each of which may keep two
+partly filled. We did not measure those apart.
+On 6 hosts, the copies of a record had grown 1.27 times half a second after the last host's return, **which misses the goal of 1.2.** The storm reports that figure, and does not judge it.
+
+## Options
+
+- **One request, which names ranges.** Space comes back by whole segments, so the owner would stop counting records that the holder then keeps, and could not free their other copies. With an offer first, it stops counting exactly what goes.
+- **Numbered requests, each repeated until it is answered.** The owner would have to remember an open request for each holder, and take no inventory or copy from it meanwhile. A repeat could also free a copy that a failure has made precious since.
+  An offer that lapses needs none of that, and its random number also tells the holder's runs apart.
+- **Raising the holder's count of damage,** which already voids what it has said. Every owner would then ask it for a new inventory at each release.
+- **Freeing at any fullness.** A host that keeps coming and going would be repaired each time. So a fleet that begins well under 55% full still grows to that.
+
+## Wrong guesses
+
+**We meant to store nothing,** and let a restart find released segments again. But a start believes a summary if the segment's first record fits it. If the power fails while a released segment gets its first new writes, both may survive around records that have
+been overwritten. Below the watermark that never mattered. Above it, the owner counts a copy that is not there, and does not repair the loss of another. Hence `MarkReleased`, which costs two writes of a sector for each segment.
+
+**We expected spare copies to explain the storm's `LedgerFull` on 48 hosts.** It failed with them freed too, in the ninth rack. Next we suspected a start, which follows every disk that it finds an old segment of.
+The refused records showed the cause. Once most hosts are past 80%, one that is back from maintenance is the only one with room, and the 500 disks of its 24 partners all make it their mirror. Its ledger had 461 records, and refused the next migration to it.
+The storm's ledger is a 32nd of that of a real host with 3 TB, so real hosts would need some 600 disks each to meet this.
+
+Disks that the operator brings to a host now have a reserve in its ledger, while they take under a quarter of its room. It comes out of the room for records to grow, so a host can mirror as many disks as before.
+The rush to the emptiest host remains.
