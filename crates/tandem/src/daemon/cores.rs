@@ -46,6 +46,7 @@ impl Placement {
     pub fn new(cores: &[usize], wanted_shards: usize, machine: Machine) -> Self {
         let by_flash = machine.flash_bytes.unwrap_or(u64::MAX) / FLASH_BYTES_PER_THREAD;
         let threads = match cores.len() {
+            0 if wanted_shards > 1 => wanted_shards + LINKS_PER_SHARD + 1,
             0 => DEFAULT_CORES.min(machine.cores / MACHINE_CORES_PER_THREAD).min(by_flash as usize),
             given => given,
         };
@@ -108,6 +109,7 @@ mod tests {
         assert_eq!(place(&[4, 5], 0), (own(&[5]), vec![None], vec![4], false));
         assert_eq!(place(&[4], 0), (vec![None], vec![None], vec![4], false));
         assert_eq!(place(&[], 0), (vec![None], vec![None], vec![], false));
+        assert_eq!(place(&[], 2), (vec![None; 2], vec![None; 2], vec![], true));
         assert_eq!(place(&[4, 5], 3), (vec![None; 3], vec![None], vec![4, 5], false));
     }
 
