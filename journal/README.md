@@ -45,9 +45,14 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [relay-replay.md](relay-replay.md): hiding a daemon's restart from QEMU, by replaying the set-up to the next one.
 - [hostile-clients.md](hostile-clients.md): descriptors that will not close, address space, and stale clients' requests.
 - [addresses.md](addresses.md): keeping a forced-out guest out when it reconnects, and refusing to detach under a live one.
+- [link-threads.md](link-threads.md): one shard with two link threads, in place of relief and spare threads, and where the queue still is.
+- [cheaper-writes.md](cheaper-writes.md): records made in place, the index's leaves, and what each gained.
+- [cheaper-reads.md](cheaper-reads.md): pacing bulk at the drive, large direct reads, and the shard's long steps.
+- [cheaper-requests.md](cheaper-requests.md): the profile-guided build, and what the ring, the answer and the flash ring cost a shard.
 
 ## Destage, repair and recovery
 
+- [one-fault.md](one-fault.md): how four ordinary faults held innocent guests, and what each costs now.
 - [aim-and-relog.md](aim-and-relog.md): aiming writes, compacting and logging data again, and what each gains.
 - [hold.md](hold.md): how long dirty data waits for overwrites, against how much is at risk.
 - [bridging.md](bridging.md): reading a gap from the array to save a write.
@@ -68,6 +73,9 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 
 ## Around it
 
+- [adopting-guests.md](adopting-guests.md): how a running guest's disks pass through an overlay, and why each state is safe.
+- [one-instant.md](one-instant.md): one instant for several disks' checkpoints, with no write waiting.
+- [array-layers.md](array-layers.md): how the array crate is layered, so that SCSI is written once for two transports.
 - [one-daemon-a-name.md](one-daemon-a-name.md): refusing a second daemon under a host's name, without slowing a restart.
 - [stuck-daemon.md](stuck-daemon.md): telling a stuck thread from a slow device or a pause, and starting without flash.
 - [keys.md](keys.md): revoking a host's key, why etcd's own permissions would not do, and how a retired host comes back.
@@ -118,6 +126,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [last-commit.md](last-commit.md): why an owner needs no mirror to take over from itself after a recovery.
 - [refused-work.md](refused-work.md): what was kept of the work that failed CI, and where its features are.
 - [review.md](review.md): what an adversarial reading of the protocol found, left and ruled out.
+- [test-time.md](test-time.md): why `make test` runs its stages side by side, and how many cores tests use.
 - [load-generator.md](load-generator.md): a generator that can see a 100 µs tail.
 - [test-array.md](test-array.md): an array that holds its latency and budget, and is as unkind as a real one.
 - [local-cluster.md](local-cluster.md): many clusters on one machine, none in another's way.

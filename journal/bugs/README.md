@@ -498,6 +498,8 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [refused-add-fails-a-guests-writes.md](refused-add-fails-a-guests-writes.md): A refused `disk add` failed the writes of the LUN's guest.
 - [torn-physical-sector-takes-a-neighbour.md](torn-physical-sector-takes-a-neighbour.md): A power cut could tear an acknowledged write that shared a physical sector.
 - [torn-snapshot-is-added.md](torn-snapshot-is-added.md): `disk add` took a snapshot that held a state which the guest never had.
+- [control-thread-overflows-its-stack.md](control-thread-overflows-its-stack.md): A debug build's control thread ran out of stack.
+- [recovery-adopts-a-lone-foreign-ledger.md](recovery-adopts-a-lone-foreign-ledger.md): One machine with foreign flash was a majority, once every ledger of the cluster was lost.
 
 ## The scripts, run again
 

@@ -1,0 +1,63 @@
+# Link threads
+
+## The problem
+
+One disk's surge is about 65,000 requests a second, and a request cost its shard 16 µs. Three rounds of scheduling (relief, spare threads, a share of bulk work for shards) had only moved that queue about.
+
+The figures here are small writes' p99 in µs on the worst of three hosts, with four cores each, on a virtual machine with an AMD EPYC. Runs took 3 or 4 s and skipped the drain. Each list is one run after another.
+
+| | `peak` | `mixed` | `database` |
+| --- | --- | --- | --- |
+| 0.5.0 | 199, 208, 250 | 683, 537, 1,894 | 1,334, 1,568, 686 |
+| the losses' fixes, in turn with it | 212, 203, 214 | 368, 355, 1,285 | 1,198, 537, 1,445 |
+
+So the gate for one writer and the gaps for physical sectors cost nothing that these runs can show.
+
+## Layouts, in a data path with nothing else
+
+That program has two hosts and a generator of its own.
+
+| cores | layout | `mixed` | `database` |
+| ---: | --- | --- | --- |
+| 1 | all on one | 262, 286, 259 | 1,217, 2,739, 1,088 |
+| 2 | decisions; a link | 267, 239, 237 | 216, 187, 273 |
+| 3 | decisions; sending; mirroring | 212, 219, 201 | 944, 298, 372 |
+| 3 | **decisions; two links in turn** | 176, 181, 183 | 167, 149, 174 |
+| 4 | decisions; three links in turn, pieces of 16 KiB | 141, 143, 146 | 183, 169, 211 |
+| 4 | decisions; sending; mirroring; large writes out of line | 140, 131, 119 | 207, 1,510, 316 |
+
+`database` needs two receivers, and `mixed` needs large writes out of the small ones' way. Tandem's fourth core also has the array client and etcd, which would stall a link thread there. So the choice is one shard, two link threads, and the bulk thread with drafts on the shared core. It changes neither the wire nor the flash.
+
+## Decisions
+
+- **A shard never has a peer's socket,** even on one core. Running the link inline there would have been a second way through the loop. A host with one core, or with no `cores` and a quiet guest, pays two more wakes for a write. That was not timed.
+- **The mirror orders by the records' own positions.** Numbering the batches would have needed a new wire, and state that outlives connections. A record waits only if its header shows uncommitted records before it that have not come.
+- **Rings and not channels.** A channel's sender makes two locked writes to lines that the receiver polls. This was reasoned, and not timed. For the same reason a polling thread's bell now stays rung, so that ringing only reads.
+- **Renewals take the last link, and a calm host's records the first.** This was not timed by itself.
+- **A shard looks at quiet sockets only every 100 µs,** so that vhost-user traffic alone makes no system call on it. Not timed by itself either.
+
+## What it gained
+
+| when the next turn's records change link | `mixed` | `database` |
+| --- | --- | --- |
+| never | 433, 403 | 809, 1,187 |
+| within 40 µs of the last | 496, 305 | 392, 586 |
+| always | 786, 956 | 503, 397 |
+
+A first run is left out, in which the machine's own host took its processors for 156 s and p99 reached 100 ms. `peak` took 200, 187 and 179 with the second row. The product has 100 µs, a guess between the last two rows.
+Keeping link threads from all bulk work made no difference that could be seen: 637, 461 and 1,839 against 3,651, 410 and 2,585.
+
+With records made in place, paced reads and direct hits as well:
+
+| | `mixed` | `database` |
+| --- | --- | --- |
+| plain build | 253, 352, 764 | 968, 1,556, 597 |
+| profile-guided | 779, 224, 313 | 497, 1,379, 309 |
+| the same with two shards and one link thread | 260, 577, 235 | 518, 946, 1,272 |
+
+## The wrong guess
+
+I expected a shard without sockets to be well under the surge's pace. It is not. In traces of `mixed` and `database`, the slowest 1% of writes spend 65 to 98% of their time while their shard serves small requests, so the queue is still there.
+
+A profile of a saturated shard on that machine gave 21% to copying, 10% to checksums, 4% to digests and 3% to the index's tree under `database`, and 14, 7, 2 and 4% under `mixed`. The rest is flat: no other function has over 3%. The kernel has under 2%.
+So no single change gives the factor of three. Sampling at 15 kHz slows a shard there enough that `mixed` falls behind, so take only shares from it.
