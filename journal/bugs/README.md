@@ -156,6 +156,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [flash-without-guards-loses-its-id.md](flash-without-guards-loses-its-id.md): Flash from before the guards loses its id with one superblock. **It cannot be fixed.**
 - [foreign-flash-passes-for-a-restore.md](foreign-flash-passes-for-a-restore.md): Another cluster's flash passed for a sign that etcd was restored.
 - [full-journal-freezes-a-guest.md](full-journal-freezes-a-guest.md): With no mirror, overwrites stopped until the whole log was destaged.
+- [copies-of-bad-blocks-fill-the-journal.md](copies-of-bad-blocks-fill-the-journal.md): With no mirror, copies of unwritable blocks filled the journal for good.
 - [full-ledgers-swamp-etcd.md](full-ledgers-swamp-etcd.md): Mirrors with full ledgers were changed round and round.
 - [full-partner-ledger-drops-disk.md](full-partner-ledger-drops-disk.md): A partner dropped the second record of a disk.
 - [full-pool-holds-a-trim-on-lio.md](full-pool-holds-a-trim-on-lio.md): On LIO, a trim with a ragged end waited while the pool was full. **It is still open for a LUN whose unmaps have not been tried.**

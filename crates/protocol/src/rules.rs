@@ -231,6 +231,8 @@ pub enum Rule {
     BoundRelogs,
     /// A drain, a checkpoint's pass and a takeover write all their data, and log none of it again.
     RelogOnlyInShortSweeps,
+    /// A sweep that must leave some blocks due still frees the log before the oldest of them.
+    SweepUpToPinned,
     /// No host acts on an entry whose numbers are impossible, or stores one.
     SoundEntries,
     /// A host acts on no entry that is behind one that it has acted on, and halts the registry.

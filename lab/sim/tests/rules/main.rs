@@ -24,6 +24,7 @@ mod tickets;
 mod timed_lease;
 mod torn_snapshots;
 mod unfinished_writes;
+mod unwritable_blocks;
 mod witnesses;
 
 use damaged_flash::*;
@@ -47,6 +48,7 @@ use tandem_sim::{Promise, Verdict};
 use tickets::*;
 use torn_snapshots::*;
 use unfinished_writes::*;
+use unwritable_blocks::*;
 use witnesses::*;
 
 /// The search ends at the first catch, so this only needs to be generous.
@@ -263,6 +265,8 @@ needed! {
         BoundRelogs, a_lone_block_waits_under_endless_load => Drain;
     a_drain_leaves_data_in_the_log:
         RelogOnlyInShortSweeps, a_checkpoint_and_a_drain_begin_among_copies => Drain;
+    dead_copies_fill_the_journal_for_good:
+        SweepUpToPinned, a_lone_owner_drains_over_many_bad_sectors => Drain;
     an_unflushed_sweep_is_noticed: FlushBeforeWatermark, random_run => Drain;
     a_flush_is_believed_although_a_write_took_its_error:
         FailureDoubtsOthers, a_sweep_loses_a_write_in_the_arrays_cache => Drain;
