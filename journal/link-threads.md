@@ -45,6 +45,7 @@ That program has two hosts and a generator of its own.
 | always | 786, 956 | 503, 397 |
 
 A first run is left out, in which the machine's own host took its processors for 156 s and p99 reached 100 ms. `peak` took 200, 187 and 179 with the second row. The product has 100 µs, a guess between the last two rows.
+On a later plain build, `peak` took 213, 183, 171 and 155 with 100 µs, 180, 173, 182 and 164 with 40, and 183, 157, 187 and 163 with no holding at the mirror. So neither setting shows there.
 Keeping link threads from all bulk work made no difference that could be seen: 637, 461 and 1,839 against 3,651, 410 and 2,585.
 
 With records made in place, paced reads and direct hits as well:
@@ -54,6 +55,8 @@ With records made in place, paced reads and direct hits as well:
 | plain build | 253, 352, 764 | 968, 1,556, 597 |
 | profile-guided | 779, 224, 313 | 497, 1,379, 309 |
 | the same with two shards and one link thread | 260, 577, 235 | 518, 946, 1,272 |
+
+`peak` took 492, 497 and 160 with that profile-guided build. The machine's host held its processors back for 4, 8 and 2 s in those runs, which may be the cause. It was not traced.
 
 ## The wrong guess
 
