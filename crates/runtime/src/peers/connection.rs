@@ -9,7 +9,7 @@ use tandem_protocol::{Identity, Lane};
 use tandem_tls::{Certificate, Credentials, MAX_RECORD_BYTES, RecordError, Session};
 
 use super::frame::{self, Output, Payload};
-use super::handshake::ShardIndex;
+use super::handshake::CarrierIndex;
 use super::queue::{Queue, Sizes};
 
 /// The most that one send takes from a queue. The kernel handles up to 64 KiB as one packet.
@@ -92,8 +92,8 @@ impl Output for Sealer<'_> {
 
 pub struct Connection {
     pub peer: Identity,
-    /// The shard that dialled, at whichever end.
-    pub caller: ShardIndex,
+    /// The carrier that dialled, at whichever end.
+    pub caller: CarrierIndex,
     pub lane: Lane,
     /// The wire version that both ends agreed on.
     pub version: u16,
@@ -116,7 +116,7 @@ impl Connection {
     /// Takes over a socket whose handshake is complete.
     pub fn new(
         peer: Identity,
-        caller: ShardIndex,
+        caller: CarrierIndex,
         lane: Lane,
         version: u16,
         socket: TcpStream,

@@ -16,7 +16,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::connection::Connection;
-use super::handshake::{HandshakeError, Local, ShardIndex};
+use super::handshake::{CarrierIndex, HandshakeError, Local};
 use crate::doorbell;
 
 /// The most callers that have yet to prove who they are. The oldest makes way for a new one, so
@@ -30,16 +30,16 @@ pub type Addresses = BTreeMap<HostId, SocketAddr>;
 
 /// A request for a connection. A link has at most one outstanding.
 struct Dial {
-    shard: ShardIndex,
+    carrier: CarrierIndex,
     to: HostId,
     lane: Lane,
     after: Duration,
 }
 
-/// What the thread tells a shard.
+/// What the thread tells a carrier.
 pub enum Report {
     Accepted(Box<Connection>),
-    /// Another shard has been connected to this run of a peer.
+    /// Another carrier has been connected to this run of a peer.
     Running(Identity),
     /// A certificate that was admitted may no longer be.
     Reconsider(Credentials),
@@ -51,25 +51,25 @@ pub enum Report {
     },
 }
 
-/// What the bulk thread calls itself in place of a shard's number.
-const BULK_THREAD: ShardIndex = ShardIndex::MAX;
+/// What the bulk thread calls itself in place of a link thread's number.
+const BULK_THREAD: CarrierIndex = CarrierIndex::MAX;
 
 /// The threads of a daemon that have links.
 #[derive(Clone, Copy)]
 pub struct Threads {
     pub links: usize,
-    /// It comes after the shards.
+    /// It comes after the link threads.
     pub has_bulk_thread: bool,
 }
 
 impl Threads {
-    fn names(self) -> impl Iterator<Item = ShardIndex> {
-        let shards = ShardIndex::try_from(self.links).expect("a daemon has under 256 shards");
-        (0..shards).chain(self.has_bulk_thread.then_some(BULK_THREAD))
+    fn names(self) -> impl Iterator<Item = CarrierIndex> {
+        let carriers = CarrierIndex::try_from(self.links).expect("a daemon has under 256 carriers");
+        (0..carriers).chain(self.has_bulk_thread.then_some(BULK_THREAD))
     }
 
     /// Which of them has this name, or stands in for a peer's thread that has.
-    fn place_of(self, name: ShardIndex) -> usize {
+    fn place_of(self, name: CarrierIndex) -> usize {
         match name {
             BULK_THREAD if self.has_bulk_thread => self.links,
             _ => usize::from(name) % self.links,
@@ -85,7 +85,7 @@ struct Connector {
     reports: Vec<doorbell::Sender<Report>>,
 }
 
-/// One shard's share of the daemon's peer port, from which its thread makes its
+/// One carrier's share of the daemon's peer port, from which its thread makes its
 /// [`Peers`](super::Peers).
 pub struct Endpoint {
     pub(super) host: HostId,
@@ -95,27 +95,27 @@ pub struct Endpoint {
 
 impl Endpoint {
     pub(super) fn is_bulk_thread(&self) -> bool {
-        self.dialler.shard == BULK_THREAD
+        self.dialler.carrier == BULK_THREAD
     }
 
-    /// Has the shard's connections sent to `reports`.
+    /// Has the carrier's connections sent to `reports`.
     pub(super) fn attach(self, reports: doorbell::Sender<Report>) -> Dialler {
-        // If the thread has ended, another shard failed to start, and the daemon is ending too.
+        // If the thread has ended, another carrier failed to start, and the daemon is ending too.
         let _ = self.attach.send(reports);
         self.dialler
     }
 }
 
-/// How a shard asks for connections.
+/// How a carrier asks for connections.
 pub struct Dialler {
-    shard: ShardIndex,
+    carrier: CarrierIndex,
     dials: mpsc::UnboundedSender<Dial>,
 }
 
 impl Dialler {
     /// Returns whether a [`Report::Dialled`] will follow.
     pub fn dial(&self, to: HostId, lane: Lane, after: Duration) -> bool {
-        self.dials.send(Dial { shard: self.shard, to, lane, after }).is_ok()
+        self.dials.send(Dial { carrier: self.carrier, to, lane, after }).is_ok()
     }
 }
 
@@ -136,9 +136,9 @@ pub fn listen(
     let (dials, mut requests) = mpsc::unbounded_channel();
     let (endpoints, attachments): (Vec<_>, Vec<_>) = threads
         .names()
-        .map(|shard| {
+        .map(|carrier| {
             let (attach, attachment) = oneshot::channel();
-            let dialler = Dialler { shard, dials: dials.clone() };
+            let dialler = Dialler { carrier, dials: dials.clone() };
             (Endpoint { host: local.identity.host, dialler, attach }, attachment)
         })
         .unzip();
@@ -147,8 +147,8 @@ pub fn listen(
         runtime.block_on(async {
             let mut reports = Vec::new();
             for attachment in attachments {
-                let Ok(shard) = attachment.await else { return };
-                reports.push(shard);
+                let Ok(carrier) = attachment.await else { return };
+                reports.push(carrier);
             }
             let connector = Arc::new(Connector { local, addresses, threads, reports });
             tokio::spawn(connector.clone().accept(listener));
@@ -164,19 +164,19 @@ pub fn listen(
 }
 
 impl Connector {
-    async fn dial(self: Arc<Self>, Dial { shard, to, lane, after }: Dial) {
+    async fn dial(self: Arc<Self>, Dial { carrier, to, lane, after }: Dial) {
         if !after.is_zero() {
             sleep(after).await;
         }
         let address = self.addresses.borrow().get(&to).copied();
         let result = match address {
-            Some(address) => self.local.dial(shard, to, lane, address).await,
+            Some(address) => self.local.dial(carrier, to, lane, address).await,
             None => Err(HandshakeError::NoAddress),
         };
         let result = result.and_then(|it| self.readmit(it)).map(Box::new);
-        let place = self.threads.place_of(shard);
+        let place = self.threads.place_of(carrier);
         if let Ok(connection) = &result {
-            self.tell_other_shards(place, connection.peer);
+            self.tell_other_carriers(place, connection.peer);
         }
         self.reports[place].send(Report::Dialled { to, lane, result });
     }
@@ -189,7 +189,7 @@ impl Connector {
     }
 
     /// A certificate may be revoked between the handshake and the hello. This thread also tells the
-    /// shards of revocations, so one that comes after this check reaches them after the connection.
+    /// carriers of revocations, so one that comes after this check reaches them after the connection.
     fn readmit(&self, connection: Connection) -> Result<Connection, HandshakeError> {
         match &self.local.credentials {
             Some(credentials) if !connection.is_admitted_by(credentials) => {
@@ -200,14 +200,14 @@ impl Connector {
     }
 
     fn hand_over(&self, connection: Connection) {
-        let shard = self.threads.place_of(connection.caller);
-        self.tell_other_shards(shard, connection.peer);
-        self.reports[shard].send(Report::Accepted(Box::new(connection)));
+        let carrier = self.threads.place_of(connection.caller);
+        self.tell_other_carriers(carrier, connection.peer);
+        self.reports[carrier].send(Report::Accepted(Box::new(connection)));
     }
 
     /// So that they drop their connections to the peer's earlier runs.
-    fn tell_other_shards(&self, shard: usize, peer: Identity) {
-        let others = self.reports.iter().enumerate().filter(|(other, _)| *other != shard);
+    fn tell_other_carriers(&self, carrier: usize, peer: Identity) {
+        let others = self.reports.iter().enumerate().filter(|(other, _)| *other != carrier);
         others.for_each(|(_, reports)| reports.send(Report::Running(peer)));
     }
 

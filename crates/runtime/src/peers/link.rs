@@ -1,4 +1,4 @@
-//! What one shard has of one lane to one peer.
+//! What one carrier has of one lane to one peer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use tandem_log::HostId;
 use tandem_protocol::Lane;
 
-use super::handshake::ShardIndex;
+use super::handshake::CarrierIndex;
 use super::queue::Queue;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
@@ -19,18 +19,18 @@ pub type LinkKey = (HostId, Lane);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Origin {
     Dialled,
-    /// From this shard of the peer.
-    Accepted(ShardIndex),
+    /// From this carrier of the peer.
+    Accepted(CarrierIndex),
 }
 
 /// A link normally has one connection. If both hosts dial at once it has two, and keeps both,
 /// because closing either could lose messages that are already on their way. A peer with more
-/// shards than this host has may call from several of them.
+/// carriers than this host has may call from several of them.
 pub struct Link<M> {
     pub queue: Queue<M>,
     /// The keys of its connections.
     dialled: Option<usize>,
-    accepted: BTreeMap<ShardIndex, usize>,
+    accepted: BTreeMap<CarrierIndex, usize>,
     /// The connection that has only part of a message so far, and must be given the rest.
     pub unfinished: Option<usize>,
     pub dialling: bool,
@@ -52,8 +52,8 @@ impl<M> Default for Link<M> {
 
 impl<M> Link<M> {
     /// The connection to send on. Both hosts choose the one that the lower name dialled, so that
-    /// TCP's acknowledgements ride on the replies. Of the peer's shards that call this one, the
-    /// lowest has this shard's own number, and so the most disks in common with it.
+    /// TCP's acknowledgements ride on the replies. Of the peer's carriers that call this one, the
+    /// lowest has this carrier's own number.
     pub fn sender(&self, local: HostId, peer: HostId) -> Option<usize> {
         let (dialled, accepted) = (self.dialled, self.accepted.values().next().copied());
         self.unfinished.or(if local < peer { dialled.or(accepted) } else { accepted.or(dialled) })

@@ -41,8 +41,8 @@ use crate::doorbell::Doorbell;
 /// A peer that is further behind than this has stopped reading, and its link is dropped.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 
-/// The most of large messages that a shard sends or receives at a time: the largest record.
-const SHARD_STEP_BYTES: usize = 37 << 10;
+/// The most of large messages that a link thread sends or receives at a time: the largest record.
+const LINK_THREAD_STEP_BYTES: usize = 37 << 10;
 /// No small request waits for the bulk thread, so it takes a whole draft.
 const BULK_THREAD_STEP_BYTES: usize = 130 << 10;
 
@@ -66,7 +66,7 @@ fn schedule<T: PartialEq>(queue: &mut VecDeque<T>, item: T) {
     }
 }
 
-/// Every link of one shard.
+/// Every link of one carrier.
 pub struct Peers<M> {
     local: HostId,
     registry: Registry,
@@ -89,7 +89,7 @@ impl<M: Payload> Peers<M> {
     ) -> Self {
         let (report, reports) = bell.channel();
         let bulk_step_bytes =
-            if endpoint.is_bulk_thread() { BULK_THREAD_STEP_BYTES } else { SHARD_STEP_BYTES };
+            if endpoint.is_bulk_thread() { BULK_THREAD_STEP_BYTES } else { LINK_THREAD_STEP_BYTES };
         Self {
             local: endpoint.host,
             registry,
@@ -242,7 +242,7 @@ impl<M: Payload> Peers<M> {
     fn adopt(&mut self, mut connection: Connection, origin: Origin) {
         let (peer, lane) = (connection.peer, connection.lane);
         self.close_earlier_runs(peer);
-        // A shard calls again only when it has given up on its last call.
+        // A carrier calls again only when it has given up on its last call.
         if let Some(key) = self.links.entry((peer.host, lane)).or_default().connection(origin) {
             self.close(key, "a newer connection has replaced it");
         }
