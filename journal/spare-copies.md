@@ -32,3 +32,8 @@ The storm's ledger is a 32nd of that of a real host with 3 TB, so real hosts wou
 
 Disks that the operator brings to a host now have a reserve in its ledger, while they take under a quarter of its room. It comes out of the room for records to grow, so a host can mirror as many disks as before.
 The rush to the emptiest host remains.
+
+## A seed that failed
+
+Seed 920356091 failed the check of releases, and the check was wrong. A holder gave up a segment for which it had offered one record. The segment's bytes also had the record before that, which was in none of the segment's runs. The holder had it in another segment, and its owner went on counting it there. How the first bytes came to be left was not traced.
+The check looked for keepers only among the other hosts. It now reads the releasing host's flash as well, on which released records do not count.

@@ -44,10 +44,11 @@ impl World {
             keepers.insert(meta.seqs.start, harmed.clone());
         }
         let is_short = |nodes: &BTreeSet<Node>| self.layout.domains(nodes.iter().copied()) < copies;
-        let others = entry.holders.iter().map(|it| Node::of(it.host)).filter(|it| *it != by.node);
+        // A record's bytes may be in two segments, of which the host has given up only one.
+        let holders = entry.holders.iter().map(|it| Node::of(it.host));
         // Reading all of every flash is slow, and is needed only if a segment's first record is gone.
         for is_thorough in [false, true] {
-            for node in others.clone() {
+            for node in holders.clone() {
                 if keepers.is_empty() {
                     return Ok(());
                 }
