@@ -31,7 +31,7 @@ No group now takes much more for each thread than `guests` always has. The sampl
 A stage that fails stops no other, unless it is the build. The script ends with a verdict and a time for each. With fewer than 16 cores, the stages of step 2 run one after another.
 
 A model that starts the recorded tests in nextest's order gives 964 s for the old arrangement, which is what it took. It gives 714 s for step 2, or 818 s with the old numbers of threads.
-So the whole should take about 14 minutes. That assumes that no test gets slower beside more neighbours.
+So I expected about 14 minutes. The first whole run took 18 from a cold start, beside other work on 16 of the 32 cores: 220 s for the builds, 841 s for the tests in real time, and 20 s for the flood.
 
 ## What was not done
 
