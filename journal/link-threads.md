@@ -64,3 +64,38 @@ I expected a shard without sockets to be well under the surge's pace. It is not.
 
 A profile of a saturated shard on that machine gave 21% to copying, 10% to checksums, 4% to digests and 3% to the index's tree under `database`, and 14, 7, 2 and 4% under `mixed`. The rest is flat: no other function has over 3%. The kernel has under 2%.
 So no single change gives the factor of three. Sampling at 15 kHz slows a shard there enough that `mixed` falls behind, so take only shares from it.
+
+## What it cost
+
+[The manual](../docs/benchmarks.md#the-goals) has the comparison with 0.5.0. Two cores got worse in two runs of three. My guess is that the only link thread, which also has all bulk work and shares its core with the array client, falls behind. That was not traced.
+A quiet host with `cores` burns three of them in place of one, since both link threads poll. One disk's large writes lost a sixth, perhaps because two threads help the bulk thread where three did.
+
+## The goals at 32e3ea19
+
+**Every goal is missed.** These are three runs of `tandem-lab bench-goals -- --no-drain --duration 2500ms` at 32e3ea19,
+on the polled drive with default settings. The machine is virtual, with 32 cores of an AMD EPYC. Its hypervisor held cores back during the first run.
+Latencies are small writes' p99 in µs. The floor took 174, 126 and 102, and 151, 117 and 118 at the quiet rate.
+
+| goal | the three runs | median | limit |
+| --- | --- | ---: | ---: |
+| `peak` | 246, 439, 210 | 246 | 200 |
+| `quiet` | 1,044, 225, 281 | 281 | 200 |
+| `mixed` | 6,208, 393, 460 | 460 | 252 |
+| `database` | 3,000, 1,598, 1,023 | 1,598 | 252 |
+| `mixed-migrating` | 134,416, 402, 686 | 686 | 252 |
+| `database-migrating` | 1,712, 535, 412 | 535 | 252 |
+| `two-cores` | 3,080, 5,124, 4,122 | 4,122 | 378 |
+| `mixed-nbd` | 6,911, 1,880, 2,012 | 2,012 | 378 |
+| `twice-peak` | 801,838, 9,606, 6,346 | 9,606 | 1,000 |
+| `plain-nbd`, where QEMU's mirror took 746, 864 and 774 | 259, 215, 308 | 259 | 155 |
+| `peak-cores`, in cores | 2.99, 3.14, 2.96 | 2.99 | 1.25 |
+| `mixed-cores`, in cores | 3.44, 3.80, 3.81 | 3.80 | 2 |
+| `max-rate`, in thousands of writes a second | 185, 193, 214 | 193 | at least 500 |
+| `mib`, in µs of processor time | 3,927, 3,809, 3,764 | 3,809 | 1,220 |
+
+0.3.0 cannot use the polled drive, so it was compared on mapped flash, in turn with those runs:
+
+| `tandem-lab bench --workload` | 0.3.0 | 32e3ea19 |
+| --- | --- | --- |
+| `peak` | 230, 243, 235 | 178, 243, 205 |
+| `mixed` | 3,345, 2,766, 1,190 | 991, 956, 372 |
