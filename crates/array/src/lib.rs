@@ -16,6 +16,7 @@ mod journal_area;
 mod labels;
 pub mod liveness;
 mod login;
+mod lun;
 mod rbd;
 mod recheck;
 mod scsi;

@@ -4,10 +4,11 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// The modules, lowest layer first. Each may name those below it.
-const LAYERS: [&[&str]; 8] = [
+const LAYERS: [&[&str]; 9] = [
     &["dynamic", "journal_area", "labels", "liveness", "recheck", "types", "wire"],
     &["backend", "scsi"],
     &["login"],
+    &["lun"],
     &["iscsi", "rbd", "test_array"],
     &["drivers"],
     &["contents", "uri"],

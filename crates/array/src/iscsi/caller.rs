@@ -5,18 +5,19 @@ use std::rc::Rc;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::channel::{Channel, LOOK_EVERY};
+use super::channel::Channel;
 use super::history::History;
 use super::names::{self, SessionName};
 use super::pair::{Pair, Side};
 use super::session::{PATIENCE, Session};
 use super::uri::Lun;
+use crate::lun::{LOOK_EVERY, Link};
 use crate::scsi::Fault;
 
 /// One token's way to its LUN.
-pub(super) struct Caller {
-    pub pair: Rc<Pair>,
-    pub history: Rc<History>,
+pub(crate) struct Caller {
+    pub(super) pair: Rc<Pair>,
+    pub(super) history: Rc<History>,
     /// Which of the LUN's callers this is. Only the latest may open a channel.
     number: u64,
     /// The token's connection number.
@@ -141,7 +142,7 @@ impl Caller {
         if !lun.portals.contains(&session.state.nexus.portal) || session.is_silent() {
             return Err(Fault::Unsuitable);
         }
-        let channel = Channel::open(session, lun)?;
+        let channel = Channel::open(session, lun.number)?;
         self.history.note_use(&session.state, lun);
         if lun.portals.len() > 1 {
             session.note_other_paths();

@@ -13,8 +13,8 @@ use rustix::event::PollFlags;
 
 use super::library::{self, Handle, Libiscsi, Task};
 use super::names::SessionName;
-use super::traffic::{Answer, Tag};
 use super::uri::{Lun, with_port};
+use crate::lun::traffic::{Answer, Tag};
 use crate::scsi::{Command, Fault, Sense, Transfer};
 
 thread_local! {

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::names::{self, SessionName};
 use super::session::{Nexus, PATIENCE, Session, SessionState};
-use super::uri::{Chap, Lun};
+use super::uri::{Chap, Lun, Target};
 use crate::scsi::Fault;
 
 /// How often a login is made at a portal that works, if other logins under its name keep cutting it.
@@ -135,7 +135,8 @@ impl Endings {
                 |name: &SessionName| Nexus { name: name.clone(), portal: portal.clone() };
             let sessions: Vec<_> =
                 names.iter().map(|(name, since)| (at_portal(name), *since)).collect();
-            match self.end_unless_refused(&Lun { portals: known, ..lun.clone() }, &sessions).await {
+            let address = Target { portals: known, ..lun.address.clone() };
+            match self.end_unless_refused(&Lun { address, ..lun.clone() }, &sessions).await {
                 Ok(None) => return Ok(()),
                 Ok(Some(why)) => {
                     tracing::warn!(%lun, %why, "writing although a former owner may have sessions");

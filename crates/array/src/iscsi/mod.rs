@@ -8,165 +8,91 @@ mod caller;
 mod channel;
 mod context;
 mod ending;
-mod entrance;
 mod history;
 mod host;
-mod identity;
 mod initiator;
-mod layout;
 mod library;
 mod names;
 mod pair;
 mod path;
-mod probe;
 mod screen;
 mod session;
-mod taker;
-mod tenure;
-mod traffic;
-mod unmapping;
 mod uri;
 
-use std::fmt;
-use std::ops::Range;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use async_trait::async_trait;
-use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
-use tandem_log::{Epoch, HostId, SECTOR_BYTES};
-use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, Growth, SessionsOf, Token, Volume};
+use tandem_log::{Epoch, HostId};
+use tandem_protocol::{ArrayError, DiskOnVolume, SessionsOf, Token};
 
 use self::caller::Caller;
+use self::channel::Channel;
 use self::ending::Endings;
-use self::entrance::Entrance;
 pub(crate) use self::host::OwnSessions;
 pub use self::names::initiator_name;
+use self::pair::Side;
 pub(crate) use self::uri::Lun;
-use crate::backend::{Backend, Connect, OnHost, Portals, Reserved, Session};
-use crate::login::{self, Login};
-use crate::recheck::Recheck;
+use self::uri::Target;
+use crate::backend::{Connect, OnHost, Portals, Session};
+use crate::lun::Transport;
+use crate::lun::look::{Look, Taken};
+use crate::scsi::Fault;
 use crate::scsi::reservation::Key;
-use crate::{AdminError, Adopted, BadUri, FenceTrial, VolumeInfo};
+use crate::{AdminError, BadUri};
 
-#[async_trait]
-impl Backend for Lun {
-    fn to_stored(&self) -> String {
-        Lun::to_stored(self)
+impl Transport for Target {
+    type Link = session::Session;
+    type Caller = Caller;
+    type Route = (Rc<Caller>, Side);
+
+    fn to_stored(lun: &Lun) -> String {
+        lun.to_uri()
     }
 
-    async fn inspect(&self) -> Result<VolumeInfo, AdminError> {
-        probe::inspect(self.clone()).await
+    fn command(lun: &Lun, listed_as: Option<HostId>, turn: u64) -> Caller {
+        let Some(name) = listed_as else { return Caller::of_command(lun, turn) };
+        let [usual, _] = names::of_host(name, initiator_name(), lun);
+        Caller::of_named_command(lun, usual, turn)
     }
 
-    async fn adopt(
-        &self,
-        journal: Range<u64>,
-        allow_no_abort: bool,
-    ) -> Result<Adopted, AdminError> {
-        probe::survey(self.clone(), journal, allow_no_abort).await
+    async fn login(lun: &Lun) -> Result<Channel, Fault> {
+        Ok(Caller::of_command(lun, 0).open(lun).await?.1)
     }
 
-    async fn write_first_superblock(
-        &self,
-        slots: [u64; 2],
-        data: Bytes,
-        recheck: Recheck,
-    ) -> Result<bool, AdminError> {
-        layout::write_unless_reserved(self.clone(), slots, data, recheck).await.map(|()| true)
+    async fn login_as(lun: &Lun, name: HostId) -> Result<Channel, Fault> {
+        Ok(Self::command(lun, Some(name), 0).open(lun).await?.1)
     }
 
-    async fn grow(&self, from: &Volume, size_bytes: u64) -> Result<Growth, AdminError> {
-        probe::grow(self.clone(), from.clone(), size_bytes).await
+    async fn login_twice(lun: &Lun) -> Result<[Channel; 2], Fault> {
+        let caller = Caller::of_command(lun, 0);
+        let (side, first) = caller.open(lun).await?;
+        Ok([first, caller.insist_on(side.other(), lun).await?])
     }
 
-    async fn read_spare(&self, journal: Range<u64>) -> Result<(Vec<u8>, Option<u64>), AdminError> {
-        probe::read_spare(self.clone(), journal).await
+    async fn open(caller: Rc<Caller>, lun: &Lun) -> Result<(Self::Route, Channel), Fault> {
+        let (side, channel) = caller.open(lun).await?;
+        Ok(((caller, side), channel))
     }
 
-    async fn peek(
-        &self,
-        extents: [Range<u64>; 2],
-    ) -> Result<(Token, [Option<Bytes>; 2]), AdminError> {
-        probe::peek(self.clone(), extents).await
+    async fn take(look: Look<Self>, lun: &Lun, key: Key) -> Result<Taken<Self::Link>, Fault> {
+        initiator::take(look, lun, key).await
     }
 
-    async fn fence(&self, token: Token) -> Result<(), AdminError> {
-        probe::fence(self.clone(), token).await
-    }
-
-    async fn zero(
-        &self,
-        parts: Vec<Range<u64>>,
-        epoch: Epoch,
-        recheck: Recheck,
-    ) -> Result<(), AdminError> {
-        probe::zero(self.clone(), parts, epoch, recheck).await
-    }
-
-    async fn give_back(&self, epoch: Epoch, recheck: Recheck) -> Result<(), AdminError> {
-        probe::give_back(self.clone(), epoch, recheck).await
-    }
-}
-
-#[async_trait]
-impl Reserved for Lun {
-    fn with_journal_end(&self, offset: u64) -> String {
-        let mark_sector = Some(offset / tandem_log::SECTOR_BYTES);
-        Self { mark_sector, old_mark_sector: None, ..self.clone() }.to_stored()
-    }
-
-    async fn lay_out_if_reserved(&self, journal: Range<u64>) -> Result<Option<Volume>, AdminError> {
-        probe::lay_out_if_reserved(self.clone(), journal).await
-    }
-
-    async fn search_for_fences(
-        &self,
-        only_further_on: Option<Duration>,
-    ) -> Result<Vec<Token>, AdminError> {
-        probe::search_for_marks(self.clone(), only_further_on).await
-    }
-
-    fn with_findable_journal(&self, journal: Range<u64>) -> Option<Volume> {
-        layout::with_findable_journal(self, journal)
-    }
-
-    async fn try_unmapping(
-        &self,
-        ring: Range<u64>,
-        recheck: Recheck,
-    ) -> Result<(String, Option<String>), AdminError> {
-        probe::try_unmapping(self.clone(), ring, recheck).await
-    }
-
-    async fn try_fence(
-        &self,
-        is_reserved: bool,
-        allow_no_abort: bool,
-    ) -> Result<FenceTrial, AdminError> {
-        probe::try_fence(self.clone(), is_reserved, allow_no_abort).await
-    }
-
-    async fn end_trial(&self) -> Result<(), AdminError> {
-        probe::end_trial(self.clone()).await
-    }
-
-    fn forged_fence_copy(&self, epoch: Epoch) -> Option<u64> {
-        let sector = self.mark_sector.filter(|_| epoch.0 >= Key::EPOCHS / 2)?;
-        Some(sector * SECTOR_BYTES)
+    async fn check_paths(lun: &Lun) -> Result<Option<Key>, Fault> {
+        path::check_all(lun, &[]).await
     }
 
     async fn end_sessions_of(
-        &self,
+        lun: &Lun,
         host: HostId,
         initiator: &str,
         lost_portal: Option<&str>,
-    ) -> Result<(), AdminError> {
-        let portals = ending::portals(self, lost_portal);
-        let sessions = ending::all_of(host, initiator, self, &portals, Instant::now());
-        let end = async move |lun: &Self| Endings::default().end(lun, &sessions).await;
-        probe::on_own_thread(self.clone(), end).await
+    ) -> Result<(), Fault> {
+        let portals = ending::portals(lun, lost_portal);
+        let sessions = ending::all_of(host, initiator, lun, &portals, Instant::now());
+        Endings::default().end(lun, &sessions).await
     }
 }
 
@@ -178,19 +104,20 @@ impl Portals for Lun {
 
     fn with_portals(&self, portals: &[String]) -> Result<String, BadUri> {
         let mut lun = self.clone();
-        lun.portals.truncate(1);
+        lun.address.portals.truncate(1);
         portals.iter().try_for_each(|portal| lun.add_portal(portal))?;
         Ok(lun.to_stored())
     }
 
     fn with_login_of(&self, other: &str) -> Result<String, BadUri> {
         let other = other.strip_prefix("iscsi://").ok_or(BadUri("is not a LUN's"))?;
-        let chap = Self::parse(other, None)?.chap.or_else(|| self.chap.clone());
-        Ok(Self { chap, ..self.clone() }.to_stored())
+        let mut lun = self.clone();
+        lun.address.chap = Self::parse(other, None)?.address.chap.or(lun.address.chap);
+        Ok(lun.to_stored())
     }
 
     async fn check_paths(&self, known: &[String], epoch: Epoch) -> Result<(), AdminError> {
-        probe::check_paths(self.clone(), known.to_vec(), epoch).await
+        path::check_paths(self.clone(), known.to_vec(), epoch).await
     }
 }
 
@@ -200,9 +127,7 @@ impl Connect for OnHost<'_, Lun, OwnSessions> {
     }
 
     fn session(&mut self, disk: DiskOnVolume, token: Token) -> Rc<dyn Session> {
-        let lun = Lun { disk: Some(disk.id), ..self.volume.clone() };
-        let caller = self.shared.caller(&self.volume, token).into();
-        login::session(LunLogin { lun, caller }, token, self.host.complete.clone())
+        self.volume.session(self.shared.caller(&self.volume, token), disk, token, self.host)
     }
 
     fn end_sessions(
@@ -213,30 +138,5 @@ impl Connect for OnHost<'_, Lun, OwnSessions> {
         let lun = self.volume.clone();
         let ending = self.shared.end(lun.clone(), whose, lost_portal);
         Box::pin(async move { ending.await.map_err(|fault| fault.to_array_error(&lun)) })
-    }
-}
-
-struct LunLogin {
-    lun: Lun,
-    caller: Rc<Caller>,
-}
-
-impl fmt::Display for LunLogin {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.lun.fmt(f)
-    }
-}
-
-impl Login for LunLogin {
-    type Tenure = Entrance;
-
-    async fn begin(&self, token: Token) -> Result<Entrance, ArrayError> {
-        let begin =
-            async { Entrance::begin(self.caller.clone(), &self.lun, Key::of(token)?).await };
-        begin.await.map_err(|fault| fault.to_array_error(self))
-    }
-
-    async fn apply(&self, entrance: &Entrance, request: ArrayOp) -> Result<Bytes, ArrayError> {
-        entrance.apply(&self.lun, request).await
     }
 }

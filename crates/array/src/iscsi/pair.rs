@@ -16,6 +16,7 @@ use super::names::SessionName;
 use super::path;
 use super::session::Session;
 use super::uri::Lun;
+use crate::lun::Link;
 use crate::scsi::Fault;
 
 /// A session that other LUNs use is ended for one LUN's sake at most this often. It is the default
@@ -26,7 +27,7 @@ const SPARE_LOGIN_LIMIT: Duration = Duration::from_secs(15);
 
 /// One of a pair's two sessions.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Side {
+pub(crate) enum Side {
     First,
     Second,
 }

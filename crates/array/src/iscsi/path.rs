@@ -8,14 +8,18 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tandem_log::Epoch;
 use tokio::time::{sleep, timeout};
 
 use super::channel::Channel;
 use super::names::{self, SessionName};
 use super::session::{Nexus, Session};
-use super::uri::Lun;
-use crate::scsi::Fault;
-use crate::scsi::reservation::{Key, Registrar, Reservations};
+use super::uri::{Lun, Target};
+use crate::AdminError;
+use crate::lun::look::common_holder;
+use crate::lun::{Transport, on_own_thread};
+use crate::scsi::reservation::Key;
+use crate::scsi::{Fault, mark};
 
 /// How long a portal has to itself before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(500);
@@ -34,7 +38,7 @@ pub(super) async fn open(
     let open_active = async |name: &SessionName, portal: &str| {
         let session = log_in(name, lun, portal).await?;
         if portals.len() > 1 {
-            let channel = Channel::open(&session, lun)?;
+            let channel = Channel::open(&session, lun.number)?;
             let check = async {
                 channel.find(lun).await?;
                 channel.check_active().await
@@ -65,6 +69,39 @@ pub(super) async fn open(
     open_active(name, working).await
 }
 
+/// That two portals show no reservation proves nothing. One that shows this disk's own is under its
+/// fence, even if no `known` portal answers. A key below the mark has lost the LUN, so a portal that
+/// shows one has reservations of its own.
+pub(super) async fn check_paths(
+    lun: Lun,
+    known: Vec<String>,
+    epoch: Epoch,
+) -> Result<(), AdminError> {
+    on_own_thread(lun, async move |lun| {
+        let new: Vec<_> = lun.portals.iter().filter(|it| !known.contains(it)).cloned().collect();
+        if new.is_empty() {
+            return Ok(());
+        }
+        let mut holder = check_all(lun, &known).await?;
+        let mark = mark::of(&Target::login(lun).await?, lun.mark_sector).await?;
+        // A login may have come in between.
+        if holder < mark {
+            holder = check_all(lun, &known).await?;
+        }
+        let holder = holder.filter(|key| key.is_an_owners() && Some(*key) >= mark);
+        match holder.map(Key::token).transpose()? {
+            Some(token) if token.epoch <= epoch => Ok(()),
+            _ => Err(Fault::Unusable(format!(
+                "through {}, this disk does not hold its reservation, so nothing shows that a fence \
+                 there would stop an old owner: attach the disk first, and give only the portals of \
+                 one array",
+                new.join(" and ")
+            ))),
+        }
+    })
+    .await
+}
+
 /// Checks that each portal leads to the LUN, and to the same reservation, and returns its holder.
 /// Portals that are `known` have been checked before, and may be down.
 pub(super) async fn check_all(lun: &Lun, known: &[String]) -> Result<Option<Key>, Fault> {
@@ -72,7 +109,7 @@ pub(super) async fn check_all(lun: &Lun, known: &[String]) -> Result<Option<Key>
     for portal in &lun.portals {
         let [name, ..] = names::of_command();
         let open = async {
-            let channel = Channel::open(&log_in(&name, lun, portal).await?, lun)?;
+            let channel = Channel::open(&log_in(&name, lun, portal).await?, lun.number)?;
             channel.find(lun).await.map(|()| channel)
         };
         match open.await {
@@ -82,23 +119,9 @@ pub(super) async fn check_all(lun: &Lun, known: &[String]) -> Result<Option<Key>
             Err(fault) => return Err(Fault::Unusable(format!("through {portal}, {fault}"))),
         }
     }
-    loop {
-        let mut holders = Vec::new();
-        for channel in channels.iter().chain(channels.first()) {
-            holders.push(Registrar { channel, abort: false }.holder().await?);
-        }
-        if holders.iter().all(|holder| *holder == holders[0]) {
-            return Ok(holders.pop().flatten());
-        }
-        // Otherwise a host has taken the LUN meanwhile.
-        if holders.first() == holders.last() {
-            return Err(Fault::Unusable(
-                "its portals do not show the same reservation, so a fence through one would not \
-                 stop an old owner on another: give only the portals of one array"
-                    .into(),
-            ));
-        }
-    }
+    let differ = "its portals do not show the same reservation, so a fence through one would not \
+                  stop an old owner on another: give only the portals of one array";
+    common_holder(&channels, differ).await
 }
 
 async fn log_in(name: &SessionName, lun: &Lun, portal: &str) -> Result<Rc<Session>, Fault> {

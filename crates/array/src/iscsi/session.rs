@@ -19,9 +19,10 @@ use tokio::time::{interval, sleep, timeout};
 use super::context::Context;
 use super::names::SessionName;
 use super::screen::{Screen, Terms};
-use super::traffic::{ChannelId, Completer, Completion, Tag, Traffic};
 use super::uri::Lun;
 use crate::liveness;
+use crate::lun::Link;
+use crate::lun::traffic::{ChannelId, Completer, Completion, Tag, Traffic};
 use crate::scsi::Fault;
 use crate::scsi::reservation::Key;
 
@@ -41,8 +42,8 @@ pub(super) struct Nexus {
 }
 
 /// Dropping it closes the connection. Its registrations stay on the LUNs.
-pub(super) struct Session {
-    pub state: Rc<SessionState>,
+pub(crate) struct Session {
+    pub(super) state: Rc<SessionState>,
     /// For each LUN, the last key whose fence has succeeded on this session.
     pub fences: RefCell<HashMap<u16, Key>>,
 }
@@ -154,29 +155,6 @@ impl Session {
         completion.await.unwrap_or_else(ended).map(drop)
     }
 
-    pub(super) fn traffic(&self) -> RefMut<'_, Traffic> {
-        self.state.traffic.borrow_mut()
-    }
-
-    /// Has it send what has been queued.
-    pub(super) fn wake(&self) {
-        self.state.wake.notify_one();
-    }
-
-    /// Sends LOGICAL UNIT RESET, which needs no place in the window.
-    pub(super) fn reset(&self, channel: ChannelId) -> Result<Completion, Fault> {
-        let (tag, address, completion) = self.traffic().reset(channel)?;
-        self.state.with(|context| {
-            context.queue_reset(tag, address);
-            Ok(completion)
-        })
-    }
-
-    /// Whether a write's first sector travels with its command. Otherwise later commands can overtake it.
-    pub(super) fn has_immediate_data(&self) -> bool {
-        self.state.terms.has_immediate_data()
-    }
-
     pub(super) fn is_up(&self) -> bool {
         !self.state.ended_at.initialized()
     }
@@ -189,6 +167,28 @@ impl Session {
     /// Has silence end it from now on.
     pub(super) fn note_other_paths(&self) {
         self.state.has_other_paths.set(true);
+    }
+}
+
+impl Link for Session {
+    fn traffic(&self) -> RefMut<'_, Traffic> {
+        self.state.traffic.borrow_mut()
+    }
+
+    fn wake(&self) {
+        self.state.wake.notify_one();
+    }
+
+    fn reset(&self, channel: ChannelId) -> Result<Completion, Fault> {
+        let (tag, address, completion) = self.traffic().reset(channel)?;
+        self.state.with(|context| {
+            context.queue_reset(tag, address);
+            Ok(completion)
+        })
+    }
+
+    fn has_immediate_data(&self) -> bool {
+        self.state.terms.has_immediate_data()
     }
 }
 

@@ -3,7 +3,6 @@
 use std::fmt;
 use std::net::SocketAddr;
 
-use tandem_log::DiskId;
 use tandem_protocol::VolumeId;
 
 use super::address::MAX_LUN;
@@ -14,9 +13,11 @@ const MAX_PORTALS: usize = 16;
 /// Where libiscsi's own tools look, so that a password need not be on a command line.
 const PASSWORD_VARIABLE: &str = "LIBISCSI_CHAP_PASSWORD";
 
-/// A LUN on an iSCSI target. Neither `Display` nor `Debug` shows its password.
+pub(crate) type Lun = crate::lun::Lun<Target>;
+
+/// Where a LUN is on an iSCSI target. Neither `Display` nor `Debug` shows its password.
 #[derive(Clone, Debug)]
-pub(crate) struct Lun {
+pub(crate) struct Target {
     // CHAP is off unless the URI names a user, since only the operator has the secret. It gains a
     // login to a target that demands it, and encrypts nothing; no gain or cost was measured. Use it
     // when the target asks for it. No journal entry covers the default;
@@ -26,26 +27,6 @@ pub(crate) struct Lun {
     pub(super) portals: Vec<String>,
     pub(super) target: String,
     pub(super) number: u16,
-    /// `abort=no` turns it off, for a target that has only plain PREEMPT.
-    // For when that is safe, see `--allow-preempt-without-abort` in crates/tandem/src/disk.rs.
-    pub(super) abort: bool,
-    /// `unmap=no` turns it off, for a target whose unmapped sectors may not read as zeros.
-    // `unmap=no` is not the default. With it a trim writes zeros, and so reads as zeros whatever
-    // the target does with an unmap; no gain or cost was measured. It is off because trims then
-    // give no space back, and fill a thin LUN. `disk add` sets it if its trial of an unmap fails.
-    // Set it yourself if you do not trust the target's promise of zeros. See
-    // journal/giving-space-back.md.
-    pub(super) unmap: bool,
-    /// `unmap=tried`: `disk add` has seen an unmap turn data into zeros.
-    pub(super) has_unmapped_data: bool,
-    /// `mark=SECTOR`: where the fence is copied to. `disk add` sets it.
-    pub(super) mark_sector: Option<u64>,
-    /// `old-mark=SECTOR`: where that copy was before the last resize.
-    pub(super) old_mark_sector: Option<u64>,
-    /// What every login must find there. It is kept beside the URI, and not in it.
-    pub(super) identity: Option<VolumeId>,
-    /// The disk for which a host logs in, or `None` for a command.
-    pub(super) disk: Option<DiskId>,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -96,7 +77,7 @@ impl Lun {
         if host.is_empty() || target.is_empty() {
             return Err(BadUri("needs a host and a target"));
         }
-        let mut lun = Self {
+        let address = Target {
             chap,
             portals: Vec::new(),
             target: target.to_owned(),
@@ -105,24 +86,14 @@ impl Lun {
                 .ok()
                 .filter(|it| *it <= MAX_LUN)
                 .ok_or(BadUri("needs a LUN from 0 to 16383"))?,
-            abort: true,
-            unmap: true,
-            has_unmapped_data: false,
-            mark_sector: None,
-            old_mark_sector: None,
-            identity,
-            disk: None,
         };
+        let mut lun = Self::at(address, identity);
         lun.add_portal(host)?;
         for option in options.split_terminator('&') {
-            match option.split_once('=').map(|(name, value)| (name, value, value.parse())) {
-                Some(("abort", "no", _)) => lun.abort = false,
-                Some(("unmap", "no", _)) => lun.unmap = false,
-                Some(("unmap", "tried", _)) => lun.has_unmapped_data = true,
-                Some(("portal", portal, _)) => lun.add_portal(portal)?,
-                Some(("mark", _, Ok(sector))) => lun.mark_sector = Some(sector),
-                Some(("old-mark", _, Ok(sector))) => lun.old_mark_sector = Some(sector),
-                _ => return Err(BadUri("has an unknown option")),
+            match option.split_once('=') {
+                Some(("abort", "no")) => lun.abort = false,
+                Some(("portal", portal)) => lun.add_portal(portal)?,
+                _ => lun.set_option(option)?,
             }
         }
         Ok(lun)
@@ -136,25 +107,18 @@ impl Lun {
             return Err(BadUri("has a portal that is not HOST or HOST:PORT"));
         }
         if !self.portals.contains(&portal) {
-            self.portals.push(portal);
+            self.address.portals.push(portal);
         }
         (self.portals.len() <= MAX_PORTALS).then_some(()).ok_or(BadUri("has over 16 portals"))
     }
 
-    pub(super) fn to_stored(&self) -> String {
+    pub(super) fn to_uri(&self) -> String {
         let chap = self.chap.as_ref().map(|chap| format!("{}%{}@", chap.user, chap.password));
         let abort = (!self.abort).then(|| "abort=no".to_owned());
-        let unmap = (!self.unmap).then(|| "unmap=no".to_owned());
-        let unmap = unmap.or(self.has_unmapped_data.then(|| "unmap=tried".to_owned()));
-        let mark = self.mark_sector.map(|sector| format!("mark={sector}"));
-        let mark = self.old_mark_sector.map(|it| format!("old-mark={it}")).into_iter().chain(mark);
         let portals = self.portals[1..].iter().map(|portal| format!("portal={portal}"));
-        let options: Vec<_> = abort.into_iter().chain(unmap).chain(portals).chain(mark).collect();
-        let (options, portal, Self { target, number, .. }) =
-            (options.join("&"), &self.portals[0], self);
-        let uri =
-            format!("iscsi://{}{portal}/{target}/{number}?{options}", chap.unwrap_or_default());
-        uri.trim_end_matches('?').to_owned()
+        let (portal, Target { target, number, .. }) = (&self.portals[0], &self.address);
+        let place = format!("iscsi://{}{portal}/{target}/{number}", chap.unwrap_or_default());
+        place + &self.options(abort, portals)
     }
 }
 
@@ -163,7 +127,7 @@ pub(super) fn with_port(host: &str) -> String {
 }
 
 /// Only what identifies the LUN.
-impl fmt::Display for Lun {
+impl fmt::Display for Target {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "iscsi://{}/{}/{}", self.portals[0], self.target, self.number)
     }

@@ -5,7 +5,7 @@
 //! writes it, both under that reservation.
 //!
 //! The sector moves when the disk grows, and its old place becomes the guest's. So a copy can refuse a
-//! login, but admits none (`iscsi/entrance.rs`).
+//! login, but admits none (`lun/entrance.rs`).
 //!
 //! It also tells later owners that the LUN has failed to zero what it had unmapped. They could not
 //! find that out again, since the target's cache may show zeros that it has failed to write. So a

@@ -2,6 +2,7 @@
 //! reservations, and that fence's copy on the LUN.
 
 mod command;
+pub(crate) mod identity;
 pub(crate) mod mark;
 pub(crate) mod reservation;
 pub(crate) mod thin;

@@ -12,18 +12,15 @@ use std::cell::Cell;
 
 use tokio::time::sleep;
 
-use super::caller::Caller;
-use super::channel::Channel;
-use super::channel::LOOK_EVERY;
-use super::uri::Lun;
-use crate::scsi::Fault;
-use crate::scsi::mark;
+use super::channel::{Channel, LOOK_EVERY};
+use super::{Lun, Transport};
 use crate::scsi::reservation::{self, Key, Registrar, Reservations};
+use crate::scsi::{Fault, mark};
 
 /// The reservations of a real LUN, for a taker.
-pub(super) struct Taker<'a> {
-    registrar: &'a Registrar<'a, Channel>,
-    lun: &'a Lun,
+pub(crate) struct Taker<'a, T: Transport> {
+    registrar: &'a Registrar<'a, Channel<T::Link>>,
+    lun: &'a Lun<T>,
     /// No key up to this one has a PREEMPT running.
     settled: &'a Cell<Option<Key>>,
     /// The highest key that has been preempted.
@@ -32,19 +29,14 @@ pub(super) struct Taker<'a> {
     could_block: Cell<bool>,
 }
 
-impl<'a> Taker<'a> {
-    /// Another host's stalled write cannot be seen, so LIO is always reset. Any other array is reset only if
-    /// this host has a command unanswered, since a reset disturbs those who read the LUN.
-    pub(super) fn new(
-        registrar: &'a Registrar<'a, Channel>,
-        lun: &'a Lun,
+impl<'a, T: Transport> Taker<'a, T> {
+    pub(crate) fn new(
+        registrar: &'a Registrar<'a, Channel<T::Link>>,
+        lun: &'a Lun<T>,
         settled: &'a Cell<Option<Key>>,
         displaced: &'a Cell<Option<Key>>,
-        caller: &Caller,
+        could_block: bool,
     ) -> Self {
-        let could_block = lun.abort
-            && caller.has_neighbours()
-            && (lun.is_on_lio() || caller.history.may_have_stalled(lun));
         Self { registrar, lun, settled, displaced, could_block: could_block.into() }
     }
 
@@ -71,7 +63,7 @@ impl<'a> Taker<'a> {
     }
 }
 
-impl Reservations for Taker<'_> {
+impl<T: Transport> Reservations for Taker<'_, T> {
     async fn keys(&self) -> Result<Vec<Key>, Fault> {
         self.registrar.keys().await
     }

@@ -13,15 +13,14 @@ use tokio::sync::{Mutex, RwLock, Semaphore};
 use tokio::time::sleep;
 
 use self::zeroing::IGNORES_UNMAP;
-use super::channel::{BUSY_PAUSE, Channel, LOOK_EVERY, MAX_ATTENTIONS};
-use super::initiator::Look;
-use super::uri::Lun;
-use super::{identity, initiator};
+use super::channel::{BUSY_PAUSE, Channel, LOOK_EVERY, Link, MAX_ATTENTIONS};
+use super::look::{self, Look};
+use super::{Lun, Transport};
 use crate::scsi::mark;
 use crate::scsi::mark::Mark;
 use crate::scsi::reservation::{self, Key, Registrar};
 use crate::scsi::thin::Granules;
-use crate::scsi::{Command, Fault, Nexus, Query, field};
+use crate::scsi::{Command, Fault, Nexus, Query, field, identity};
 use crate::wire::RequestClass;
 
 /// Operations in the target from each class. The rest wait here, where urgent ones can pass them.
@@ -32,8 +31,8 @@ const RESET_EVENTS: u16 = 0x29;
 /// The family that says that the target's LUNs, or their identities, have changed.
 const CHANGE_EVENTS: u16 = 0x3f;
 
-pub(crate) struct Tenure {
-    pub(super) channel: Channel,
+pub(crate) struct Tenure<L: Link> {
+    pub(super) channel: Channel<L>,
     pub(super) limits: Limits,
     identity: Option<VolumeId>,
     key: Key,
@@ -82,7 +81,7 @@ pub(super) struct Limits {
 }
 
 impl Limits {
-    pub(super) async fn read(channel: &Channel) -> Result<Self, Fault> {
+    pub(super) async fn read(channel: &Channel<impl Link>) -> Result<Self, Fault> {
         let capacity = channel.retry(&Command::read_capacity()).await?;
         let sector_bytes = field(&capacity, 8, 4)?;
         if sector_bytes != SECTOR_BYTES {
@@ -107,11 +106,15 @@ impl Limits {
     }
 }
 
-impl Tenure {
+impl<L: Link> Tenure<L> {
     /// Raises the fence to `key`, for a command whose sessions no entry lists. Its write could be held up until
     /// the mark's place is somebody's data. So it only replaces a mark, and only with COMPARE AND WRITE.
     /// If there is no mark or no such command, the next owner writes the mark.
-    pub(super) async fn fence(look: Look, lun: &Lun, key: Key) -> Result<(), Fault> {
+    pub(super) async fn fence<T: Transport<Link = L>>(
+        look: Look<T>,
+        lun: &Lun<T>,
+        key: Key,
+    ) -> Result<(), Fault> {
         mark::check(look.mark, key)?;
         let (tenure, _) = Self::reserve(look, lun, key).await?;
         let raise = async {
@@ -131,7 +134,11 @@ impl Tenure {
     }
 
     /// Takes the reservation. It raises the mark too, unless the LUN has none or had no owner.
-    pub(super) async fn take(look: Look, lun: &Lun, key: Key) -> Result<Self, Fault> {
+    pub(super) async fn take<T: Transport<Link = L>>(
+        look: Look<T>,
+        lun: &Lun<T>,
+        key: Key,
+    ) -> Result<Self, Fault> {
         let (tenure, had_an_owner) = Self::reserve(look, lun, key).await?;
         if let Some(offset) = tenure.mark_offset {
             let started = Instant::now();
@@ -145,10 +152,14 @@ impl Tenure {
     }
 
     /// Takes the reservation, and writes nothing. It also returns whether the LUN had an owner.
-    async fn reserve(look: Look, lun: &Lun, key: Key) -> Result<(Self, bool), Fault> {
+    async fn reserve<T: Transport<Link = L>>(
+        look: Look<T>,
+        lun: &Lun<T>,
+        key: Key,
+    ) -> Result<(Self, bool), Fault> {
         let taken = look.take(lun, key).await?;
         if !lun.abort {
-            initiator::outwait_losers(&taken, key).await?;
+            look::outwait_losers(&taken, key).await?;
         }
         let (had_an_owner, channel) = (taken.had_an_owner(), taken.channel);
         // This also uses up the unit attention of a reset.
@@ -186,7 +197,12 @@ impl Tenure {
         Ok((tenure, had_an_owner))
     }
 
-    async fn raise_mark(&self, offset: u64, lun: &Lun, had_an_owner: bool) -> Result<(), Fault> {
+    async fn raise_mark<T>(
+        &self,
+        offset: u64,
+        lun: &Lun<T>,
+        had_an_owner: bool,
+    ) -> Result<(), Fault> {
         let found = self.watched(mark::read_whole(&self.channel, offset)).await;
         let is_bad = had_an_owner && mark::is_bad(&found, lun.mark_sector);
         let found = if is_bad { None } else { found? };

@@ -19,30 +19,33 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tandem_protocol::{ArrayError, ArrayOp};
 
-use super::caller::Caller;
-use super::initiator::Look;
-use super::layout;
+use super::look::Look;
+use super::reading;
 use super::tenure::Tenure;
-use super::uri::Lun;
+use super::{Lun, Transport};
 use crate::scsi::Fault;
 use crate::scsi::mark;
 use crate::scsi::reservation::Key;
 use crate::wire;
 
-pub(crate) struct Entrance {
+pub(crate) struct Entrance<T: Transport> {
     key: Key,
     /// Until the reservation is taken.
-    look: Cell<Option<Look>>,
-    tenure: OnceCell<Tenure>,
+    look: Cell<Option<Look<T>>>,
+    tenure: OnceCell<Tenure<T::Link>>,
 }
 
-impl Entrance {
+impl<T: Transport> Entrance<T> {
     /// Goes as far as it can without the registry.
-    pub(super) async fn begin(caller: Rc<Caller>, lun: &Lun, key: Key) -> Result<Self, Fault> {
+    pub(super) async fn begin(
+        caller: Rc<T::Caller>,
+        lun: &Lun<T>,
+        key: Key,
+    ) -> Result<Self, Fault> {
         let look = Look::at(caller, lun, key).await?;
         mark::check(look.mark, key)?;
         let has_owner = look.keys.iter().any(|key| key.is_an_owners());
-        if !has_owner && layout::has_journal_further_on(&look.channel, lun).await? {
+        if !has_owner && reading::has_journal_further_on(&look.channel, lun).await? {
             return Err(Fault::Fenced);
         }
         let is_fenced = has_owner && look.mark.is_some() == lun.mark_sector.is_some();
@@ -54,7 +57,7 @@ impl Entrance {
     }
 
     /// Takes the reservation, or else writes the mark.
-    async fn advance(&self, lun: &Lun) -> Result<(), Fault> {
+    async fn advance(&self, lun: &Lun<T>) -> Result<(), Fault> {
         let Some(look) = self.look.take() else {
             let failed = || Fault::Lost("its login has failed".into());
             return self.tenure.get().ok_or_else(failed)?.complete().await;
@@ -64,11 +67,11 @@ impl Entrance {
         Ok(())
     }
 
-    fn complete(&self) -> Option<&Tenure> {
+    fn complete(&self) -> Option<&Tenure<T::Link>> {
         self.tenure.get().filter(|tenure| tenure.is_complete())
     }
 
-    pub(super) async fn apply(&self, lun: &Lun, request: ArrayOp) -> Result<Bytes, ArrayError> {
+    pub(super) async fn apply(&self, lun: &Lun<T>, request: ArrayOp) -> Result<Bytes, ArrayError> {
         if self.complete().is_none() && matches!(request, ArrayOp::Probe) {
             self.advance(lun).await.map_err(|fault| fault.to_array_error(lun))?;
         }

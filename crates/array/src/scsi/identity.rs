@@ -2,8 +2,7 @@
 
 use tandem_protocol::VolumeId;
 
-use super::channel::Channel;
-use crate::scsi::{Command, Fault, Nexus, field};
+use super::{Command, Fault, Nexus, field};
 
 /// The kinds of designator that are unique worldwide, best first: each one's type and its prefix.
 const KINDS: [(u8, &str); 5] = [(3, "naa"), (2, "eui"), (0xa, "uuid"), (8, "name"), (1, "t10")];
@@ -11,22 +10,22 @@ const KINDS: [(u8, &str); 5] = [(3, "naa"), (2, "eui"), (0xa, "uuid"), (8, "name
 const ASSOCIATION: u8 = 0x30;
 
 /// The LUN's best designator.
-pub(super) async fn read(channel: &Channel) -> Result<VolumeId, Fault> {
-    best(read_all(channel).await?)
+pub(crate) async fn read(nexus: &impl Nexus) -> Result<VolumeId, Fault> {
+    best(read_all(nexus).await?)
 }
 
 /// Any designator will do, since new firmware may add a better one.
-pub(super) async fn check(channel: &Channel, expected: Option<&VolumeId>) -> Result<(), Fault> {
+pub(crate) async fn check(nexus: &impl Nexus, expected: Option<&VolumeId>) -> Result<(), Fault> {
     let Some(expected) = expected else { return Ok(()) };
-    let all = read_all(channel).await?;
+    let all = read_all(nexus).await?;
     if all.contains(expected) {
         return Ok(());
     }
     Err(Fault::WrongLun { expected: expected.clone(), found: best(all)? })
 }
 
-async fn read_all(channel: &Channel) -> Result<Vec<VolumeId>, Fault> {
-    match channel.retry(&Command::device_identification()).await {
+async fn read_all(nexus: &impl Nexus) -> Result<Vec<VolumeId>, Fault> {
+    match nexus.retry(&Command::device_identification()).await {
         Err(Fault::Unsupported(_)) => Ok(Vec::new()),
         page => designators(&page?),
     }

@@ -6,8 +6,8 @@ use tandem_log::SECTOR_BYTES;
 use tandem_protocol::recovery::JournalSuperblock;
 
 use super::{Tenure, pieces};
-use crate::iscsi::unmapping;
 use crate::journal_area::is_zeros;
+use crate::lun::{Link, unmapping};
 use crate::scsi::thin::Granules;
 use crate::scsi::{Command, Fault, field};
 
@@ -22,7 +22,7 @@ pub(super) const IGNORES_UNMAP: &str = "sectors that it had unmapped did not rea
 /// The bit of the Caching page that says that the LUN has a write cache (WCE).
 const WRITE_CACHE_ENABLED: u64 = 0x04;
 
-impl Tenure {
+impl<L: Link> Tenure<L> {
     async fn zero(&self, offset: u64, len: u64) -> Result<(), Fault> {
         for (at, step) in pieces(len, self.limits.write_same_bytes) {
             let is_too_slow = self.is_fenced_by_reset && step > MAX_LONE_WRITE_SAME_BYTES;

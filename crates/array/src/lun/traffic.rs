@@ -16,29 +16,29 @@ use crate::scsi::{Command, Fault, MEDIUM_ERROR};
 /// REPORTED LUNS DATA HAS CHANGED, which a target may tell only one of a session's LUNs (SAM-4, 5.14).
 const LUNS_CHANGED: Fault = Fault::Attention(0x3f0e);
 
-pub(super) type Answer = Result<Bytes, Fault>;
+pub(crate) type Answer = Result<Bytes, Fault>;
 /// Resolves when a step ends. It is dropped unresolved if its channel ends first.
-pub(super) type Completion = oneshot::Receiver<Answer>;
-pub(super) type Completer = oneshot::Sender<Answer>;
+pub(crate) type Completion = oneshot::Receiver<Answer>;
+pub(crate) type Completer = oneshot::Sender<Answer>;
 
 /// Where a durable write is given the code of a deferred medium error, which it must then fail with.
-pub(super) type Blame = Cell<Option<u16>>;
+pub(crate) type Blame = Cell<Option<u16>>;
 
-/// Names a request to libiscsi. A channel's resets all have that channel's own tag.
+/// Names a request to its transport. A channel's resets all have that channel's own tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct Tag(pub usize);
+pub(crate) struct Tag(pub usize);
 
 impl Tag {
     /// Connecting, logging in and pinging, of which a session does one at a time.
-    pub(super) const SESSION: Self = Self(0);
+    pub(crate) const SESSION: Self = Self(0);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct ChannelId(Tag);
+pub(crate) struct ChannelId(Tag);
 
 /// Each channel's queues take turns, so that a guest's read does not wait behind all of destage.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Queue {
+pub(crate) enum Queue {
     /// What a target answers without its drives, such as the commands of a fence.
     Control,
     Reads,
@@ -46,7 +46,7 @@ pub(super) enum Queue {
 }
 
 impl Queue {
-    pub(super) fn of(command: &Command) -> Self {
+    pub(crate) fn of(command: &Command) -> Self {
         match (command.needs_the_drive(), command.is_change()) {
             (false, _) => Self::Control,
             (true, false) => Self::Reads,
@@ -57,7 +57,7 @@ impl Queue {
 
 /// What the target has yet to answer for one LUN.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Owed {
+pub(crate) struct Owed {
     /// A write, or a change to the reservations.
     pub change: bool,
     /// A command that may be held up in the LUN's drive.
@@ -65,7 +65,7 @@ pub(super) struct Owed {
 }
 
 #[derive(Default)]
-pub(super) struct Traffic {
+pub(crate) struct Traffic {
     last_tag: usize,
     /// For each channel, its state or why it has ended.
     channels: HashMap<ChannelId, Result<Open, Fault>>,
@@ -140,7 +140,7 @@ impl Open {
 
 impl Traffic {
     /// This is the rule that the fence rests on: see journal/shared-iscsi-sessions.md.
-    pub(super) fn open(&mut self, lun: u16) -> Result<ChannelId, Fault> {
+    pub(crate) fn open(&mut self, lun: u16) -> Result<ChannelId, Fault> {
         self.ended.clone().map_or(Ok(()), Err)?;
         self.end_lun(lun, Fault::superseded());
         if self.owed(lun).change {
@@ -166,30 +166,30 @@ impl Traffic {
         all.find(|(_, it)| it.as_ref().is_ok_and(|open| open.lun == lun)).map(|(id, _)| *id)
     }
 
-    pub(super) fn set_address(&mut self, id: ChannelId, address: u16) {
+    pub(crate) fn set_address(&mut self, id: ChannelId, address: u16) {
         let _ = self.get(id).map(|open| open.address = address);
     }
 
-    pub(super) fn set_patience(&mut self, id: ChannelId, patience: Duration) {
+    pub(crate) fn set_patience(&mut self, id: ChannelId, patience: Duration) {
         let _ = self.get(id).map(|open| open.patience = patience);
     }
 
     /// The longest silence that any channel allows for.
-    pub(super) fn patience(&self) -> Duration {
+    pub(crate) fn patience(&self) -> Duration {
         self.channels.values().flatten().map(|open| open.patience).max().unwrap_or_default()
     }
 
     /// Whether any LUN but this one has a channel.
-    pub(super) fn serves_others_than(&self, lun: u16) -> bool {
+    pub(crate) fn serves_others_than(&self, lun: u16) -> bool {
         self.channels.values().flatten().any(|open| open.lun != lun)
     }
 
-    pub(super) fn owed(&self, lun: u16) -> Owed {
+    pub(crate) fn owed(&self, lun: u16) -> Owed {
         let all = || self.unanswered.values().filter(|sent| sent.lun == lun);
         Owed { change: all().any(|it| it.owed.change), drive: all().any(|it| it.owed.drive) }
     }
 
-    pub(super) fn enqueue(
+    pub(crate) fn enqueue(
         &mut self,
         id: ChannelId,
         command: Command,
@@ -210,7 +210,7 @@ impl Traffic {
     }
 
     /// The next command to send, with its LUN's address, if the window has `free` places.
-    pub(super) fn next(&mut self, free: usize) -> Option<(Tag, u16, Command)> {
+    pub(crate) fn next(&mut self, free: usize) -> Option<(Tag, u16, Command)> {
         // Only an answer brings news of the window.
         let (free, awaited) = (free.max(self.unanswered.is_empty().into()), self.awaited);
         // A queue that has to wait keeps its turn.
@@ -231,14 +231,14 @@ impl Traffic {
     }
 
     /// Notes a reset that is about to be sent. The answer to an earlier one of this channel completes it too.
-    pub(super) fn reset(&mut self, id: ChannelId) -> Result<(Tag, u16, Completion), Fault> {
+    pub(crate) fn reset(&mut self, id: ChannelId) -> Result<(Tag, u16, Completion), Fault> {
         let (open, (completer, completion)) = (self.get(id)?, oneshot::channel());
         open.reset = Some(completer);
         Ok((id.0, open.address, completion))
     }
 
     /// Passes on the answer to a command or a reset.
-    pub(super) fn answer(&mut self, tag: Tag, answer: Answer) {
+    pub(crate) fn answer(&mut self, tag: Tag, answer: Answer) {
         let Some(Sent { channel, lun, queue, .. }) = self.unanswered.remove(&tag) else {
             let reset = self.get(ChannelId(tag)).ok().and_then(|open| open.reset.take());
             return drop(reset.map(|completer| completer.send(answer)));
@@ -270,13 +270,13 @@ impl Traffic {
     }
 
     /// How many commands a channel has been given, if all of them have been answered.
-    pub(super) fn sent_and_answered(&mut self, id: ChannelId) -> Result<Option<u64>, Fault> {
+    pub(crate) fn sent_and_answered(&mut self, id: ChannelId) -> Result<Option<u64>, Fault> {
         let open = self.get(id)?;
         Ok((open.completers.is_empty() && open.reset.is_none()).then_some(open.given))
     }
 
     /// Completes once the target has answered every command that the channel has been given so far.
-    pub(super) fn hear_out(&mut self, id: ChannelId) -> Result<Completion, Fault> {
+    pub(crate) fn hear_out(&mut self, id: ChannelId) -> Result<Completion, Fault> {
         let (last, (completer, completion)) = (Tag(self.last_tag), oneshot::channel());
         let open = self.get(id)?;
         open.hearings.push((last, completer));
@@ -285,7 +285,7 @@ impl Traffic {
     }
 
     /// Until the result is dropped, it can take one deferred medium error, and the channel goes on.
-    pub(super) fn offer_blame(&mut self, id: ChannelId) -> Result<Rc<Blame>, Fault> {
+    pub(crate) fn offer_blame(&mut self, id: ChannelId) -> Result<Rc<Blame>, Fault> {
         let (open, blame) = (self.get(id)?, Rc::default());
         open.blames.retain(|it| it.strong_count() > 0);
         open.blames.push(Rc::downgrade(&blame));
@@ -293,7 +293,7 @@ impl Traffic {
     }
 
     /// Fails a channel's commands, and discards those that are unsent. Returns the first reason given.
-    pub(super) fn end(&mut self, id: ChannelId, fault: Fault) -> Fault {
+    pub(crate) fn end(&mut self, id: ChannelId, fault: Fault) -> Fault {
         let reason = fault.of_whole_channel();
         match self.get(id).map(|open| open.running.iter().sum::<usize>()) {
             Ok(running) => self.awaited -= running,
@@ -304,21 +304,21 @@ impl Traffic {
         reason
     }
 
-    pub(super) fn end_lun(&mut self, lun: u16, fault: Fault) {
+    pub(crate) fn end_lun(&mut self, lun: u16, fault: Fault) {
         if let Some(id) = self.channel_of(lun) {
             self.end(id, fault);
         }
     }
 
     /// Ends every channel, and lets no more open.
-    pub(super) fn end_all(&mut self, fault: &Fault) {
+    pub(crate) fn end_all(&mut self, fault: &Fault) {
         self.ended = Some(fault.clone());
         for id in self.channels.keys().copied().collect::<Vec<_>>() {
             self.end(id, fault.clone());
         }
     }
 
-    pub(super) fn close(&mut self, id: ChannelId) {
+    pub(crate) fn close(&mut self, id: ChannelId) {
         self.end(id, Fault::superseded());
         self.channels.remove(&id);
     }
