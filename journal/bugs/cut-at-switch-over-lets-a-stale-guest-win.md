@@ -195,6 +195,21 @@ The cost falls on a guest without libvirt. It needs `--finish` if it is paused, 
 Two tests ran `--to` before their guests had booted, and now wait for that.
 A second attempt under one intent needs `--finish`, or `--abort` first. What happened before `--to` no longer matters, so an earlier save or reconnection costs nothing.
 
+### A source that only believed that it served
+
+A daemon that was frozen at `--to` read the entry with the intent before the one that ended its claim. A caretaker had prepared the destination meanwhile, so the note came after the copy had been made.
+If the guest had started again by then, as it has while the ledger waits for slow flash, a later save passed for the first stop. A source that is cut off, and whose watch then catches up, is the same case.
+
+| option | verdict |
+| --- | --- |
+| Drop the note once a caretaker has had the disk. | A caretaker that comes after the note is harmless, and a long restart in an ordinary migration would need `--finish`. |
+| Get a lease, and then note the time. | The daemon can freeze between the two. |
+| Note the time, get a lease, and confirm the note. | It is sound, but needs a second action and a second state. |
+| Read the time, get a lease, and note the time that was read. | Chosen (`LeaseAfterIntent`). The daemon and the relay count on the same clock, which includes a suspension. |
+
+The lease costs one round trip to a mirror, and nothing waits for it. A source that dies within that round trip leaves no note, so its guest needs `--finish`.
+The tests are `a_frozen_source_dates_an_intent_late` in the simulator, and `a_save_does_not_give_the_disk_to_a_copy_that_was_made_while_the_daemon_was_frozen` with QEMU.
+
 ### A source that had not heard of the migration
 
 The hook only renamed a note that the daemon writes once it has read the intent. A source that was down or cut off all along wrote none, so its guest waited for `--finish`.

@@ -5,21 +5,26 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use tandem_log::DiskId;
-use tandem_protocol::Generation;
+use tandem_protocol::{Generation, Time};
 
 use crate::address::disk_tag;
-use crate::process::nanos_since_boot;
 
 /// The boot comes last, so half a note counts for nothing.
-pub fn write(dir: &Path, boot_id: &str, disk: DiskId, intent: Generation) -> io::Result<()> {
-    fs::write(path(dir, disk), format!("{} {} {boot_id}", intent.0, nanos_since_boot()))
+pub fn write(
+    dir: &Path,
+    boot_id: &str,
+    disk: DiskId,
+    intent: Generation,
+    at: Time,
+) -> io::Result<()> {
+    fs::write(path(dir, disk), format!("{} {} {boot_id}", intent.0, at.0))
 }
 
-/// The last intent that was noted in this boot, and when, in nanoseconds since boot.
-pub fn read(dir: &Path, boot_id: &str, disk: DiskId) -> Option<(Generation, u64)> {
+/// The last intent that was noted in this boot, with its time since boot.
+pub fn read(dir: &Path, boot_id: &str, disk: DiskId) -> Option<(Generation, Time)> {
     let note = fs::read_to_string(path(dir, disk)).ok()?;
     let (intent, time) = note.strip_suffix(boot_id)?.trim_end().split_once(' ')?;
-    Some((Generation(intent.parse().ok()?), time.parse().ok()?))
+    Some((Generation(intent.parse().ok()?), Time(time.parse().ok()?)))
 }
 
 pub fn forget(dir: &Path, disk: DiskId) {
@@ -38,8 +43,8 @@ mod tests {
     fn a_note_counts_only_if_it_is_whole_and_for_this_disk_and_boot() {
         let dir = tempfile::tempdir().unwrap();
         let (dir, disk) = (dir.path(), DiskId(1));
-        write(dir, "this", disk, Generation(7)).unwrap();
-        assert_eq!(read(dir, "this", disk).unwrap().0, Generation(7));
+        write(dir, "this", disk, Generation(7), Time(50)).unwrap();
+        assert_eq!(read(dir, "this", disk), Some((Generation(7), Time(50))));
         assert_eq!([read(dir, "next", disk), read(dir, "this", DiskId(2))], [None; 2]);
         let note = fs::read(path(dir, disk)).unwrap();
         for length in 0..note.len() {

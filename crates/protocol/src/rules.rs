@@ -35,6 +35,8 @@ pub enum Rule {
     FirstStopOnly,
     /// Only a source that serves the disk when it learns of an intent knows that no copy has been made under it.
     DoubtUnwatchedStop,
+    /// It knows that only from a lease that it asked for afterwards. Otherwise a caretaker may have prepared the destination.
+    LeaseAfterIntent,
     /// A guest that boots at a migration's destination gets the disk only if the source has no client, and has had no write since the destination read.
     BootTakesOnlyUnused,
     /// A source's silence or death does not give the disk to the guest at the destination.

@@ -350,7 +350,9 @@ impl EventLoop {
             }
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),
-            Action::NoteIntent { disk, intent } => self.guests.frontends.note_intent(disk, intent),
+            Action::NoteIntent { disk, intent, at } => {
+                self.guests.frontends.note_intent(disk, intent, at)
+            }
             Action::AskHook { disk, intent, run } => {
                 self.guests.frontends.ask_hook(disk, intent, run)
             }

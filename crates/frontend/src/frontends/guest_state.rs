@@ -3,7 +3,7 @@
 //! NBD does not show that, and libvirt calls no hook at the source for as long as it keeps the QEMU.
 
 use tandem_log::DiskId;
-use tandem_protocol::{Generation, GuestState, Question, Ticket};
+use tandem_protocol::{Generation, GuestState, Question, Ticket, Time};
 
 use super::Frontends;
 use crate::{departure, intent_note, libvirt};
@@ -24,10 +24,10 @@ impl Frontends {
         }
     }
 
-    /// No copy of the disk's guest has been made under `intent` yet.
-    pub fn note_intent(&self, disk: DiskId, intent: Generation) {
+    /// No copy of the disk's guest had been made under `intent` by the time `at`, which counts from boot.
+    pub fn note_intent(&self, disk: DiskId, intent: Generation, at: Time) {
         let dir = self.directory.lock();
-        if let Err(error) = intent_note::write(&dir.path, dir.log.boot_id(), disk, intent) {
+        if let Err(error) = intent_note::write(&dir.path, dir.log.boot_id(), disk, intent, at) {
             let disk = self.offers.get(&disk).map(|it| &it.export.name);
             tracing::warn!(disk, %error, "cannot note a migration's start: without libvirt, run `disk migrate --finish` after it");
         }
@@ -39,7 +39,7 @@ impl Frontends {
         let started = left.filter_map(|it| it.connection.last_start()).max()?;
         let dir = self.directory.lock();
         let (intent, made) = intent_note::read(&dir.path, dir.log.boot_id(), disk)?;
-        (started < made).then_some(intent)
+        (started < made.0).then_some(intent)
     }
 
     /// Tells the hook that the disk's guest is migrating under `intent`, and looks for its word that it has left.

@@ -8,8 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use tandem_frontend::{Addresses, SocketStore};
-use tandem_protocol::Export;
-use tandem_protocol::Generation;
+use tandem_protocol::{Export, Generation, Time};
 use tempfile::{TempDir, tempdir};
 use vhost::vhost_user::message::{FrontendReq, VhostUserConfigFlags};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
@@ -824,14 +823,17 @@ fn a_stop_is_the_first_only_if_the_device_has_had_no_break_since_before_the_inte
             if before == PauseAcrossIntent {
                 stop(&vmm);
             }
-            if before != NoIntent {
-                host.with(|it| {
-                    let disk = it.frontends.next_client_count().unwrap().disk;
-                    it.frontends.note_intent(disk, Generation(9));
-                });
-            }
+            let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+            let learned = Time(now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64);
             if matches!(before, NoDriver | PauseAcrossIntent) {
                 guest.start_rings(&mut vmm);
+            }
+            // The note waits for a lease, so it can be made after the device has started.
+            if before != NoIntent {
+                host.with(move |it| {
+                    let disk = it.frontends.next_client_count().unwrap().disk;
+                    it.frontends.note_intent(disk, Generation(9), learned);
+                });
             }
             stop_and_go_on(&mut vmm, Pause);
             let _log = Guest::begin_migration(&vmm);

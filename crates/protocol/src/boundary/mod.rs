@@ -251,9 +251,9 @@ pub enum Action {
     Withdraw(DiskId),
     /// Ask libvirt about the disk's guest, whose `run` has arrived elsewhere. There may be no answer.
     AskLibvirt { disk: DiskId, run: crate::Ticket, question: Question },
-    /// No copy of the disk's guest can have been made under this intent yet. Note the time, where later runs
-    /// find it, before any later message is sent.
-    NoteIntent { disk: DiskId, intent: Generation },
+    /// No copy of the disk's guest can have been made under this intent by the time `at`. Note that, where
+    /// later runs find it.
+    NoteIntent { disk: DiskId, intent: Generation, at: Time },
     /// Tell libvirt's hook that the disk's guest is migrating under this intent, and look for its word.
     /// `run` is the disk's present ticket, by which the hook names a migration that this host had not heard of.
     AskHook { disk: DiskId, intent: Generation, run: Option<crate::Ticket> },

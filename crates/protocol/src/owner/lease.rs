@@ -73,7 +73,7 @@ impl Owner {
 
     /// Asks for a lease that covers the present moment, and returns that. That is enough for a read
     /// however late it comes, because a read need only see the writes acknowledged before it arrived.
-    pub(super) fn ask_for_lease(&self) -> Moment {
+    pub fn ask_for_lease(&self) -> Moment {
         let moment = self.lease.proof.borrow().moment();
         self.want_lease(moment);
         moment
@@ -133,7 +133,7 @@ impl Owner {
         self.lease.covers(moment) || !holds(Rule::ReadLease)
     }
 
-    pub(super) async fn await_lease(&self, moment: Moment) {
+    pub async fn await_lease(&self, moment: Moment) {
         self.lease.renewed.until(|| self.has_lease_for_read(moment)).await;
     }
 

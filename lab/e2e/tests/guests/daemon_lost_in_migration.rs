@@ -1,5 +1,8 @@
 //! A vhost-user guest whose daemon goes at each of the moments that QEMU handles badly.
 
+use std::thread;
+use std::time::Duration;
+
 use anyhow::Result;
 use rustix::process::Signal;
 use serde_json::json;
@@ -155,6 +158,34 @@ fn a_save_does_not_give_the_disk_to_a_copy_that_was_made_while_the_guest_was_pau
         copy.wait_until_loaded_paused()?;
         save_and_continue_copy(site, source, copy)
     })
+}
+
+/// A caretaker prepares the destination. With slow flash, the guest runs again before its daemon has taken in the intent.
+#[test]
+fn a_save_does_not_give_the_disk_to_a_copy_that_was_made_while_the_daemon_was_frozen() -> Result<()>
+{
+    Site::run_on(
+        |it| it.flash_latency("20ms"),
+        FrontEnd::VhostUser,
+        |site| {
+            let mut source = site.boot_churning()?;
+            source.pause()?;
+            site.cluster.pause("h1")?;
+            let mut copy = site.prepare_destination("h2")?;
+            copy.pause()?;
+            source.begin_migration(&copy, FULL_SPEED)?;
+            source.wait_for_migration("completed")?;
+            copy.wait_until_loaded_paused()?;
+            thread::scope(|scope| {
+                // QEMU cannot start the device without the daemon, so its request is the first that the daemon finds.
+                let resumed = scope.spawn(|| wait_for("the source to go on", || source.resume()));
+                thread::sleep(Duration::from_secs(2));
+                site.cluster.resume("h1")?;
+                resumed.join().expect("it does not panic")
+            })?;
+            save_and_continue_copy(site, source, copy)
+        },
+    )
 }
 
 /// The guest is migrated after `fault`, and then runs on at its source.

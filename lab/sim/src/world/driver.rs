@@ -394,7 +394,10 @@ impl World {
                 self.guests.disconnect(by, disk);
                 self.reconnect_stale_vm(by, disk);
             }
-            Action::NoteIntent { disk, intent } => self.note_intent(by, disk, intent),
+            Action::NoteIntent { disk, intent, at } => {
+                let at = self.daemon(by.node).expect("it has just acted").clock.shows(at);
+                self.note_intent(by, disk, intent, at);
+            }
             Action::AskHook { disk, intent, run } => self.ask_hook(by, disk, intent, run),
             Action::AskLibvirt { disk, run, question } => self.ask_libvirt(by, disk, run, question),
             Action::Probe(ProbeEvent {

@@ -76,8 +76,10 @@ pub(crate) struct Guests {
     sent_run: Option<(DiskId, Ticket)>,
     /// The devices that are stopped now.
     stopped: BTreeSet<(Node, DiskId)>,
-    /// The intent since before which each device has had no break, other than a stop for a migration that still lasts.
-    ran_throughout: BTreeMap<(Node, DiskId), Generation>,
+    /// When each device last started after a stop.
+    restarted: BTreeMap<(Node, DiskId), Time>,
+    /// The last intent that each host has noted, and the time that it gave.
+    intents: BTreeMap<(Node, DiskId), (Generation, Time)>,
     /// The VM behind each request that one made.
     askers: BTreeMap<GuestId, usize>,
     /// What has been answered since somebody last asked, once anybody has.
@@ -173,8 +175,8 @@ impl World {
         self.guests.stopped.insert((like.process.node, like.disk));
     }
 
-    pub(super) fn note_intent(&mut self, by: Process, disk: DiskId, intent: Generation) {
-        self.guests.ran_throughout.insert((by.node, disk), intent);
+    pub(super) fn note_intent(&mut self, by: Process, disk: DiskId, intent: Generation, at: Time) {
+        self.guests.intents.insert((by.node, disk), (intent, at));
     }
 
     /// From now on libvirt gives this state to any host that asks, with this delay.
@@ -235,8 +237,11 @@ impl World {
         if has_guest_left {
             self.guests.stopped.insert(device);
         } else if qemu.is_some() && self.guests.stopped.remove(&device) {
-            self.guests.ran_throughout.remove(&device);
+            self.guests.restarted.insert(device, self.agenda.now);
         }
+        let noted = self.guests.intents.get(&device).filter(|(_, at)| {
+            has_guest_left && self.guests.restarted.get(&device).is_none_or(|it| it < at)
+        });
         let clients = Clients {
             disk: like.disk,
             generation: like.stamp,
@@ -245,12 +250,7 @@ impl World {
             guest: qemu.map(|it| it.id),
             has_guest_booted: qemu.is_some_and(|it| !it.is_incoming),
             has_guest_left,
-            ran_throughout: self
-                .guests
-                .ran_throughout
-                .get(&device)
-                .copied()
-                .filter(|_| has_guest_left),
+            ran_throughout: noted.map(|it| it.0),
             awaited_pid: None,
         };
         self.agenda.after(Duration::ZERO, Step::Deliver(like.process, Event::Clients(clients)));

@@ -147,6 +147,8 @@ needed! {
         DoubtGuestByHand, another_guest_is_migrated_by_hand => OneOwner;
     a_save_after_a_restart_passes_for_the_sources_word:
         DoubtUnwatchedStop, the_source_misses_a_stop_and_its_guest_is_saved => OneOwner;
+    a_frozen_source_dates_an_intent_late:
+        LeaseAfterIntent, the_source_hears_of_the_intent_after_a_caretaker => OneOwner;
     a_guest_that_boots_at_the_destination_takes_anothers_disk:
         BootTakesOnlyUnused, a_guest_boots_at_the_destination_beside_another => OneOwner;
     a_later_save_passes_for_the_sources_word:

@@ -450,6 +450,49 @@ fn a_save_is_not_the_sources_word_after_a_restart_or_a_cut() -> Verdict {
     (0..6).try_for_each(the_source_misses_a_stop_and_its_guest_is_saved)
 }
 
+/// The source hears of the intent only after a caretaker has prepared the destination, and a copy has been made.
+/// It was frozen, and etcd, the array and its peers may be slow to tell it of that caretaker. Its daemon may restart before the save.
+pub fn the_source_hears_of_the_intent_after_a_caretaker(seed: u64) -> Verdict {
+    let mut world = prepared(seed)?;
+    for disk in DISKS {
+        world.require(AWAY, Command::AbortMigration(disk))?;
+    }
+    world.run_for(secs(30))?;
+    let cuts = [Fault::RegistryCut(HOME), Fault::ArrayStalls(HOME), Fault::Isolated(HOME)];
+    let cuts = &cuts[..seed as usize / 2 % 4];
+    world.inject(Fault::FlashIsSlow(HOME));
+    let links = DISKS.map(|disk| world.connect(HOME, disk).expect("it is exported"));
+    links.into_iter().for_each(|it| world.stop_device(it));
+    world.inject(Fault::Paused(HOME));
+    let commands = DISKS.map(|disk| world.command(AWAY, Command::PrepareMigration(disk)));
+    world.run_for(secs(1))?;
+    cuts.iter().for_each(|it| world.inject(*it));
+    world.run_for(secs(60))?;
+    for (disk, command) in DISKS.into_iter().zip(commands) {
+        let result = world.result(command.expect("it is up"));
+        assert!(matches!(result, Some(Ok(_))), "seed {seed}: {result:?}");
+        let qemu = ConnectedQemu { id: QemuId(3), is_incoming: true };
+        world.report_qemu(world.connect(AWAY, disk).expect("it is exported"), Some(qemu));
+    }
+    set_stopped(&mut world, false)?;
+    world.lift(Fault::Paused(HOME));
+    world.run_for(secs(1))?;
+    cuts.iter().for_each(|it| world.lift(*it));
+    world.run_for(secs(30))?;
+    if seed / 8 % 2 == 1 {
+        restart_source(&mut world, 1)?;
+    }
+    world.write(HOME, DISKS[0], 0..8)?;
+    set_stopped(&mut world, true)?;
+    let stale = begin_write(&mut world, AWAY, DISKS[1]);
+    forbid(world.succeeds(stale, secs(60))?, "a copy from the pause has taken a disk")
+}
+
+#[test]
+fn a_save_is_not_the_word_of_a_source_that_heard_of_the_intent_after_a_caretaker() -> Verdict {
+    (0..16).try_for_each(the_source_hears_of_the_intent_after_a_caretaker)
+}
+
 #[test]
 fn a_guest_takes_its_disks_along_although_the_source_has_restarted_in_mid_migration() -> Verdict {
     for seconds in [1, 60] {
