@@ -221,8 +221,20 @@ The daemon's note stays, for a guest at a fixed address that has no ticket. The 
 ### A guest that boots under an intent
 
 Every QEMU counted as a migrated one, and a source without a guest never gives its word. The destination now says that its guest has booted, if QEMU's command line shows that. Other VMMs' do not.
-The source agrees if it has no client, and has taken no write since it answered a read of the destination's (`BootTakesOnlyUnused`). No other disk follows on that.
+The source agrees if it has no client (`BootTakesOnlyUnused`). No other disk follows on that.
 
 Treating that guest as a tool, as 0.5.0 did, would take the disk from a running guest. A new message would have left the wait in place until the upgrade was committed, so the run's number carries the fact.
 A source that is silent may still have a guest, so the boot waits for it or for `--finish`.
 The test is `a_guest_that_boots_at_the_destination_gets_the_disk_of_a_source_without_one`.
+
+At first the source also refused if it had taken a write since it answered a read of the destination's. It kept that in memory, so after a restart it gave the disk to a guest that had read older data.
+That was listed as a change which Tandem cannot see. It was a bug, and needed no restart if a caretaker had answered the read.
+
+| option | verdict |
+| --- | --- |
+| Keep the fact in a file or in the entry. | A write would wait for it, and a source that was cut off does not know that a caretaker has answered a read. |
+| Have the destination remember the epoch of its guest's first read. | A restart of either daemon would need `--finish`, although nothing had been written. |
+| Let that guest read nothing until it has the disk. | Chosen (`BootReadsOnlyOwnDisk`). It removes both of the source's facts. |
+
+A vhost-user guest already asked for its disk as its device started. An NBD guest now asks at its first read, which QEMU makes as it starts. So beside a source that is silent or has a client, that start waits.
+The test is `a_guest_that_boots_at_the_destination_goes_on_from_older_data`.

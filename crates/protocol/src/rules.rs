@@ -37,8 +37,10 @@ pub enum Rule {
     DoubtUnwatchedStop,
     /// It knows that only from a lease that it asked for afterwards. Otherwise a caretaker may have prepared the destination.
     LeaseAfterIntent,
-    /// A guest that boots at a migration's destination gets the disk only if the source has no client, and has had no write since the destination read.
+    /// A guest that boots at a migration's destination gets the disk only if the source has no client.
     BootTakesOnlyUnused,
+    /// Its reads wait for that too. Otherwise it would go on from data that the source's last client has overwritten.
+    BootReadsOnlyOwnDisk,
     /// A source's silence or death does not give the disk to the guest at the destination.
     OnlyOnSourcesWord,
     /// A force at a migration's destination makes a new attachment, unless the guest there has had its source's word.

@@ -88,7 +88,6 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
             if range.is_empty() || !fits || range.bytes() > MAX_ARRAY_BYTES {
                 return None;
             }
-            disk.switch_over.note_forwarded_read(from);
             let running = &owner.forwarded_reads;
             if running.get() >= FORWARDED_READS_AT_ONCE {
                 return None;

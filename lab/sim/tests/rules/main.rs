@@ -151,6 +151,8 @@ needed! {
         LeaseAfterIntent, the_source_hears_of_the_intent_after_a_caretaker => OneOwner;
     a_guest_that_boots_at_the_destination_takes_anothers_disk:
         BootTakesOnlyUnused, a_guest_boots_at_the_destination_beside_another => OneOwner;
+    a_guest_that_boots_at_the_destination_goes_on_from_older_data:
+        BootReadsOnlyOwnDisk, a_booted_guest_reads_before_the_sources_last_write => OneOwner;
     a_later_save_passes_for_the_sources_word:
         FirstStopOnly, the_source_runs_on_and_is_saved => OneOwner;
     a_recovery_adopts_the_only_ledger_that_answers:

@@ -565,24 +565,62 @@ fn a_guest_that_boots_at_the_destination_gets_the_disks_that_the_source_does_not
     Ok(())
 }
 
-/// The source's guest runs on, or it stops only after it has changed what the other has read.
 pub fn a_guest_boots_at_the_destination_beside_another(seed: u64) -> Verdict {
     let mut world = prepared(seed)?;
     boot_at_the_destination(&mut world)?;
-    if seed % 2 == 1 {
-        let read =
-            world.ask(world.connect(AWAY, DISKS[0]).expect("it is exported"), Ask::Read(0..8));
-        assert!(world.succeeds(read, TIMEOUT)?);
-        world.write(HOME, DISKS[0], 0..8)?;
-        exit(&mut world, HOME);
-    }
     let write = begin_write(&mut world, AWAY, DISKS[0]);
     forbid(world.succeeds(write, secs(60))?, "a second guest has taken the disk")
 }
 
+/// The new guest asks to read, and the source's guest then writes and stops. Afterwards either daemon restarts, or
+/// both do. Or the source was cut off during the read, and a caretaker had the disk.
+pub fn a_booted_guest_reads_before_the_sources_last_write(seed: u64) -> Verdict {
+    let mut world = prepared(seed)?;
+    boot_at_the_destination(&mut world)?;
+    if seed / 2 == 4 {
+        world.inject_for(Fault::Isolated(HOME), secs(30));
+        world.run_for(secs(15))?;
+    }
+    let read = world.ask(world.connect(AWAY, DISKS[0]).expect("it is exported"), Ask::Read(0..8));
+    let has_read = world.succeeds(read, secs(30))?;
+    world.write(HOME, DISKS[0], 0..8)?;
+    exit(&mut world, HOME);
+    for node in [&[HOME][..], &[], &[AWAY], &[HOME, AWAY], &[]][seed as usize / 2 % 5] {
+        world.inject_for(Fault::Down(*node), secs(1));
+        world.run_for(secs(10))?;
+    }
+    exit(&mut world, HOME);
+    if !has_read {
+        // The source's write has ended the migration, unless a restart came first.
+        return world.run_for(secs(60));
+    }
+    boot_at_the_destination(&mut world)?;
+    let write = begin_write(&mut world, AWAY, DISKS[0]);
+    forbid(world.succeeds(write, secs(60))?, "a guest that has read older data has taken the disk")
+}
+
 #[test]
 fn a_guest_that_boots_at_the_destination_does_not_take_a_disk_that_was_in_use() -> Verdict {
-    (0..2).try_for_each(a_guest_boots_at_the_destination_beside_another)
+    (0..2).try_for_each(a_guest_boots_at_the_destination_beside_another)?;
+    (0..10).try_for_each(a_booted_guest_reads_before_the_sources_last_write)
+}
+
+#[test]
+fn a_guest_that_boots_at_the_destination_reads_once_the_sources_client_has_gone() -> Verdict {
+    for is_restarted in [false, true] {
+        let mut world = prepared(1)?;
+        boot_at_the_destination(&mut world)?;
+        let link = world.connect(AWAY, DISKS[0]).expect("it is exported");
+        let read = world.ask(link, Ask::Read(0..8));
+        assert!(!world.succeeds(read, secs(10))?);
+        if is_restarted {
+            restart_source(&mut world, 1)?;
+        }
+        exit(&mut world, HOME);
+        assert!(world.succeeds(read, TIMEOUT)?);
+        world.write(AWAY, DISKS[0], 0..8)?;
+    }
+    Ok(())
 }
 
 #[test]
