@@ -113,6 +113,8 @@ pub enum Rule {
     MoveBeforeRemoving,
     /// A record that an earlier run found damaged is no copy until it has been verified.
     RememberDamage,
+    /// A takeover that gives up records first reads all that are short of copies, so that one acceptance covers the loss.
+    FindAllDamageFirst,
     /// A record counts as moved only once its copy on a drive that stays has been read and verified.
     VerifyOtherCopy,
     /// A drive on which a needed record is damaged is removed only once that has been repaired.

@@ -56,6 +56,35 @@ fn no_power_cut_harms_an_acknowledged_write_on_large_physical_sectors() -> Verdi
     (0..200).try_for_each(power_fails_on_large_physical_sectors)
 }
 
+/// The owner's flash is lost. The mirror's start finds its last record unreadable, and nobody has seen
+/// that three earlier segments are damaged too.
+pub fn the_last_copy_rots_in_several_segments(seed: u64) -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.hosts.iter_mut().for_each(|host| host.tuning.scrub_bytes_per_second = 0);
+    let mut world = scene(layout, seed)?;
+    (0..16).try_for_each(|part| world.write(OWNER, DISK, 64 * part..64 * (part + 1)))?;
+    world.run_for(secs(5))?;
+    world.allow_loss();
+    let records = world.record_offsets(MIRROR, DISK);
+    for record in records.iter().step_by(4).take(3) {
+        world.alter_flash(MIRROR, record + 1024, |sector| sector.fill(7));
+    }
+    let last = *records.last().expect("the mirror has the writes");
+    world.spoil_flash(MIRROR, last..last + 1, Defect::Lost);
+    world.inject_for(Fault::Down(MIRROR), ms(1));
+    world.inject_for(Fault::Wiped(OWNER), ms(1));
+    world.run_for(secs(20))?;
+    assert_eq!(world.state(DISK)?, Some(DiskState::Lost));
+    world.accept_loss(DISK)?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.read_back(OWNER, DISK)
+}
+
+#[test]
+fn one_acceptance_covers_damage_that_nobody_had_read() -> Verdict {
+    (0..20).try_for_each(the_last_copy_rots_in_several_segments)
+}
+
 /// What is wrong with the segment that has the last copy of a write.
 #[derive(Clone, Copy, Debug)]
 enum Damage {

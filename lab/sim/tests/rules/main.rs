@@ -199,6 +199,7 @@ needed! {
         GivenUpDriveIsLost, a_running_mirror_gives_up_the_last_copy => LatestRead;
     a_drive_leaves_with_the_last_copy: MoveBeforeRemoving, the_drive_with_the_last_copy_is_removed => LatestRead;
     a_restart_makes_a_rotten_copy_count: RememberDamage, a_mirror_restarts_with_known_rot => Protection;
+    an_accepted_loss_is_followed_by_another: FindAllDamageFirst, the_last_copy_rots_in_several_segments => Drain;
     a_drive_leaves_with_the_good_copy: VerifyOtherCopy, a_drive_is_removed_beside_a_rotten_copy => Protection;
     a_drive_leaves_with_the_trace_of_a_loss: DamagedIsNotMoved, a_drive_is_removed_with_a_rotten_last_copy => LatestRead;
     the_last_good_drive_is_removed: TestAnotherDriveFirst, a_drive_is_removed_just_after_the_other_has_died => Drain;
