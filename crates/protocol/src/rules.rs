@@ -109,6 +109,8 @@ pub enum Rule {
     AbsentDriveMayReturn,
     /// A holder that has given up a drive counts as harmed in a takeover, and never as whole.
     GivenUpDriveIsLost,
+    /// A start gives up a missing drive if every path can be read and all the others have gone back in time.
+    GiveUpAfterRollback,
     /// A drive that works is removed only after its needed records have been moved to the others.
     MoveBeforeRemoving,
     /// A record that an earlier run found damaged is no copy until it has been verified.

@@ -385,6 +385,28 @@ fn a_drive_that_comes_back_old_empty_or_partly_erased_needs_no_operator() -> Res
 }
 
 #[test]
+fn drives_that_go_back_past_a_replacement_in_a_power_cut_need_no_operator() -> Result<()> {
+    let cluster = cluster(2, 2)?;
+    write(&cluster, 2, 1)?;
+    wait_until_sound(&cluster)?;
+    let paths = paths(&cluster, "h1")?;
+    cluster.stop("h1")?;
+    let older = paths.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
+    cluster.start("h1")?;
+    wait_until_sound(&cluster)?;
+    for verb in ["remove", "add"] {
+        cluster.run(&["host", "drive", verb, "h1", &paths[1]])?;
+    }
+    wait_until_sound(&cluster)?;
+    write(&cluster, 2, 2)?;
+    cluster.kill_together(&["h1", "h2"])?;
+    paths.iter().zip(older).try_for_each(|(path, bytes)| fs::write(path, bytes))?;
+    ["h2", "h1"].iter().try_for_each(|host| cluster.start(host))?;
+    check(&cluster, 2, 2)?;
+    wait_until_sound(&cluster)
+}
+
+#[test]
 fn a_second_file_that_is_mounted_after_the_first_start_is_taken_in() -> Result<()> {
     let cluster = cluster(2, 2)?;
     let (path, away) = (&paths(&cluster, "h1")?[1], spare_path(&cluster, "away"));

@@ -11,7 +11,8 @@ use tandem_log::{ClusterId, DiskId, FlashId};
 use super::LedgerRecord;
 use super::damage::Damage;
 use super::frame::Frame;
-use crate::{DriveConfig, Era, Revision, Roster, Stamp, Standing};
+use crate::rules::{Rule, holds};
+use crate::{DriveConfig, DriveStage, Era, Revision, Roster, Stamp, Standing};
 
 /// As many as two pages of 4 KiB can hold. A drive that lacks more is old, however bad its ledger.
 const MOST_EXCUSED_FRAMES: u64 = 8;
@@ -133,6 +134,23 @@ impl Roster {
         newest_first(ledgers).into_iter().for_each(|it| roster.merge(&it.roster));
         roster.list_founder(flash);
         roster
+    }
+
+    /// Gives up the missing members, if all that are here lack frames that they had when `noted` was
+    /// written. Call it only if no path can hide a drive, so that blank ones would have ended the set.
+    ///
+    /// Such a host has lost its newest records anyway. Silent, it would hold up every takeover after a
+    /// power cut for a drive that joined later than the time that it has gone back to.
+    pub fn give_up_after_rollback(&mut self, noted: &Self, ledgers: &[DriveLedger]) {
+        let here =
+            Vec::from_iter(ledgers.iter().filter(|it| self.standing(it) == Standing::Member));
+        let has_gone_back =
+            !here.is_empty() && here.iter().all(|it| noted.standing(it) == Standing::Old);
+        if has_gone_back && holds(Rule::GiveUpAfterRollback) {
+            let mut missing = Vec::from_iter(self.members().map(|it| it.id));
+            missing.retain(|id| ledgers.iter().all(|it| it.drive.id != *id));
+            missing.into_iter().for_each(|id| self.raise(id, DriveStage::GivenUp));
+        }
     }
 
     /// What the drive that has this ledger is to its host. Its last frames may be in its bad sectors.

@@ -81,11 +81,19 @@ impl World {
             self.agenda.after(ms(1), Step::LookAtDrives(process));
         }
         let mut members = self.member_bays(node);
-        if members.is_empty() && bays.into_iter().all(|bay| self.can_open(node, bay)) {
-            self.machines[node.0].flash.wipe(&mut self.agenda.rng);
-            members.push(0);
-        }
+        let all_are_there = bays.clone().all(|bay| self.can_open(node, bay));
         let flash = &mut self.machines[node.0].flash;
+        if members.is_empty() && all_are_there {
+            flash.wipe(&mut self.agenda.rng);
+            members.push(0);
+        } else if all_are_there && flash.roster.is_stored() {
+            let ledgers = Vec::from_iter(bays.map(|bay| flash.ledger(bay)));
+            let mut roster = Roster::of(flash.id, &ledgers);
+            roster.merge_listing(&flash.roster);
+            roster.give_up_after_rollback(&flash.roster, &ledgers);
+            let given_up = roster.stages().into_iter().filter(|it| it.1 == DriveStage::GivenUp);
+            given_up.for_each(|(id, stage)| flash.roster.raise(id, stage));
+        }
         members.into_iter().map(|bay| flash.open(bay).1).collect()
     }
 

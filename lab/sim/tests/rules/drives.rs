@@ -109,6 +109,25 @@ pub fn a_mirror_gives_up_the_last_copy_and_restarts(seed: u64) -> Verdict {
     the_last_copy_is_given_up(true, seed)
 }
 
+/// Every host loses power, and the owner's drives come back as they were before one was replaced.
+pub fn all_drives_go_back_past_a_replacement(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(2, 0, seed)?;
+    world.snapshot(OWNER);
+    let drive = world.drive_id(OWNER, seed as usize % 2);
+    world.require(OWNER, Command::RemoveDrive { drive, force: false })?;
+    world.check_drives()?;
+    world.write(OWNER, DISK, 0..16)?;
+    world.inject_for(Fault::Down(mirror), ms(1));
+    world.inject_for(Fault::RolledBack(OWNER), ms(1));
+    world.read_back(OWNER, DISK)?;
+    world.check_drives()
+}
+
+#[test]
+fn drives_that_go_back_past_a_replacement_need_no_operator() -> Verdict {
+    (0..30).try_for_each(all_drives_go_back_past_a_replacement)
+}
+
 pub fn the_drive_with_the_last_copy_is_removed(seed: u64) -> Verdict {
     let (mut world, mirror) = scene(2, 0, seed)?;
     let drive = world.drive_id(mirror, world.record_bays(mirror, DISK)[0]);

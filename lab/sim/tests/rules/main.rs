@@ -197,6 +197,7 @@ needed! {
         AbsentDriveMayReturn, the_last_copy_is_on_a_failed_drive => Protection;
     a_drive_that_was_given_up_is_not_missed:
         GivenUpDriveIsLost, a_running_mirror_gives_up_the_last_copy => LatestRead;
+    a_disk_waits_for_a_drive_of_the_future: GiveUpAfterRollback, all_drives_go_back_past_a_replacement => Drain;
     a_drive_leaves_with_the_last_copy: MoveBeforeRemoving, the_drive_with_the_last_copy_is_removed => LatestRead;
     a_restart_makes_a_rotten_copy_count: RememberDamage, a_mirror_restarts_with_known_rot => Protection;
     an_accepted_loss_is_followed_by_another: FindAllDamageFirst, the_last_copy_rots_in_several_segments => Drain;

@@ -127,6 +127,18 @@ impl<'a> Search<'a> {
         roster
     }
 
+    /// The roster that a run with this set starts from.
+    fn starting_roster(&self, flash: FlashId) -> Roster {
+        let mut roster = self.roster(flash);
+        let ledgers: Option<Vec<_>> = self.of_set(flash).map(|it| it.ledger.clone()).collect();
+        if let Some(ledgers) =
+            ledgers.filter(|_| self.noted.flash == flash && self.may_change_sets())
+        {
+            roster.give_up_after_rollback(&self.noted.roster, &ledgers);
+        }
+        roster
+    }
+
     /// Where the members were last seen that have not been found yet.
     fn paths_to_follow(&self) -> Vec<PathBuf> {
         let mut rosters = Vec::from_iter(self.sets().into_iter().map(|it| self.roster(it)));
@@ -193,7 +205,7 @@ impl<'a> Search<'a> {
     /// Closes the drives that are not members. They are looked at again once the host runs.
     fn into_set(self, flash: FlashId) -> Result<Found, Error> {
         let (roster, Self { opener, mut noted, intact: mut members, errors, .. }) =
-            (self.roster(flash), self);
+            (self.starting_roster(flash), self);
         members.retain(|it| it.superblock.flash == flash && is_member(&roster, it));
         let mut paths = BTreeMap::new();
         for OpenDrive { path, superblock, .. } in &members {
