@@ -6,7 +6,16 @@ use tandem_log::{DiskId, Seq, Span};
 use super::store::Store;
 use crate::limits::MAX_INVENTORY_RUNS;
 use crate::message::{Caveats, Inventory};
+use crate::node::Node;
 use crate::rules::{Rule, holds};
+
+impl Node {
+    /// Whether an inventory would have this position.
+    pub fn lists(&self, disk: DiskId, seq: Seq) -> bool {
+        let (page, _) = self.holder.store.borrow().inventory(disk, seq);
+        page.have.first().is_some_and(|seqs| seqs.contains(&seq))
+    }
+}
 
 impl Store {
     /// One page of what is here of a disk's log, starting with the run that reaches past `from`.

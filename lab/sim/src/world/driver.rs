@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::time::Duration;
 
-use tandem_log::{ClusterId, DiskId, FlashId};
+use tandem_log::{ClusterId, DiskId, FlashId, Seq};
 use tandem_protocol::{
     Action, DiskOnVolume, DriveIndex, DriveLedger, Event, Export, FlashOp, Generation, HostConfig,
     Identity, Incarnation, OpId, Probe, ProbeEvent, ReadData, RegistryOp, Time, Urgency,
@@ -88,6 +88,11 @@ impl Daemon {
     /// What its clock shows then.
     pub fn time_at(&self, now: Time) -> Time {
         self.clock.read(now)
+    }
+
+    /// Whether it would tell an owner that it has this record.
+    pub fn lists(&self, disk: DiskId, seq: Seq) -> bool {
+        self.host.lists(disk, seq)
     }
 }
 

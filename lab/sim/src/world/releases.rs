@@ -44,7 +44,10 @@ impl World {
             keepers.insert(meta.seqs.start, harmed.clone());
         }
         let is_short = |nodes: &BTreeSet<Node>| self.layout.domains(nodes.iter().copied()) < copies;
-        // A record's bytes may be in two segments, of which the host has given up only one.
+        // A record may be in two segments, of which the host has given up only one. Bytes that it has
+        // forgotten are no copy.
+        let releaser = self.daemon(by.node).expect("only a running host acts");
+        let counts = |node: Node, seq: &Seq| node != by.node || releaser.lists(disk, *seq);
         let holders = entry.holders.iter().map(|it| Node::of(it.host));
         // Reading all of every flash is slow, and is needed only if a segment's first record is gone.
         for is_thorough in [false, true] {
@@ -57,7 +60,7 @@ impl World {
                     true => flash.records().filter_map(|it| start_in(disk, &it.1)).collect(),
                     false => flash.records_of(disk).filter_map(|it| start_in(disk, &it)).collect(),
                 };
-                for seq in found {
+                for seq in found.into_iter().filter(|seq| counts(node, seq)) {
                     keepers.entry(seq).and_modify(|nodes| _ = nodes.insert(node));
                 }
                 keepers.retain(|_, nodes| is_short(nodes));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
+use tandem_log::{DiskId, Seq};
 use tandem_protocol::{
     Action, CommandId, DriveLedger, Event, Host, HostConfig, OpId, Outcome, Recipient, Refusal,
     Shard, Time,
@@ -108,6 +109,10 @@ impl Shards {
                 (_, action) => return Some(action),
             }
         }
+    }
+
+    pub fn lists(&self, disk: DiskId, seq: Seq) -> bool {
+        self.hosts.iter().any(|host| host.lists(disk, seq))
     }
 
     pub fn deadline(&self) -> Option<Time> {
