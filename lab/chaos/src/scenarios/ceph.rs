@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use tandem_cluster::harness::Ceph;
 use tandem_protocol::Cause;
 
@@ -11,17 +11,44 @@ use crate::check::Check::{
     NothingAcknowledgedIsLost as NothingLost, ReadsAreLatest, StaleOwnerNeverDestages,
 };
 use crate::history::Op;
-use crate::trial::{DISK_SECTORS, Trial};
+use crate::trial::{DISK_SECTORS, DiskId, Trial};
 
 /// The owner's writes wait in a stalled OSD until it reports that. Then the owner is paused too,
 /// and both wake only after another host has replaced and drained every sector.
 pub fn osd_stalled(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;
+    let client = stall_an_osd(trial, disk)?;
+    replace_paused_owner(trial, disk)?;
+    ensure!(trial.ceph()?.blocklist()?.contains_key(&client), "the takeover did not ban {client}");
+    Ok(())
+}
+
+/// The same, but first the owner's client is banned, and the stall makes its next login overdue.
+pub fn osd_stalled_owner_banned(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    trial.ceph()?.run("ceph osd set nodown")?;
+    let client = stall_an_osd(trial, disk)?;
+    trial.ban_ceph_client(&client)?;
+    trial.wait_for_disk(disk, "to give up on a login", |view| {
+        view.detail.as_ref().is_some_and(|it| it.contains("no answer within"))
+    })?;
+    trial.ceph()?.run("ceph osd unset nodown")?;
+    replace_paused_owner(trial, disk)
+}
+
+/// Returns the address of the client whose writes wait there.
+fn stall_an_osd(trial: &mut Trial, disk: DiskId) -> Result<String> {
+    let client = trial.ceph()?.lock_holder(&trial.name(disk))?.context("the image has no lock")?;
     let osd = Ceph::OSDS[trial.rng.usize(..Ceph::OSDS.len())];
     trial.stall_ceph(osd)?;
     trial.wait_for_disk(disk, "to say that the array does not answer", |view| {
         view.slow.iter().any(|it| it.cause == Cause::ArrayUnreachable)
     })?;
+    ensure!(!trial.ceph()?.blocklist()?.contains_key(&client), "a stall got {client} banned");
+    Ok(client)
+}
+
+fn replace_paused_owner(trial: &mut Trial, disk: DiskId) -> Result<()> {
     trial.mark(disk)?;
     trial.pause("h1")?;
     // This waits until Ceph has given the OSD up.

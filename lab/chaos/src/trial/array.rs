@@ -44,6 +44,11 @@ impl Trial {
         self.ceph.is_some()
     }
 
+    /// The Ceph that they are on.
+    pub fn ceph(&self) -> Result<&Ceph> {
+        self.ceph.as_ref().context("the array is not Ceph")
+    }
+
     /// Does to each of Ceph's daemons what is being done to the process `name`, if that is the array.
     pub(super) fn follow_array(
         &mut self,
@@ -57,7 +62,13 @@ impl Trial {
     /// Stalls one of Ceph's daemons until [`Trial::mend`].
     pub fn stall_ceph(&mut self, daemon: &'static str) -> Result<()> {
         self.inject("Ceph stall", daemon);
-        self.ceph.as_ref().context("the array is not Ceph")?.set_paused(daemon, true)
+        self.ceph()?.set_paused(daemon, true)
+    }
+
+    /// Puts a client on Ceph's blocklist, as the takeover of another of its images would.
+    pub fn ban_ceph_client(&mut self, address: &str) -> Result<()> {
+        self.inject("Ceph ban", address);
+        self.ceph()?.run(&format!("ceph osd blocklist add {address} 3600")).map(drop)
     }
 
     /// Kills one of Ceph's daemons, and starts it again.
