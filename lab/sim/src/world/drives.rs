@@ -242,11 +242,9 @@ impl World {
     /// it has taken no frame since. Only a start reads the ledger, so the host cannot know before then.
     fn has_unseen_damage_in_a_ledger(&self, node: Node) -> bool {
         let (flash, lost) = (&self.machines[node.0].flash, self.lost_drives(node));
-        let has_gone_back =
-            |id| flash.bays().any(|bay| flash.drive_id(bay) == id && flash.has_gone_back(bay));
         self.has_all_drives(node)
             && !lost.is_empty()
-            && lost.iter().all(|id| flash.has_rot_in_last_frame(*id) || has_gone_back(*id))
+            && lost.iter().all(|id| flash.has_rot_in_last_frame(*id) || flash.is_erased_unseen(*id))
     }
 
     /// Checks that in a calm world every host comes to use all of its drives, and to miss none.
@@ -259,6 +257,7 @@ impl World {
                 continue;
             }
             if self.has_unseen_damage_in_a_ledger(node) {
+                self.check_waits_are_explained(node)?;
                 self.reboot(node);
                 self.run_until(TIMEOUT, is_whole)?;
             }

@@ -17,6 +17,8 @@ pub(super) struct Drive {
     pub is_marked: bool,
     /// It was erased or replaced with an older copy, and its ledger has not been written since.
     pub has_gone_back: bool,
+    /// It was erased under the running daemon, which has begun no frame for any drive since.
+    pub is_erased_unseen: bool,
     /// The first byte of the last ledger frame that it has taken, and the byte after it.
     last_frame: (u64, u64),
     has_rot_in_last_frame: bool,
@@ -28,6 +30,7 @@ impl Drive {
             id,
             is_marked,
             has_gone_back: false,
+            is_erased_unseen: false,
             last_frame: (0, 0),
             has_rot_in_last_frame: false,
         }
@@ -81,6 +84,15 @@ impl Flash {
 
     pub fn has_rot_in_last_frame(&self, id: DriveId) -> bool {
         self.drives.iter().any(|it| it.id == id && it.has_rot_in_last_frame)
+    }
+
+    pub fn is_erased_unseen(&self, id: DriveId) -> bool {
+        self.drives.iter().any(|it| it.id == id && it.is_erased_unseen)
+    }
+
+    /// The host stops, or begins a frame, which it owes to every drive.
+    pub(super) fn end_unseen_erasure(&mut self) {
+        self.drives.iter_mut().for_each(|it| it.is_erased_unseen = false);
     }
 
     pub fn drive_id(&self, bay: usize) -> DriveId {
