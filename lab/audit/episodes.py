@@ -10,9 +10,10 @@ import shutil
 import subprocess
 import time
 
-from guests import SECTORS, Client, socket_of
+from guests import LOADS, SECTORS, Client, socket_of
 from hardware import Connection
 from history import Look, Spell
+from relogging import steer_into_compaction
 from rig import MIB, now
 
 
@@ -405,8 +406,15 @@ def flash_full(r, disk):
         end = time.time() + 8
         while time.time() < end and not slowed():
             r.rig.sleep(0.3)
+        if not slowed():
+            for guest in [guest for each in r.disks for guest in each.guests()]:
+                guest.set(**LOADS["surges"])
+            while time.time() < end + 8 and not slowed():
+                r.rig.sleep(0.3)
     if slowed():
         r.rig.count("times that flash was full")
+    for each in r.disks:
+        each.resume_load()
     r.served("B4 B7")
     r.census("B4")
 
@@ -434,7 +442,7 @@ def in_debt(r, disk):
     end = time.time() + 30  # Two laps of a log.
     while not (has_relogged := any(r.rig.metric(each.host, "relogged_bytes") for each in r.disks)) and time.time() < end:
         r.rig.sleep(0.5)
-    if has_relogged:
+    if has_relogged or steer_into_compaction(r):
         r.rig.count("owners that logged data again")
     r.rng.choice([drain, checkpoint, lambda *_: None, lambda *_: None])(r, disk)
     r.census("B7")

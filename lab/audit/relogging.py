@@ -5,7 +5,7 @@ import itertools
 import time
 from collections.abc import Callable
 
-from guests import SECTORS, Disk
+from guests import LOADS, SECTORS, Disk
 from round import Round
 
 Story = Callable[[Round, Disk], object]
@@ -35,6 +35,31 @@ def _provoke_copies(r: Round, disk: Disk) -> None:
     # A few writes and trims now race with the copies.
     for guest in disk.guests():
         guest.set(**scattered | dict(zeros=300, rate=r.rng.choice([10, 10, 200]), depth=8))
+
+
+def steer_into_compaction(r: Round) -> bool:
+    """Holds flash at three quarters full, with a log that is mostly overwritten. Returns whether data was logged again.
+
+    Whether a steady load ever brings that about depends on the machine's speed.
+    """
+    rig, end, has_copied = r.rig, time.time() + 60, False
+    for turn in itertools.count():
+        held = max(rig.metric(host, "host_held_bytes") for host in r.hosts)
+        is_short = held < 0.72 * rig.metric(r.hosts[0], "host_flash_bytes")
+        for disk in r.disks:
+            last = disk.span if turn % 4 == 0 else SECTORS // 4
+            for guest in disk.guests():
+                guest.set(**LOADS["trickle"] | dict(writes=100, zeros=0, from_=0, to=last))
+                guest.set(rate=400 if is_short else 10, depth=16)
+        rig.sleep(0.05)
+        has_copied = any(rig.metric(disk.host, "relogged_bytes") for disk in r.disks)
+        if has_copied or time.time() > end:
+            break
+    rig.say(f"steered for {turn + 1} turns; data was logged again: {has_copied}")
+    for disk in r.disks:
+        disk.spare_evidence()
+        disk.resume_load()
+    return has_copied
 
 
 def amid_copies(story: Story) -> Story:
