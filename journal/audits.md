@@ -652,3 +652,15 @@ A second reader compared every changed test with its old form, and restored what
 - Seed 920310516 has no test, and nor has an earlier flash file under a mount point.
 - Three tests of libvirt on a cluster without tickets are gone, and none runs libvirt in format 3.
 - A quarter of the simulator's runs begin before the commit. It was three in eight.
+
+Four more had become weaker, and were restored.
+
+| test | what it had stopped seeing | now |
+| --- | --- | --- |
+| the simulator's check of a release | Bytes that the releasing host had forgotten passed for a copy. | That host counts only if it also lists the record. |
+| the simulator's check of drives | It restarted any host with a drive that had gone back, which could hide a hang or a missing frame. | It does so only after an erasure under the daemon, with no frame begun since, and first checks that no request hangs. |
+| `data_threads.rs` | It sampled the link threads' state, which misses a timer. | It also counts their context switches, and allows only those of heartbeats and the watchdog. |
+| `osd-stalled` | No login was overdue, and nobody's ban was checked. | The stall must not ban the owner, and the takeover must. `osd-stalled-owner-banned` has the overdue login. |
+
+`debt` was vacuous whenever its steady load did not happen to fill flash, or to leave the log mostly overwritten at the right fullness. It now raises the load until flash is full,
+and after its 30 s of waiting it steers the load by the hosts' fullness until data is logged again.

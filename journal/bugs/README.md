@@ -6,6 +6,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 ## Lost data and wrong answers
 
 - [accept-loss-drops-a-rebooting-hosts-data.md](accept-loss-drops-a-rebooting-hosts-data.md): Accepting a loss gave up what a rebooting host still had.
+- [accepted-loss-is-followed-by-another.md](accepted-loss-is-followed-by-another.md): A disk said `lost` again just after `--accept-loss`.
 - [add-cuts-a-file-system-short.md](add-cuts-a-file-system-short.md): `disk add` put the journal inside a file system.
 - [add-misses-journal-after-small-resize.md](add-misses-journal-after-small-resize.md): `disk add` missed a forgotten disk that had last grown by a little.
 - [add-misses-journal-of-odd-size.md](add-misses-journal-of-odd-size.md): `disk add` missed a forgotten disk whose size was not round.
@@ -72,6 +73,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [missing-fence-confirms-restored-entry.md](missing-fence-confirms-restored-entry.md): A LUN that showed no fence passed for one that bore a restored entry out.
 - [recovery-misses-resized-journal.md](recovery-misses-resized-journal.md): A recovery could not open a disk whose resize only its volume knew of.
 - [cut-off-add-writes-in-a-larger-disk.md](cut-off-add-writes-in-a-larger-disk.md): A `disk add` that was cut off left a sector in a larger disk's data.
+- [rollback-past-a-replacement-waits.md](rollback-past-a-replacement-waits.md): Drives that went back past a replacement made a disk wait.
 - [shared-disk-meets-stale-memory.md](shared-disk-meets-stale-memory.md): A guest that had booted elsewhere was restored from its old memory, on a shared disk.
 - [recovery-undoes-a-detach.md](recovery-undoes-a-detach.md): A recovery brought back an attachment that had been detached.
 - [refused-add-writes-in-another-disk.md](refused-add-writes-in-another-disk.md): A refused `disk add` left a sector in another disk's data.
