@@ -1,6 +1,7 @@
 //! How long guests wait. Only the loop's thread records, so nothing is locked.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use hdrhistogram::Histogram;
 use tandem_log::DiskId;
@@ -24,8 +25,8 @@ pub struct Latencies {
     pub write: Histogram<u64>,
     /// Flushes.
     pub flush: Histogram<u64>,
-    /// Each exported disk's requests.
-    pub disks: BTreeMap<DiskId, DiskTraffic>,
+    /// Each exported disk's requests. They are copied only if they change while a reader has them.
+    pub disks: BTreeMap<DiskId, Arc<DiskTraffic>>,
 }
 
 /// One disk's answered requests since it was exported. Its latencies have a coarser resolution.
@@ -111,7 +112,7 @@ impl Stopwatch {
         self.count_stopped();
         self.latencies.disks.entry(disk).or_insert_with(|| {
             let [read, write] = [DISK_DIGITS; 2].map(histogram);
-            DiskTraffic { read, write, flushes: 0, read_bytes: 0, written_bytes: 0 }
+            Arc::new(DiskTraffic { read, write, flushes: 0, read_bytes: 0, written_bytes: 0 })
         });
     }
 
@@ -152,7 +153,7 @@ impl Stopwatch {
 impl Latencies {
     fn count(&mut self, (disk, kind, nanos): (DiskId, Kind, u64)) {
         let Self { read, write, flush, disks } = self;
-        let traffic = disks.get_mut(&disk);
+        let traffic = disks.get_mut(&disk).map(Arc::make_mut);
         let (of_host, of_disk) = match kind {
             Kind::Read(len) => (read, traffic.map(|it| (&mut it.read, &mut it.read_bytes, len))),
             Kind::Write(len) => {
@@ -195,7 +196,7 @@ mod tests {
         stopwatch.stop(GuestId(1), Time(120));
         let Latencies { read, write, flush, disks } = stopwatch.latencies();
         assert_eq!((read.max(), write.max(), flush.len()), (30, 20, 0));
-        let DiskTraffic { read, write, read_bytes, written_bytes, .. } = &disks[&disk];
+        let DiskTraffic { read, write, read_bytes, written_bytes, .. } = &*disks[&disk];
         assert_eq!((write.len(), write.max(), read.len()), (1, 20, 1));
         assert_eq!((*read_bytes, *written_bytes), (512, 0));
     }
