@@ -82,6 +82,7 @@ impl Carrier {
                 match message {
                     ControlMessage::Stop => return Ok(()),
                     ControlMessage::Probe(reply) => reply.send(()).unwrap_or_default(),
+                    ControlMessage::Errand(errand) => errand(),
                     _ => unreachable!("all other messages are for shards"),
                 }
             }

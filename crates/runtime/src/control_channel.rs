@@ -10,6 +10,7 @@ use tandem_protocol::{
 };
 
 use crate::FlashKeeper;
+use crate::errands::Errands;
 use crate::flash::Drives;
 use crate::guests::Guests;
 use crate::handle::{ControlMessage, Handle, RegistryCall, Reply};
@@ -23,7 +24,7 @@ pub enum DeferredCall {
     EndSessions { op: OpId, volume: Arc<Volume>, whose: SessionsOf, lost_portal: Option<String> },
     Release { volume: Arc<Volume>, token: Token },
     Registry(RegistryCall),
-    Reply { id: CommandId, result: Result<Outcome, Refusal> },
+    Reply { to: Reply, result: Result<Outcome, Refusal> },
     WakeShards,
     FlashMarked(DriveIndex),
     RosterChanged(Roster),
@@ -44,10 +45,32 @@ pub struct Services {
     pub flash: FlashKeeper,
 }
 
+impl Services {
+    fn call(&self, call: DeferredCall, from_shard: usize) {
+        match call {
+            DeferredCall::Array { op, volume, disk, token, request } => {
+                self.array.submit(op, volume, disk, token, request);
+            }
+            DeferredCall::Prepare { op, volume, disk } => self.array.prepare(op, volume, disk),
+            DeferredCall::EndSessions { op, volume, whose, lost_portal } => {
+                self.array.end_sessions(op, volume, whose, lost_portal)
+            }
+            DeferredCall::Find { op, volume } => self.array.find(op, volume),
+            DeferredCall::Release { volume, token } => self.array.release(volume, token),
+            DeferredCall::Registry(call) => (self.registry)(call),
+            DeferredCall::WakeShards => self.shards.wake_all_but(from_shard),
+            DeferredCall::FlashMarked(drive) => self.flash.note_fully_marked(drive),
+            DeferredCall::RosterChanged(roster) => self.flash.note_roster(roster),
+            DeferredCall::Reply { to, result } => drop(to.send(result)),
+        }
+    }
+}
+
 pub struct ControlChannel {
     shard: usize,
     inbox: mpsc::Receiver<ControlMessage>,
-    services: Services,
+    services: Arc<Services>,
+    errands: Errands,
     commands: HashMap<CommandId, Reply>,
     /// Waking a thread takes microseconds, so these calls wait until guests have been answered.
     deferred: Vec<DeferredCall>,
@@ -57,7 +80,8 @@ pub struct ControlChannel {
 impl ControlChannel {
     pub fn new(shard: usize, inbox: mpsc::Receiver<ControlMessage>, services: Services) -> Self {
         let (commands, deferred) = Default::default();
-        Self { shard, inbox, services, commands, deferred, stopped: false }
+        let (errands, services) = (services.shards.errands(), Arc::new(services));
+        Self { shard, inbox, services, errands, commands, deferred, stopped: false }
     }
 
     pub fn shard(&self) -> usize {
@@ -72,37 +96,27 @@ impl ControlChannel {
         self.deferred.push(call.into());
     }
 
+    /// Defers the answer to a command, unless the operator has just given up.
+    pub fn reply(&mut self, id: CommandId, result: Result<Outcome, Refusal>) {
+        if let Some(to) = self.commands.remove(&id) {
+            self.defer(DeferredCall::Reply { to, result });
+        }
+    }
+
     /// Hands over all that was deferred, in order. Returns whether there was anything.
     pub fn make_deferred_calls(&mut self) -> bool {
-        let any = !self.deferred.is_empty();
-        for call in self.deferred.drain(..) {
-            match call {
-                DeferredCall::Array { op, volume, disk, token, request } => {
-                    self.services.array.submit(op, volume, disk, token, request);
-                }
-                DeferredCall::Prepare { op, volume, disk } => {
-                    self.services.array.prepare(op, volume, disk)
-                }
-                DeferredCall::EndSessions { op, volume, whose, lost_portal } => {
-                    self.services.array.end_sessions(op, volume, whose, lost_portal)
-                }
-                DeferredCall::Find { op, volume } => self.services.array.find(op, volume),
-                DeferredCall::Release { volume, token } => {
-                    self.services.array.release(volume, token)
-                }
-                DeferredCall::Registry(call) => (self.services.registry)(call),
-                DeferredCall::WakeShards => self.services.shards.wake_all_but(self.shard),
-                DeferredCall::FlashMarked(drive) => self.services.flash.note_fully_marked(drive),
-                DeferredCall::RosterChanged(roster) => self.services.flash.note_roster(roster),
-                DeferredCall::Reply { id, result } => {
-                    // The operator may have just given up.
-                    if let Some(reply) = self.commands.remove(&id) {
-                        reply.send(result).ok();
-                    }
-                }
-            }
+        if self.deferred.is_empty() {
+            return false;
         }
-        any
+        let (calls, services, shard) =
+            (std::mem::take(&mut self.deferred), self.services.clone(), self.shard);
+        self.errands.run(move || calls.into_iter().for_each(|call| services.call(call, shard)));
+        true
+    }
+
+    /// Has a thread that is awake do a short job, or else does it.
+    pub fn run_errand(&mut self, job: impl FnOnce() + Send + 'static) {
+        self.errands.run(job);
     }
 
     pub fn next_message(&self) -> Option<ControlMessage> {
@@ -174,6 +188,7 @@ impl ControlChannel {
                 self.services.array.share_thread(async move { reply.send(()).unwrap_or_default() });
                 None
             }
+            ControlMessage::Errand(_) => unreachable!("errands are for carriers"),
             ControlMessage::Stop => {
                 self.stopped = true;
                 None

@@ -50,7 +50,7 @@ const LARGE: [Step; 4] = [
     |this| this.control.make_deferred_calls(),
     |this| this.work_left && this.host.work_for_large_requests(clock::now()),
     |this| this.flash.start_large_reads(),
-    |this| this.kept.take().map(|work| work()).is_some(),
+    EventLoop::start_kept_job,
 ];
 
 /// The kinds of background work, which take it in turns.
@@ -248,11 +248,24 @@ impl EventLoop {
     }
 
     fn hand_out(&mut self, is_short: bool, work: bulk::Work, now: Time) {
-        if is_short && self.kept.is_none() && self.bulk.is_asleep() {
+        if !self.bulk.is_asleep() {
+            self.bulk.push(Job::Run(work), self.control.shard(), now);
+        } else if is_short && self.kept.is_none() {
             self.kept = Some(work);
         } else {
-            self.bulk.push(Job::Run(work), self.control.shard(), now);
+            let (bulk, shard) = (self.bulk.clone(), self.control.shard());
+            self.control.run_errand(move || bulk.push(Job::Run(work), shard, now));
         }
+    }
+
+    fn start_kept_job(&mut self) -> bool {
+        let Some(work) = self.kept.take() else { return false };
+        let bell = self.bell.clone();
+        self.control.run_errand(move || {
+            work();
+            bell.ring();
+        });
+        true
     }
 
     /// Gives large requests a slice that began at `began`. Returns whether there were any.
@@ -380,9 +393,7 @@ impl EventLoop {
             }
             Action::Watch(disk) => self.control.defer(RegistryCall::Watch(disk)),
             Action::Unwatch(disk) => self.control.defer(RegistryCall::Unwatch(disk)),
-            Action::CommandDone { id, result } => {
-                self.control.defer(DeferredCall::Reply { id, result })
-            }
+            Action::CommandDone { id, result } => self.control.reply(id, result),
             Action::FlashMarked(drive) => self.control.defer(DeferredCall::FlashMarked(drive)),
             Action::RosterChanged(roster) => {
                 self.control.defer(DeferredCall::RosterChanged(roster))

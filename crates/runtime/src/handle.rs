@@ -13,7 +13,9 @@ use tandem_protocol::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
+use crate::bulk::Work;
 use crate::doorbell::Doorbell;
+use crate::errands::Errands;
 use crate::event_loop::WAKE;
 use crate::flash::device::Drive;
 use crate::peers::Addresses;
@@ -47,7 +49,11 @@ pub(crate) type Reply = oneshot::Sender<Result<Outcome, Refusal>>;
 #[allow(clippy::large_enum_variant, reason = "nearly all of them are events")]
 pub(crate) enum ControlMessage {
     Event(Event),
-    Command { id: CommandId, command: Command, reply: Reply },
+    Command {
+        id: CommandId,
+        command: Command,
+        reply: Reply,
+    },
     OpenDrive(DriveIndex, DriveConfig, Arc<Drive>),
     CloseDrive(DriveIndex),
     Abandon(CommandId),
@@ -61,6 +67,8 @@ pub(crate) enum ControlMessage {
     StartTrace(TraceId),
     StopTrace(TraceId, oneshot::Sender<Summary>),
     Probe(oneshot::Sender<()>),
+    /// Only for a carrier.
+    Errand(Work),
     Stop,
 }
 
@@ -103,6 +111,11 @@ impl Handle {
 
     fn threads(&self) -> impl Iterator<Item = &doorbell::Sender<ControlMessage>> {
         self.shards.iter().chain(&*self.carriers)
+    }
+
+    /// The helpers are the bulk thread and the last link thread. The first link has a calm host's writes.
+    pub(crate) fn errands(&self) -> Errands {
+        Errands::new(self.carriers.iter().skip(1).rev().take(2).cloned().collect())
     }
 
     pub(crate) fn count(&self) -> usize {

@@ -13,6 +13,7 @@ mod clock;
 mod control_channel;
 mod data_thread;
 mod doorbell;
+mod errands;
 mod event_loop;
 mod flash;
 mod guests;

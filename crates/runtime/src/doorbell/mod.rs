@@ -67,6 +67,11 @@ impl<T> Sender<T> {
             self.bell.ring();
         }
     }
+
+    /// As [`Doorbell::is_asleep`].
+    pub fn is_asleep(&self) -> bool {
+        self.bell.is_asleep()
+    }
 }
 
 impl<T> Clone for Sender<T> {
