@@ -660,7 +660,7 @@ Four more had become weaker, and were restored.
 | the simulator's check of a release | Bytes that the releasing host had forgotten passed for a copy. | That host counts only if it also lists the record. |
 | the simulator's check of drives | It restarted any host with a drive that had gone back, which could hide a hang or a missing frame. | It does so only after an erasure under the daemon, with no frame begun since, and first checks that no request hangs. |
 | `data_threads.rs` | It sampled the link threads' state, which misses a timer. | It also counts their context switches, and allows only those of heartbeats and the watchdog. |
-| `osd-stalled` | No login was overdue, and nobody's ban was checked. | The stall must not ban the owner, and the takeover must. `osd-stalled-owner-banned` has the overdue login. |
+| `osd-stalled` | No login was overdue, and nobody's ban was checked. | The stall must not ban the owner, and the takeover must. `osd-stalled-owner-restarted` has the overdue login. Its first form banned the owner's client from outside, and failed once in four: a client whose requests all wait in the stalled OSD never hears of its ban. |
 
 `debt` was vacuous whenever its steady load did not happen to fill flash, or to leave the log mostly overwritten at the right fullness. It now raises the load until flash is full,
 and after its 30 s of waiting it steers the load by the hosts' fullness until data is logged again.

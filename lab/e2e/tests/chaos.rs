@@ -70,7 +70,7 @@ mod promises_hold_when {
         array_has_bad_sectors
         array_loses_commands
         osd_stalled
-        osd_stalled_owner_banned
+        osd_stalled_owner_restarted
         osd_restarted
         everything_killed
         everything_killed_owner_wiped

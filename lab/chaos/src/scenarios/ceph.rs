@@ -18,22 +18,21 @@ use crate::trial::{DISK_SECTORS, DiskId, Trial};
 pub fn osd_stalled(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;
     let client = stall_an_osd(trial, disk)?;
-    replace_paused_owner(trial, disk)?;
-    ensure!(trial.ceph()?.blocklist()?.contains_key(&client), "the takeover did not ban {client}");
-    Ok(())
+    replace_paused_owner(trial, disk, &client)
 }
 
-/// The same, but first the owner's client is banned, and the stall makes its next login overdue.
-pub fn osd_stalled_owner_banned(trial: &mut Trial) -> Result<()> {
+/// The same, but first the owner restarts, and the stall makes the login that bans its old client overdue.
+pub fn osd_stalled_owner_restarted(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;
     trial.ceph()?.run("ceph osd set nodown")?;
     let client = stall_an_osd(trial, disk)?;
-    trial.ban_ceph_client(&client)?;
+    trial.kill(&["h1"])?;
+    trial.restart("h1")?;
     trial.wait_for_disk(disk, "to give up on a login", |view| {
         view.detail.as_ref().is_some_and(|it| it.contains("no answer within"))
     })?;
     trial.ceph()?.run("ceph osd unset nodown")?;
-    replace_paused_owner(trial, disk)
+    replace_paused_owner(trial, disk, &client)
 }
 
 /// Returns the address of the client whose writes wait there.
@@ -45,11 +44,11 @@ fn stall_an_osd(trial: &mut Trial, disk: DiskId) -> Result<String> {
         view.slow.iter().any(|it| it.cause == Cause::ArrayUnreachable)
     })?;
     ensure!(!trial.ceph()?.blocklist()?.contains_key(&client), "a stall got {client} banned");
+    trial.mark(disk)?;
     Ok(client)
 }
 
-fn replace_paused_owner(trial: &mut Trial, disk: DiskId) -> Result<()> {
-    trial.mark(disk)?;
+fn replace_paused_owner(trial: &mut Trial, disk: DiskId, client: &str) -> Result<()> {
     trial.pause("h1")?;
     // This waits until Ceph has given the OSD up.
     trial.take_over(disk, "h2", NothingLost)?;
@@ -58,6 +57,7 @@ fn replace_paused_owner(trial: &mut Trial, disk: DiskId) -> Result<()> {
     trial.drain(disk)?;
     trial.mend()?;
     trial.dawdle(Duration::from_secs(3));
+    ensure!(trial.ceph()?.blocklist()?.contains_key(client), "no takeover has banned {client}");
     trial.check_array(disk, StaleOwnerNeverDestages)?;
     trial.boot(disk, ReadsAreLatest)
 }

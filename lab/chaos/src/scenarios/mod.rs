@@ -99,7 +99,7 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("array-has-bad-sectors", THREE.only_on(Test), services::array_has_bad_sectors),
     scenario("array-loses-commands", Setup { short_array_deadline: true, ..THREE.only_on(Test) }, services::array_loses_commands),
     scenario("osd-stalled", Setup { short_array_deadline: true, ..THREE.only_on(Ceph) }, ceph::osd_stalled),
-    scenario("osd-stalled-owner-banned", Setup { short_array_deadline: true, ..THREE.only_on(Ceph) }, ceph::osd_stalled_owner_banned),
+    scenario("osd-stalled-owner-restarted", Setup { short_array_deadline: true, ..THREE.only_on(Ceph) }, ceph::osd_stalled_owner_restarted),
     scenario("osd-restarted", THREE.only_on(Ceph), ceph::osd_restarted),
     scenario("everything-killed", THREE, services::everything_killed),
     scenario("everything-killed-owner-wiped", THREE, services::everything_killed_owner_wiped),

@@ -65,12 +65,6 @@ impl Trial {
         self.ceph()?.set_paused(daemon, true)
     }
 
-    /// Puts a client on Ceph's blocklist, as the takeover of another of its images would.
-    pub fn ban_ceph_client(&mut self, address: &str) -> Result<()> {
-        self.inject("Ceph ban", address);
-        self.ceph()?.run(&format!("ceph osd blocklist add {address} 3600")).map(drop)
-    }
-
     /// Kills one of Ceph's daemons, and starts it again.
     pub fn restart_ceph(&mut self, daemon: &'static str) -> Result<()> {
         self.inject("Ceph restart", daemon);
