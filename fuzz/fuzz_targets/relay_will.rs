@@ -46,6 +46,13 @@ struct Input {
     /// Each is put at that place among the true messages.
     more: Vec<(u8, Message)>,
     unanswered: Option<Message>,
+    /// How many bytes are left to take off the VMM's socket, and what is left to send to it.
+    discard: Option<Word>,
+    send: Option<Vec<u8>>,
+    /// Laid over the start of the receipts.
+    receipts: Vec<u8>,
+    is_handing_over: bool,
+    deaths: u8,
     flips: Vec<u8>,
 }
 
@@ -93,8 +100,9 @@ fn holding(text: &[u8], files: &[BorrowedFd]) -> OwnedFd {
 }
 
 libfuzzer_sys::fuzz_target!(|input: Input| {
-    let Input { more, unanswered, flips } = input;
+    let Input { more, unanswered, discard, send, receipts, is_handing_over, deaths, flips } = input;
     let is_sound = more.is_empty() && unanswered.is_none() && flips.is_empty();
+    let is_sound = is_sound && discard.is_none() && send.is_none() && !is_handing_over;
     let unanswered = unanswered.unwrap_or(Message::new(GET_VRING_BASE, &[0], None));
     let mut setup = true_setup();
     for (at, message) in more.into_iter().take(MOST_MESSAGES) {
@@ -105,6 +113,10 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
         "attachment": {"export": export, "allows_files": false, "has_booted_here": false},
         "setup": Vec::from_iter(setup.iter().map(Message::pack)),
         "unanswered": unanswered.pack(),
+        "discard": discard.map(|it| ("Vmm", it.get())),
+        "send": send.map(|it| ("Vmm", it)),
+        "is_handing_over": is_handing_over,
+        "deaths": deaths,
     });
     let text = distort(will.to_string().as_bytes(), &flips);
     // The relay would connect to an address, which could be any socket on this machine.
@@ -118,7 +130,10 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     let shared = [shared_file(), shared_file(), eventfd(0, EventfdFlags::CLOEXEC).unwrap()];
     let files = setup.iter().chain([&unanswered]).filter_map(|it| it.file);
     let files = files.map(|it| shared[it as usize].as_fd());
-    let files = Vec::from_iter([to_vmm.as_fd(), to_daemon.as_fd()].into_iter().chain(files));
+    let counts = shared_file();
+    rustix::io::write(&counts, &receipts).unwrap();
+    let first = [to_vmm.as_fd(), to_daemon.as_fd(), counts.as_fd()];
+    let files = Vec::from_iter(first.into_iter().chain(files));
     let daemon = holding(b"safe", &[holding(&text, &files).as_fd()]);
     drop((to_vmm, to_daemon, dead));
 

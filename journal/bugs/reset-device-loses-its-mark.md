@@ -1,7 +1,7 @@
 # A guest that resets its device in a migration that has lost its relay has no mark
 
 A relay that is killed in a migration [now has an heir](#a-will-for-the-relay), so QEMU keeps its log and no mark is needed. This is still open where the connection closes all the same:
-if the daemon is killed too and systemd does not run it, or if the relay dies in the act of passing a message on.
+if the daemon is killed too and systemd does not run it, or if the heir is killed too as it takes over.
 
 The mark then fails if the device is stopped at the switch-over, or has had no request since its reset. It also fails [for a legacy driver, and if the destination has lost a relay too](#attack).
 
@@ -85,10 +85,9 @@ The unit had the package's `Type`, `Restart`, `KillMode` and descriptor store, u
 ### What the will leaves
 
 - **No systemd, and both processes killed.** Nothing is left to hold the safe. A third process of Tandem's would only ask for one more kill.
-- **A relay that dies with a message in hand.** Reading a message, or replying, and recording that are two system calls. An heir that guessed wrong would leave QEMU waiting for ever, or give it a reply too many.
-  So the relay revokes its will first, and the socket closes if it dies then. The wait for the daemon's reply is covered. The hand-over to a new daemon is not, nor is a wait for room in a paused daemon's socket.
-  A relay that crashes on a message is in this gap too, which also keeps its heirs from crashing in turn.
-  It might be closed by having the kernel keep the record: `sendmmsg` and `recvmmsg` store their counts in the caller's memory, which could be shared with the heir. That was not tried.
+- **An heir that dies as it takes over.** It has taken the will, and has yet to map the guest's memory and write its own. That takes two kills in quick succession.
+  To peek at the will would need a lock between heirs, and both the old safe and the new would hold one for a moment.
+- **A relay that died with a message in hand** was a third gap, [now closed](#a-message-in-hand).
 - **`systemctl stop`** empties the store, and so does a daemon that starts afresh. A relay that is killed after that has no heir.
 
 ### Other ways
@@ -132,12 +131,34 @@ The daemon asks it only for `FDSTORE` and `LISTEN_FDS`, so any supervisor that o
 | whether a reply was sent | Put it in a pipe that the will holds, and `splice` it to the socket. It is then either in the pipe or sent. |
 
 A message with descriptors cannot be spliced, so it would need the count of `sendmmsg` in shared memory. A will would also have to be replaced with no moment in which there is none.
-That is a rewrite of the relay's loop, and a relay that crashes on a message must still have no heir. So this gap is left for its cost, and stays a known issue.
-The relay is in it only while it handles a message, but a guest that unloads its driver causes such messages itself.
+That is a rewrite of the relay's loop, and a relay that crashes on a message must still have no heir. The relay is in that gap only while it handles a message, but a guest that unloads its driver causes such messages itself.
+
+### A message in hand
+
+The relay used to revoke its will before it read a message. It now peeks at the message, works out what follows, and writes a will with the new state and two duties: to take the message off its socket, and to send one packet.
+Only then does it drop the old will, and do them. An heir takes the last will, and does the duties that are left.
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| How does the heir know what was done? | `SO_PEEK_OFF` and a pipe, or the counts that `recvmmsg` and `sendmmsg` store. | The counts, in a small file that each will has (`receipts.rs`). The offset cannot tell a message that is still unread from a peek at the next, and a pipe carries no descriptors. |
+| Which state does the will have? | That before the message, or that after it. | After it. An heir that handled a finished stop again would write a mark into rings that the guest had freed. |
+| What if the heir only held the socket open? | | That needs no receipts, but QEMU would hang for good where it mostly reconnects. |
+| What of the hand-over to the next daemon? | | The will says that one is under way, and its receipt whether the socket was sent. If not, the heir answers nothing until it has handed over itself, since that daemon may be serving the rings. |
+| What of a message that kills relays? | | The will counts deaths with a message waiting, and the ninth heir closes the connection. A panic still revokes the will. |
+| What of a message that comes in pieces? | | The relay revokes its will and reads, as before. QEMU and the daemon send each message whole. |
+
+The first version gave a message the descriptors of a later one. A peek goes on through the queue to the first buffer that has descriptors, even when it has no room for another byte.
+The test with replies to every message passed, and the hand-over, which sends many at once, hung. The relay now peeks at one byte more than the message: if it gets that byte, the descriptors are another's.
+
+With two queues, a round trip of `GET_FEATURES` during a migration took 318, 219 and 280 µs, against 109, 155 and 107 µs before. Each is the median of 2,000, run alternately, with a development build on an overloaded machine.
+
+The first gap was tried again on paper. QEMU maps the in-flight region's descriptor and keeps it, and an `io_uring` can be mapped and can hold a socket. But the next daemon would need `pidfd_getfd` on a tenant's QEMU to get it back, and so the right to trace it. That was not built.
 
 ## Test
 
 `fuzz/fuzz_targets/relay_will.rs` gives an heir damaged wills.
+
+`crates/frontend/tests/frontend/killed_relay.rs` kills a relay 40 times among a VMM's messages, and 40 times as it hands over. Each test failed in three runs of three before the receipts.
 
 `lab/e2e/tests/guests/relay_killed_in_migration.rs` tests the will with real guests, and plays systemd itself. The mark has
 `a_device_that_was_reset_while_its_migration_had_no_relay_does_not_pass_as_idle` and `a_guest_that_arrives_with_a_request_on_rings_that_no_relay_has_seen_is_held`, in `crates/frontend/tests/frontend/vhost_relay.rs`.

@@ -5,6 +5,7 @@ mod company;
 mod descriptors;
 mod guest_memory;
 mod hostile_vmm;
+mod killed_relay;
 mod memory_host;
 mod nbd_tools;
 mod nbd_wire;

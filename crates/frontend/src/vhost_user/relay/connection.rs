@@ -1,7 +1,7 @@
 //! The relay's thread for one connection. It forwards messages while the daemon lives, then answers
 //! them itself, and ends by handing the connection to the next daemon's relay.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::net::Shutdown;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -11,16 +11,17 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::retry_on_intr;
+use rustix::io::{ioctl_fionread, retry_on_intr};
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use vhost::vhost_user::message::FrontendReq;
 
 use super::Attachment;
 use super::address_space::Share;
-use super::message::{self, Message, Received, malformed};
+use super::message::{self, Message, Packet, Received, malformed};
+use super::receipts::Receipts;
 use super::successor::Successor;
 use super::vmm_state::{RELAY_FEATURES, VmmState};
-use super::will::{Estate, Safe};
+use super::will::{Affairs, Duties, Estate, Safe, Side};
 use crate::connection::Complaints;
 use crate::process;
 
@@ -39,6 +40,9 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// How long a VMM must have been silent before it is told of a new size. QEMU 7.2 serves that request
 /// even while it waits for a reply, and then takes one reply for the other.
 const QUIET: Duration = Duration::from_millis(50);
+
+/// A message that several relays have died on may be what kills them, and other guests' connections with them.
+const MOST_DEATHS: u8 = 8;
 
 #[derive(Debug)]
 pub struct Sockets {
@@ -59,6 +63,13 @@ impl Sockets {
         Arc::clone(&self.vmm.lock())
     }
 
+    fn with<T>(&self, side: Side, act: impl FnOnce(&UnixStream) -> T) -> T {
+        match side {
+            Side::Vmm => act(&self.vmm()),
+            Side::Daemon => act(&self.daemon),
+        }
+    }
+
     /// If the VMM has hung up, lets the daemon know now.
     pub fn pass_on_hangup(&self) {
         if wait([(&self.vmm(), PollFlags::RDHUP)], None, Some(Duration::ZERO)).is_ok_and(|[it]| it)
@@ -77,15 +88,15 @@ pub fn run(
     complaints: &Mutex<Complaints>,
 ) {
     let (disk, state) = (attachment.export.name.as_str(), VmmState::new(attachment, share));
-    let (safe, is_will_current, peer) = Default::default();
+    let (safe, affairs, peeked, peer) = Default::default();
     let mut connection =
-        Connection { safe, is_will_current, keeper, attachment, sockets, complaints, state, peer };
+        Connection { safe, affairs, peeked, keeper, attachment, sockets, complaints, state, peer };
     let outcome = set_timeouts(&sockets.vmm())
         // The least buffer holds a few messages. So few descriptors wait for a daemon that is busy.
         .and_then(|()| Ok(set_socket_send_buffer_size(&sockets.daemon, 0)?))
         .and_then(|()| connection.identify_peer())
-        .and_then(|()| estate.map_or(Ok(None), |estate| connection.inherit(estate)))
-        .and_then(|unanswered| connection.forward(unanswered))
+        .and_then(|()| estate.map_or(Ok(()), |estate| connection.inherit(estate)))
+        .and_then(|()| connection.forward())
         .and_then(|()| attachment.address.as_ref().map_or(Ok(()), |it| connection.stand_in(it)));
     let Connection { safe, state, peer, .. } = connection;
     drop(safe);
@@ -134,8 +145,9 @@ impl Peer {
 struct Connection<'a> {
     /// Only while the VMM logs. Dropped first, so that a will never has the last copy of a descriptor.
     safe: Option<Safe>,
-    /// Nothing has happened since the will was written, or found to be needless or impossible.
-    is_will_current: bool,
+    affairs: Affairs,
+    /// The message in hand is still on its socket, and has so many bytes.
+    peeked: Option<(Side, usize)>,
     keeper: BorrowedFd<'a>,
     attachment: &'a Attachment,
     sockets: &'a Sockets,
@@ -157,75 +169,108 @@ impl Connection<'_> {
         Ok(())
     }
 
-    /// Takes the place of a relay that was killed. Returns what the daemon has yet to answer.
-    fn inherit(&mut self, estate: Estate) -> io::Result<Option<Message>> {
-        let (setup, unanswered) = estate.unpack()?;
+    /// Takes the place of a relay that was killed.
+    fn inherit(&mut self, estate: Estate) -> io::Result<()> {
+        let (setup, mut affairs, duties) = estate.unpack()?;
+        let has_message = |side| self.sockets.with(side, |it| ioctl_fionread(it) != Ok(0));
+        let is_busy = has_message(Side::Vmm) || has_message(Side::Daemon);
+        affairs.deaths = if is_busy { affairs.deaths.saturating_add(1) } else { 0 };
+        if affairs.deaths > MOST_DEATHS {
+            return Err(io::Error::other("its relays keep dying on one message"));
+        }
         setup.iter().try_for_each(|message| self.state.observe(message))?;
-        self.write_will(unanswered.as_ref());
+        self.affairs = affairs;
+        let receipts = self.write_will(&duties);
         let disk = &self.attachment.export.name;
         tracing::warn!(disk, "a migrating guest's relay was killed, and another has taken over");
-        Ok(unanswered)
+        self.carry_out(&duties, receipts)
     }
 
-    /// Comes before each wait. Without a will the connection goes on, and closes if the relay dies.
-    fn write_will(&mut self, unanswered: Option<&Message>) {
-        if std::mem::replace(&mut self.is_will_current, true) {
-            return;
-        }
+    /// Without a will the connection goes on, and closes if the relay dies.
+    fn write_will(&mut self, duties: &Duties) -> Option<Receipts> {
         if !self.state.is_logging() {
             self.safe = None;
-            return;
+            return None;
         }
         let safe = self.safe.take().map_or_else(|| Safe::deposit(self.keeper), Ok);
         let written = safe.and_then(|safe| {
             let mut attachment = self.attachment.clone();
             attachment.export.size_bytes = self.state.size_bytes;
-            let sockets = [&*self.sockets.vmm(), &self.sockets.daemon];
-            self.safe.insert(safe).put(attachment, sockets, &self.state.bequest(), unanswered)
+            let (sockets, setup) =
+                ([&*self.sockets.vmm(), &self.sockets.daemon], self.state.bequest());
+            self.safe.insert(safe).put(attachment, sockets, &setup, &self.affairs, duties)
         });
         // A daemon that has gone adds nothing to the log, and the next has a relay of its own.
-        if let Err(error) = written
-            && !is_hangup(&error)
+        if let Err(error) = &written
+            && !is_hangup(error)
             && self.complaints.lock().worth_logging()
         {
             let disk = &self.attachment.export.name;
             tracing::warn!(disk, %error, "a migration will not survive a kill of the relay");
         }
+        written.ok()
     }
 
-    /// Comes before anything is read or sent that would make the will wrong.
-    fn revoke_will(&mut self) {
-        self.is_will_current = false;
-        self.safe.iter().for_each(Safe::revoke);
+    /// The next message. The will stays right until [`Self::conclude`], which must follow.
+    fn receive(&mut self, from: Side) -> io::Result<Received> {
+        if let Some(safe) = &self.safe {
+            if let Some((received, bytes)) = self.sockets.with(from, Received::peek)? {
+                self.peeked = Some((from, bytes));
+                return Ok(received);
+            }
+            safe.revoke();
+        }
+        self.sockets.with(from, Received::read)
+    }
+
+    /// Ends the handling of a message, once the state has all that follows from it.
+    fn conclude(&mut self, send: Option<(Side, Packet)>) -> io::Result<()> {
+        let duties = Duties { discard: self.peeked.take(), send };
+        self.affairs.deaths = 0;
+        let receipts = self.write_will(&duties);
+        self.carry_out(&duties, receipts)
+    }
+
+    fn carry_out(&self, duties: &Duties, mut receipts: Option<Receipts>) -> io::Result<()> {
+        if let Some((from, bytes)) = duties.discard {
+            self.sockets.with(from, |mut socket| match &mut receipts {
+                Some(receipts) => receipts.discard(socket, bytes),
+                None => socket.read_exact(&mut vec![0; bytes]),
+            })?;
+        }
+        let Some((to, packet)) = &duties.send else { return Ok(()) };
+        match self.sockets.with(*to, |socket| send(socket, packet, receipts)) {
+            // The next wait finds that the daemon has gone.
+            Err(error) if *to == Side::Daemon && is_hangup(&error) => Ok(()),
+            sent => sent,
+        }
     }
 
     /// Passes messages both ways. Returns `Ok` when the daemon has gone, and the VMM has had every
     /// reply that it waited for.
-    fn forward(&mut self, mut unanswered: Option<Message>) -> io::Result<()> {
+    fn forward(&mut self) -> io::Result<()> {
         let daemon = &self.sockets.daemon;
-        loop {
-            self.write_will(unanswered.as_ref());
+        while !self.affairs.is_handing_over {
             // A VMM sends nothing while it waits for a reply. If it does, that waits its turn.
-            let wanted = if unanswered.is_some() { PollFlags::RDHUP } else { PollFlags::IN };
+            let is_waiting = self.affairs.unanswered.is_some();
+            let wanted = if is_waiting { PollFlags::RDHUP } else { PollFlags::IN };
             let vmm = self.sockets.vmm();
-            let quiet = (unanswered.is_none() && self.state.owes_new_size()).then_some(QUIET);
+            let quiet = (!is_waiting && self.state.owes_new_size()).then_some(QUIET);
             let [from_vmm, from_daemon] =
                 self.peer.wait([(&vmm, wanted), (daemon, PollFlags::IN)], quiet)?;
-            if from_daemon && rustix::io::ioctl_fionread(daemon) == Ok(0) {
-                // The will stands, because the relay may be about to follow its daemon.
-                break;
-            }
-            self.revoke_will();
             if from_daemon {
-                match Received::read(daemon) {
+                match self.receive(Side::Daemon) {
                     Ok(Received::Message(mut reply)) => {
                         if reply.request == FrontendReq::GET_PROTOCOL_FEATURES {
                             reply.edit_bits(|features| features | RELAY_FEATURES)?;
                         }
-                        unanswered = None;
+                        self.affairs.unanswered = None;
                         self.reply(&reply)?;
                     }
-                    Ok(Received::NewSize(size_bytes)) => self.state.size_bytes = size_bytes,
+                    Ok(Received::NewSize(size_bytes)) => {
+                        self.state.size_bytes = size_bytes;
+                        self.conclude(None)?;
+                    }
                     // The daemon has logged why.
                     Ok(_) => return Err(ErrorKind::ConnectionReset.into()),
                     Err(error) if is_hangup(&error) => break,
@@ -233,7 +278,7 @@ impl Connection<'_> {
                 }
             } else if !from_vmm {
                 self.state.tell_new_size();
-            } else if unanswered.is_some() {
+            } else if is_waiting {
                 return Err(ErrorKind::UnexpectedEof.into());
             } else if let Some(mut message) = self.accept_message()? {
                 if VmmState::is_for_the_relay(&message) {
@@ -243,57 +288,56 @@ impl Connection<'_> {
                 if message.request == FrontendReq::SET_PROTOCOL_FEATURES {
                     message.edit_bits(|features| features & !RELAY_FEATURES)?;
                 }
-                match message.write(daemon) {
-                    Err(error) if !is_hangup(&error) => return Err(error),
-                    _ => unanswered = Some(message).filter(|it| self.state.awaits_reply_to(it)),
-                }
+                let packet = message.packet();
+                self.affairs.unanswered = Some(message).filter(|it| self.state.awaits_reply_to(it));
+                self.conclude(Some((Side::Daemon, packet)))?;
             }
         }
         self.state.daemon_gone()?;
-        let Some(message) = unanswered else { return Ok(()) };
-        self.revoke_will();
-        self.answer(&message)
+        self.affairs.unanswered.take().map_or(Ok(()), |message| self.answer(&message))
     }
 
     /// Answers for a daemon that has gone, until the one that listens at `address` has taken over.
     fn stand_in(&mut self, address: &Path) -> io::Result<()> {
         let (mut successor, mut next_try) = (None, Instant::now());
         loop {
-            self.write_will(None);
             let vmm = self.sockets.vmm();
             if successor.is_none() && Instant::now() >= next_try {
                 successor = Successor::call(address).ok();
                 next_try = Instant::now() + CONNECT_INTERVAL;
             }
+            // A daemon that a killed relay had set up serves the rings until it sees that relay's end.
+            // So the heir tells the VMM nothing, and leaves its messages to that daemon.
+            let wanted =
+                if self.affairs.is_handing_over { PollFlags::RDHUP } else { PollFlags::IN };
             // Under systemd the call waits in a backlog for as long as the daemon is away.
             let [from_vmm, has_answered] = match &successor {
-                Some(it) => {
-                    self.peer.wait([(&vmm, PollFlags::IN), (it.socket(), PollFlags::IN)], None)?
-                }
-                None => {
-                    [self.peer.wait([(&vmm, PollFlags::IN)], Some(CONNECT_INTERVAL))?[0], false]
-                }
+                Some(it) => self.peer.wait([(&vmm, wanted), (it.socket(), PollFlags::IN)], None)?,
+                None => [self.peer.wait([(&vmm, wanted)], Some(CONNECT_INTERVAL))?[0], false],
             };
             if from_vmm {
-                self.revoke_will();
                 self.accept_message()?.map_or(Ok(()), |message| self.answer(&message))?;
             } else if let Some(Ok(ready)) =
                 successor.take_if(|_| has_answered).map(Successor::greet)
             {
-                self.revoke_will();
-                match ready.take_over(self.state.replay(), &vmm) {
+                self.affairs.is_handing_over = true;
+                let receipts = self.write_will(&Duties::default());
+                let hand_over = |to: &UnixStream| send(to, &Packet::hand_over(&vmm)?, receipts);
+                match ready.take_over(self.state.replay(), hand_over) {
                     Ok(()) => return Ok(()),
                     Err(_) => next_try = Instant::now() + REFUSAL_INTERVAL,
                 }
                 // That daemon may have served the rings for a moment.
                 self.state.daemon_gone()?;
+                self.affairs.is_handing_over = false;
+                self.conclude(None)?;
             }
         }
     }
 
-    /// Reads what the VMM has sent. Returns `None` if that needs nothing more.
+    /// Takes in what the VMM has sent. Returns `None` if that needs nothing more.
     fn accept_message(&mut self) -> io::Result<Option<Message>> {
-        match Received::read(&self.sockets.vmm())? {
+        match self.receive(Side::Vmm)? {
             Received::Message(message) => {
                 message.check_files(self.state.allows_files)?;
                 self.state.observe(&message)?;
@@ -310,11 +354,11 @@ impl Connection<'_> {
                 set_timeouts(&socket)?;
                 let former = std::mem::replace(&mut *self.sockets.vmm.lock(), Arc::new(socket));
                 self.identify_peer()?;
+                // The next will has the VMM's own socket, so this message is not among its duties.
+                let peeked = self.peeked.take().map_or(0, |it| it.1);
                 // The daemon has seen only the earlier relay, and must know which process it serves.
-                match message::hand_over(&self.sockets.daemon, &self.sockets.vmm()) {
-                    Err(error) if !is_hangup(&error) => return Err(error),
-                    _ => {}
-                }
+                self.conclude(Some((Side::Daemon, Packet::hand_over(&self.sockets.vmm())?)))?;
+                (&*former).read_exact(&mut vec![0; peeked])?;
                 former.shutdown(Shutdown::Both).map(|()| None)
             }
             Received::Dismissal | Received::NewSize(_) => Err(malformed("an unknown message")),
@@ -324,17 +368,16 @@ impl Connection<'_> {
     /// Replies in the daemon's place, if the VMM waits for a reply.
     fn answer(&mut self, message: &Message) -> io::Result<()> {
         if !self.state.awaits_reply_to(message) {
-            return Ok(());
+            return self.conclude(None);
         }
         self.reply(&self.state.reply_to(message)?)
     }
 
     fn reply(&mut self, reply: &Message) -> io::Result<()> {
         self.state.observe_reply(reply)?;
-        let vmm = self.sockets.vmm();
-        reply.write(&vmm)?;
+        self.conclude(Some((Side::Vmm, reply.packet())))?;
         if reply.has_files() {
-            self.wait_until_read(&vmm)?;
+            self.wait_until_read(&self.sockets.vmm())?;
         }
         Ok(())
     }
@@ -373,6 +416,13 @@ fn hold(disk: &str, sockets: &Sockets, peer: &Peer, complaints: &Mutex<Complaint
     }
     let _ = sockets.daemon.shutdown(Shutdown::Both);
     let _ = peer.wait([(&sockets.vmm(), PollFlags::RDHUP)], None);
+}
+
+fn send(socket: &UnixStream, packet: &Packet, receipts: Option<Receipts>) -> io::Result<()> {
+    match receipts {
+        Some(mut receipts) => receipts.send(socket, &packet.bytes, &packet.borrow_files()),
+        None => packet.write(socket),
+    }
 }
 
 fn set_timeouts(vmm: &UnixStream) -> io::Result<()> {

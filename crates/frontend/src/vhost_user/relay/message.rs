@@ -1,5 +1,6 @@
 //! Whole vhost-user messages, with the descriptors that they carry.
 
+use std::cmp::Ordering;
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -71,8 +72,26 @@ pub fn malformed(what: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, what)
 }
 
-pub fn hand_over(successor: &UnixStream, vmm: &UnixStream) -> io::Result<()> {
-    send(successor, ByteValued::as_slice(&[HAND_OVER, PROTOCOL_VERSION, 0]), &[vmm.as_fd()])
+/// What is sent with one call.
+#[derive(Clone, Debug)]
+pub struct Packet {
+    pub bytes: Vec<u8>,
+    pub files: Vec<Rc<OwnedFd>>,
+}
+
+impl Packet {
+    pub fn hand_over(vmm: &UnixStream) -> io::Result<Self> {
+        let bytes = ByteValued::as_slice(&[HAND_OVER, PROTOCOL_VERSION, 0]).to_vec();
+        Ok(Self { bytes, files: vec![Rc::new(vmm.try_clone()?.into())] })
+    }
+
+    pub fn borrow_files(&self) -> Vec<BorrowedFd<'_>> {
+        self.files.iter().map(AsFd::as_fd).collect()
+    }
+
+    pub fn write(&self, socket: &UnixStream) -> io::Result<()> {
+        send(socket, &self.bytes, &self.borrow_files())
+    }
 }
 
 /// Reads a hand-over that is at the front of `socket`.
@@ -115,12 +134,37 @@ impl Received {
     pub fn read(socket: &UnixStream) -> io::Result<Self> {
         let (mut header, mut files) = ([0u32; 3], Vec::new());
         receive(socket, ByteValued::as_mut_slice(&mut header), &mut files)?;
-        let [code, flags, body_bytes] = header;
-        if body_bytes as usize > MAX_MSG_SIZE {
-            return Err(malformed("an oversized message"));
-        }
-        let mut body = vec![0; body_bytes as usize];
+        let mut body = vec![0; body_bytes(header)?];
         receive(socket, &mut body, &mut files)?;
+        Self::parse(header, body, files)
+    }
+
+    /// The message at the front of a socket and its length, if it was sent in one piece, as QEMU and the daemon
+    /// do. It stays there.
+    pub fn peek(socket: &UnixStream) -> io::Result<Option<(Self, usize)>> {
+        let (mut header, flags) = ([0u32; 3], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+        let header_bytes = size_of_val(&header);
+        let into = ByteValued::as_mut_slice(&mut header);
+        if receive_with(flags, socket, into, &mut Vec::new())? < header_bytes {
+            return Ok(None);
+        }
+        let len = header_bytes + body_bytes(header)?;
+        // A peek brings the first descriptors in the queue, whoever's they are, and no byte after those.
+        let (mut bytes, mut files) = (vec![0; len + 1], Vec::new());
+        match receive_with(flags, socket, &mut bytes, &mut files)?.cmp(&len) {
+            Ordering::Less => return Ok(None),
+            Ordering::Equal => {}
+            Ordering::Greater => files.clear(),
+        }
+        bytes.truncate(len);
+        Ok(Some((Self::parse(header, bytes.split_off(header_bytes), files)?, len)))
+    }
+
+    fn parse(
+        [code, flags, _]: [u32; 3],
+        body: Vec<u8>,
+        mut files: Vec<OwnedFd>,
+    ) -> io::Result<Self> {
         match code {
             DISMISSAL => Ok(Self::Dismissal),
             NEW_SIZE => match body.try_into() {
@@ -138,6 +182,12 @@ impl Received {
             }
         }
     }
+}
+
+fn body_bytes([_, _, bytes]: [u32; 3]) -> io::Result<usize> {
+    Some(bytes as usize)
+        .filter(|it| *it <= MAX_MSG_SIZE)
+        .ok_or_else(|| malformed("an oversized message"))
 }
 
 fn is_unix_stream(file: &OwnedFd) -> bool {
@@ -163,10 +213,10 @@ impl Message {
         !self.files.is_empty()
     }
 
-    pub fn write(&self, socket: &UnixStream) -> io::Result<()> {
+    pub fn packet(&self) -> Packet {
         let header = [self.request.into(), self.flags, self.body.len() as u32];
-        let files: Vec<_> = self.files.iter().map(AsFd::as_fd).collect();
-        send(socket, &[ByteValued::as_slice(&header), &self.body].concat(), &files)
+        let bytes = [ByteValued::as_slice(&header), &self.body].concat();
+        Packet { bytes, files: self.files.clone() }
     }
 
     /// The part of the body that begins at `offset`.
@@ -281,10 +331,20 @@ pub fn receive_once(
     buffer: &mut [u8],
     files: &mut Vec<OwnedFd>,
 ) -> io::Result<usize> {
+    receive_with(RecvFlags::empty(), socket, buffer, files)
+}
+
+fn receive_with(
+    flags: RecvFlags,
+    socket: impl AsFd,
+    buffer: &mut [u8],
+    files: &mut Vec<OwnedFd>,
+) -> io::Result<usize> {
+    let flags = flags | RecvFlags::CMSG_CLOEXEC;
     let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
     let mut ancillary = RecvAncillaryBuffer::new(&mut space);
     let data = &mut [IoSliceMut::new(buffer)];
-    let got = retry_on_intr(|| recvmsg(&socket, data, &mut ancillary, RecvFlags::CMSG_CLOEXEC))?;
+    let got = retry_on_intr(|| recvmsg(&socket, data, &mut ancillary, flags))?;
     for message in ancillary.drain() {
         if let RecvAncillaryMessage::ScmRights(received) = message {
             files.extend(received);
@@ -308,5 +368,30 @@ pub fn send(socket: impl AsFd, bytes: &[u8], files: &[BorrowedFd]) -> io::Result
     match retry_on_intr(|| sendmsg(&socket, &data, &mut ancillary, SendFlags::NOSIGNAL))? {
         sent if sent == bytes.len() => Ok(()),
         _ => Err(ErrorKind::WriteZero.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peek_gives_a_message_only_its_own_descriptors_and_no_part_of_one() {
+        let (vmm, relay) = UnixStream::pair().unwrap();
+        let plain = Message::new(FrontendReq::SET_FEATURES, &[0; 8]);
+        let with_file = plain.clone().with_file(Rc::new(vmm.try_clone().unwrap().into()));
+        let messages = [&plain, &with_file, &with_file, &plain, &plain];
+        messages.iter().for_each(|it| it.packet().write(&vmm).unwrap());
+        for sent in messages {
+            let Some((Received::Message(peeked), 20)) = Received::peek(&relay).unwrap() else {
+                panic!("the whole message is there");
+            };
+            assert_eq!(peeked.files.len(), sent.files.len());
+            Received::read(&relay).unwrap();
+        }
+        for part in plain.packet().bytes.chunks(7).take(2) {
+            send(&vmm, part, &[]).unwrap();
+            assert!(Received::peek(&relay).unwrap().is_none());
+        }
     }
 }

@@ -18,6 +18,7 @@ mod connection;
 mod keeper;
 mod marker;
 mod message;
+mod receipts;
 mod setup;
 mod successor;
 mod vmm_state;

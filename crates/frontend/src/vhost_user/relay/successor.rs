@@ -12,7 +12,7 @@ use std::path::Path;
 
 use vhost::vhost_user::message::FrontendReq;
 
-use super::message::{self, Message, Received};
+use super::message::{Message, Received};
 
 /// A connection to the attachment's address, which a daemon may not have accepted yet.
 pub struct Successor(UnixStream);
@@ -25,7 +25,7 @@ impl Successor {
     pub fn call(address: &Path) -> io::Result<Self> {
         let socket = UnixStream::from(mio::net::UnixStream::connect(address)?);
         socket.set_nonblocking(false)?;
-        ping().write(&socket)?;
+        ping().packet().write(&socket)?;
         Ok(Self(socket))
     }
 
@@ -39,19 +39,23 @@ impl Successor {
 }
 
 impl Ready {
-    /// After an error, the VMM's connection is still this relay's.
+    /// After an error, the VMM's connection is still this relay's. `hand_over` must send that connection's socket.
     ///
     /// There is no timeout. Once the new daemon may be serving the rings, this relay must not tell
     /// the VMM that they have stopped.
-    pub fn take_over(mut self, setup: Vec<Message>, vmm: &UnixStream) -> io::Result<()> {
+    pub fn take_over(
+        mut self,
+        setup: Vec<Message>,
+        hand_over: impl FnOnce(&UnixStream) -> io::Result<()>,
+    ) -> io::Result<()> {
         // The reply to the last message shows that the daemon has accepted all the others.
         for message in setup.into_iter().chain([ping()]) {
-            message.write(&self.0)?;
+            message.packet().write(&self.0)?;
             if message.expects_reply(false) {
                 Received::read(&self.0)?;
             }
         }
-        message::hand_over(&self.0, vmm)?;
+        hand_over(&self.0)?;
         // The new relay hangs up here once it has the VMM's socket. If this one hung up first, that
         // could be taken for the VMM's doing.
         let _ = self.0.read(&mut [0]);

@@ -1,0 +1,125 @@
+//! A migrating guest's relay is a process here, and is killed in the midst of its work.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+use std::{env, fs, io, thread};
+
+use parking_lot::Mutex;
+use tandem_frontend::{Relay, SocketDirectory, SocketStore};
+use tempfile::{TempDir, tempdir};
+use vhost::VhostBackend;
+use vhost::vhost_user::Frontend;
+use virtio_bindings::virtio_blk::{VIRTIO_BLK_S_OK, VIRTIO_BLK_T_IN};
+
+use crate::memory_host::{MemoryHost, wait_until};
+use crate::raw_vhost::*;
+
+const IS_RELAY: &str = "TANDEM_TEST_IS_RELAY";
+const KILLS: usize = 40;
+
+/// The relays of a daemon, each of which runs the calling test again.
+#[derive(Clone, Default)]
+struct Relays(Arc<Mutex<Vec<Child>>>);
+
+impl Relays {
+    /// In a relay, this does not return.
+    fn start() -> (Self, TempDir, SocketDirectory) {
+        if env::var_os(IS_RELAY).is_some() {
+            std::process::exit(Relay::serve(io::stdin()).is_err().into());
+        }
+        let (relays, test) = (Self::default(), thread::current().name().unwrap().to_owned());
+        let started = relays.clone();
+        let relay = Relay::start(move |socket| {
+            let mut command = Command::new(env::current_exe()?);
+            command.args(["--exact", &test]).env(IS_RELAY, "").stdin(socket).stdout(Stdio::null());
+            command.spawn().map(|child| started.0.lock().push(child))
+        });
+        let dir = tempdir().unwrap();
+        let directory =
+            SocketDirectory::open(dir.path().into(), SocketStore::default(), 1).unwrap();
+        directory.set_relay(relay.unwrap());
+        (relays, dir, directory)
+    }
+
+    fn connections(&self) -> usize {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.0.lock().last().unwrap().id()));
+        let names =
+            threads.unwrap().flatten().flat_map(|it| fs::read_to_string(it.path().join("comm")));
+        names.filter(|it| it.trim() == Relay::CONNECTION_THREAD).count()
+    }
+
+    fn kill(&self) {
+        let mut relay = self.0.lock().pop().unwrap();
+        relay.kill().unwrap();
+        relay.wait().unwrap();
+    }
+}
+
+fn start_host(socket_dir: &Path, directory: &SocketDirectory) -> MemoryHost {
+    let host = MemoryHost::start_shard(socket_dir, directory.clone(), |_| true);
+    host.export("a", 1);
+    host
+}
+
+/// Reads, and then stops the device and starts it again, as a guest does that loads its driver anew.
+/// A reply that is lost, repeated or out of place fails or hangs this.
+fn read_and_restart(guest: &mut Guest, mut vmm: Frontend, log: &DirtyLog) -> Frontend {
+    assert_eq!(guest.ask(0, VIRTIO_BLK_T_IN, 0, &[(DATA, 512, WRITABLE)]), VIRTIO_BLK_S_OK);
+    let bases = [0, 1].map(|queue| vmm.get_vring_base(queue).unwrap());
+    assert_eq!(bases, [guest.completed(0).into(), 0]);
+    assert!(log.collect().contains(&DATA));
+    (guest.inflight, guest.migrating) = (None, true);
+    vmm = guest.set_up(vmm);
+    guest.start_rings(&mut vmm);
+    vmm
+}
+
+#[test]
+fn a_migrating_guest_keeps_its_connection_whatever_message_its_relay_has_in_hand() {
+    let (relays, dir, directory) = Relays::start();
+    let host = start_host(dir.path(), &directory);
+    let (mut guest, mut vmm) = Guest::boot(&host, "a");
+    let log = Guest::begin_migration(&vmm);
+    let (rounds, is_over) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicBool::new(false)));
+    let (done, must_end) = (rounds.clone(), is_over.clone());
+    let driver = thread::spawn(move || {
+        while !must_end.load(Ordering::SeqCst) {
+            vmm = read_and_restart(&mut guest, vmm, &log);
+            done.fetch_add(1, Ordering::SeqCst);
+        }
+    });
+    for _ in 0..KILLS {
+        // By then the heir has a will of its own.
+        let wanted = rounds.load(Ordering::SeqCst) + 2;
+        wait_until("the VMM goes on", || {
+            assert!(!driver.is_finished(), "the VMM has lost its connection");
+            rounds.load(Ordering::SeqCst) >= wanted
+        });
+        thread::sleep(Duration::from_micros(fastrand::u64(..5000)));
+        relays.kill();
+    }
+    is_over.store(true, Ordering::SeqCst);
+    driver.join().unwrap();
+}
+
+/// The daemons share a keeper, as they share systemd's store. So one kill hits both ends of the hand-over.
+#[test]
+fn a_migrating_guest_keeps_its_connection_if_its_relay_is_killed_as_it_hands_over() {
+    let (relays, dir, directory) = Relays::start();
+    let mut host = start_host(dir.path(), &directory);
+    let (mut guest, mut vmm) = Guest::boot(&host, "a");
+    let log = Guest::begin_migration(&vmm);
+    for _ in 0..KILLS {
+        drop(host);
+        host = start_host(dir.path(), &directory);
+        let began = Instant::now();
+        // The hand-over has two connections, and may be over before they are seen.
+        while relays.connections() < 2 && began.elapsed() < Duration::from_millis(100) {}
+        thread::sleep(Duration::from_micros(fastrand::u64(..3000)));
+        relays.kill();
+        vmm = read_and_restart(&mut guest, vmm, &log);
+    }
+}
