@@ -15,6 +15,7 @@ enum Record {
     Disk,
     Freeze,
     Departures,
+    Certified,
 }
 
 #[derive(Arbitrary, Debug)]
@@ -42,6 +43,7 @@ impl Frame {
                 }
                 Record::Freeze => r#"{"frozen_until":1}"#.into(),
                 Record::Departures => r#"{"former_clusters":[3]}"#.into(),
+                Record::Certified => r#"{"authority":4}"#.into(),
             };
             let json = tandem_fuzz::edit_json(&truth, edits);
             body.extend((json.len() as u32).to_le_bytes().into_iter().chain(json));

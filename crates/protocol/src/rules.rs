@@ -295,6 +295,8 @@ pub enum Rule {
     IgnoreOtherHistory,
     /// Once a host is given up, one ledger that names no other host does not say which cluster an empty registry has lost.
     DoubtLoneLedger,
+    /// Nor does it guess that an empty registry held a cluster whose ledgers were kept under another certificate authority.
+    DoubtOtherAuthority,
     /// A takeover that has not heard the owner skips more than any flash holds.
     SkipPastSilentMirror,
     /// After a recovery, the log also skips what the takeovers that only the fence shows may have skipped.

@@ -31,6 +31,7 @@ impl Registry {
         let fleet = self.fleet().await?.into_iter();
         Ok(RegistryFacts {
             clusters: self.cluster().await?.ids,
+            authority: None,
             admission,
             admission_revision: Revision(revision),
             last_recovery: last_recovery.as_ref().map(decode).transpose()?.unwrap_or_default(),

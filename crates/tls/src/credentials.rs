@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use ::aws_lc_rs::digest::{SHA256, digest};
 use rustls::client::WebPkiServerVerifier;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::PrivateKeyDer;
@@ -252,6 +253,12 @@ impl Credentials {
         while this.admits(peer) {
             changes.next().await;
         }
+    }
+
+    /// Tells the authority that has issued this process's certificate from any other. Ledgers store it.
+    pub fn authority_digest(&self) -> u64 {
+        let digest = digest(&SHA256, &self.current.borrow().contents.own.issuer);
+        u64::from_le_bytes(*digest.as_ref().first_chunk().expect("it has 32 bytes"))
     }
 
     /// Whether one authority has issued both this process's certificate and `other`.

@@ -649,6 +649,23 @@ fn rotate(cluster: &Cluster) -> Result<()> {
     wait_for("a clean check", || cluster.run(&["certs", "check"])).map(drop)
 }
 
+/// The ledgers must have followed, or their flash would pass for another cluster's.
+#[test]
+fn an_emptied_etcd_is_recovered_after_the_authority_was_replaced() -> Result<()> {
+    let cluster = cluster()?;
+    let hosts = cluster.hosts().into_iter().map(|name| Machine::start(&cluster, &name));
+    let hosts = hosts.collect::<Result<Vec<_>>>()?;
+    rotate(&cluster)?;
+    assert_serves(&cluster, "h1")?;
+    drop(hosts);
+    cluster.kill("etcd")?;
+    cluster.replace_etcd_data(None)?;
+    cluster.start("etcd")?;
+    cluster.hosts().iter().try_for_each(|host| cluster.start(host))?;
+    wait_for("a recovery", || cluster.run(&["recover", "--yes"]))?;
+    assert_serves(&cluster, "h2")
+}
+
 #[test]
 fn the_authority_is_replaced_under_a_running_guest_with_no_daemon_restarted() -> Result<()> {
     let cluster = cluster()?;

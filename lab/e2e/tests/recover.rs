@@ -314,6 +314,33 @@ fn another_clusters_flash_is_no_sign_that_etcd_was_restored() -> Result<()> {
 }
 
 #[test]
+fn a_recovery_does_not_adopt_another_cluster_whose_hosts_have_the_same_names() -> Result<()> {
+    let (theirs, ours, hosts) = (cluster(2)?, cluster(2)?, ["h1", "h2"]);
+    theirs.create_disk("vm", "8M")?;
+    io(&theirs.attach("vm", "h1")?.nbd, "write -P 1 0 4K")?;
+    for cluster in [&theirs, &ours] {
+        cluster.kill_together(&hosts)?;
+        restart_etcd(cluster, None)?;
+    }
+    for host in hosts {
+        ours.wipe_flash(host)?;
+        ours.roll_back_flash(host, &theirs.snapshot_flash(host)?)?;
+        ours.start(host)?;
+        theirs.start(host)?;
+    }
+    wait_for("both hosts to answer", || {
+        let refusal = ours.refusal(&["recover", "--yes"])?;
+        ensure!(
+            refusal.contains("the flash of h1, h2 was left out, because it may be"),
+            "{refusal}"
+        );
+        Ok(())
+    })?;
+    wait_for("the flash's own cluster to recover", || theirs.run(&["recover", "--yes"]))?;
+    io(&theirs.attach("vm", "h1")?.nbd, "read -P 1 0 4K")
+}
+
+#[test]
 fn a_host_is_not_let_go_with_the_dirty_flash_of_a_cluster_that_etcd_has_lost() -> Result<()> {
     let cluster = cluster(3)?;
     cluster.create_disk("old", "8M")?;

@@ -13,7 +13,7 @@ use tandem_protocol::recovery::{
     self, Deployment, Facts, FlashHistory, HostFacts, JournalSuperblock, LedgerHealth, Options,
     Plan, Precondition, Refused, RegistryFacts, Rewrite, VolumeFacts,
 };
-use tandem_protocol::{DiskSpec, Doubt, Entry, Era, FIRST_FORMAT, Revision, Token};
+use tandem_protocol::{Authority, DiskSpec, Doubt, Entry, Era, FIRST_FORMAT, Revision, Token};
 use tandem_registry::HostRecord;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -252,7 +252,9 @@ impl Deployment for Site<'_> {
     }
 
     async fn read_registry(&self) -> Result<RegistryFacts> {
-        let facts = self.operator.with_retries(|| self.operator.registry.facts()).await?;
+        let mut facts = self.operator.with_retries(|| self.operator.registry.facts()).await?;
+        facts.authority =
+            self.operator.credentials.as_ref().map(|it| Authority(it.authority_digest()));
         self.note_openings(facts.entries.values().map(|(_, entry)| entry));
         let is_open = matches!(facts.admission, Some(Ok(_)));
         let stopped = facts.entries.iter().filter(|(_, (_, it))| is_open && it.stopped.is_some());

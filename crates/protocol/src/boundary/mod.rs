@@ -140,6 +140,8 @@ pub enum Event {
     RegistryConnected(RegistryConnection),
     /// The cluster that this host has joined, before anything else from the registry.
     Joined(ClusterId),
+    /// The host has joined, and its certificate is from this authority now.
+    Authority(crate::Authority),
     /// The cluster's format: before the first [`Event::Fleet`], and whenever it may have risen.
     Format(u16),
     /// The operator has changed the settings. The number of shards stays as it was.
@@ -197,6 +199,7 @@ impl Event {
             | Self::HostsChanged(_)
             | Self::RegistryConnected(_)
             | Self::Joined(_)
+            | Self::Authority(_)
             | Self::Format(_)
             | Self::Retune(_)
             | Self::Abandon(_)

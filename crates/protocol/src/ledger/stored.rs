@@ -41,6 +41,16 @@ pub(super) struct Departures {
     pub former_clusters: Vec<ClusterId>,
 }
 
+/// A digest of the name of a cluster's certificate authority. Each authority has a name of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Authority(pub u64);
+
+/// Follows them in a snapshot, once the host has joined its cluster with a certificate.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Certified {
+    pub authority: Authority,
+}
+
 pub(super) fn encode(record: &impl Serialize) -> Bytes {
     serde_json::to_vec(record).expect("every key in an entry is a string").into()
 }
@@ -58,6 +68,7 @@ pub struct DriveLedger {
     pub(super) unread_frames: u64,
     pub(super) cluster: Option<ClusterId>,
     pub(super) former_clusters: Vec<ClusterId>,
+    pub(super) authority: Option<Authority>,
     pub(super) frozen_until: Era,
     /// Empty unless it lists this drive. Any other roster is from before the drive got its id.
     pub(super) roster: Roster,
@@ -84,6 +95,7 @@ impl DriveLedger {
             unread_frames: bad_sectors as u64 / 2,
             cluster: None,
             former_clusters: Vec::new(),
+            authority: None,
             frozen_until: Era(0),
             roster: Roster::default(),
             rows: BTreeMap::new(),
@@ -115,6 +127,8 @@ impl DriveLedger {
             self.frozen_until = frozen_until;
         } else if let Ok(Departures { former_clusters }) = serde_json::from_slice(encoded) {
             self.former_clusters = former_clusters;
+        } else if let Ok(Certified { authority }) = serde_json::from_slice(encoded) {
+            self.authority = Some(authority);
         }
     }
 }

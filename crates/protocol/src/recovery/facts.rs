@@ -55,6 +55,8 @@ pub struct HostFacts {
 pub struct RegistryFacts {
     /// The clusters whose hosts it lets in.
     pub clusters: BTreeSet<ClusterId>,
+    /// The authority of the certificate with which it was read.
+    pub authority: Option<crate::Authority>,
     /// The era in which it is open, or why it is halted. `None` if it has never been either.
     pub admission: Option<Result<Era, String>>,
     /// When that last changed.
@@ -183,6 +185,9 @@ pub struct HostLedger {
     /// Those that it has left since it was blank. It can leave one only while it has no record.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_clusters: Vec<ClusterId>,
+    /// The authority of the certificate with which its flash was last in that cluster, if the ledger names one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authority: Option<crate::Authority>,
     /// The newest entry that it knows of each disk, in the order of their ids.
     pub records: Vec<LedgerRecord>,
     /// The era that the last recovery froze it for, whether or not that recovery finished.
@@ -224,6 +229,7 @@ impl HostLedger {
             },
             cluster: table.cluster(),
             former_clusters: table.former_clusters().to_vec(),
+            authority: table.authority(),
             records: table.records().map(|record| LedgerRecord::clone(record)).collect(),
             frozen_until: table.frozen_until(),
         }

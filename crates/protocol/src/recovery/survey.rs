@@ -297,8 +297,16 @@ fn own_clusters(facts: &Facts, options: &Options) -> BTreeSet<ClusterId> {
     let mut given_up = options.gone.iter().chain(&options.gone_drives);
     let is_doubted = holds(Rule::DoubtLoneLedger)
         && lone_host(facts, &candidate).is_some_and(|lone| given_up.any(|it| *it != lone));
+    // One ledger with the caller's authority will do, since others may have missed its replacement.
+    let of_candidate =
+        ledgers.iter().filter(|it| it.cluster.is_some_and(|id| candidate.contains(&id)));
+    let authorities = Vec::from_iter(of_candidate.filter_map(|it| it.authority));
+    let is_anothers = holds(Rule::DoubtOtherAuthority)
+        && !authorities.is_empty()
+        && facts.registry.authority.is_some_and(|own| !authorities.contains(&own));
     let is_evident = !is_in_use
         && !is_doubted
+        && !is_anothers
         && bound.is_subset(&candidate)
         && 2 * ledgers.iter().filter(|it| it.has_been_in(&candidate)).count() > members().count();
     if is_evident { &shown | &candidate } else { shown }

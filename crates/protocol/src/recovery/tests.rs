@@ -90,8 +90,15 @@ impl Scene {
             let (identity, health) = (identity(number), LedgerHealth::Working);
             let (cluster, records, frozen_until) = (Some(CLUSTER), Vec::new(), Era(0));
             let former_clusters = Vec::new();
-            let ledger =
-                HostLedger { identity, health, cluster, former_clusters, records, frozen_until };
+            let ledger = HostLedger {
+                identity,
+                health,
+                cluster,
+                former_clusters,
+                authority: None,
+                records,
+                frozen_until,
+            };
             *answer = Ok(HostFacts { ledger, fleet: BTreeMap::new() });
         }
         answer.as_mut().unwrap()

@@ -1153,8 +1153,8 @@ fn a_takeover_leaves_a_superblock_that_cannot_be_written_for_a_mirror_that_has_r
 }
 
 /// The registry is emptied, and all of the cluster's flash is lost. A machine with another cluster's answers.
-pub fn only_a_stranger_has_a_ledger(seed: u64) -> Verdict {
-    let mut world = World::new(Layout::plain(3), seed);
+fn only_a_strangers_ledger_is_left(layout: Layout, seed: u64) -> Verdict {
+    let mut world = World::new(layout, seed);
     world.attach(Node(0), DiskId(1))?;
     (0..3).for_each(|node| world.inject(Fault::Destroyed(Node(node))));
     world.inject_for(Fault::RegistryEmptied, ms(0));
@@ -1163,6 +1163,14 @@ pub fn only_a_stranger_has_a_ledger(seed: u64) -> Verdict {
     let plan = outcome.expect("it ran to its end").expect("nothing overtook it");
     assert!(!plan.applied && plan.clusters.is_empty() && plan.foreign.len() == 1, "{plan:?}");
     Ok(())
+}
+
+pub fn only_a_stranger_has_a_ledger(seed: u64) -> Verdict {
+    only_a_strangers_ledger_is_left(Layout { format: 3, ..Layout::plain(3) }, seed)
+}
+
+pub fn only_a_stranger_with_familiar_hosts_has_a_ledger(seed: u64) -> Verdict {
+    only_a_strangers_ledger_is_left(Layout::plain(3), seed)
 }
 
 #[test]

@@ -157,6 +157,8 @@ needed! {
         FirstStopOnly, the_source_runs_on_and_is_saved => OneOwner;
     a_recovery_adopts_the_only_ledger_that_answers:
         DoubtLoneLedger, only_a_stranger_has_a_ledger => OneOwner;
+    a_recovery_adopts_a_cluster_whose_hosts_have_the_same_names:
+        DoubtOtherAuthority, only_a_stranger_with_familiar_hosts_has_a_ledger => OneOwner;
     a_write_with_one_copy_is_noticed: CommitWithCopies, random_run => Protection;
     an_uncommitted_write_is_seen_and_unseen: ShowOnlyCommitted, random_run => LatestRead;
     a_damaged_draft_passes_for_a_copy: DraftMatchesRecord, a_draft_is_damaged => Protection;

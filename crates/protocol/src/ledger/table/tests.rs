@@ -221,6 +221,22 @@ fn a_ledger_remembers_the_clusters_that_it_has_left() {
 }
 
 #[test]
+fn a_ledger_names_its_last_authority_until_it_joins_another_cluster() {
+    let mut region = blank();
+    let steps = [(1, Some(7), Some(7)), (1, None, Some(7)), (1, Some(8), Some(8)), (2, None, None)];
+    for (joined, told, named) in steps {
+        let mut table = OneDrive::load(FLASH, &region);
+        table.set_cluster(ClusterId(joined));
+        write(&mut table, &mut region);
+        if let Some(authority) = told {
+            table.set_authority(Authority(authority));
+            write(&mut table, &mut region);
+        }
+        assert_eq!(OneDrive::load(FLASH, &region).authority(), named.map(Authority));
+    }
+}
+
+#[test]
 fn a_ledger_from_before_formatting_is_ignored() {
     let mut region = blank();
     let mut table = OneDrive::load(FlashId(8), &region);

@@ -186,10 +186,16 @@ impl World {
     }
 
     /// A machine with another cluster's flash. Its disk has the name of one of ours, and a late era.
+    /// In the fourth format its ledger names an authority, and a host with the name of one of ours.
     fn stranger(&self) -> HostFacts {
         let host = "stranger".parse().expect("it is a host name");
         let mut entry = Entry { era: Era(9), ..Entry::new(self.layout.disks[0].spec.clone()) };
         (entry.spec.id, entry.spec.volume.uri) = (FOREIGN_DISK, "foreign".into());
+        let names_authority = self.layout.format >= tandem_protocol::FOURTH_FORMAT;
+        if names_authority {
+            let host = crate::Node(0).id();
+            entry.holders.push(tandem_protocol::Holder { host, flash: FlashId(2) });
+        }
         let record =
             LedgerRecord { revision: Revision(1 << 20), entry, owned: Epoch(0), doubt: None };
         let ledger = HostLedger {
@@ -198,6 +204,7 @@ impl World {
             cluster: Some(FOREIGN_CLUSTER),
             records: vec![record],
             former_clusters: Vec::new(),
+            authority: names_authority.then_some(tandem_protocol::Authority(2)),
             frozen_until: Era(9),
         };
         HostFacts { ledger, fleet: BTreeMap::new() }
