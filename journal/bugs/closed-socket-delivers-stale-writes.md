@@ -187,3 +187,21 @@ At first such a session was spared unless it had been silent for 4 s. But a disk
 `a_host_ends_a_session_that_holds_its_write_although_another_lun_uses_it` has that case.
 
 `an_owners_own_held_writes_do_not_land_on_a_lun_that_is_mapped_anew` in `lab/e2e` has the overdue write, and `crates/array/tests/iscsi_sessions.rs` has that and the restart.
+
+## Attack on what is left
+
+The three cases in which an owner writes without having ended a session were read again, for a way to prevent the loss or to see it. Nothing was built or run.
+
+| idea | what stands in the way |
+| --- | --- |
+| TARGET COLD RESET, which needs no login under the old name | tgt answers that it is not supported. LIO first checks that the initiator may send it. And where it works, it cuts every initiator of that target, so it is no remedy for one host's death. |
+| Keep the data in the log until the session has ended, and destage it again if the reservation was lost | Such a session may never be ended, so flash would fill, and one host's death would need an operator. |
+| Wait for longer than a write can be held | A proxy can hold one for any time. |
+| Look at the reservation after each read that misses | That shows a lost reservation, and not whether a write has landed. The newer data has left the log by then, and a detached disk has nobody to look. |
+| Find the write by its contents | The volume is a plain image, so no sector has a version or a checksum. |
+| Have the old owner list the blocks of each write beforehand | The new owner could keep just those in its log. But each batch of destage would need one more durable write, and those blocks would hold the log for as long as the session is listed. |
+| Stop the disk when a login finds no reservation while a session is listed | See below. |
+
+**Tandem cannot see the write, but an owner that runs could see the risk.** The last idea would turn a silent wrong answer into a stop, from that login on. It restores nothing, and does not cover a detached disk.
+It would also stop such disks whenever a target that keeps no reservations restarts, although that restart has ended every session and made them safe. An initiator cannot tell the two apart, since a LUN can be mapped anew while its own path is down.
+So one failure of a host, followed at any later time by a restart of the array, would need an operator for each disk. This stays a limit, and `status` warns of it for as long as it lasts.
