@@ -4,14 +4,13 @@ power, and one mirror stays off. With two copies the disk opens by itself. With 
 was on all three. So asking for one more copy makes the disk less available.
 
 Promise: promises.md lets a disk wait after a power cut only if "it was written in the last few
-seconds before the cut". architecture.md, Takeover: an idle disk does not need every member, since
-"any two members that lack that record then prove where the log ends".
+seconds before the cut".
 
 Cause: `Owner::may_go_idle` in crates/protocol/src/owner/membership.rs needs a standby, and
 `Evidence::has_stayed_idle` in takeover/verdict.rs needs `copies` members, not two.
 
-Remedy: Two members are enough if at most one may have old flash. Otherwise the documents must say
-that the rule needs a standby.
+Remedy: Give the disk a standby. Two members would be enough only if at most one may have old flash,
+and three copies are meant to outlast two such faults.
 """
 # needs: cores=1 gib=1
 
