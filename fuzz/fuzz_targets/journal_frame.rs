@@ -5,7 +5,7 @@ use bytes::Bytes;
 use libfuzzer_sys::arbitrary::{Arbitrary, Unstructured};
 use tandem_fuzz::{DISK, ENTRY_FIELDS, Edit};
 use tandem_log::{Epoch, checksum, frame};
-use tandem_protocol::recovery::JournalSuperblock;
+use tandem_protocol::recovery::{JournalSuperblock, is_map_sector};
 use tandem_protocol::{DiskSpec, Entry};
 
 const SLOT_BYTES: usize = JournalSuperblock::BYTES as usize / 2;
@@ -45,6 +45,7 @@ fn read_the_superblock(input: &[u8]) {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     read_the_superblock(input);
+    assert!(!is_map_sector(input) || input.len() == 512);
     let mut bytes = tandem_fuzz::distort(&frame::encode(0, &tandem_fuzz::sample()), input);
     tandem_fuzz::records(&mut bytes);
     if let Some(records) = frame::decode(DISK, 0, &bytes.into()) {

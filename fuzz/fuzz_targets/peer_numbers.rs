@@ -40,6 +40,7 @@ fn story(world: &mut World, rng: &mut fastrand::Rng) -> Verdict {
         keep_for_seconds: 60,
         to_array: false,
         job: JOB,
+        since: Some(JOB),
         begun_by: None,
     };
     let (third, failure) = (Node(2), rng.choice([Fault::Down, Fault::Wiped, Fault::ShutDown]));

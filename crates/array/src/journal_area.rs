@@ -4,12 +4,15 @@
 //! began at this very offset. It does not show that nothing else has been written since. So each
 //! sector that is not zeros must be in a frame whose checksums hold. Nothing can prove what a later lap
 //! has left of an older frame, so a disk's removal [zeroes that](leftovers).
+//!
+//! A ring that has given its end to maps of written chunks has its frames in other places. There an intact
+//! sector of a map shows the same as a header in its right place.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use tandem_log::{SECTOR_BYTES, frame};
-use tandem_protocol::recovery::JournalSuperblock;
+use tandem_protocol::recovery::{JournalSuperblock, MapArea, is_map_sector};
 
 /// A frame, and what is left behind it of one from an earlier lap.
 const REACH_BYTES: u64 = 2 * frame::MAX_BYTES;
@@ -62,10 +65,22 @@ pub(crate) fn foreign_sectors(area: &[u8], is_unfinished: bool) -> impl Iterator
     };
     // The ring of version 0.2 had the superblock's place too.
     for wraps_at in [size, ring_bytes] {
-        for part in parts_of_frames(&area[..wraps_at as usize], is_unfinished) {
+        let is_in_place = |position, offset| position % wraps_at == offset;
+        for part in parts_of_frames(&area[..wraps_at as usize], is_unfinished, is_in_place) {
             excuse(part, wraps_at);
         }
     }
+    let short_bytes = ring_bytes - MapArea::bytes_in(ring_bytes);
+    let is_map = |&(at, sector): &(u64, &[u8])| {
+        (short_bytes..ring_bytes).contains(&at) && is_map_sector(sector)
+    };
+    let maps = Vec::from_iter(sectors(area).filter(is_map).map(|(at, _)| at..at + SECTOR_BYTES));
+    if !maps.is_empty() {
+        for part in parts_of_frames(&area[..short_bytes as usize], is_unfinished, |_, _| true) {
+            excuse(part, short_bytes);
+        }
+    }
+    maps.into_iter().for_each(|part| excuse(part, size));
     for (offset, sector) in sectors(area) {
         if offset >= ring_bytes && JournalSuperblock::starts_slot(sector) {
             excuse(offset..size.min(offset + JournalSuperblock::BYTES / 2), size);
@@ -91,10 +106,14 @@ fn sectors(bytes: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
 }
 
 /// The parts of a ring that its frames account for. They may go on past its end, which stands for its start.
-fn parts_of_frames(ring: &[u8], may_be_torn: bool) -> Vec<Range<u64>> {
+fn parts_of_frames(
+    ring: &[u8],
+    may_be_torn: bool,
+    is_in_place: impl Fn(u64, u64) -> bool,
+) -> Vec<Range<u64>> {
     let size = ring.len() as u64;
     let headers = sectors(ring).filter_map(|(offset, sector)| {
-        frame::stated_position(sector).filter(|it| it % size == offset).map(|_| offset)
+        frame::stated_position(sector).filter(|it| is_in_place(*it, offset)).map(|_| offset)
     });
     if may_be_torn {
         return headers.map(|offset| offset..offset + REACH_BYTES).collect();

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tandem_log::SECTOR_BYTES;
-use tandem_protocol::{ArrayError, ArrayOp, MAX_ARRAY_BYTES, Token, VolumeId};
+use tandem_protocol::{ArrayError, ArrayOp, HoleMap, MAX_ARRAY_BYTES, Token, VolumeId};
 use tandem_tls::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 
@@ -160,7 +160,7 @@ impl RequestClass {
     pub fn of(op: &ArrayOp) -> Self {
         match op {
             ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush => Self::Control,
-            ArrayOp::Read { .. } => Self::Read,
+            ArrayOp::Read { .. } | ArrayOp::Holes { .. } => Self::Read,
             ArrayOp::Write { durable: true, .. }
             | ArrayOp::Zero { durable: true, .. }
             | ArrayOp::Grow { .. } => Self::Durable,
@@ -204,6 +204,7 @@ pub fn check_range(op: &ArrayOp, size_bytes: u64) -> Result<(), ArrayError> {
         ArrayOp::Read { offset, len } => (offset, len, MAX_ARRAY_BYTES),
         ArrayOp::Write { offset, ref data, .. } => (offset, data.len() as u64, MAX_ARRAY_BYTES),
         ArrayOp::Zero { offset, len, .. } => (offset, len, MAX_ZERO_BYTES),
+        ArrayOp::Holes { offset, len } => (offset, len, HoleMap::MOST_BYTES),
     };
     let fault = if offset % SECTOR_BYTES != 0 || len % SECTOR_BYTES != 0 {
         "are not whole sectors"

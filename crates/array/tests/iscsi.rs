@@ -83,6 +83,7 @@ mod lio {
 
 mod tgt {
     super::contract_tests!(super::Added::tgt());
+    super::contract_tests!(super::Added::tgt() => what_was_never_written_is_a_hole);
     super::contract_tests!(super::Added::tgt() => nothing_in_flight_lands_after_a_fence);
 }
 

@@ -85,6 +85,7 @@ macro_rules! list {
     (=> $($check:ident)*) => {
         const CHECKS: &[Check] = &[
             $((stringify!($check), |image| common::contract::$check(image)),)*
+            ("holes", |image| common::contract::what_was_never_written_is_a_hole(image)),
             ("in_flight", |image| common::contract::nothing_in_flight_lands_after_a_fence(image)),
         ];
     };

@@ -17,6 +17,7 @@ use tandem_test_array::{Server, ServerConfig, ServerError};
 use tandem_tls::Role;
 
 contract_tests!(TestArray::fast());
+contract_tests!(TestArray::fast() => what_was_never_written_is_a_hole);
 contract_tests!(TestArray::fast() => nothing_in_flight_lands_after_a_fence);
 
 #[test]

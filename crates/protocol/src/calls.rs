@@ -87,6 +87,7 @@ fn load(request: &Request, urgency: Urgency) -> Option<(Traffic, u64)> {
             Some((Traffic::ForwardedReads, range.bytes()))
         }
         Request::Checkpoint(_, range) => Some((Traffic::Checkpoints, range.bytes())),
+        Request::CheckpointStatus(..) => Some((Traffic::Checkpoints, crate::SMALL_REQUEST_BYTES)),
         // Each reply is one page, and its caller has asked for only a few at a time.
         Request::Holder(
             _,

@@ -66,6 +66,9 @@ pub const SKIP_AFTER_LOSS_SECTORS: u64 = 1 << 36;
 pub const SHORTEST_SKIP_SECTORS: u64 = 1 << 29;
 /// The size of the array journal, which every disk has.
 pub const JOURNAL_BYTES: u64 = 64 << 20;
+/// A disk's first checkpoint takes one of this many parts of the journal's ring, for maps of written chunks.
+/// That holds three maps of 2 TiB in chunks of 64 KiB.
+pub const RING_PARTS: u64 = 5;
 /// The end of the journal is its superblock, and the rest is the ring. The superblock has two slots,
 /// each with room for an entry that has every host as a holder and several hundred voids.
 pub const JOURNAL_SUPERBLOCK_BYTES: u64 = 64 << 10;
@@ -80,7 +83,8 @@ const _: () = {
     // At worst each record is one sector long, and has a frame of its own.
     let framed_tail = longest_tail / SECTOR_BYTES * (SECTOR_BYTES + frame::HEADER_BYTES);
     assert!(
-        framed_tail <= (JOURNAL_BYTES - JOURNAL_SUPERBLOCK_BYTES) / 4,
+        framed_tail
+            <= (JOURNAL_BYTES - JOURNAL_SUPERBLOCK_BYTES) / RING_PARTS * (RING_PARTS - 1) / 4,
         "writes count on the journal until it is a quarter full, and an owner may fill half"
     );
     assert!(

@@ -347,6 +347,18 @@ pub enum Rule {
     WithdrawOldCheckpoint,
     /// A read of a checkpoint counts only if the checkpoint is still held when it ends.
     CheckAfterReadingImage,
+    /// The volume's map of written chunks is brought up to date before each stamp.
+    MapBeforeStamp,
+    /// A checkpoint is stored only once a stamp covers the whole of the map that it ends.
+    MapBeforeCheckpoint,
+    /// No map is written over the end of the journal's ring until the superblock says that the ring is short.
+    SuperblockBeforeMaps,
+    /// An owner marks as written what its log had after the checkpoint, before it destages that.
+    MarkInheritedLog,
+    /// A write-through waits until the volume's map has its chunks.
+    MapBeforeWriteThrough,
+    /// A map is dropped to make room only once the map before it has its marks.
+    FoldBeforeEvicting,
     /// A command that begins a checkpoint is given none that another has begun.
     OneRunPerCheckpoint,
     /// Once the instant of several disks' checkpoints has come, each fixes its image before it takes a write.

@@ -128,7 +128,7 @@ impl Stopwatch {
             GuestOp::Write { data, .. } => Kind::Write(data.len() as u64),
             GuestOp::Zero { .. } => Kind::Write(0),
             GuestOp::Flush => Kind::Flush,
-            GuestOp::Arrive => return,
+            GuestOp::Arrive | GuestOp::Status { .. } => return,
         };
         let index = request.id.0 as usize;
         if index >= self.running.len() {

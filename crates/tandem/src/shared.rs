@@ -50,10 +50,13 @@ fn describe(outcome: &Outcome) -> String {
             let place = attached_to.map_or("not attached".into(), |it| format!("attached to {it}"));
             format!("{name} is not migrating, and is {place}.")
         }
-        Outcome::Checkpoint(export) => align([["nbd".into(), export.nbd.clone()]]),
-        Outcome::Checkpoints { disks } => {
-            align(disks.iter().map(|(name, it)| [name.clone(), it.nbd.clone()]))
+        Outcome::Checkpoint(export) => {
+            let changed = export.changed.iter().map(|it| ["changed".into(), tables::changed(it)]);
+            align([["nbd".into(), export.nbd.clone()]].into_iter().chain(changed))
         }
+        Outcome::Checkpoints { disks } => align(disks.iter().map(|(name, it)| {
+            [name.clone(), it.nbd.clone(), it.changed.iter().map(tables::changed).collect()]
+        })),
         Outcome::Disk(view) => tables::disk(view),
         Outcome::Disks { disks, only_names: true, .. } => {
             disks.iter().map(|it| format!("{}\n", it.name)).collect()

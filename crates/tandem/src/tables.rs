@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use tandem_admin::api::DriveStatus;
+use tandem_admin::operations::Changed;
 use tandem_admin::units::{format_forecast, format_seconds, format_size};
 pub use tandem_admin::view::word;
 use tandem_admin::view::{DiskView, HostView};
@@ -164,6 +165,12 @@ pub fn disk(disk: &DiskView) -> String {
     let rows = always.into_iter().chain(present).map(|(label, value)| [label.into(), value]);
     let slow = disk.slow.iter().map(|it| ["slow".into(), format!("{it}: {}", it.detail)]);
     align(rows.chain(disk.timings.iter().flat_map(timings)).chain(slow))
+}
+
+/// What a checkpoint's export marks.
+pub fn changed(Changed { context, bytes, everything_because }: &Changed) -> String {
+    let why = everything_because.iter().map(|why| format!(", which is all of it, because {why}"));
+    format!("{context} marks {}{}", format_size(*bytes), why.collect::<String>())
 }
 
 fn timings(timings: &Timings) -> Vec<[String; 2]> {

@@ -23,6 +23,8 @@ pub struct Totals {
     pub image_reads: u64,
     /// Times that a volume was checked against the checkpoint that it was said to hold.
     pub images_on_array: u64,
+    /// Exports whose map of changes left some sector unmarked, and was checked.
+    pub change_maps: u64,
     /// Changes of size, copies or policy that were carried out.
     pub changes: u64,
     /// Runs that ended early, because a recovery rightly could not tell a disk's size.
@@ -66,6 +68,7 @@ impl Totals {
         self.sizes_lost += other.sizes_lost;
         self.image_reads += other.image_reads;
         self.images_on_array += other.images_on_array;
+        self.change_maps += other.change_maps;
         self.accepted_losses += other.accepted_losses;
         self.array_write_ops += other.array_write_ops;
         self.array_read_ops += other.array_read_ops;
@@ -91,6 +94,7 @@ impl fmt::Display for Totals {
             ("barriers checked", self.barriers),
             ("checkpoint reads", self.image_reads),
             ("images on the array", self.images_on_array),
+            ("maps of changes", self.change_maps),
             ("disks changed", self.changes),
             ("sizes lost", self.sizes_lost),
             ("losses accepted", self.accepted_losses),

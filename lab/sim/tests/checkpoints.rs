@@ -14,7 +14,14 @@ const OWNER: Node = Node(0);
 const RELEASE: Command = Command::ReleaseCheckpoint(DISK, Some(JOB));
 
 fn checkpoint(to_array: bool) -> Command {
-    Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array, job: JOB, begun_by: None }
+    Command::Checkpoint {
+        disk: DISK,
+        keep_for_seconds: 3600,
+        to_array,
+        job: JOB,
+        since: None,
+        begun_by: None,
+    }
 }
 
 /// The image has dirty data, some of which has been overwritten since, and data on the array alone.
@@ -179,6 +186,7 @@ fn one_that_is_renewed_in_time_does_not_expire() -> Verdict {
         keep_for_seconds: 8,
         to_array: false,
         job: JOB,
+        since: None,
         begun_by: None,
     };
     let first = world.order(OWNER, renew.clone())?;
@@ -219,6 +227,7 @@ fn a_release_while_the_disk_is_detached_lets_the_next_job_have_a_checkpoint() ->
             keep_for_seconds: 60,
             to_array: false,
             job,
+            since: None,
             begun_by: None,
         };
         assert!(world.order(next, make)?.is_ok());

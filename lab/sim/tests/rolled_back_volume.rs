@@ -433,7 +433,14 @@ fn two_torn_slots_do_not_keep_a_disk_stopped_after_its_volume_is_put_right() -> 
 const RELEASE: Command = Command::ReleaseCheckpoint(DISK, Some(JOB));
 
 fn checkpoint(to_array: bool) -> Command {
-    Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array, job: JOB, begun_by: None }
+    Command::Checkpoint {
+        disk: DISK,
+        keep_for_seconds: 3600,
+        to_array,
+        job: JOB,
+        since: None,
+        begun_by: None,
+    }
 }
 
 /// The disk is clean and idle, so its owner sends the array nothing.

@@ -14,6 +14,7 @@ const CHECKPOINT: Command = Command::Checkpoint {
     keep_for_seconds: 3600,
     to_array: false,
     job: JOB,
+    since: None,
     begun_by: None,
 };
 

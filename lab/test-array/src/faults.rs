@@ -46,7 +46,11 @@ impl Faults {
     /// Fails an operation, whose range has been checked, or else lets it heal what it overwrites.
     pub(crate) fn admit(&mut self, op: &ArrayOp) -> Result<(), ArrayError> {
         let (bad, range) = match op {
-            ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush | ArrayOp::Grow { .. } => {
+            ArrayOp::Fence
+            | ArrayOp::Probe
+            | ArrayOp::Flush
+            | ArrayOp::Holes { .. }
+            | ArrayOp::Grow { .. } => {
                 return Ok(());
             }
             ArrayOp::Read { offset, len } => (&self.unreadable, sectors(*offset, *len)),

@@ -63,7 +63,7 @@ impl Landing {
 
 /// Whatever waits for the real disk goes to the `pool`, so that it delays no other request.
 fn land(job: Job, write_early: bool, pool: &Handle) {
-    let slow = matches!(job.op, ArrayOp::Fence | ArrayOp::Zero { .. });
+    let slow = matches!(job.op, ArrayOp::Fence | ArrayOp::Zero { .. } | ArrayOp::Holes { .. });
     let syncer = pool.clone();
     let work = move || {
         let Job { volume, identity, claim, op, reply } = job;
@@ -71,7 +71,10 @@ fn land(job: Job, write_early: bool, pool: &Handle) {
             ArrayOp::Fence => return reply.done(volume.fence(claim, identity)),
             ArrayOp::Flush => true,
             ArrayOp::Write { durable, .. } | ArrayOp::Zero { durable, .. } => durable,
-            ArrayOp::Probe | ArrayOp::Read { .. } | ArrayOp::Grow { .. } => false,
+            ArrayOp::Probe
+            | ArrayOp::Read { .. }
+            | ArrayOp::Holes { .. }
+            | ArrayOp::Grow { .. } => false,
         };
         match volume.apply(claim, &op) {
             Ok((tenure, _)) if durable => tenure.sync_then(reply, &syncer),

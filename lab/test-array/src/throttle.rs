@@ -93,7 +93,11 @@ fn ops(op: &ArrayOp, operation_bytes: u64) -> u64 {
         ArrayOp::Read { len, .. } => len.div_ceil(operation_bytes),
         ArrayOp::Write { data, .. } => (data.len() as u64).div_ceil(operation_bytes),
         ArrayOp::Zero { len, .. } => len.div_ceil(ZERO_BYTES_PER_OP),
-        ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush | ArrayOp::Grow { .. } => 0,
+        ArrayOp::Fence
+        | ArrayOp::Probe
+        | ArrayOp::Flush
+        | ArrayOp::Holes { .. }
+        | ArrayOp::Grow { .. } => 0,
     };
     // No valid request costs more, and an invalid one must not use up everyone's budget.
     ops.clamp(1, 16)

@@ -2,6 +2,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Seek};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
-use tandem_protocol::{ArrayError, ArrayOp, MAX_ARRAY_BYTES, Token, VolumeId};
+use tandem_protocol::{ArrayError, ArrayOp, HoleMap, MAX_ARRAY_BYTES, Token, VolumeId};
 use tokio::runtime::Handle;
 
 use crate::connection::{Claim, Reply};
@@ -103,6 +104,8 @@ impl Volume {
                 read.resize(len as usize, 0);
                 tenure.file.read_exact_at(&mut read, offset)
             }
+            ArrayOp::Holes { offset, len } => allocated(&tenure.file, offset..offset + len)
+                .map(|data| read = HoleMap::encode(offset..offset + len, data).into()),
             ArrayOp::Write { offset, ref data, .. } => write_sparse(&tenure.file, data, offset),
             ArrayOp::Zero { offset, len, unmap, .. } => zero(&tenure.file, offset, len)
                 .and_then(|()| if unmap { Ok(()) } else { allocate(&tenure.file, offset, len) }),
@@ -249,6 +252,20 @@ impl Tenure {
             }
         });
     }
+}
+
+/// The parts of a file that have data, as far as they overlap `range`.
+fn allocated(file: &File, mut range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    let mut data = Vec::new();
+    while !range.is_empty() {
+        let start = match seek(file, SeekFrom::Data(range.start)) {
+            Err(Errno::NXIO) => break,
+            start => start?,
+        };
+        range.start = seek(file, SeekFrom::Hole(start))?.max(start + 1);
+        data.push(start..range.start);
+    }
+    Ok(data)
 }
 
 /// Leaves a hole where it would be filled with zeros. Destage bridges gaps with what it read from

@@ -149,6 +149,9 @@ pub struct Overrides {
     /// or releases that checkpoint.
     #[param(value_type = Option<String>)]
     pub job: Option<JobName>,
+    /// Have the export tell what has been written since this earlier job's checkpoint.
+    #[param(value_type = Option<String>)]
+    pub since: Option<JobName>,
     /// Take the checkpoint that the job has already, if it has one. Otherwise that is refused.
     pub existing: bool,
     /// A random number. A request with the same one is a repeat, and is given the checkpoint that this one begins.
@@ -199,6 +202,7 @@ impl Verb {
             to_array,
             keep_for_seconds,
             job,
+            since,
             no_wait,
             ..
         } = overrides;
@@ -214,12 +218,26 @@ impl Verb {
                 let begun_by =
                     (!overrides.existing).then(|| overrides.caller.unwrap_or_else(new_caller));
                 match overrides.together {
-                    None => Command::Checkpoint { disk, keep_for_seconds, to_array, job, begun_by },
+                    None => Command::Checkpoint {
+                        disk,
+                        keep_for_seconds,
+                        to_array,
+                        job,
+                        since,
+                        begun_by,
+                    },
                     Some(disks) => {
                         let caller = overrides.caller.filter(|_| !to_array && !overrides.existing);
                         let why = "`together` needs `caller`, and goes with neither `to_array` nor `existing`";
                         let caller = caller.ok_or(Problem::new(ProblemCode::BadRequest, why))?;
-                        Command::CheckpointTogether { disk, keep_for_seconds, job, caller, disks }
+                        Command::CheckpointTogether {
+                            disk,
+                            keep_for_seconds,
+                            job,
+                            since,
+                            caller,
+                            disks,
+                        }
                     }
                 }
             }

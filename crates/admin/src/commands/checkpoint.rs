@@ -1,6 +1,6 @@
 //! `tandem disk checkpoint`, for one disk or for several.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -10,6 +10,7 @@ use super::Outcome;
 use super::outcome::CheckpointExport;
 use crate::api::CHECKPOINT_LIFETIME;
 use crate::error::Result;
+use crate::operations::CheckpointTerms;
 use crate::units::parse_duration;
 use crate::{Error, Operator};
 
@@ -32,20 +33,27 @@ pub struct Checkpoints {
     #[arg(long)]
     existing: bool,
     /// Let the checkpoint go. This fails if it had broken
-    #[arg(long, conflicts_with_all = ["to_array", "keep_for", "existing"])]
+    #[arg(long, conflicts_with_all = ["to_array", "keep_for", "existing", "since"])]
     release: bool,
     /// How long to keep it if nobody releases it [default: 6h]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     keep_for: Option<Duration>,
     /// Required: a name for this run of the backup job, as in nightly-2027-01-08. Only that name renews or releases the checkpoint
     // Clap does not require it, since a checkpoint that 0.3.0 made without a name is released without one.
-    #[arg(long, value_name = "NAME", value_parser = |text: &str| JobName::try_from(text.to_owned()))]
+    #[arg(long, value_name = "NAME", value_parser = parse_job)]
     job: Option<JobName>,
+    /// Also offer what has been written since that job's checkpoint, as the NBD context qemu:dirty-bitmap:EARLIER_JOB
+    #[arg(long, value_name = "EARLIER_JOB", value_parser = parse_job)]
+    since: Option<JobName>,
+}
+
+fn parse_job(text: &str) -> std::result::Result<JobName, &'static str> {
+    JobName::try_from(text.to_owned())
 }
 
 impl Checkpoints {
     pub(super) async fn run(self, operator: &Operator) -> Result<Outcome> {
-        let Self { name, group, to_array, existing, release, keep_for, job } = self;
+        let Self { name, group, to_array, existing, release, keep_for, job, since } = self;
         let is_plain = name.len() == 1;
         let names = match group {
             Some(group) => operator.names_in_group(&group).await?,
@@ -61,14 +69,31 @@ impl Checkpoints {
         }
         let job = job.ok_or(Error::Unusable(Refusal::JobNeeded))?;
         let keep_for = keep_for.unwrap_or(CHECKPOINT_LIFETIME);
-        let uris = match names.first().filter(|_| names.len() == 1) {
-            Some(only) => vec![operator.checkpoint(only, keep_for, to_array, job, existing).await?],
-            None => operator.checkpoint_together(&names, keep_for, to_array, job, existing).await?,
-        };
-        let mut exports = uris.into_iter().map(|nbd| CheckpointExport { nbd });
+        let terms = CheckpointTerms { job, since, keep_for, to_array, existing };
+        let mut disks = operator.checkpoint_all(&names, terms).await?;
         Ok(match is_plain {
-            true => Outcome::Checkpoint(exports.next().expect("the disk has an export")),
-            false => Outcome::Checkpoints { disks: names.into_iter().zip(exports).collect() },
+            true => Outcome::Checkpoint(disks.pop_first().expect("the disk has an export").1),
+            false => Outcome::Checkpoints { disks },
         })
+    }
+}
+
+impl Operator {
+    /// Fixes one instant for one disk or for several.
+    pub async fn checkpoint_all(
+        &self,
+        names: &BTreeSet<String>,
+        terms: CheckpointTerms,
+    ) -> Result<BTreeMap<String, CheckpointExport>> {
+        let uris = match names.first().filter(|_| names.len() == 1) {
+            Some(only) => vec![self.checkpoint(only, terms).await?],
+            None => self.checkpoint_together(names, terms).await?,
+        };
+        let mut disks = BTreeMap::new();
+        for (name, nbd) in names.iter().zip(uris) {
+            let changed = self.changed(name, terms.job).await?;
+            disks.insert(name.clone(), CheckpointExport { nbd, changed });
+        }
+        Ok(disks)
     }
 }

@@ -7,7 +7,7 @@ use tandem_log::HostId;
 use tandem_protocol::{DiskSpec, Policy};
 
 use crate::api::{DriveStatus, Sockets, TraceReport};
-use crate::operations::{Failover, Finding, GroupSockets, HostReload};
+use crate::operations::{Changed, Failover, Finding, GroupSockets, HostReload};
 use crate::problems::{count, some_of};
 use crate::view::{DiskView, HostView};
 
@@ -83,6 +83,9 @@ pub enum Outcome {
 pub struct CheckpointExport {
     /// Its NBD URI.
     pub nbd: String,
+    /// What it marks, if it was made with `--since`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub changed: Option<Changed>,
 }
 
 /// What the operator has chosen for a disk. Its id is left out, since that must never reach a guest.

@@ -1,15 +1,14 @@
 //! Checkpoints of several disks at one instant.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use tandem_protocol::{Caller, Entry, JobName, Refusal};
+use tandem_protocol::{Caller, Entry, Refusal};
 use tandem_registry::Disk;
 use tokio::time::sleep;
 
 use super::attachment::ask_the_owner;
-use super::{Operator, POLL};
+use super::{CheckpointTerms, Operator, POLL};
 use crate::Error;
 use crate::api::{Overrides, Sockets, Verb, new_caller};
 use crate::error::Result;
@@ -26,11 +25,9 @@ impl Operator {
     pub async fn checkpoint_together(
         &self,
         names: &BTreeSet<String>,
-        keep_for: Duration,
-        to_array: bool,
-        job: JobName,
-        existing: bool,
+        terms: CheckpointTerms,
     ) -> Result<Vec<String>> {
+        let CheckpointTerms { job, to_array, existing, .. } = terms;
         if !self.has_fourth_format().await? {
             let why = "that needs every host on this release: run `tandem upgrade commit` first";
             return Err(Error::NoCommonInstant(why.into()));
@@ -48,7 +45,7 @@ impl Operator {
                 None => check_one_host(&entries)?,
             }
             let caller = new_caller();
-            if let Some(uris) = self.try_together(names, keep_for, job, caller).await? {
+            if let Some(uris) = self.try_together(names, terms, caller).await? {
                 break (caller, Some(uris));
             }
             self.note("the disks have yet to be ready at the same moment");
@@ -58,7 +55,8 @@ impl Operator {
         if let Some(uris) = uris.filter(|_| !to_array) {
             return Ok(uris);
         }
-        let renewals = names.iter().map(|it| self.checkpoint(it, keep_for, to_array, job, true));
+        let renewals =
+            names.iter().map(|it| self.checkpoint(it, CheckpointTerms { existing: true, ..terms }));
         let uris = try_join_all(Vec::from_iter(renewals)).await?;
         // If one was released meanwhile, its renewal has made another.
         self.check_instant(names, instant).await.map(|()| uris)
@@ -85,17 +83,11 @@ impl Operator {
     async fn try_together(
         &self,
         names: &BTreeSet<String>,
-        keep_for: Duration,
-        job: JobName,
+        terms: CheckpointTerms,
         caller: Caller,
     ) -> Result<Option<Vec<String>>> {
-        let how = Overrides {
-            keep_for_seconds: Some(keep_for.as_secs().max(1)),
-            job: Some(job),
-            caller: Some(caller),
-            together: Some(names.len()),
-            ..Overrides::default()
-        };
+        let how =
+            Overrides { caller: Some(caller), together: Some(names.len()), ..terms.overrides() };
         let tries = names.iter().map(|name| self.try_one(name, how));
         let error = match try_join_all(Vec::from_iter(tries)).await {
             Ok(uris) => return Ok(Some(uris)),
@@ -106,7 +98,7 @@ impl Operator {
             let entry = self.entry(name).await?;
             if has_checkpoint_of(&entry, caller) {
                 self.note_own_change(name, |it| it.checkpoint = entry.checkpoint);
-                self.release_checkpoint(name, Some(job)).await?;
+                self.release_checkpoint(name, Some(terms.job)).await?;
             }
         }
         match error {

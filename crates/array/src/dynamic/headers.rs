@@ -32,7 +32,7 @@ fn letter(rust_type: &str) -> char {
         "u8" | "bool" => '1',
         "c_int" | "u32" => '4',
         "usize" | "isize" | "u64" | "i64" => '8',
-        "Handle" | "Callback" | "Progress" => 'p',
+        "Handle" | "Callback" | "Difference" | "Progress" => 'p',
         pointer if pointer.starts_with('*') => 'p',
         other => panic!("say here how C passes a {other}"),
     }

@@ -325,6 +325,7 @@ impl<L: Link> Tenure<L> {
                 self.sync().await?;
             }
             ArrayOp::Read { offset, len } => read = self.read(offset, len).await?,
+            ArrayOp::Holes { offset, len } => read = self.find_holes(offset..offset + len).await?,
             ArrayOp::Zero { offset, len, unmap, durable } => {
                 // A resize's new space starts with the mark, which is zeroed after the switch.
                 let spared = if Some(offset) == self.mark_offset { SECTOR_BYTES } else { 0 };

@@ -398,6 +398,29 @@ impl Image {
         Ok(size)
     }
 
+    /// The parts of a range that it or its parent has data for. It asks the OSDs, since an object map may be stale.
+    pub(super) fn allocated(
+        &self,
+        offset: u64,
+        len: u64,
+    ) -> Result<Vec<std::ops::Range<u64>>, Fault> {
+        type Found = std::sync::Mutex<Vec<std::ops::Range<u64>>>;
+        unsafe extern "C" fn note(offset: u64, len: usize, _: c_int, found: *mut c_void) -> c_int {
+            // SAFETY: this is the list below, which outlives the call.
+            let found = unsafe { &*found.cast::<Found>() };
+            found.lock().map_or(-1, |mut it| {
+                it.push(offset..offset + len as u64);
+                0
+            })
+        }
+        let (found, iterate) = (Found::default(), self.client.api.rbd_diff_iterate2);
+        let list = (&raw const found).cast_mut().cast();
+        // SAFETY: the handle is live, and every callback has ended when this returns.
+        let code = unsafe { iterate(self.handle, std::ptr::null(), offset, len, 1, 0, note, list) };
+        Fault::check("list the image's objects", code)?;
+        Ok(found.into_inner().expect("no callback panics"))
+    }
+
     /// Whether librbd keeps a journal of it, as for rbd-mirror.
     pub(super) fn is_journaled(&self) -> Result<bool, Fault> {
         self.has_feature(library::FEATURE_JOURNALING)

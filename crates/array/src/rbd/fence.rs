@@ -151,7 +151,9 @@ pub fn needs_confirming(request: &ArrayOp) -> bool {
         ArrayOp::Write { durable, .. } | ArrayOp::Zero { durable, .. } => {
             *durable && holds(Rule::ConfirmFence)
         }
-        ArrayOp::Read { .. } | ArrayOp::Flush | ArrayOp::Grow { .. } => holds(Rule::ConfirmFence),
+        ArrayOp::Read { .. } | ArrayOp::Holes { .. } | ArrayOp::Flush | ArrayOp::Grow { .. } => {
+            holds(Rule::ConfirmFence)
+        }
         ArrayOp::Fence | ArrayOp::Probe => true,
     }
 }

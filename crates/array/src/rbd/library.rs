@@ -16,6 +16,7 @@ pub(super) const THICK_PROVISION: c_int = 1;
 /// A cluster, a pool, an image, an operation, a completion or an iterator.
 pub(super) type Handle = *mut c_void;
 pub(super) type Callback = unsafe extern "C" fn(Handle, *mut c_void);
+pub(super) type Difference = unsafe extern "C" fn(u64, usize, c_int, *mut c_void) -> c_int;
 pub(super) type Progress = unsafe extern "C" fn(u64, u64, *mut c_void) -> c_int;
 
 /// `rbd_config_option_t`.
@@ -105,6 +106,7 @@ library! {
     rbd_get_data_pool_id(Handle) -> i64;
     rbd_get_features(Handle, *mut u64) -> c_int;
     rbd_get_overlap(Handle, *mut u64) -> c_int;
+    rbd_diff_iterate2(Handle, *const c_char, u64, u64, u8, u8, Difference, *mut c_void) -> c_int;
     rbd_get_size(Handle, *mut u64) -> c_int;
     rbd_config_image_list(Handle, *mut Setting, *mut c_int) -> c_int;
     rbd_config_image_list_cleanup(*mut Setting, c_int);

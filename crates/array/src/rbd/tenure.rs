@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tandem_log::SECTOR_BYTES;
 use tandem_protocol::recovery::JournalSuperblock;
-use tandem_protocol::{ArrayOp, JOURNAL_BYTES, Token};
+use tandem_protocol::{ArrayOp, HoleMap, JOURNAL_BYTES, Token};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::sleep;
 
@@ -178,6 +178,12 @@ impl Tenure {
                         read.fill(0);
                     }
                 }
+            }
+            ArrayOp::Holes { offset, len } => {
+                self.writer.check_read(offset..offset + len)?;
+                let data =
+                    self.open.on_own_thread(move |it| it.connection.image.allocated(offset, len));
+                read = HoleMap::encode(offset..offset + len, data.await?).into();
             }
             ArrayOp::Write { offset, mut data, durable } => {
                 let (in_image, in_journal) = self.split(offset, data.len() as u64);

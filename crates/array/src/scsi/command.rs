@@ -280,6 +280,13 @@ impl Command {
         Self { cdb, transfer: Transfer::In(32) }
     }
 
+    /// GET LBA STATUS, from this byte on.
+    pub(crate) fn lba_status(offset: u64) -> Self {
+        let (first, len) = (offset / SECTOR_BYTES, 8 + 16 * 255u32);
+        let cdb = [&[0x9e, 0x12][..], &first.to_be_bytes(), &len.to_be_bytes(), &[0; 2]].concat();
+        Self { cdb, transfer: Transfer::In(len as usize) }
+    }
+
     /// INQUIRY for the Block Limits page.
     pub(crate) fn block_limits() -> Self {
         Self { cdb: vec![0x12, 1, 0xb0, 0, 64, 0], transfer: Transfer::In(64) }

@@ -56,6 +56,24 @@ impl Granules {
     }
 }
 
+/// Reads the answer to GET LBA STATUS at `offset`. Returns the bytes from there on that it tells of, in runs,
+/// each with whether it is deallocated.
+pub(crate) fn decode_status(mut offset: u64, answer: &[u8]) -> Vec<(Range<u64>, bool)> {
+    const DEALLOCATED: u64 = 1;
+    let stated = field(answer, 0, 4).unwrap_or(0) as usize + 4;
+    let descriptors = answer.get(8..stated.min(answer.len())).unwrap_or_default();
+    let run = |it: &[u8]| {
+        let start = field(it, 0, 8).ok()?.checked_mul(SECTOR_BYTES)?;
+        let end = start.checked_add(field(it, 8, 4).ok()? * SECTOR_BYTES)?;
+        (start..end).contains(&offset).then_some(())?;
+        Some((
+            std::mem::replace(&mut offset, end)..end,
+            field(it, 12, 1).ok()? & 0xf == DEALLOCATED,
+        ))
+    };
+    descriptors.chunks_exact(16).map_while(run).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -65,6 +83,22 @@ mod tests {
         let limits =
             [&[0; 28][..], &granule.to_be_bytes(), &alignment.to_be_bytes(), &most.to_be_bytes()];
         Granules::decode(&capacity, &limits.concat())
+    }
+
+    #[test]
+    fn a_status_counts_only_as_far_as_its_runs_follow_one_another() {
+        let run = |first: u64, count: u32, status| {
+            [&first.to_be_bytes()[..], &count.to_be_bytes(), &[status, 0, 0, 0]].concat()
+        };
+        let answer =
+            [vec![0, 0, 0, 68, 0, 0, 0, 0], run(0, 4, 1), run(4, 2, 0), run(6, 2, 2), run(9, 1, 1)]
+                .concat();
+        assert_eq!(
+            decode_status(512, &answer),
+            [(512..2048, true), (2048..3072, false), (3072..4096, false)]
+        );
+        assert_eq!(decode_status(512, &answer[..30]).len(), 1);
+        assert!(decode_status(2048, &answer).is_empty() && decode_status(0, &[]).is_empty());
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::io;
 use std::rc::Rc;
 
-use tandem_protocol::{ArrayError, ArrayOp, OpId, Token};
+use tandem_protocol::{ArrayError, OpId, Token};
 use tokio::sync::Notify;
 
 use super::dial::dial;
@@ -53,8 +53,8 @@ impl Window {
                 })
             })?;
         let (class, window_bytes) = (call.class(), call.window_bytes());
-        let answer_bytes = match call {
-            Call::Io { op: ArrayOp::Read { len, .. }, .. } => len,
+        let answer_bytes = match &call {
+            Call::Io { op, .. } => op.answer_bytes(),
             _ => 0,
         };
         self.used_bytes[class as usize] += window_bytes;

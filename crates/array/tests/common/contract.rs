@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tandem_cluster::harness::wait_until;
-use tandem_protocol::{ArrayError, ArrayOp};
+use tandem_protocol::{ArrayError, ArrayOp, HoleMap};
 
 use super::{Array, Hold, is_broken, token, write};
 
@@ -43,7 +43,24 @@ pub fn a_trim_gives_space_back_and_zeroes_its_ragged_edges(array: &impl Array) {
     assert!(array.allocated_bytes() <= before - 13 * MIB);
     let mut expected = [vec![1; 16 << 20], vec![0; 16 << 20]].concat();
     trims.iter().for_each(|trim| expected[trim.start as usize..trim.end as usize].fill(0));
-    assert!((0..32).flat_map(|n| host.read(token, n * MIB, MIB)).eq(expected));
+    assert!((0..32).flat_map(|n| host.read(token, n * MIB, MIB)).eq(expected.iter().copied()));
+
+    let answer = host.run(token, ArrayOp::Holes { offset: 0, len: 32 * MIB }).unwrap();
+    let holes = Vec::from_iter(HoleMap::decode(0..32 * MIB, &answer).holes());
+    let is_zeros = |it: &Range<u64>| !expected[it.start as usize..it.end as usize].contains(&1);
+    assert!(holes.iter().all(is_zeros));
+}
+
+/// Not for LIO, which has no GET LBA STATUS.
+pub fn what_was_never_written_is_a_hole(array: &impl Array) {
+    let (mut host, token) = (array.host(), token(1, 0));
+    host.fence(token);
+    host.run(token, write(9 * MIB, 1, 512)).unwrap();
+    host.run(token, ArrayOp::Flush).unwrap();
+    let answer = host.run(token, ArrayOp::Holes { offset: MIB, len: 31 * MIB }).unwrap();
+    let holes = Vec::from_iter(HoleMap::decode(MIB..32 * MIB, &answer).holes());
+    assert!(holes.iter().all(|it| !it.contains(&(9 * MIB))));
+    assert!(holes.len() as u64 * HoleMap::UNIT_BYTES >= 27 * MIB, "{holes:?}");
 }
 
 pub fn zeros_that_may_not_be_unmapped_are_allocated(array: &impl Array) {

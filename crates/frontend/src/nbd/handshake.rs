@@ -5,13 +5,14 @@ use tandem_nbd::{
     FLAG_CAN_MULTI_CONN, FLAG_FIXED_NEWSTYLE, FLAG_HAS_FLAGS, FLAG_NO_ZEROES, FLAG_READ_ONLY,
     FLAG_SEND_FAST_ZERO, FLAG_SEND_FLUSH, FLAG_SEND_FUA, FLAG_SEND_TRIM, FLAG_SEND_WRITE_ZEROES,
     INFO_BLOCK_SIZE, INFO_EXPORT, OPT_ABORT, OPT_EXPORT_NAME, OPT_GO, OPT_INFO, OPT_LIST,
-    OPT_SET_META_CONTEXT, OPT_STRUCTURED_REPLY, OPTION_HEADER_BYTES, OPTION_MAGIC,
-    OPTION_REPLY_MAGIC, REP_ACK, REP_ERR_INVALID, REP_ERR_UNKNOWN, REP_ERR_UNSUP, REP_INFO,
-    REP_SERVER,
+    OPT_LIST_META_CONTEXT, OPT_SET_META_CONTEXT, OPT_STRUCTURED_REPLY, OPTION_HEADER_BYTES,
+    OPTION_MAGIC, OPTION_REPLY_MAGIC, REP_ACK, REP_ERR_INVALID, REP_ERR_UNKNOWN, REP_ERR_UNSUP,
+    REP_INFO, REP_META_CONTEXT, REP_SERVER,
 };
-use tandem_protocol::{Export, MAX_REQUEST_BYTES};
+use tandem_protocol::{Context, Export, MAX_REQUEST_BYTES};
 
 use super::Violation;
+use super::contexts::Query;
 use crate::connection::SECTOR_BYTES;
 
 /// Twice the longest name that the protocol allows.
@@ -43,6 +44,7 @@ pub enum Step {
 #[derive(Debug, Default)]
 pub struct Handshake {
     client_flags: Option<u32>,
+    contexts: Vec<Context>,
     is_structured: bool,
     wants_block_status: bool,
 }
@@ -56,9 +58,14 @@ impl Handshake {
         self.is_structured
     }
 
-    /// Whether the client has asked for a metadata context, which this server does not have.
+    /// Whether the client has asked for a metadata context, which only a checkpoint's export has.
     pub fn wants_block_status(&self) -> bool {
         self.wants_block_status
+    }
+
+    /// The metadata contexts that it has selected.
+    pub(super) fn contexts(&self) -> &[Context] {
+        &self.contexts
     }
 
     /// Handles the message at the start of `input` and appends its answer to `reply`. Returns the
@@ -89,8 +96,9 @@ impl Handshake {
         }
         let Some(data) = input.get(..len as usize) else { return Ok(None) };
         self.wants_block_status |= option == OPT_SET_META_CONTEXT;
-        let step = Answer { option, export, reply, is_structured: &mut self.is_structured }
-            .to(data, client_flags)?;
+        let Self { is_structured, contexts, .. } = self;
+        let step =
+            Answer { option, export, reply, is_structured, contexts }.to(data, client_flags)?;
         Ok(Some((OPTION_HEADER_BYTES + data.len(), step)))
     }
 }
@@ -101,6 +109,7 @@ struct Answer<'a> {
     export: &'a Export,
     reply: &'a mut Vec<u8>,
     is_structured: &'a mut bool,
+    contexts: &'a mut Vec<Context>,
 }
 
 impl Answer<'_> {
@@ -129,6 +138,11 @@ impl Answer<'_> {
             OPT_LIST | OPT_STRUCTURED_REPLY => {
                 self.put(REP_ERR_INVALID, &[b"this option carries no data"])
             }
+            OPT_LIST_META_CONTEXT | OPT_SET_META_CONTEXT
+                if self.export.generation.is_checkpoint() =>
+            {
+                self.name_contexts(data)
+            }
             OPT_INFO | OPT_GO => return Ok(self.describe(data)),
             _ => self.put(REP_ERR_UNSUP, &[]),
         }
@@ -141,7 +155,7 @@ impl Answer<'_> {
             return Step::Negotiate;
         };
         if !self.is_ours(name) {
-            self.put(REP_ERR_UNKNOWN, &[b"this socket serves only ", self.export.name.as_bytes()]);
+            self.refuse_name();
             return Step::Negotiate;
         }
         let (size, flags) = (self.export.size_bytes.to_be_bytes(), self.flags().to_be_bytes());
@@ -151,6 +165,34 @@ impl Answer<'_> {
         self.put(REP_INFO, &[&INFO_BLOCK_SIZE.to_be_bytes(), limits.as_flattened()]);
         self.put(REP_ACK, &[]);
         if self.option == OPT_GO { Step::Transmit } else { Step::Negotiate }
+    }
+
+    /// Lists contexts, or selects them. Even a selection that fails replaces the last one.
+    fn name_contexts(&mut self, data: &[u8]) {
+        let is_list = self.option == OPT_LIST_META_CONTEXT;
+        if !is_list {
+            self.contexts.clear();
+        }
+        let Some(query) = Query::decode(data) else {
+            return self.put(REP_ERR_INVALID, &[b"the option's lengths do not add up"]);
+        };
+        if !is_list && !*self.is_structured {
+            return self.put(REP_ERR_INVALID, &[b"ask for structured replies first"]);
+        }
+        if !self.is_ours(query.export_name) {
+            return self.refuse_name();
+        }
+        for (context, name) in query.matches(self.export, is_list) {
+            // A list gives no numbers.
+            let number = if is_list { 0 } else { context as u32 };
+            self.put(REP_META_CONTEXT, &[&number.to_be_bytes(), name.as_bytes()]);
+            self.contexts.extend((!is_list).then_some(context));
+        }
+        self.put(REP_ACK, &[]);
+    }
+
+    fn refuse_name(&mut self) {
+        self.put(REP_ERR_UNKNOWN, &[b"this socket serves only ", self.export.name.as_bytes()]);
     }
 
     fn flags(&self) -> u16 {

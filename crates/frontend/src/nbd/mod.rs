@@ -2,6 +2,7 @@
 //!
 //! [`Handshake`] and [`Request`] decode everything that a client can send, and do no I/O.
 
+mod contexts;
 mod handshake;
 mod inbox;
 mod outbox;

@@ -70,6 +70,11 @@ impl Outbox {
         }
     }
 
+    /// Queues a small reply that has its headers already.
+    pub fn push_framed(&mut self, reply: Bytes, permit: Permit) {
+        self.frames.push_back((Frame::new(&[], reply.into()), Some(permit)));
+    }
+
     pub fn push(&mut self, mut reply: Reply, permit: Permit) {
         if reply.data_bytes() as u64 > SMALL_REQUEST_BYTES {
             self.large.push_back((reply, permit));

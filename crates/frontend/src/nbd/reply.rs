@@ -8,6 +8,7 @@ use tandem_nbd::{
 use tandem_protocol::ReadData;
 
 use super::Errno;
+use super::contexts::StatusRequest;
 
 /// What a reply must know of its request.
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +16,8 @@ pub struct Asker {
     pub cookie: u64,
     /// Where a read's next byte is on the disk, if its reply is structured. All other replies are simple.
     pub chunks_from: Option<u64>,
+    /// What it has asked, if that is the status of some blocks.
+    pub status: Option<StatusRequest>,
 }
 
 /// The part of a reply that has not been made into frames.

@@ -2,8 +2,9 @@
 
 use bytes::Buf;
 use tandem_nbd::{
-    CMD_DISC, CMD_FLAG_FAST_ZERO, CMD_FLAG_FUA, CMD_FLAG_NO_HOLE, CMD_FLUSH, CMD_READ, CMD_TRIM,
-    CMD_WRITE, CMD_WRITE_ZEROES, REQUEST_HEADER_BYTES, REQUEST_MAGIC,
+    CMD_BLOCK_STATUS, CMD_DISC, CMD_FLAG_FAST_ZERO, CMD_FLAG_FUA, CMD_FLAG_NO_HOLE,
+    CMD_FLAG_REQ_ONE, CMD_FLUSH, CMD_READ, CMD_TRIM, CMD_WRITE, CMD_WRITE_ZEROES,
+    REQUEST_HEADER_BYTES, REQUEST_MAGIC,
 };
 use tandem_protocol::{GuestError, MAX_REQUEST_BYTES};
 
@@ -37,6 +38,7 @@ pub enum Command {
     Read { offset: u64, len: u64 },
     Write { offset: u64 },
     Zero { offset: u64, len: u64, unmap: bool },
+    BlockStatus { offset: u64, len: u64, wants_one: bool },
     Flush,
     Disconnect,
 }
@@ -48,7 +50,7 @@ pub struct Request {
     pub cookie: u64,
     /// The data that follows the header, even if the request is invalid.
     pub payload_bytes: usize,
-    /// Where it starts, if it is a read, even an invalid one.
+    /// Where it starts, if it reads data or their status, even if it is invalid.
     pub reads_from: Option<u64>,
     /// What to do, or why not.
     pub command: Result<Command, Errno>,
@@ -75,17 +77,24 @@ impl Request {
             Err(BadRange::NotWholeSectors) => Err(Errno::Invalid),
             Err(BadRange::PastTheEnd) => Err(past_the_end),
         };
-        let zero_flags =
-            if kind == CMD_WRITE_ZEROES { CMD_FLAG_NO_HOLE | CMD_FLAG_FAST_ZERO } else { 0 };
+        let own_flags = match kind {
+            CMD_WRITE_ZEROES => CMD_FLAG_NO_HOLE | CMD_FLAG_FAST_ZERO,
+            CMD_BLOCK_STATUS => CMD_FLAG_REQ_ONE,
+            _ => 0,
+        };
         let unmap = flags & CMD_FLAG_NO_HOLE == 0;
         let command = match kind {
             CMD_DISC => Ok(Command::Disconnect),
-            _ if flags & !(CMD_FLAG_FUA | zero_flags) != 0 => Err(Errno::Invalid),
+            _ if flags & !(CMD_FLAG_FUA | own_flags) != 0 => Err(Errno::Invalid),
             CMD_READ | CMD_WRITE if len > MAX_REQUEST_BYTES => Err(Errno::Invalid),
             CMD_READ => in_range(Command::Read { offset, len }, Errno::Invalid),
             CMD_WRITE => in_range(Command::Write { offset }, Errno::NoSpace),
             CMD_TRIM => in_range(Command::Zero { offset, len, unmap }, Errno::Invalid),
             CMD_WRITE_ZEROES => in_range(Command::Zero { offset, len, unmap }, Errno::NoSpace),
+            CMD_BLOCK_STATUS if len > 0 => {
+                let wants_one = flags & CMD_FLAG_REQ_ONE != 0;
+                in_range(Command::BlockStatus { offset, len, wants_one }, Errno::Invalid)
+            }
             CMD_FLUSH => Ok(Command::Flush),
             _ => Err(Errno::Invalid),
         };
@@ -93,7 +102,7 @@ impl Request {
         Ok(Some(Self {
             cookie,
             payload_bytes,
-            reads_from: (kind == CMD_READ).then_some(offset),
+            reads_from: matches!(kind, CMD_READ | CMD_BLOCK_STATUS).then_some(offset),
             command,
         }))
     }

@@ -17,8 +17,9 @@ use mio::net::UnixStream;
 use mio::unix::SourceFd;
 use mio::{Registry, Token};
 use slab::Slab;
-use tandem_protocol::{GuestError, GuestOp, ReadData};
+use tandem_protocol::{Context, GuestError, GuestOp, ReadData, SMALL_REQUEST_BYTES};
 
+use super::contexts::StatusRequest;
 use super::inbox::{Inbox, Payload};
 use super::outbox::Outbox;
 use super::reply::{Asker, Reply};
@@ -82,6 +83,8 @@ pub struct Server {
     submitted: Slab<Asker>,
     /// Whether reads get structured replies.
     is_structured: bool,
+    /// The metadata contexts that the client has selected.
+    contexts: Vec<Context>,
     /// The client can hear no answer, so what it left unread in the socket is dropped. It may be
     /// sending the same again on a new connection.
     abandoned: bool,
@@ -111,6 +114,7 @@ impl Server {
             waiting: Default::default(),
             submitted: Slab::new(),
             is_structured: false,
+            contexts: Vec::new(),
             abandoned: false,
         })
     }
@@ -157,6 +161,7 @@ impl Server {
                 let Some((len, step)) = step else { return Ok(Progress::NeedsInput) };
                 self.inbox.consume(len);
                 self.is_structured = handshake.is_structured();
+                self.contexts = handshake.contexts().to_vec();
                 self.outbox.push_raw(reply.into());
                 match step {
                     Step::Negotiate => {}
@@ -194,6 +199,7 @@ impl Server {
             Ok(Command::Write { .. } | Command::Zero { .. }) if !session.may_write() => {
                 Err(Errno::NotPermitted)
             }
+            Ok(Command::BlockStatus { .. }) if self.contexts.is_empty() => Err(Errno::Invalid),
             other => other,
         };
         let (class, data_bytes) = match command {
@@ -202,19 +208,26 @@ impl Server {
                 (Class::of_write(payload_bytes as u64), payload_bytes as u64)
             }
             Ok(Command::Zero { len, .. }) => (Class::of_write(len), 0),
+            Ok(Command::BlockStatus { .. }) => (Class::SmallRead, SMALL_REQUEST_BYTES),
             _ => (Class::SmallRead, 0),
         };
         let Some(permit) = session.budget.admit(class, data_bytes) else {
             return Ok(Progress::NeedsRoom);
         };
         self.inbox.consume(Request::HEADER_BYTES);
-        let asker = Asker { cookie, chunks_from: reads_from.filter(|_| self.is_structured) };
+        let asker =
+            Asker { cookie, chunks_from: reads_from.filter(|_| self.is_structured), status: None };
         match command {
             Ok(Command::Read { offset, len }) => {
                 self.enqueue(asker, permit, GuestOp::Read { offset, len });
             }
             Ok(Command::Zero { offset, len, unmap }) => {
                 self.enqueue(asker, permit, GuestOp::Zero { offset, len, unmap });
+            }
+            Ok(Command::BlockStatus { offset, len, wants_one }) => {
+                let status = StatusRequest { len: len as u32, wants_one };
+                let op = status.op(offset, &self.contexts);
+                self.enqueue(Asker { status: Some(status), ..asker }, permit, op);
             }
             Ok(Command::Flush) => self.enqueue(asker, permit, GuestOp::Flush),
             Ok(Command::Write { offset }) => {
@@ -282,7 +295,13 @@ impl Connection for Server {
 
     fn answer(&mut self, tag: u64, result: Result<ReadData, GuestError>, permit: Permit) {
         let (to, result) = (self.submitted.remove(tag as usize), result.map_err(Errno::from));
-        self.outbox.push(Reply { to, result }, permit);
+        match (to.status, result) {
+            (Some(status), Ok(answer)) => {
+                let reply = status.reply(to.cookie, &self.contexts, &answer.into_bytes());
+                self.outbox.push_framed(reply, permit);
+            }
+            (_, result) => self.outbox.push(Reply { to, result }, permit),
+        }
     }
 
     fn flush(&mut self) -> Result<bool, Hangup> {

@@ -78,7 +78,7 @@ impl State {
             }
             GuestOp::Zero { offset, len, .. } => disk[range(*offset, *len)].fill(0),
             GuestOp::Flush => {}
-            GuestOp::Arrive => self.arrivals += 1,
+            GuestOp::Arrive | GuestOp::Status { .. } => self.arrivals += 1,
         }
         Ok(Bytes::new())
     }

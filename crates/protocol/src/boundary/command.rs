@@ -45,12 +45,14 @@ pub enum Command {
     EndAttachment { disk: DiskId, force: bool },
     /// For the owner: make a checkpoint unless one is held, and keep it for this long at least.
     /// Done when it is exported here and, with `to_array`, when the volume is exactly its image.
-    /// With `begun_by`, it is refused if anybody else has begun the job's checkpoint.
+    /// With `begun_by`, it is refused if anybody else has begun the job's checkpoint. With `since`, its export
+    /// tells what has been written since that job's.
     Checkpoint {
         disk: DiskId,
         keep_for_seconds: u64,
         to_array: bool,
         job: JobName,
+        since: Option<JobName>,
         begun_by: Option<Caller>,
     },
     /// For the owner: make a checkpoint at the instant when `caller` has asked this host that of so many `disks`.
@@ -59,6 +61,7 @@ pub enum Command {
         disk: DiskId,
         keep_for_seconds: u64,
         job: JobName,
+        since: Option<JobName>,
         caller: Caller,
         disks: usize,
     },
@@ -279,6 +282,11 @@ pub enum Refusal {
         "job {0} has a checkpoint already, which may be of an earlier run, and it has not been touched. If this run made it, add --existing. Otherwise release it once that run is over"
     )]
     CheckpointExists(String),
+    /// The checkpoint was made with another earlier job, or with none.
+    #[error(
+        "the job's checkpoint was made with {0}, which cannot be changed: release it, and make another"
+    )]
+    OtherSince(String),
     /// A checkpoint's command gave no job's name.
     #[error(
         "a checkpoint needs its backup job's name: give --job NAME (`job` in the admin API) with every command of one run, and a new name for each run, as in --job nightly-$(date +%F-%H%M)"

@@ -7,6 +7,7 @@ mod guest;
 mod probe;
 mod read_data;
 mod registry;
+mod status;
 mod timings;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,7 @@ pub use probe::*;
 pub use read_data::ReadData;
 pub use registry::*;
 use serde::{Deserialize, Serialize};
+pub use status::*;
 use tandem_log::{ClusterId, DiskId, DriveId, HostId};
 pub use timings::*;
 

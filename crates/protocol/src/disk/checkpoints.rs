@@ -79,7 +79,8 @@ impl Disk {
             let name = entry.spec.name.clone();
             let is_here = entry.checkpoint_hosts().any(|it| it == me)
                 || entry.owner.is_some_and(|it| it.host == me);
-            is_here.then_some(Export::new(self.id, name, size_bytes, id))
+            let since = entry.comparison().map(|it| it.since);
+            is_here.then_some(Export { since, ..Export::new(self.id, name, size_bytes, id) })
         });
         self.exported_checkpoint.set(export.as_ref().map(|it| it.generation));
         export.into_iter().for_each(|export| self.node.act(Action::Export(export)));
@@ -98,8 +99,18 @@ impl Disk {
         let disk = self.clone();
         self.node.spawn(Urgency::Background, async move {
             let read = async {
+                if let GuestOp::Status { holes, changes, .. } = op {
+                    let wanted =
+                        [holes.then_some(Context::Holes), changes.then_some(Context::Changes)];
+                    let mut lists = ReadData::default();
+                    for context in wanted.into_iter().flatten() {
+                        lists.push(disk.describe(generation, context, range.clone()).await?);
+                    }
+                    return Ok(lists);
+                }
                 matches!(op, GuestOp::Read { .. }).then_some(()).ok_or(GuestError::Invalid)?;
-                let slices = cut(range, SLICE_SECTORS).map(|it| disk.read_slice(generation, it));
+                let slices =
+                    cut(range, SLICE_SECTORS).map(|it| disk.ask_owner(generation, None, it));
                 let mut slices = stream::iter(slices).buffered(SLICES_AT_ONCE);
                 let mut data = ReadData::default();
                 while let Some(slice) = slices.try_next().await? {
@@ -112,10 +123,35 @@ impl Disk {
         });
     }
 
-    /// Reads from whichever host owns the disk, for as long as the checkpoint is held.
-    async fn read_slice(&self, id: Generation, range: Range<Sector>) -> Result<Bytes, GuestError> {
+    async fn describe(
+        &self,
+        id: Generation,
+        context: Context,
+        range: Range<Sector>,
+    ) -> Result<Bytes, GuestError> {
+        self.check_held(id, &range)?;
+        (!range.is_empty()).then_some(()).ok_or(GuestError::Invalid)?;
+        // Until the upgrade is committed, the owner may be one that cannot say.
+        match self.node.has_fourth_format() {
+            true => self.ask_owner(id, Some(context), range).await,
+            false => Ok(Extent::encode([Extent::of((range, context == Context::Changes))])),
+        }
+    }
+
+    /// Asks whichever host owns the disk, for as long as the checkpoint is held. It gives the data, unless
+    /// there is a `context`.
+    async fn ask_owner(
+        &self,
+        id: Generation,
+        context: Option<Context>,
+        range: Range<Sector>,
+    ) -> Result<Bytes, GuestError> {
         let (node, mut backoff) = (&self.node, Backoff::default());
         let owner = || self.entry().and_then(|entry| entry.owner);
+        let is_whole = |mut answer: &[u8]| match context {
+            None => answer.len() as u64 == range.bytes(),
+            Some(_) => Extent::decode(&mut answer, range.bytes()).is_some() && answer.is_empty(),
+        };
         // A repeat joins the read that is running, and must not start it again.
         let call = node.new_call_number();
         loop {
@@ -123,16 +159,21 @@ impl Disk {
             let (asked, began) = (owner(), node.now());
             let moved = self.changed.until(|| owner() != asked);
             let reply = match asked.map(|it| it.host).filter(|host| *host != node.me.host) {
-                None => unless(moved, self.read_checkpoint_here(id, range.clone())).await.flatten(),
+                None => unless(moved, self.read_checkpoint_here(id, context, range.clone()))
+                    .await
+                    .flatten(),
                 Some(host) => {
-                    let request = Request::Checkpoint(id, range.clone());
+                    let request = match context {
+                        None => Request::Checkpoint(id, range.clone()),
+                        Some(context) => Request::CheckpointStatus(id, context, range.clone()),
+                    };
                     let (urgency, limit) = (Urgency::Background, FORWARD_TIMEOUT);
                     let call = node.call_numbered(call, host, urgency, limit, self.id, request);
                     unless(moved, call).await.flatten().map(|answer| answer.reply)
                 }
             };
             match reply {
-                Some(Reply::Bytes(data)) if data.len() as u64 == range.bytes() => return Ok(data),
+                Some(Reply::Bytes(data)) if is_whole(&data) => return Ok(data),
                 Some(Reply::Damaged) => return Err(GuestError::Damaged),
                 _ => {
                     let is_over = || owner() != asked || self.check_held(id, &range).is_err();
@@ -150,14 +191,16 @@ impl Disk {
     pub async fn read_checkpoint_here(
         &self,
         id: Generation,
+        context: Option<Context>,
         range: Range<Sector>,
     ) -> Option<Reply> {
         let is_held = || self.check_held(id, &range).is_ok();
         let is_decided = self.changed.until(|| self.serving().is_some() || !is_held());
         self.node.clock.within(FORWARD_TIMEOUT, is_decided).await?;
-        let is_valid = is_held() && (1..=SLICE_SECTORS).contains(&range.sectors());
+        let most_sectors = context.map_or(SLICE_SECTORS, |_| u64::MAX);
+        let is_valid = is_held() && (1..=most_sectors).contains(&range.sectors());
         let owner = self.serving().filter(|_| is_valid)?;
-        match unless(owner.ended(), owner.read_image(id, range.clone())).await? {
+        match unless(owner.ended(), owner.read_image(id, context, range.clone())).await? {
             Ok(data) => Some(Reply::Bytes(data)),
             Err(GuestError::Damaged) => Some(Reply::Damaged),
             Err(GuestError::Moved | GuestError::Invalid | GuestError::ReadOnly) => None,

@@ -3,6 +3,7 @@
 use super::{Entry, Identity};
 use crate::limits::{SHORTEST_SKIP_SECTORS, SKIP_AFTER_LOSS_SECTORS, UNCOMMITTED_LIMIT_SECTORS};
 use crate::rules::{Rule, holds};
+use crate::{Gap, Policy};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -61,6 +62,9 @@ impl Entry {
         self.set_write_set(Vec::new());
         (self.owner_is_flashless, self.has_timed_lease) = (false, false);
         self.committed = end;
+        if self.attachment.is_none() {
+            self.forget_written(Gap::Detach);
+        }
         if holds(Rule::VoidPastEnd) {
             self.skip(UNCOMMITTED_LIMIT_SECTORS);
         }
@@ -102,6 +106,10 @@ impl Entry {
         (self.old_journal, self.old_size_bytes) = (None, None);
         self.owes_stamp = false;
         self.pass_on_checkpoint();
+        // Such a disk gets no checkpoint, so its writes would wait for the map in vain.
+        if self.spec.policy == Policy::WriteThrough {
+            self.forget_written(Gap::WriteThrough);
+        }
         self.owner = write_set.first().map(|owner| Tenure { host: owner.host, epoch: self.epoch });
         self.set_write_set(write_set);
     }

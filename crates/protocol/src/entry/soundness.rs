@@ -82,6 +82,7 @@ impl Entry {
             it.position <= MAX_POSITION && is_in_sectors(it.size_bytes, self.spec.size_bytes)
         });
         require(fits, "checkpoint")?;
+        require(self.written.iter().all(|it| it.is_sound()), "list of maps")?;
         let mut pages = self.saved_cache.iter().map(|it| &it.pages);
         require(pages.all(|it| it.start <= it.end && it.end <= Seq::LIMIT), "saved cache")?;
         let members = &self.write_set;
@@ -124,6 +125,8 @@ impl Entry {
         let is_short = self.possible_forks.len() <= Self::MOST_POSSIBLE_FORKS;
         require(is_short && self.has_history_of(self), "list of forks")?;
         require(self.voids.iter().all(|it| it.start < it.end && it.end <= self.committed), "void")?;
+        let lap = self.short_ring_from.unwrap_or_default();
+        require(is_in_sectors(lap, MAX_JOURNAL_POSITION), "start of its short ring")?;
         require(is_in_sectors(self.journal_head, MAX_JOURNAL_POSITION), "journal head")
     }
 

@@ -8,23 +8,26 @@
 //! Whoever must put anything newer on the volume first has the checkpoint marked as broken, in the
 //! entry and in the superblock.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_channel::oneshot;
 use tandem_log::{Sector, Seq};
 
 use super::fetch::{Part, parts_in};
+use super::maps::Prepared;
 use super::{Owner, OwnerIndex, Phase};
 use crate::node::Node;
 use crate::rules::{Rule, holds};
 use crate::share::MissDemand;
 use crate::task::{Window, unless};
+use crate::volume::chunks::Chunks;
 use crate::{
-    Breakage, Caller, Checkpoint, Decisions, Entry, Generation, GuestError, JobName, Policy,
-    Refusal, Urgency,
+    Breakage, Caller, Checkpoint, Context, Decisions, Entry, Gap, Generation, GuestError, JobName,
+    Policy, Refusal, Urgency,
 };
 
 /// How often the time that a checkpoint has left is written to the entry. Each change of owner may
@@ -32,6 +35,9 @@ use crate::{
 const COUNTDOWN_SECONDS: u64 = 60;
 /// Reads of an image take at most half of the disk's window for misses, so a guest's never wait.
 const READS_AT_ONCE: u64 = 16;
+/// How long a checkpoint waits for the array to take its map, unless it must be compared with an earlier one.
+/// Its guest may be frozen.
+const MAP_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(100);
 
 /// A request for a checkpoint.
@@ -42,6 +48,8 @@ pub struct Order {
     /// How long the checkpoint must be kept.
     pub seconds: u64,
     pub job: JobName,
+    /// The earlier job that it is to be compared with.
+    pub since: Option<JobName>,
     pub begun_by: Option<Caller>,
     /// How many disks of this host its caller wants at one instant.
     pub disks: usize,
@@ -60,9 +68,13 @@ pub struct Image {
     renewals: Cell<u64>,
     /// A step of the countdown is on its way into the entry.
     is_counting_down: Cell<bool>,
-    reads: Window,
+    pub(super) reads: Window,
     /// Its own, so that a backup does not make its guest count as a disk that misses often.
     demand: MissDemand,
+    /// What has been written since the earlier job's checkpoint, once that has been read, and if it is known.
+    pub(super) difference: OnceCell<Option<Chunks>>,
+    /// One request reads that, and the others wait.
+    pub(super) comparing: Window,
 }
 
 impl Drop for Image {
@@ -82,9 +94,8 @@ impl Owner {
         self.index.borrow().memory_bytes() + of_image
     }
 
-    /// Starts to obey a checkpoint, and stores it if the entry does not have it yet. `as_of` is the
-    /// count that came with the request for it.
-    pub(super) fn hold(self: &Rc<Self>, checkpoint: Checkpoint, as_of: Option<Decisions>) {
+    /// Starts to obey a checkpoint, and stores it if it comes with an order.
+    pub(super) fn hold(self: &Rc<Self>, checkpoint: Checkpoint, order: Option<Order>) {
         let image = Rc::new(Image {
             node: self.node.clone(),
             id: checkpoint.id,
@@ -95,12 +106,14 @@ impl Owner {
             is_counting_down: Cell::default(),
             reads: Window::new(READS_AT_ONCE),
             demand: MissDemand::default(),
+            difference: OnceCell::new(),
+            comparing: Window::new(1),
         });
         self.disk.image.replace(Some(image.clone()));
         self.spawn(Urgency::Background, |owner| owner.load_image(image.clone()));
         self.spawn(Urgency::Guest, async move |owner| {
             // Otherwise the claim is over.
-            if owner.keep_checkpoint(checkpoint, as_of, &image).await.is_ok() {
+            if owner.keep_checkpoint(checkpoint, order, &image).await.is_ok() {
                 owner.disk.image.take();
                 owner.sweeps.borrow_mut().hurry();
                 owner.changed.notify();
@@ -130,6 +143,7 @@ impl Owner {
                 return Err(Refusal::CheckpointExists(job.into()));
             }
             Some(image) => {
+                self.entry().check_since(order.since)?;
                 image.renewals.set(image.renewals.get() + 1);
                 self.changed.notify();
                 self.changed.until(|| !image.is_counting_down.get()).await;
@@ -142,9 +156,13 @@ impl Owner {
         };
         // A restart has a guest repeat all of an unanswered write, so nobody may learn of a part of one.
         let begun = Vec::from_iter(self.writes.borrow().admission.begun());
+        let image = self.image();
         let is_stored = || self.entry().checkpoint.is_some_and(|it| it.id == id);
         self.changed.until(|| is_stored() || self.image().is_none_or(|it| it.id != id)).await;
-        is_stored().then_some(()).ok_or(Refusal::ChangedMeanwhile)?;
+        let threat = image.and_then(|it| it.in_the_way.get());
+        is_stored()
+            .then_some(())
+            .ok_or(threat.map_or(Refusal::ChangedMeanwhile, Refusal::NoCheckpoint))?;
         self.change_entry(|entry| {
             let checkpoint = entry.checkpoint.as_mut().filter(|it| it.id == id && it.is_held());
             checkpoint.into_iter().for_each(|it| it.seconds_left = it.seconds_left.max(seconds));
@@ -153,11 +171,13 @@ impl Owner {
         let are_answered = || !self.writes.borrow().admission.begun().any(|it| begun.contains(&it));
         unless(self.changed.until(|| self.held(id).is_err()), self.progress.until(are_answered))
             .await;
+        // A claim that ended now would leave the next backup without a map.
+        self.node.clock.within(MAP_PATIENCE, self.first_map_written()).await;
         self.held(id)
     }
 
     pub(super) fn make_checkpoint(self: &Rc<Self>, order: Order) -> Result<Generation, Refusal> {
-        let Order { as_of, seconds: seconds_left, job, begun_by, .. } = order;
+        let Order { seconds: seconds_left, job, begun_by, .. } = order;
         let entry = self.entry();
         if self.phase() != Phase::Serving {
             return Err(Refusal::NotOwner);
@@ -185,7 +205,7 @@ impl Owner {
             job: Some(job),
             on_array: false,
         };
-        self.hold(checkpoint, as_of);
+        self.hold(checkpoint, Some(order));
         Ok(id)
     }
 
@@ -262,34 +282,74 @@ impl Owner {
         self.disk.update(|entry| ours(entry).ok_or(Refusal::NotOwner)).await
     }
 
-    /// Returns when the checkpoint has ended, and no later owner can take it for held.
-    async fn keep_checkpoint(
-        &self,
+    fn threat_to(&self, image: &Image) -> Option<Breakage> {
+        image.in_the_way.get().or_else(|| self.is_short_of_space().then_some(Breakage::Space))
+    }
+
+    /// Puts a new checkpoint in the entry, and returns whether it has. The array may be slow to take the maps,
+    /// so a checkpoint that is in the guest's way meanwhile is dropped.
+    async fn store_checkpoint(
+        self: &Rc<Self>,
         checkpoint: Checkpoint,
-        as_of: Option<Decisions>,
+        Order { as_of, since, .. }: Order,
         image: &Image,
-    ) -> Result<(), Refusal> {
+    ) -> Result<bool, Refusal> {
+        // This has a task of its own, because a write that is dropped costs its connection.
+        let (done, prepared) = oneshot::channel();
+        self.spawn(Urgency::Guest, async move |owner| {
+            owner.prepare_maps(checkpoint.id, since, |it| _ = done.send(it)).await;
+        });
+        let threatened = self.changed.until(|| self.threat_to(image).is_some());
+        let prepared = async {
+            match since {
+                Some(_) => prepared.await.ok(),
+                None => self.node.clock.within(MAP_PATIENCE, prepared).await?.ok(),
+            }
+        };
+        let Some(prepared) = unless(threatened, prepared).await else {
+            image.in_the_way.set(self.threat_to(image));
+            return Ok(false);
+        };
         let mut is_stored = false;
         self.change_entry(|entry| {
             is_stored = entry.checkpoint.is_some_and(|it| it.id == checkpoint.id);
             // Its caller may have given up, and have been told since that there is nothing to release.
             if !is_stored && !entry.has_overtaken(as_of) {
                 is_stored = true;
-                entry.checkpoint = Some(checkpoint);
+                self.record_stamp(entry);
+                if self.has_running_map_failed() {
+                    entry.forget_written(Gap::Damaged);
+                }
+                match prepared {
+                    Some(Prepared { map, comparison }) => {
+                        entry.set_checkpoint(checkpoint, map, comparison)
+                    }
+                    None => entry.set_checkpoint_without_map(checkpoint),
+                }
                 entry.committed = entry.committed.max(checkpoint.position);
             }
         })
         .await?;
-        if !is_stored {
+        Ok(is_stored)
+    }
+
+    /// Returns when the checkpoint has ended, and no later owner can take it for held.
+    async fn keep_checkpoint(
+        self: &Rc<Self>,
+        checkpoint: Checkpoint,
+        order: Option<Order>,
+        image: &Image,
+    ) -> Result<(), Refusal> {
+        if let Some(order) = order
+            && !self.store_checkpoint(checkpoint, order, image).await?
+        {
             return Ok(());
         }
         // A takeover must not change the log before it has checked the entry against the volume.
         let is_open = || self.phase() > Phase::Opening;
         self.changed.until(|| is_open() || image.in_the_way.get().is_some()).await;
 
-        let threat = || {
-            image.in_the_way.get().or_else(|| self.is_short_of_space().then_some(Breakage::Space))
-        };
+        let threat = || self.threat_to(image);
         while let Ok(held) = self.held(image.id) {
             let step = held.seconds_left.min(COUNTDOWN_SECONDS);
             let renewals = image.renewals.get();
@@ -352,18 +412,25 @@ impl Owner {
         self.image().filter(|_| holds(Rule::DestageOnlyTheImage))
     }
 
-    /// Reads at most a slice of a checkpoint's image. It needs no lease: records never change, and
+    /// Reads at most a slice of a checkpoint's image or, with a `context`, describes any range of it. It needs no lease: records never change, and
     /// the array answers no owner that a later one has fenced in order to write.
     pub async fn read_image(
         &self,
         id: Generation,
+        context: Option<Context>,
         range: Range<Sector>,
     ) -> Result<Bytes, GuestError> {
         let is_held = || self.held(id).is_ok();
         let image = self.image().filter(|_| is_held()).ok_or(GuestError::Moved)?;
         // This looks at the checkpoint whenever the read has got further, and so after its last step.
         let ended = self.changed.until(|| !is_held() && holds(Rule::CheckAfterReadingImage));
-        unless(ended, self.read_held(&image, range)).await.ok_or(GuestError::Moved)?
+        let read = async {
+            match context {
+                Some(context) => Ok(self.describe_held(&image, context, range).await),
+                None => self.read_held(&image, range).await,
+            }
+        };
+        unless(ended, read).await.ok_or(GuestError::Moved)?
     }
 
     async fn read_held(&self, image: &Image, range: Range<Sector>) -> Result<Bytes, GuestError> {

@@ -19,7 +19,7 @@ use crate::limits::{LAST_STAMP_LIMIT, ROOM_ENDS};
 use crate::rules::{Rule, holds};
 use crate::task::{OnDrop, Signal, unless};
 use crate::volume::stamp::{Coverage, Haste, Mark, Round, Stamps};
-use crate::{Breakage, Entry, Refusal, Stamp, Time, Urgency};
+use crate::{Breakage, Entry, Gap, Refusal, Stamp, Time, Urgency};
 
 /// How long misses go on without a read of the stamp, when the last one could read neither slot.
 const UNREADABLE_STAMP_PAUSE: Duration = Duration::from_secs(30);
@@ -191,6 +191,7 @@ impl Owner {
             self.record_stamp(entry);
             self.record_counter(entry);
             entry.rolled_back_to = self.rolled_back_to();
+            entry.forget_written(Gap::Rollback);
             if entry.checkpoint.is_some_and(|it| it.on_array) {
                 entry.break_checkpoint(Breakage::Rollback);
             }
@@ -315,16 +316,21 @@ impl Owner {
         blockage.get().is_some()
     }
 
-    /// Returns a mark that vouches for all that is durable now, or the reason why the array takes none.
-    pub(super) async fn stamp_in_place_of_counter(&self) -> Result<Stamp, Failure> {
+    /// Stamps all that is durable now, or returns the reason why the array takes no mark.
+    pub(super) async fn stamp_unless_refused(&self) -> Result<(), Failure> {
         self.note_durable_write();
         self.stamping.blockage.take();
         let is_blocked = self.changed.until(|| self.stamping.blockage.get().is_some());
         let stamped = unless(is_blocked, self.stamp_at_once()).await;
-        let failure = self.stamping.blockage.get().unwrap_or(Failure::Rejected);
+        stamped.ok_or(self.stamping.blockage.get().unwrap_or(Failure::Rejected))
+    }
+
+    /// The same, and returns the mark.
+    pub(super) async fn stamp_in_place_of_counter(&self) -> Result<Stamp, Failure> {
+        let stamped = self.stamp_unless_refused().await;
         // A stamp from after a resize has copied the superblock is one that the new place never has.
         let _before_any_resize = self.counter.hold().await;
-        stamped.map(|()| self.stamping.mark()).ok_or(failure)
+        stamped.map(|()| self.stamping.mark())
     }
 
     /// Data has become durable on the volume, and the next stamp must vouch for it.
@@ -411,6 +417,9 @@ impl Owner {
     pub(super) fn record_stamp_and_watermark(&self, entry: &mut Entry) {
         self.record_stamp(entry);
         entry.rolled_back_to = self.rolled_back_to();
+        if self.has_running_map_failed() {
+            entry.forget_written(Gap::Damaged);
+        }
         entry.raise_watermark(match holds(Rule::StampBeforeWatermark) {
             true => self.stamped().swept(),
             false => self.sweeps.borrow().swept(),

@@ -157,7 +157,7 @@ impl Owner {
                 // It keeps its old place in the list until it has a new one, unless others need the room.
                 listed.take_if(|_| self.unfinished.is_crowded());
                 listed = self.list_write_through(&payload.range).await?;
-                self.fenced().await;
+                self.store_as_written(&payload.range).await?;
                 let round = self.stamping.round();
                 self.write_timed(write.clone(), priority).await?;
                 listed = None;

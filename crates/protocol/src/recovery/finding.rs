@@ -288,6 +288,7 @@ impl<'a> Survey<'a> {
         (entry.taker, entry.rebuilt) = (None, true);
         // The change that ended it may be lost.
         entry.break_checkpoint(Breakage::Recovery);
+        entry.forget_written(crate::Gap::Recovery);
         // A claim that is forgotten may have served another guest, unless that would have left a trace. A
         // migration's guest moves without being served.
         let may_have_moved = all.iter().all(|it| it.epoch < fence)

@@ -37,6 +37,7 @@ pub async fn give_up_log(owner: &Rc<Owner>) {
         (entry.stamp, entry.rolled_back_to) = (Stamp::default(), None);
         (entry.owes_stamp, entry.counter) = (false, None);
         entry.break_checkpoint(Breakage::Loss);
+        entry.forget_written(crate::Gap::Loss);
         entry.claim(owner.node.me.host);
         entry.note_force();
         (entry.attachment, entry.migration) = (None, None);

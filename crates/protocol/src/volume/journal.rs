@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tandem_log::record::{Kind, Record};
 use tandem_log::{Seq, Span, frame};
 
+use super::map_area::MapArea;
 use crate::limits::MAX_RECORD_BYTES;
 
 /// Where some records are in the journal.
@@ -28,10 +29,21 @@ impl Frame {
     }
 }
 
+/// How far the ring has got with giving up its end to the maps of written chunks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Length {
+    Whole,
+    /// The entry may get this start of a lap at any moment.
+    Undecided(u64),
+    /// A lap of the shorter ring starts at this position.
+    Short(u64),
+}
+
 /// Positions count bytes from the journal's first use, without wrapping.
 pub struct Journal {
     /// The ring's bytes on the volume.
     extent: Range<u64>,
+    length: Length,
     /// Where the oldest frame starts that the registry's entry needs.
     head: u64,
     tail: u64,
@@ -57,6 +69,7 @@ impl Journal {
         let (tail, paced_tail) = (head, Cell::default());
         Self {
             extent,
+            length: Length::Whole,
             head,
             tail,
             frames,
@@ -66,6 +79,52 @@ impl Journal {
             inherited_bytes: None,
             data_bytes,
             paced_tail,
+        }
+    }
+
+    /// The journal that an entry describes, with no frames yet.
+    pub fn of(entry: &crate::Entry) -> Self {
+        let mut journal = Self::new(entry.spec.journal_ring(), entry.journal_head);
+        journal.shorten(entry.short_ring_from);
+        journal
+    }
+
+    /// The size of the ring once it is short, for a ring that is not yet.
+    fn short_bytes(&self) -> u64 {
+        self.size_bytes() - MapArea::bytes_in(self.size_bytes())
+    }
+
+    /// Returns the position from which the ring can count as short. Both lengths put every frame that is
+    /// needed in the same place, and so does one that may be on its way. An empty journal can begin a lap anywhere.
+    pub fn plan_to_shorten(&mut self) -> Option<u64> {
+        let (Length::Undecided(from) | Length::Short(from)) = self.length else {
+            let lap = self.head - self.head % self.size_bytes();
+            let is_empty = self.tail == self.head && self.data_bytes <= self.tail;
+            let from =
+                if self.is_in_both_rings(lap) { lap } else { is_empty.then_some(self.head)? };
+            self.length = Length::Undecided(from);
+            return Some(from);
+        };
+        Some(from)
+    }
+
+    /// Whether the next frame's place is the same, however a plan to shorten the ring ends.
+    pub fn knows_next_place(&self) -> bool {
+        let Length::Undecided(from) = self.length else { return true };
+        self.is_in_both_rings(from)
+    }
+
+    /// Whether the next frame would be in its present place, were a short lap to start at `from`.
+    fn is_in_both_rings(&self, from: u64) -> bool {
+        from.is_multiple_of(self.size_bytes())
+            && self.tail + frame::MAX_BYTES <= from + self.short_bytes()
+    }
+
+    /// Takes up the entry's `short_ring_from`.
+    pub fn shorten(&mut self, from: Option<u64>) {
+        if let Some(from) = from.filter(|_| !matches!(self.length, Length::Short(_))) {
+            self.extent.end = self.extent.start + self.short_bytes();
+            self.length = Length::Short(from);
         }
     }
 
@@ -251,7 +310,9 @@ impl Journal {
 
     /// The volume's byte that a position wraps to.
     pub fn offset_of(&self, position: u64) -> u64 {
-        self.extent.start + position % self.size_bytes()
+        let size = self.size_bytes();
+        let lap_start = if let Length::Short(from) = self.length { from % size } else { 0 };
+        self.extent.start + (position + size - lap_start) % size
     }
 
     /// The one or two byte ranges of the volume that some positions wrap to.
@@ -304,6 +365,29 @@ mod tests {
             journal.push(&records, frame::encode(0, &records).len() as u64);
         }
         journal
+    }
+
+    #[test]
+    fn shortening_the_ring_moves_no_frame_and_keeps_later_ones_off_the_maps() {
+        const RING: u64 = 4 << 20;
+        let short = RING - MapArea::bytes_in(RING);
+        for head in (0..3 * RING).step_by(100 << 10) {
+            let mut journal = Journal::new(START..START + RING, head);
+            journal.adopt(Vec::new(), head + (1 << 20));
+            let Some(from) = journal.plan_to_shorten() else {
+                assert!(head % RING + (1 << 20) + frame::MAX_BYTES > short);
+                continue;
+            };
+            while journal.knows_next_place() {
+                journal.adopt(Vec::new(), journal.tail() + frame::MAX_BYTES);
+            }
+            let places = |it: &Journal| Vec::from_iter(it.extents_of(head..it.tail()));
+            let before = places(&journal);
+            (0..2).for_each(|_| journal.shorten(Some(from)));
+            assert!(places(&journal) == before && journal.knows_next_place());
+            let lap = journal.extents_of(head..head + journal.size_bytes());
+            assert_eq!(lap.map(|it| it.end).max(), Some(START + short));
+        }
     }
 
     #[test]

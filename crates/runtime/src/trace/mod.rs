@@ -120,7 +120,10 @@ impl Tracer {
             let bytes = match &request.op {
                 GuestOp::Write { data, .. } => data.len() as u64,
                 GuestOp::Zero { len, .. } => *len,
-                GuestOp::Read { .. } | GuestOp::Flush | GuestOp::Arrive => return,
+                GuestOp::Read { .. }
+                | GuestOp::Flush
+                | GuestOp::Arrive
+                | GuestOp::Status { .. } => return,
             };
             let look = it.timeline.look_at(seen());
             it.writes.begin(request.id, request.disk, bytes, look, clock::now());

@@ -100,7 +100,9 @@ impl Ownership {
         let Connection { disk, generation, process, .. } = request.connection;
         let rights = self.disks.entry(disk).or_default();
         let right = match (error, &request.ask) {
-            (Some(GuestError::Invalid | GuestError::ReadOnly), _) => false,
+            (Some(GuestError::Invalid | GuestError::ReadOnly), _) | (None, Ask::Status(..)) => {
+                false
+            }
             (Some(GuestError::Moved), _) => {
                 // A restored registry can give one generation to two hosts.
                 !rights.live.contains(&Some(Attachment { host: process.node.id(), generation }))

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tandem_log::{DiskId, SECTOR_BYTES, WriteData};
 use tandem_protocol::{
-    Clients, ConnectedQemu, Event, Export, Generation, GuestError, GuestId, GuestOp, GuestRequest,
-    GuestState, Question, Ticket, Time,
+    Clients, ConnectedQemu, Context, Event, Export, Generation, GuestError, GuestId, GuestOp,
+    GuestRequest, GuestState, Question, Ticket, Time,
 };
 use tracing::debug;
 
@@ -44,6 +44,8 @@ impl Connection {
 /// What a guest asks for, in sectors.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Ask {
+    /// At a checkpoint's export: tell which sectors are holes, or have changed.
+    Status(Context, Range<u64>),
     /// Read.
     Read(Range<u64>),
     /// Write data that no other request writes.
@@ -290,6 +292,10 @@ impl World {
             Ask::Zero(at) => {
                 GuestOp::Zero { offset: offset(&at), len: len(&at), unmap: !id.0.is_multiple_of(3) }
             }
+            Ask::Status(context, at) => {
+                let holes = context == Context::Holes;
+                GuestOp::Status { offset: offset(&at), len: len(&at), holes, changes: !holes }
+            }
             Ask::Flush => GuestOp::Flush,
             Ask::Arrive => GuestOp::Arrive,
         };
@@ -399,7 +405,17 @@ impl World {
         let (mut ask, pause) = workload.next(disk, vm.disk_sectors, &mut self.agenda.rng);
         if self.agenda.now < vm.writes_from || connection.generation.is_checkpoint() {
             ask = match ask {
-                Ask::Read(at) | Ask::Write(at) | Ask::Zero(at) => Ask::Read(at),
+                Ask::Write(at)
+                    if connection.generation.is_checkpoint() && at.start.is_multiple_of(3) =>
+                {
+                    Ask::Status(
+                        if at.start.is_multiple_of(9) { Context::Holes } else { Context::Changes },
+                        at.start..vm.disk_sectors,
+                    )
+                }
+                Ask::Read(at) | Ask::Write(at) | Ask::Zero(at) | Ask::Status(_, at) => {
+                    Ask::Read(at)
+                }
                 Ask::Flush | Ask::Arrive => Ask::Flush,
             };
         }
@@ -416,6 +432,9 @@ impl World {
         self.totals.image_reads += u64::from(is_of_image && result.is_ok());
         self.guests.answered.iter_mut().for_each(|all| all.push((id, self.agenda.now)));
         self.promises.answered(id, &result, self.agenda.now)?;
+        if is_of_image {
+            self.totals.change_maps = self.promises.images.comparisons();
+        }
         let Some(index) = self.guests.askers.remove(&id) else { return Ok(()) };
         let vm = &mut self.guests.vms[index];
         vm.in_flight -= 1;

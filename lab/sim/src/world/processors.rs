@@ -46,7 +46,7 @@ impl Work {
         let (cost, sectors) = match ask {
             Ask::Read(at) => (GUEST_READ, at.end - at.start),
             Ask::Write(at) => (GUEST_WRITE, at.end - at.start),
-            Ask::Zero(_) | Ask::Flush | Ask::Arrive => (GUEST_WRITE, 0),
+            Ask::Zero(_) | Ask::Status(..) | Ask::Flush | Ask::Arrive => (GUEST_WRITE, 0),
         };
         Self { cost, bytes: sectors * tandem_log::SECTOR_BYTES, is_background: false }
     }

@@ -212,6 +212,7 @@ pub fn a_released_checkpoint_is_restored(seed: u64) -> Verdict {
             keep_for_seconds: 3600,
             to_array: true,
             job: JOB,
+            since: None,
             begun_by: None,
         },
     )?;

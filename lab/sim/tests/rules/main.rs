@@ -3,6 +3,7 @@
 //! Each test takes one rule away and plays seeds until a promise is broken. The same seed must then
 //! pass with the rule back. Where chance seldom needs a rule, a story sets the scene.
 
+mod backups;
 mod damaged_flash;
 mod drives;
 mod erased_segments;
@@ -27,6 +28,7 @@ mod unfinished_writes;
 mod unwritable_blocks;
 mod witnesses;
 
+use backups::*;
 use damaged_flash::*;
 use drives::*;
 use erased_segments::*;
@@ -74,6 +76,13 @@ fn is_caught(rule: Rule, story: fn(u64) -> Verdict, promise: Promise) {
 fn the_ordinary_seeds_find_a_mirror_that_counts_before_it_is_named() {
     let split_cluster = |number| random_run(8 * number + 5);
     is_caught(Rule::NameBeforeCounting, split_cluster, Promise::LatestRead);
+}
+
+#[test]
+fn the_ordinary_seeds_find_a_backup_that_misses_a_write() {
+    for rule in [Rule::MapBeforeStamp, Rule::MapBeforeCheckpoint] {
+        is_caught(rule, random_run, Promise::Checkpoint);
+    }
 }
 
 #[test]
@@ -379,6 +388,17 @@ needed! {
         OneRunPerCheckpoint, two_runs_of_a_backup_give_one_name => Checkpoint;
     one_disks_image_is_ahead_of_anothers:
         FixImageBeforeNextWrite, a_guest_writes_to_two_disks_in_turn => Checkpoint;
+    a_backup_misses_what_was_destaged:
+        MapBeforeStamp, an_owner_dies_between_a_drain_and_a_backup => Checkpoint;
+    a_backup_misses_what_the_last_owner_left_dirty:
+        MarkInheritedLog, a_dirty_disk_moves_between_two_backups => Checkpoint;
+    a_backup_misses_what_is_dirty: MapBeforeCheckpoint, a_dirty_disk_is_backed_up => Checkpoint;
+    a_map_cuts_the_journal_that_a_recovery_replays:
+        SuperblockBeforeMaps, all_but_the_volume_is_lost_during_a_first_checkpoint => Protection;
+    a_backup_misses_a_write_through:
+        MapBeforeWriteThrough, an_owner_dies_between_a_write_through_and_a_backup => Checkpoint;
+    a_backup_misses_what_came_between_two_dead_runs:
+        FoldBeforeEvicting, many_runs_die_between_two_backups => Checkpoint;
     a_journal_that_moves_loses_its_records:
         EmptyJournalFirst, an_owner_without_mirrors_dies_as_its_disk_grows => Protection;
     a_guest_reads_the_old_journal: ZeroOldJournal, a_disk_without_mirrors_grows => LatestRead;

@@ -21,7 +21,14 @@ fn scene(seed: u64) -> Verdict<World> {
 
 fn together(disk: DiskId, caller: u32) -> Command {
     let caller = Caller(caller);
-    Command::CheckpointTogether { disk, keep_for_seconds: 600, job: JOB, caller, disks: 2 }
+    Command::CheckpointTogether {
+        disk,
+        keep_for_seconds: 600,
+        job: JOB,
+        since: None,
+        caller,
+        disks: 2,
+    }
 }
 
 /// Each write is one record, so a checkpoint's position counts the writes that its image has.

@@ -177,6 +177,7 @@ pub fn a_checkpoint_and_a_drain_begin_among_copies(seed: u64) -> Verdict {
             keep_for_seconds: 3600,
             to_array: true,
             job: JOB,
+            since: None,
             begun_by: None,
         };
         // Flash may be too full to keep one.

@@ -159,6 +159,7 @@ fn a_checkpoint_on_the_array_has_what_the_volume_had_lost() -> Verdict {
         keep_for_seconds: 3600,
         to_array: true,
         job: JOB,
+        since: None,
         begun_by: None,
     };
     world.require(OWNER, to_array)?;

@@ -443,6 +443,7 @@ pub fn a_checkpoint_is_made_during_a_sweep(seed: u64) -> Verdict {
             keep_for_seconds: 60,
             to_array: false,
             job: JOB,
+            since: None,
             begun_by: None,
         },
     )?;
@@ -459,6 +460,7 @@ pub fn two_runs_of_a_backup_give_one_name(seed: u64) -> Verdict {
         keep_for_seconds: 600,
         to_array: false,
         job: JOB,
+        since: None,
         begun_by: Some(Caller(run)),
     };
     world.require(OWNER, begin(1))?;
@@ -531,6 +533,7 @@ pub fn a_write_reaches_ceph_after_a_checkpoint(seed: u64) -> Verdict {
         keep_for_seconds: 60,
         to_array: true,
         job: JOB,
+        since: None,
         begun_by: None,
     };
     world.require(heir, make)?;

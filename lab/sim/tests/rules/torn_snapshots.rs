@@ -41,8 +41,14 @@ fn spoil_slots_and_counter(world: &mut World) {
 fn ends_unnoted(end: End, spoil: fn(&mut World), seed: u64) -> Verdict<World> {
     let (mut world, _) = scene(seed, 3)?;
     let (keep_for_seconds, to_array) = (10, true);
-    let begin =
-        Command::Checkpoint { disk: DISK, keep_for_seconds, to_array, job: JOB, begun_by: None };
+    let begin = Command::Checkpoint {
+        disk: DISK,
+        keep_for_seconds,
+        to_array,
+        job: JOB,
+        since: None,
+        begun_by: None,
+    };
     world.require(OWNER, begin)?;
     assert!(is_vouched_for(&world));
     world.snapshot_volume(DISK);

@@ -2,13 +2,15 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use tandem_log::SECTOR_BYTES;
+use tandem_protocol::HoleMap;
 use tandem_protocol::recovery::JournalSuperblock;
 
 use super::{Tenure, pieces};
 use crate::journal_area::is_zeros;
 use crate::lun::{Link, unmapping};
-use crate::scsi::thin::Granules;
+use crate::scsi::thin::{Granules, decode_status};
 use crate::scsi::{Command, Fault, field};
 
 /// tgt carries out a WRITE SAME one sector at a time, and the session's other commands must wait for it.
@@ -22,7 +24,29 @@ pub(super) const IGNORES_UNMAP: &str = "sectors that it had unmapped did not rea
 /// The bit of the Caching page that says that the LUN has a write cache (WCE).
 const WRITE_CACHE_ENABLED: u64 = 0x04;
 
+/// What a LUN has not told of after so many commands counts as data.
+const MOST_STATUS_COMMANDS: usize = 32;
+
 impl<L: Link> Tenure<L> {
+    /// Only a thin LUN that promises zeros, and has not been seen to break that, is asked.
+    pub(super) async fn find_holes(&self, range: Range<u64>) -> Result<Bytes, Fault> {
+        let (mut data, mut rest) = (Vec::new(), range.clone());
+        for _ in (0..MOST_STATUS_COMMANDS).take_while(|_| self.granules.get().is_some()) {
+            let runs = match self.run(&Command::lba_status(rest.start)).await {
+                Ok(answer) => decode_status(rest.start, &answer),
+                Err(Fault::Unsupported(_)) => break,
+                // It may be the failure of a cached write, which no flush would then report.
+                Err(fault) => return Err(self.channel.end(fault.of_whole_channel())),
+            };
+            rest.start = runs.last().map_or(rest.start, |(run, _)| run.end);
+            data.extend(runs.iter().filter(|(_, is_hole)| !is_hole).map(|(run, _)| run.clone()));
+            if runs.is_empty() || rest.is_empty() {
+                break;
+            }
+        }
+        Ok(HoleMap::encode(range, data.into_iter().chain([rest])))
+    }
+
     async fn zero(&self, offset: u64, len: u64) -> Result<(), Fault> {
         for (at, step) in pieces(len, self.limits.write_same_bytes) {
             let is_too_slow = self.is_fenced_by_reset && step > MAX_LONE_WRITE_SAME_BYTES;

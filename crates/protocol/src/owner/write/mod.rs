@@ -295,6 +295,9 @@ impl WritePath<'_> {
             let meta = done.record.meta();
             self.probe(|| Probe::Committed(meta.seqs.end));
             owner.change_index(&meta.range, |index| index.apply(meta));
+            if !matches!(done.waiter, Waiter::Copy(_)) {
+                owner.tracking.note_commit(&meta.range);
+            }
             let needed = done.acknowledgements_needed(quorum);
             self.state.replicas.keep_quickest(needed, done.sent, done.acknowledged);
             self.state.timings.committed(self.node.now(), &done, quorum);

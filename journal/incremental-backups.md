@@ -1,0 +1,51 @@
+# Incremental backups
+
+## The problem
+
+A checkpoint said nothing of what had changed, so every night's backup read every disk whole. The log knows what was written only until the watermark passes it, and a write-through may never be in the log.
+A block that a map misses is lost from every later backup, and nobody notices until a restore. So we wanted few states, and a full backup after anything doubtful.
+
+## The invariant
+
+Every chunk that has been written since the last checkpoint is in the stored map, or has a record above the watermark. A commit therefore only sets a bit in memory. A new owner walks its index once, and so needs nothing from
+the last one. Migration, fail-over and restart are the same case. A new checkpoint is that case too, which saves splitting the marks at the checkpoint's instant.
+
+## Where the maps are kept
+
+| try | why it lost, or won |
+| --- | --- |
+| In the entry, at most 4 KiB a map | Every entry of a fleet grew from 1 KB to as much as 12 KB, and a disk of 1 TiB with over 3,200 scattered changes got chunks of 32 MiB. |
+| On the volume, in eight fixed slots of 512 KiB, with chunks of 4 MiB (9526da57) | 1,000 scattered writes of 4 KiB marked 4 GiB. It also rewrote a whole map after each login, which does not scale to maps 64 times as large. |
+| Sparse lists of chunks in the same slots | Worked out, and not built. They are exact up to 1.5% of a region's chunks, and then fall to 512 KiB. That is just where a busy database is. |
+| Chosen: plain bitmaps of 64 KiB chunks, placed first-fit in a fifth of the journal's ring | 2.1 MiB for each TiB. Three fit at 2 TiB, six at 1 TiB, and the entry lists at most seven. |
+
+The journal takes all that Tandem has of a volume, so the maps' room comes from its ring, at the first checkpoint. Both lengths put every live frame in the same place, so it does not matter when that swap lands.
+With a fifth in place of a sixteenth, a tail that rests in the maps' place would have meant full backups for one in five disks that had ever used its journal. So an empty journal now begins a new lap wherever it is.
+
+A map keeps the size that its disk had, and all space past that counts as written. So a resize only copies the maps, and never changes their shape.
+
+## Few places, and runs that die
+
+The first version dropped the oldest map. Six dead runs, or six hourly snapshots, then cost the nightly job a full backup, and with three places two would have been enough.
+Now the map that must go is *folded* into the one before it. That is safe at any moment, because marks are only added. The map that the new checkpoint is compared with never goes, and those of checkpoints without `--since` go first.
+
+## What needs care
+
+**What an owner has only read does not count as stored.** A target's cache can show a write that has failed. So after each login a claim reads and writes a page of 64 KiB once, before it relies on any bit there. It leaves pages that it has not marked alone.
+
+**The map is written before the stamp is tried, and not as a part of it.** The watermark goes on after three refused stamps.
+
+**A checkpoint must not need the array.** The first version waited for it, and an existing story showed that 0.5.0 did not. A guest may be frozen around the command. So a first map is written after the checkpoint is stored, and a later checkpoint without `--since`
+waits two seconds and then goes without a map of its own.
+
+**`disk add` took the maps for data.** It knows an old journal by frames in their right places, and a shorter ring has other places.
+
+## Holes
+
+`base:allocation` asks the array for a bit for each 64 KiB of up to 1 GiB, and lays the image's index over that. A fixed size keeps the check of every answer's length. The test array uses `SEEK_DATA`, a LUN GET LBA STATUS, and
+Ceph `rbd_diff_iterate2` without the object map, which may be stale. We guessed that LIO would answer, since it reports itself as thin. It rejects the command.
+
+## How it is tested
+
+The simulator's checker holds each map against the guests' writes, and against all that was read of the two images. A hole counts as a read of zeros. Each calm of a random run ends with a backup of every disk that has had one.
+1,500 seeds compared 343 pairs of images, and the ordinary seeds find the loss of either of two rules. Each of the six rules has a story that fails without it.
