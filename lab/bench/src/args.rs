@@ -1,7 +1,7 @@
 //! The command line.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use clap::{ValueEnum, value_parser};
 use tandem_admin::units::{parse_duration, parse_size};
@@ -28,6 +28,7 @@ pub struct Args {
     pub(crate) subjects: Vec<Subject>,
     /// Measure these NBD URIs or vhost-user sockets, one disk each. THEIR DATA IS OVERWRITTEN
     #[arg(long = "uri", value_name = "URI", conflicts_with_all = ["subjects", "binary", "disks"])]
+    #[arg(num_args = 1.., required_if_eq("scenario", "site"))]
     pub(crate) uris: Vec<String>,
     /// How many times to measure each subject
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = value_parser!(u32).range(1..))]
@@ -142,6 +143,18 @@ pub struct Args {
     #[arg(long, value_name = "LIST", value_parser = cores::parse_list)]
     #[arg(help_heading = "The cluster")]
     machine_cores: Option<CoreList>,
+
+    /// Meanwhile time bare round trips to `tandem-lab bench-echo` at these addresses, in turn
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT", help_heading = "For `site`")]
+    pub(crate) echo: Vec<String>,
+    /// Begin the measured load at this UTC time, as in 2030-01-31T12:00:00Z, so that hosts begin together
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
+    #[arg(help_heading = "For `site`")]
+    pub(crate) start_at: Option<SystemTime>,
+    /// Keep what was acknowledged in this folder, so that a later run on the same disks, in the
+    /// same order, checks it too
+    #[arg(long, value_name = "DIR", help_heading = "For `site`")]
+    pub(crate) ledgers: Option<PathBuf>,
 
     #[command(flatten)]
     pub(crate) build: Build,

@@ -59,6 +59,19 @@ impl Layout {
         Ok(Self { hosts, services: services.into(), generator, unused: unused.into() })
     }
 
+    /// For hosts that somebody else has started on other cores. The generator's threads spin on the
+    /// last of these, if that leaves one for the rest.
+    pub fn without_hosts(machine: &[usize], generator_threads: usize) -> Self {
+        if machine.len() < 2 {
+            return Self::shared(machine, 0, generator_threads);
+        }
+        let (services, own) =
+            machine.split_at(machine.len().saturating_sub(generator_threads).max(1));
+        let generator =
+            Threads { cores: own.iter().map(|core| vec![*core]).collect(), polling: true };
+        Self { hosts: Vec::new(), services: services.into(), generator, unused: Vec::new() }
+    }
+
     /// The generator spins only on cores that are left when each host has two, and the services
     /// theirs. Otherwise it would take the core of what it measures.
     fn shared(machine: &[usize], hosts: usize, generator_threads: usize) -> Self {

@@ -6,6 +6,7 @@
 
 mod args;
 mod destage;
+pub mod echo;
 mod goals;
 mod interrupt;
 mod layout;

@@ -8,6 +8,7 @@ use tandem_admin::units::format_size;
 use crate::args::{Args, FrontEnd};
 use crate::layout::Layout;
 use crate::load::{Job, Pace, Seat};
+use crate::scenario::Scenario;
 use crate::workload::{MIN_DISK_BYTES, Shape, Turns, Workload, skew};
 
 /// An average host at the fleet's peak.
@@ -320,6 +321,9 @@ impl<'a> Plan<'a> {
 
     pub fn layout(&self) -> Result<Layout> {
         let threads = self.args.threads.unwrap_or_else(|| self.generator_threads()).max(1);
+        if self.args.scenario == Scenario::Site {
+            return Ok(Layout::without_hosts(self.args.machine_cores(), threads));
+        }
         // Whatever serves URIs has not been told to keep off the generator's cores.
         let cores = self.args.build.cores.or((!self.args.uris.is_empty()).then_some(0));
         Layout::new(self.args.machine_cores(), self.hosts, cores, self.args.flash_io(), threads)

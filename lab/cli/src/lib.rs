@@ -27,6 +27,11 @@ enum Command {
     Bench(Box<tandem_bench::Args>),
     /// Measure the data path against each of its goals
     BenchGoals(tandem_bench::GoalArgs),
+    /// Answer the bare round trips of `bench site --echo`, without TLS, until it is stopped
+    BenchEcho {
+        /// The IP:PORT to listen on
+        listen: std::net::SocketAddr,
+    },
     /// Draw a benchmark's plot again
     BenchPlot {
         /// The CSV file that `bench --plot` left beside it
@@ -59,6 +64,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
             tandem::raise_file_limit();
             global.print(&tandem_bench::measure_goals(&args, global.timeout)?, ToString::to_string)
         }
+        Command::BenchEcho { listen } => tandem_bench::echo::serve(listen),
         Command::BenchPlot { figures } => tandem_bench::redraw(&figures),
         Command::Chaos(args) => {
             let output = tandem_chaos::run(&args, global.timeout)?;

@@ -4,7 +4,7 @@
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
-use tandem_cluster::harness::{run_tool, wait_until};
+use tandem_cluster::harness::{KillOnDrop, run_tool, wait_until};
 
 const SMALL: &str = "--disks 3 --rate 400 --duration 1s --flash-size 128M --cores 0";
 
@@ -204,6 +204,26 @@ fn a_server_that_forgets_writes_fails_the_benchmark() {
     ));
     forgetful.kill().and_then(|()| forgetful.wait()).unwrap();
     assert!(outcome.unwrap_err().to_string().contains("WRONG DATA"));
+}
+
+#[test]
+fn a_later_run_on_a_site_finds_an_acknowledged_write_that_was_lost_meanwhile() {
+    let dir = in_memory();
+    let image = std::fs::File::create(dir.path().join("image")).unwrap();
+    image.set_len(16 << 20).unwrap();
+    let mut server = Command::new("nbdkit");
+    server.args(["--exit-with-parent", "-U", "socket", "-P", "pid", "file", "image"]);
+    let _server = KillOnDrop(server.current_dir(&dir).stderr(Stdio::null()).spawn().unwrap());
+    wait_until("nbdkit", || dir.path().join("pid").exists()).unwrap();
+    let site = |flags: &str| {
+        let args = "site --uri nbd+unix:///?socket=socket --duration 1s --dirty 0 --workload plain";
+        run_tool(&mut bench(&dir, &format!("{args} {flags}")))
+    };
+    site("--ledgers ledgers --rate 400").unwrap();
+    site("--ledgers ledgers --rate 1").unwrap();
+    image.set_len(0).and_then(|()| image.set_len(16 << 20)).unwrap();
+    site("--rate 1").unwrap();
+    assert!(site("--ledgers ledgers --rate 1").unwrap_err().to_string().contains("WRONG DATA"));
 }
 
 /// Says that a test cannot run here. A passing test's output is hidden, so `scripts/run-tests` also

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
+use bytes::Buf;
 use tandem_guest::{SECTOR_BYTES, Stamp, stamp};
 
 const ARRAY_OP_SECTORS: usize = 128;
@@ -40,6 +41,23 @@ impl Ledger {
             sectors.fill(0);
         }
         Self { run, disk, sectors, last_version: 0, written_sectors: 0, checked_sectors: 0 }
+    }
+
+    /// What a later run needs. A sector that is still claimed may have had a write in flight when
+    /// the connection was lost, so it may hold anything.
+    pub fn save(&self) -> Vec<u8> {
+        let known = |entry: &u32| if entry & CLAIMED == 0 { *entry } else { UNKNOWN };
+        let versions = self.sectors.iter().map(known).chain([self.last_version]);
+        self.run.to_le_bytes().into_iter().chain(versions.flat_map(u32::to_le_bytes)).collect()
+    }
+
+    /// Goes on from what [`Self::save`] returned for the same disk.
+    pub fn restore(&mut self, mut saved: &[u8]) -> Result<()> {
+        ensure!(saved.len() == 8 + 4 * (self.sectors.len() + 1), "it is of a disk of another size");
+        self.run = saved.get_u64_le();
+        self.sectors.fill_with(|| saved.get_u32_le());
+        self.last_version = saved.get_u32_le();
+        Ok(())
     }
 
     pub fn written_bytes(&self) -> u64 {
@@ -125,6 +143,20 @@ mod tests {
         ledger.record(1..2, Some(1));
         assert!(ledger.check(0, &[7; 512]).is_ok());
         assert!(ledger.check(1, &[7; 512]).is_err());
+    }
+
+    #[test]
+    fn a_later_run_checks_what_was_acknowledged_but_not_what_was_in_flight() {
+        let mut earlier = Ledger::new(1, 0, 16, Expect::OwnWrites);
+        let version = earlier.new_version();
+        earlier.record(0..2, Some(version));
+        earlier.claim(1..2);
+        let mut later = Ledger::new(2, 0, 16, Expect::OwnWrites);
+        later.restore(&earlier.save()).unwrap();
+        assert!(later.check(0, &earlier.stamp(0, version).sectors(1)).is_ok());
+        assert!(later.check(0, &[0; 512]).is_err() && later.check(1, &[0; 512]).is_ok());
+        assert!(later.new_version() > version);
+        assert!(Ledger::new(2, 0, 17, Expect::OwnWrites).restore(&earlier.save()).is_err());
     }
 
     #[test]

@@ -20,6 +20,8 @@ const COMPARED: &[(&str, Worst)] = &[
     (MAIN_NUMBER, Highest),
     (TYPICAL, Highest),
     ("worst_host_p99_9_us", Highest),
+    ("round_trip_p50_us", Highest),
+    ("round_trip_p99_us", Highest),
     ("small_write_beside_bulk_p50_us", Highest),
     ("small_write_beside_bulk_p99_us", Highest),
     ("bulk_write_p50_us", Highest),

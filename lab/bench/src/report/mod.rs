@@ -164,6 +164,15 @@ impl Report {
         self.conditions.set("generator_polls", record.threads.polling);
     }
 
+    /// Adds the small writes of each second, which show when a fault struck and for how long.
+    pub fn add_timeline(&mut self, record: &Record) {
+        let seconds = of_each_span(record, 1.0, record.all().filter(|it| it.is_small_write()));
+        let each = |figure: fn(&Summary) -> Option<f64>| seconds.iter().map(figure).collect();
+        let (p99, longest): (Vec<_>, Vec<_>) = (each(|it| it.p99), each(|it| it.max));
+        self.figures.set("p99_of_each_second_us", p99);
+        self.figures.set("longest_of_each_second_us", longest);
+    }
+
     fn add_bulk_rate(&mut self, record: &Record) {
         let is_bulk = |sample: &&Sample| sample.kind == Kind::BulkWrite;
         let rate = |count| count as f64 * BULK_BLOCK_BYTES as f64 / 1e6 / record.seconds();

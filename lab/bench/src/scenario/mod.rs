@@ -15,6 +15,7 @@ mod operations;
 mod rate;
 mod replay;
 mod sick_parts;
+mod site;
 mod steady;
 
 use anyhow::Result;
@@ -84,6 +85,8 @@ pub enum Scenario {
     Flood,
     /// The cost of many hosts: `status`, etcd's writes and each host's cores
     Fleet,
+    /// One host of a cluster that is already running, through the disks in --uri
+    Site,
 }
 
 impl Scenario {
@@ -131,6 +134,7 @@ impl Scenario {
             Self::Debt => debt::run,
             Self::Flood => flood::run,
             Self::Fleet => fleet::run,
+            Self::Site => site::run,
         };
         scenario(args, subject)
     }
