@@ -41,8 +41,4 @@ By arithmetic, each drive must serve 235,000 reads and 1 GB, with 96 reads in fl
 Reading only a segment's summary would halve the reads. It was not tried, because the first record is what shows that a summary is not left over from the segment's last use.
 
 On real processes, with a sparse loop device of 300 GiB and 77,000 segments, a start after a kill made 4,500 reads. Most of them were of the ledger and of the sampled stretches.
-That drive had been formatted by this release, used by 0.3.0, and then upgraded again. No start on 30 TB of real or loop devices was timed: the marks alone would take 57 GB of this machine's memory.
-
-## Removed
-
-The map and `large_start.rs` were [removed after 0.4.0](bugs/old-skip-map-hides-records.md#the-setting-is-removed). [`start_reads_every_segment`](../lab/known-issues/start_reads_every_segment.py) counts a start's reads, which are about two for each empty segment.
+That drive had been formatted by this release, used by 0.3.0, and then upgraded ag

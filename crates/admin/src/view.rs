@@ -349,7 +349,7 @@ pub enum HostState {
     Up,
     /// It serves, but takes no new duty.
     Evacuating,
-    /// It answers, and is reading its flash or waiting for etcd.
+    /// It answers, and has yet to read its ledger or to reach etcd.
     Starting,
     /// It is in service and does not answer, but its lease in etcd is current.
     Unreachable,
@@ -515,5 +515,9 @@ fn troubles_of(name: HostId, answer: &Result<HostStatus, CallError>) -> Vec<(Kin
         let (state, why) = (word(&drive.state), drive.detail.as_deref().unwrap_or_default());
         (Kind::DriveOut, format!("{name}'s drive {} is {state}: {why}", drive.name()))
     });
-    [isolated, etcd, flash.or(drive)].into_iter().flatten().collect()
+    let reading = report.is_reading_flash.then(|| {
+        let until = "and serves from other hosts and the array until it has done so";
+        (Kind::HostStarting, format!("{name} is reading its flash, {until}"))
+    });
+    [isolated, etcd, flash.or(drive), reading].into_iter().flatten().collect()
 }

@@ -221,6 +221,9 @@ pub const CLIENTS_RETURN_WITHIN: Duration = Duration::from_secs(3);
 pub const PARTNER_GRACE: Duration = Duration::from_millis(300);
 /// A host whose registration has expired gets a caretaker only after this much silence as well.
 pub const SILENCE_TO_BE_ABSENT: Duration = Duration::from_secs(2);
+/// How long a start waits for its flash to be read, before it serves without it. Flash that is read
+/// by then spares each disk a change of its write set.
+pub const FLASH_READING_GRACE: Duration = Duration::from_millis(400);
 /// A flash device that has work, and finishes none of it for this many heartbeats, has hung.
 pub const FLASH_SILENT_HEARTBEATS: u32 = 7;
 /// The deadline of a single write to flash, from when the driver gives it to the device.

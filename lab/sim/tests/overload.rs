@@ -28,6 +28,9 @@ fn attached(change: impl FnOnce(&mut Layout)) -> Verdict<World> {
     }
     change(&mut layout);
     let mut world = World::new(layout, 1);
+    let has_read =
+        |world: &mut World| Ok(world.report(OWNER)?.is_some_and(|it| !it.is_reading_flash));
+    world.run_until(TIMEOUT, has_read)?;
     world.attach(OWNER, DISK)?;
     world.attach(OWNER, NEIGHBOUR)?;
     world.run_for(secs(1))?;

@@ -61,6 +61,20 @@ fn every_read_that_hit_still_hits_after_each_of_several_restarts() -> Verdict {
 }
 
 #[test]
+fn a_host_that_serves_before_it_has_read_its_flash_takes_up_the_cache_afterwards() -> Verdict {
+    let mut world = warm()?;
+    stop_for(&mut world, ms(100))?;
+    world.inject(Fault::FlashIsSlow(OWNER));
+    // The saved copies of these are out of date by the time that they are found.
+    blocks().take(6).try_for_each(|block| world.write(OWNER, DISK, block))?;
+    assert!(world.report(OWNER)?.is_some_and(|it| it.is_reading_flash));
+    world.lift(Fault::FlashIsSlow(OWNER));
+    world.run_for(secs(2))?;
+    assert_eq!(misses(&mut world, OWNER)?, 0);
+    Ok(())
+}
+
+#[test]
 fn a_caretaker_that_drains_the_disk_meanwhile_leaves_the_cache_in_force() -> Verdict {
     let mut world = warm()?;
     stop_for(&mut world, secs(60))?;

@@ -24,7 +24,7 @@ type Metric<T, V> = (&'static str, &'static str, fn(&T) -> V);
 
 #[rustfmt::skip]
 const HOST_GAUGES: &[Metric<HostReport, Option<f64>>] = &[
-    ("ready", "Whether it has read its flash and learned its disks", |it| Some(it.ready.into())),
+    ("ready", "Whether it has learned its disks", |it| Some(it.ready.into())),
     ("flash_failing", "Whether its flash has stopped counting as a copy", |it| Some(it.flash_failing.into())),
     ("flash_bytes", "The size of its flash", |it| Some(it.flash_bytes as f64)),
     ("held_bytes", "Flash that holds records still needed", |it| Some(it.held_bytes as f64)),

@@ -396,8 +396,11 @@ impl Witness {
 /// A host's view of itself.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct HostReport {
-    /// Whether it has read its flash and learned its disks from the registry.
+    /// Whether it has learned its disks from the registry.
     pub ready: bool,
+    /// Whether it is still reading the drives that it started with. If it is ready, it serves without them.
+    #[serde(default)]
+    pub is_reading_flash: bool,
     /// Whether it reaches neither the array nor any other host, so that its guests can write nothing.
     #[serde(default)]
     pub is_isolated: bool,
@@ -455,6 +458,7 @@ impl HostReport {
     /// The figures of the flash as a whole are the same in every shard's report.
     fn merge(mut self, other: Self) -> Self {
         self.ready &= other.ready;
+        self.is_reading_flash |= other.is_reading_flash;
         self.is_isolated |= other.is_isolated;
         self.cached_bytes += other.cached_bytes;
         self.index_bytes += other.index_bytes;

@@ -30,7 +30,7 @@ const RECORD_ANYWHERE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Disk {
     fn is_in_own_ledger(&self) -> bool {
-        self.node.ledger.durable(self.id).is_some() && self.node.flash_state().is_working()
+        self.node.ledger.durable(self.id).is_some() && !self.node.is_flash_failing()
     }
 
     /// Refuses to bring a disk to a host whose ledger has no room for it.

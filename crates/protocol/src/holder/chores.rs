@@ -45,6 +45,8 @@ impl Node {
 
 /// Each shard's task.
 pub async fn do_chores(node: Rc<Node>) {
+    // Only its records may show that this host has a disk.
+    node.flash_read_or_failed().await;
     let (chores, mut unseen) = (&node.shard.common().chores, 0);
     loop {
         node.changed.until(|| chores.lock().next_number > unseen).await;

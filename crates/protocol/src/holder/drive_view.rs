@@ -68,8 +68,10 @@ pub struct DriveView {
     pub segments: u64,
     /// How many segments the members have, whatever their states.
     pub member_segments: u64,
-    /// Every drive that the run began with has been read, or has failed.
+    /// Every drive that the run began with has been read, has failed, or is no longer waited for.
     pub is_known: bool,
+    /// Some drive that the run began with is still being read, and has not failed.
+    pub is_starting: bool,
     /// Some member is missing or has yet to be read, and earlier runs may have stored anything there.
     pub has_unread: bool,
     /// Some drive was given up, with whatever earlier runs stored there.

@@ -17,6 +17,7 @@ use super::recovery::{Recovery, recover};
 use super::scrub::scrub;
 use super::status::FlashStatus;
 use super::store::SegmentId;
+use crate::limits::FLASH_READING_GRACE;
 use crate::node::Node;
 use crate::shard::Locked;
 use crate::{DriveConfig, DriveIndex, DriveStage, FlashState, Urgency};
@@ -75,6 +76,29 @@ impl Node {
     /// The state of the host's best drive.
     pub fn flash_state(&self) -> FlashState {
         self.holder.flash_report.get().state
+    }
+
+    /// Whether some drive that the run began with is still being read. Its ledger works meanwhile.
+    pub fn is_reading_flash(&self) -> bool {
+        self.drive_view().is_starting
+    }
+
+    /// Whether the flash is out of use for another reason than that it is still being read.
+    pub fn is_flash_failing(&self) -> bool {
+        !self.flash_state().is_working() && !self.is_reading_flash()
+    }
+
+    /// Waits until every drive that the run began with has been read, or has failed.
+    pub async fn flash_read_or_failed(&self) {
+        self.changed.until(|| !self.is_reading_flash()).await;
+    }
+
+    /// The same for a moment only. A drive that takes longer is out of reach until it has been read,
+    /// like one that has failed, so it cannot pass for empty.
+    pub async fn wait_briefly_for_flash(&self) {
+        if self.clock.within(FLASH_READING_GRACE, self.flash_read_or_failed()).await.is_none() {
+            self.change_flash_status(|status| status.has_stopped_waiting = true);
+        }
     }
 
     pub(super) fn drive_view(&self) -> DriveView {
@@ -182,7 +206,13 @@ impl Node {
         drop(status);
         match after.state {
             state if state == before.state => {}
+            FlashState::Working if before.drives.is_starting => {
+                tracing::info!("this host's flash is in use");
+            }
             FlashState::Working => tracing::info!("this host's flash works again"),
+            _ if after.drives.is_starting => {
+                tracing::info!("serving from peers and the array until the flash has been read");
+            }
             state => tracing::error!("this host's flash {state}"),
         }
         if after != before {

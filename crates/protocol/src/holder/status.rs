@@ -14,6 +14,8 @@ pub struct FlashStatus {
     drives: Vec<DriveStatus>,
     /// Every drive that is known to have belonged to this host, opened or not.
     stages: BTreeMap<DriveId, DriveStage>,
+    /// The start has stopped waiting for its drives, which now join as late ones do.
+    pub(super) has_stopped_waiting: bool,
     report: FlashReport,
 }
 
@@ -89,7 +91,8 @@ impl DriveStatus {
 
 impl FlashStatus {
     pub fn new(shards: usize) -> Self {
-        Self { shards, drives: Vec::new(), stages: BTreeMap::new(), report: FlashReport::default() }
+        let (drives, stages, report) = Default::default();
+        Self { shards, drives, stages, has_stopped_waiting: false, report }
     }
 
     pub fn report(&self) -> FlashReport {
@@ -138,7 +141,9 @@ impl FlashStatus {
     pub(super) fn settle(&mut self) {
         let (state, drives) = self.judge();
         let old = self.report;
-        let is_news = replaces(state, old.state);
+        // A drive that fails while it is being read gives the first real reason.
+        let is_news = replaces(state, old.state)
+            || (old.drives.is_starting && !drives.is_starting && state != old.state);
         // Nobody has been given an inventory before the flash was known.
         let is_relisted = old.drives.is_known && !drives.lists_same_as(&old.drives);
         self.report = FlashReport {
@@ -166,7 +171,9 @@ impl FlashStatus {
         let working = among(readable, &|it| it.state.is_working());
         let writable = among(working, &|it| it.removals == 0);
         let being_read = among(members, &|it| !it.is_read() && it.state.is_readable());
-        let joining = among(being_read, &|it| !it.was_there_at_start);
+        let starting = among(being_read, &|it| it.was_there_at_start);
+        let joining =
+            if self.has_stopped_waiting { being_read } else { being_read.without(starting) };
         // A ledger that has not been read may list more drives.
         let has_one_drive = self.stages.len() == 1;
         let read = among(members, &|it| it.is_read() && (it.is_ledger_read || has_one_drive));
@@ -187,6 +194,7 @@ impl FlashStatus {
             segments: segments(writable.or(measured)),
             member_segments: segments(members),
             is_known: being_read == joining,
+            is_starting: !starting.is_empty(),
             has_unread: at(DriveStage::Member)
                 .any(|id| read.iter().all(|it| status(it).config.id != id)),
             has_given_up: at(DriveStage::GivenUp).next().is_some(),
@@ -252,6 +260,25 @@ mod tests {
             (damage, drives.readable.len(), drives.vouched_for.len(), drives.segments)
         });
         assert_eq!(reports, [(0, 2, 2, 20), (1, 2, 1, 10), (2, 1, 1, 10), (3, 2, 2, 20)]);
+    }
+
+    #[test]
+    fn flash_that_a_start_has_stopped_waiting_for_is_out_of_reach_until_it_has_been_read() {
+        let mut status = started(2, 1);
+        status.has_stopped_waiting = true;
+        let early = status.see(0, 0, WORKING, true);
+        assert!(early.drives.is_known && early.drives.is_starting && early.drives.has_unread);
+        assert!(!early.state.is_readable() && early.drives.readable.is_empty());
+        let late = status.see(0, 1, WORKING, true);
+        assert!(late.state == WORKING && late.damage > early.damage && !late.drives.is_starting);
+    }
+
+    #[test]
+    fn flash_that_fails_while_its_host_serves_without_it_says_why() {
+        let mut status = started(1, 1);
+        status.has_stopped_waiting = true;
+        status.settle();
+        assert_eq!(status.see(0, 0, HUNG, false).state, HUNG);
     }
 
     #[test]

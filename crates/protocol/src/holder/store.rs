@@ -140,6 +140,8 @@ pub(super) struct DiskExtents {
     pub closing_segments: usize,
     pub found_fills: Vec<FoundFills>,
     pub watermark: Seq,
+    /// Whether a guest here may read what lies below the watermark.
+    keeps_as_cache: bool,
     pub committed: Seq,
     pub damaged: RangeSet<Seq>,
     /// Segments with records that `runs` maps to a second copy in another segment.
@@ -318,6 +320,7 @@ impl Store {
         let class = if keep_as_cache { Class::Probation } else { Class::Spare };
         let extents = self.extents(disk);
         extents.watermark = extents.watermark.max(watermark);
+        extents.keeps_as_cache = keep_as_cache;
         while let Some(&(end, id)) = self.extents(disk).held.first()
             && end <= watermark
         {
@@ -327,8 +330,8 @@ impl Store {
 
     /// Frees what a late recovery has found below a watermark that was already known.
     pub(super) fn release_again(&mut self, disk: DiskId) {
-        let watermark = self.extents(disk).watermark;
-        self.release(disk, watermark, false);
+        let DiskExtents { watermark, keeps_as_cache, .. } = *self.extents(disk);
+        self.release(disk, watermark, keeps_as_cache);
     }
 
     /// Forgets what a segment held. Its `life` tells a read in flight that this is no damage.

@@ -77,7 +77,7 @@ fn best_of(one: Result<(), Stall>, other: Result<(), Stall>) -> Result<(), Stall
 
 impl Owner {
     pub(super) async fn keep_protected(self: Rc<Self>) {
-        let (mut pause, mut logged) = (BACK_OFF.start, None);
+        let (mut pause, mut logged, inherited) = (BACK_OFF.start, None, Seq(0)..self.committed());
         loop {
             self.replica_map.borrow_mut().trim(self.watermark());
             let unasked: Vec<_> = self.survey(|holders| {
@@ -87,7 +87,11 @@ impl Owner {
             });
             join_all(unasked.iter().map(|host| self.take_inventory(*host))).await;
 
-            let short = self.underprotected();
+            let mut short = self.underprotected();
+            // The missing copies are most likely on the drives that are being read.
+            if self.node.is_reading_flash() && !inherited.is_empty() {
+                short.remove(inherited.clone());
+            }
             let (work, needed) =
                 if short.is_empty() { (self.away(), false) } else { (short, true) };
             if work.is_empty() {
@@ -122,6 +126,7 @@ impl Owner {
     /// The log that this host lacks, if a guest reads it here and its flash has room and time to spare.
     fn away(&self) -> RangeSet<Seq> {
         if self.disk.attached().is_none()
+            || self.node.is_reading_flash()
             || self.node.health().fullness >= Fullness::SHORT
             || self.node.holder.responsiveness.is_slow()
             || self.writes.borrow().timings.has_gone_round_own_flash(self.node.now())

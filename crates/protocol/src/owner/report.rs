@@ -137,7 +137,9 @@ impl Owner {
         };
         let detail = detail.or_else(|| {
             let mirrored = !flash.is_working() && write_back.is_ok();
-            mirrored.then(|| format!("writes go to other hosts alone: this host's flash {flash}"))
+            let why: &dyn std::fmt::Display =
+                if self.node.is_flash_failing() { &flash } else { &"is still being read" };
+            mirrored.then(|| format!("writes go to other hosts alone: this host's flash {why}"))
         });
         let detail = detail.or_else(|| {
             (!self.is_index_loaded()).then(|| "reads and destage wait for the index to load".into())

@@ -181,9 +181,13 @@ impl Cluster {
         self.wait_until_up(host)
     }
 
-    /// Waits until `status` shows that a host is up.
+    /// Waits until `status` shows that a host is up, and has read its flash.
     pub fn wait_until_up(&self, host: &str) -> Result<()> {
-        let is_up = |it: &serde_json::Value| it["name"] == host && it["up"] == true;
+        let is_up = |it: &serde_json::Value| {
+            let is_reading =
+                it["detail"].as_str().is_some_and(|it| it.contains("reading its flash"));
+            it["name"] == host && it["up"] == true && !is_reading
+        };
         wait_until(&format!("{host} to be up"), || {
             let status = self.status().unwrap_or_default();
             status["hosts"].as_array().is_some_and(|all| all.iter().any(is_up))

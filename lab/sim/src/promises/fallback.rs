@@ -17,7 +17,9 @@ impl World {
         let has_room = entry.spec.volume.journal_bytes >= DiskLayout::JOURNAL_BYTES;
         let Some(attachment) = entry.attachment.filter(|_| has_room) else { return Ok(()) };
         let owner = Node::of(attachment.host);
-        let works = |world: &mut Self| Ok(world.report(owner)?.is_some_and(|it| !it.flash_failing));
+        let works = |world: &mut Self| {
+            Ok(world.report(owner)?.is_some_and(|it| it.flash_state.is_working()))
+        };
         if self.has_lost_flash(owner) || !works(self)? {
             // An owner without flash leaves the first write with its peers alone, out of reach.
             self.check_isolated(owner, disk, 4..16)?;
