@@ -43,7 +43,7 @@ pub(crate) struct Common {
     pub ledger: Locked<LedgerState>,
     pub copy_pace: Locked<CopyPace>,
     pub relog_pace: Locked<crate::pace::Pacer>,
-    pub batch: Locked<crate::owner::progress::Batch>,
+    pub turns: Locked<crate::owner::progress::Turns>,
     pub meetings: Locked<crate::owner::Meetings>,
     pub totals: Locked<Vec<Totals>>,
     pub witnesses: Locked<crate::migration::Witnesses>,
@@ -78,7 +78,7 @@ impl Shard {
             copy_pace: Locked::default(),
             witnesses: Locked::default(),
             relog_pace: Locked::default(),
-            batch: Locked::default(),
+            turns: Locked::default(),
             meetings: Locked::default(),
             totals: Locked::new(vec![Totals::default(); count]),
         });

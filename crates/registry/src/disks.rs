@@ -96,14 +96,15 @@ impl Registry {
     pub async fn serve(&self, request: RegistryOp) -> RegistryReply {
         // A little over one call's timeout, so that a silent connection is found out and replaced.
         let calls = match request {
-            RegistryOp::Get(_) | RegistryOp::CompareAndSwap { .. } => 1,
-            RegistryOp::GetIfWritable(_) => 2,
+            RegistryOp::Get(_) => 1,
+            // A swap may first wait for the write before its own.
+            RegistryOp::GetIfWritable(_) | RegistryOp::CompareAndSwap { .. } => 2,
             RegistryOp::Scan(_) | RegistryOp::Halt { .. } => 3,
         };
-        let is_batched = matches!(request, RegistryOp::CompareAndSwap { is_routine: true, .. });
+        let is_queued = matches!(request, RegistryOp::CompareAndSwap { .. });
         let attempt =
             async { timeout(calls * TIMEOUT + TIMEOUT / 4, self.attempt(request)).await.ok() };
-        match if is_batched { attempt.await } else { self.window().send(attempt).await.flatten() } {
+        match if is_queued { attempt.await } else { self.window().send(attempt).await.flatten() } {
             Some(Ok(reply)) => return reply,
             Some(Err(error @ Error::Unreadable { .. })) => {
                 tracing::error!(%error);

@@ -22,6 +22,7 @@ mod restores;
 mod revocations;
 mod scan;
 mod sector_size;
+mod swap_queues;
 mod swaps;
 mod tombstones;
 mod window;

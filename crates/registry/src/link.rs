@@ -22,7 +22,8 @@ use tonic::transport::Endpoint;
 use crate::cluster::Binding;
 use crate::join::Registration;
 use crate::keys::Keys;
-use crate::swaps::Batches;
+use crate::swap_queues::SwapQueues;
+use crate::swaps::Waiting;
 use crate::window::Window;
 use crate::{Error, Result};
 
@@ -82,7 +83,7 @@ struct Shared {
     /// The only cluster that this client may use, once it has entered one.
     binding: Mutex<Option<Binding>>,
     free_to_rejoin: CancellationToken,
-    batches: Mutex<Batches>,
+    queues: Mutex<SwapQueues<Waiting>>,
     window: Window,
 }
 
@@ -150,7 +151,7 @@ impl Registry {
             registration_in_doubt: Notify::new(),
             binding,
             free_to_rejoin,
-            batches: Mutex::default(),
+            queues: Mutex::new(SwapQueues::new(Instant::now())),
             window: Window::default(),
         }))
     }
@@ -229,8 +230,8 @@ impl Registry {
         &self.0.window
     }
 
-    pub(crate) fn batches(&self) -> MutexGuard<'_, Batches> {
-        self.0.batches.lock()
+    pub(crate) fn queues(&self) -> MutexGuard<'_, SwapQueues<Waiting>> {
+        self.0.queues.lock()
     }
 
     pub(crate) fn free_to_rejoin(&self) -> &CancellationToken {

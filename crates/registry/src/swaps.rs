@@ -1,28 +1,21 @@
 //! Replacing entries by compare-and-swap, one at a time or several in one write.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeSet;
 
 use etcd_client::{Compare, KeyValue, Txn, TxnOp, TxnOpResponse};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::{Entry, Era, RegistryConnection, Revision, Stored};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::open_era;
 use crate::disks::{stored, unchanged};
 use crate::keys::{decode, encode, reads_of, revision_of};
-use crate::scan::{BATCH_KEYS, NOW};
+use crate::scan::NOW;
 use crate::{Error, Registry, Result};
-
-/// A host's shards send their disks' progress at the same moment, or nearly.
-const GATHERING: Duration = Duration::from_millis(10);
 
 /// The revision of the new entry, or else the entry as it is.
 type Outcome = std::result::Result<Revision, Stored>;
-
-/// The swaps that wait to be sent together. etcd refuses a transaction that could write a key twice.
-pub(crate) type Batches = BTreeMap<(RegistryConnection, Era), BTreeMap<DiskId, Waiting>>;
 
 /// One disk's part of a write. If its condition fails, that holds up no other's.
 struct Swap {
@@ -42,10 +35,11 @@ impl Registry {
         let mut writes = self.add_roles(entry.spec.id, entry.hosts().collect());
         // Only commands change what a disk is looked up by.
         writes.extend(self.index(&entry.spec));
-        self.swap_alone(None, self.swap(expected, entry, writes), entry).await
+        let swap = self.swap(expected, entry, writes);
+        self.send(None, entry.era, vec![(entry.spec.id, swap)]).await?.remove(0)
     }
 
-    /// The same for a host, over one connection or not at all.
+    /// The same for a host, over one connection or not at all. It may share a write with other disks' swaps.
     pub(crate) async fn swap_over(
         &self,
         over: RegistryConnection,
@@ -55,37 +49,33 @@ impl Registry {
         is_routine: bool,
     ) -> Result<Outcome> {
         let swap = self.swap(expected, entry, self.add_roles(entry.spec.id, new_hosts));
-        if !is_routine {
-            return self.swap_alone(Some(over), swap, entry).await;
-        }
         let (answer, answered) = oneshot::channel();
-        let begin_batch = || {
-            tokio::spawn(self.clone().send_batch(over, entry.era));
-            BTreeMap::new()
-        };
-        let (disk, waiting) = (entry.spec.id, Waiting { swap, answer });
-        self.batches().entry((over, entry.era)).or_insert_with(begin_batch).insert(disk, waiting);
-        answered.await.map_err(|_| Error::Unavailable("a later swap took its place".into()))?
+        let (line, waiting) = ((over, entry.era), Waiting { swap, answer });
+        if self.queues().push(line, entry.spec.id, is_routine, waiting) {
+            tokio::spawn(self.clone().send_queued(over, entry.era));
+        }
+        answered.await.map_err(|_| Error::Unavailable("the client has stopped".into()))?
     }
 
-    async fn swap_alone(
-        &self,
-        over: Option<RegistryConnection>,
-        swap: Swap,
-        entry: &Entry,
-    ) -> Result<Outcome> {
-        self.send(over, entry.era, vec![(entry.spec.id, swap)]).await?.remove(0)
-    }
-
-    async fn send_batch(self, over: RegistryConnection, era: Era) {
-        sleep(GATHERING).await;
-        let mut batch = self.batches().remove(&(over, era)).unwrap_or_default().into_iter();
-        while batch.len() > 0 {
-            let some = batch.by_ref().take(BATCH_KEYS);
-            let (swaps, answers): (_, Vec<_>) =
-                some.map(|(disk, it)| ((disk, it.swap), it.answer)).unzip();
-            let outcomes = self.send(Some(over), era, swaps).await;
-            let outcomes = outcomes.unwrap_or_else(|error| vec![Err(error); answers.len()]);
+    /// Sends what waits in a queue, one write at a time, until it is empty.
+    async fn send_queued(self, over: RegistryConnection, era: Era) {
+        loop {
+            let pause = self.queues().pause_before_next((over, era), Instant::now());
+            let Some(pause) = pause else { return };
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            let batch = self.queues().take_next((over, era), Instant::now());
+            let (swaps, mut answers): (Vec<_>, Vec<_>) =
+                batch.into_iter().map(|(disk, it)| ((disk, it.swap), it.answer)).unzip();
+            if swaps.is_empty() {
+                continue;
+            }
+            let outcomes = self.send(Some(over), era, swaps).await.unwrap_or_else(|error| {
+                // The rest would fare no better, and their owners should hear of that soon.
+                answers.extend(self.queues().take_all((over, era)).map(|it| it.answer));
+                vec![Err(error); answers.len()]
+            });
             answers.into_iter().zip(outcomes).for_each(|(answer, it)| drop(answer.send(it)));
         }
     }

@@ -1,4 +1,4 @@
-//! How many requests a host has at etcd at once.
+//! How many requests a host has at etcd at once, apart from its swaps, which have queues of their own.
 //!
 //! Each of a host's disks asks for itself. If a whole fleet's did so at once, etcd would answer none in
 //! time, and they would all ask again. So a host sends a few, and only one while answers are slow.

@@ -910,11 +910,11 @@ async fn only_one_of_two_hosts_that_start_together_sets_the_sector_size() {
 }
 
 #[tokio::test]
-async fn routine_swaps_share_a_write_and_one_that_is_stale_fails_alone() {
+async fn swaps_share_a_write_and_one_that_is_stale_fails_alone() {
     let etcd = Etcd::start(1);
     let registry = etcd.registry();
     let mut disks = Vec::new();
-    for id in 0..40 {
+    for id in 0..30 {
         disks.push(create(&registry, id).await);
     }
     amend(&registry, 7, |entry| entry.epoch.0 = 5).await;
@@ -929,7 +929,7 @@ async fn routine_swaps_share_a_write_and_one_that_is_stale_fails_alone() {
             entry,
             new_hosts: BTreeSet::new(),
             over,
-            is_routine: true,
+            is_routine: disk.entry.spec.id.0.is_multiple_of(2),
         })
     };
     let mut revisions = BTreeSet::new();

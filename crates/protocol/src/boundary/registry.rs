@@ -39,7 +39,7 @@ pub enum RegistryOp {
     /// While the registry is halted, or in another era than the entry, it is `Unknown`.
     /// It is sent `over` that connection or not at all, and is then `Unknown` too.
     /// `new_hosts` are those that it concerns, and that the old entry did not.
-    /// One that `is_routine` may wait a few milliseconds, to share a write with other disks' swaps.
+    /// It may share a write with other disks' swaps. One that `is_routine` waits a moment for them, and goes last.
     CompareAndSwap {
         expected: Revision,
         entry: Box<Entry>,

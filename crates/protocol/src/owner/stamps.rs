@@ -310,7 +310,7 @@ impl Owner {
         let guards_only_copy = !stamps.covers(last_unlogged_write.get());
         stamps.finish(self.node.now(), coverage, mark.unwrap_or(Mark::Nothing));
         if guards_only_copy {
-            self.stamping.reporting().want_stamp(stamps.mark());
+            self.stamping.reporting().note_stamp_of_unlogged(stamps.mark());
         }
         self.changed.notify();
         blockage.get().is_some()
@@ -338,7 +338,7 @@ impl Owner {
         self.stamping.stamps.borrow_mut().note_write(self.node.now());
     }
 
-    /// The same for data that is in no log, and is being counted. The registry gets its stamp without delay.
+    /// The same for data that is in no log, and is being counted. The registry gets its stamp within a turn.
     pub(super) fn note_unlogged_write(&self) {
         self.require_stamp();
         self.stamping.last_unlogged_write.set(self.stamping.stamps.borrow().writes());

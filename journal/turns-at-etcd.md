@@ -1,0 +1,36 @@
+# Turns at etcd
+
+A host's routine progress went to etcd once a second, but whatever was at all pressing went at once and alone. So batching stopped just when a fleet was in trouble. A transaction costs etcd several times what a key in it does.
+The goals are two routine writes a second from a host, and half a write for an opening. [architecture.md](../docs/architecture.md#what-a-host-asks-of-etcd-ownerprogressrs-cratesregistry) has the design.
+
+## Results
+
+The figures are writes of etcd's log, each from one run of real processes on a busy machine. Those of 0.5.0 are from an earlier measurement, with 50 or 100 disks a host.
+
+| case | 0.5.0 | now | goal |
+| --- | ---: | ---: | ---: |
+| writing through, for each host and second | 8.0 | 1.7 | 2 |
+| in debt on 256 MiB of flash, for each host and second | 14.7 | **8.7** | 2 |
+| an opening, with 50 disks a host | 4.2 | **1.03** | 0.5 |
+| an opening, with 100 disks a host | | **0.56** | 0.5 |
+| a fail-over, for each disk | 9.6 | 1.8 | |
+
+With etcd stopped for 90 ms of every 100 and held to one core, 600 disks served 23 s after their hosts' restart, and no lease lapsed. The small write's path is unchanged.
+
+## Tries
+
+| try | writes for an opening, with 50 disks a host |
+| --- | ---: |
+| Turns alone. | 1.75 |
+| Turns, and one queue for all swaps that sends a write every 50 ms after the first six. | 1.41, 1.34 |
+| The same at 100 ms, with a caretaker's drain in turns. **Chosen.** | 1.03 |
+
+We expected one transaction in flight to be enough, since batches then grow as etcd slows. But a quick etcd answers each swap before the next disk has logged in to its volume. Hence the pace.
+
+## What is in the way
+
+**Openings.** The hosts of that test start a second apart, so the first ones take care of the others' disks, and many disks open twice. Each opening is then followed by a stamp, the dropping of holders and the note that the disk is idle.
+Those take some ten turns however many disks there are. A slower pace would reach the goal, but a guest waits for two swaps in a row at each opening, and so for up to twice the pace.
+
+**Debt.** We first had all freeing of space wait for a turn. Two tests of the throttle then failed: a heavy disk's rate fell by half from one second to the next, and a full host went on writing through.
+So a disk that frees a thousandth of flash that is 70% full still goes at once. On 256 MiB nearly every sweep does. On 3 TB that is 3 GB, so by arithmetic a host would have to free 6 GB a second to make two such writes. That size was not measured.
