@@ -52,7 +52,7 @@ A holder whose drives differ adds **caveats** to its inventory, in a new kind of
 ### Space and bandwidth
 
 The top five bits of a `SegmentId` say which drive it is on. That number lasts for one run. Each drive has its own free segments, cache, quarantine and backlog (`holder/space.rs`).
-A shard opens segments on the drives in turn, in proportion to their sizes. A drive that is slow, or has 1 MiB more waiting than another, loses its turn.
+A shard opens segments on the drives in turn, in proportion to their sizes. A drive that is slow, or has 1 MiB more waiting than another, loses its turn. On large drives a log now goes [by stripes](stripes.md) instead.
 A disk has one open segment for new writes, so it moves to another drive every 4 MiB. In the simulator, one disk's 750 records fell within a tenth of 250 on each of three drives.
 
 Striping single records was rejected: it would break up the runs that keep a holder's memory small, and the batches that share a write.

@@ -47,6 +47,29 @@ fn is_protected(world: &mut World) -> Verdict<bool> {
     Ok(figures.is_some_and(|it| it.underprotected_bytes == 0))
 }
 
+/// The mirror restarts on the way, so its segments begin at other records than the owner's.
+#[test]
+fn both_copies_of_a_record_are_on_large_drives_in_the_same_bay() -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.disks = vec![DiskLayout::new(DISK.0, 32 << 20)];
+    for host in &mut layout.hosts {
+        (host.drives, host.geometry.segments, host.tuning.hold) = (3, 1024, secs(3600));
+    }
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(2))?;
+    world.inject(Fault::ArrayCut(OWNER));
+    write(&mut world, 4000)?;
+    world.inject_for(Fault::Down(MIRROR), ms(1));
+    world.lift(Fault::ArrayCut(OWNER));
+    world.run_for(secs(2))?;
+    write(&mut world, 32_000)?;
+    let bays = world.record_bays(OWNER, DISK);
+    assert_eq!(BTreeSet::from_iter(&bays).len(), 3);
+    assert!(bays.len() >= 2000 && bays == world.record_bays(MIRROR, DISK));
+    world.read_back(OWNER, DISK)
+}
+
 #[test]
 fn one_disk_spreads_over_all_drives_and_holds_more_than_any_of_them() -> Verdict {
     for seed in 0..3 {

@@ -1,12 +1,12 @@
 //! Where a shard's next segment comes from, and how full the host is.
 //!
-//! Each drive has its own pool of free segments and its own cache. A shard opens segments on the
-//! drives in turn, in proportion to their sizes, so one disk can use the space and the bandwidth of
-//! all of them, and their caches age at one rate.
+//! Each drive has its own pool of free segments and its own cache. A log goes to the drives by
+//! [stripes](super::stripes). Other segments are opened on the drives in turn. Both go by the drives' sizes,
+//! so one disk can use the space of all of them, and their caches age at one rate.
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tandem_log::DiskId;
+use tandem_log::{DiskId, SECTOR_BYTES, Seq};
 
 use super::cache::{Cache, Class};
 use super::drive_view::DriveSet;
@@ -15,18 +15,23 @@ use super::quarantine::Quarantine;
 use super::recovery::Unread;
 use super::status::FlashReport;
 use super::store::{SegmentId, Store};
+use super::stripes::{LEAST_SEGMENTS, SEGMENTS_IN_A_STRIPE, Stripe};
 use crate::DriveIndex;
 use crate::fullness::Fullness;
+use crate::limits::LOG_BACKLOG_BYTES;
 use crate::message::Health;
 
 /// A drive loses its turn to one that has this much less waiting to be written.
 const BACKLOG_STEP_BYTES: u64 = 1 << 20;
+/// A drive keeps its stripes until it has this much waiting, which is well before it would refuse records.
+const STRIPE_BACKLOG_BYTES: u64 = LOG_BACKLOG_BYTES / 4;
 
 /// One shard's part of one drive.
 pub(super) struct DriveSpace {
     pub cache: Cache,
     pub quarantine: Quarantine,
     pub unread: Unread,
+    segments: u32,
     /// The drive with the least wait is next.
     wait: u64,
     /// The wait after a turn, which is shorter for a larger drive.
@@ -40,6 +45,7 @@ impl DriveSpace {
             cache,
             quarantine,
             unread,
+            segments,
             wait: 0,
             full_wait: u64::MAX / u64::from(segments.max(1)),
         }
@@ -95,13 +101,35 @@ impl Store {
         Health { fullness, damage, flash }
     }
 
-    /// Gives `disk` a clean segment on the next drive that has one. A `slow` drive comes last.
-    pub(super) fn next_segment(
+    /// Gives `disk` a clean segment for its records from `first` on, and the position at which they must
+    /// move on to another, if there is one. A drive that is `slow`, full or far behind loses its stripe.
+    pub(super) fn segment_for(
         &mut self,
-        disk: DiskId,
+        (disk, first): (DiskId, Seq),
         class: Class,
         slow: DriveSet,
-    ) -> Option<SegmentId> {
+    ) -> Option<(SegmentId, Option<Seq>)> {
+        let Some((drive, end)) = self.stripe_at(disk, first) else {
+            return Some((self.next_segment(disk, class, slow)?, None));
+        };
+        let keeps_up = !slow.has(drive) && self.backlog.log_bytes(drive) < STRIPE_BACKLOG_BYTES;
+        let on_stripe = keeps_up.then(|| self.recycle(drive, disk, class)).flatten();
+        Some((on_stripe.or_else(|| self.next_segment(disk, class, slow))?, Some(end)))
+    }
+
+    /// The drive for a position of a log, and where that stripe ends.
+    fn stripe_at(&self, disk: DiskId, seq: Seq) -> Option<(DriveIndex, Seq)> {
+        (self.view.writable.len() > 1 && !seq.is_fill()).then_some(())?;
+        let sized = |drive: DriveIndex| (drive, self.spaces[usize::from(drive.0)].segments);
+        let drives = Vec::from_iter(self.view.writable.iter().map(sized));
+        drives.iter().all(|it| it.1 >= LEAST_SEGMENTS).then_some(())?;
+        let sectors = SEGMENTS_IN_A_STRIPE * self.geometry.segment_bytes / SECTOR_BYTES;
+        let stripe = Stripe::around(disk, seq, sectors);
+        Some((stripe.choose(&drives)?, stripe.end))
+    }
+
+    /// Gives `disk` a clean segment on the next drive that has one. A `slow` drive comes last.
+    fn next_segment(&mut self, disk: DiskId, class: Class, slow: DriveSet) -> Option<SegmentId> {
         let mut untried = self.view.writable;
         loop {
             let drive = untried.iter().min_by_key(|drive| {
