@@ -2,8 +2,8 @@
 //!
 //! Copying, checksumming, encrypting and sending a large request cost many times what the rest of
 //! it does. So a shard puts a [`Job`] in the host's one queue, and goes on with its small requests. The
-//! bulk thread takes the jobs. When it falls behind, or the host has none, [link threads](crate::carrier)
-//! take them too, one step in a turn.
+//! bulk thread takes the jobs. When it falls behind, [link threads](crate::carrier) take them too, one step in
+//! a turn. A host without a bulk thread divides them: the link thread sends, and the shard runs the others.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,7 +13,6 @@ use std::time::Duration;
 use tandem_log::HostId;
 use tandem_protocol::{Lane, Message, Time};
 
-use crate::clock;
 use crate::doorbell::Doorbell;
 use crate::peers::Peers;
 
@@ -45,11 +44,47 @@ struct Waiting {
     from_shard: usize,
 }
 
-/// The work that no thread has taken yet. The protocol's and the front ends' windows bound it.
-pub struct BulkQueue {
+/// Jobs of one kind, oldest first.
+struct Line {
     waiting: Mutex<VecDeque<Waiting>>,
     /// When the oldest was queued. Polling threads look here, and so stay off the lock.
     oldest: AtomicU64,
+}
+
+impl Line {
+    fn new() -> Self {
+        Self { waiting: Mutex::default(), oldest: NOTHING_WAITS.into() }
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut VecDeque<Waiting>) -> T) -> T {
+        let mut waiting = self.waiting.lock().unwrap_or_else(PoisonError::into_inner);
+        let result = change(&mut waiting);
+        let oldest = waiting.front().map_or(NOTHING_WAITS, |it| it.since.0);
+        self.oldest.store(oldest, Relaxed);
+        result
+    }
+
+    /// When its oldest job was queued, if that has waited for `patience`.
+    fn due(&self, patience: Duration, now: Time) -> Option<(Time, &Self)> {
+        let since = self.oldest.load(Relaxed);
+        let is_due =
+            since != NOTHING_WAITS && (patience.is_zero() || Time(since) + patience <= now);
+        is_due.then_some((Time(since), self))
+    }
+}
+
+/// A thread that has time for a job.
+#[derive(Clone, Copy)]
+pub enum Taker {
+    BulkThread,
+    Link { has_small_requests: bool },
+    Shard,
+}
+
+/// The work that no thread has taken yet. The protocol's and the front ends' windows bound it.
+pub struct BulkQueue {
+    sends: Line,
+    runs: Line,
     bulk_thread: Option<Arc<Doorbell>>,
     links: Vec<Arc<Doorbell>>,
     shards: Vec<Arc<Doorbell>>,
@@ -61,60 +96,57 @@ impl BulkQueue {
         links: Vec<Arc<Doorbell>>,
         shards: Vec<Arc<Doorbell>>,
     ) -> Self {
-        Self { waiting: Mutex::default(), oldest: NOTHING_WAITS.into(), bulk_thread, links, shards }
+        Self { sends: Line::new(), runs: Line::new(), bulk_thread, links, shards }
     }
 
-    /// Whether a job would have to wake a thread, which takes a shard longer than a short job does.
+    /// Whether a [`Job::Run`] would have to wake a thread, which takes a shard longer than a short job does.
     pub fn is_asleep(&self) -> bool {
-        self.first_taker().is_asleep()
-    }
-
-    fn first_taker(&self) -> &Doorbell {
-        self.bulk_thread.as_ref().unwrap_or_else(|| &self.links[0])
-    }
-
-    fn change<T>(&self, change: impl FnOnce(&mut VecDeque<Waiting>) -> T) -> T {
-        let mut waiting = self.waiting.lock().unwrap_or_else(PoisonError::into_inner);
-        let result = change(&mut waiting);
-        let oldest = waiting.front().map_or(NOTHING_WAITS, |it| it.since.0);
-        self.oldest.store(oldest, Relaxed);
-        result
+        self.bulk_thread.as_ref().is_some_and(|it| it.is_asleep())
     }
 
     pub fn push(&self, job: Job, from_shard: usize, now: Time) {
-        self.change(|waiting| waiting.push_back(Waiting { job, since: now, from_shard }));
-        self.first_taker().ring();
-    }
-
-    /// Whether a link thread should take the oldest job.
-    pub fn needs_help(&self, now: Time, has_small_requests: bool) -> bool {
-        let since = self.oldest.load(Relaxed);
-        let patience = match self.bulk_thread {
-            None => Duration::ZERO,
-            Some(_) if has_small_requests => HELP_BESIDE_SMALL_REQUESTS_AFTER,
-            Some(_) => HELP_AFTER,
+        let (line, stand_in) = match job {
+            Job::Send { .. } => (&self.sends, &self.links[0]),
+            Job::Run(_) => (&self.runs, &self.shards[from_shard]),
         };
-        since != NOTHING_WAITS && (patience.is_zero() || Time(since) + patience <= now)
+        line.change(|waiting| waiting.push_back(Waiting { job, since: now, from_shard }));
+        self.bulk_thread.as_ref().unwrap_or(stand_in).ring();
     }
 
-    /// Takes one step of what `peers` has begun to send or else, if `may_take`, of the oldest job.
-    /// Returns whether there was anything to do.
-    pub fn step(&self, peers: &mut Peers<Message>, may_take: bool) -> bool {
-        if peers.send_once(Lane::Bulk) {
-            return true;
-        }
-        may_take && self.take_step(|to, message| peers.enqueue(to, Lane::Bulk, message))
-    }
-
-    /// Takes the oldest job, if there is one.
-    fn take_step(&self, send: impl FnOnce(HostId, Message)) -> bool {
-        if self.oldest.load(Relaxed) == NOTHING_WAITS {
-            return false;
-        }
-        let Some(Waiting { job, from_shard, .. }) = self.change(VecDeque::pop_front) else {
-            return false;
+    /// The line with the oldest job that `taker` should take.
+    fn line_for(&self, taker: Taker, now: Time) -> Option<&Line> {
+        let has_bulk_thread = self.bulk_thread.is_some();
+        let (for_sends, for_runs) = match taker {
+            Taker::BulkThread => (Duration::ZERO, Duration::ZERO),
+            Taker::Link { has_small_requests } => {
+                let help_after = match has_small_requests {
+                    true => HELP_BESIDE_SMALL_REQUESTS_AFTER,
+                    false => HELP_AFTER,
+                };
+                (if has_bulk_thread { help_after } else { Duration::ZERO }, help_after)
+            }
+            Taker::Shard if has_bulk_thread => return None,
+            Taker::Shard => return self.runs.due(Duration::ZERO, now).map(|(_, line)| line),
         };
-        if self.needs_help(clock::now(), false) {
+        let due = [self.sends.due(for_sends, now), self.runs.due(for_runs, now)];
+        due.into_iter().flatten().min_by_key(|(since, _)| *since).map(|(_, line)| line)
+    }
+
+    /// Takes one step of what `peers` has begun to send, or else of a job. Returns whether there was any.
+    pub fn step(&self, peers: &mut Peers<Message>, taker: Taker, now: Time) -> bool {
+        peers.send_once(Lane::Bulk)
+            || self.take(taker, now, |to, message| peers.enqueue(to, Lane::Bulk, message))
+    }
+
+    /// Runs a job on a shard's thread, if that should. Returns whether it did.
+    pub fn run_on_shard(&self, now: Time) -> bool {
+        self.take(Taker::Shard, now, |_, _| unreachable!("a shard has no socket to a peer"))
+    }
+
+    fn take(&self, taker: Taker, now: Time, send: impl FnOnce(HostId, Message)) -> bool {
+        let next = self.line_for(taker, now).and_then(|line| line.change(VecDeque::pop_front));
+        let Some(Waiting { job, from_shard, .. }) = next else { return false };
+        if self.line_for(Taker::Link { has_small_requests: false }, now).is_some() {
             self.links.iter().for_each(|bell| bell.ring());
         }
         match job {
@@ -145,7 +177,7 @@ mod tests {
     use crate::event_loop::WAKE;
     use crate::handle::{ControlMessage, Inbox};
     use crate::pacing::{Linger, Poller};
-    use crate::{Polling, peers};
+    use crate::{Polling, clock, peers};
 
     fn queue(has_bulk_thread: bool) -> BulkQueue {
         let bell = || Doorbell::new(Poll::new().unwrap().registry(), WAKE).unwrap();
@@ -156,29 +188,39 @@ mod tests {
         Job::Run(Box::new(|| {}))
     }
 
+    fn takes(queue: &BulkQueue, taker: Taker, now: Time) -> bool {
+        queue.line_for(taker, now).is_some()
+    }
+
     #[test]
     fn a_job_is_left_to_the_bulk_thread_and_for_longer_beside_small_requests() {
         let queue = queue(true);
-        assert!(!queue.needs_help(Time(u64::MAX), false));
+        let helpers = |waited| {
+            let links = [false, true].map(|has_small_requests| Taker::Link { has_small_requests });
+            links.map(|link| takes(&queue, link, Time(5) + waited))
+        };
+        assert_eq!(helpers(Duration::from_secs(9)), [false, false]);
         queue.push(nothing(), 0, Time(5));
-        let helpers = |waited| [false, true].map(|it| queue.needs_help(Time(5) + waited, it));
         let waits = [Duration::ZERO, HELP_AFTER, HELP_BESIDE_SMALL_REQUESTS_AFTER];
         assert_eq!(waits.map(helpers), [[false, false], [true, false], [true, true]]);
     }
 
     #[test]
-    fn without_a_bulk_thread_a_link_thread_is_woken_and_takes_a_job_whatever_its_clock_says() {
+    fn without_a_bulk_thread_the_shard_stays_awake_and_runs_a_job_whatever_its_clock_says() {
         let queue = queue(false);
         queue.push(nothing(), 0, Time(5));
-        assert!(!queue.links[0].prepare_to_sleep() && queue.needs_help(Time(0), true));
+        assert!(!queue.shards[0].prepare_to_sleep());
+        assert!(!takes(&queue, Taker::Link { has_small_requests: false }, Time(5)));
+        assert!(queue.run_on_shard(Time(0)) && !queue.run_on_shard(Time(9)));
     }
 
     #[test]
     fn a_sleeping_link_thread_is_woken_only_once_the_bulk_thread_is_behind() {
-        let (queue, future) = (queue(true), Time(u64::MAX / 2));
-        [future, future, Time(0)].into_iter().for_each(|at| queue.push(nothing(), 0, at));
-        assert!(queue.links[0].prepare_to_sleep() && queue.take_step(|_, _| {}));
-        assert!(queue.links[0].is_asleep() && queue.take_step(|_, _| {}));
+        let (queue, now) = (queue(true), Time(0) + HELP_BESIDE_SMALL_REQUESTS_AFTER);
+        [now, now, Time(0)].into_iter().for_each(|at| queue.push(nothing(), 0, at));
+        let take = || queue.take(Taker::BulkThread, now, |_, _| {});
+        assert!(queue.links[0].prepare_to_sleep() && take());
+        assert!(queue.links[0].is_asleep() && take());
         assert!(!queue.links[0].is_asleep());
     }
 

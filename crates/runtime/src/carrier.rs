@@ -12,7 +12,7 @@ use std::time::Duration;
 use mio::{Events, Poll, Token};
 use tandem_protocol::{Lane, Message, Purpose, Time};
 
-use crate::bulk::BulkQueue;
+use crate::bulk::{BulkQueue, Taker};
 use crate::clock;
 use crate::doorbell::Doorbell;
 use crate::handle::{ControlMessage, Inbox};
@@ -147,12 +147,14 @@ impl Carrier {
     }
 
     fn step_bulk(&mut self) -> bool {
-        let is_link = !self.pipes.outgoing.is_empty();
-        let has_records = self.now < self.last_record + RECORDS_LAST;
-        let may_take = !is_link || self.bulk.needs_help(self.now, has_records);
+        let has_small_requests = self.now < self.last_record + RECORDS_LAST;
+        let taker = match self.pipes.outgoing.is_empty() {
+            true => Taker::BulkThread,
+            false => Taker::Link { has_small_requests },
+        };
         let received = !self.is_ahead_of_a_shard && self.peers.receive_once(Lane::Bulk);
         self.pass_on();
-        self.bulk.step(&mut self.peers, may_take) || received
+        self.bulk.step(&mut self.peers, taker, self.now) || received
     }
 
     fn note(&mut self, message: &Message, lane: Lane) {
