@@ -69,6 +69,7 @@ So no single change gives the factor of three. Sampling at 15 kHz slows a shard 
 
 [The manual](../docs/benchmarks.md#the-goals) has the comparison with 0.5.0. Two cores got worse in two runs of three. My guess is that the only link thread, which also has all bulk work and shares its core with the array client, falls behind. That was not traced.
 A quiet host with `cores` burns three of them in place of one, since both link threads poll. One disk's large writes lost a sixth, perhaps because two threads help the bulk thread where three did.
+[calm-links.md](calm-links.md) has what was done about these.
 
 ## The goals at 32e3ea19
 

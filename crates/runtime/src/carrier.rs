@@ -17,7 +17,7 @@ use crate::clock;
 use crate::doorbell::Doorbell;
 use crate::handle::{ControlMessage, Inbox};
 use crate::links::{Incoming, Outgoing};
-use crate::pacing::Poller;
+use crate::pacing::{Activity, Poller};
 use crate::peers::{Endpoint, PeerEvent, Peers};
 use crate::pipe::{Inlet, Outlet};
 
@@ -26,6 +26,8 @@ const FIRST_PEER: Token = Token(1);
 const BULK_STEP_EVERY: Duration = Duration::from_micros(100);
 /// After a small write's record, more are expected for this long.
 const RECORDS_LAST: Duration = Duration::from_millis(2);
+/// It is longer than TCP delays an acknowledgement.
+const LOOK_FOR_STALLS_EVERY: Duration = Duration::from_millis(100);
 
 /// A carrier's ends of its pipes, by shard. The bulk thread has no outgoing ones.
 #[derive(Default)]
@@ -47,6 +49,7 @@ pub struct Carrier {
     now: Time,
     last_record: Time,
     last_bulk_step: Time,
+    last_look_for_stalls: Time,
     /// A shard has yet to make room for what has been received. Meanwhile TCP holds the peers back.
     is_ahead_of_a_shard: bool,
 }
@@ -71,6 +74,7 @@ impl Carrier {
             now: clock::now(),
             last_record: Time(0),
             last_bulk_step: Time(0),
+            last_look_for_stalls: Time(0),
             is_ahead_of_a_shard: false,
         })
     }
@@ -106,6 +110,7 @@ impl Carrier {
         let mut busy = self.send_fast();
         self.collect_events(Some(Duration::ZERO))?;
         busy |= !self.is_ahead_of_a_shard && self.peers.receive_fast();
+        self.report_stalls();
         self.pass_on();
         if busy && self.now < self.last_bulk_step + BULK_STEP_EVERY {
             return Ok(true);
@@ -114,7 +119,7 @@ impl Carrier {
         if stepped {
             self.pass_on();
             self.now = clock::now();
-            self.poller.guest_is_active(self.now);
+            self.poller.note(Activity::Bulk, self.now);
         }
         self.last_bulk_step = self.now;
         Ok(busy || stepped)
@@ -146,6 +151,16 @@ impl Carrier {
         self.peers.send_once(Lane::Fast) || any
     }
 
+    /// Lets the shards use another link long before TCP gives a dead connection up.
+    fn report_stalls(&mut self) {
+        if self.now >= self.last_look_for_stalls + LOOK_FOR_STALLS_EVERY {
+            self.last_look_for_stalls = self.now;
+            for peer in self.peers.stalled() {
+                self.pipes.incoming.iter_mut().for_each(|it| it.push(Incoming::Stalled(peer)));
+            }
+        }
+    }
+
     fn step_bulk(&mut self) -> bool {
         let has_small_requests = self.now < self.last_record + RECORDS_LAST;
         let taker = match self.pipes.outgoing.is_empty() {
@@ -173,15 +188,95 @@ impl Carrier {
                     self.note(message, *lane);
                     message.precompute();
                     let shard = message.shard(self.pipes.incoming.len()).unwrap_or(0);
-                    self.pipes.incoming[shard].push(event);
+                    self.pipes.incoming[shard].push(Incoming::Event(event));
                 }
                 PeerEvent::Unreachable(host) => {
-                    let shards = self.pipes.incoming.iter_mut();
-                    shards.for_each(|shard| shard.push(PeerEvent::Unreachable(*host)));
+                    for shard in &mut self.pipes.incoming {
+                        shard.push(Incoming::Event(PeerEvent::Unreachable(*host)));
+                    }
                 }
             }
         }
         let shards = self.pipes.incoming.iter_mut();
         self.is_ahead_of_a_shard = shards.fold(false, |waiting, shard| shard.flush() | waiting);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::time::Instant;
+
+    use tandem_log::{FlashId, HostId};
+    use tandem_protocol::{Identity, Incarnation};
+    use tokio::sync::watch;
+
+    use super::*;
+    use crate::Polling;
+    use crate::links::Links;
+    use crate::pacing::Linger;
+    use crate::peers::{self, Addresses};
+    use crate::runtime::lay_pipes;
+
+    /// A shard's pipes and two link threads' carriers, all of which the test's thread runs.
+    struct Host(Links, Vec<Carrier>);
+
+    impl Host {
+        fn new(host: HostId, addresses: &watch::Sender<Addresses>) -> Self {
+            let identity = Identity { host, incarnation: Incarnation(1), flash: FlashId(1) };
+            let local =
+                peers::Local { identity, source: None, sector_bytes: 512, credentials: None };
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            addresses.send_modify(|it| _ = it.insert(host, listener.local_addr().unwrap()));
+            let threads = peers::Threads { links: 2, has_bulk_thread: false };
+            let endpoints = peers::listen(local, listener, addresses.subscribe(), threads).unwrap();
+            let inboxes = [(); 3].map(|()| Inbox::new().unwrap().1);
+            let bells = inboxes.each_ref().map(|it| it.bell.clone());
+            let (links, shard) = bells.split_at(2);
+            let (mut shards_ends, pipes) = lay_pipes(shard, links, 2);
+            let bulk = Arc::new(BulkQueue::new(None, links.into(), shard.into()));
+            let start = |((endpoint, pipes), inbox)| {
+                let poller = Poller::new(Polling::Never, Linger::ON_ANY_CORE);
+                Carrier::new(inbox, endpoint, pipes, bulk.clone(), poller).unwrap()
+            };
+            let carriers = endpoints.into_iter().zip(pipes).zip(inboxes).map(start).collect();
+            Self(shards_ends.remove(0), carriers)
+        }
+
+        /// Returns whether a message has reached the shard.
+        fn turn(&mut self) -> bool {
+            self.0.flush();
+            for carrier in &mut self.1 {
+                carrier.peers.take_reports();
+                carrier.turn().unwrap();
+            }
+            self.0.count_arrivals();
+            let events = Vec::from_iter(std::iter::from_fn(|| self.0.next_event(clock::now())));
+            assert!(events.iter().all(|it| matches!(it, PeerEvent::Message { .. })), "{events:?}");
+            !events.is_empty()
+        }
+    }
+
+    #[test]
+    fn a_repeat_takes_another_link_while_tcp_has_not_given_a_dead_connection_up() {
+        let (names, addresses) =
+            (["a", "b"].map(|it| it.parse().unwrap()), watch::Sender::default());
+        let [mut a, mut b] = names.map(|name| Host::new(name, &addresses));
+        let reminder = Message::decode(&[2, 7]).unwrap();
+        let deliver = |a: &mut Host, b: &mut Host, repeats| {
+            let started = Instant::now();
+            a.0.send(names[1], reminder.clone(), clock::now());
+            while !a.turn() && !b.turn() {
+                assert!(started.elapsed() < Duration::from_secs(60), "it never arrived");
+                std::thread::sleep(Duration::from_millis(5));
+                if repeats {
+                    a.0.send(names[1], reminder.clone(), clock::now());
+                }
+            }
+        };
+        deliver(&mut a, &mut b, false);
+        a.1[0].peers.lose_all_packets_for_good();
+        b.1[0].peers.lose_all_packets_for_good();
+        deliver(&mut a, &mut b, true);
     }
 }

@@ -263,7 +263,7 @@ impl Runtime {
 }
 
 /// Joins every shard to every carrier, of which the first `links` are link threads. Returns the ends of each.
-fn lay_pipes(
+pub(crate) fn lay_pipes(
     shards: &[Arc<Doorbell>],
     carriers: &[Arc<Doorbell>],
     links: usize,
@@ -319,6 +319,10 @@ impl Common {
     ) -> io::Result<()> {
         let run = || {
             let poller = match self.settings.link_cores.get(index) {
+                Some(&core @ Some(_)) if index > 0 => {
+                    settle_on(core)?;
+                    Poller::new(self.settings.polling, Linger::FOR_SURGES)
+                }
                 Some(&core) => settle_on(core).map(|()| self.poller(core))?,
                 None => Poller::new(self.settings.polling, Linger::BETWEEN_JOBS),
             };

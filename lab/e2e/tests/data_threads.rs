@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tandem_cluster::harness::{Cluster, TIMEOUT, wait_for, wait_until};
-use tandem_guest::{Address, Client};
+use tandem_guest::{Address, Client, Request};
 
 const DISKS: usize = 12;
-const BLOCK_BYTES: [usize; 3] = [16 << 10, 48 << 10, 256 << 10];
+const BLOCK_BYTES: [usize; 3] = [8 << 10, 48 << 10, 256 << 10];
 
 /// Five times a second, each shard sends a ping and an answer, and gets one of each.
 const WAKES_A_SECOND_FOR_A_SHARD: f64 = 20.0;
@@ -57,13 +57,21 @@ fn check_left_asleep(cluster: &Cluster, shards: u8) -> Result<()> {
     Ok(())
 }
 
-/// Writes in bursts, and checks every block.
+/// Writes in surges, since only those use every link thread, and checks every block.
 fn write_and_check(mut guest: Client, done: &AtomicBool) -> Result<()> {
     for round in (0..=u8::MAX).cycle().take_while(|_| !done.load(Ordering::Relaxed)) {
         let len = BLOCK_BYTES[usize::from(round) % BLOCK_BYTES.len()];
         let blocks = 0..((512 << 10) / len) as u8;
         let block = |at: u8| (u64::from(at) * len as u64, vec![round ^ at; len]);
-        blocks.clone().map(block).try_for_each(|(offset, data)| guest.write(offset, &data))?;
+        for (offset, data) in blocks.clone().map(block) {
+            guest.submit(offset, Request::Write { offset, data: &data, fua: false })?;
+        }
+        let started = Instant::now();
+        while guest.in_flight() > 0 {
+            ensure!(started.elapsed() < TIMEOUT, "a write went unanswered");
+            guest.wait(Duration::from_millis(10));
+            guest.poll(|done| assert!(done.result.is_ok(), "a write was refused"))?;
+        }
         for (offset, data) in blocks.map(block) {
             ensure!(guest.read(offset, len as _)? == data, "wrong data at {offset}");
         }

@@ -302,18 +302,25 @@ fn a_peer_that_stops_reading_costs_bounded_memory_and_is_served_when_it_resumes(
     }
 }
 
-/// Drops every packet that comes for a node's only connection.
-fn deafen(node: &Node) -> SockRef<'_> {
-    let socket = SockRef::from(&node.peers.connections[0].socket);
+/// Drops every packet that comes for a carrier's only connection.
+fn deafen<M>(peers: &Peers<M>) -> SockRef<'_> {
+    let socket = SockRef::from(&peers.connections[0].socket);
     let drop_it = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
     socket.attach_filter(&[drop_it]).unwrap();
     socket
 }
 
+impl<M> Peers<M> {
+    /// Deafens its only connection, which TCP then never gives up.
+    pub fn lose_all_packets_for_good(&self) {
+        deafen(self).set_tcp_user_timeout(None).unwrap();
+    }
+}
+
 #[test]
 fn packets_that_are_lost_while_a_connection_is_idle_do_not_break_it() {
     let (mut a, mut b) = connected();
-    let socket = deafen(&b);
+    let socket = deafen(&b.peers);
     std::thread::sleep(Duration::from_secs(11));
     socket.detach_filter().unwrap();
     std::thread::sleep(Duration::from_secs(3));
@@ -323,10 +330,28 @@ fn packets_that_are_lost_while_a_connection_is_idle_do_not_break_it() {
 }
 
 #[test]
+fn a_connection_stalls_if_its_packets_are_lost_and_not_if_the_peer_is_only_slow_to_read() {
+    let (mut a, b) = connected();
+    let send_and_look = |a: &mut Node| {
+        a.send(&b, Lane::Fast, vec![2]);
+        a.turn();
+        Vec::from_iter(a.peers.stalled())
+    };
+    for _ in 0..3 {
+        assert_eq!(send_and_look(&mut a), []);
+        while a.peers.connections[0].unacknowledged_bytes() > 0 {
+            std::thread::yield_now();
+        }
+    }
+    deafen(&b.peers);
+    assert_eq!([(); 3].map(|()| send_and_look(&mut a)), [vec![], vec![host("b")], vec![host("b")]]);
+}
+
+#[test]
 fn a_connection_that_is_black_holed_either_way_is_replaced() {
     for sender_is_deaf in [false, true] {
         let (mut a, mut b) = connected();
-        deafen(if sender_is_deaf { &a } else { &b });
+        deafen(if sender_is_deaf { &a.peers } else { &b.peers });
         a.send(&b, Lane::Fast, vec![2]);
         run_until(&mut a, &mut b, |a, _| !a.unreachable.is_empty());
         a.send(&b, Lane::Fast, vec![3]);
