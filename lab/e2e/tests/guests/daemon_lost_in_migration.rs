@@ -164,28 +164,30 @@ fn a_save_does_not_give_the_disk_to_a_copy_that_was_made_while_the_guest_was_pau
 #[test]
 fn a_save_does_not_give_the_disk_to_a_copy_that_was_made_while_the_daemon_was_frozen() -> Result<()>
 {
-    Site::run_on(
-        |it| it.flash_latency("20ms"),
-        FrontEnd::VhostUser,
-        |site| {
-            let mut source = site.boot_churning()?;
-            source.pause()?;
-            site.cluster.pause("h1")?;
-            let mut copy = site.prepare_destination("h2")?;
-            copy.pause()?;
-            source.begin_migration(&copy, FULL_SPEED)?;
-            source.wait_for_migration("completed")?;
-            copy.wait_until_loaded_paused()?;
-            thread::scope(|scope| {
-                // QEMU cannot start the device without the daemon, so its request is the first that the daemon finds.
-                let resumed = scope.spawn(|| wait_for("the source to go on", || source.resume()));
-                thread::sleep(Duration::from_secs(2));
-                site.cluster.resume("h1")?;
-                resumed.join().expect("it does not panic")
-            })?;
-            save_and_continue_copy(site, source, copy)
-        },
-    )
+    Site::run(FrontEnd::VhostUser, |site| {
+        site.cluster.restart_with("h1", "flash_latency", "50ms")?;
+        let mut source = site.machine("count").boot(&site.at_h1)?;
+        source.expect_work()?;
+        source.pause()?;
+        site.cluster.pause("h1")?;
+        let mut copy = site.prepare_destination("h2")?;
+        copy.pause()?;
+        source.begin_migration(&copy, FULL_SPEED)?;
+        source.wait_for_migration("completed")?;
+        copy.wait_until_loaded_paused()?;
+        thread::scope(|scope| {
+            // QEMU cannot start the device without the daemon, so its request is the first that the daemon finds.
+            let resumed = scope.spawn(|| wait_for("the source to go on", || source.resume()));
+            thread::sleep(Duration::from_secs(2));
+            // The fence would otherwise end the daemon's claim before it had taken in the intent.
+            site.cluster.pause("array")?;
+            site.cluster.resume("h1")?;
+            let resumed = resumed.join().expect("it does not panic");
+            thread::sleep(Duration::from_secs(1));
+            site.cluster.resume("array").and(resumed)
+        })?;
+        save_and_continue_copy(site, source, copy)
+    })
 }
 
 /// The guest is migrated after `fault`, and then runs on at its source.

@@ -30,7 +30,7 @@ use image::Image;
 use sharing::*;
 use stale::*;
 use tandem_admin::{Config, Operator};
-use tandem_cluster::harness::{Attachment, Builder, Cluster, run_tool};
+use tandem_cluster::harness::{Attachment, Cluster, run_tool};
 use vm::{FrontEnd, Machine, Vm};
 
 const DISK: &str = "vm";
@@ -225,17 +225,8 @@ struct Site {
 
 impl Site {
     fn run<T>(front_end: FrontEnd, test: impl FnOnce(&Self) -> Result<T>) -> Result<T> {
-        Self::run_on(|it| it, front_end, test)
-    }
-
-    fn run_on<T>(
-        adjust: impl FnOnce(Builder) -> Builder,
-        front_end: FrontEnd,
-        test: impl FnOnce(&Self) -> Result<T>,
-    ) -> Result<T> {
         // The array is too slow to keep up with a guest, so there is always dirty data.
-        let cluster =
-            adjust(Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).array_iops(100)).up()?;
+        let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).array_iops(100).up()?;
         let image = Image::build(cluster.dir())?;
         cluster.create_disk(DISK, "128M")?;
         let site = Self { at_h1: cluster.attach(DISK, "h1")?, cluster, image, front_end };
