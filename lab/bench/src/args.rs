@@ -11,7 +11,6 @@ use tandem_cluster::local::FlashIo;
 use crate::plan::is_in_memory;
 use crate::scenario::Scenario;
 use crate::subject::Subject;
-use crate::subject::floor::Flash;
 use crate::workload::Workload;
 
 /// The arguments of `tandem-lab bench`. Where none is given, the scenario chooses.
@@ -20,8 +19,7 @@ pub struct Args {
     /// What to measure
     #[arg(value_enum, default_value_t = Scenario::Latency)]
     pub(crate) scenario: Scenario,
-    /// Whom to measure, in turn: tandem, floor, floor-uring, floor-uring-unsynced, qemu, nbdkit,
-    /// ceph, or a variant of tandem, as in
+    /// Whom to measure, in turn: tandem, floor, qemu, nbdkit, ceph, or a variant of tandem, as in
     /// 'NAME=PATH' or 'NAME=[PATH] --cores 1 --set KEY=VALUE' [default: tandem, and the floor if
     /// the scenario has one]
     #[arg(long, value_delimiter = ',', value_name = "LIST")]
@@ -277,6 +275,11 @@ impl Args {
 
     /// The command line, with a variant's own choices.
     pub(crate) fn for_subject(&self, subject: &Subject) -> Self {
+        if let Subject::Floor = subject {
+            // It has no other front end.
+            let build = Build { front_end: Some(FrontEnd::Vhost), ..self.build.clone() };
+            return Self { build, ..self.clone() };
+        }
         let Subject::Tandem { variant, .. } = subject else { return self.clone() };
         Self { build: variant.clone().or(self.build.clone()), ..self.clone() }
     }
@@ -288,8 +291,7 @@ impl Args {
         } else if !self.subjects.is_empty() {
             self.subjects.clone()
         } else if self.scenario.has_floor() && self.workload != Some(Workload::Debt) {
-            let flash = if self.build.loop_device { Flash::Uring } else { Flash::Pwrite };
-            vec![tandem, Subject::Floor(flash)]
+            vec![tandem, Subject::Floor]
         } else {
             vec![tandem]
         }

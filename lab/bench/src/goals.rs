@@ -53,61 +53,81 @@ struct Goal {
 enum Limit {
     AtLeast(f64),
     AtMost(f64),
-    /// At most `us`, or `times` the main number of the run `of` if that is more.
-    Relative {
-        us: f64,
-        times: f64,
-        of: &'static str,
-    },
+    /// At most this many times the main number of another run.
+    Times(f64, &'static str),
+    /// At most [`GOAL_US`], unless the floor takes over [`SLOW_FLOOR_US`] in this run. The machine
+    /// is then too slow for that goal, and the limit follows the floor.
+    Fast(&'static str),
+    /// The same for the worst run, and not only the median.
+    AlwaysFast(&'static str),
 }
-use Limit::{AtLeast, AtMost, Relative};
+use Limit::{AlwaysFast, AtLeast, AtMost, Fast, Times};
+
+const GOAL_US: f64 = 200.0;
+const SLOW_FLOOR_US: f64 = 160.0;
+/// How much more than the floor Tandem may take, where the limit follows the floor.
+const OVER_FLOOR: f64 = GOAL_US / SLOW_FLOOR_US;
+/// What the floor's owner and mirror spend on a MiB, with their polling left out.
+const FLOOR_US_PER_MIB: f64 = 1400.0;
 
 const PEAK: &str = "--workload peak";
 const MIXED: &str = "--workload mixed";
-const FLOOR: &str = "--subjects floor";
-const QUIET_FLOOR: &str = "--subjects floor --rate 167 --duration 8s";
-const QEMU: &str = "--subjects qemu --workload plain --front-end nbd";
-const TWO_FLOORS: Limit = Relative { us: 200.0, times: 2.0, of: FLOOR };
-const THREE_FLOORS: Limit = Relative { us: 300.0, times: 3.0, of: FLOOR };
-/// What an owner and a mirror cannot avoid spending on a MiB. See journal/measuring.md.
-const FLOOR_US_PER_MIB: f64 = 380.0 + 230.0;
+const OTHER_DISKS: &str = "other_disks_p99_us";
 
-const GOALS: [Goal; 14] = [
-    goal("peak", PEAK, MAIN_NUMBER, Relative { us: 200.0, times: 1.5, of: FLOOR }),
+const GOALS: [Goal; 17] = [
+    goal("peak", PEAK, MAIN_NUMBER, AlwaysFast("--subjects floor --workload peak")),
     goal(
         "quiet",
         "--rate 167 --duration 8s",
         MAIN_NUMBER,
-        Relative { us: 200.0, times: 1.5, of: QUIET_FLOOR },
+        AlwaysFast("--subjects floor --rate 167 --duration 8s"),
     ),
-    goal("mixed", MIXED, MAIN_NUMBER, TWO_FLOORS),
-    goal("database", "--workload database", MAIN_NUMBER, TWO_FLOORS),
-    goal("mixed-migrating", "migration --workload mixed", "other_disks_p99_us", TWO_FLOORS),
-    goal("database-migrating", "migration --workload database", "other_disks_p99_us", TWO_FLOORS),
-    goal("two-cores", "--workload mixed --cores 2", MAIN_NUMBER, THREE_FLOORS),
-    goal("mixed-nbd", "--workload mixed --front-end nbd", MAIN_NUMBER, THREE_FLOORS),
-    goal("twice-peak", "--workload mixed --rate 16666", MAIN_NUMBER, AtMost(1000.0)),
-    goal("peak-cores", PEAK, MEAN_CORES, AtMost(1.25)),
-    goal("mixed-cores", MIXED, MEAN_CORES, AtMost(2.0)),
+    goal("mixed", MIXED, MAIN_NUMBER, Fast("--subjects floor --workload mixed")),
     goal(
-        "max-rate",
-        "max-rate --flash-io mapped --rate 500000 --duration 1s",
-        PER_HOST,
-        AtLeast(500_000.0),
+        "database",
+        "--workload database",
+        MAIN_NUMBER,
+        Fast("--subjects floor --workload database"),
+    ),
+    goal(
+        "two-cores",
+        "--workload mixed --cores 2",
+        MAIN_NUMBER,
+        Times(1.5, "--subjects floor --workload mixed --cores 2"),
+    ),
+    goal(
+        "database-two-cores",
+        "--workload database --cores 2",
+        MAIN_NUMBER,
+        Times(1.5, "--subjects floor --workload database --cores 2"),
+    ),
+    goal("twice-peak", "--workload mixed --rate 16666", MAIN_NUMBER, AtMost(1000.0)),
+    goal("database-twice", "--workload database --rate 16666", MAIN_NUMBER, AtMost(1000.0)),
+    goal("beside-bulk", "--workload mixed --bulk 2000 --duration 2s", MAIN_NUMBER, AtMost(400.0)),
+    goal("mixed-migrating", "migration --workload mixed", OTHER_DISKS, AtMost(400.0)),
+    goal("database-migrating", "migration --workload database", OTHER_DISKS, AtMost(400.0)),
+    goal("repairing", "mirror-loss --workload mixed", "p99_during_repair_us", AtMost(400.0)),
+    goal("mixed-nbd", "--workload mixed --front-end nbd", MAIN_NUMBER, Times(2.0, MIXED)),
+    goal(
+        "plain-nbd",
+        "--workload plain --front-end nbd",
+        MAIN_NUMBER,
+        Times(0.2, "--subjects qemu --workload plain --front-end nbd"),
     ),
     // Polling would count as work.
     goal(
         "mib",
         "one-disk --polling never --hosts 2 --duration 1s",
         US_PER_MIB,
-        AtMost(2.0 * FLOOR_US_PER_MIB),
+        AtMost(OVER_FLOOR * FLOOR_US_PER_MIB),
     ),
     goal(
-        "plain-nbd",
-        "--workload plain --front-end nbd",
-        MAIN_NUMBER,
-        Relative { us: 0.0, times: 0.2, of: QEMU },
+        "max-rate",
+        "max-rate --flash-io mapped --rate 500000 --duration 1s",
+        PER_HOST,
+        AtLeast(500_000.0),
     ),
+    goal("peak-cores", PEAK, MEAN_CORES, AtMost(2.0)),
 ];
 
 fn all_goals() -> impl Iterator<Item = &'static Goal> + Clone {
@@ -128,7 +148,7 @@ struct Verdict {
     subject: String,
     figure: &'static str,
     measured: Spread,
-    /// The main number of the floor or the peer that the limit follows.
+    /// The main number of the run that the limit follows.
     beside: Option<Spread>,
     limit: f64,
     fell_behind: bool,
@@ -166,16 +186,23 @@ pub fn measure_goals(args: &GoalArgs, timeout: Option<Duration>) -> Result<Goals
 
 impl Goal {
     fn compared_with(&self) -> Option<&'static str> {
-        if let Relative { of, .. } = self.limit { Some(of) } else { None }
+        match self.limit {
+            Times(_, run) | Fast(run) | AlwaysFast(run) => Some(run),
+            AtLeast(_) | AtMost(_) => None,
+        }
     }
 
     fn judge(&self, own: Comparison, other: Option<Comparison>) -> Result<Vec<Verdict>> {
-        let beside = other.and_then(|it| it.0.first()?.1.get(MAIN_NUMBER).copied());
-        let limit = match self.limit {
-            AtLeast(limit) | AtMost(limit) => limit,
-            Relative { us, times, .. } => us.max(times * beside.map_or(0.0, |it| it.median)),
-        };
         let judge = |(subject, figures): (String, IndexMap<_, Spread>)| {
+            // Where both runs are of Tandem, each build is compared with itself.
+            let other = other.as_ref().and_then(|it| it.0.get(&subject).or(it.0.values().next()));
+            let beside = other.and_then(|figures| figures.get(MAIN_NUMBER).copied());
+            let beside_us = beside.map_or(0.0, |it| it.median);
+            let limit = match self.limit {
+                AtLeast(limit) | AtMost(limit) => limit,
+                Times(times, _) => times * beside_us,
+                Fast(_) | AlwaysFast(_) => GOAL_US.max(OVER_FLOOR * beside_us),
+            };
             let measured = *figures
                 .get(self.figure)
                 .with_context(|| format!("{} gave no figure", self.name))?;
@@ -183,6 +210,7 @@ impl Goal {
             let (fell_behind, had_errors) = (ever(BEHIND), ever("errors"));
             let is_within = match self.limit {
                 AtLeast(_) => measured.median >= limit,
+                AlwaysFast(_) => measured.worst <= limit,
                 _ => measured.median <= limit,
             };
             let (goal, figure) = (self.name, self.figure);
@@ -245,12 +273,15 @@ mod tests {
             };
             Comparison::new(&runs.iter().map(report).collect::<Vec<_>>())
         };
-        let is_met = |own, floor_us| {
-            let goal = goal("mixed", MIXED, MAIN_NUMBER, TWO_FLOORS);
+        let is_met = |limit, own, floor_us| {
+            let goal = goal("mixed", MIXED, MAIN_NUMBER, limit);
             goal.judge(runs(own), Some(runs(&[(floor_us, 0)]))).unwrap()[0].is_met
         };
-        assert!(is_met(&[(190.0, 0)], 50.0) && is_met(&[(250.0, 0)], 130.0));
-        assert!(!is_met(&[(250.0, 0)], 120.0));
-        assert!(!is_met(&[(150.0, 0), (150.0, 0), (9e5, 1)], 120.0));
+        let fast = Fast("");
+        assert!(is_met(fast, &[(190.0, 0)], 50.0) && is_met(fast, &[(250.0, 0)], 200.0));
+        assert!(!is_met(fast, &[(201.0, 0)], 160.0));
+        assert!(!is_met(fast, &[(150.0, 0), (150.0, 0), (9e5, 1)], 120.0));
+        let one_slow = &[(150.0, 0), (150.0, 0), (210.0, 0)];
+        assert!(is_met(fast, one_slow, 120.0) && !is_met(AlwaysFast(""), one_slow, 120.0));
     }
 }

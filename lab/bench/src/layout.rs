@@ -24,6 +24,8 @@ pub const SERVICE_CORES: usize = 2;
 pub struct Layout {
     /// Each host's own cores. If it is empty, everything shares the machine.
     pub hosts: Vec<Vec<usize>>,
+    /// The core of each host's stand-in for a drive, if they have such cores.
+    pub stand_ins: Vec<usize>,
     pub services: Vec<usize>,
     pub generator: Threads,
     pub unused: Vec<usize>,
@@ -51,12 +53,12 @@ impl Layout {
             flash_io.cores_per_host(),
             machine.len()
         );
-        let Allotment { hosts, rest, .. } = Allotment::new(machine, hosts, each, flash_io)?;
+        let Allotment { hosts, stand_ins, rest } = Allotment::new(machine, hosts, each, flash_io)?;
         let (services, rest) = rest.split_at(SERVICE_CORES.min(rest.len() - 1));
         let (generator, unused) = rest.split_at(generator_threads.min(rest.len()));
         let cores = generator.iter().map(|core| vec![*core]).collect();
         let generator = Threads { cores, polling: true };
-        Ok(Self { hosts, services: services.into(), generator, unused: unused.into() })
+        Ok(Self { hosts, stand_ins, services: services.into(), generator, unused: unused.into() })
     }
 
     /// For hosts that somebody else has started on other cores. The generator's threads spin on the
@@ -69,7 +71,13 @@ impl Layout {
             machine.split_at(machine.len().saturating_sub(generator_threads).max(1));
         let generator =
             Threads { cores: own.iter().map(|core| vec![*core]).collect(), polling: true };
-        Self { hosts: Vec::new(), services: services.into(), generator, unused: Vec::new() }
+        Self {
+            hosts: Vec::new(),
+            stand_ins: Vec::new(),
+            services: services.into(),
+            generator,
+            unused: Vec::new(),
+        }
     }
 
     /// The generator spins only on cores that are left when each host has two, and the services
@@ -79,7 +87,13 @@ impl Layout {
         let most = if spare > 0 { spare } else { machine.len().div_ceil(4) };
         let cores = vec![machine.to_vec(); generator_threads.min(most)];
         let generator = Threads { cores, polling: spare > 0 };
-        Self { hosts: Vec::new(), services: machine.into(), generator, unused: Vec::new() }
+        Self {
+            hosts: Vec::new(),
+            stand_ins: Vec::new(),
+            services: machine.into(),
+            generator,
+            unused: Vec::new(),
+        }
     }
 
     /// 0 if hosts share the machine.
@@ -135,7 +149,7 @@ mod tests {
     #[test]
     fn every_core_has_one_use() {
         for machine in [14, 16, 32] {
-            let Layout { hosts, services, generator, unused } = layout(machine, None).unwrap();
+            let Layout { hosts, services, generator, unused, .. } = layout(machine, None).unwrap();
             assert!(hosts.iter().all(|cores| cores.len() == 4) && !generator.cores.is_empty());
             let all = [services, generator.cores.concat(), unused, hosts.concat()].concat();
             assert!(all.into_iter().eq(0..machine));

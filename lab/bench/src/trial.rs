@@ -18,7 +18,7 @@ use crate::rota::{LEAD_IN_SECONDS, Place, TURN_SECONDS, UnmeasuredTurns};
 use crate::subject::ceph::Ceph;
 use crate::subject::peers::{IMAGE_BYTES, Peers};
 use crate::subject::usage::{Meter, Server};
-use crate::subject::{Subject, array, ceph, cluster};
+use crate::subject::{Subject, array, ceph, cluster, floor};
 use crate::traces::{self, Traces};
 use crate::workload::{MIN_DISK_BYTES, PREWRITE_SIZES, Sizes, WARM_SECTORS};
 
@@ -52,6 +52,7 @@ enum Servers {
     Cluster(Arc<Cluster>),
     /// It is measured as the peers are, with their small disks and no backlog to start with.
     OnCeph(Box<(Cluster, Peers, Ceph)>),
+    Floor(Peers),
     Peers(Peers),
     Elsewhere,
 }
@@ -71,7 +72,7 @@ pub struct Trial<'a> {
 
 impl<'a> Trial<'a> {
     pub fn start(mut plan: Plan<'a>, subject: &Subject) -> Result<Self> {
-        if let Subject::Tandem { .. } = subject {
+        if let Subject::Tandem { .. } | Subject::Floor = subject {
             plan.fit_in_dirs()?;
         }
         let seats = plan.seats();
@@ -87,7 +88,14 @@ impl<'a> Trial<'a> {
         report.conditions.set("cores_per_host", layout.cores_per_host());
         let mut earlier_array_ops = 0;
         let (servers, clients, expect) = match subject {
-            Subject::Floor(_) => bail!("this scenario has no floor: leave it out"),
+            Subject::Floor => {
+                let mut peers = Peers::new(&plan)?;
+                floor::start(&mut peers, &plan, &layout, &seats)?;
+                report.conditions.set(FLASH_PATH, floor::access(&plan).1);
+                let clients =
+                    seats.iter().map(|seat| peers.connect(seat)).collect::<Result<_>>()?;
+                (Servers::Floor(peers), clients, Expect::Everything)
+            }
             Subject::Tandem { .. } if plan.args.build.on_ceph => {
                 let mut peers = Peers::new(&plan)?;
                 let ceph = Ceph::start(&mut peers, &plan, &seats, |_| ceph::OSDS.into())?;
@@ -161,7 +169,7 @@ impl<'a> Trial<'a> {
     /// Puts each server on its cores. One that has been restarted needs this again.
     pub fn confine_servers(&self) -> Result<()> {
         let hosts_confine_themselves = self.layout.cores_per_host() > 0
-            && matches!(self.servers, Servers::Cluster(_) | Servers::OnCeph(_));
+            && matches!(self.servers, Servers::Cluster(_) | Servers::OnCeph(_) | Servers::Floor(_));
         for server in self.servers()? {
             let cores = match server.host() {
                 Some(_) if hosts_confine_themselves => continue,
@@ -229,7 +237,7 @@ impl<'a> Trial<'a> {
         match &self.servers {
             Servers::Cluster(cluster) => cluster::servers(cluster),
             Servers::OnCeph(all) => Ok([cluster::servers(&all.0)?, all.1.servers()].concat()),
-            Servers::Peers(peers) => Ok(peers.servers()),
+            Servers::Floor(peers) | Servers::Peers(peers) => Ok(peers.servers()),
             Servers::Elsewhere => Ok(Vec::new()),
         }
     }

@@ -32,6 +32,9 @@ enum Command {
         /// The IP:PORT to listen on
         listen: std::net::SocketAddr,
     },
+    /// Run one host of the floor, as `bench` does
+    #[command(hide = true)]
+    BenchFloor(tandem_floor::Args),
     /// Draw a benchmark's plot again
     BenchPlot {
         /// The CSV file that `bench --plot` left beside it
@@ -65,6 +68,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
             global.print(&tandem_bench::measure_goals(&args, global.timeout)?, ToString::to_string)
         }
         Command::BenchEcho { listen } => tandem_bench::echo::serve(listen),
+        Command::BenchFloor(args) => match tandem_floor::serve(&args)? {},
         Command::BenchPlot { figures } => tandem_bench::redraw(&figures),
         Command::Chaos(args) => {
             let output = tandem_chaos::run(&args, global.timeout)?;

@@ -29,8 +29,7 @@ fn runs_in(dir: tempfile::TempDir, args: &str) -> Vec<Value> {
     assert_eq!(std::fs::read_dir(&dir).unwrap().count(), 0);
     let runs = outcome["runs"].as_array().unwrap().clone();
     for run in &runs {
-        let is_floor = run["subject"].as_str().unwrap().starts_with("floor");
-        assert!(is_floor || run["figures"]["errors"] == 0, "{run}");
+        assert!(run["figures"]["errors"] == 0, "{run}");
         assert!(run["figures"]["worst_host_p99_us"].as_f64() > Some(0.0), "{run}");
     }
     runs
@@ -189,6 +188,21 @@ fn the_floor_and_the_peers_are_measured_in_turn() {
     assert_eq!(subjects, ["floor", "qemu", "nbdkit"]);
     assert!(over_nbd[1]["figures"]["sectors_checked_at_end"].as_u64() > Some(0));
     runs(&format!("{SMALL} --hosts 2 --subjects qemu --front-end vhost --workload mixed"));
+}
+
+#[test]
+fn the_floor_returns_every_sector_under_mixed_requests() {
+    let run = &runs(&format!("{SMALL} --subjects floor --workload mixed --dirty 4M"))[0];
+    assert!(run["figures"]["sectors_checked_in_reads"].as_u64() > Some(0), "{run}");
+    assert!(run["figures"]["sectors_checked_at_end"].as_u64() > Some(0), "{run}");
+}
+
+#[test]
+fn the_floor_reads_and_writes_on_the_stand_in_for_a_drive() {
+    let args = format!("{SMALL} --subjects floor --hosts 2 --dirty 0 --no-drain");
+    let run = &runs_in(in_memory(), &args)[0];
+    assert_eq!(run["conditions"]["flash_reached_by"], "polled, direct");
+    assert!(run["figures"]["sectors_checked_in_reads"].as_u64() > Some(0), "{run}");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use indexmap::IndexMap;
 use serde::Serialize;
 
 use super::{BEHIND, MAIN_NUMBER, MEAN_CORES, PER_HOST, Report, TOTAL, TYPICAL, US_PER_MIB};
-use crate::subject::floor::Flash;
+use crate::subject::Subject;
 
 /// Which end of a figure is the bad one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,8 +131,8 @@ const OVER_FLOOR: &[(&str, &str)] = &[
     ("worst_host_p50_us", "worst_host_p50_us"),
     (MAIN_NUMBER, MAIN_NUMBER),
     ("worst_host_p99_9_us", "worst_host_p99_9_us"),
-    ("small_write_beside_bulk_p99_us", MAIN_NUMBER),
-    ("small_read_p99_us", MAIN_NUMBER),
+    ("small_write_beside_bulk_p99_us", "small_write_beside_bulk_p99_us"),
+    ("small_read_p99_us", "small_read_p99_us"),
     (TOTAL, TOTAL),
 ];
 
@@ -161,8 +161,7 @@ impl Comparison {
             let figures: IndexMap<_, _> = COMPARED.iter().filter_map(of_figure).collect();
             subjects.insert(subject.clone(), figures);
         }
-        // Ratios are to the first floor, if there are several.
-        let is_floor = |name: &str| Flash::ALL.iter().any(|flash| flash.floor_name() == name);
+        let is_floor = |name: &str| name == Subject::Floor.name();
         let floor = subjects.iter().find(|(subject, _)| is_floor(subject));
         let floor = floor.map(|(_, figures)| figures.clone()).unwrap_or_default();
         for (_, figures) in subjects.iter_mut().filter(|(subject, _)| !is_floor(subject)) {

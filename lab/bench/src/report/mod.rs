@@ -80,7 +80,7 @@ impl Report {
         conditions.set("seconds", plan.seconds);
         conditions.set("machine_cores", args.machine_cores().len());
         conditions.set("other_cores_busy", args.build.busy);
-        if !matches!(subject, Subject::Uris | Subject::Floor(_)) {
+        if !matches!(subject, Subject::Uris) {
             conditions.set("front_end", spelling(&args.front_end()));
             let medium = if is_in_memory(args.flash_dir()) { "memory" } else { "disk" };
             let device = if args.build.loop_device { "a loop device over " } else { "" };

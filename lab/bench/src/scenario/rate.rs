@@ -8,7 +8,7 @@ use crate::layout::{DEFAULT_HOST_CORES, SERVICE_CORES};
 use crate::load::{Job, Pace};
 use crate::plan::{DEFAULTS, Defaults, Plan};
 use crate::report::{MAIN_NUMBER, PER_HOST, Report, TOTAL};
-use crate::subject::{Subject, floor};
+use crate::subject::Subject;
 use crate::trial::Trial;
 use crate::workload::Workload;
 
@@ -81,11 +81,8 @@ pub fn highest(args: &Args, subject: &Subject) -> Result<Report> {
 /// Each subject gets as many hosts as it has cores for, its load generator included.
 pub fn whole_machine(args: &Args, subject: &Subject) -> Result<Report> {
     let cores = args.machine_cores().len().saturating_sub(SERVICE_CORES);
-    let hosts = match subject {
-        Subject::Floor(_) => cores / floor::MOST_THREADS_PER_HOST,
-        // One thread of the generator is enough for two hosts.
-        _ => 2 * cores / (2 * args.build.cores.unwrap_or(DEFAULT_HOST_CORES).max(1) + 1),
-    };
+    // One thread of the generator is enough for two hosts.
+    let hosts = 2 * cores / (2 * args.build.cores.unwrap_or(DEFAULT_HOST_CORES).max(1) + 1);
     let hosts = args.hosts.map_or(hosts.max(2), usize::from);
     let rate = (1.5e6 / hosts as f64).min(FLAT_OUT.rate);
     flat_out(Plan::new(args, Defaults { hosts, rate, seconds: 1.5, ..FLAT_OUT })?, subject, TOTAL)
@@ -109,9 +106,6 @@ pub fn overload(args: &Args, subject: &Subject) -> Result<Report> {
 }
 
 fn flat_out(mut plan: Plan, subject: &Subject, headline: &'static str) -> Result<Report> {
-    if let Subject::Floor(flash) = subject {
-        return floor::flat_out(&plan, *flash, headline);
-    }
     (plan.even_hosts, plan.even_disks) = (true, true);
     let mut trial = Trial::start(plan, subject)?;
     trial.fill(|_| true)?;

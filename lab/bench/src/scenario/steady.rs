@@ -7,8 +7,8 @@ use anyhow::Result;
 use crate::args::Args;
 use crate::plan::{DEFAULTS, Defaults, Plan};
 use crate::report::{MAIN_NUMBER, Report};
+use crate::subject::Subject;
 use crate::subject::usage::Meter;
-use crate::subject::{Subject, floor};
 use crate::trial::Trial;
 use crate::workload::READING;
 
@@ -20,9 +20,6 @@ pub fn latency(args: &Args, subject: &Subject) -> Result<Report> {
 }
 
 pub fn measure(plan: Plan, subject: &Subject) -> Result<Report> {
-    if let Subject::Floor(flash) = subject {
-        return floor::at_planned_rate(&plan, *flash);
-    }
     let mut trial = Trial::start(plan, subject)?;
     trial.fill(|_| true)?;
     trial.steady()?;

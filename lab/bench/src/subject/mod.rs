@@ -18,7 +18,7 @@ pub enum Subject {
     /// A local cluster. `variant` has what differs from the rest of the command line.
     Tandem { name: String, variant: Build },
     /// The least that any program with Tandem's hops could do.
-    Floor(floor::Flash),
+    Floor,
     /// QEMU's synchronous mirror: a `quorum` of a local file and an NBD server.
     Qemu,
     /// One copy in a file: the ceiling for an NBD server that sleeps.
@@ -45,7 +45,7 @@ impl Subject {
     pub fn name(&self) -> &str {
         match self {
             Self::Tandem { name, .. } => name,
-            Self::Floor(flash) => flash.floor_name(),
+            Self::Floor => "floor",
             Self::Qemu => "qemu",
             Self::Nbdkit => "nbdkit",
             Self::Ceph => "ceph",
@@ -64,9 +64,8 @@ impl FromStr for Subject {
             let variant = Build { binary: path.or(build.binary), ..build };
             return Ok(Self::Tandem { name: name.into(), variant });
         }
-        [Self::tandem(), Self::Qemu, Self::Nbdkit, Self::Ceph]
+        [Self::tandem(), Self::Floor, Self::Qemu, Self::Nbdkit, Self::Ceph]
             .into_iter()
-            .chain(floor::Flash::ALL.map(Self::Floor))
             .find(|subject| subject.name() == text)
             .ok_or("write a subject that --help lists, or 'NAME=[PATH] [FLAGS]'".into())
     }

@@ -1,7 +1,7 @@
 //! Starts what Tandem is compared with, in the same shape: a server for each host.
 //!
 //! QEMU and nbdkit write in place, with no injected wait, no checksums and no TLS. All of that
-//! favours them. Ceph is in [`super::ceph`].
+//! favours them. Ceph is in [`super::ceph`], and the floor in [`super::floor`].
 
 use std::fs::File;
 use std::io::Read;
@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use tandem_cluster::harness::{KillOnDrop, TIMEOUT, wait_guarded};
+use tandem_cluster::harness::{KillOnDrop, LoopDevice, TIMEOUT, wait_guarded};
 use tandem_guest::Client;
 use tempfile::TempDir;
 
@@ -27,6 +27,8 @@ const SOCKET: &str = "socket";
 /// Running servers and their files. Dropping it ends and removes them.
 pub struct Peers {
     children: Vec<(KillOnDrop, String)>,
+    /// They are let go of once the servers have ended.
+    pub(super) devices: Vec<LoopDevice>,
     dir: TempDir,
     front_end: FrontEnd,
 }
@@ -35,7 +37,12 @@ impl Peers {
     pub fn new(plan: &Plan) -> Result<Self> {
         let dir =
             tempfile::Builder::new().prefix("tandem-peer-").tempdir_in(plan.args.flash_dir())?;
-        Ok(Self { children: Vec::new(), dir, front_end: plan.args.front_end() })
+        Ok(Self {
+            children: Vec::new(),
+            devices: Vec::new(),
+            dir,
+            front_end: plan.args.front_end(),
+        })
     }
 
     pub fn servers(&self) -> Vec<Server> {
@@ -170,7 +177,7 @@ impl Peers {
 }
 
 /// Really writes them, so that no measured write has to allocate.
-fn write_zeros(path: &Path, bytes: u64) -> Result<()> {
+pub(super) fn write_zeros(path: &Path, bytes: u64) -> Result<()> {
     let mut file = std::io::BufWriter::with_capacity(1 << 20, File::create(path)?);
     std::io::copy(&mut std::io::repeat(0).take(bytes), &mut file)?;
     Ok(file.into_inner()?.sync_all()?)
