@@ -77,7 +77,7 @@ sim: binaries ## Run 100,000 simulator seeds
 storms: binaries ## Simulate the storms on 240 hosts, and redraw their plots; takes about an hour
 	scripts/storms $(LAB)
 
-release-storm: ## Simulate a round of maintenance on 48 hosts, as every release must; takes a quarter of an hour
+release-storm: ## Simulate rounds of maintenance on 48 and 12 hosts, as every release must; takes a quarter of an hour
 	cargo test --locked --package tandem-sim --test storms -- --ignored --nocapture
 
 full-size: build ## Measure a fail-over, a restart and the index at 3 TB; needs 10 GB of RAM

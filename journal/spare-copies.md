@@ -13,6 +13,24 @@ Spare copies are no longer the cause. The guests outrun the array throughout, an
 partly filled. We did not measure those apart.
 On 6 hosts, the copies of a record had grown 1.27 times half a second after the last host's return, **which misses the goal of 1.2.** The storm reports that figure, and does not judge it.
 
+## Why the storm still filled
+
+We played the storm on 12 hosts at a scale four times as fine, with the same ratio of sizes to rates, and each scale again with the same guests and no maintenance. Each figure is the fullest host, from one seed unless there is a range.
+
+| sizes ÷, rates ÷ | a round at full size | with maintenance | without, in that time |
+| --- | ---: | ---: | ---: |
+| 100,000 and 200 | 58 hours | 91% to 95%, and 97% to 100% on a later build | 74% |
+| 25,000 and 50 | 19 hours | 72% | 68% |
+| the same, with 750 GB dirty | 23 hours | 79% | |
+
+So most of it is the scale. An opening costs as many array operations as at full size, out of a budget of three a second for a host, and each disk's open segment is 0.2% of the flash.
+The peaks come when a host is cut off in a fleet that is 90% full: all of its partners gain six or seven points within a second. We suspected the new [turns at etcd](turns-at-etcd.md) of the later build's higher peaks, but with
+pressing progress sent at once the peak was 97.4%, against 97.2%. The cause of that rise was not found. At the finer scale the two builds are within a point of each other.
+
+One thing is not explained. At the finer scale, dirty data stays near 385 GB a host through maintenance, and falls to 200 GB without it. Sweeps that begin again at each migration may be the cause.
+
+On 48 hosts the storm now goes round, with every promise held. `make release-storm` plays that, and holds the finer run below 80%.
+
 ## Options
 
 - **One request, which names ranges.** Space comes back by whole segments, so the owner would stop counting records that the holder then keeps, and could not free their other copies. With an offer first, it stops counting exactly what goes.

@@ -48,6 +48,15 @@ fn rolling_maintenance_goes_round_a_fleet_whose_hosts_have_all_their_partners() 
     assert_eq!(misses("--storm maintenance --hosts 48"), [""; 0]);
 }
 
+/// At the default scale, openings and partly filled segments cost enough to fill the flash by themselves.
+#[test]
+#[ignore = "takes some minutes; `make release-storm` runs it"]
+fn a_round_of_maintenance_in_debt_fills_no_flash_to_where_writers_are_slowed() {
+    let storm = "--storm maintenance --quick-journals --hosts 12 --shrink 25000 --slow 50";
+    let (misses, fullest) = play(storm, "fullest host, %");
+    assert!(misses.is_empty() && fullest.is_some_and(|it| it < 80.0), "{misses:?} {fullest:?}");
+}
+
 #[test]
 fn a_dead_rack_loses_nothing_and_repair_leaves_room() {
     assert_eq!(misses("--storm rack --hosts 24 --shrink 50000"), [""; 0]);
