@@ -16,7 +16,8 @@ the daemon until its one disk had answered a read and a write.
 With 50 disks, on 256 MiB of flash that took 20 ms for each operation, the last disk answered a read after 1.11, 1.05 and 1.03 s, where it had taken 3.1 s. That just misses the goal.
 Each opening waits for several writes of that slow ledger, and the debug build shared four cores with other work.
 
-No flash of 30 TB was tried. The ledger is still read first, and that and the table of segments grow with the flash. The small write's path is unchanged.
+No flash of 30 TB was tried. The ledger is still read first, and that and the table of segments grow with the flash. The small write's path is unchanged, except after a clean restart:
+an owner notes each range that it writes until its saved cache is restored, which now includes the reading. That takes time and memory, which we did not measure.
 
 The simulator's flash is usually read within the 0.4 s. So 600 seeds were also played with a wait of 50 µs, in which nearly every start serves early. All passed.
 
