@@ -400,7 +400,7 @@ impl World {
                 self.reconnect_stale_vm(by, disk);
             }
             Action::NoteIntent { disk, intent, at } => {
-                let at = self.daemon(by.node).expect("it has just acted").clock.shows(at);
+                let at = daemon.clock.shows(at);
                 self.note_intent(by, disk, intent, at);
             }
             Action::AskHook { disk, intent, run } => self.ask_hook(by, disk, intent, run),
