@@ -49,3 +49,25 @@ Ceph `rbd_diff_iterate2` without the object map, which may be stale. We guessed 
 
 The simulator's checker holds each map against the guests' writes, and against all that was read of the two images. A hole counts as a read of zeros. Each calm of a random run ends with a backup of every disk that has had one.
 1,500 seeds compared 343 pairs of images, and the ordinary seeds find the loss of either of two rules. Each of the six rules has a story that fails without it.
+
+## `tandem backup`
+
+| way to copy | why, or why not |
+| --- | --- |
+| `qemu-img convert` with `x-dirty-bitmap` | Not built. The option is unstable, it shows dirty blocks as holes, and `qemu-img` asks for one extent at a time. |
+| `qemu-io` with copy-on-read, as the first version's script did | It read one extent at a time. |
+| Chosen: libnbd, with 16 blocking readers and one connection to `qemu-nbd` | One path for full and incremental images, and no qcow2 code of ours. |
+
+The folder has no state file. An image is named after its job, and is that job's checkpoint, so any finished run is a correct base.
+The test that kills runs passed, but left two `qemu-nbd` processes that had been started and never connected to. They now die with their parent.
+
+These times are of the tests' build, with the whole cluster on three cores of a machine with a load of 50, and an array that takes 4 ms.
+
+| case | time |
+| --- | --- |
+| First backup of an empty 1 TiB disk | 9.6 s |
+| The next, after 1,000 scattered writes of 4 KiB | 2.9 s, for 62.5 MiB |
+| `nbdcopy` of 1 GiB that is only on the array, to `null:` | 15.1, 16.1, 23.1 s |
+| A full backup of the same, alternately | 12.2, 15.9, 17.3 s |
+
+So the copy keeps up with `nbdcopy`, but the export gave both only 44 to 84 MiB/s there. An image's 16 reads at once would allow about 250 MiB/s. We have not found out whether the rest is the loaded machine or the window for misses.

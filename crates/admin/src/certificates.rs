@@ -81,7 +81,7 @@ impl Config {
 
     /// Makes or renews every certificate, except those of hosts that have been revoked.
     pub fn issue_certificates(&self, authority: &Authority) -> Result<Vec<(Role, PemPaths)>> {
-        let mut roles = vec![Role::Admin, Role::Monitor, Role::Control, Role::Etcd];
+        let mut roles = vec![Role::Admin, Role::Monitor, Role::Control, Role::Backup, Role::Etcd];
         roles.extend(self.array.as_ref().map(|_| Role::Array));
         let hosts = self.hosts.keys().copied().filter(|host| !authority.is_revoked(*host));
         roles.extend(hosts.map(Role::Host));

@@ -132,7 +132,7 @@ fn rotate(global: &Global, step: Step, force: bool) -> anyhow::Result<()> {
         Step::Switch => (
             RotationStep::Switch,
             "Every key has been replaced.",
-            "and give Prometheus the new monitor.crt and monitor.key, and any control plane control.crt and control.key",
+            "and give Prometheus the new monitor.crt and monitor.key, any control plane control.crt and control.key, and backup jobs backup.crt and backup.key",
             "tandem certs rotate finish",
         ),
         Step::Finish => (

@@ -3,6 +3,7 @@
 //! It is a library so that `tandem-lab` can share its options, and so that the end-to-end tests can
 //! have Cargo build it for them.
 
+mod backup;
 mod bundle;
 mod ceph_trial;
 mod certs;
@@ -61,6 +62,8 @@ enum Command {
     /// Put a running libvirt guest's disks behind Tandem, or take them out
     #[command(subcommand)]
     Guest(guest::Command),
+    /// Back up a disk or a guest's disks as qcow2 images: in full the first time, and then only what has changed
+    Backup(backup::Args),
     /// Rebuild etcd from the hosts' flash and the array, after it was lost or restored
     Recover(recover::Args),
     /// Make or renew the certificates of everything in the config; check, revoke or rotate them
@@ -97,6 +100,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<u8> {
         Command::Disk(command) => shared::run(&global, commands::Command::Disk(command)),
         Command::Host(command) => host::run(&global, command),
         Command::Guest(command) => guest::run(&global, command),
+        Command::Backup(args) => backup::run(&global, args),
         Command::Recover(args) => recover::run(&global, args),
         Command::Doctor(args) => doctor::run(&global, args),
         Command::Upgrade(command) => upgrade::run(&global, command),

@@ -119,7 +119,7 @@ fn command_line(words: impl Iterator<Item = OsString>) -> String {
 }
 
 /// Draws nothing unless stderr is a terminal, and clears its line when dropped.
-async fn draw(progress: watch::Receiver<Progress>) -> Infallible {
+pub async fn draw(progress: watch::Receiver<Progress>) -> Infallible {
     sleep(QUIET_START).await;
     let bar = ProgressBar::no_length();
     let mut redraws = interval(REDRAW_PERIOD);

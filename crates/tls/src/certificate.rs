@@ -21,8 +21,8 @@ impl Serial {
     /// The serial number of a role that has been revoked `revocations` times.
     pub(crate) fn of(role: Role, revocations: usize) -> Self {
         // Every revocation list that etcd has ever been given has the monitor's number. So a control
-        // plane's key is barred from etcd even in a cluster that is older than that role.
-        let role = if role == Role::Control { Role::Monitor } else { role };
+        // plane's key and the backups' are barred from etcd even in a cluster that is older than their roles.
+        let role = if matches!(role, Role::Control | Role::Backup) { Role::Monitor } else { role };
         Self::hashed(format!("{} {revocations}", role.dns_name()).as_bytes())
     }
 

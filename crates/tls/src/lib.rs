@@ -12,6 +12,7 @@
 //! admin.crt  .key         admin.tandem
 //! monitor.crt  .key       monitor.tandem
 //! control.crt  .key       control.tandem
+//! backup.crt  .key        backup.tandem
 //! ```
 
 mod any_server;

@@ -28,6 +28,8 @@ pub enum Role {
     Monitor,
     /// A cloud's control plane, which may manage disks through the admin API.
     Control,
+    /// A backup job, which may make and release checkpoints through the admin API.
+    Backup,
 }
 
 impl Role {
@@ -42,6 +44,7 @@ impl Role {
             ("admin", _) => Some(Self::Admin),
             ("monitor", _) => Some(Self::Monitor),
             ("control", _) => Some(Self::Control),
+            ("backup", _) => Some(Self::Backup),
             (name, _) => name.strip_suffix(".host")?.parse().ok().map(Self::Host),
         }
     }
@@ -73,6 +76,7 @@ impl fmt::Display for Role {
             Self::Admin => f.write_str("admin"),
             Self::Monitor => f.write_str("monitor"),
             Self::Control => f.write_str("control"),
+            Self::Backup => f.write_str("backup"),
         }
     }
 }

@@ -586,6 +586,10 @@ fn each_key_is_held_to_its_own_commands() -> Result<()> {
         assert_eq!(control.post(request.clone())?.0, 403, "{request}");
         assert_ne!(admin.post(request.clone())?.0, 403, "{request}");
     }
+    let backup = Api::new(&cluster, "h1", "backup")?;
+    for command in ["disk show", "disk drain", "disk detach", "disk remove"] {
+        assert_eq!(backup.post(json!({ "command": command, "name": "vm" }))?.0, 403, "{command}");
+    }
     assert_eq!(admin.post(json!({ "command": "host retire", "name": "h2" }))?.0, 403);
     admin.run(json!({ "command": "host trace", "name": "h2", "for": "10ms" }))?;
 

@@ -1,13 +1,18 @@
 //! Incremental backups on real processes.
 
 use std::collections::BTreeSet;
-use std::process::Command;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Instant;
+use std::{fs, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use tandem_cluster::harness::{Cluster, TIMEOUT, run_tool};
+use tandem_admin::Config;
+use tandem_cluster::harness::{Cluster, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
 
+const MIB: usize = 1 << 20;
 const CHUNK: u64 = 64 << 10;
 
 fn cluster() -> Result<Cluster> {
@@ -77,4 +82,179 @@ fn an_unknown_job_marks_everything_and_the_command_says_so() -> Result<()> {
     assert_eq!(chunks(&uri, "qemu:dirty-bitmap:a", 1)?.len(), 128);
     assert!(chunks(&uri, "qemu:dirty-bitmap:c", 1).is_err());
     Ok(())
+}
+
+/// `tandem backup` as a machine would run it that has only the backups' key.
+fn backup(cluster: &Cluster, words: &[&str]) -> Result<Command> {
+    let (config, own) = (Config::load(&cluster.config_path())?, cluster.dir().join("backup-user"));
+    fs::create_dir_all(&own)?;
+    for name in ["ca.crt", "backup.crt", "backup.key"] {
+        fs::copy(config.certs.join(name), own.join(name))?;
+    }
+    fs::write(own.join("tandem.toml"), toml::to_string(&Config { certs: own.clone(), ..config })?)?;
+    let mut command = Command::new(env!("CARGO_BIN_EXE_e2e-tandem"));
+    command.env("TANDEM_CONFIG", own.join("tandem.toml")).args(["backup", "--json", "--to"]);
+    command.arg(cluster.dir().join("backups")).args(words);
+    Ok(command)
+}
+
+fn back_up(cluster: &Cluster, words: &[&str]) -> Result<Value> {
+    let mut report: Value = serde_json::from_str(&run_tool(&mut backup(cluster, words)?)?)?;
+    Ok(report["disks"].take())
+}
+
+fn image(report: &Value) -> Result<PathBuf> {
+    Ok(report["image"].as_str().context("no image")?.into())
+}
+
+fn contents(image: &Path) -> Result<Vec<u8>> {
+    let raw = tempfile::NamedTempFile::new()?;
+    run_tool(Command::new("qemu-img").args(["convert", "-O", "raw"]).args([image, raw.path()]))?;
+    Ok(fs::read(raw.path())?)
+}
+
+/// A disk of the group `guest`, and what it must hold.
+struct Disk {
+    name: &'static str,
+    uri: String,
+    model: Vec<u8>,
+}
+
+impl Disk {
+    fn full(cluster: &Cluster, name: &'static str, mib: usize) -> Result<Self> {
+        cluster.create_disk(name, &format!("{mib}M"))?;
+        let (uri, mut model) = (cluster.attach(name, "h1")?.nbd, vec![0; mib * MIB]);
+        cluster.run(&["disk", "set", name, "--group", "guest"])?;
+        fastrand::fill(&mut model);
+        let mut disk = Client::connect(&uri, TIMEOUT)?;
+        (0..).step_by(MIB).zip(model.chunks(MIB)).try_for_each(|(at, it)| disk.write(at, it))?;
+        cluster.drain(name).map(|()| Self { name, uri, model })
+    }
+
+    /// A day of writes and trims.
+    fn work(&mut self, rng: &mut fastrand::Rng) -> Result<()> {
+        let mut disk = wait_for("the disk", || Ok(Client::connect(&self.uri, TIMEOUT)?))?;
+        for count in 0..30 {
+            let len = 512 * rng.usize(1..=if count == 0 { 20_000 } else { 128 });
+            let offset = 512 * rng.usize(..=(self.model.len() - len) / 512);
+            let data = &mut self.model[offset..][..len];
+            if count % 4 == 0 {
+                data.fill(0);
+                disk.trim(offset as u64, len.try_into()?)?;
+            } else {
+                rng.fill(data);
+                disk.write(offset as u64, data)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn a_guests_week_of_backups_restores_every_night_and_only_the_first_is_full() -> Result<()> {
+    let (cluster, rng) = (cluster()?, &mut fastrand::Rng::with_seed(1));
+    let mut disks = [Disk::full(&cluster, "db", 24)?, Disk::full(&cluster, "log", 16)?];
+    let mut nights = Vec::new();
+    for night in 0..7 {
+        for disk in &mut disks {
+            disk.work(rng)?;
+            match night {
+                1 => cluster.drain(disk.name)?,
+                2 => {
+                    cluster.run(&["disk", "resize", disk.name, "--size", "36M"])?;
+                    disk.model.resize(36 * MIB, 0);
+                }
+                _ => {}
+            }
+        }
+        match night {
+            3 => {
+                disks
+                    .iter_mut()
+                    .try_for_each(|it| cluster.migrate(it.name, "h2").map(|to| it.uri = to.nbd))?;
+            }
+            4 => {
+                cluster.kill("h2")?;
+                cluster.run(&["host", "failover", "h2", "--to", "h3"])?;
+                disks
+                    .iter_mut()
+                    .try_for_each(|it| cluster.attach(it.name, "h3").map(|to| it.uri = to.nbd))?;
+                cluster.start("h2")?;
+            }
+            // The owner has no mirror, and writes through.
+            5 => {
+                cluster.kill_together(&["h1", "h2"])?;
+                disks.iter_mut().try_for_each(|it| it.work(rng))?;
+                cluster.kill("h3")?;
+                ["h1", "h2", "h3"].into_iter().try_for_each(|host| cluster.start(host))?;
+            }
+            _ => {}
+        }
+        disks.iter_mut().try_for_each(|it| it.work(rng))?;
+        let report = back_up(&cluster, &["--group", "guest"])?;
+        for disk in &disks {
+            ensure!(report[disk.name]["full"] == (night == 0), "night {night}: {report}");
+            nights.push((image(&report[disk.name])?, disk.model.clone()));
+        }
+    }
+    for (image, model) in &nights {
+        ensure!(contents(image)? == *model, "{} is not the disk as it was", image.display());
+    }
+
+    // The manual's restore, over a disk that has other data.
+    let (image, model) = &nights[6];
+    let mut convert = Command::new("qemu-img");
+    run_tool(convert.args(["convert", "-n", "-W", "-O", "raw"]).arg(image).arg(&disks[0].uri))?;
+    let mut disk = Client::connect(&disks[0].uri, TIMEOUT)?;
+    for (at, part) in (0..).step_by(MIB).zip(model.chunks(MIB)) {
+        ensure!(disk.read(at, MIB.try_into()?)? == part, "the restored disk differs at {at}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_run_that_is_killed_at_any_moment_costs_the_next_nothing() -> Result<()> {
+    let (cluster, rng) = (cluster()?, &mut fastrand::Rng::with_seed(3));
+    let mut disks = [Disk::full(&cluster, "db", 16)?, Disk::full(&cluster, "log", 16)?];
+    let began = Instant::now();
+    back_up(&cluster, &["db", "log"])?;
+    let whole_run = began.elapsed();
+    for _ in 0..12 {
+        disks.iter_mut().try_for_each(|it| it.work(rng))?;
+        let mut run = backup(&cluster, &["db", "log"])?.stdout(Stdio::null()).spawn()?;
+        thread::sleep(whole_run.mul_f64(rng.f64()));
+        run.kill().and_then(|()| run.wait())?;
+    }
+    let report = back_up(&cluster, &["db", "log"])?;
+    for disk in &disks {
+        ensure!(report[disk.name]["full"] == false, "{report}");
+        ensure!(contents(&image(&report[disk.name])?)? == disk.model);
+        ensure!(cluster.json::<Value>(&["disk", "show", disk.name])?["checkpoint"].is_null());
+    }
+    for run in fs::read_dir(cluster.dir().join("backups"))? {
+        let path = run?.path();
+        ensure!(path.extension().is_none() && fs::read_dir(&path)?.count() == 2, "{path:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backup_is_full_if_its_chain_has_lost_an_image_and_leaves_another_jobs_checkpoint() -> Result<()>
+{
+    let cluster = cluster()?;
+    let disk = Disk::full(&cluster, "vm", 4)?;
+    let first = image(&back_up(&cluster, &["vm"])?["vm"])?;
+    assert_eq!(back_up(&cluster, &["vm"])?["vm"]["copied_bytes"], 0);
+    fs::remove_file(first)?;
+    let report = &back_up(&cluster, &["vm"])?["vm"];
+    assert!(report["full"] == true && contents(&image(report)?)? == disk.model, "{report}");
+    assert_eq!(back_up(&cluster, &["vm", "--full"])?["vm"]["copied_bytes"], 4 * MIB);
+
+    checkpoint(&cluster, &["--job", "other"])?;
+    for (name, code) in [("vm", "checkpoint-of-other-job"), ("absent", "no-such-disk")] {
+        let refusal: Value = serde_json::from_slice(&backup(&cluster, &[name])?.output()?.stdout)?;
+        assert_eq!(refusal["error"]["code"], code);
+    }
+    assert_eq!(fs::read_dir(cluster.dir().join("backups"))?.count(), 4);
+    cluster.run(&["disk", "checkpoint", "vm", "--job", "other", "--release"]).map(drop)
 }

@@ -115,7 +115,9 @@ impl Thief {
         let paths = document["paths"].as_object().context("it has paths")?;
         let changes: Vec<_> = paths.iter().filter(|(_, it)| it.get("post").is_some()).collect();
         assert!(changes.len() >= 6);
-        let is_its_own = |path| self.key.role() == Role::Control && path == "/v1/operations";
+        let is_its_own = |path| {
+            matches!(self.key.role(), Role::Control | Role::Backup) && path == "/v1/operations"
+        };
         for (path, _) in changes.into_iter().filter(|(path, _)| !is_its_own(*path)) {
             let path = path.replace("{name}", "vm").replace("{verb}", "abort-migration");
             let status = self.post("h1", &path.replace("{host}", "h2").replace("{id}", "1"))?;
@@ -177,6 +179,12 @@ fn the_monitors_key_can_change_nothing() -> Result<()> {
 fn a_control_planes_key_can_change_nothing_except_by_an_operation() -> Result<()> {
     let cluster = cluster()?;
     Thief::of(&cluster, Role::Control)?.assert_powerless()
+}
+
+#[test]
+fn the_backups_key_can_change_nothing_except_by_an_operation() -> Result<()> {
+    let cluster = cluster()?;
+    Thief::of(&cluster, Role::Backup)?.assert_powerless()
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Who may ask for what, and the record of who did.
 //!
 //! Any key of the cluster may `GET`. Everything else takes the admin's, except that a host's key may
-//! do what the libvirt hook needs, and a control plane's may start operations.
+//! do what the libvirt hook needs, and a control plane's or the backups' may start operations.
 //!
 //! A daemon that carries out an operation has judged its caller. Another host accepts the operation's
 //! [steps](super::steps) once that daemon has confirmed them, and never on a host's key alone.
@@ -78,7 +78,7 @@ fn may_ask(role: Role, path: &str) -> bool {
             is_disk_command(path) || path.starts_with("/v1/resumptions/") || path == "/v1/starts"
         }
         // The route judges the command.
-        Role::Control => path.starts_with("/v1/operations"),
+        Role::Control | Role::Backup => path.starts_with("/v1/operations"),
         _ => false,
     }
 }

@@ -64,7 +64,7 @@ pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, dae
                 .layer(from_fn_with_state((registry, Arc::new(Mutex::new(lease))), add_lease));
             let (place, is_trusted) = match role {
                 Role::Admin | Role::Host(_) => (places.acquire_owned().await.ok()?, true),
-                Role::Control => (controllers.acquire_owned().await.ok()?, true),
+                Role::Control | Role::Backup => (controllers.acquire_owned().await.ok()?, true),
                 _ => (readers.try_acquire_owned().ok()?, false),
             };
             tokio::spawn(async move {

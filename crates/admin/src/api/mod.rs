@@ -2,6 +2,7 @@
 //! and `make openapi` generates that from the handlers and types here.
 
 mod access;
+mod backup_client;
 pub(crate) mod callers;
 mod client;
 mod disk_size;
@@ -33,6 +34,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
+pub use backup_client::BackupClient;
 pub use client::{CallError, HostClient};
 pub(crate) use drives::check_drive_path;
 pub use drives::{DriveRemoval, DriveState, DriveStatus, NewDrive};

@@ -53,7 +53,7 @@ pub(super) enum OperationState {
 }
 
 /// A command's error, as it prints that with `--json`.
-#[derive(Clone, Debug, Serialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, serde::Deserialize, ToSchema)]
 pub(super) struct Failure {
     /// For programs. `docs/scripting.md` lists them.
     pub code: String,

@@ -124,6 +124,7 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(guests::user_of, guests::admit_guest))
         .routes(routes!(super::versions::of_disks))
         .routes(routes!(super::versions::of_host))
+        .routes(routes!(super::versions::group))
         .routes(routes!(operations::begin, operations::list))
         .routes(routes!(operations::begin_as, operations::follow, operations::cancel))
 }

@@ -18,10 +18,10 @@ use crate::operations::Subject;
 use crate::{Error, Operator};
 
 /// The state of some disks or of a host.
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, serde::Deserialize, ToSchema)]
 pub(super) struct Version {
     /// The same as the `ETag` header. It only matters whether two are equal.
-    etag: String,
+    pub etag: String,
 }
 
 type Tagged = ([(HeaderName, String); 1], Json<Version>);
@@ -43,6 +43,26 @@ pub(super) async fn of_disks(
     Path(names): Path<String>,
 ) -> Answer<Tagged> {
     read(errands, caller, Subject::Disks(names.split(',').map(String::from).collect())).await
+}
+
+/// The names of a group's disks, for a command that must list them
+#[utoipa::path(
+    get,
+    path = "/v1/groups/{name}",
+    operation_id = "disks_of_group",
+    params(("name" = String, Path, description = "The group.")),
+    responses(
+        (status = OK, description = "There is at least one.", body = Vec<String>),
+        (status = "default", description = "There is no such group, or etcd does not answer.", body = Problem),
+    ),
+)]
+pub(super) async fn group(
+    Extension(errands): Extension<Errands>,
+    Extension(caller): Extension<Role>,
+    Path(name): Path<String>,
+) -> Answer<Json<std::collections::BTreeSet<String>>> {
+    let work = async move |it: &Operator| it.within(LOOK_LIMIT, it.names_in_group(&name)).await;
+    Ok(Json(errands.run(caller, work).await??))
 }
 
 /// The version that a command for this host or its drives must name

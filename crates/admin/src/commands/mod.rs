@@ -15,7 +15,7 @@ use std::time::Duration;
 pub use disk::DiskCommand;
 pub use drive::DriveCommand;
 pub use host::HostCommand;
-pub use outcome::{DiskSettings, Outcome};
+pub use outcome::{CheckpointExport, DiskSettings, Outcome};
 
 use crate::Operator;
 use crate::error::Result;
@@ -56,6 +56,11 @@ impl Command {
             Self::Disk(command) => command.kind(),
             Self::Host(command) => command.kind(),
         }
+    }
+
+    /// Whether it makes or releases checkpoints, which is all that the backups' key may ask for.
+    pub(crate) fn is_checkpoint(&self) -> bool {
+        matches!(self, Self::Disk(DiskCommand::Checkpoint(_)))
     }
 
     /// Whether it can undo nothing that a later command has done.

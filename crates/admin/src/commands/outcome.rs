@@ -79,7 +79,7 @@ pub enum Outcome {
 }
 
 /// Where a checkpoint's image can be read.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, serde::Deserialize)]
 pub struct CheckpointExport {
     /// Its NBD URI.
     pub nbd: String,

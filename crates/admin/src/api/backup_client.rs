@@ -1,0 +1,158 @@
+//! The commands that a backup needs. A host carries them out, so its key need not reach etcd.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::Deserialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde_json::{Value, json};
+use tandem_protocol::JobName;
+use tandem_tls::{PemPaths, Role};
+use tokio::time::sleep;
+
+use super::client::{CallError, HostClient};
+use super::operation_table::Failure;
+use super::{Problem, ProblemCode, new_caller};
+use crate::commands::CheckpointExport;
+use crate::error::Result;
+use crate::{Config, Error};
+
+const PAUSE: Duration = Duration::from_millis(200);
+/// After these, a release leaves the job no checkpoint.
+const NOTHING_LEFT: [&str; 4] =
+    ["released-broken", "checkpoint-of-other-job", "checkpoint-released", "no-such-disk"];
+
+/// Asks the first host that answers.
+pub struct BackupClient {
+    hosts: Vec<HostClient>,
+}
+
+/// What a caller needs of an [`Operation`](super::operation_table::Operation).
+#[derive(Deserialize)]
+pub(super) struct OperationAnswer {
+    result: Option<Value>,
+    error: Option<Failure>,
+}
+
+impl BackupClient {
+    /// Uses the backups' key, or the admin's on a machine without that.
+    pub fn new(config: Config) -> Result<Self> {
+        let has_key = |role: &Role| !config.tls || PemPaths::new(&config.certs, *role).key.exists();
+        let role = [Role::Backup, Role::Admin].into_iter().find(has_key);
+        let credentials =
+            config.credentials(role.ok_or_else(|| Error::NoBackupKey(config.certs.clone()))?)?;
+        let client = |(host, it): (&_, &crate::config::HostSection)| HostClient {
+            host: *host,
+            address: it.admin.clone(),
+            credentials: credentials.clone(),
+        };
+        let mut hosts = Vec::from_iter(config.hosts.iter().map(client));
+        let own = config.own_role();
+        hosts.sort_by_key(|it| Role::Host(it.host) != own);
+        Ok(Self { hosts })
+    }
+
+    /// The names of a group's disks. It fails if there is none.
+    pub async fn names_in_group(&self, group: &str) -> Result<BTreeSet<String>> {
+        self.ask(async |host| host.names_in_group(group).await).await
+    }
+
+    /// Makes checkpoints of one instant, or renews those that `job` has. They are not compared with `since`
+    /// until an upgrade from 0.5.0 is committed.
+    pub async fn checkpoint(
+        &self,
+        names: &BTreeSet<String>,
+        job: JobName,
+        since: Option<JobName>,
+        keep_for: Duration,
+    ) -> Result<BTreeMap<String, CheckpointExport>> {
+        #[derive(Deserialize)]
+        #[serde(untagged)]
+        enum Made {
+            One(CheckpointExport),
+            Several { disks: BTreeMap<String, CheckpointExport> },
+        }
+        let make = |since: Option<JobName>| {
+            let keep_for = format!("{}s", keep_for.as_secs());
+            let command = json!({"command": "disk checkpoint", "name": names, "job": job, "since": since, "keep_for": keep_for, "existing": true});
+            self.run(command, names)
+        };
+        let made = match make(since).await {
+            Err(error) if error.code() == Error::ChangesNotTracked.code() => make(None).await,
+            made => made,
+        };
+        Ok(match made? {
+            Made::One(export) => names.iter().cloned().zip([export]).collect(),
+            Made::Several { disks } => disks,
+        })
+    }
+
+    /// Returns once none of these disks has a checkpoint of `job`, whatever had become of that.
+    pub async fn release(&self, names: &BTreeSet<String>, job: JobName) -> Result<()> {
+        for name in names {
+            let command =
+                json!({"command": "disk checkpoint", "name": [name], "job": job, "release": true});
+            match self.run::<IgnoredAny>(command, &[name.clone()].into()).await {
+                Err(error) if !NOTHING_LEFT.contains(&error.code()) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn run<T: DeserializeOwned>(
+        &self,
+        command: Value,
+        names: &BTreeSet<String>,
+    ) -> Result<T> {
+        loop {
+            match self.ask(async |host| carry_out(host, &command, names).await).await? {
+                Ok(result) => {
+                    return serde_json::from_value(result)
+                        .map_err(|it| Error::Silent(it.to_string()));
+                }
+                // Another command has come between the read of the version and this one.
+                Err(Failure { code, .. }) if code == "changed" => sleep(PAUSE).await,
+                Err(Failure { code, message }) => return Err(Error::Failed { code, message }),
+            }
+        }
+    }
+
+    /// Every call here can be repeated, so one that a host does not finish goes to the next.
+    async fn ask<T>(&self, call: impl AsyncFn(&HostClient) -> Called<T>) -> Result<T> {
+        let mut first_failure = None;
+        let is_passing = |it: &Problem| {
+            matches!(it.code, ProblemCode::Unavailable | ProblemCode::NoSuchOperation)
+        };
+        for client in &self.hosts {
+            match call(client).await {
+                Ok(answer) => return Ok(answer),
+                Err(CallError::Answered(problem)) if !is_passing(&problem) => {
+                    return Err(Error::Refused { host: client.host, problem });
+                }
+                Err(error) => _ = first_failure.get_or_insert(error.at(client.host)),
+            }
+        }
+        Err(first_failure
+            .unwrap_or_else(|| Error::Silent("the config lists no host to ask".into())))
+    }
+}
+
+type Called<T> = std::result::Result<T, CallError>;
+
+async fn carry_out(
+    client: &HostClient,
+    command: &Value,
+    names: &BTreeSet<String>,
+) -> Called<std::result::Result<Value, Failure>> {
+    let version = client.version_of_disks(names).await?;
+    let id = format!("backup-{:08x}{:08x}", new_caller().0, new_caller().0);
+    let mut answer = client.begin_operation(&id, command, &version).await?;
+    loop {
+        match answer {
+            OperationAnswer { error: Some(failure), .. } => return Ok(Err(failure)),
+            OperationAnswer { result: Some(result), .. } => return Ok(Ok(result)),
+            _ => answer = client.follow_operation(&id).await?,
+        }
+    }
+}
