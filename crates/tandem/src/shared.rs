@@ -72,6 +72,14 @@ fn describe(outcome: &Outcome) -> String {
             drive.name(),
             tables::size(drive.bytes)
         ),
+        Outcome::DriveRemoved { name, id, not_erased_because, .. } => {
+            let data = not_erased_because.as_ref().map_or("It is erased".into(), |why| {
+                format!("It is NOT erased, and may hold guests' data ({why})")
+            });
+            format!(
+                "{name} no longer uses drive {id}. {data}. If the host's `flash` setting lists it, take it out."
+            )
+        }
         Outcome::Reloads { hosts } => describe_reloads(hosts),
         Outcome::Trace(report) => trace::text(report),
         Outcome::Failover(failover) => describe_failover(failover),

@@ -451,12 +451,40 @@ fn a_late_drive_is_taken_in_without_a_restart() -> Result<()> {
 }
 
 #[test]
+fn a_removed_drive_is_erased_unless_its_data_is_to_be_kept_or_another_is_at_its_path() -> Result<()>
+{
+    let cluster = cluster(2, 3)?;
+    write(&cluster, 8, 1)?;
+    let (paths, away) = (paths(&cluster, "h1")?, spare_path(&cluster, "away"));
+    let is_erased = |path: &str, flags: &[&str]| {
+        let words = [&["host", "drive", "remove", "h1", path], flags].concat();
+        let said = cluster.json::<serde_json::Value>(&words)?["erased"] == true;
+        ensure!(said == fs::read(path)?.iter().all(|byte| *byte == 0), "it said {said}");
+        Ok(said)
+    };
+    ensure!(is_erased(&paths[0], &[])? && is_erased(&paths[0], &[])?);
+    ensure!(!is_erased(&paths[1], &["--keep-data"])?);
+    fs::rename(&paths[1], &away)?;
+    fs::write(&paths[1], [7; 4096])?;
+    ensure!(!is_erased(&paths[1], &[])? && fs::read(&paths[1])? == [7; 4096]);
+
+    // This is what an erasure leaves that a restart has cut short.
+    fs::rename(&away, &paths[1])?;
+    cluster.kill("h1")?;
+    let file = File::options().write(true).open(&paths[1])?;
+    std::os::unix::fs::FileExt::write_all_at(&file, &vec![0; 8 << 20], 64 << 10)?;
+    cluster.start("h1")?;
+    ensure!(is_erased(&paths[1], &[])? && drives(&cluster, "h1")?.len() == 1);
+    check(&cluster, 8, 1)
+}
+
+#[test]
 fn a_removed_drive_that_a_start_finds_alone_takes_no_records() -> Result<()> {
     let cluster = cluster(2, 1)?;
     let [added, away] = ["added", "away"].map(|name| spare_path(&cluster, name));
     let first = &paths(&cluster, "h1")?[0];
     cluster.run(&["host", "drive", "add", "h1", &added])?;
-    cluster.run(&["host", "drive", "remove", "h1", first])?;
+    cluster.run(&["host", "drive", "remove", "h1", first, "--keep-data"])?;
     write(&cluster, 2, 1)?;
     cluster.stop("h1")?;
     // Now only etcd knows that the first drive has left.

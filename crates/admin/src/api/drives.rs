@@ -235,6 +235,23 @@ pub(super) async fn remove(
     }
 }
 
+/// Erase a drive that has been removed from this host
+///
+/// The answer comes when all of it has been overwritten with zeros. Hanging up does not stop that.
+#[utoipa::path(post, path = "/v1/drive-erasures/{id}", operation_id = "erase_drive", params(("id" = String, Path, description = "The drive.")), responses(
+    (status = OK, description = "Null if it is erased, and otherwise why it is not.", body = Option<String>, content_type = "application/json"),
+    (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
+    (status = CONFLICT, description = "The host has had no such drive.", body = Problem),
+    (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+))]
+pub(super) async fn erase(
+    State(daemon): State<Arc<Daemon>>,
+    axum::extract::Path(id): axum::extract::Path<String>,
+) -> Answer<Json<Option<String>>> {
+    daemon.report().await?;
+    Ok(Json(daemon.flash.erase(daemon.drive_named(id).await?).await.err()))
+}
+
 /// Says what is wrong with the path of a further drive.
 pub(crate) fn check_drive_path(path: &str) -> Result<String, String> {
     let is_fit = path.starts_with('/')

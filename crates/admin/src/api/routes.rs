@@ -118,6 +118,7 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(resumption::decide, resumption::has_old_qemu))
         .routes(routes!(drives::add))
         .routes(routes!(drives::remove))
+        .routes(routes!(drives::erase))
         .routes(routes!(takeovers::take))
         .routes(routes!(guests::start))
         .routes(routes!(guests::guests_of))

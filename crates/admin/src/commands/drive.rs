@@ -35,7 +35,7 @@ pub enum DriveCommand {
         #[arg(long)]
         erase: bool,
     },
-    /// Take a drive out of a running host, and return when nothing depends on it
+    /// Take a drive out of a running host, and return when nothing depends on it and it is erased
     Remove {
         /// The host
         name: HostId,
@@ -44,6 +44,9 @@ pub enum DriveCommand {
         /// Give a failed or missing drive up at once, with any records that no other host has
         #[arg(long)]
         force: bool,
+        /// Leave guests' data on the drive. Otherwise it is overwritten with zeros, unless --force is given
+        #[arg(long)]
+        keep_data: bool,
     },
 }
 
@@ -67,10 +70,19 @@ impl DriveCommand {
                 let drive = operator.add_drive(name, &NewDrive { path, size, erase }).await?;
                 Outcome::DriveAdded { name, drive }
             }
-            Self::Remove { name, path, force } => {
+            Self::Remove { name, path, force, keep_data } => {
                 let id = operator.remove_drive(name, &DriveRemoval { drive: path, force }).await?;
-                let next = "If its `flash` setting lists that, take it out";
-                Outcome::done(name, format!("no longer uses drive {id}. {next}"))
+                let not_erased_because = match (keep_data, force) {
+                    (true, _) => Some("--keep-data was given".into()),
+                    (_, true) => Some("--force was given".into()),
+                    _ => operator.erase_drive(name, &id).await?,
+                };
+                Outcome::DriveRemoved {
+                    name,
+                    id,
+                    erased: not_erased_because.is_none(),
+                    not_erased_because,
+                }
             }
         })
     }

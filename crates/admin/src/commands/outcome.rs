@@ -62,6 +62,12 @@ pub enum Outcome {
         name: HostId,
         drives: Vec<DriveStatus>,
     },
+    DriveRemoved {
+        name: HostId,
+        id: String,
+        erased: bool,
+        not_erased_because: Option<String>,
+    },
     DriveAdded {
         name: HostId,
         drive: DriveStatus,

@@ -85,6 +85,7 @@ pub(super) struct State {
     /// The configured paths that were blank at the start. No other is formatted unless the operator
     /// asks, because a drive that turns blank later may have been given to somebody else.
     blank_at_start: BTreeSet<PathBuf>,
+    pub erasures: BTreeMap<DriveId, super::erase::Erasure>,
     pub is_stopped: bool,
 }
 

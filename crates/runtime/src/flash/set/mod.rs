@@ -5,6 +5,7 @@
 //! the rest of the daemon sees. The protocol's roster says who is a member.
 
 mod bay;
+mod erase;
 mod hung;
 mod keeper;
 mod mounts;
