@@ -23,6 +23,8 @@ const SLOTS_FOR_A_VERDICT: usize = 3;
 const SLOW_BEYOND_DOUBT: Duration = Duration::from_secs(1);
 /// Holding writes back is named as a cause once it takes this part of the time.
 const NOTABLE_PART: f64 = 0.05;
+/// A disk that reads now and then is not slow, even if each of those reads misses.
+const MISSES_FOR_A_VERDICT: u64 = 40;
 /// An array that has commands, and answers none of them for this long, is called unreachable.
 const ARRAY_SILENCE: Duration = Duration::from_secs(3);
 
@@ -132,6 +134,48 @@ impl HeldTime {
         let part = (self.recent.total_seconds(now) / WINDOW.as_secs_f64()).min(1.0);
         let detail = || format!("{what} back {:.0}% of the time", part * 100.0);
         (part >= NOTABLE_PART).then(|| slowdown(cause, None, detail()))
+    }
+}
+
+/// A disk's reads that needed the array. Hits are only counted elsewhere, so this costs them nothing.
+#[derive(Default)]
+pub struct MissTimings {
+    misses: Meter,
+    /// The count of hits at the first miss of each slot.
+    hits_at: [u64; SLOTS],
+}
+
+impl MissTimings {
+    /// A read that arrived at `began` has missed, after so many `hits` in all.
+    pub fn missed(&mut self, now: Time, began: Time, hits: u64) {
+        let number = now.0 >> SLOT_BITS;
+        if self.misses.slots(now).all(|it| it.number != number) {
+            self.hits_at[number as usize % SLOTS] = hits;
+        }
+        self.misses.record(now, now - began);
+    }
+
+    /// The recent misses, and their part of all reads since the first of them.
+    pub fn timing(&self, now: Time, hits: u64) -> Option<(Timing, f64)> {
+        let (timing, first) =
+            (self.misses.timing(now)?, self.misses.slots(now).map(|it| it.number).min()?);
+        let hits = hits - self.hits_at[first as usize % SLOTS];
+        Some((timing, timing.count as f64 / (timing.count + hits) as f64))
+    }
+
+    /// Names the misses if they are most of a steady flow of reads.
+    pub fn slowdown(&self, now: Time, hits: u64) -> Option<Slowdown> {
+        let (timing, part) = self.timing(now, hits)?;
+        let is_steady = self.misses.slots(now).count() >= SLOTS_FOR_A_VERDICT
+            && timing.count >= MISSES_FOR_A_VERDICT;
+        let mean = Duration::from_secs_f64(timing.mean_seconds);
+        let detail = || {
+            format!(
+                "{:.0}% of its reads are not in the cache, and those take {mean:.1?} on average",
+                part * 100.0
+            )
+        };
+        (is_steady && part >= 0.5).then(|| slowdown(Cause::ReadMisses, None, detail()))
     }
 }
 
@@ -433,4 +477,15 @@ mod tests {
         assert_eq!(cause(&array, 64_000), Some(Cause::Array));
         assert_eq!(cause(&array, 70_000), None);
     }
+}
+
+#[test]
+fn misses_are_named_only_while_they_are_most_of_the_recent_reads() {
+    let (mut timings, at) = (MissTimings::default(), |millis: u64| Time(millis * 1_000_000));
+    (0..300)
+        .for_each(|n| timings.missed(at(10_004 + 10 * n), at(10_000 + 10 * n), 1_000_000 + n / 3));
+    let detail = timings.slowdown(at(13_000), 1_000_100).unwrap().detail;
+    assert_eq!(detail, "75% of its reads are not in the cache, and those take 4.0ms on average");
+    assert_eq!(timings.slowdown(at(13_000), 1_000_400), None);
+    assert_eq!(timings.timing(at(18_000), 1_000_100), None);
 }

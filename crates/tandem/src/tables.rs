@@ -138,6 +138,12 @@ pub fn disk(disk: &DiskView) -> String {
         ("dirty", size(disk.dirty_bytes)),
         ("dirty for", time(disk.dirty_age_seconds)),
         ("underprotected", size(disk.underprotected_bytes)),
+        (
+            "guest reads",
+            known(disk.read_hits.zip(disk.read_misses).map(|(hits, misses)| {
+                format!("{}, of which {misses} needed the array", hits + misses)
+            })),
+        ),
         ("guest writes", known(disk.guest_writes)),
         ("array writes", known(disk.array_writes)),
         ("full in", forecast(disk.seconds_to_full, disk.seconds_to_full_at_most)),
@@ -184,6 +190,10 @@ fn timings(timings: &Timings) -> Vec<[String; 2]> {
         rows.push(row(format!("link to {}", peer.host), peer.link));
     }
     rows.extend(timings.array.map(|it| row("array".into(), it)));
+    if let Some((missed, part)) = timings.missed_reads.zip(timings.missed_part) {
+        let [label, times] = row("reads that miss".into(), missed);
+        rows.push([label, format!("{:.0}% of the latest; {times}", part * 100.0)]);
+    }
     let held = [
         ("writes limited for", timings.limited_seconds),
         ("reads limited for", timings.read_limited_seconds),

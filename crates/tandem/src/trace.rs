@@ -30,6 +30,7 @@ pub fn text(report: &TraceReport) -> String {
     });
     let verdicts = [small, large].into_iter().flatten().map(|it| format!("{}\n", it.verdict));
     parts.push(verdicts.chain(stuck).collect());
+    parts.push(format!("Reads are not traced. `tandem disk list --host {host} --slow` names disks whose reads miss.\n"));
     parts.join("\n")
 }
 

@@ -4,11 +4,13 @@
 //! on a machine that runs many tests at once everything can really be slow.
 
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
-use tandem_cluster::harness::{Builder, Cluster, Writer, run_tool, wait_for};
+use tandem_cluster::harness::{Builder, Cluster, TIMEOUT, Writer, run_tool, wait_for};
+use tandem_guest::Client;
 
 fn hosts(count: usize) -> Builder {
     let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).hosts(count);
@@ -138,5 +140,30 @@ fn a_healthy_disk_under_load_has_measurements_and_no_cause() -> Result<()> {
         ensure!(parts.iter().all(|it| it["mean_seconds"].as_f64() > Some(0.0)), "{times}");
         ensure!(disk["guest_writes"].as_u64() > Some(20_000), "{disk}");
         Ok(())
+    })
+}
+
+#[test]
+fn reads_that_miss_are_named_until_they_hit() -> Result<()> {
+    let cluster = hosts(2).up()?;
+    cluster.create_disk("db", "1T")?;
+    let mut disk = Client::connect(&cluster.attach("db", "h1")?.nbd, TIMEOUT)?;
+    let (stride, is_done) = (AtomicU64::new(1 << 20), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let mut offsets =
+            (0..).take_while(|_| !is_done.load(SeqCst)).map(|it| it * stride.load(SeqCst));
+        let guest = scope.spawn(move || offsets.try_for_each(|at| disk.read(at, 4096).map(drop)));
+        let check = || {
+            let text = expect_causes(&cluster, &["read-misses"])?;
+            ensure!(text.contains("100% of its reads are not in the cache"), "{text}");
+            ensure!(text.contains("reads that miss") && text.contains("guest reads"), "{text}");
+            ensure!(cluster.run(&["status"])?.contains("reading mostly from the array"));
+            stride.store(0, SeqCst);
+            expect_causes(&cluster, &[])
+        };
+        let checked = check();
+        is_done.store(true, SeqCst);
+        guest.join().expect("the guest does not panic")?;
+        checked.map(drop)
     })
 }

@@ -38,6 +38,10 @@ pub struct Timings {
     pub peers: Vec<PeerTiming>,
     /// Commands to its volume.
     pub array: Option<Timing>,
+    /// Its guest's reads that needed the array, from their arrival to their answer.
+    pub missed_reads: Option<Timing>,
+    /// What part of its reads those are, from 0 to 1.
+    pub missed_part: Option<f64>,
     /// How long its write limit has held writes back, since the owner took over.
     pub limited_seconds: f64,
     /// How long its read limit has held reads back.
@@ -72,6 +76,8 @@ pub enum Cause {
     ArrayUnreachable,
     /// The array is slow. Reads that miss, write-throughs and destage wait for it.
     Array,
+    /// Most of its reads are not in the cache, and wait for the array.
+    ReadMisses,
     /// One that a later release has added.
     #[serde(other)]
     Other,
@@ -102,6 +108,7 @@ impl fmt::Display for Slowdown {
             Cause::Link => "link",
             Cause::ArrayUnreachable => "array unreachable",
             Cause::Array => "array",
+            Cause::ReadMisses => "read misses",
             Cause::Other => "other",
         })?;
         self.peer.map_or(Ok(()), |peer| write!(f, " ({peer})"))

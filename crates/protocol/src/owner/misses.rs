@@ -45,13 +45,22 @@ pub struct Misses {
     ahead: RefCell<BTreeMap<u64, Range<Sector>>>,
     next_key: Cell<u64>,
     fetch_ended: Signal,
+    pub(super) timings: RefCell<crate::timings::MissTimings>,
 }
 
 impl Default for Misses {
     fn default() -> Self {
         let (demand, was_light, ahead, next_key, fetch_ended) = Default::default();
         let window = Window::new(MISS_WINDOW_OPERATIONS);
-        Self { window, demand, was_light, ahead, next_key, fetch_ended }
+        Self {
+            window,
+            demand,
+            was_light,
+            ahead,
+            next_key,
+            fetch_ended,
+            timings: RefCell::default(),
+        }
     }
 }
 

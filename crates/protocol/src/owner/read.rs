@@ -142,6 +142,7 @@ impl Owner {
     /// Any read. The caller must give up on it when the claim ends.
     pub async fn read(self: &Rc<Self>, range: Range<Sector>) -> Result<ReadData, GuestError> {
         let (stream, urgency) = (self.clean.stream_for(&range), read_urgency(&range));
+        let began = self.node.now();
         self.index_knows(&range).await;
         self.await_restore(&range).await;
         self.await_unfinished_writes(&range).await;
@@ -164,6 +165,13 @@ impl Owner {
         self.await_lease(arrived).await;
         let mut figures = self.figures.borrow_mut();
         *(if any_missed { &mut figures.read_misses } else { &mut figures.read_hits }) += 1;
+        if any_missed {
+            self.array.misses.timings.borrow_mut().missed(
+                self.node.now(),
+                began,
+                figures.read_hits,
+            );
+        }
         Ok(data)
     }
 

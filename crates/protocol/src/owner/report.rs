@@ -58,6 +58,9 @@ impl Owner {
             all.push(Slowdown { cause: Cause::OwnFlash, peer: None, detail });
         }
         all.extend(self.array.slowdown(now, tuning));
+        all.extend(
+            self.array.misses.timings.borrow().slowdown(now, self.figures.borrow().read_hits),
+        );
         all
     }
 
@@ -164,6 +167,18 @@ impl Owner {
         }
     }
 
+    fn timings(&self) -> Timings {
+        let (now, hits) = (self.node.now(), self.figures.borrow().read_hits);
+        let (missed_reads, missed_part) =
+            self.array.misses.timings.borrow().timing(now, hits).unzip();
+        let of_writes = self.writes.borrow().timings.timings(now, &self.array.timings.borrow());
+        Timings {
+            missed_reads,
+            missed_part,
+            ..self.disk.limit_gate.limiter().add_held_times(of_writes)
+        }
+    }
+
     fn figures(&self) -> DiskFigures {
         let (entry, fleet) = (self.entry(), self.node.fleet.borrow());
         let Usage { log_bytes, pressure, .. } = self.write_path().usage();
@@ -203,9 +218,7 @@ impl Owner {
             seconds_to_drain: if dirty_bytes == Some(0) { Some(0.0) } else { seconds_to_drain },
             writes_to_drain,
             outlook: self.outlook(pressure),
-            timings: self.disk.limit_gate.limiter().add_held_times(
-                self.writes.borrow().timings.timings(self.node.now(), &self.array.timings.borrow()),
-            ),
+            timings: self.timings(),
             ..self.figures.borrow().clone()
         }
     }
