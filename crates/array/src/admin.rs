@@ -9,6 +9,7 @@ use tandem_protocol::recovery::{JournalSuperblock, VolumeFacts};
 use tandem_protocol::{DiskSpec, Entry, Growth, Refusal, Token, Volume};
 
 use crate::backend::Backend;
+use crate::carrier::messages::Path;
 use crate::contents::{self, CutOff};
 use crate::drivers::Driver;
 use crate::journal_area::{ForeignData, foreign_sectors, leftovers};
@@ -54,6 +55,13 @@ impl ArrayAdmin {
     /// and fences nobody.
     pub async fn check_login(&self, volume: &Volume) -> Result<(), AdminError> {
         self.of(volume)?.inspect().await.map(drop)
+    }
+
+    /// This machine's paths to a volume, if it is one that the kernel reaches. It sends the volume nothing.
+    pub async fn kernel_paths(&self, volume: &Volume) -> Result<Option<Vec<Path>>, AdminError> {
+        let driver = self.of(volume)?;
+        let Some(lun) = driver.in_kernel() else { return Ok(None) };
+        lun.paths().await.map(Some).map_err(|why| AdminError::Refused(why.to_string()))
     }
 
     /// Checks that a volume can fence a disk of `disk_bytes`, as far as that disturbs no user of it. It

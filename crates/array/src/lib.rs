@@ -7,16 +7,19 @@
 
 mod admin;
 mod backend;
+pub mod carrier;
 mod client;
 mod contents;
 mod drivers;
 mod dynamic;
 mod iscsi;
 mod journal_area;
+mod kernel;
 mod labels;
 pub mod liveness;
 mod login;
 mod lun;
+mod machine;
 mod rbd;
 mod recheck;
 mod scsi;
@@ -28,9 +31,9 @@ pub mod wire;
 pub use admin::ArrayAdmin;
 pub use client::ArrayClient;
 pub use contents::CutOff;
-pub use iscsi::initiator_name;
 pub use journal_area::ForeignData;
 pub use labels::Label;
+pub use machine::initiator_name;
 pub use rbd::{fence as rbd_fence, run_ceph_trial, try_ceph_with};
 pub use types::{
     AdminError, Adopted, BadUri, ClientOptions, FenceTrial, OutdatedLogins, is_volume_name,

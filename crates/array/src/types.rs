@@ -26,6 +26,8 @@ pub struct ClientOptions {
     pub source: Option<IpAddr>,
     /// The host that this client serves. It fixes the ISIDs of its iSCSI sessions, which are otherwise random.
     pub host: Option<tandem_log::HostId>,
+    /// The socket that starts SCSI carriers, if it is not the machine's own.
+    pub scsi_socket: Option<std::path::PathBuf>,
     /// Without this, nothing watches over an idle login.
     pub outdated: Option<OutdatedLogins>,
 }
@@ -33,7 +35,7 @@ pub struct ClientOptions {
 /// The text is not a volume's URI. It is not quoted, since it may hold a password.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "the volume's URI {0}: use iscsi://[USER%PASSWORD@]HOST:PORT/IQN/LUN, rbd://POOL/IMAGE?conf=PATH&id=USER or tandem://HOST:PORT/NAME"
+    "the volume's URI {0}: use iscsi://[USER%PASSWORD@]HOST:PORT/IQN/LUN, scsi://WWID, rbd://POOL/IMAGE?conf=PATH&id=USER or tandem://HOST:PORT/NAME"
 )]
 pub struct BadUri(pub(crate) &'static str);
 

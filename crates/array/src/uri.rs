@@ -1,10 +1,11 @@
 //! Where a volume is.
 
 use std::fmt;
+use std::path::Path;
 use std::str::FromStr;
 
 use crate::drivers::Driver;
-use crate::{BadUri, ClientOptions};
+use crate::{AdminError, BadUri, ClientOptions, kernel};
 
 /// A [`Volume::uri`](tandem_protocol::Volume::uri) that is well formed. `Display` and `Debug` show
 /// only where the volume is.
@@ -14,12 +15,23 @@ pub struct VolumeUri {
     shown: String,
     portals: Vec<String>,
     keeps_journal_apart: bool,
+    is_in_kernel: bool,
 }
 
 impl VolumeUri {
     /// The volume `name` on the test array at `address`.
     pub fn test(address: &str, name: &str) -> Result<Self, BadUri> {
         format!("tandem://{address}/{name}").parse()
+    }
+
+    /// The LUN behind a device of this machine, such as `/dev/disk/by-id/wwn-0x6001405...`.
+    pub fn of_device(name: &Path) -> Result<Self, AdminError> {
+        Ok(kernel::of_device(name)?.parse()?)
+    }
+
+    /// Whether it is a LUN that each machine's kernel reaches.
+    pub fn is_in_kernel(&self) -> bool {
+        self.is_in_kernel
     }
 
     /// Whether the journal takes none of the volume's own space, so that the disk can be all of it.
@@ -35,7 +47,8 @@ impl VolumeUri {
     /// The same LUN, with these further portals in place of any that it has.
     pub fn with_portals(&self, portals: &[String]) -> Result<Self, BadUri> {
         let driver = Driver::open(&self.stored, None, &ClientOptions::default())?;
-        let lun = driver.paths().ok_or(BadUri("is not a LUN's, and only those have portals"))?;
+        let lun =
+            driver.paths().ok_or(BadUri("is not an iSCSI LUN's, and only those have portals"))?;
         lun.with_portals(portals)?.parse()
     }
 
@@ -62,6 +75,7 @@ impl FromStr for VolumeUri {
             shown: backend.to_string(),
             portals: backend.portals().to_vec(),
             keeps_journal_apart: backend.keeps_journal_apart(),
+            is_in_kernel: backend.in_kernel().is_some(),
         })
     }
 }

@@ -5,15 +5,15 @@ use std::{fs, io};
 
 /// The modules, lowest layer first. Each may name those below it.
 const LAYERS: [&[&str]; 9] = [
-    &["dynamic", "journal_area", "labels", "liveness", "recheck", "types", "wire"],
+    &["dynamic", "journal_area", "labels", "liveness", "machine", "recheck", "types", "wire"],
     &["backend", "scsi"],
-    &["login"],
+    &["carrier", "login"],
     &["lun"],
-    &["iscsi", "rbd", "test_array"],
+    &["iscsi", "kernel", "rbd", "test_array"],
     &["drivers"],
     &["contents", "uri"],
     &["admin", "client"],
-    &["lib"],
+    &["bin", "lib"],
 ];
 
 /// What `lib.rs` passes on from modules above the kinds of array. Nothing below those may name it.

@@ -196,6 +196,7 @@ impl Runtime {
                 source,
                 host: Some(config.identity.host),
                 outdated: Some(outdated),
+                scsi_socket: None,
             },
             handle.clone(),
         );

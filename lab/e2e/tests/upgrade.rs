@@ -289,3 +289,15 @@ fn an_old_owner_is_told_of_a_release_that_was_made_while_its_disk_was_detached()
     attach()?;
     checkpoint(&["tuesday"]).map(drop)
 }
+
+#[test]
+#[ignore = "this is `make upgrades`"]
+fn a_volume_on_a_kernel_path_is_refused_until_the_commit() -> Result<()> {
+    let cluster = start(&last_release()?)?;
+    let add = |volume| tandem(&cluster, &["disk", "add", "vm", "--size", "1G", "--volume", volume]);
+    let refusal = add("scsi://naa.6001405abcd00010").err().context("it was added")?.to_string();
+    ensure!(refusal.contains("`tandem upgrade commit` first"), "{refusal}");
+    let refusal = add("/dev/null").err().context("it was added")?.to_string();
+    ensure!(refusal.contains("/dev/null is not a SCSI LUN"), "{refusal}");
+    Ok(())
+}

@@ -1,14 +1,20 @@
 //! The iSCSI sessions of a disk's former owners, which must end before its LUN loses its reservation.
 
-use tandem_array::AdminError;
+use std::time::{Duration, Instant};
+
+use tandem_array::{AdminError, VolumeUri};
 use tandem_log::HostId;
 use tandem_protocol::{Entry, Login, Volume};
 use tandem_registry::Disk;
+use tokio::time::sleep;
 
 use super::Operator;
 use crate::Error;
 use crate::error::Result;
 
+/// How long a host that has just given a disk up is given to see that its kernel paths are clear.
+const WAIT_FOR_HOST: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(100);
 const UNKNOWN: &str =
     "nothing records which they are, so count every session that is not a running host's as one";
 
@@ -45,11 +51,17 @@ impl Operator {
     /// Ends the sessions of every host that the entry of a disk at rest still lists.
     pub(super) async fn end_listed_sessions(&self, entry: &Entry) -> Result<()> {
         let name = &entry.spec.name;
+        let is_in_kernel =
+            entry.spec.volume.uri.parse().is_ok_and(|it: VolumeUri| it.is_in_kernel());
         for login @ Login { host, .. } in entry.logins.iter() {
             let Err(why) = self.end_login(&entry.spec.volume, login).await else { continue };
-            // The host may have ended them itself meanwhile.
-            if self.disk(name).await?.entry.logins.iter().any(|it| it == login) {
-                return Err(Error::SessionsRemain { name: name.clone(), host: *host, why });
+            // The host may have ended them itself meanwhile. On a kernel path nobody else can.
+            let failed_at = Instant::now();
+            while self.disk(name).await?.entry.logins.iter().any(|it| it == login) {
+                if !is_in_kernel || failed_at.elapsed() > WAIT_FOR_HOST {
+                    return Err(Error::SessionsRemain { name: name.clone(), host: *host, why });
+                }
+                sleep(POLL).await;
             }
         }
         Ok(())

@@ -31,7 +31,7 @@ use self::caller::Caller;
 use self::channel::Channel;
 use self::ending::Endings;
 pub(crate) use self::host::OwnSessions;
-pub use self::names::initiator_name;
+use self::names::initiator_name;
 use self::pair::Side;
 pub(crate) use self::uri::Lun;
 use self::uri::Target;

@@ -3,12 +3,11 @@
 //! A login with another session's name and ISID ends that session (RFC 7143, 6.3.5). A host's are
 //! therefore fixed: its own login replaces its dead session, and another host can end them all.
 
-use std::sync::LazyLock;
-
 use crc_fast::CrcAlgorithm::Crc32Iscsi;
 use tandem_log::HostId;
 
 use super::uri::Lun;
+pub(super) use crate::machine::initiator_name;
 
 /// Only LIO needs a name with this ending, so other targets' access lists may lack it.
 const SECOND: &str = ".second";
@@ -38,22 +37,6 @@ impl SessionName {
 
 fn random_isid() -> (u32, u16) {
     (fastrand::u32(..1 << 24), fastrand::u16(..))
-}
-
-/// The name that the SAN's access lists know this machine by. It is read once, since disks' entries
-/// record it.
-pub fn initiator_name() -> &'static str {
-    static NAME: LazyLock<String> = LazyLock::new(|| {
-        let file = std::fs::read_to_string("/etc/iscsi/initiatorname.iscsi").unwrap_or_default();
-        match file.lines().find_map(|line| line.trim().strip_prefix("InitiatorName=")) {
-            Some(name) => name.to_owned(),
-            None => {
-                let machine = rustix::system::uname().nodename().to_string_lossy().to_lowercase();
-                format!("iqn.2026-01.invalid.tandem:{machine}")
-            }
-        }
-    });
-    &NAME
 }
 
 /// The names of the two pairs through which `host` can use a LUN. Hosts of later releases end sessions by

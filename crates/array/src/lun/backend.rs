@@ -33,7 +33,7 @@ impl<T: Transport> Backend for Lun<T> {
         journal: Range<u64>,
         allow_no_abort: bool,
     ) -> Result<Adopted, AdminError> {
-        trial::survey(self.clone(), journal, allow_no_abort).await
+        trial::survey(self.clone(), journal, allow_no_abort && !T::NEEDS_ABORT).await
     }
 
     async fn write_first_superblock(
@@ -113,7 +113,7 @@ impl<T: Transport> Reserved for Lun<T> {
         is_reserved: bool,
         allow_no_abort: bool,
     ) -> Result<FenceTrial, AdminError> {
-        trial::try_fence(self.clone(), is_reserved, allow_no_abort).await
+        trial::try_fence(self.clone(), is_reserved, allow_no_abort && !T::NEEDS_ABORT).await
     }
 
     async fn end_trial(&self) -> Result<(), AdminError> {

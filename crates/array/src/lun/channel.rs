@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tandem_protocol::MAX_ARRAY_BYTES;
 use tokio::time::sleep;
 
 use super::traffic::{ChannelId, Completion, Queue, Traffic};
@@ -23,6 +24,9 @@ const MAX_OLD_ATTENTIONS: usize = 1 << 16;
 
 /// A session, as its channels see it: one initiator port's way to a target port.
 pub(crate) trait Link: 'static {
+    /// Whether the session can outlive a restart of the target, and get no unit attention for it.
+    const MAY_MISS_EVENTS: bool = false;
+
     fn traffic(&self) -> RefMut<'_, Traffic>;
 
     /// Has it send what has been queued.
@@ -33,6 +37,11 @@ pub(crate) trait Link: 'static {
 
     /// Whether a write's first sector travels with its command. Otherwise later commands can overtake it.
     fn has_immediate_data(&self) -> bool;
+
+    /// The most that it can move in one command.
+    fn transfer_bytes(&self) -> u64 {
+        MAX_ARRAY_BYTES
+    }
 }
 
 /// Dropping it discards its unsent commands. Its registration stays on the LUN.

@@ -41,6 +41,9 @@ pub(crate) trait Transport: Clone + fmt::Display + Send + Sync + 'static {
     /// What [`Self::take`] must know of how its channel was opened.
     type Route;
 
+    /// Whether the operator cannot accept a target without PREEMPT AND ABORT.
+    const NEEDS_ABORT: bool = false;
+
     /// The URI to keep in the registry.
     fn to_stored(lun: &Lun<Self>) -> String;
 
@@ -55,6 +58,14 @@ pub(crate) trait Transport: Clone + fmt::Display + Send + Sync + 'static {
 
     /// Two logins, neither of which holds an owner's reservation, and of which one can preempt the other.
     async fn login_twice(lun: &Lun<Self>) -> Result<[Channel<Self::Link>; 2], Fault>;
+
+    /// Logins on this machine's other initiator ports, if those are fixed. A trial sees that none of them can write.
+    async fn login_beside(
+        _: &Lun<Self>,
+        _used: &[Channel<Self::Link>],
+    ) -> Result<Vec<Channel<Self::Link>>, Fault> {
+        Ok(Vec::new())
+    }
 
     /// Logs in for a caller, and changes nothing.
     async fn open(

@@ -50,6 +50,8 @@ pub(crate) struct Tenure<L: Link> {
     /// The commands since the login that the target may have run. Until there is one, a reset loses nothing.
     commands: Cell<u64>,
     was_reset: Cell<bool>,
+    /// PRgeneration at the last look, on a link that may miss events.
+    generation: Cell<Option<u64>>,
     /// A write of the mark has failed on behalf of a read, so the owner has not heard of it.
     has_taken_an_error: Cell<bool>,
     has_write_same: Cell<bool>,
@@ -99,7 +101,7 @@ impl Limits {
         };
         Ok(Self {
             size_bytes: field(&capacity, 0, 8)?.saturating_add(1).saturating_mul(SECTOR_BYTES),
-            transfer_bytes: limit(8, 4, MAX_ARRAY_BYTES),
+            transfer_bytes: limit(8, 4, MAX_ARRAY_BYTES.min(channel.session.transfer_bytes())),
             write_same_bytes: limit(36, 8, MAX_WRITE_SAME_BYTES),
             granules: Granules::decode(&capacity, &page),
         })
@@ -183,6 +185,7 @@ impl<L: Link> Tenure<L> {
             looked_at: Mutex::default(),
             commands: Cell::default(),
             was_reset: Cell::default(),
+            generation: Cell::default(),
             has_taken_an_error: Cell::default(),
             has_write_same,
             granules: limits.granules.filter(|_| lun.unmap && is_write_same_fenced).into(),
@@ -243,6 +246,9 @@ impl<L: Link> Tenure<L> {
             {
                 self.run(&command).await?;
                 self.commands.set(0);
+            }
+            if L::MAY_MISS_EVENTS {
+                self.confirm().await?;
             }
             if !self.was_reset.take() {
                 return Ok(());
@@ -470,7 +476,7 @@ impl<L: Link> Tenure<L> {
         for _ in 0..MAX_ATTENTIONS {
             match self.channel.run(&Command::query(Query::Reservation)).await {
                 Ok(answer) if reservation::decode_holder(&answer) == Ok(Some(self.key)) => {
-                    return Ok(());
+                    return self.check_generation(&answer).await;
                 }
                 Err(event @ Fault::Attention(_)) => self.end_if_reset_or_replaced(&event).await?,
                 _ => break,
@@ -479,6 +485,18 @@ impl<L: Link> Tenure<L> {
         let registrar = Registrar { channel: &self.channel, abort: false };
         let reason = reservation::keys_up_to(&registrar, self.key).await.err();
         Err(self.channel.end(reason.unwrap_or(Fault::Lost("its reservation has gone".into()))))
+    }
+
+    /// A target that restarts sets PRgeneration to zero, and a taker raises it before it resets the LUN. So any
+    /// change counts as a reset.
+    async fn check_generation(&self, answer: &[u8]) -> Result<(), Fault> {
+        let generation = field(answer, 0, 4)?;
+        if L::MAY_MISS_EVENTS
+            && self.generation.replace(Some(generation)).is_some_and(|it| it != generation)
+        {
+            self.end_if_reset_or_replaced(&Fault::Attention(RESET_EVENTS << 8)).await?;
+        }
+        Ok(())
     }
 
     async fn end_if_reset_or_replaced(&self, fault: &Fault) -> Result<(), Fault> {

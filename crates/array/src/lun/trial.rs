@@ -35,7 +35,7 @@ pub(super) async fn survey<T: Transport>(
         let mark_offset = find_or_place_mark(&channel, &mut lun, &mut journal).await?;
         let first = next_key(&registered_keys(&channel).await?, Epoch(0))?;
         if !allow_no_abort && lacks_abort(&lun, first).await? {
-            return Err(no_abort());
+            return Err(no_abort::<T>());
         }
         match check_flush(&channel).await {
             // Another `disk add` is in its trial. This one's will flush again.
@@ -102,7 +102,7 @@ pub(super) async fn try_fence<T: Transport>(
             return Err(Fault::Lost("another command is trying its reservations".into()));
         };
         if !abort && !allow_no_abort {
-            return Err(no_abort());
+            return Err(no_abort::<T>());
         }
         let warning = (!abort)
             .then(|| format!("fencing without PREEMPT AND ABORT has a risk: {NO_ABORT_RISK}"));
@@ -112,7 +112,10 @@ pub(super) async fn try_fence<T: Transport>(
     .await
 }
 
-fn no_abort() -> Fault {
+fn no_abort<T: Transport>() -> Fault {
+    if T::NEEDS_ABORT {
+        return Fault::Unusable("the target has no PREEMPT AND ABORT, so an old owner's write could land on newer data: use another target".into());
+    }
     Fault::Unusable(format!(
         "the target has no PREEMPT AND ABORT, so {NO_ABORT_RISK}. Use another target, or \
          accept that risk with --allow-preempt-without-abort"
@@ -182,30 +185,46 @@ async fn try_fencing<T: Transport>(
         }
         let registrar = Registrar { channel: &channels[1], abort: false };
         let holder = Key(first + if aborts { 1 } else { 2 });
-        // Nobody will end this session, so a write could be held up, and land at any later time. These two
-        // would change nothing. LIO takes the first from anybody.
-        for write in [Command::write(0, Bytes::new()), Command::rewrite_zeros(0)] {
-            if channels[0].retry(&write).await == Err(Fault::Conflict) {
-                return Ok(Some(aborts));
+        for writer in [&channels[0]].into_iter().chain(&T::login_beside(lun, &channels).await?) {
+            if is_shut_out(writer, &channels[1], has_sent_data).await? {
+                continue;
             }
+            return match registrar.holder().await? == Some(holder) {
+                true => Err(Fault::Unusable(
+                    "the target does not enforce its reservations: use another target".into(),
+                )),
+                false => Ok(None),
+            };
         }
-        // The bytes that are there already, in case the target lets them through.
-        let sector = channels[1].retry(&Command::read(0, SECTOR_BYTES)).await?;
-        has_sent_data.set(true);
-        match channels[0].retry(&Command::write(0, sector)).await {
-            Err(Fault::Conflict) => Ok(Some(aborts)),
-            Err(fault) => Err(fault),
-            Ok(_) if registrar.holder().await? != Some(holder) => Ok(None),
-            Ok(_) => Err(Fault::Unusable(
-                "the target does not enforce its reservations: use another target".into(),
-            )),
-        }
+        Ok(Some(aborts))
     };
     let fencing = trial.await;
     if let Some(channel) = channels.last().filter(|_| !Key(first).is_an_owners()) {
         Registrar { channel, abort: false }.register(Key::NONE).await?;
     }
     fencing
+}
+
+/// Whether the target refuses a write that would change nothing.
+async fn is_shut_out<L: Link>(
+    writer: &Channel<L>,
+    holder: &Channel<L>,
+    has_sent_data: &Cell<bool>,
+) -> Result<bool, Fault> {
+    // Nobody will end this session, so a write could be held up, and land at any later time. These two
+    // would change nothing. LIO takes the first from anybody.
+    for write in [Command::write(0, Bytes::new()), Command::rewrite_zeros(0)] {
+        if writer.retry(&write).await == Err(Fault::Conflict) {
+            return Ok(true);
+        }
+    }
+    // The bytes that are there already, in case the target lets them through.
+    let sector = holder.retry(&Command::read(0, SECTOR_BYTES)).await?;
+    has_sent_data.set(true);
+    match writer.retry(&Command::write(0, sector)).await {
+        Err(Fault::Conflict) => Ok(true),
+        written => written.map(|_| false),
+    }
 }
 
 /// tgt answers only the last of the resets that wait for one command, so silence is no refusal.

@@ -3,8 +3,9 @@
 use std::{fmt, io};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tandem_log::SECTOR_BYTES;
-use tandem_protocol::{ArrayError, VolumeId};
+use tandem_protocol::{ArrayError, MAX_ARRAY_BYTES, VolumeId};
 
 /// The type of reservation: only its one holder may write, while a backup may still read.
 pub(crate) const WRITE_EXCLUSIVE: u8 = 1;
@@ -34,7 +35,7 @@ const SPACE_ALLOCATION_FAILED: u16 = 0x2707;
 const DEFERRED: [u8; 2] = [0x71, 0x73];
 
 /// What comes with a CHECK CONDITION.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Sense {
     pub response_code: u8,
     pub key: u8,
@@ -42,13 +43,23 @@ pub(crate) struct Sense {
     pub code: u16,
 }
 
-#[derive(Clone)]
+impl Sense {
+    /// Reads sense data in either of its formats.
+    pub(crate) fn decode(data: &[u8; 32]) -> Self {
+        let response_code = data[0] & 0x7f;
+        let places = if response_code & 0x7e == 0x72 { [1, 2, 3] } else { [2, 12, 13] };
+        let [key, code, qualifier] = places.map(|at| data[at]);
+        Self { response_code, key: key & 0xf, code: u16::from_be_bytes([code, qualifier]) }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Command {
     pub cdb: Vec<u8>,
     pub transfer: Transfer,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Transfer {
     None,
     /// At most this many bytes.
@@ -198,6 +209,7 @@ impl From<io::Error> for Fault {
 pub(crate) enum Query {
     Keys = 0,
     Reservation = 1,
+    Capabilities = 2,
 }
 
 /// Service actions of PERSISTENT RESERVE OUT.
@@ -256,6 +268,25 @@ impl Command {
         [READ, WRITE, COMPARE_AND_WRITE, WRITE_SAME, SYNCHRONIZE_CACHE].contains(&self.cdb[0])
     }
 
+    /// Whether it is of a kind that this file makes, and moves its data the way that kind does. A SCSI carrier sends no other.
+    pub(crate) fn is_one_of_ours(&self) -> bool {
+        match (&self.cdb[..], self.cdb.len(), &self.transfer) {
+            (_, _, Transfer::In(len)) if *len as u64 > MAX_ARRAY_BYTES => false,
+            ([0, ..], 6, Transfer::None)
+            | ([SYNCHRONIZE_CACHE, ..], 10, Transfer::None)
+            | ([0x12 | 0x1a, ..], 6, Transfer::In(_))
+            | ([0x5e, 0..=2, ..], 10, Transfer::In(_))
+            | ([0x5f, 0 | 1 | 4..=6, WRITE_EXCLUSIVE, ..], 10, Transfer::Out(_))
+            | ([READ, ..] | [0x9e, 0x10 | 0x12, ..], 16, Transfer::In(_))
+            | ([WRITE | WRITE_SAME | COMPARE_AND_WRITE, ..], 16, Transfer::Out(_)) => true,
+            _ => false,
+        }
+    }
+
+    pub(crate) fn is_plain_write(&self) -> bool {
+        self.cdb[0] == WRITE
+    }
+
     pub(crate) fn is_write_same(&self) -> bool {
         self.cdb[0] == WRITE_SAME
     }
@@ -306,6 +337,7 @@ impl Command {
         let len: u16 = match query {
             Query::Keys => 8192,
             Query::Reservation => 24,
+            Query::Capabilities => 8,
         };
         let cdb = [&[0x5e, query as u8][..], &[0; 5], &len.to_be_bytes(), &[0]].concat();
         Self { cdb, transfer: Transfer::In(len.into()) }

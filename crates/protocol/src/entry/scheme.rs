@@ -10,6 +10,8 @@ pub enum Scheme {
     TestArray,
     /// `iscsi://`
     Iscsi,
+    /// `scsi://`, which needs the fourth format.
+    Scsi,
     /// `rbd://`
     Rbd,
 }
@@ -31,6 +33,7 @@ impl Scheme {
         match uri.split_once("://")? {
             ("tandem", rest) => Some((Self::TestArray, rest)),
             ("iscsi", rest) => Some((Self::Iscsi, rest)),
+            ("scsi", rest) => Some((Self::Scsi, rest)),
             ("rbd", rest) => Some((Self::Rbd, rest)),
             _ => None,
         }
@@ -44,7 +47,7 @@ impl Scheme {
                 sessions_outlive_fence: false,
                 is_reserved: false,
             },
-            Self::Iscsi => ArrayTraits {
+            Self::Iscsi | Self::Scsi => ArrayTraits {
                 caches_failed_writes: true,
                 sessions_outlive_fence: true,
                 is_reserved: true,

@@ -1,0 +1,66 @@
+# Fibre Channel, through the kernel's paths
+
+## The problem
+
+Tandem reached only iSCSI and Ceph, both from user space. Fibre Channel has no such initiator, so the kernel stands between Tandem and the array. It logs in again
+by itself, queues commands while a path is down, and cannot be made to give one back. The iSCSI fence assumed the opposite of all three.
+
+All results are from emulated machines, against Linux's LIO unless another target is named. No real adapter or array was tried.
+
+## The interface
+
+These experiments came first, a few runs each, with the kernel's iSCSI initiator and with FCoE.
+
+| case | interface | result |
+| --- | --- | --- |
+| PREEMPT AND ABORT beside a write that is stalled in the target | SG_IO on a path | It waits. |
+| | `IOC_PR` on dm-multipath | **It does not wait.** |
+| A write is stuck on path 1. The host loses the disk, and regains it on path 2. | dm-multipath | It is sent again on path 2: **old over new**. |
+| | SG_IO | It fails. |
+| Writes queue on a dead path, which returns after a fence. | SG_IO | They are refused. |
+| The same, after the reservation was released, or tgt restarted | SG_IO | **Old over new.** A unit attention stops only one. |
+| A path changes its key beside its own stalled write. | SG_IO | **It does not wait.** |
+| `kill -9` with a write out | `/dev/sdX` | Locks and sockets stay until the write ends. |
+| | `/dev/sgN` | **Locks go at once.** |
+| Another host resets the LUN. | SG_IO | **multipathd takes the unit attention.** |
+
+So Tandem uses SG_IO on `/dev/sdX`, one path at a time. A first version sent commands from the daemon's own threads. When that daemon was killed it kept its ports and flash until its
+write ended, and its successor could not start. It also needed `CAP_SYS_RAWIO`. Hence the carrier, which is a process for each session.
+
+## The rules
+
+| rule | where | the story that needs it, in `crates/array/tests/kernel.rs` |
+| --- | --- | --- |
+| 1. The reservation is Write Exclusive, and a change of path is a new fence. | `kernel/path.rs` | `one_that_the_fabric_holds` |
+| 2. A path's lock lasts until the kernel has returned every command. | `carrier/lock.rs` | `one_that_has_yet_to_reach_the_kernel_on_the_only_path` |
+| 3. A transport error is no answer, and ends the session. | `carrier/device.rs` | a unit test there |
+| 4. A fence that has preempted no holder resets the LUN. | `kernel/fence.rs` | `a_first_fence_waits_for_one_that_has_no_key` |
+| 5. APTPL and PREEMPT AND ABORT are required. | `kernel/fence.rs`, `lun/trial.rs` | `disk_add_refuses_a_target_that_lacks_what_the_fence_needs` |
+| 6. A change of PRgeneration counts as a reset. | `lun/tenure.rs` | `a_flush_fails_once_the_target_may_have_restarted` |
+| 7. Only a host itself can say that its queue is empty. | `kernel/host.rs` | `one_that_is_queued_on_a_dead_path` |
+| 8. A writer without a key checks, under the lock, that there is no reservation. | `kernel/fence.rs` | `a_writer_without_a_key_stays_off_the_holders_path` |
+
+Building them changed four things in the plan.
+
+- **The lock comes before the look, and not before the first change.** A command that had read the keys and was then paused could otherwise register its lower key on what had become the holder's path. That replaces the holder's key, which must never fall.
+- **Rule 4 covers a LUN with no reservation too.** It was meant for a host whose only path is the holder. But `disk add` writes without a key, so no PREEMPT AND ABORT waits for its write, and nobody can end its session as on iSCSI.
+- **A new generation does not always end the token.** A taker that loses can register after the winner's fence, and the contract says that the winner can then write. So it is treated as a reset is on iSCSI, which ends a token only once that has sent a command.
+- **A lock's file remembers an unanswered write.** The kernel deletes a path after `dev_loss_tmo`, and "each path has answered" would then be true of the others alone.
+
+## One copy of the logic
+
+The plan put a transport inside iSCSI's `Session`, which took 165 lines. That kept pairs, portals, initiator names and endings in the way of a transport that has none of them, so the seam is higher. `lun/` has everything but
+logging in and the steps of taking the reservation, and `Transport` has those. The 163 tests of iSCSI passed unchanged after the move.
+
+## The rig
+
+The experiments used three guests and an Ethernet hub outside them. The tests use one guest, in which the target and up to four hosts have FCoE ports on two bridges. A mount namespace gives each host its own paths and locks.
+Clients and daemons run outside at full speed, since all that they need of a host is its carrier's socket. The price is that the target cannot be restarted alone, so no test restarts it.
+
+The first load test cut FCoE links at random moments, and hung. I guessed that PREEMPT AND ABORT was waiting for a write whose data had been cut off, and `sg_persist` showed that it does not.
+The guest's stacks had the answer: `tcm_fc` keeps such a write for ever, and its logout (`ft_prlo`) waits for it while holding libfc's locks. Every later LOGICAL UNIT RESET times out too, which `sg_raw` and `sg_reset` show without Tandem.
+So on FCoE the load test freezes the carrier, cuts the link between two commands, and lets the next ones queue. Cuts and silences in mid-write are played on the kernel's iSCSI, whose target survives them.
+
+The guest that is adopted runs outside the rig, on a loop device over the LUN's file, for which sysfs is made to show the WWID. So no test has a QEMU on a real multipath map.
+
+Suspending the target's drive proves nothing about a fence, because the fence's own read of the mark waits too. The tests hold up only the old write, in QEMU's `pwrite`.
