@@ -5,7 +5,7 @@ LAB := target/release/tandem-lab
 PGO := target/pgo
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build pgo check test known-issues demo lint openapi reference fixtures deb upgrades packages sim storms release-storm full-size chaos audit power-cuts flood alerts migrations adoptions pacemaker openstack paths ceph checkpoints restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build pgo check test known-issues demo lint openapi reference fixtures deb upgrades packages sim storms release-storm full-size chaos audit power-cuts flood alerts migrations adoptions pacemaker openstack paths fibre-channel ceph checkpoints restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -20,7 +20,7 @@ run-deps:
 	@scripts/install-deps run
 
 binaries: build-deps
-	cargo build --release --locked --package tandem --package tandem-lab
+	cargo build --release --locked --package tandem --package tandem-lab --package tandem-array
 
 build: run-deps binaries ## Build tandem and tandem-lab into target/release, ready to run a local cluster
 
@@ -118,6 +118,10 @@ openstack: binaries ## Run a scenario and tempest on a real OpenStack, for each 
 
 paths: deps ## Fail the active one of two iSCSI portals twenty times under load, and time guests' waits
 	cargo test --locked --package tandem-e2e --test arrays -- --ignored --nocapture paths::
+
+fibre-channel: deps ## Fail FCoE paths and kill carriers under load, and adopt a guest that is on such a LUN; needs root
+	cargo test --locked --package tandem-e2e --test arrays --test guests -- --ignored --nocapture --test-threads 1 fibre_channel
+	KERNEL_ISCSI=1 cargo test --locked --package tandem-array --test kernel
 
 ceph: deps build ## Play the fault scenarios and random faults on a real Ceph, and time ten migrations; needs root
 	cargo test --release --locked --package tandem-e2e --test arrays -- --ignored --nocapture ceph::

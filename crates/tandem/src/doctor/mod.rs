@@ -4,6 +4,7 @@
 mod cluster;
 mod hypervisor;
 mod machine;
+mod paths;
 
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -26,13 +27,14 @@ const TIME_LIMIT: Duration = Duration::from_secs(15);
 
 type Check = fn(&Subject) -> Vec<Finding>;
 
-const CHECKS: [(&str, Check); 10] = [
+const CHECKS: [(&str, Check); 11] = [
     ("keys", cluster::keys),
     ("etcd", cluster::etcd),
     ("daemon", cluster::daemon),
     ("peers", cluster::peers),
     ("cores", machine::cores),
     ("flash", machine::flash),
+    ("paths", paths::paths),
     ("sockets", machine::sockets),
     ("qemu", hypervisor::qemu),
     ("libvirt", hypervisor::libvirt),
