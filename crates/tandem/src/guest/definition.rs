@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use roxmltree::{Document, Node};
+use tandem_array::VolumeUri;
 
 use super::record::{self, Record};
 
@@ -35,7 +36,7 @@ pub struct Disk {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Source {
-    /// A LUN or an RBD image that QEMU reaches by itself. This is its URI, without a login or options.
+    /// A LUN or an RBD image. This is its URI, without a login or options.
     Volume(String),
     Nbd(PathBuf),
     VhostUser(PathBuf),
@@ -106,6 +107,11 @@ fn disk(node: Node<'_, '_>) -> Disk {
             Source::Unsupported("it is <shareable/> or <transient/>")
         } else if node.descendants().any(|it| it.has_tag_name("encryption")) {
             Source::Unsupported("QEMU encrypts it")
+        } else if node.attribute("type") == Some("block")
+            && !matches!(setting("driver", "cache").as_deref(), Some("none" | "directsync"))
+        {
+            // After a release, that cache would still show what the LUN had before the adoption.
+            Source::Unsupported("it goes through this machine's page cache, and needs cache='none'")
         } else {
             layer(node)
         },
@@ -120,7 +126,7 @@ fn disk(node: Node<'_, '_>) -> Disk {
 /// Reads a `<disk>` or a `<backingStore>`.
 fn layer(node: Node<'_, '_>) -> Source {
     known_layer(node).unwrap_or(Source::Unsupported(
-        "it is not a raw iSCSI LUN or RBD image that QEMU reaches by itself (type='network')",
+        "it is not a raw iSCSI LUN or RBD image (type='network'), or a whole raw SCSI LUN (type='block')",
     ))
 }
 
@@ -142,6 +148,9 @@ fn known_layer(node: Node<'_, '_>) -> Option<Source> {
             let (target, lun) = name?.split_once('/').unwrap_or((name?, "0"));
             Source::Volume(format!("iscsi://{address}:{port}/{target}/{lun}"))
         }
+        ("block", _, Some("raw")) => Source::Volume(
+            VolumeUri::of_device(source.attribute("dev")?.as_ref()).ok()?.to_string(),
+        ),
         ("file", _, Some("qcow2")) => Source::Overlay {
             file: source.attribute("file")?.into(),
             base: known_layer(child(node, "backingStore")?)?.into(),

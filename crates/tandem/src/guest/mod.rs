@@ -26,7 +26,7 @@ use crate::global::Global;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Put a running guest's iSCSI and RBD disks behind Tandem, with no copy and no reboot
+    /// Put a running guest's LUNs and RBD images behind Tandem, with no copy and no reboot
     Adopt {
         #[command(flatten)]
         subject: Subject,

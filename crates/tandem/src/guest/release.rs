@@ -65,6 +65,7 @@ fn check(guest: &Guest, record: &Record) -> Result<()> {
         "the guest's definition names the volume, but the Tandem disk {name} may have newer data: \
          stop the guest, and run `tandem disk detach` and `tandem disk remove`"
     );
+    rewrite::volume_source(record, record.size_bytes)?;
     if stage == Stage::OnTandem && guest.is_live {
         ensure!(
             matches!(guest.present()?.disk(&record.target)?.source, Source::Nbd(_)),

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use roxmltree::{Document, Node};
+use tandem_array::VolumeUri;
 
 use super::definition::{Definition, Source, child};
 use super::record::Record;
@@ -51,18 +52,32 @@ pub fn nbd_source(name: &str, socket: &Path) -> String {
 pub fn volume_source(record: &Record, size_bytes: u64) -> Result<String> {
     let original = Document::parse(&record.original)?;
     let source = child(original.root_element(), "source").context("its record has no source")?;
+    if let Some(device) = source.attribute("dev") {
+        // The guest may have moved to a machine on which that name is another LUN's.
+        let found = VolumeUri::of_device(device.as_ref())?.to_string();
+        ensure!(
+            found == record.volume,
+            "{device} is {found} on this machine, and not {}: release the guest where it was adopted",
+            record.volume
+        );
+    }
     let slice = format!("<slices><slice type='storage' offset='0' size='{size_bytes}'/></slices>");
     Ok(format!(
         "<source{}>{}{}{slice}</source>",
-        attributes(source, &["protocol", "name"]),
+        attributes(source, &["dev", "protocol", "name"]),
         children(source, |it| it != "slices"),
         children(original.root_element(), |it| it == "auth"),
     ))
 }
 
+/// The `type` of a disk with a `<source>` that this file has written.
+fn type_of(source: &str) -> &'static str {
+    if source.starts_with("<source dev=") { "block" } else { "network" }
+}
+
 /// What `virsh blockcopy` takes as its destination.
 pub fn destination(source: &str) -> String {
-    format!("<disk type='network'><driver type='raw'/>{source}</disk>")
+    format!("<disk type='{}'><driver type='raw'/>{source}</disk>", type_of(source))
 }
 
 /// What `virsh snapshot-create` takes to put one disk on its overlay.
@@ -78,7 +93,7 @@ pub fn snapshot(live: &Definition, record: &Record) -> String {
     format!("<domainsnapshot><disks>{}</disks></domainsnapshot>", String::from_iter(disks))
 }
 
-/// `saved` with the disk at a network `source`, or on its overlay above that.
+/// `saved` with the disk at a raw `source`, or on its overlay above that.
 pub fn with_source(
     saved: &Definition,
     record: &Record,
@@ -94,12 +109,13 @@ pub fn with_source(
     let driver = child(settings, "driver").context("the disk has no <driver>")?;
     let tuning = Vec::from_iter(driver.attributes().map(|it| it.name()).filter(|it| *it != "type"));
     let overlay = format!(
-        "<source file='{}'/><backingStore type='network'><format type='raw'/>{source}\
+        "<source file='{}'/><backingStore type='{}'><format type='raw'/>{source}\
          <backingStore/></backingStore>",
-        escape_path(&record.overlay)
+        escape_path(&record.overlay),
+        type_of(source)
     );
     let (kind, format, source) =
-        if has_overlay { ("file", "qcow2", &*overlay) } else { ("network", "raw", source) };
+        if has_overlay { ("file", "qcow2", &*overlay) } else { (type_of(source), "raw", source) };
     let element = format!(
         "<disk type='{kind}'{}><driver type='{format}'{}>{}</driver>{source}{}{}</disk>",
         attributes(now, &KEPT_ATTRIBUTES),

@@ -1,14 +1,15 @@
-//! `tandem guest adopt` and `release`, on a real guest whose disk is on tgt or Ceph.
+//! `tandem guest adopt` and `release`, on a real guest whose disk is on tgt, Ceph or Fibre Channel.
 
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use tandem_cluster::harness::{Ceph, Cluster, San, run_tool, wait_for};
+use tandem_cluster::harness::{Ceph, Cluster, Fabric, San, run_tool, wait_for};
 use tempfile::TempDir;
 
 use crate::image::Image;
+use crate::kernel_lun::{KernelLun, SOCKET};
 use crate::libvirt::{Libvirtd, NBD_EXAMPLE, empty_cluster, write_domain};
 use crate::vm::{STEPS_PER_SWEEP, progress_in};
 
@@ -19,6 +20,7 @@ const WITHOUT_ABORT: &str = "--allow-preempt-without-abort";
 enum Array {
     San(San),
     Ceph(Ceph),
+    Kernel(Box<KernelLun>),
 }
 
 fn lun() -> Result<Array> {
@@ -49,6 +51,7 @@ impl Array {
                 );
                 (source + &auth("tandem", "iscsi"), San::PASSWORD.into(), "--plain")
             }
+            Self::Kernel(lun) => (format!("<source dev='{}'/>", lun.device()), String::new(), ""),
             Self::Ceph(ceph) => {
                 let conf = ceph.conf().display().to_string();
                 let source =
@@ -62,6 +65,7 @@ impl Array {
         let usage = match self {
             Self::San(_) => "<usage type='iscsi'><target>vm</target></usage>",
             Self::Ceph(_) => "<usage type='ceph'><name>vm</name></usage>",
+            Self::Kernel(lun) => return lun.show_to(host, Fabric::URI),
         };
         let ((_, secret, encoding), file) = (self.source()?, host.path_of("/run/secret"));
         fs::write(&file, format!("<secret ephemeral='yes'><uuid>{SECRET}</uuid>{usage}</secret>"))?;
@@ -89,11 +93,14 @@ impl Scene {
     }
 
     fn without_room(array: Array, job: &str) -> Result<Self> {
-        let cluster = empty_cluster()?;
+        let (cluster, kind) = match &array {
+            Array::Kernel(lun) => (lun.cluster()?, "block"),
+            _ => (empty_cluster()?, "network"),
+        };
         let h1 = Libvirtd::start_backported(&cluster, "h1")?;
         array.give_secret_to(&h1)?;
         let disk = format!(
-            "<devices><disk type='network' device='disk'>
+            "<devices><disk type='{kind}' device='disk'>
                <driver name='qemu' type='raw' cache='directsync'/>{}
                <target dev='vda' bus='virtio'/><serial>root-1</serial></disk>",
             array.source()?.0
@@ -140,6 +147,9 @@ impl Scene {
     fn bare(&self, verb: &str) -> Command {
         let mut command = self.h1.tandem(&["guest", verb, &self.name]);
         command.env("LIBISCSI_CHAP_PASSWORD", San::PASSWORD);
+        if let Array::Kernel(lun) = &self.array {
+            command.env(SOCKET, &lun.socket);
+        }
         command
     }
 
@@ -150,6 +160,7 @@ impl Scene {
             match &self.array {
                 Array::San(_) => command.arg(WITHOUT_ABORT),
                 Array::Ceph(ceph) => command.arg("--ceph-conf").arg(ceph.conf()),
+                Array::Kernel(_) => &mut command,
             };
         }
         command
@@ -165,7 +176,10 @@ impl Scene {
         for dump in ["dumpxml GUEST", "dumpxml GUEST --inactive"] {
             let xml = self.virsh(dump)?;
             ensure!(
-                [xml.contains("/run/tandem/"), !xml.contains("<secret ")] == [is_adopted; 2],
+                [
+                    xml.contains("/run/tandem/"),
+                    !xml.contains("<secret ") && !xml.contains("<source dev=")
+                ] == [is_adopted; 2],
                 "{xml}"
             );
             ensure!(!xml.contains("type='qcow2'") && !xml.contains("tandem:paused"), "{xml}");
@@ -260,6 +274,26 @@ fn a_guest_on_a_lun_is_adopted_outlives_its_daemon_and_is_released() -> Result<(
 #[test]
 fn a_guest_on_ceph_is_adopted_outlives_its_daemon_and_is_released() -> Result<()> {
     adopt_restart_and_release(image()?)
+}
+
+#[test]
+#[ignore = "it takes minutes: run `make fibre-channel`"]
+fn a_guest_on_fibre_channel_is_adopted_outlives_its_daemon_and_is_released() -> Result<()> {
+    adopt_restart_and_release(Array::Kernel(KernelLun::start(DISK_BYTES)?.into()))
+}
+
+#[test]
+#[ignore = "it takes minutes: run `make fibre-channel`"]
+fn a_guest_on_fibre_channel_is_not_released_to_a_device_that_is_another_lun() -> Result<()> {
+    let scene = Scene::new(Array::Kernel(KernelLun::start(DISK_BYTES)?.into()), "churn")?;
+    scene.finish("adopt")?;
+    let Array::Kernel(lun) = &scene.array else { unreachable!() };
+    lun.show_to(&scene.h1, "scsi://naa.6001405000000001")?;
+    expect_refusal(&mut scene.command("release"), "on this machine, and not")?;
+    scene.h1.expect_work()?;
+    lun.show_to(&scene.h1, Fabric::URI)?;
+    scene.finish("release")?;
+    scene.expect_sweep()
 }
 
 #[test]

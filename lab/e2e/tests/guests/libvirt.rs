@@ -89,6 +89,12 @@ impl Libvirtd {
         format!("/proc/{}/root{file}", self.process.id()).into()
     }
 
+    /// Runs a line of shell among its mounts.
+    pub fn shell(&self, line: &str) -> Result<String> {
+        let pid = self.process.id().to_string();
+        run_tool(Command::new("nsenter").args(["--mount", "--target", &pid, "sh", "-c", line]))
+    }
+
     /// Adds a hook that runs this line of shell, or replaces the one of that name.
     pub fn add_hook(&self, name: &str, line: &str) -> Result<()> {
         let hook = self.path_of(&format!("/etc/libvirt/hooks/qemu.d/{name}"));

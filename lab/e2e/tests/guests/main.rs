@@ -6,6 +6,7 @@ mod daemon_lost_in_migration;
 mod early_request;
 mod hidden;
 mod image;
+mod kernel_lun;
 mod libvirt;
 mod libvirts_words;
 mod long_migrations;
