@@ -3,7 +3,7 @@
 [Link threads](link-threads.md) made three things worse than in 0.5.0. This file has what was traced and changed.
 
 Figures are of plain builds on a virtual machine with 32 cores of an AMD EPYC, with three hosts and the polled drive. Runs took 2 to 3 s and skipped the drain. The variants were switches in one build.
-**Its hypervisor held cores back for 15 to 124 s in each minute or less, except in the rows marked calm.** So the other rows show cores and large differences, and say nothing of small writes' p99.
+**Its hypervisor held cores back for 15 to 124 s in each minute or less, except where a run is called calm.** So the others show cores and large differences, and say nothing of small writes' p99.
 
 ## Two cores
 
@@ -21,9 +21,18 @@ These are two runs of `mixed --cores 2 --turns`.
 | and the link thread sleeps in place of polling | 5.6, 7.5 | 69, 56 | 27, 14 |
 | or it helps only after 5 to 20 ms | 5.1, 6.1 | 62, 49 | 23, 14 |
 
-Large requests' backlog, which was what put a host seconds behind, is halved or better. **Small writes gained nothing that these runs can show, and may have lost. The goal of 1.5 times the floor is far off.**
+These are four calm runs of each of the first two rows, whole and in turn.
 
-They also wait for the link thread's core. In a trace of the scheduler, the array client had 14% of it, in spells of up to 2.9 ms, and a worker of the control plane had it for up to 4.3 ms. Spells of over 300 µs were 6% of the time.
+| p99, ms | the link thread takes every job | the shard runs copies and checksums |
+| --- | --- | --- |
+| small writes | 33.3, 1.2, 1.6, 149.8 | 1.3, 1.5, 1.5, 1.9 |
+| their typical p99 | 1.2, 1.0, 0.9, 1.6 | 1.3, 1.1, 1.5, 1.5 |
+| large writes | 99, 37, 105, 177 | 17, 43, 22, 42 |
+| large reads | 190, 31, 129, 410 | 5, 14, 13, 34 |
+
+So no host fell behind. **Small writes' usual tail gained nothing, and may be a little longer. It is about four times the goal of 1.5 times the floor.**
+
+Small writes also wait for the link thread's core. In a trace of the scheduler, the array client had 14% of it, in spells of up to 2.9 ms, and a worker of the control plane had it for up to 4.3 ms. Spells of over 300 µs were 6% of the time.
 Giving those threads slices of 100 µs left the array client's spells at up to 1.5 to 2 ms, since that kernel ticks every 4 ms. The next design to try has the array client yield between its system calls, and the link thread yield even when it is busy.
 
 ## The second link thread
