@@ -7,7 +7,6 @@ use std::rc::Rc;
 use crate::fullness::Fullness;
 use crate::limits::HEARTBEAT;
 use crate::node::{Node, Totals};
-use crate::owner::Phase;
 use crate::task::yield_now;
 
 /// A disk with nothing to do is woken in one round of so many, to drop from its index what has been evicted.
@@ -18,7 +17,12 @@ pub async fn make_rounds(node: Rc<Node>) {
         let written_bytes = node.counters.borrow().flash_written_bytes;
         let mut totals = Totals { written_bytes, ..Totals::default() };
         let mut need = node.own_fullness();
-        for owner in node.claims().into_iter().filter(|it| it.phase() != Phase::Ended) {
+        for disk in node.each_disk() {
+            disk.drafts.borrow_mut().expire(node.now());
+            let Some(owner) = disk.claim() else {
+                yield_now().await;
+                continue;
+            };
             totals.disks += 1;
             totals.sweeping += u32::from(owner.is_sweeping());
             totals.squeezed += u32::from(owner.write_path().is_squeezed());
@@ -43,7 +47,6 @@ pub async fn make_rounds(node: Rc<Node>) {
             all[node.shard.index()] = totals;
             all.iter().copied().sum()
         });
-        node.disks.borrow().values().for_each(|it| it.drafts.borrow_mut().expire(node.now()));
         node.recheck_segment_pool();
         node.share.set_need(need);
         let held = node.holder.store().held_bytes();
