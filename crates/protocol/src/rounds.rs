@@ -1,6 +1,6 @@
 //! A shard's round of its disks, once a heartbeat: it adds up their figures, and wakes those that have work.
 //!
-//! A shard may have hundreds of disks, so the round is background work, and yields after each.
+//! A shard may have hundreds of disks, so the round is background work, and yields after each that it owns.
 
 use std::rc::Rc;
 
@@ -11,16 +11,20 @@ use crate::task::yield_now;
 
 /// A disk with nothing to do is woken in one round of so many, to drop from its index what has been evicted.
 const IDLE_ROUNDS: u64 = 50;
+/// Another host's disk needs next to nothing.
+const MIRRORED_DISKS_PER_STEP: usize = 64;
 
 pub async fn make_rounds(node: Rc<Node>) {
     for round in 0u64.. {
         let written_bytes = node.counters.borrow().flash_written_bytes;
         let mut totals = Totals { written_bytes, ..Totals::default() };
         let mut need = node.own_fullness();
-        for disk in node.each_disk() {
+        for (disk, count) in node.each_disk().zip(1..) {
             disk.drafts.borrow_mut().expire(node.now());
             let Some(owner) = disk.claim() else {
-                yield_now().await;
+                if count % MIRRORED_DISKS_PER_STEP == 0 {
+                    yield_now().await;
+                }
                 continue;
             };
             totals.disks += 1;
