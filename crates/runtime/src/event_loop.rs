@@ -159,10 +159,10 @@ impl EventLoop {
         let now = clock::now();
         let mut served = self.serve_small_requests(now);
         served.has_more |= self.clear_the_way();
-        // Timers do not wait for a turn: one of them sends a late record to a standby.
+        // One timer sends a late record to a standby. Each woken task then has its own kind's turn.
         if self.host.deadline().is_some_and(|deadline| deadline <= now) {
-            self.work();
-            self.guests.tracer.did(Work::Background);
+            self.host.fire_timers(now);
+            (self.work_left, served.has_more) = (true, true);
         }
         served.has_more |= self.links.flush();
         Ok(served)
