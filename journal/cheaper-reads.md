@@ -26,8 +26,8 @@ writes behind it, so the limit is now eight.
 Temporary timers went round every poll of a task and every `Host::handle`. The load was `mixed` at 4,000 writes a second, on one shard with mapped flash and no polling, while destage kept the
 array 82% busy. The machine was an overloaded Xeon, where code runs cold. Each build ran once, one after the other, so only large differences mean anything. Times are µs, and "after" is a trial build with the changes in the last column.
 
-**Of those, only the direct reads were kept then.** The others shift the simulator's timing, and three of its tests then failed: `bad_sectors_starve_no_frame_of_the_journal`, `cold_reads_do_not_go_one_at_a_time…`
-(2.04 s against a limit of 2, in one seed of 100) and `still_open_without_a_mirror_overwrites_wait…`. The first was [a bug that the old timing hid](bugs/copies-of-bad-blocks-fill-the-journal.md). A [later try](long-steps.md) kept most of the changes, and explains the third.
+**Of those, only the direct reads are in the code.** The others shift the simulator's timing, and three of its tests then failed: `bad_sectors_starve_no_frame_of_the_journal`, `cold_reads_do_not_go_one_at_a_time…`
+(2.04 s against a limit of 2, in one seed of 100) and `still_open_without_a_mirror_overwrites_wait…`. The first was [a bug that the old timing hid](bugs/copies-of-bad-blocks-fill-the-journal.md). The other two have not been explained.
 
 | step | a second | p50, p90 before | p50, p90 after | what changed |
 | --- | ---: | ---: | ---: | --- |

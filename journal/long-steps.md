@@ -3,7 +3,9 @@
 ## The problem
 
 A write passes through its owner's shard twice and its mirror's twice, so any other step there that takes over about 5 µs is in its tail. The aim was that none takes over 10 µs. **That is missed.**
-The steps that grew with the number of disks are gone or bounded, and wakes have mostly left the shard. Destage costs what it did.
+
+**Only five changes are in the code:** errands, the weighing of recruits, the look at a fully protected log, timers that only wake, and shared histograms. None of them changes the order of the simulator's steps.
+The others do, and [were taken back](#why-the-rest-was-taken-back). "After" below is a trial build with all of them.
 
 ## How it was measured
 
@@ -60,13 +62,22 @@ The last is within the noise, as it was [before](cheaper-reads.md#a-wrong-guess)
   It was taken back when it failed the second test below.
 - **A step for each disk in the pings** made an idle disk cost 6.35 steps a heartbeat, where its test allows 1.5.
 
-Three tests of the simulator depend on their seed. None was changed, and all pass now.
+Three tests of the simulator depend on their seed. None was changed, and all passed with the last trial build.
 
 | test | what moved it |
 | --- | --- |
 | `heavy_disks_slow_down_gradually…` | It allows a rate to halve from one second to the next, and saw 552 and then 275. In nine seeds the old code's worst ratio was 0.54 to 0.71, and in four of the trial's 0.49 to 0.69. The rate rises steeply in the last seconds, and why it then falls was not traced. |
 | `still_open_without_a_mirror_overwrites_wait…` | It takes the median of writes 301 to 360, and the long waits begin about there. Each `Action::Compute` draws from the simulator's generator. They began at write 291 with neither new job, near 337 with one, and not in the window with the other or both. |
 | `a_volume_that_is_offline_does_not_hold_up_its_neighbours_misses` | Leaving `recruits` early skipped random draws. It needs over 1,100 reads. Fourteen seeds gave 1,075 to 1,193 with that, and 1,122 to 1,192 without. The draws are kept. |
+
+## Why the rest was taken back
+
+With every change, 1,221 of the 1,223 tests of the simulator and the protocol passed. In each of the other two a guest's write was not answered in time. **Neither has been traced**, and either may be an old bug that the new order shows.
+
+- `copies_of_unwritable_blocks_do_not_fill_the_journal_for_good`: a lone owner that writes through, over bad sectors, does not serve a write.
+- `so_does_one_that_was_waiting_for_destage_as_the_array_went`: a write has not succeeded 10 s after the mirror is back.
+
+The commit before "Take back the changes that reorder a shard's steps" has that code.
 
 ## What is left
 

@@ -1,32 +1,24 @@
 //! A shard's round of its disks, once a heartbeat: it adds up their figures, and wakes those that have work.
 //!
-//! A shard may have hundreds of disks, so the round is background work, and yields after each that it owns.
+//! A shard may have hundreds of disks, so the round is background work, and yields after each.
 
 use std::rc::Rc;
 
 use crate::fullness::Fullness;
 use crate::limits::HEARTBEAT;
 use crate::node::{Node, Totals};
+use crate::owner::Phase;
 use crate::task::yield_now;
 
 /// A disk with nothing to do is woken in one round of so many, to drop from its index what has been evicted.
 const IDLE_ROUNDS: u64 = 50;
-/// Another host's disk needs next to nothing.
-const MIRRORED_DISKS_PER_STEP: usize = 64;
 
 pub async fn make_rounds(node: Rc<Node>) {
     for round in 0u64.. {
         let written_bytes = node.counters.borrow().flash_written_bytes;
         let mut totals = Totals { written_bytes, ..Totals::default() };
         let mut need = node.own_fullness();
-        for (disk, count) in node.each_disk().zip(1..) {
-            disk.drafts.borrow_mut().expire(node.now());
-            let Some(owner) = disk.claim() else {
-                if count % MIRRORED_DISKS_PER_STEP == 0 {
-                    yield_now().await;
-                }
-                continue;
-            };
+        for owner in node.claims().into_iter().filter(|it| it.phase() != Phase::Ended) {
             totals.disks += 1;
             totals.sweeping += u32::from(owner.is_sweeping());
             totals.squeezed += u32::from(owner.write_path().is_squeezed());
@@ -51,6 +43,7 @@ pub async fn make_rounds(node: Rc<Node>) {
             all[node.shard.index()] = totals;
             all.iter().copied().sum()
         });
+        node.disks.borrow().values().for_each(|it| it.drafts.borrow_mut().expire(node.now()));
         node.recheck_segment_pool();
         node.share.set_need(need);
         let held = node.holder.store().held_bytes();

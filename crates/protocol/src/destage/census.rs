@@ -1,14 +1,10 @@
 //! Counting the array writes that a drain would take, from an even sample of the index.
 
-use std::ops::Range;
-
 use tandem_log::index::{Index, Piece, Search};
 use tandem_log::record::SECTOR_LIMIT;
 use tandem_log::{SECTOR_BYTES, Sector, Seq, Span};
 
-/// One step counts this many pieces, which takes a few microseconds.
-const STEP_PIECES: usize = 48;
-/// The sample is made of stripes of this much of the disk.
+/// One step looks at this much of the disk, which takes a few microseconds.
 const STRIPE_SECTORS: u64 = (1 << 20) / SECTOR_BYTES;
 /// Stripes are skipped, so that those which are looked at have about this much dirty data.
 const SAMPLE_BYTES: u64 = 32 << 20;
@@ -19,17 +15,7 @@ pub struct Census {
     from: Sector,
     /// It looks at one stripe in so many.
     stride: u64,
-    stripe: Option<Stripe>,
     count: Count,
-}
-
-/// What is left of the stripe that is being counted, and where its last run, write and piece have ended.
-#[derive(Default)]
-struct Stripe {
-    rest: Range<Sector>,
-    dirty_until: Option<Sector>,
-    reach: Sector,
-    cached_until: Sector,
 }
 
 /// What a census has found.
@@ -82,18 +68,11 @@ impl Census {
             runs: 0,
             near_runs: 0,
         };
-        Self { from: Sector(0), stride, stripe: None, count }
+        Self { from: Sector(0), stride, count }
     }
 
     /// Takes one short step. After the last it returns the estimate for the whole disk.
     pub fn step(&mut self, index: &Index) -> Option<Count> {
-        if let Some(stripe) = &mut self.stripe {
-            let pieces = index.pieces(stripe.rest.clone()).take(STEP_PIECES);
-            if pieces.map(|it| self.count.add(stripe, it)).count() < STEP_PIECES {
-                self.stripe = None;
-            }
-            return None;
-        }
         let found = match index.search_dirty(self.from, Seq::LIMIT) {
             Search::Found(sector) => sector,
             Search::ResumeAt(sector) => {
@@ -107,7 +86,7 @@ impl Census {
         let start =
             Sector((found.0 / STRIPE_SECTORS).next_multiple_of(self.stride) * STRIPE_SECTORS);
         self.from = start + STRIPE_SECTORS;
-        self.stripe = Some(Stripe { rest: start..self.from, ..Stripe::default() });
+        self.count.add(index.pieces(start..self.from));
         // A long trim needs next to no writes, and may cover millions of stripes.
         let trim = index.pieces(self.from..SECTOR_LIMIT.max(self.from)).next();
         if let Some(trim) = trim.filter(|it| it.version.is_zero()) {
@@ -118,26 +97,30 @@ impl Census {
 }
 
 impl Count {
-    fn add(&mut self, stripe: &mut Stripe, Piece { range, version }: Piece) {
-        if range.start > stripe.cached_until && !self.bridges {
-            stripe.reach = Sector(0);
-        }
-        (stripe.rest.start, stripe.cached_until) = (range.end, range.end);
-        if version.is_dirty() && !version.is_zero() {
-            let gap = stripe.dirty_until.replace(range.end).map(|end| range.start - end);
-            self.sectors += range.sectors();
-            self.runs += u64::from(gap != Some(0));
-            self.near_runs += u64::from(matches!(gap, Some(1..=NEAR_SECTORS)));
-        }
-        if !version.is_dirty() || range.end <= stripe.reach {
-            return;
-        }
-        let rest = range.start.max(stripe.reach)..range.end;
-        if version.is_zero() {
-            self.writes += u64::from(rest.sectors() < STRIPE_SECTORS);
-        } else {
-            self.writes += 1;
-            stripe.reach = rest.start + self.write_sectors;
+    fn add(&mut self, pieces: impl Iterator<Item = Piece>) {
+        let mut dirty_until = None;
+        let (mut reach, mut cached_until) = (Sector(0), Sector(0));
+        for Piece { range, version } in pieces {
+            if range.start > cached_until && !self.bridges {
+                reach = Sector(0);
+            }
+            cached_until = range.end;
+            if version.is_dirty() && !version.is_zero() {
+                let gap = dirty_until.replace(range.end).map(|end| range.start - end);
+                self.sectors += range.sectors();
+                self.runs += u64::from(gap != Some(0));
+                self.near_runs += u64::from(matches!(gap, Some(1..=NEAR_SECTORS)));
+            }
+            if !version.is_dirty() || range.end <= reach {
+                continue;
+            }
+            let rest = range.start.max(reach)..range.end;
+            if version.is_zero() {
+                self.writes += u64::from(rest.sectors() < STRIPE_SECTORS);
+            } else {
+                self.writes += 1;
+                reach = rest.start + self.write_sectors;
+            }
         }
     }
 }

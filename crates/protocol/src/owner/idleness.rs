@@ -24,7 +24,7 @@ impl Owner {
 
     pub fn wake_tasks(&self) {
         if self.phase() > Phase::Opening {
-            self.node.tasks.nudge(&self.changed);
+            self.changed.notify();
             // Nothing tells a waiting write that there is room again.
             self.write_path().admit_soon();
         }

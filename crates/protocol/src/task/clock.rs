@@ -7,8 +7,9 @@ use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use super::OnDrop;
-use super::race::until;
+use futures_util::FutureExt;
+
+use super::{OnDrop, unless};
 use crate::Time;
 
 #[derive(Default)]
@@ -45,15 +46,11 @@ impl Clock {
     pub async fn sleep_until(&self, at: Time) {
         let key = (at, self.new_timer());
         let _cancel = OnDrop(|| drop(self.timers.borrow_mut().remove(&key)));
-        let mut waiter = Waker::noop().clone();
         poll_fn(|context| {
             if self.now() >= at {
                 return Poll::Ready(());
             }
-            if !waiter.will_wake(context.waker()) {
-                waiter = context.waker().clone();
-                self.timers.borrow_mut().insert(key, waiter.clone());
-            }
+            self.timers.borrow_mut().insert(key, context.waker().clone());
             Poll::Pending
         })
         .await;
@@ -69,12 +66,9 @@ impl Clock {
     }
 
     /// Gives `work` some time. A result that is ready wins, even if the time is up as well.
-    pub fn within<T>(
-        &self,
-        span: Duration,
-        work: impl Future<Output = T>,
-    ) -> impl Future<Output = Option<T>> {
-        until(self.sleep(span), work)
+    pub async fn within<T>(&self, span: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = std::pin::pin!(work);
+        unless(self.sleep(span), &mut work).await.or_else(|| work.now_or_never())
     }
 }
 

@@ -5,15 +5,15 @@
 //! which lets the driver put a guest's write between any two of them.
 
 mod clock;
-mod race;
 mod signal;
 mod window;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Wake, Waker};
 
@@ -21,7 +21,6 @@ use futures_util::future::LocalBoxFuture;
 use slab::Slab;
 
 pub use self::clock::{Alarm, Clock};
-pub use self::race::{either, unless};
 pub use self::signal::Signal;
 pub use self::window::{Room, Window};
 use crate::Urgency;
@@ -53,34 +52,26 @@ struct Task {
 
 /// A queue for each urgency. The mutex is never contended: wakers must be `Sync`.
 #[derive(Default)]
-struct Ready {
-    queues: Mutex<[VecDeque<usize>; 3]>,
-    /// Set during [`Tasks::nudge`].
-    is_nudging: AtomicBool,
-}
+struct Ready(Mutex<[VecDeque<usize>; 3]>);
 
 impl Ready {
     fn queues(&self) -> MutexGuard<'_, [VecDeque<usize>; 3]> {
-        self.queues.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 struct Bell {
     key: usize,
     urgency: Urgency,
-    /// A bit for each queue in which the task is due. All are set for good once it has ended.
-    queued: AtomicU8,
+    /// Set while the task is queued, and for good once it has ended.
+    muted: AtomicBool,
     ready: Arc<Ready>,
 }
 
 impl Wake for Bell {
     fn wake(self: Arc<Self>) {
-        let is_nudge = self.ready.is_nudging.load(Relaxed);
-        let queue = if is_nudge { Urgency::Background } else { self.urgency } as usize;
-        let queued = self.queued.load(Relaxed);
-        if queued & (1 << queue | 1 << self.urgency as usize) == 0 {
-            self.queued.store(queued | 1 << queue, Relaxed);
-            self.ready.queues()[queue].push_back(self.key);
+        if !self.muted.swap(true, Relaxed) {
+            self.ready.queues()[self.urgency as usize].push_back(self.key);
         }
     }
 }
@@ -89,7 +80,7 @@ impl Tasks {
     pub fn spawn(&self, scope: &Scope, urgency: Urgency, task: impl Future<Output = ()> + 'static) {
         let mut tasks = self.tasks.borrow_mut();
         let (key, ready) = (tasks.vacant_key(), self.ready.clone());
-        let bell = Arc::new(Bell { key, urgency, queued: 0.into(), ready });
+        let bell = Arc::new(Bell { key, urgency, muted: false.into(), ready });
         bell.clone().wake();
         tasks.insert(Task { future: Some(Box::pin(task)), bell, scope: scope.clone() });
     }
@@ -100,14 +91,6 @@ impl Tasks {
         for (_, task) in self.tasks.borrow().iter().filter(|(_, task)| task.scope.cancelled.get()) {
             task.bell.clone().wake();
         }
-    }
-
-    /// Has a signal's waiters look again as background work, whatever their urgency. One that is woken
-    /// in earnest meanwhile gets its usual turn.
-    pub fn nudge(&self, signal: &Signal) {
-        self.ready.is_nudging.store(true, Relaxed);
-        signal.wake_and_keep_waiters();
-        self.ready.is_nudging.store(false, Relaxed);
     }
 
     /// Polls one task. Returns whether more are ready.
@@ -134,16 +117,15 @@ impl Tasks {
     }
 
     fn poll(&self, key: usize) {
-        // A task leaves its key in a queue if it woke itself in its last poll, or was in two queues.
+        // A task that woke itself in its last poll leaves its key in the queue.
         let taken = self.tasks.borrow_mut().get_mut(key).and_then(|task| {
-            (task.bell.queued.load(Relaxed) != 0).then_some(())?;
             Some((task.future.take()?, task.bell.clone(), task.scope.cancelled.get()))
         });
         let Some((mut future, bell, cancelled)) = taken else { return };
-        bell.queued.store(0, Relaxed);
+        bell.muted.store(false, Relaxed);
         let waker = Waker::from(bell);
         if cancelled || future.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
-            self.tasks.borrow_mut().remove(key).bell.queued.store(u8::MAX, Relaxed);
+            self.tasks.borrow_mut().remove(key).bell.muted.store(true, Relaxed);
         } else {
             self.tasks.borrow_mut()[key].future = Some(future);
         }
@@ -153,6 +135,21 @@ impl Tasks {
     pub fn clear(&self) {
         drop(self.tasks.take());
     }
+}
+
+/// Runs `work`, unless `stop` comes first.
+pub async fn unless<T>(stop: impl Future, work: impl Future<Output = T>) -> Option<T> {
+    let (mut stop, mut work) = (pin!(stop), pin!(work));
+    poll_fn(|context| match stop.as_mut().poll(context) {
+        Poll::Ready(_) => Poll::Ready(None),
+        Poll::Pending => work.as_mut().poll(context).map(Some),
+    })
+    .await
+}
+
+/// Waits for whichever comes first.
+pub async fn either(one: impl Future, other: impl Future) {
+    unless(one, other).await;
 }
 
 /// Lets everything else that is ready have its turn.

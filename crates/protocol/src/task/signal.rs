@@ -8,10 +8,7 @@ use slab::Slab;
 
 #[derive(Default)]
 pub struct Signal {
-    /// How often waiters have been woken.
     count: Cell<u64>,
-    /// How often they have lost their places too.
-    clearings: Cell<u64>,
     /// Those who have waited since the last notification.
     waiters: RefCell<Slab<Waker>>,
 }
@@ -19,7 +16,7 @@ pub struct Signal {
 /// A place among the waiters, which is given up when the wait is.
 struct Place<'a> {
     signal: &'a Signal,
-    /// The signal's clearings when the place was taken, and its key until the next.
+    /// The signal's count when the place was taken, and its key until that count changes.
     taken: Option<(u64, usize)>,
 }
 
@@ -27,12 +24,12 @@ impl Place<'_> {
     fn take(&mut self, waker: &Waker) {
         self.leave();
         let key = self.signal.waiters.borrow_mut().insert(waker.clone());
-        self.taken = Some((self.signal.clearings.get(), key));
+        self.taken = Some((self.signal.count.get(), key));
     }
 
     fn leave(&mut self) {
-        if let Some((clearings, key)) = self.taken.take()
-            && clearings == self.signal.clearings.get()
+        if let Some((count, key)) = self.taken.take()
+            && count == self.signal.count.get()
         {
             self.signal.waiters.borrow_mut().remove(key);
         }
@@ -48,14 +45,7 @@ impl Drop for Place<'_> {
 impl Signal {
     pub fn notify(&self) {
         self.count.set(self.count.get() + 1);
-        self.clearings.set(self.clearings.get() + 1);
         self.waiters.borrow_mut().drain().for_each(Waker::wake);
-    }
-
-    /// A notification after which the next still reaches those who have yet to look.
-    pub(super) fn wake_and_keep_waiters(&self) {
-        self.count.set(self.count.get() + 1);
-        self.waiters.borrow().iter().for_each(|(_, waiter)| waiter.wake_by_ref());
     }
 
     /// Waits for the first notification after this call.
@@ -96,30 +86,6 @@ mod tests {
         }
         while tasks.run_one() {}
         assert!(signal.waiters.borrow().is_empty());
-    }
-
-    #[test]
-    fn a_nudge_is_background_work_until_a_notification_follows_it() {
-        let (tasks, signal) = (Tasks::default(), Rc::new(Signal::default()));
-        let looks = Rc::new(Cell::new(0));
-        let (waited_for, counted) = (signal.clone(), looks.clone());
-        tasks.spawn(&Scope::default(), Urgency::Guest, async move {
-            loop {
-                waited_for.next().await;
-                counted.set(counted.get() + 1);
-            }
-        });
-        let looks_after = |urgency| {
-            while tasks.run_only(urgency) {}
-            looks.get()
-        };
-        assert_eq!(looks_after(Urgency::Guest), 0);
-        tasks.nudge(&signal);
-        assert_eq!([Urgency::Guest, Urgency::Background].map(looks_after), [0, 1]);
-        tasks.nudge(&signal);
-        signal.notify();
-        assert_eq!([Urgency::Guest, Urgency::Background].map(looks_after), [2, 2]);
-        assert_eq!(signal.waiters.borrow().len(), 1);
     }
 
     #[test]
