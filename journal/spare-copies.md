@@ -29,7 +29,7 @@ pressing progress sent at once the peak was 97.4%, against 97.2%. The cause of t
 
 One thing is not explained. At the finer scale, dirty data stays near 385 GB a host through maintenance, and falls to 200 GB without it. Sweeps that begin again at each migration may be the cause.
 
-On 48 hosts the storm now goes round, with every promise held. `make release-storm` plays that, and holds the finer run below 80%.
+On 48 hosts the storm now goes round, with every promise held. Its fullest host reached 95% on the earlier build, and 100% on the later. `make release-storm` plays that, and holds the finer run below 80%.
 
 ## Options
 
