@@ -64,3 +64,23 @@ So on FCoE the load test freezes the carrier, cuts the link between two commands
 The guest that is adopted runs outside the rig, on a loop device over the LUN's file, for which sysfs is made to show the WWID. So no test has a QEMU on a real multipath map.
 
 Suspending the target's drive proves nothing about a fence, because the fence's own read of the mark waits too. The tests hold up only the old write, in QEMU's `pwrite`.
+
+## Results
+
+Rules 2, 4, 6 and 8 were each taken out once, and the story that the table names failed each time. The others were not.
+
+These are single runs of the load test, with eight guests, on a busy machine. No request failed or was wrong. They say little of real hardware.
+
+| transport | policy | faults | longest wait |
+| --- | --- | --- | --- |
+| FCoE | write-back | four cut links, two killed carriers | 2.6 s |
+| FCoE | write-through | a cut link, a killed carrier | 3.7 s |
+| the kernel's iSCSI | write-back | three cuts, a silence, two killed carriers | 17.0 s |
+| the kernel's iSCSI | write-through | a cut, a silence | 16.9 s |
+
+A silence costs the `array_deadline` of 15 s.
+
+## Still open
+
+On the kernel's iSCSI, `KERNEL_ISCSI=1 cargo test -p tandem-array --test kernel stalled_in` hung in its first story, in the one run that was made. The stalled write had been let go, and LIO later dropped the taker's
+connection for not answering a ping. The cause was not found. The same story passes on FCoE.

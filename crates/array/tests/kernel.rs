@@ -40,7 +40,7 @@ fn unadded() -> Volume {
 
 impl Site {
     fn start(hosts: usize, programs: &[(&str, &str)]) -> Self {
-        // `make fibre-channel` plays every story on this too.
+        // `make fibre-channel` plays the stories of held writes on this too.
         let transport =
             std::env::var_os("KERNEL_ISCSI").map_or(Transport::Fcoe, |_| Transport::Iscsi);
         let fabric = Fabric::start(transport, hosts, DISK_BYTES + JOURNAL_BYTES, programs).unwrap();

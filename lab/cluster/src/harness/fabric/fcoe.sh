@@ -3,6 +3,8 @@
 
 port_name() { echo "20:00:52:54:00:00:0$1:0$2"; }
 path() { (cd /sys/devices/virtual/net/"h$1f$2"/ctlr_*/host*/rport*/target*/*:0/block 2>/dev/null && echo *); }
+# A login does that.
+rescan() { :; }
 link_down() { ip link set "s$1f$2" down; }
 link_up() { ip link set "s$1f$2" up; }
 # The fabric keeps what the port sends, and the port notices nothing.

@@ -16,7 +16,7 @@ lose_path() {
 }
 find_path() {
     link_up "$@"
-    until [ -b "/dev/$(path "$1" "$2")" ]; do sleep 0.2; done
+    until [ -b "/dev/$(path "$1" "$2")" ]; do rescan; sleep 0.2; done
     ln -sf "$(realpath "/sys/block/$(path "$1" "$2")")" "/run/hosts/$1/block/"
 }
 

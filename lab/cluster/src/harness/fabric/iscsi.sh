@@ -7,6 +7,7 @@ path() {
     local connection && connection=$(grep -lx "127.0.$1.$2" /sys/class/iscsi_connection/*/persistent_address) &&
         (cd "${connection%/*}"/device/../target*/*:0/block 2>/dev/null && echo *)
 }
+rescan() { iscsiadm -m session --rescan >/dev/null 2>&1; }
 hold_frames() { ip rule add pref 5 to "127.0.$1.$2" blackhole; }
 deliver_frames() { ip rule delete to "127.0.$1.$2" blackhole 2>/dev/null || true; }
 # The target is not told.
