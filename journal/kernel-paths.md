@@ -50,7 +50,7 @@ Building them changed four things in the plan.
 ## One copy of the logic
 
 The plan put a transport inside iSCSI's `Session`, which took 165 lines. That kept pairs, portals, initiator names and endings in the way of a transport that has none of them, so the seam is higher. `lun/` has everything but
-logging in and the steps of taking the reservation, and `Transport` has those. The 163 tests of iSCSI passed unchanged after the move.
+logging in and the steps of taking the reservation, and `Transport` has those. The 162 tests of iSCSI passed unchanged after the move.
 
 ## The rig
 
