@@ -187,6 +187,8 @@ pub struct Intake<'a> {
     pub unanswered: &'a mut Slab<Unanswered>,
     pub requests: &'a mut Vec<GuestRequest>,
     pub jobs: &'a mut Vec<CopyJob>,
+    /// Other threads would run an urgent job at once.
+    pub has_helpers: bool,
     /// The connection's [`RingState`] has changed in this turn, or its client was handed over.
     pub has_device_changed: bool,
     /// What [`Connection::watch_rings`] gives may have changed in this turn.

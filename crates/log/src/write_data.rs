@@ -5,10 +5,12 @@
 
 use std::ops::{Deref, Range};
 
+use arrayvec::ArrayVec;
 use bytes::{Buf, Bytes, BytesMut};
 
-use crate::record::{BLOCK_BYTES, Header, Record, free_sector};
-use crate::{SECTOR_BYTES, escape};
+use crate::digest::{Key, KeyedDigest};
+use crate::record::{BLOCK_BYTES, Header, MAX_DATA_SECTORS, Record, free_sector};
+use crate::{SECTOR_BYTES, Sector, escape};
 
 const SECTOR: usize = SECTOR_BYTES as usize;
 
@@ -20,10 +22,31 @@ pub struct WriteData(Memory);
 enum Memory {
     /// A sector of zeros, and then the data. Nobody else can see it.
     Own(BytesMut),
+    /// The same, with all that a header needs to say of it. It needs no escaping.
+    Summed(BytesMut, Box<Sums>),
     Shared(Bytes),
 }
 
+#[derive(Clone, Debug)]
+struct Sums {
+    start: Sector,
+    whole_blocks: ArrayVec<u32, { (MAX_DATA_SECTORS * SECTOR_BYTES / BLOCK_BYTES) as usize }>,
+    digest: KeyedDigest,
+}
+
 impl WriteData {
+    /// Like [`Self::filled`], and reads the data now, so that the thread that makes its record need not. The data is
+    /// for the disk from `start` on.
+    pub fn summed(room: BytesMut, start: Sector, key: Key) -> Self {
+        let data = &room[SECTOR..];
+        if data.len() > MAX_DATA_SECTORS as usize * SECTOR || escape::is_needed(data) {
+            return Self::filled(room);
+        }
+        let whole_blocks = data.chunks_exact(BLOCK_BYTES as usize).map(crate::checksum).collect();
+        let sums = Box::new(Sums { start, whole_blocks, digest: key.digest(start, data) });
+        Self(Memory::Summed(room, sums))
+    }
+
     /// A buffer that holds the free sector. Append `len` bytes, and give it to [`Self::filled`].
     pub fn room_for(len: usize) -> BytesMut {
         // No flash has sectors that are larger than a block, so this covers any record's padding.
@@ -37,16 +60,21 @@ impl WriteData {
 
     /// A copy of `data`, as a front end makes it.
     pub fn copy_of(data: &[u8]) -> Self {
+        Self::filled(Self::room_with(data))
+    }
+
+    /// A buffer from [`Self::room_for`] that has been given `data`.
+    pub fn room_with(data: &[u8]) -> BytesMut {
         let mut room = Self::room_for(data.len());
         room.extend_from_slice(data);
-        Self::filled(room)
+        room
     }
 
     /// Some of its bytes, without a copy. Any record that is made afterwards is one.
     pub fn share(&mut self, part: Range<usize>) -> Bytes {
         match &mut self.0 {
             Memory::Shared(data) => data.slice(part),
-            Memory::Own(room) => {
+            Memory::Own(room) | Memory::Summed(room, _) => {
                 room.advance(SECTOR);
                 self.0 = Memory::Shared(std::mem::take(room).freeze());
                 self.share(part)
@@ -66,6 +94,14 @@ impl WriteData {
                 self.0 = Memory::Shared(record.stored_data());
                 record
             }
+            Memory::Summed(room, sums)
+                if part == (0..len) && header.meta.range.start == sums.start =>
+            {
+                let record =
+                    Record::summed(header, std::mem::take(room), &sums.whole_blocks, sums.digest);
+                self.0 = Memory::Shared(record.stored_data());
+                record
+            }
             _ => Record::new(header, &self[part]),
         }
     }
@@ -76,7 +112,7 @@ impl Deref for WriteData {
 
     fn deref(&self) -> &[u8] {
         match &self.0 {
-            Memory::Own(room) => &room[SECTOR..],
+            Memory::Own(room) | Memory::Summed(room, _) => &room[SECTOR..],
             Memory::Shared(data) => data,
         }
     }
@@ -98,7 +134,7 @@ impl From<Vec<u8>> for WriteData {
 mod tests {
     use super::*;
     use crate::record::{Kind, RecordMeta};
-    use crate::{DiskId, Epoch, Sector, Seq};
+    use crate::{DiskId, Epoch, Seq};
 
     fn header(epoch: u64, len: usize, align_bytes: u64) -> Header {
         let range = Sector(3)..Sector(3 + (len / SECTOR) as u64);
@@ -135,6 +171,24 @@ mod tests {
                 assert_eq!(record.bytes(), Record::new(header(epoch, 1024, 512), &written).bytes());
             }
             assert_eq!(data.share(0..1024), written);
+        }
+    }
+
+    #[test]
+    fn data_that_was_summed_beforehand_gives_a_sound_record_even_if_it_needs_escaping_or_has_moved()
+    {
+        let marked = [pattern(SECTOR), escape::MARK.repeat(SECTOR / 2)].concat();
+        for written in [512, 4096, 5632, 16 << 10].map(pattern).into_iter().chain([marked]) {
+            for (align_bytes, start) in [(512, 3), (4096, 3), (512, 4)] {
+                let (room, header) =
+                    (WriteData::room_with(&written), header(1, written.len(), align_bytes));
+                let mut data = WriteData::summed(room, Sector(start), Key::new([9; 5]));
+                let record = Record::parse(&data.record(header, 0..written.len()).bytes()).unwrap();
+                let is_keyed = start == 3 && !escape::is_needed(&written);
+                assert!(record.is_untorn() && record.keyed_digest().is_some() == is_keyed);
+                assert_eq!(record.data(&record.meta().range).unwrap(), written);
+                assert_eq!(*data, written);
+            }
         }
     }
 

@@ -4,6 +4,7 @@
 //! A *link thread* carries the fast lane, and helps with [bulk work](crate::bulk) that has waited. The *bulk
 //! thread* does only bulk work. Each has connections of its own, which lead to its counterpart at the peer,
 //! so receiving is spread as sending is. It verifies what it receives, and passes that to the disk's shard.
+//! When a shard is behind, link threads also copy and sum its guests' small writes.
 
 use std::io;
 use std::sync::{Arc, mpsc};
@@ -140,9 +141,13 @@ impl Carrier {
         let mut any = false;
         for shard in 0..self.pipes.outgoing.len() {
             for _ in 0..self.pipes.outgoing[shard].slots() {
-                let (to, message) = self.pipes.outgoing[shard].pop().expect("it was counted");
-                self.note(&message, Lane::Fast);
-                self.peers.enqueue(to, Lane::Fast, message);
+                match self.pipes.outgoing[shard].pop().expect("it was counted") {
+                    Outgoing::Send(to, message) => {
+                        self.note(&message, Lane::Fast);
+                        self.peers.enqueue(to, Lane::Fast, message);
+                    }
+                    Outgoing::Run(work) => work(),
+                }
                 any = true;
             }
         }

@@ -216,6 +216,7 @@ impl EventLoop {
         self.send_output(Outlets::NONE);
         self.guests.tracer.tried(Work::SmallRequests, events > 0);
         let looked = if events > 0 { clock::now() } else { now };
+        self.guests.frontends.set_has_helpers(self.links.can_help(looked));
         let busy = self.guests.poll(looked, |now, event| {
             self.activity = Some(Activity::Guest);
             let Some(event) = self.reads.put_off(event) else { return };
@@ -261,7 +262,15 @@ impl EventLoop {
     fn clear_the_way(&mut self) -> bool {
         let stepped = self.guests.frontends.step();
         for copy in Vec::from_iter(self.guests.frontends.take_jobs()) {
-            self.hand_out(copy.is_short, Box::new(|| copy.run()), clock::now());
+            if copy.is_urgent {
+                let bell = self.bell.clone();
+                self.links.run(Box::new(move || {
+                    copy.run();
+                    bell.ring();
+                }));
+            } else {
+                self.hand_out(copy.is_short, Box::new(|| copy.run()), clock::now());
+            }
         }
         self.guests.tracer.tried(Work::LargeRequests, stepped);
         stepped

@@ -84,6 +84,7 @@ pub struct Frontends {
     unanswered: Slab<Unanswered>,
     held_reads: HeldReads,
     jobs: Vec<CopyJob>,
+    has_helpers: bool,
     /// Something has happened since the last `poll` began, so the next may have work.
     stirred: bool,
 }
@@ -180,6 +181,7 @@ impl Frontends {
             unanswered: Slab::new(),
             held_reads: HeldReads::default(),
             jobs: Vec::new(),
+            has_helpers: false,
             stirred: false,
         })
     }
@@ -202,6 +204,11 @@ impl Frontends {
     /// Sets the time that [`Self::first_seen`] gives for the requests that are found from now on.
     pub fn set_time(&mut self, now: Time) {
         self.budget.set_time(now);
+    }
+
+    /// Says whether other threads would run an [urgent](CopyJob::is_urgent) job at once. Otherwise none is made.
+    pub fn set_has_helpers(&mut self, has_helpers: bool) {
+        self.has_helpers = has_helpers;
     }
 
     /// When an unanswered request was first seen in its ring or socket.
@@ -254,6 +261,7 @@ impl Frontends {
             unanswered,
             requests,
             jobs,
+            has_helpers: self.has_helpers,
             has_device_changed,
             may_have_other_rings,
             speaks_like_qemu,

@@ -2,7 +2,7 @@
 //!
 //! A request's descriptors are read as soon as it is offered, so that it can overtake requests of
 //! another [`Class`] that wait ahead of it in the ring. A write's data stays in the guest's memory
-//! until its disk has room for it. Large requests are copied by [`Transfers`].
+//! until its disk has room for it. Large requests, and a backlog of writes, are copied by [`Transfers`].
 //!
 //! A write that is unfinished in its ring is done again by the next back end, however much of it had
 //! taken effect. A guest that had read it could then see it come back over a later write. So **a read
@@ -26,6 +26,11 @@ use crate::connection::{Intake, Session, TURN_BYTES, TURN_REQUESTS};
 const TURN_DESCRIPTORS: usize = 256;
 /// Bounds the memory of waiting requests. QEMU's default ring fits, full of the longest chains.
 const MAX_WAITING_DESCRIPTORS: usize = 128 * 129;
+
+/// Another thread copies and sums a small write of at least this size, if at least this many wait behind it.
+/// Handing it out costs as much as 4 KiB do. See journal/writes-first.md.
+const HANDED_OUT_BYTES: u64 = 8 << 10;
+const HANDED_OUT_BACKLOG: usize = 2;
 
 #[derive(Default)]
 pub struct Traffic {
@@ -210,7 +215,7 @@ impl Traffic {
         Some((request, permit))
     }
 
-    /// Returns how many bytes it copied.
+    /// Returns how many bytes of a small write it copied, or handed out.
     fn begin(
         &mut self,
         mut request: Request,
@@ -228,6 +233,16 @@ impl Traffic {
                 if permit.class() == Class::LargeWrite {
                     self.transfers.begin_write(request, permit, offset, &device.memory);
                     return Ok(0);
+                }
+                let backlog = self.waiting[Class::SmallWrite as usize].len();
+                if intake.has_helpers && len >= HANDED_OUT_BYTES && backlog >= HANDED_OUT_BACKLOG {
+                    intake.jobs.push(self.transfers.begin_small_write(
+                        request,
+                        permit,
+                        offset,
+                        &device.memory,
+                    ));
+                    return Ok(len as usize);
                 }
                 let (len, mut data) = (len as usize, WriteData::room_for(len as usize));
                 request.data.gather(&device.memory, &mut data, len)?;
@@ -319,7 +334,7 @@ impl Traffic {
             progressed = true;
             match copied {
                 Copied::Write { request, permit, offset, data } => {
-                    let op = GuestOp::Write { offset, data: data.into() };
+                    let op = GuestOp::Write { offset, data };
                     self.submit(request, permit, op, device, session, intake);
                 }
                 Copied::Read { mut request, permit } => match request.next_part() {

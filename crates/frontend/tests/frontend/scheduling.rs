@@ -118,6 +118,37 @@ fn a_small_write_overtakes_a_large_one_which_other_threads_copy_in_any_order() {
     });
 }
 
+#[test]
+fn a_backlog_of_pages_is_copied_and_summed_by_other_threads_only_if_some_can_help() {
+    const PAGE: u32 = 8 << 10;
+    for (has_helpers, handed_out) in [(false, 0), (true, 3)] {
+        let (_dir, host) = start();
+        let (guest, _vmm) = boot(&host, "a");
+        let written =
+            Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(PAGE as usize));
+        guest.poke(DATA, &written);
+        host.with(move |State { frontends, waiting, .. }| {
+            frontends.set_has_helpers(has_helpers);
+            offer(&guest, 0, 0, OUT, 4096);
+            (1..6).for_each(|slot| offer(&guest, 0, slot, OUT, PAGE));
+            frontends.poll(waiting);
+            let jobs = Vec::from_iter(frontends.take_jobs());
+            assert!(jobs.len() == handed_out && jobs.iter().all(|it| it.is_urgent));
+            assert_eq!(waiting.len(), 6 - handed_out);
+            std::thread::spawn(|| jobs.into_iter().for_each(CopyJob::run)).join().unwrap();
+            frontends.poll(waiting);
+            let mut sectors = Vec::new();
+            for request in &*waiting {
+                let GuestOp::Write { offset, data } = &request.op else { panic!("all are writes") };
+                assert_eq!(**data, written[..data.len()]);
+                sectors.push(offset / 512);
+            }
+            sectors.sort();
+            assert_eq!(sectors, [0, 1, 2, 3, 4, 5]);
+        });
+    }
+}
+
 /// Takes a request of 128 KiB as far as its two copies, and returns those. A read finds ones.
 fn hold_copies(host: &MemoryHost, guest: Guest, kind: u32) -> (Guest, Vec<CopyJob>) {
     host.with(move |state| {

@@ -12,11 +12,18 @@ use tandem_protocol::{Identity, Lane, Message, Purpose, Time};
 
 use self::order::LogOrder;
 use self::routes::Routes;
+use crate::bulk::Work;
 use crate::peers::PeerEvent;
 use crate::pipe::{Inlet, Outlet};
 
-/// A message for a peer's fast lane.
-pub type Outgoing = (HostId, Message);
+/// What a shard passes to a link thread.
+#[allow(clippy::large_enum_variant, reason = "nearly all are messages")]
+pub enum Outgoing {
+    /// For a peer's fast lane.
+    Send(HostId, Message),
+    /// A few microseconds of work that a small write waits for.
+    Run(Work),
+}
 
 /// What a carrier passes to a shard.
 #[allow(clippy::large_enum_variant, reason = "nearly all are events")]
@@ -56,10 +63,20 @@ impl Links {
         // A repeat wakes a link at both ends, and no guest waits for it.
         if message.has_whole_record() || purpose == Purpose::Renewal {
             for sleeper in self.routes.take_sleepers() {
-                self.outgoing[sleeper].push((to, message.clone()));
+                self.outgoing[sleeper].push(Outgoing::Send(to, message.clone()));
             }
         }
-        self.outgoing[link].push((to, message));
+        self.outgoing[link].push(Outgoing::Send(to, message));
+    }
+
+    /// Whether several link threads are awake, so that [`Self::run`] is worth it.
+    pub fn can_help(&self, now: Time) -> bool {
+        self.routes.is_spread(now)
+    }
+
+    /// Hands a small write's bytes to a link thread. Call [`Self::flush`] afterwards.
+    pub fn run(&mut self, work: Work) {
+        self.outgoing[self.routes.next_helper()].push(Outgoing::Run(work));
     }
 
     /// Ends a turn's messages. Returns whether some wait for room, so that the shard must not sleep.

@@ -1,13 +1,15 @@
 //! Which link thread takes a message.
 //!
 //! A calm host uses only the first, so that the others can sleep. One disk's surge is more than one thread can
-//! receive, so for a while after each surge the records of each turn go by the next link.
+//! receive, so for a while after each surge the links take turns at the records.
 
 use std::time::Duration;
 
 use tandem_log::HostId;
 use tandem_protocol::{Purpose, Time};
 
+/// What is handed to a link thread within this time shares a send, and a flash write at the mirror.
+const GATHERS_FOR: Duration = Duration::from_micros(30);
 /// A link thread may still be busy with a turn's records for this long, here or at the mirror.
 const BUSY_FOR: Duration = Duration::from_micros(100);
 /// One link thread keeps up with a record or a renewal this often.
@@ -28,7 +30,7 @@ pub struct Routes {
     /// When all links are in use.
     spread: std::ops::Range<Time>,
     must_wake: bool,
-    /// The link that took the last records, and in which turn.
+    /// The link that takes records, and since when.
     records: (usize, Time),
     has_sent_records: bool,
     /// An answer goes by the link that the last question of its kind came by, so that TCP's own
@@ -36,6 +38,7 @@ pub struct Routes {
     records_came_by: usize,
     renewals_came_by: usize,
     next_other: usize,
+    last_helper: usize,
     /// A link that does not reach a peer, and until when it is avoided. There is usually none.
     stalled: Vec<(HostId, usize, Time)>,
 }
@@ -52,6 +55,7 @@ impl Routes {
             records_came_by: 0,
             renewals_came_by: 0,
             next_other: 0,
+            last_helper: 0,
             stalled: Vec::new(),
         }
     }
@@ -60,8 +64,8 @@ impl Routes {
         let link = match purpose {
             Purpose::Record => {
                 let is_spread = self.count_message(now);
-                if !std::mem::replace(&mut self.has_sent_records, true) {
-                    let (last, at) = self.records;
+                let (last, at) = self.records;
+                if !std::mem::replace(&mut self.has_sent_records, true) && now >= at + GATHERS_FOR {
                     let next = if is_spread && now < at + BUSY_FOR { last + 1 } else { 0 };
                     self.records = (next % self.links, now);
                 }
@@ -96,6 +100,17 @@ impl Routes {
             self.spread.end = now + SPREAD_FOR;
         }
         self.spread.contains(&now)
+    }
+
+    /// Whether several links are in use.
+    pub fn is_spread(&self, now: Time) -> bool {
+        self.links > 1 && self.spread.contains(&now)
+    }
+
+    /// The link that takes the next job.
+    pub fn next_helper(&mut self) -> usize {
+        self.last_helper = (self.last_helper + 1) % self.links;
+        self.last_helper
     }
 
     /// The links that are about to be used, and may be asleep. It gives them only once.
@@ -164,14 +179,17 @@ mod tests {
         }
         let waking = WAKING.as_micros() as usize / 10 - 1;
         assert_eq!(records(&mut routes, &mut now, waking, 10), vec![0; waking]);
-        assert_eq!(records(&mut routes, &mut now, 4, 10), [1, 2, 0, 1]);
+        assert_eq!(records(&mut routes, &mut now, 4, 30), [1, 2, 0, 1]);
+        assert_eq!(records(&mut routes, &mut now, 7, 10), [1, 1, 2, 2, 2, 0, 0]);
         assert!(routes.take_sleepers().is_empty());
 
         now = now + SPREAD_FOR / 2;
-        assert_eq!(records(&mut routes, &mut now, 3, 10), [0, 1, 2]);
+        assert_eq!(records(&mut routes, &mut now, 3, 30), [0, 1, 2]);
+        assert!(routes.is_spread(now));
         assert_eq!(routes.choose(peer("a"), Purpose::Renewal, now), 2);
         now = now + SPREAD_FOR;
-        assert_eq!(records(&mut routes, &mut now, 3, 10), [0, 0, 0]);
+        assert_eq!(records(&mut routes, &mut now, 3, 30), [0, 0, 0]);
+        assert!(!routes.is_spread(now));
     }
 
     #[test]

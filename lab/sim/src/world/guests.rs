@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use tandem_log::digest::Key;
 use tandem_log::{DiskId, SECTOR_BYTES, WriteData};
 use tandem_protocol::{
     Clients, ConnectedQemu, Context, Event, Export, Generation, GuestError, GuestId, GuestOp,
@@ -286,8 +287,14 @@ impl World {
         let op = match ask {
             Ask::Read(at) => GuestOp::Read { offset: offset(&at), len: len(&at) },
             Ask::Write(at) => {
-                let offset = offset(&at);
-                GuestOp::Write { offset, data: WriteData::copy_of(&Stamp::fill(disk, id, at)) }
+                let (offset, start) = (offset(&at), tandem_log::Sector(at.start));
+                let room = WriteData::room_with(&Stamp::fill(disk, id, at));
+                // A front end that is behind has its writes summed beforehand.
+                let data = match id.0 % 4 {
+                    0 => WriteData::summed(room, start, Key::new([id.0; 5])),
+                    _ => WriteData::filled(room),
+                };
+                GuestOp::Write { offset, data }
             }
             Ask::Zero(at) => {
                 GuestOp::Zero { offset: offset(&at), len: len(&at), unmap: !id.0.is_multiple_of(3) }
