@@ -46,6 +46,9 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [hostile-clients.md](hostile-clients.md): descriptors that will not close, address space, and stale clients' requests.
 - [addresses.md](addresses.md): keeping a forced-out guest out when it reconnects, and refusing to detach under a live one.
 - [link-threads.md](link-threads.md): one shard with two link threads, in place of relief and spare threads, and where the queue still is.
+- [calm-links.md](calm-links.md): a sleeping second link, a host with two cores, and a dead connection.
+- [writes-first.md](writes-first.md): reads that give way to writes, link threads that sum a backlog, and the ideas that gained nothing.
+- [where-the-time-goes.md](where-the-time-goes.md): the main job on 240 hosts and on one machine, phase by phase, beside its limit.
 - [cheaper-writes.md](cheaper-writes.md): records made in place, the index's leaves, and what each gained.
 - [cheaper-reads.md](cheaper-reads.md): pacing bulk at the drive, large direct reads, and the shard's long steps.
 - [cheaper-requests.md](cheaper-requests.md): the profile-guided build, and what the ring, the answer and the flash ring cost a shard.
@@ -97,6 +100,10 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [whole-api.md](whole-api.md): every command in the admin API, from the command line's own definitions.
 - [registry-and-admin.md](registry-and-admin.md): how hosts use etcd, and how the operator's commands work.
 - [restored-etcd.md](restored-etcd.md): noticing a restore by the raft index, with no help from any host.
+- [turns-at-etcd.md](turns-at-etcd.md): keeping etcd's load from following the guests'.
+- [serving-while-reading.md](serving-while-reading.md): a restart that does not wait for its flash to be read.
+- [stripes.md](stripes.md): choosing a log's drive alike on every host, and the odds of a loss.
+- [incremental-backups.md](incremental-backups.md): a map of changed chunks that survives every change of owner.
 - [recovery.md](recovery.md): noticing that etcd has lost data, and rebuilding it from the hosts and the array.
 - [recovery-doubts.md](recovery-doubts.md): one simulated procedure for `tandem recover`, doubts that outlast it, and eras that do not repeat.
 - [halting.md](halting.md): which evidence may halt the cluster: stray members, old and foreign flash, and other releases.
