@@ -47,6 +47,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [addresses.md](addresses.md): keeping a forced-out guest out when it reconnects, and refusing to detach under a live one.
 - [link-threads.md](link-threads.md): one shard with two link threads, in place of relief and spare threads, and where the queue still is.
 - [calm-links.md](calm-links.md): a sleeping second link, a host with two cores, and a dead connection.
+- [long-steps.md](long-steps.md): which steps of other work hold a shard, and what shortened them.
 - [writes-first.md](writes-first.md): reads that give way to writes, link threads that sum a backlog, and the ideas that gained nothing.
 - [where-the-time-goes.md](where-the-time-goes.md): the main job on 240 hosts and on one machine, phase by phase, beside its limit.
 - [cheaper-writes.md](cheaper-writes.md): records made in place, the index's leaves, and what each gained.
@@ -86,6 +87,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [one-format.md](one-format.md): asking about old formats once, and the offline commit.
 - [upgrades.md](upgrades.md): two numbers for rolling upgrades, fixtures that find new messages by themselves, and leaving 0.2.
 - [iscsi-fencing.md](iscsi-fencing.md): making a fence that only rises out of SCSI reservations.
+- [kernel-paths.md](kernel-paths.md): Fibre Channel, through the kernel's paths.
 - [iscsi-paths.md](iscsi-paths.md): several portals with one active path, and noticing a controller that has hung.
 - [shared-iscsi-sessions.md](shared-iscsi-sessions.md): two sessions for all of a target's LUNs, and the write that such a session lets past a fence.
 - [shared-ceph-clients.md](shared-ceph-clients.md): four clients for all of a pool's images, although a ban hits a whole client.
