@@ -59,6 +59,8 @@ The simulator's checker holds each map against the guests' writes, and against a
 | Chosen: libnbd, with 16 blocking readers and one connection to `qemu-nbd` | One path for full and incremental images, and no qcow2 code of ours. |
 
 The folder has no state file. An image is named after its job, and is that job's checkpoint, so any finished run is a correct base.
+At first a run rested on the last one that had any of its disks, and runs could overlap. Two guests could then share a folder, and deleting what came before one's full run broke the other's chain.
+Now an image rests only on the folder's last run, and one lock on the folder has replaced a lock for each run. That alone would make two guests' runs all full ones, so a run of other disks is refused.
 The test that kills runs passed, but left two `qemu-nbd` processes that had been started and never connected to. They now die with their parent.
 
 These times are of the tests' build, with the whole cluster on three cores of a machine with a load of 50, and an array that takes 4 ms.

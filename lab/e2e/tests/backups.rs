@@ -242,6 +242,12 @@ fn a_run_that_is_killed_at_any_moment_costs_the_next_nothing() -> Result<()> {
 fn a_backup_is_full_if_its_chain_has_lost_an_image_and_leaves_another_jobs_checkpoint() -> Result<()>
 {
     let cluster = cluster()?;
+    let code = |name| -> Result<Value> {
+        let mut refusal: Value =
+            serde_json::from_slice(&backup(&cluster, &[name])?.output()?.stdout)?;
+        Ok(refusal["error"]["code"].take())
+    };
+    assert_eq!(code("absent")?, "no-such-disk");
     let disk = Disk::full(&cluster, "vm", 4)?;
     let first = image(&back_up(&cluster, &["vm"])?["vm"])?;
     assert_eq!(back_up(&cluster, &["vm"])?["vm"]["copied_bytes"], 0);
@@ -251,10 +257,30 @@ fn a_backup_is_full_if_its_chain_has_lost_an_image_and_leaves_another_jobs_check
     assert_eq!(back_up(&cluster, &["vm", "--full"])?["vm"]["copied_bytes"], 4 * MIB);
 
     checkpoint(&cluster, &["--job", "other"])?;
-    for (name, code) in [("vm", "checkpoint-of-other-job"), ("absent", "no-such-disk")] {
-        let refusal: Value = serde_json::from_slice(&backup(&cluster, &[name])?.output()?.stdout)?;
-        assert_eq!(refusal["error"]["code"], code);
-    }
+    assert_eq!(code("vm")?, "checkpoint-of-other-job");
     assert_eq!(fs::read_dir(cluster.dir().join("backups"))?.count(), 4);
     cluster.run(&["disk", "checkpoint", "vm", "--job", "other", "--release"]).map(drop)
+}
+
+#[test]
+fn nothing_from_a_full_run_on_needs_an_earlier_folder() -> Result<()> {
+    let cluster = cluster()?;
+    let disks = [Disk::full(&cluster, "a", 1)?, Disk::full(&cluster, "b", 1)?];
+    let first = image(&back_up(&cluster, &["a", "b"])?["a"])?;
+    back_up(&cluster, &["a", "--full"])?;
+    let refusal = String::from_utf8(backup(&cluster, &["b"])?.output()?.stdout)?;
+    assert!(refusal.contains("give each guest a folder of its own"), "{refusal}");
+
+    let other_run = fs::File::open(cluster.dir().join("backups"))?;
+    other_run.lock()?;
+    let refusal = String::from_utf8(backup(&cluster, &["a"])?.output()?.stdout)?;
+    assert!(refusal.contains("another run is using it"), "{refusal}");
+    drop(other_run);
+
+    let report = back_up(&cluster, &["a", "b"])?;
+    fs::remove_dir_all(first.parent().context("no folder")?)?;
+    for disk in &disks {
+        ensure!(contents(&image(&report[disk.name])?)? == disk.model);
+    }
+    Ok(())
 }

@@ -2,17 +2,17 @@
 //!
 //! ```text
 //! backup-20270110T020000-5c1e0b7a/db.qcow2     finished
-//! backup-20270111T020000-e07d44b1.partial/     under way if it is locked, and otherwise dead
+//! backup-20270111T020000-e07d44b1.partial/     under way if the folder is locked, and otherwise dead
 //! ```
 //!
-//! One rename finishes a run, so a guest's images appear together. An image is its job's checkpoint, so any
-//! finished run can be the base of the next, and nothing else is kept.
+//! One rename finishes a run, so a guest's images appear together. Runs take turns, their names sort in their
+//! order, and an image rests only on the run just before its own. So nothing from a full run on needs an earlier one.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use tandem_protocol::JobName;
 
@@ -20,24 +20,35 @@ const PREFIX: &str = "backup-";
 const PARTIAL: &str = ".partial";
 const IMAGE: &str = ".qcow2";
 
-pub struct Folder(PathBuf);
+pub struct Folder {
+    path: PathBuf,
+    lock: File,
+}
 
-/// A run that has not finished, and that this process has locked.
+/// A run that has not finished.
 pub struct Run {
     pub job: JobName,
     path: PathBuf,
-    _lock: File,
 }
 
 impl Folder {
     pub fn open(path: &Path) -> io::Result<Self> {
         fs::create_dir_all(path)?;
-        path.canonicalize().map(Self)
+        Ok(Self { path: path.canonicalize()?, lock: File::open(path)? })
+    }
+
+    /// Returns whether this process now has the folder to itself, which the other methods need.
+    pub fn try_lock(&self) -> io::Result<bool> {
+        match self.lock.try_lock() {
+            Ok(()) => Ok(true),
+            Err(TryLockError::WouldBlock) => Ok(false),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
     }
 
     /// The jobs whose folders' names end in `suffix`, the oldest first.
     fn jobs(&self, suffix: &str) -> io::Result<Vec<JobName>> {
-        let names = names_in(&self.0, suffix)?;
+        let names = names_in(&self.path, suffix)?;
         let jobs = names.iter().filter(|it| it.starts_with(PREFIX) && !it.contains('.'));
         Ok(jobs.filter_map(|it| JobName::new(it)).collect())
     }
@@ -48,59 +59,43 @@ impl Folder {
     }
 
     pub fn image(&self, job: JobName, disk: &str) -> PathBuf {
-        self.0.join(String::from(job)).join(format!("{disk}{IMAGE}"))
+        self.path.join(String::from(job)).join(format!("{disk}{IMAGE}"))
     }
 
-    /// The last finished run that has any of these disks.
-    pub fn last_run_with(&self, disks: &BTreeSet<String>) -> io::Result<Option<JobName>> {
-        let has_any = |job: &JobName| disks.iter().any(|disk| self.image(*job, disk).exists());
-        Ok(self.jobs("")?.into_iter().rfind(has_any))
+    /// The last finished run.
+    pub fn last_run(&self) -> io::Result<Option<JobName>> {
+        Ok(self.jobs("")?.pop())
     }
 
     /// Begins a run, with an empty file for each disk that may get a checkpoint. Also returns the dead runs.
     pub fn begin(&self, disks: &BTreeSet<String>) -> io::Result<(Run, Vec<Run>)> {
-        // No other run may find the new folder before that is locked.
-        let turn = File::open(&self.0)?;
-        turn.lock()?;
-        let dead = self.jobs(PARTIAL)?.into_iter().filter_map(|job| self.lock(job).transpose());
-        let dead = dead.collect::<io::Result<_>>()?;
-
-        let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-        let (time, random) = (
-            time.replace(['-', ':', 'Z'], ""),
-            getrandom::u32().expect("the kernel has randomness"),
-        );
-        let job =
-            JobName::new(&format!("{PREFIX}{time}-{random:08x}")).expect("it has 31 characters");
-        fs::create_dir(self.partial(job))?;
-        let run = self.lock(job)?.ok_or(io::ErrorKind::WouldBlock)?;
+        let last = self.last_run()?;
+        if let Some(last) = last.map(String::from) {
+            let others = names_in(&self.path.join(&last), IMAGE)?;
+            // Whoever deletes this guest's old runs would take the other's backups with them.
+            if !others.is_empty() && others.is_disjoint(disks) {
+                let others = Vec::from_iter(others).join(", ");
+                return Err(io::Error::other(format!(
+                    "its last run, {last}, is of other disks ({others}): give each guest a folder of its own"
+                )));
+            }
+        }
+        let dead = self.jobs(PARTIAL)?.into_iter().map(|job| self.partial(job)).collect();
+        let run = self.partial(job_after(last, SystemTime::now()));
+        fs::create_dir(&run.path)?;
         disks.iter().try_for_each(|disk| File::create(run.image(disk)).map(drop))?;
         File::open(&run.path)?.sync_all()?;
-        turn.sync_all().map(|()| (run, dead))
+        self.lock.sync_all().map(|()| (run, dead))
     }
 
-    fn partial(&self, job: JobName) -> PathBuf {
-        self.0.join(String::from(job) + PARTIAL)
-    }
-
-    /// Returns `None` if the run is alive, or has ended.
-    fn lock(&self, job: JobName) -> io::Result<Option<Run>> {
-        let path = self.partial(job);
-        let lock = match File::open(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            lock => lock?,
-        };
-        match lock.try_lock() {
-            Ok(()) => Ok(path.exists().then_some(Run { job, path, _lock: lock })),
-            Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(error)) => Err(error),
-        }
+    fn partial(&self, job: JobName) -> Run {
+        Run { job, path: self.path.join(String::from(job) + PARTIAL) }
     }
 
     /// The images must be durable already.
     pub fn finish(&self, run: &Run) -> io::Result<()> {
-        fs::rename(&run.path, self.0.join(String::from(run.job)))?;
-        File::open(&self.0)?.sync_all()
+        fs::rename(&run.path, self.path.join(String::from(run.job)))?;
+        self.lock.sync_all()
     }
 }
 
@@ -119,9 +114,43 @@ impl Run {
     }
 }
 
+/// A new name, which sorts after `last` even within one second, or if the clock is behind another host's.
+fn job_after(last: Option<JobName>, now: SystemTime) -> JobName {
+    let time = last.and_then(time_of).map_or(now, |it| now.max(it + Duration::from_secs(1)));
+    let time = humantime::format_rfc3339_seconds(time).to_string().replace(['-', ':', 'Z'], "");
+    let random = getrandom::u32().expect("the kernel has randomness");
+    JobName::new(&format!("{PREFIX}{time}-{random:08x}")).expect("it has 31 characters")
+}
+
+fn time_of(job: JobName) -> Option<SystemTime> {
+    let mut time = String::from(job).get(PREFIX.len()..)?.get(..15)?.to_owned();
+    for (at, sign) in [(15, 'Z'), (13, ':'), (11, ':'), (6, '-'), (4, '-')] {
+        time.insert(at, sign);
+    }
+    humantime::parse_rfc3339(&time).ok()
+}
+
 /// The names in a folder that end in `suffix`, without that.
 fn names_in(folder: &Path, suffix: &str) -> io::Result<BTreeSet<String>> {
     let names =
         fs::read_dir(folder)?.map(|it| Ok(it?.file_name())).collect::<io::Result<Vec<_>>>()?;
     Ok(names.iter().filter_map(|it| Some(it.to_str()?.strip_suffix(suffix)?.to_owned())).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_runs_name_sorts_after_the_last_whatever_the_clock_says() {
+        let last = JobName::new("backup-20270110T235959-ffffffff");
+        for (now, time) in [
+            ("2027-01-10T23:59:59.5Z", "20270111T000000"),
+            ("2027-01-10T20:00:00Z", "20270111T000000"),
+            ("2027-01-12T02:00:00Z", "20270112T020000"),
+        ] {
+            let job = String::from(job_after(last, humantime::parse_rfc3339(now).unwrap()));
+            assert!(job.starts_with(&format!("backup-{time}-")), "{job}");
+        }
+    }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::try_join_all;
 use serde::Serialize;
 use tandem_admin::api::BackupClient;
@@ -21,7 +21,7 @@ use tandem_admin::units::format_size;
 use tandem_protocol::JobName;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::copy::{Base, Copy};
 use self::folder::{Folder, Run};
@@ -33,6 +33,9 @@ use crate::tables::align;
 const KEEP_FOR: Duration = Duration::from_secs(15 * 60);
 const RENEW_EVERY: Duration = Duration::from_secs(2 * 60);
 const REPORT_EVERY: Duration = Duration::from_millis(100);
+const RETRY_EVERY: Duration = Duration::from_millis(500);
+/// A run that has just been killed may still have the folder's lock.
+const TURN_LIMIT: Duration = Duration::from_secs(5);
 /// How long a run that has failed tries to release its checkpoints. The next run would do that too.
 const CLEAN_UP_LIMIT: Duration = Duration::from_secs(10);
 const ADVICE: &str = "The earlier backups are as they were, so run it again";
@@ -105,6 +108,7 @@ impl Backup {
                 None => BTreeSet::from_iter(args.name),
             };
             let unusable = || format!("cannot use {}", args.to.display());
+            self.lock_folder().await.with_context(unusable)?;
             let (run, dead) = self.folder.begin(&disks).with_context(unusable)?;
             let run = own.insert(run);
             for run in &dead {
@@ -138,6 +142,15 @@ impl Backup {
         });
     }
 
+    async fn lock_folder(&self) -> Result<()> {
+        let began = Instant::now();
+        while !self.folder.try_lock()? {
+            ensure!(began.elapsed() < TURN_LIMIT, "another run is using it: wait for that to end");
+            sleep(RETRY_EVERY).await;
+        }
+        Ok(())
+    }
+
     async fn discard(&self, run: &Run) -> Result<()> {
         self.note("releasing the checkpoints of a run that did not finish", None);
         self.client.release(&run.disks()?, run.job).await?;
@@ -151,7 +164,7 @@ impl Backup {
         wants_full: bool,
     ) -> Result<Report> {
         self.note("making a checkpoint", None);
-        let last = self.folder.last_run_with(disks)?;
+        let last = self.folder.last_run()?;
         // Even a first run names an earlier job, so that the disk keeps its map for the next.
         let since = last.unwrap_or(run.job);
         let exports = self.client.checkpoint(disks, run.job, Some(since), KEEP_FOR).await?;
