@@ -1,6 +1,7 @@
 //! Incremental backups on real processes.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Instant;
@@ -281,6 +282,17 @@ fn nothing_from_a_full_run_on_needs_an_earlier_folder() -> Result<()> {
     fs::remove_dir_all(first.parent().context("no folder")?)?;
     for disk in &disks {
         ensure!(contents(&image(&report[disk.name])?)? == disk.model);
+    }
+    Ok(())
+}
+
+#[test]
+fn other_users_cannot_read_a_backup() -> Result<()> {
+    let cluster = cluster()?;
+    Disk::full(&cluster, "vm", 1)?;
+    let image = image(&back_up(&cluster, &["vm"])?["vm"])?;
+    for path in image.ancestors().take(2) {
+        assert_eq!(fs::metadata(path)?.mode() & 0o007, 0, "{path:?}");
     }
     Ok(())
 }

@@ -9,8 +9,9 @@
 //! order, and an image rests only on the run just before its own. So nothing from a full run on needs an earlier one.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -82,8 +83,10 @@ impl Folder {
         }
         let dead = self.jobs(PARTIAL)?.into_iter().map(|job| self.partial(job)).collect();
         let run = self.partial(job_after(last, SystemTime::now()));
-        fs::create_dir(&run.path)?;
-        disks.iter().try_for_each(|disk| File::create(run.image(disk)).map(drop))?;
+        // An image is all of a guest's data. `qemu-img` keeps the mode of a file that exists.
+        DirBuilder::new().mode(0o750).create(&run.path)?;
+        let create = |path| File::options().write(true).create_new(true).mode(0o640).open(path);
+        disks.iter().try_for_each(|disk| create(run.image(disk)).map(drop))?;
         File::open(&run.path)?.sync_all()?;
         self.lock.sync_all().map(|()| (run, dead))
     }
