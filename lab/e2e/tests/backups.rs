@@ -1,11 +1,12 @@
 //! Incremental backups on real processes.
 
 use std::collections::BTreeSet;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Instant;
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
@@ -294,5 +295,43 @@ fn other_users_cannot_read_a_backup() -> Result<()> {
     for path in image.ancestors().take(2) {
         assert_eq!(fs::metadata(path)?.mode() & 0o007, 0, "{path:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_finished_copy_waits_for_hosts_that_do_not_answer_its_release() -> Result<()> {
+    let cluster = cluster()?;
+    let disk = Disk::full(&cluster, "vm", 1)?;
+    let mut command = backup(&cluster, &["vm"])?;
+    let (path, gate) =
+        (cluster.dir().join("backup-user/tandem.toml"), TcpListener::bind("127.0.0.1:0")?);
+    let mut config = Config::load(&path)?;
+    config.hosts.retain(|host, _| host.as_str() == "h1");
+    let host = config.hosts.values_mut().next().context("no host")?;
+    let address = std::mem::replace(&mut host.admin, gate.local_addr()?.to_string());
+    fs::write(&path, toml::to_string(&config)?)?;
+
+    // The gate drops the first three calls that follow the copy.
+    let (folder, mut calls_to_drop) = (cluster.dir().join("backups"), 0..3);
+    thread::spawn(move || -> Result<()> {
+        for caller in gate.incoming() {
+            let (caller, run) = (caller?, fs::read_dir(&folder)?.next().context("no run")??);
+            if fs::metadata(run.path().join("vm.qcow2"))?.len() > 0
+                && calls_to_drop.next().is_some()
+            {
+                continue;
+            }
+            let host = TcpStream::connect(&address)?;
+            for (mut from, mut to) in [(caller.try_clone()?, host.try_clone()?), (host, caller)] {
+                thread::spawn(move || {
+                    io::copy(&mut from, &mut to).and(to.shutdown(Shutdown::Write))
+                });
+            }
+        }
+        Ok(())
+    });
+    let report: Value = serde_json::from_str(&run_tool(&mut command)?)?;
+    ensure!(contents(&image(&report["disks"]["vm"])?)? == disk.model);
+    ensure!(cluster.json::<Value>(&["disk", "show", "vm"])?["checkpoint"].is_null());
     Ok(())
 }

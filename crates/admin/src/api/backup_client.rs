@@ -111,8 +111,11 @@ impl BackupClient {
                     return serde_json::from_value(result)
                         .map_err(|it| Error::Silent(it.to_string()));
                 }
-                // Another command has come between the read of the version and this one.
-                Err(Failure { code, .. }) if code == "changed" => sleep(PAUSE).await,
+                // Another command has come between the read of the version and this one, or the host
+                // has stopped this one because it had been out of touch with etcd.
+                Err(Failure { code, .. }) if code == "changed" || code == "unavailable" => {
+                    sleep(PAUSE).await
+                }
                 Err(Failure { code, message }) => return Err(Error::Failed { code, message }),
             }
         }

@@ -38,6 +38,9 @@ const RETRY_EVERY: Duration = Duration::from_millis(500);
 const TURN_LIMIT: Duration = Duration::from_secs(5);
 /// How long a run that has failed tries to release its checkpoints. The next run would do that too.
 const CLEAN_UP_LIMIT: Duration = Duration::from_secs(10);
+/// The codes of failures that end once etcd or a host is back.
+const OUTAGES: [&str; 6] =
+    ["silent", "unavailable", "etcd-unavailable", "timed-out", "not-owner", "no-such-operation"];
 const ADVICE: &str = "The earlier backups are as they were, so run it again";
 
 #[derive(clap::Args)]
@@ -203,10 +206,23 @@ impl Backup {
             never = self.renew(disks, run.job) => match never {},
             never = self.report(&done_bytes, total_bytes) => match never {},
         };
-        self.note("releasing the checkpoint", None);
-        self.client.release(disks, run.job).await?;
+        self.release_after_copy(disks, run.job).await?;
         self.folder.finish(run)?;
         Ok(Report { disks: images.into_iter().collect() })
+    }
+
+    /// Outwaits an outage, since a failure here would cost the whole copy.
+    async fn release_after_copy(&self, disks: &BTreeSet<String>, job: JobName) -> Result<()> {
+        self.note("releasing the checkpoint", None);
+        loop {
+            match self.client.release(disks, job).await {
+                Err(error) if OUTAGES.contains(&error.code()) => {
+                    self.note(&format!("releasing the checkpoint ({error})"), None);
+                    sleep(RETRY_EVERY).await;
+                }
+                result => return Ok(result?),
+            }
+        }
     }
 
     /// What a disk's new image can rest on, or else why it must be a full one.
