@@ -45,6 +45,10 @@ waits two seconds and then goes without a map of its own.
 `base:allocation` asks the array for a bit for each 64 KiB of up to 1 GiB, and lays the image's index over that. A fixed size keeps the check of every answer's length. The test array uses `SEEK_DATA`, a LUN GET LBA STATUS, and
 Ceph `rbd_diff_iterate2` without the object map, which may be stale. We guessed that LIO would answer, since it reports itself as thin. It rejects the command.
 
+tgt walks every extent up to its file's end for each command, in its only event thread. With 262,000 extents, `nbdcopy` held reads up for 2.3 to 3.8 s, also those of another LUN, since 16 searches asked at once.
+Now the commands go one at a time, with rests. The longest read was then 0.3 s, which is one command's time, and such a read came about every 5 s. With a build and three other clusters on the same four cores it was 2.2 s.
+We did not stop asking for good after a slow answer, because one hiccup of a good array would then make a full backup read all of its holes.
+
 ## How it is tested
 
 The simulator's checker holds each map against the guests' writes, and against all that was read of the two images. A hole counts as a read of zeros. Each calm of a random run ends with a backup of every disk that has had one.

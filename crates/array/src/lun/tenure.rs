@@ -1,5 +1,6 @@
 //! One token's use of a LUN, over one channel.
 
+mod pacing;
 mod zeroing;
 
 use std::cell::{Cell, RefCell};
@@ -12,6 +13,7 @@ use tandem_protocol::{ArrayOp, MAX_ARRAY_BYTES, VolumeId};
 use tokio::sync::{Mutex, RwLock, Semaphore};
 use tokio::time::sleep;
 
+use self::pacing::Pacing;
 use self::zeroing::IGNORES_UNMAP;
 use super::channel::{BUSY_PAUSE, Channel, LOOK_EVERY, Link, MAX_ATTENTIONS};
 use super::look::{self, Look};
@@ -71,6 +73,7 @@ pub(crate) struct Tenure<L: Link> {
     is_fenced_by_reset: bool,
     /// Held alone by a WRITE SAME on such a target.
     sending: RwLock<()>,
+    status_pacing: Pacing,
 }
 
 /// What a LUN says of itself.
@@ -196,6 +199,7 @@ impl<L: Link> Tenure<L> {
             writing: RwLock::default(),
             is_fenced_by_reset: !lun.abort,
             sending: RwLock::default(),
+            status_pacing: Pacing::new(),
         };
         Ok((tenure, had_an_owner))
     }

@@ -1,11 +1,13 @@
 //! Making a range of a LUN read as zeros, and giving its space back if the LUN can be trusted to.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tandem_log::SECTOR_BYTES;
 use tandem_protocol::HoleMap;
 use tandem_protocol::recovery::JournalSuperblock;
+use tokio::time::Instant;
 
 use super::{Tenure, pieces};
 use crate::journal_area::is_zeros;
@@ -24,15 +26,20 @@ pub(super) const IGNORES_UNMAP: &str = "sectors that it had unmapped did not rea
 /// The bit of the Caching page that says that the LUN has a write cache (WCE).
 const WRITE_CACHE_ENABLED: u64 = 0x04;
 
-/// What a LUN has not told of after so many commands counts as data.
-const MOST_STATUS_COMMANDS: usize = 32;
+/// A search for holes sends no command after this long. What the LUN has not told of by then counts as data.
+const SEARCH_LIMIT: Duration = Duration::from_secs(1);
 
 impl<L: Link> Tenure<L> {
     /// Only a thin LUN that promises zeros, and has not been seen to break that, is asked.
     pub(super) async fn find_holes(&self, range: Range<u64>) -> Result<Bytes, Fault> {
         let (mut data, mut rest) = (Vec::new(), range.clone());
-        for _ in (0..MOST_STATUS_COMMANDS).take_while(|_| self.granules.get().is_some()) {
-            let runs = match self.run(&Command::lba_status(rest.start)).await {
+        let latest = Instant::now() + SEARCH_LIMIT;
+        while self.granules.get().is_some() {
+            let command = Command::lba_status(rest.start);
+            let Some(answer) = self.status_pacing.run(latest, self.run(&command)).await else {
+                break;
+            };
+            let runs = match answer {
                 Ok(answer) => decode_status(rest.start, &answer),
                 Err(Fault::Unsupported(_)) => break,
                 // It may be the failure of a cached write, which no flush would then report.
