@@ -129,8 +129,8 @@ impl Registry {
                 RegistryReply::Current(Box::new(self.get(disk).await?))
             }
             RegistryOp::Get(disk) => RegistryReply::Current(Box::new(self.get(disk).await?)),
-            RegistryOp::CompareAndSwap { expected, entry, new_hosts, over, is_routine } => {
-                match self.swap_over(over, expected, &entry, new_hosts, is_routine).await? {
+            RegistryOp::CompareAndSwap { expected, entry, new_hosts, over, haste } => {
+                match self.swap_over(over, expected, &entry, new_hosts, haste).await? {
                     Ok(revision) => {
                         self.note_version(entry.era, revision);
                         RegistryReply::Swapped(revision)

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use etcd_client::{Compare, KeyValue, Txn, TxnOp, TxnOpResponse};
 use tandem_log::{DiskId, HostId};
-use tandem_protocol::{Entry, Era, RegistryConnection, Revision, Stored};
+use tandem_protocol::{Entry, Era, Haste, RegistryConnection, Revision, Stored};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
 use crate::cluster::open_era;
 use crate::disks::{stored, unchanged};
@@ -46,12 +46,12 @@ impl Registry {
         expected: Revision,
         entry: &Entry,
         new_hosts: BTreeSet<HostId>,
-        is_routine: bool,
+        haste: Haste,
     ) -> Result<Outcome> {
         let swap = self.swap(expected, entry, self.add_roles(entry.spec.id, new_hosts));
         let (answer, answered) = oneshot::channel();
         let (line, waiting) = ((over, entry.era), Waiting { swap, answer });
-        if self.queues().push(line, entry.spec.id, is_routine, waiting) {
+        if self.queues().push(line, entry.spec.id, haste, waiting) {
             tokio::spawn(self.clone().send_queued(over, entry.era));
         }
         answered.await.map_err(|_| Error::Unavailable("the client has stopped".into()))?
@@ -61,9 +61,9 @@ impl Registry {
     async fn send_queued(self, over: RegistryConnection, era: Era) {
         loop {
             let pause = self.queues().pause_before_next((over, era), Instant::now());
-            let Some(pause) = pause else { return };
+            let Some((pause, cut_short)) = pause else { return };
             if !pause.is_zero() {
-                sleep(pause).await;
+                let _ = timeout(pause, cut_short).await;
             }
             let batch = self.queues().take_next((over, era), Instant::now());
             let (swaps, mut answers): (Vec<_>, Vec<_>) =

@@ -13,7 +13,7 @@ use tandem_cluster::harness::{Cable, CableFault, FileMode};
 use tandem_log::{ClusterId, DiskId, FlashId, HostId, Seq};
 use tandem_protocol::recovery::{Precondition, Rewrite};
 use tandem_protocol::{
-    DiskSpec, Entry, Era, FORMATS, Holder, Incarnation, RegistryOp, RegistryReply, Release,
+    DiskSpec, Entry, Era, FORMATS, Haste, Holder, Incarnation, RegistryOp, RegistryReply, Release,
     Revision, Stored, Versions, Volume, VolumeId,
 };
 use tandem_registry::{
@@ -483,7 +483,7 @@ async fn a_swap_is_not_sent_to_an_etcd_that_has_restarted_since_its_connection_w
             entry,
             new_hosts: BTreeSet::new(),
             over,
-            is_routine: false,
+            haste: Haste::Prompt,
         })
     };
     let revision = async || answered(async || registry.get(DiskId(1)).await).await.revision;
@@ -929,7 +929,8 @@ async fn swaps_share_a_write_and_one_that_is_stale_fails_alone() {
             entry,
             new_hosts: BTreeSet::new(),
             over,
-            is_routine: disk.entry.spec.id.0.is_multiple_of(2),
+            haste: [Haste::Routine, Haste::Prompt, Haste::HoldsGuest]
+                [disk.entry.spec.id.0 as usize % 3],
         })
     };
     let mut revisions = BTreeSet::new();

@@ -1,8 +1,10 @@
 //! A migration waits for no copy of the index: not in its preparation, and not at the handover.
 
+use std::cell::RefCell;
+
 use tandem_log::DiskId;
-use tandem_protocol::{Command, DiskFigures};
-use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_protocol::{Action, Command, DiskFigures, Haste, RegistryOp};
+use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Trap, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const SOURCE: Node = Node(0);
@@ -102,5 +104,35 @@ fn reads_at_a_destination_back_off_while_nobody_serves_the_disk() -> Verdict {
     for read in reads {
         assert!(world.succeeds(read, secs(10))?);
     }
+    Ok(())
+}
+
+#[test]
+fn the_swaps_that_a_stopped_guest_waits_for_are_not_paced() -> Verdict {
+    thread_local!(static SWAPS: RefCell<Vec<Haste>> = RefCell::default());
+    let bait = |action: &Action| {
+        if let Action::Registry { request: RegistryOp::CompareAndSwap { haste, .. }, .. } = action {
+            SWAPS.with_borrow_mut(|swaps| swaps.push(*haste));
+        }
+        false
+    };
+    let mut world = World::new(Layout::plain(3), 1);
+    world.set_trap(Trap { bait, before: true, fault: Fault::Isolated, lasts: secs(1) });
+    world.attach(SOURCE, DISK)?;
+    world.run_for(secs(1))?;
+    let without_a_guest = SWAPS.take();
+    assert!(without_a_guest.contains(&Haste::Prompt));
+    assert!(!without_a_guest.contains(&Haste::HoldsGuest));
+
+    world.require(DESTINATION, Command::PrepareMigration(DISK))?;
+    world.run_for(secs(1))?;
+    SWAPS.take();
+    world.write(DESTINATION, DISK, 0..8)?;
+    assert_eq!(SWAPS.take().first(), Some(&Haste::HoldsGuest));
+
+    // The guest's next write waits for the restarted host's opening.
+    world.inject_for(Fault::Down(DESTINATION), ms(1));
+    world.write(DESTINATION, DISK, 0..8)?;
+    assert!(SWAPS.take().contains(&Haste::HoldsGuest));
     Ok(())
 }

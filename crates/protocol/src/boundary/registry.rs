@@ -27,6 +27,17 @@ pub struct Stored {
     pub entry: Option<Entry>,
 }
 
+/// How soon a swap is needed, the soonest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Haste {
+    /// A guest is stopped, or may be. It waits only for the write that is in flight.
+    HoldsGuest,
+    /// It goes at once, unless its host has made many writes lately.
+    Prompt,
+    /// It also waits a moment for other disks' progress.
+    Routine,
+}
+
 /// A linearizable operation on the registry.
 #[derive(Clone, Debug)]
 #[allow(missing_docs)]
@@ -39,13 +50,13 @@ pub enum RegistryOp {
     /// While the registry is halted, or in another era than the entry, it is `Unknown`.
     /// It is sent `over` that connection or not at all, and is then `Unknown` too.
     /// `new_hosts` are those that it concerns, and that the old entry did not.
-    /// It may share a write with other disks' swaps. One that `is_routine` waits a moment for them, and goes last.
+    /// It may share a write with other disks' swaps. `haste` says how long it may wait for them.
     CompareAndSwap {
         expected: Revision,
         entry: Box<Entry>,
         new_hosts: BTreeSet<HostId>,
         over: RegistryConnection,
-        is_routine: bool,
+        haste: Haste,
     },
     /// Read every entry that [concerns](Entry::concerns) any of these hosts. Answered with `Found`,
     /// or else `Halted`.
