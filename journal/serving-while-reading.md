@@ -30,6 +30,6 @@ The simulator's flash is usually read within the 0.4 s. So 600 seeds were also p
 ## What had to follow
 
 - **The ledger counts while the segments are read.** A first try took the flash for failed in that too, and so refused a disk's first attach for want of a ledger.
-- **Repair leaves the inherited log alone.** It would have begun to copy all of the host's dirty data, whose second copies turn up within the minute.
+- **Repair leaves the inherited log alone.** It would have begun to copy all of the host's dirty data, whose second copies turn up within the minute. At first that held even on a taker that had never been a holder, which now repairs at once.
 - **The saved cache is restored late.** The entry's token has ended by then, which used to free the fills that it names. Destaged records that are found late were freed first too, as a mirror's are.
 - **systemd hears of readiness only at the end.** A script that restarts hosts in turn would otherwise take the other copy away. So at a boot, libvirt still waits for the reading.

@@ -84,3 +84,22 @@ fn a_new_disk_can_be_attached_while_every_host_reads_its_flash() -> Verdict {
     world.read_back(OWNER, DISK)?;
     world.read_back(OWNER, NEW_DISK)
 }
+
+#[test]
+fn a_taker_that_never_held_the_disk_has_its_log_repaired_meanwhile() -> Verdict {
+    let mut world = dirty_world(5, 1)?;
+    let is_holder = |node: &Node| world.entry(DISK).holders.iter().any(|it| it.host == node.id());
+    let taker = (1..5).map(Node).find(|it| !is_holder(it)).expect("some host has no role");
+    restart_slowly(&mut world, taker);
+    world.inject(Fault::Destroyed(OWNER));
+    world.run_for(ms(10))?;
+    world.attach(taker, DISK)?;
+    world.run_for(secs(1))?;
+    assert!(is_reading(&mut world, taker)?);
+    let mut repaired_bytes = 0;
+    for node in (1..5).map(Node) {
+        repaired_bytes += world.report(node)?.expect("it runs").counters.repaired_bytes;
+    }
+    assert!(repaired_bytes > 0);
+    world.read_back(taker, DISK)
+}

@@ -89,7 +89,7 @@ impl Owner {
 
             let mut short = self.underprotected();
             // The missing copies are most likely on the drives that are being read.
-            if self.node.is_reading_flash() && !inherited.is_empty() {
+            if self.was_holder && self.node.is_reading_flash() && !inherited.is_empty() {
                 short.remove(inherited.clone());
             }
             let (work, needed) =
