@@ -72,10 +72,10 @@ Three tests of the simulator depend on their seed. None was changed, and all pas
 
 ## Why the rest was taken back
 
-With every change, 1,221 of the 1,223 tests of the simulator and the protocol passed. In each of the other two a guest's write was not answered in time. **Neither has been traced**, and either may be an old bug that the new order shows.
+With every change, 1,221 of the 1,223 tests of the simulator and the protocol passed. In each of the other two a guest's write was not answered in time. Both stories also fail without these changes, with other seeds. Those failures were traced, and the trial build's own were not.
 
-- `copies_of_unwritable_blocks_do_not_fill_the_journal_for_good`: a lone owner that writes through, over bad sectors, does not serve a write.
-- `so_does_one_that_was_waiting_for_destage_as_the_array_went`: a write has not succeeded 10 s after the mirror is back.
+- `copies_of_unwritable_blocks_do_not_fill_the_journal_for_good`: a lone owner that writes through, over bad sectors, does not serve a write. It fails in 4 seeds of 431, at [a known limit](bugs/copies-of-bad-blocks-fill-the-journal.md#what-is-left).
+- `so_does_one_that_was_waiting_for_destage_as_the_array_went`: a write has not succeeded 10 s after the mirror is back. It fails in 87 seeds of 116, because [the mirror waits for the superblock](bugs/returning-mirror-waits-for-the-array.md).
 
 The commit before "Take back the changes that reorder a shard's steps" has that code.
 

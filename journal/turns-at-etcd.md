@@ -27,10 +27,16 @@ With etcd stopped for 90 ms of every 100 and held to one core, 600 disks served 
 
 We expected one transaction in flight to be enough, since batches then grow as etcd slows. But a quick etcd answers each swap before the next disk has logged in to its volume. Hence the pace.
 
+## Swaps that hold a guest
+
+The pace first applied to every swap. With ten migrations to one host, 30 ms apart, the last four switch-overs then waited 23 to 94 ms for etcd, where one alone waits 3 ms.
+A swap is now `Haste::HoldsGuest` if its disk is migrating, or has guests' requests that wait for it to open. It waits only for the write in flight, and ends a pause that has begun.
+So a fail-over of busy disks may cost more writes than the table says. Neither that nor the wave of migrations has been measured since. A change of mirrors is still paced.
+
 ## What is in the way
 
 **Openings.** The hosts of that test start a second apart, so the first ones take care of the others' disks, and many disks open twice. Each opening is then followed by a stamp, the dropping of holders and the note that the disk is idle.
-Those take some ten turns however many disks there are. A slower pace would reach the goal, but a guest waits for two swaps in a row at each opening, and so for up to twice the pace.
+Those take some ten turns however many disks there are. A slower pace would reach the goal, but an opening makes two swaps in a row, and so takes up to twice the pace while no guest waits.
 
 **Debt.** We first had all freeing of space wait for a turn. Two tests of the throttle then failed: a heavy disk's rate fell by half from one second to the next, and a full host went on writing through.
 So a disk that frees a thousandth of flash that is 70% full still goes at once. On 256 MiB nearly every sweep does. On 3 TB that is 3 GB, so by arithmetic a host would have to free 6 GB a second to make two such writes. That size was not measured.

@@ -31,3 +31,6 @@ The last column's rule was dropped, since it did worse. A first guess, that the 
 ## What is left
 
 Writes can still wait for a mirror once one copy of every unwritable block takes more than about an eighth of the journal. In the real journal that is about 1,600 blocks, and destage gives up at 256. No run has used the real size.
+
+The story's 24 blocks are at that limit: it fails with seeds 104, 252, 407 and 422 of the first 431. In seed 104, passes go on completing and the watermark rises, but each pass adds 148 kB of copies, where an eighth is 131 kB.
+The watermark stays about a pass behind. By arithmetic the journal so reaches the quarter at which guests have no room, and the write, which keeps failing at the array, is never logged. Its tries were not traced one by one.
