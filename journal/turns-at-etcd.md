@@ -31,7 +31,7 @@ We expected one transaction in flight to be enough, since batches then grow as e
 
 The pace first applied to every swap. With ten migrations to one host, 30 ms apart, the last four switch-overs then waited 23 to 94 ms for etcd, where one alone waits 3 ms.
 A swap is now `Haste::HoldsGuest` if its disk is migrating, or has guests' requests that wait for it to open. It waits only for the write in flight, and ends a pause that has begun.
-So a fail-over of busy disks may cost more writes than the table says. Neither that nor the wave of migrations has been measured since. A change of mirrors is still paced.
+The same wave then took 2 to 8 ms a swap, in two runs of a debug build. A fail-over of busy disks may cost more writes than the table says, which has not been measured. A change of mirrors is still paced.
 
 ## What is in the way
 
