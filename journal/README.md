@@ -48,7 +48,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [link-threads.md](link-threads.md): one shard with two link threads, in place of relief and spare threads, and where the queue still is.
 - [calm-links.md](calm-links.md): a sleeping second link, a host with two cores, and a dead connection.
 - [long-steps.md](long-steps.md): which steps of other work hold a shard, and what shortened them.
-- [writes-first.md](writes-first.md): reads that give way to writes, link threads that sum a backlog, and the ideas that gained nothing.
+- [writes-first.md](writes-first.md): how far reads should give way to writes, link threads that sum a backlog, and the ideas that gained nothing.
 - [where-the-time-goes.md](where-the-time-goes.md): the main job on 240 hosts and on one machine, phase by phase, beside its limit.
 - [cheaper-writes.md](cheaper-writes.md): records made in place, the index's leaves, and what each gained.
 - [cheaper-reads.md](cheaper-reads.md): pacing bulk at the drive, large direct reads, and the shard's long steps.

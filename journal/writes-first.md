@@ -32,7 +32,7 @@ The hypervisor held cores back for under 0.4 s in each minute.
 | --- | --- | --- |
 | as it was | 323 (173), 223 (186), 235 (202) | 486 (278), 695 (204), 257 (187) |
 | reads give way, with a step for 8 other events | 231 (172), 230 (178), 208 (166) | 566 (244), 888 (204), 256 (170) |
-| **and a link keeps the records for 30 µs** | 170 (160), 197 (169), 223 (177) | 588 (232), 285 (195), 210 (163) |
+| and **a link keeps the records for 30 µs** | 170 (160), 197 (169), 223 (177) | 588 (232), 285 (195), 210 (163) |
 | for 60 µs, with a step for 3 events | 498 (166), 438 (168), 383 (195) | 681 (287), 280 (201), 233 (172) |
 
 | starting from the third row | `mixed` | `database` |
@@ -49,6 +49,23 @@ These lost:
 - **A deadline for reads.** The first version put a read's step off for at most 300 µs. In a real surge all were overdue, and were served at once: the slowest writes waited 270 to 790 µs for one turn.
 - **One queue for all steps of reads.** A tester found that one disk's deep queue then holds its neighbours' reads.
 - **Prefetching.** With the first lines of each of a write's pages, its copy took 1.3 to 2.6 µs, against 1.4 to 2.7. With all of a read's buffer, verifying fell by 0.3 to 0.8 µs, and the prefetch cost as much.
+
+## Turns hid a backlog
+
+In whole runs of 3 s, reads that gave way without limit had the better typical p99 under `mixed`, about 200. But the p99 was over 1.5 ms in 10 runs of 21, and reached 21 ms. A turn of 0.1 s seldom has such a surge.
+The daemon's own trace had a p99 of 365 in that worst run, so the writes waited in the guest, presumably behind a queue that was full of reads.
+
+I guessed that reads which had all been begun filled their window at the flash, and fell back to tasks. Counters showed not one such read, and no late lease either. Finishing reads before beginning others changed nothing, nor did a share four times larger.
+My next guess is that a shard which keeps up with writes makes no batches of them, and so loses capacity just when it needs it. That is not proved. Bounding the backlog ended the stalls:
+
+| steps of reads that may outlast a turn | `mixed`, six whole runs | their typical p99, median | small reads' p99, worst | `database`, in turns |
+| --- | --- | ---: | ---: | --- |
+| **none** | 258, 229, 373, 653, 472, 290 | 232 | 898 | 538, 433, 331 |
+| 8 | 808, 424, 567, 371, 246, 412 | 208 | 1,347 | 878, 500, 299 |
+| 24 | 900, 411, 293, 225, 998, 250 | 201 | 2,475 | 431, 908, 365 |
+
+Putting reads off buys a tenth of the typical p99, nothing of the real one, and doubles that of reads. So the mechanism went. What is left is an order: within a turn, writes are on their way before reads are looked at.
+That order's own gain was not timed in turn with the old one.
 
 ## Measuring
 

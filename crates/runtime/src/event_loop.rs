@@ -3,12 +3,13 @@
 //!
 //! Nothing here waits but [`EventLoop::sleep`]. [`crate::data_thread`] decides which step comes next.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use mio::{Events, Poll, Token};
-use tandem_protocol::{Action, Event, Host, Lane, Time, Urgency};
+use tandem_protocol::{Action, Event, GuestOp, GuestRequest, Host, Lane, Time, Urgency};
 
 use crate::bulk::{self, BulkQueue, Job};
 use crate::clock::{self, Alarm};
@@ -18,7 +19,7 @@ use crate::flash::Drives;
 use crate::guests::Guests;
 use crate::handle::RegistryCall;
 use crate::links::Links;
-use crate::pacing::{Activity, ReadSteps};
+use crate::pacing::Activity;
 use crate::peers::PeerEvent;
 use crate::trace::Work;
 
@@ -36,8 +37,8 @@ const SHORT_JOB_BYTES: u64 = 64 << 10;
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
 /// Large requests take steps for this long in a turn. Many steps cost less than the turn around them.
 const LARGE_SLICE: Duration = Duration::from_micros(8);
-/// The same for small reads.
-const READ_SLICE: Duration = Duration::from_micros(4);
+/// How many steps of guests' tasks are taken at a time.
+const GUEST_STEPS: usize = 8;
 /// How many messages from other threads are taken at a time.
 const MESSAGES_PER_TURN: usize = 8;
 const EVENTS_PER_TURN: usize = 256;
@@ -103,7 +104,8 @@ pub struct EventLoop {
     /// A short job that it has not woken another thread for.
     kept: Option<bulk::Work>,
     guests: Guests,
-    reads: ReadSteps,
+    /// The events that begin and finish reads. They wait until the turn's writes are on their way.
+    reads: VecDeque<Event>,
     control: ControlChannel,
     /// What has happened since the thread last asked.
     activity: Option<Activity>,
@@ -130,7 +132,7 @@ impl EventLoop {
             bulk,
             kept: None,
             guests,
-            reads: ReadSteps::default(),
+            reads: VecDeque::new(),
             control,
             activity: None,
             work_left: true,
@@ -208,53 +210,47 @@ impl EventLoop {
         Ok(may_sleep)
     }
 
-    /// Does all that small writes may be waiting for, and some of what small reads are.
+    /// Does all that small requests may be waiting for, writes first. See journal/writes-first.md.
     fn serve_small_requests(&mut self, now: Time) -> Served {
-        let mut events = self.take_completions(now);
+        let mut any = self.take_completions(now);
         let has_more = (0..MESSAGES_PER_TURN).all(|_| self.take_control_message());
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.send_output(Outlets::NONE);
-        self.guests.tracer.tried(Work::SmallRequests, events > 0);
-        let looked = if events > 0 { clock::now() } else { now };
+        self.guests.tracer.tried(Work::SmallRequests, any);
+        let looked = if any { clock::now() } else { now };
         self.guests.frontends.set_has_helpers(self.links.can_help(looked));
         let busy = self.guests.poll(looked, |now, event| {
-            self.activity = Some(Activity::Guest);
-            let Some(event) = self.reads.put_off(event) else { return };
-            if !matches!(event, Event::Guest(_)) {
+            (self.activity, self.work_left, any) = (Some(Activity::Guest), true, true);
+            match event {
+                Event::Guest(GuestRequest { op: GuestOp::Read { .. }, .. }) => {
+                    self.reads.push_back(event);
+                }
+                Event::Guest(_) => self.host.handle(now, event),
                 // What is said of a guest must not overtake its requests.
-                std::iter::from_fn(|| self.reads.next()).for_each(|it| self.host.handle(now, it));
+                _ => self.reads.drain(..).chain([event]).for_each(|it| self.host.handle(now, it)),
             }
-            self.host.handle(now, event);
-            self.work_left = true;
-            events += 1;
         });
         self.send_output(Outlets::ALL);
         self.guests.tracer.tried(Work::SmallRequests, busy);
-        let stepped = self.serve_reads(events);
+        let stepped = self.serve_reads();
         self.guests.tracer.tried(Work::SmallReads, stepped);
-        Served { any: events > 0 || stepped, has_more: busy || has_more || stepped }
+        Served { any: any || stepped, has_more: busy || has_more || stepped }
     }
 
-    /// Gives reads, and guests' tasks, a slice if this turn has had no other `events`, and else the steps that
-    /// those have earned them. Returns whether they took any.
-    fn serve_reads(&mut self, events: usize) -> bool {
-        let earned = self.reads.earn(events);
-        if (events > 0 && earned == 0) || (self.reads.is_empty() && !self.work_left) {
-            return false;
+    /// Returns whether reads, or guests' other tasks, had anything to do.
+    fn serve_reads(&mut self) -> bool {
+        let mut any = !self.reads.is_empty();
+        while let Some(event) = self.reads.pop_front() {
+            self.tell(clock::now(), event);
         }
-        let (mut now, mut steps) = (clock::now(), 0);
-        let slice_end = if events == 0 { now + READ_SLICE } else { now };
-        while steps < earned || now < slice_end {
-            let ran = self.work_left && self.host.work_for_guests(now);
-            match self.reads.next() {
-                Some(event) => self.tell(now, event),
-                None if !ran => break,
-                None => {}
+        for _ in 0..GUEST_STEPS {
+            if !self.work_left || !self.host.work_for_guests(clock::now()) {
+                break;
             }
-            (now, steps) = (clock::now(), steps + 1);
+            any = true;
         }
         self.send_output(Outlets::NONE);
-        steps > 0
+        any
     }
 
     /// Takes a step of a large answer over NBD, which small ones wait behind, and hands out what other
@@ -314,16 +310,17 @@ impl EventLoop {
         stepped
     }
 
-    /// Tells the host what flash and peers have finished. Returns how many events that was.
+    /// Tells the host what flash and peers have finished. Returns whether there was anything.
     /// `now` must have been read since the links' arrivals were counted.
-    fn take_completions(&mut self, now: Time) -> usize {
-        let mut events = 0;
+    fn take_completions(&mut self, now: Time) -> bool {
+        let mut any = false;
         self.flash.take_started().for_each(|op| self.host.flash_started(op));
         while let Some((op, result)) = self.flash.next_done(now) {
-            if let Some(event) = self.reads.put_off(Event::FlashDone { op, result }) {
-                self.tell(now, event);
-                events += 1;
+            match result.as_ref().is_ok_and(|data| !data.is_empty()) {
+                true => self.reads.push_back(Event::FlashDone { op, result }),
+                false => self.tell(now, Event::FlashDone { op, result }),
             }
+            any = true;
         }
         while let Some(event) = self.links.next_event(now) {
             match event {
@@ -336,9 +333,9 @@ impl EventLoop {
                 }
                 PeerEvent::Unreachable(host) => self.tell(now, Event::Unreachable(host)),
             }
-            events += 1;
+            any = true;
         }
-        events
+        any
     }
 
     /// `now` must have been read after the event arrived: the process may have been paused before.
@@ -447,7 +444,7 @@ impl EventLoop {
             self.guests.tracer.did(Work::Background);
             (any, idle_kinds) = (true, 0);
             self.links.count_arrivals();
-            if self.take_completions(clock::now()) > 0 {
+            if self.take_completions(clock::now()) {
                 self.send_output(Outlets::NONE);
                 self.guests.tracer.did(Work::SmallRequests);
             }
