@@ -80,7 +80,30 @@ These are single runs of the load test, with eight guests, on a busy machine. No
 
 A silence costs the `array_deadline` of 15 s.
 
+## What an independent test found
+
+Each story ran once, on the rig, against LIO on Linux 6.1.
+
+1. **Old over new on the kernel's iSCSI.** A write stalls in the target's drive, and then its link flaps. LIO marks a closed connection's commands `CMD_T_FABRIC_STOP`, and PREEMPT AND ABORT skips those.
+   So the fence returns, and the old write lands later. It also happened with real daemons, once the takeover was delayed by 5 s. Without the flap the fence waited. On FCoE it waited in both cases.
+2. **Old over new on FCoE, if a port sees the LUN under two numbers.** A lock was named by H:C:T:L, but a reservation belongs to the pair of ports, H:C:T.
+   The host regained the LUN through the second number while the first one's carrier still had a write. The same story with one number passed.
+3. **"A change takes effect at once" was false** of `/etc/tandem/luns`. The list was read only when a session began, and an open carrier wrote on after its LUN had left it.
+
+These held: a backstore that was destroyed and restored from its APTPL file with a stale write queued (without the file the write lands, as the manual warns),
+four migrations with real daemons (one with the source's link cut; the longest wait was 1.9 s), and two LUNs with independent fences.
+
+### The load test's replaced fault is less strict
+
+A second reader judged the cut between two commands. Its reason is credible and it should stay, but it is not as strict as the fault that it replaced.
+It waits until no command is in the kernel, so no Fibre Channel command is ever cut. The kernel's iSCSI shares neither FC's initiator nor its target's teardown, and the first finding shows that they differ.
+The iSCSI load test never checked that a write was in flight at a cut. The stories of stalled writes had been taken off that transport, and that is where the loss lay.
+The FCoE stories stall for only 3 s, and the kernel gives up a waiting fence at about 5.5 s (host status 0Bh). So it is not shown that every promise holds on FCoE.
+
 ## Still open
+
+On FCoE, three stories had no fence 90 s after a write's stall in the target had ended: the link flapped during the stall, the link stayed down, or the stall lasted about 170 s with no fault of the link.
+No fence returned beside the stalled write in any of them, and a stall of 10 s recovers. The cause was not found.
 
 On the kernel's iSCSI, `KERNEL_ISCSI=1 cargo test -p tandem-array --test kernel stalled_in` hung in its first story, in the one run that was made. The stalled write had been let go, and LIO later dropped the taker's
 connection for not answering a ping. The cause was not found. The same story passes on FCoE.
