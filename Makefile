@@ -121,7 +121,7 @@ paths: deps ## Fail the active one of two iSCSI portals twenty times under load,
 
 fibre-channel: deps ## Fail FCoE paths and kill carriers under load, and adopt a guest that is on such a LUN; needs root
 	cargo test --locked --package tandem-e2e --test arrays --test guests -- --ignored --nocapture --test-threads 1 fibre_channel
-	KERNEL_ISCSI=1 cargo test --locked --package tandem-array --test kernel held_on_its_way
+	cargo test --locked --package tandem-array --test kernel -- --ignored --test-threads 1 fibre_channel
 
 ceph: deps build ## Play the fault scenarios and random faults on a real Ceph, and time ten migrations; needs root
 	cargo test --release --locked --package tandem-e2e --test arrays -- --ignored --nocapture ceph::

@@ -55,11 +55,11 @@ logging in and the steps of taking the reservation, and `Transport` has those. T
 ## The rig
 
 The experiments used three guests and an Ethernet hub outside them. The tests use one guest, in which the target and up to four hosts have FCoE ports on two bridges. A mount namespace gives each host its own paths and locks.
-Clients and daemons run outside at full speed, since all that they need of a host is its carrier's socket. The price is that the target cannot be restarted alone, so no test restarts it.
+Clients and daemons run outside at full speed, since all that they need of a host is its carrier's socket. The price is that the target cannot be restarted alone, so a test can only destroy its backstore and restore that.
 
 The first load test cut FCoE links at random moments, and hung. I guessed that PREEMPT AND ABORT was waiting for a write whose data had been cut off, and `sg_persist` showed that it does not.
 The guest's stacks had the answer: `tcm_fc` keeps such a write for ever, and its logout (`ft_prlo`) waits for it while holding libfc's locks. Every later LOGICAL UNIT RESET times out too, which `sg_raw` and `sg_reset` show without Tandem.
-So on FCoE the load test freezes the carrier, cuts the link between two commands, and lets the next ones queue. Cuts and silences in mid-write are played on the kernel's iSCSI, whose target survives them.
+So on FCoE the load test freezes the carrier, cuts the link between two commands, and lets the next ones queue. Cuts and silences in mid-write were played on the kernel's iSCSI, whose target survives them, until such paths were refused.
 
 The guest that is adopted runs outside the rig, on a loop device over the LUN's file, for which sysfs is made to show the WWID. So no test has a QEMU on a real multipath map.
 
@@ -93,6 +93,12 @@ Each story ran once, on the rig, against LIO on Linux 6.1.
 These held: a backstore that was destroyed and restored from its APTPL file with a stale write queued (without the file the write lands, as the manual warns),
 four migrations with real daemons (one with the source's link cut; the longest wait was 1.9 s), and two LUNs with independent fences.
 
+### What was changed
+
+1. A carrier refuses a path that has no `rport-` above it in sysfs. There is no switch, so the two load tests and the stories of held writes that ran on the kernel's iSCSI have gone. No test now recovers from a cut in mid-write.
+2. A lock is named by its pair of ports, and a carrier lists one path for each pair.
+3. The manual now says when the list is read. Reading it all the time would let an editor that empties the file for a moment end every session.
+
 ### The load test's replaced fault is less strict
 
 A second reader judged the cut between two commands. Its reason is credible and it should stay, but it is not as strict as the fault that it replaced.
@@ -105,5 +111,5 @@ The FCoE stories stall for only 3 s, and the kernel gives up a waiting fence at 
 On FCoE, three stories had no fence 90 s after a write's stall in the target had ended: the link flapped during the stall, the link stayed down, or the stall lasted about 170 s with no fault of the link.
 No fence returned beside the stalled write in any of them, and a stall of 10 s recovers. The cause was not found.
 
-On the kernel's iSCSI, `KERNEL_ISCSI=1 cargo test -p tandem-array --test kernel stalled_in` hung in its first story, in the one run that was made. The stalled write had been let go, and LIO later dropped the taker's
+On the kernel's iSCSI, before it was refused, the test of stalled writes hung in its first story, in the one run that was made. The stalled write had been let go, and LIO later dropped the taker's
 connection for not answering a ping. The cause was not found. The same story passes on FCoE.

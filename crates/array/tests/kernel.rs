@@ -39,12 +39,14 @@ fn unadded() -> Volume {
 }
 
 impl Site {
-    fn start(hosts: usize, programs: &[(&str, &str)]) -> Self {
-        // `make fibre-channel` plays the stories of held writes on this too.
-        let transport =
-            std::env::var_os("KERNEL_ISCSI").map_or(Transport::Fcoe, |_| Transport::Iscsi);
+    /// Its LUN has yet to be added.
+    fn boot(transport: Transport, hosts: usize, programs: &[(&str, &str)]) -> Self {
         let fabric = Fabric::start(transport, hosts, DISK_BYTES + JOURNAL_BYTES, programs).unwrap();
-        let mut site = Self { fabric, volume: unadded(), hosts: Cell::default() };
+        Self { fabric, volume: unadded(), hosts: Cell::default() }
+    }
+
+    fn start(hosts: usize, programs: &[(&str, &str)]) -> Self {
+        let mut site = Self::boot(Transport::Fcoe, hosts, programs);
         site.volume = site.add().unwrap();
         site
     }
@@ -188,6 +190,78 @@ fn a_lun_that_cannot_be_fenced_or_is_in_use_is_left_alone() {
         the_packages_units_serve_the_daemons_account_and_not_its_group
         any_name_of_a_whole_lun_leads_to_its_wwid
     );
+}
+
+#[test]
+#[ignore = "it boots another guest: run `make fibre-channel`"]
+fn fibre_channel_ports_that_have_a_lun_under_two_numbers_are_one_path() {
+    let site = Site::start(2, &[CARRIER]);
+    let ((mut old, valve, op), (holding, other)) =
+        (owner_with_write_at_valve(&site), site.fabrics());
+    site.run(&format!("map_again 1 {holding} && cut_link 1 {other}"));
+    put(&mut site.daemon(2), token(2, 0), 2);
+    let mut new = site.daemon(1);
+    assert_path_is_locked(&mut new, token(3, 0));
+    // The lock also holds for a host that sees only the second number.
+    site.run(&format!("rm /run/hosts/1/block/$(path 1 {holding})"));
+    assert_path_is_locked(&mut new, token(3, 1));
+    site.run(&format!("find_path 1 {holding}"));
+    valve.allow(usize::MAX);
+    assert!(old.wait(op).is_err());
+    drop(old);
+    assert_eq!(site.first_byte(), 2);
+    put(&mut new, token(3, 2), 3);
+    new.release(token(3, 2));
+    site.run(&format!("mend_link 1 {other}"));
+    assert_nothing_has_landed(&site, &mut new);
+}
+
+#[test]
+#[ignore = "it boots another guest: run `make fibre-channel`"]
+fn fibre_channel_is_the_only_transport_that_a_carrier_takes() {
+    let site = Site::boot(Transport::Iscsi, 1, &[CARRIER]);
+    let (refusal, reason) = (site.add().unwrap_err(), "is not Fibre Channel");
+    assert!(matches!(&refusal, AdminError::Refused(why) if why.contains(reason)), "{refusal}");
+    let why = site.daemon(1).run(token(1, 0), ArrayOp::Fence).unwrap_err().to_string();
+    assert!(why.contains(reason), "{why}");
+}
+
+#[test]
+#[ignore = "it boots another guest: run `make fibre-channel`"]
+fn fibre_channel_fences_outlast_a_restart_of_the_target() {
+    let site = Site::start(2, &[CARRIER]);
+    let ((_old, valve, _), (holding, other)) = (owner_with_write_at_valve(&site), site.fabrics());
+    site.run(&format!("hide_state 1 {holding} && cut_link 1 {holding}"));
+    valve.allow(usize::MAX);
+    site.fabric.wait_for("[ $(commands_in_kernel 1) != 0 ]").unwrap();
+    let mut new = site.daemon(2);
+    put(&mut new, token(2, 0), 2);
+    new.run(token(2, 0), write(4096, 5, 512)).unwrap();
+    site.run(&format!(
+        "cut_link 1 {other}; hide_state 2 1; hide_state 2 2; cut_link 2 1; cut_link 2 2"
+    ));
+    site.run("restart_target && for host in 1 2; do mend_link $host 1 && mend_link $host 2; done");
+    site.fabric.wait_for("[ $(commands_in_kernel 1) = 0 ]").unwrap();
+    assert_eq!(site.first_byte(), 2);
+    assert!(is_broken(&new.run(token(2, 0), ArrayOp::Flush)));
+}
+
+/// Linux's FC target may never answer a fence after this, so the story ends with the stall.
+#[test]
+#[ignore = "it boots another guest: run `make fibre-channel`"]
+fn fibre_channel_fences_do_not_pass_a_stalled_write_whose_link_has_flapped() {
+    let site = Site::start(2, &[CARRIER]);
+    let (old, (holding, _)) = (owner_with_stalled_write(&site), site.fabrics());
+    drop(old);
+    site.run(&format!("cut_link 1 {holding}; sleep 2; link_up 1 {holding}; sleep 8"));
+    let mut new = site.daemon(2);
+    for token in [token(2, 0), token(2, 1)] {
+        let fence = new.submit(token, ArrayOp::Fence);
+        thread::sleep(Duration::from_secs(10));
+        assert!(!new.has_completed(fence) || is_broken(&new.wait(fence)));
+        new.release(token);
+    }
+    site.fabric.release_writes().unwrap();
 }
 
 fn put(host: &mut Host, token: Token, fill: u8) {

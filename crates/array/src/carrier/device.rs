@@ -11,7 +11,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use bytes::Bytes;
 
 use super::messages::Answer;
-use super::sysfs;
+use super::{policy, sysfs};
 use crate::scsi::{Command, Fault, Nexus, Sense, Transfer};
 
 const SG_IO: libc::Ioctl = 0x2285;
@@ -83,6 +83,7 @@ impl Device {
             options.read(true).custom_flags(libc::O_NONBLOCK).open(format!("/dev/{name}"))?;
         // Only an open device keeps its name.
         sysfs::address_of(&name).filter(|it| it == address).ok_or_else(gone)?;
+        policy::check_fibre_channel(&name)?;
         let device = Self { name, file };
         device.check_running().map(|()| device)
     }

@@ -2,6 +2,7 @@
 //!
 //! The kernel sends what it has queued whenever the path works again. So while the lock is held, nobody else may make
 //! that path the holder of the reservation. The lock is a file's, since udev locks the device itself.
+//! It is named by the pair of ports, which may have the LUN under several numbers.
 
 use std::fs::{self, File, TryLockError};
 use std::path::Path;
@@ -10,6 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use super::sysfs::ports_of;
 use crate::scsi::Fault;
 
 /// A file in here must never be deleted while its path exists, or two carriers could lock one each.
@@ -26,7 +28,7 @@ pub(super) struct PathLock {
 
 impl PathLock {
     pub(super) fn take(wwid: &str, address: &str) -> Result<Self, Fault> {
-        let name = Path::new(FOLDER).join(format!("{wwid}@{address}"));
+        let name = Path::new(FOLDER).join(format!("{wwid}@{}", ports_of(address)));
         let file = File::options().append(true).create(true).open(name)?;
         let began_at = Instant::now();
         loop {
@@ -56,17 +58,17 @@ impl PathLock {
         Ok(self.file.set_len(0)?)
     }
 
-    /// The addresses of a LUN's paths whose files are not empty.
+    /// The pairs of ports of a LUN's paths whose files are not empty.
     pub(super) fn unsettled(wwid: &str) -> Result<Vec<String>, Fault> {
-        let mut addresses = Vec::new();
+        let mut pairs = Vec::new();
         for file in fs::read_dir(FOLDER)? {
             let (file, prefix) = (file?, format!("{wwid}@"));
-            if let Some(address) = file.file_name().to_string_lossy().strip_prefix(&prefix)
+            if let Some(ports) = file.file_name().to_string_lossy().strip_prefix(&prefix)
                 && file.metadata()?.len() > 0
             {
-                addresses.push(address.to_owned());
+                pairs.push(ports.to_owned());
             }
         }
-        Ok(addresses)
+        Ok(pairs)
     }
 }

@@ -90,7 +90,7 @@ impl Answer {
 /// One of a machine's kernel paths to a LUN.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Path {
-    /// Its SCSI address, `HOST:CHANNEL:TARGET:LUN`.
+    /// Its SCSI address, `HOST:CHANNEL:TARGET:LUN`. One that has gone lacks the last part.
     pub address: String,
     /// Its block device, such as `sdb`. One that has gone has none.
     pub device: String,

@@ -25,6 +25,7 @@ use tandem_protocol::VolumeId;
 use self::device::Device;
 use self::lock::PathLock;
 use self::messages::{MAX_COMMANDS, Path, Reply, Request};
+use self::sysfs::ports_of;
 use crate::scsi::{Fault, identity};
 
 const CHECK_STATE_EVERY: Duration = Duration::from_millis(250);
@@ -61,8 +62,11 @@ fn serve(requests: &mut BufReader<File>, replies: &Replies) -> Result<(), Fault>
         Request::Paths { wwid } => {
             policy::check_allowed(&wwid)?;
             let mut paths = sysfs::paths(&wwid)?;
+            // Two numbers on one pair of ports are one path.
+            paths.sort_by_key(|it| (ports_of(&it.address).to_owned(), !it.is_running()));
+            paths.dedup_by(|a, b| ports_of(&a.address) == ports_of(&b.address));
             let mut gone = PathLock::unsettled(&wwid)?;
-            gone.retain(|address| paths.iter().all(|it| it.address != *address));
+            gone.retain(|ports| paths.iter().all(|it| ports_of(&it.address) != ports));
             paths.extend(gone.into_iter().map(Path::gone));
             replies.send(&Reply::Paths(paths));
         }

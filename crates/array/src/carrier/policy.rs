@@ -29,6 +29,18 @@ fn is_listed(list: &str, wwid: &str) -> bool {
     entries.filter(|it| !it.is_empty()).any(|it| it.eq_ignore_ascii_case(wwid))
 }
 
+/// Linux's iSCSI target lets a fence pass the writes of a connection that has closed. Only ending their session waits for
+/// those, and that cannot be done through the kernel.
+pub(super) fn check_fibre_channel(device: &str) -> Result<(), Fault> {
+    match sysfs::is_fibre_channel(device)? {
+        true => Ok(()),
+        false => Err(Fault::Unusable(format!(
+            "its path /dev/{device} is not Fibre Channel, so a fence might not wait for an old owner's writes: name \
+             an iSCSI LUN as iscsi://, or remove that path"
+        ))),
+    }
+}
+
 pub(super) fn check_command(command: &Command) -> Result<(), Fault> {
     let refusal = || Fault::Unusable("its carrier got a command that Tandem never sends".into());
     command.is_one_of_ours().then_some(()).ok_or_else(refusal)

@@ -36,6 +36,17 @@ pub(super) fn address_of(device: &str) -> Option<String> {
     Some(fs::read_link(folder(device).join("device")).ok()?.file_name()?.to_str()?.to_owned())
 }
 
+/// The pair of ports in an address, `HOST:CHANNEL:TARGET`. A reservation is theirs, under whichever number they see the LUN.
+pub(super) fn ports_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(ports, _)| ports)
+}
+
+/// Only Fibre Channel puts a remote port above a device.
+pub(super) fn is_fibre_channel(device: &str) -> io::Result<bool> {
+    let place = fs::read_link(folder(device))?;
+    Ok(place.iter().any(|it| it.as_encoded_bytes().starts_with(b"rport-")))
+}
+
 /// In the order of their addresses.
 pub(super) fn paths(wwid: &str) -> io::Result<Vec<Path>> {
     let path = |device: String| {

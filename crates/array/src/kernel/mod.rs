@@ -1,4 +1,4 @@
-//! LUNs that the kernel reaches, over Fibre Channel or any other SCSI transport.
+//! LUNs that the kernel reaches over Fibre Channel.
 //!
 //! A token has one [`path`], and a [`carrier`](crate::carrier) sends its commands. Changing path is a new fence.
 //! journal/kernel-paths.md has the rules, and the experiments behind them.

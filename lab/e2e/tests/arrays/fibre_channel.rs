@@ -24,9 +24,9 @@ struct Site {
 }
 
 impl Site {
-    fn start(transport: Transport, policy: &str) -> Result<Self> {
+    fn start(policy: &str) -> Result<Self> {
         let carrier = ("tandem-scsi-carrier", env!("CARGO_BIN_EXE_e2e-tandem-scsi-carrier"));
-        let fabric = Fabric::start(transport, 2, DISK_BYTES + (65 << 20), &[carrier])?;
+        let fabric = Fabric::start(Transport::Fcoe, 2, DISK_BYTES + (65 << 20), &[carrier])?;
         let sockets = [fabric.socket(1)?, fabric.socket(2)?];
         let cluster = crate::cluster().hosts(2).flash_size("64M");
         let site = Self {
@@ -83,7 +83,7 @@ impl Site {
 
 #[test]
 fn a_dead_owner_keeps_its_lun_reserved_until_it_has_seen_its_paths_clear() -> Result<()> {
-    let site = Site::start(Transport::Fcoe, "write-back")?;
+    let site = Site::start("write-back")?;
     let Site { cluster, fabric, .. } = &site;
     site.stall_destage()?;
     cluster.kill("h1")?;
@@ -123,7 +123,7 @@ fn a_dead_owner_keeps_its_lun_reserved_until_it_has_seen_its_paths_clear() -> Re
 #[test]
 #[ignore = "it takes minutes: run `make fibre-channel`"]
 fn a_daemon_that_is_killed_with_its_carrier_and_a_write_in_the_kernel_starts_again() -> Result<()> {
-    let site = Site::start(Transport::Fcoe, "write-back")?;
+    let site = Site::start("write-back")?;
     site.stall_destage()?;
     let other = 3 - site.active()?.parse::<u8>()?;
     site.fabric.run(&format!("kill -9 $(carriers 1) && cut_link 1 {other}"))?;
@@ -140,44 +140,27 @@ fn a_daemon_that_is_killed_with_its_carrier_and_a_write_in_the_kernel_starts_aga
 /// A script that fails the active path, and one that mends it.
 type Fault = (&'static str, &'static str);
 
-const CUT: Fault = ("cut_link 1 $failed", "mend_link 1 $failed");
 /// Linux's FC target does not survive a link that fails in the middle of a write. So this cuts one between two
 /// commands, and the next ones queue on the dead path.
-const CLEAN_CUT: Fault = ("freeze_carriers 1; cut_link 1 $failed; thaw_carriers 1", CUT.1);
-const SILENCE: Fault = ("hold_frames 1 $failed", "deliver_frames 1 $failed");
+const CLEAN_CUT: Fault =
+    ("freeze_carriers 1; cut_link 1 $failed; thaw_carriers 1", "mend_link 1 $failed");
 const KILL: Fault = ("kill -9 $(carriers 1); true", "true");
 
 #[test]
 #[ignore = "it takes minutes: run `make fibre-channel`"]
 fn write_back_outlives_links_and_carriers_on_fcoe() -> Result<()> {
-    fail_under_load(
-        Transport::Fcoe,
-        "write-back",
-        &[CLEAN_CUT, CLEAN_CUT, KILL, CLEAN_CUT, KILL, CLEAN_CUT],
-    )
+    fail_under_load("write-back", &[CLEAN_CUT, CLEAN_CUT, KILL, CLEAN_CUT, KILL, CLEAN_CUT])
 }
 
 #[test]
 #[ignore = "it takes minutes: run `make fibre-channel`"]
 fn write_through_outlives_links_and_carriers_on_fcoe() -> Result<()> {
-    fail_under_load(Transport::Fcoe, "write-through", &[CLEAN_CUT, KILL])
-}
-
-#[test]
-#[ignore = "it takes minutes: run `make fibre-channel`"]
-fn write_back_outlives_links_that_fail_in_mid_write_on_kernel_iscsi() -> Result<()> {
-    fail_under_load(Transport::Iscsi, "write-back", &[CUT, CUT, SILENCE, KILL, CUT, KILL])
-}
-
-#[test]
-#[ignore = "it takes minutes: run `make fibre-channel`"]
-fn write_through_outlives_links_that_fail_in_mid_write_on_kernel_iscsi() -> Result<()> {
-    fail_under_load(Transport::Iscsi, "write-through", &[CUT, SILENCE])
+    fail_under_load("write-through", &[CLEAN_CUT, KILL])
 }
 
 /// No request may fail or be wrong, and the LUN must end up right.
-fn fail_under_load(transport: Transport, policy: &str, faults: &[Fault]) -> Result<()> {
-    let site = Site::start(transport, policy)?;
+fn fail_under_load(policy: &str, faults: &[Fault]) -> Result<()> {
+    let site = Site::start(policy)?;
     let load = Load::start(&site.cluster.attach("vm", "h1")?.nbd, DISK_BYTES)?;
     for (fail, mend) in faults {
         load.progress()?;
@@ -193,6 +176,6 @@ fn fail_under_load(transport: Transport, policy: &str, faults: &[Fault]) -> Resu
     site.cluster.drain("vm")?;
     let lun = std::fs::read(site.fabric.lun_path())?;
     guests.iter().try_for_each(|guest| guest.check(&lun))?;
-    println!("{transport:?}, {policy}: the longest wait was {:.2?}", longest_wait(&guests));
+    println!("{policy}: the longest wait was {:.2?}", longest_wait(&guests));
     Ok(())
 }

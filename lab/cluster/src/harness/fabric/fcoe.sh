@@ -43,3 +43,27 @@ connect() {
     done
     for controller in /sys/bus/fcoe/devices/ctlr_*; do echo 1 >"$controller/enabled"; done
 }
+
+# Shows a host the LUN under the number 1 too, on the same ports.
+map_again() {
+    local group mapping adapter
+    group=/sys/kernel/config/target/fc/$(port_name 0 "$2")/tpgt_1 && mapping=$group/acls/$(port_name "$1" "$2")/lun_1
+    adapter=$(echo /sys/devices/virtual/net/"h$1f$2"/ctlr_*/host*)
+    mkdir "$group/lun/lun_1" "$mapping" && ln -s $DEVICE "$group/lun/lun_1/disk" && ln -s "$group/lun/lun_1" "$mapping/lun" || return
+    echo '- - 1' >"$adapter/scsi_host/${adapter##*/}/scan"
+    until [ -b "/dev/$(basename "$adapter"/rport*/target*/*:1/block/*)" ]; do sleep 0.2; done
+    ln -s "$adapter"/rport*/target*/*:1/block/* "/run/hosts/$1/block/"
+}
+
+# Destroys the LUN's backstore, and makes it again from its APTPL file, as a boot does.
+restart_target() {
+    local ports=/sys/kernel/config/target/fc
+    cp /var/target/pr/aptpl_* /tmp/aptpl
+    rm $ports/*/tpgt_1/acls/*/lun_0/lun $ports/*/tpgt_1/lun/lun_0/disk && rmdir $DEVICE && serve_lun || return
+    tr -d '\0' </tmp/aptpl | awk '/^PR_REG_START/ { s = ""; next } /^PR_REG_END/ { print s; next } { s = s (s ? "," : "") $0 }' |
+        while read -r line; do printf %s "$line" >$DEVICE/pr/res_aptpl_metadata; done
+    for group in "$ports"/*/tpgt_1; do
+        ln -s $DEVICE "$group/lun/lun_0/disk"
+        for mapping in "$group"/acls/*/lun_0; do ln -s "$group/lun/lun_0" "$mapping/lun"; done
+    done
+}

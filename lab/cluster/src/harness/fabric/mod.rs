@@ -23,7 +23,7 @@ use super::{KillOnDrop, TIMEOUT, run_tool, wait_for};
 pub enum Transport {
     /// If a link fails in the middle of a write, this target waits for the rest for ever, and takes no more resets or logins.
     Fcoe,
-    /// The kernel's initiator, for faults that the other target does not survive.
+    /// The kernel's initiator, whose paths a carrier refuses.
     Iscsi,
 }
 
