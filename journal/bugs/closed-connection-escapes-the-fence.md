@@ -1,6 +1,6 @@
 # A closed connection's write escapes the fence on LIO
 
-**It is open.** It loses acknowledged data on `iscsi://`, and 0.5.0 has it too.
+It loses acknowledged data on `iscsi://`, and 0.5.0 has it too. It is fixed for a takeover, and [some cases are **still open**](#still-open).
 
 ## The story
 
@@ -24,22 +24,7 @@ All ran at fe2ba0a5 on an emulated LIO of Linux 6.1, with two portals in separat
 | real daemons, with etcd paused for about 5 s to delay the takeover | old data in 2 of 2, and in 1 of 1 on 0.5.0 |
 | the same without the pause | old data in 1 of 4, and in 0 of 1 on 0.5.0. In the two passing runs that have stacks, the PREEMPT came first and waited. |
 | control: the owner lives, so its connection stays open | passed, once |
-| the array's client alone, as below | old data, once. Its control passed, once. |
-
-```rust
-put(&mut old, token(1, 0), 9);
-fabric.hold_writes().unwrap();
-old.submit(token(1, 0), write(0, 1, 512));
-wait_until("the write", || fabric.has_held_a_write()).unwrap();
-drop(old); // The control keeps it, and ends the stall 3 s into the fence.
-thread::sleep(Duration::from_secs(3));
-new.fence(token(2, 0));
-new.must_end_sessions(SessionsOf::Predecessor { host: h1, initiator });
-put(&mut new, token(2, 0), 2);
-fabric.release_writes().unwrap();
-thread::sleep(Duration::from_secs(3));
-assert_eq!(first_byte(), 2);
-```
+| the array's client alone | old data, once. Its control, which keeps the connection open, passed once. |
 
 ## The fixes tried
 
@@ -48,4 +33,19 @@ assert_eq!(first_byte(), 2);
 | One ORDERED command after the fence. | It waits, but LIO had not answered it 50 s after the stall ended. |
 | The test itself ends the old owner's sessions at every portal before it writes, and takes silence for a reason to wait. | It waited out a stall of 40 s, and passed. One stalled LUN then delays its neighbours' destage, and a portal that is down remains a hole. |
 
-A restart on the same host was not tried. On LIO a host does not end its own earlier sessions before it writes, so that is probably exposed too.
+## The fix
+
+On LIO, `Endings::end_before_writing` goes to every portal that takes a TCP connection. If one is silent for an ending's login, or for a login under the taker's own name, the ending fails and the owner tries again.
+A portal that refuses connections, hangs up on them or takes none for 4 s is down, and is passed over. The last does not count for one that has already been silent, since the waiting logins may have filled its queue.
+
+The test is `new_data_waits_for_a_stalled_write_of_a_closed_connection_on_lio`. The test of a portal that answers no login had required that writes go on, which was the bug. It now requires that they wait, and go on once that portal is down.
+
+The cost is that a portal which takes connections and never answers holds up destage after a takeover, until it is restarted or taken away. Nothing tells it from one that waits for a stalled write.
+
+## Still open
+
+Each needs a write that is stalled in LIO's drive when its connection closes.
+
+- The old owner's portal is down for the taker, or LIO refuses the old owner's name, as with a CHAP secret for each host. Waiting would make a fail-over need an operator. Neither was run.
+- The session is the owner's own: that of its earlier run after a restart, or one that broke. On LIO an owner does not end those before it writes, and its next login may go to another portal. This follows from the code, and was not run.
+- The disk has no identity on record, because 0.2.0 added it. The identity is what shows that a target is LIO. A first form of the test had none, and its ending returned beside the stalled write.

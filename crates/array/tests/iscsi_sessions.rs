@@ -317,13 +317,19 @@ fn a_predecessor_whose_logins_get_no_answer_holds_up_no_write_on_lio() {
 
 /// LIO is silent like this while it ends a session that has a stalled command.
 #[test]
-fn a_portal_that_answers_no_login_on_lio_holds_up_no_write_and_spares_the_other() {
+fn a_portal_that_answers_no_login_on_lio_holds_up_writes_and_spares_the_other() {
     let san = San::lio(LUN_BYTES).unwrap();
     let (mut new, doors) = taker_behind_doors(&san, &adopt(&san));
     doors[0].react_to(b"InitiatorName=", Reaction::Ignore);
     let before = doors[1].admitted();
-    new.end_sessions(predecessor(initiator_name())).unwrap();
+    let why = new.end_sessions(predecessor(initiator_name())).unwrap_err().to_string();
+    assert!(why.contains(&doors[0].address().to_string()), "{why}");
     assert_eq!(doors[1].admitted(), before);
+
+    // A portal that has gone down since then holds up nothing.
+    doors[0].shut();
+    new.must_end_sessions(predecessor(initiator_name()));
+    assert!(doors[1].admitted() > before);
 }
 
 #[test]

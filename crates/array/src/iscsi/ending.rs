@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use tandem_log::HostId;
+use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -118,17 +119,31 @@ impl Endings {
     /// Sees that each name has had a login since its time, at `own_portal` or else at the first other one
     /// that answers. On tgt that ends its sessions at all portals.
     ///
-    /// Writes wait for this. So it fails only while this host could not log in either, and gives up with a
-    /// warning if the target will not end those sessions.
-    pub(super) async fn end_at_one_portal(
+    /// LIO's fence passes over the commands of a connection that has closed, and only a login at that
+    /// connection's portal waits for them. So there it is every portal that is not down.
+    ///
+    /// Writes wait for this. So it fails only while this host could not log in either, or LIO is silent, and
+    /// gives up with a warning if the target will not end those sessions.
+    pub(super) async fn end_before_writing(
         &self,
         lun: &Lun,
         names: &[(SessionName, Instant)],
         own_portal: &str,
     ) -> Result<(), Fault> {
+        if names.is_empty() {
+            return Ok(());
+        }
         let (mut portals, mut failures) = (lun.portals.clone(), Vec::new());
-        portals.sort_by_key(|it| it != own_portal);
-        for portal in portals {
+        portals.sort_by_key(|it| (!self.is_clogged(it), it != own_portal));
+        for portal in &portals {
+            let through = |fault| format!("through {portal}, {fault}");
+            if lun.is_on_lio()
+                && let Err(fault) = self.check_takes_connections(portal).await
+            {
+                self.clogged.borrow_mut().remove(portal);
+                failures.push(through(fault));
+                continue;
+            }
             // Only on LIO does the silence of one portal say anything of the others.
             let known = if lun.is_on_lio() { lun.portals.clone() } else { vec![portal.clone()] };
             let at_portal =
@@ -137,15 +152,39 @@ impl Endings {
                 names.iter().map(|(name, since)| (at_portal(name), *since)).collect();
             let address = Target { portals: known, ..lun.address.clone() };
             match self.end_unless_refused(&Lun { address, ..lun.clone() }, &sessions).await {
-                Ok(None) => return Ok(()),
-                Ok(Some(why)) => {
-                    tracing::warn!(%lun, %why, "writing although a former owner may have sessions");
-                    return Ok(());
+                Ok(refusal) => {
+                    if let Some(why) = refusal {
+                        tracing::warn!(%lun, %why, "writing although a former owner may have sessions");
+                    }
+                    if !lun.is_on_lio() {
+                        return Ok(());
+                    }
                 }
-                Err(fault) => failures.push(format!("through {portal}, {fault}")),
+                Err(fault) if self.is_lio_busy(lun) => return Err(Fault::Lost(through(fault))),
+                Err(fault) => failures.push(through(fault)),
             }
         }
-        Err(Fault::Lost(failures.join("; ")))
+        (failures.len() < portals.len())
+            .then_some(())
+            .ok_or_else(|| Fault::Lost(failures.join("; ")))
+    }
+
+    fn is_clogged(&self, portal: &str) -> bool {
+        self.clogged.borrow().contains(portal)
+    }
+
+    /// Whether the target may be waiting for a stalled command of a session that it ends.
+    fn is_lio_busy(&self, lun: &Lun) -> bool {
+        lun.is_on_lio() && lun.portals.iter().any(|it| self.is_clogged(it))
+    }
+
+    /// LIO's kernel takes connections while its logins wait. A clogged portal's queue of them may have filled.
+    async fn check_takes_connections(&self, portal: &str) -> Result<(), Fault> {
+        match timeout(PATIENCE, TcpStream::connect(portal)).await {
+            Ok(connected) => Ok(connected.map(drop)?),
+            Err(_) if self.is_clogged(portal) => Ok(()),
+            Err(_) => Err(Fault::Lost(format!("it has taken no connection for {PATIENCE:?}"))),
+        }
     }
 
     /// Ends sessions that are all at one portal, or returns the target's reason not to. It fails if that portal is down.
@@ -161,16 +200,27 @@ impl Endings {
             }
             Ok(())
         };
-        let began_at = Instant::now();
         match end().await {
-            // LIO stays silent for as long as any of that host's LUNs is stalled.
-            Err(Fault::Lost(_)) if !lun.is_on_lio() || began_at.elapsed() < PATIENCE => {}
+            Err(Fault::Lost(_)) => {}
             ended => return Ok(ended.err()),
         }
-        // A target may hang up on a name that it does not admit.
+        // A target may hang up on a name that it does not admit, or ignore it.
         let [name, ..] = names::of_command();
-        Session::log_in(&Nexus { name, portal: sessions[0].0.portal.clone() }, lun, true).await?;
-        Ok(end().await.err())
+        let own = Nexus { name, portal: sessions[0].0.portal.clone() };
+        let log_in = async || Session::log_in(&own, lun, true).await.map(drop);
+        if !lun.is_on_lio() {
+            log_in().await?;
+            return Ok(end().await.err());
+        }
+        self.note_silence(&own.portal, log_in()).await?;
+        match end().await {
+            Err(fault @ Fault::Lost(_)) if self.is_lio_busy(lun) => Err(fault),
+            // Another host's ending may have silenced the portal meanwhile.
+            Err(fault @ Fault::Lost(_)) => {
+                self.note_silence(&own.portal, log_in()).await.map(|()| Some(fault))
+            }
+            ended => Ok(ended.err()),
+        }
     }
 
     async fn end_after_trial(
@@ -191,15 +241,26 @@ impl Endings {
         for portal in lun.portals.iter().filter(|it| self.clogged.borrow().contains(*it)) {
             let trial = Nexus { portal: portal.clone(), ..harmless(nexus) };
             let is_busy = |_| Fault::Lost(format!("{portal} has not finished ending a session"));
-            Session::log_in(&trial, lun, true).await.map_err(is_busy)?;
+            let log_in = async { Session::log_in(&trial, lun, true).await.map(drop) };
+            self.note_silence(portal, log_in).await.map_err(is_busy)?;
+        }
+        self.note_silence(&nexus.portal, log_in_and_out(nexus, lun)).await
+    }
+
+    /// A portal that answers `login`, or hangs up on it, is not clogged.
+    async fn note_silence(
+        &self,
+        portal: &str,
+        login: impl Future<Output = Result<(), Fault>>,
+    ) -> Result<(), Fault> {
+        let began_at = Instant::now();
+        let result = login.await;
+        if matches!(result, Err(Fault::Lost(_))) && began_at.elapsed() >= PATIENCE {
+            self.clogged.borrow_mut().insert(portal.to_owned());
+        } else {
             self.clogged.borrow_mut().remove(portal);
         }
-        let began_at = Instant::now();
-        let ended = log_in_and_out(nexus, lun).await;
-        if matches!(ended, Err(Fault::Lost(_))) && began_at.elapsed() >= PATIENCE {
-            self.clogged.borrow_mut().insert(nexus.portal.clone());
-        }
-        ended
+        result
     }
 }
 

@@ -104,7 +104,7 @@ impl OwnSessions {
                         }
                         _ => endings.not_reused(&lun, history.close_replaced(&lun, &present).await),
                     };
-                    return endings.end_at_one_portal(&lun, &names, &present.portal).await;
+                    return endings.end_before_writing(&lun, &names, &present.portal).await;
                 }
                 // A repeat leaves out what has worked. That host may be alive, and have other LUNs.
                 SessionsOf::Host { host, initiator } => {
