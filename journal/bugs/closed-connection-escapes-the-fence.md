@@ -35,17 +35,20 @@ All ran at fe2ba0a5 on an emulated LIO of Linux 6.1, with two portals in separat
 
 ## The fix
 
-On LIO, `Endings::end_before_writing` goes to every portal that takes a TCP connection. If one is silent for an ending's login, or for a login under the taker's own name, the ending fails and the owner tries again.
+On LIO, `Endings::end_before_writing` goes to every portal that takes a TCP connection. If one is silent for an ending's login, or the taker's own portal for a login under the taker's own name, the ending fails and the owner tries again.
 A portal that refuses connections, hangs up on them or takes none for 4 s is down, and is passed over. The last does not count for one that has already been silent, since the waiting logins may have filled its queue.
 
 The test is `new_data_waits_for_a_stalled_write_of_a_closed_connection_on_lio`. The test of a portal that answers no login had required that writes go on, which was the bug. It now requires that they wait, and go on once that portal is down.
 
-The cost is that a portal which takes connections and never answers holds up destage after a takeover, until it is restarted or taken away. Nothing tells it from one that waits for a stalled write.
+The first form also waited for any other portal that takes connections and answers no login. That covers a second taker, but a hung portal then holds up destage after every takeover, and nothing tells the two apart.
+`an_owner_paused_in_mid_destage_on_one_path_cannot_change_the_lun_after_a_takeover_on_the_other` requires that it does not, and did not finish. So a portal that has answered the taker nothing counts as down.
+One that hangs in the middle of an ending still holds up destage, until it is restarted or taken away.
 
 ## Still open
 
 Each needs a write that is stalled in LIO's drive when its connection closes.
 
+- Another host's ending has already silenced the old owner's portal, and the taker has fenced through another. That can happen when a dead host's disks go to several hosts. It was not run.
 - The old owner's portal is down for the taker, or LIO refuses the old owner's name, as with a CHAP secret for each host. Waiting would make a fail-over need an operator. Neither was run.
 - The session is the owner's own: that of its earlier run after a restart, or one that broke. On LIO an owner does not end those before it writes, and its next login may go to another portal. This follows from the code, and was not run.
 - The disk has no identity on record, because 0.2.0 added it. The identity is what shows that a target is LIO. A first form of the test had none, and its ending returned beside the stalled write.

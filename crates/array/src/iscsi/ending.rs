@@ -151,7 +151,10 @@ impl Endings {
             let sessions: Vec<_> =
                 names.iter().map(|(name, since)| (at_portal(name), *since)).collect();
             let address = Target { portals: known, ..lun.address.clone() };
-            match self.end_unless_refused(&Lun { address, ..lun.clone() }, &sessions).await {
+            match self
+                .end_unless_refused(&Lun { address, ..lun.clone() }, &sessions, own_portal)
+                .await
+            {
                 Ok(refusal) => {
                     if let Some(why) = refusal {
                         tracing::warn!(%lun, %why, "writing although a former owner may have sessions");
@@ -192,6 +195,7 @@ impl Endings {
         &self,
         lun: &Lun,
         sessions: &[(Nexus, Instant)],
+        own_portal: &str,
     ) -> Result<Option<Fault>, Fault> {
         let end = async || {
             let asked_at = Instant::now();
@@ -212,7 +216,11 @@ impl Endings {
             log_in().await?;
             return Ok(end().await.err());
         }
-        self.note_silence(&own.portal, log_in()).await?;
+        // A portal that has answered this host nothing may have hung for good, so it counts as down.
+        match own.portal == own_portal || self.is_clogged(&own.portal) {
+            true => self.note_silence(&own.portal, log_in()).await?,
+            false => log_in().await?,
+        }
         match end().await {
             Err(fault @ Fault::Lost(_)) if self.is_lio_busy(lun) => Err(fault),
             // Another host's ending may have silenced the portal meanwhile.
