@@ -141,3 +141,37 @@ The stand-in waited for its core 42% of the time, against 25%, which is the like
 The first attempt to kill a host killed only its daemon. Its relay kept the guests' connections, as it is meant to, and the generator waited.
 
 What stands in the way of a true figure is the network. It takes 240 machines with a round trip of about 20 µs, on which `tandem-lab bench site` is the same command.
+
+## Three hosts on one machine
+
+This is the case that can show 200 µs: `mixed` over loopback, with four cores a host and the profile-guided build of cb30f4e3. [The manual](../docs/benchmarks.md#the-goals) has the conditions.
+
+**The limit** is the floor, which does a write's copies, checksums, encryption, hops and flash waits under the same load, and nothing else. As the median of three runs, on the worst host:
+
+| small writes, µs | Tandem | the limit | ratio |
+| --- | ---: | ---: | ---: |
+| `mixed`, typical | 76 | 67 | 1.1 |
+| `mixed`, p99 | 195 | 154 | 1.3 |
+| `database`, typical | 78 | 67 | 1.2 |
+| `database`, p99 | 234 | 200 | 1.2 |
+
+The phases are from three further runs of 2 s under `tandem host trace`. Tracing costs the shard about a tenth more, which is enough to bring its queue back: those runs' p99 was 602, 314 and 437.
+This is the one that took 437. A cell has the mean of all writes, and then the mean of the slowest 1%. With three hosts, the 90% host is the last.
+
+| phase, µs | lightest host | median host | last host |
+| --- | ---: | ---: | ---: |
+| the data thread's turn before | 4 / 30 | 8 / 49 | 17 / 339 |
+| the front end's queue | 4 / 8 | 5 / 21 | 7 / 146 |
+| a mirror that did not answer | 0 / 20 | 0 / 6 | 0 / 0 |
+| the link to the mirror, with the waits for threads at both ends | 57 / 172 | 60 / 166 | 64 / 301 |
+| the mirror's flash | 28 / 103 | 26 / 59 | 23 / 26 |
+| the answer | 4 / 9 | 6 / 16 | 7 / 57 |
+| **all phases** | **98 / 343** | **103 / 317** | **118 / 869** |
+
+On the median host a write spent 58% of its time on the link, 25% on a drive, and 18% in or waiting for its own shard. That shard polled for 39% of it.
+
+The last host is last because it has more work: 1.5 times the mean, and the disk with the largest surges. During its slowest writes, its shard served small writes and records for 50% of the time, small reads for 32%,
+large requests and peers' bulk for 12% and background work for 4%, and polled for 1%. The others' slowest writes waited mostly for their mirror.
+
+**What stands in the way** is one thread's capacity in a surge. A request costs it 10 to 15 µs, depending on what shares the machine, and [no stage has more than a tenth of that](writes-first.md#the-problem).
+Beyond that, the floor itself takes 150 to 200 µs here, and a thread that only reads the clock loses 0.3 to 1% of its time in gaps of over 30 µs.

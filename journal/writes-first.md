@@ -52,7 +52,7 @@ These lost:
 
 ## Turns hid a backlog
 
-In whole runs of 3 s, reads that gave way without limit had the better typical p99 under `mixed`, about 200. But the p99 was over 1.5 ms in 10 runs of 21, and reached 21 ms. A turn of 0.1 s seldom has such a surge.
+In whole runs of 3 s, reads that gave way without limit had the better typical p99 under `mixed`, about 200. But the p99 was over 1.5 ms in 9 runs of 21, and reached 21 ms. A turn of 0.1 s seldom has such a surge.
 The daemon's own trace had a p99 of 365 in that worst run, so the writes waited in the guest, presumably behind a queue that was full of reads.
 
 I guessed that reads which had all been begun filled their window at the flash, and fell back to tasks. Counters showed not one such read, and no late lease either. Finishing reads before beginning others changed nothing, nor did a share four times larger.
@@ -70,4 +70,4 @@ That order's own gain was not timed in turn with the old one.
 ## Measuring
 
 A new virtual machine's memory is not yet backed, and its first touch stalls a core. In the first series cores were held back for 32 to 111 s in each minute, and no result meant anything.
-Touching nearly all memory beforehand brought that under 1 s in all but one run since, on three machines. Other tenants may also have differed.
+Touching nearly all memory beforehand brought that under 2 s in all but one of the next 36 runs. Other tenants may also have differed.
