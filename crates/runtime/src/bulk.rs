@@ -2,8 +2,8 @@
 //!
 //! Copying, checksumming, encrypting and sending a large request cost many times what the rest of
 //! it does. So a shard puts a [`Job`] in the host's one queue, and goes on with its small requests. The
-//! bulk thread takes the jobs. When it falls behind, or the host has none, [link threads](crate::carrier)
-//! take them too, one step in a turn.
+//! bulk thread takes the jobs. When it falls behind, [link threads](crate::carrier) take them too, one step in
+//! a turn. A host without a bulk thread divides them: the link thread sends, and the shard runs the others.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,7 +13,6 @@ use std::time::Duration;
 use tandem_log::HostId;
 use tandem_protocol::{Lane, Message, Time};
 
-use crate::clock;
 use crate::doorbell::Doorbell;
 use crate::peers::Peers;
 
@@ -45,11 +44,46 @@ struct Waiting {
     from_shard: usize,
 }
 
-/// The work that no thread has taken yet. The protocol's and the front ends' windows bound it.
-pub struct BulkQueue {
+/// Jobs of one kind, oldest first.
+struct Line {
     waiting: Mutex<VecDeque<Waiting>>,
     /// When the oldest was queued. Polling threads look here, and so stay off the lock.
     oldest: AtomicU64,
+}
+
+impl Line {
+    fn new() -> Self {
+        Self { waiting: Mutex::default(), oldest: NOTHING_WAITS.into() }
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut VecDeque<Waiting>) -> T) -> T {
+        let mut waiting = self.waiting.lock().unwrap_or_else(PoisonError::into_inner);
+        let result = change(&mut waiting);
+        let oldest = waiting.front().map_or(NOTHING_WAITS, |it| it.since.0);
+        self.oldest.store(oldest, Relaxed);
+        result
+    }
+
+    /// When its oldest job was queued, if that has waited for `patience`.
+    fn due(&self, patience: Duration, now: Time) -> Option<(Time, &Self)> {
+        let since = self.oldest.load(Relaxed);
+        let is_due = since != NOTHING_WAITS && (patience.is_zero() || Time(since) + patience <= now);
+        is_due.then_some((Time(since), self))
+    }
+}
+
+/// A thread that has time for a job.
+#[derive(Clone, Copy)]
+pub enum Taker {
+    BulkThread,
+    Link { has_small_requests: bool },
+    Shard,
+}
+
+/// The work that no thread has taken yet. The protocol's and the front ends' windows bound it.
+pub struct BulkQueue {
+    sends: Line,
+    runs: Line,
     bulk_thread: Option<Arc<Doorbell>>,
     links: Vec<Arc<Doorbell>>,
     shards: Vec<Arc<Doorbell>>,
@@ -61,60 +95,58 @@ impl BulkQueue {
         links: Vec<Arc<Doorbell>>,
         shards: Vec<Arc<Doorbell>>,
     ) -> Self {
-        Self { waiting: Mutex::default(), oldest: NOTHING_WAITS.into(), bulk_thread, links, shards }
+        Self { sends: Line::new(), runs: Line::new(), bulk_thread, links, shards }
     }
 
-    /// Whether a job would have to wake a thread, which takes a shard longer than a short job does.
+    /// Whether a [`Job::Run`] would have to wake a thread, which takes a shard longer than a short job does.
     pub fn is_asleep(&self) -> bool {
-        self.first_taker().is_asleep()
-    }
-
-    fn first_taker(&self) -> &Doorbell {
-        self.bulk_thread.as_ref().unwrap_or_else(|| &self.links[0])
-    }
-
-    fn change<T>(&self, change: impl FnOnce(&mut VecDeque<Waiting>) -> T) -> T {
-        let mut waiting = self.waiting.lock().unwrap_or_else(PoisonError::into_inner);
-        let result = change(&mut waiting);
-        let oldest = waiting.front().map_or(NOTHING_WAITS, |it| it.since.0);
-        self.oldest.store(oldest, Relaxed);
-        result
+        self.bulk_thread.as_ref().is_some_and(|it| it.is_asleep())
     }
 
     pub fn push(&self, job: Job, from_shard: usize, now: Time) {
-        self.change(|waiting| waiting.push_back(Waiting { job, since: now, from_shard }));
-        self.first_taker().ring();
-    }
-
-    /// Whether a link thread should take the oldest job.
-    pub fn needs_help(&self, now: Time, has_small_requests: bool) -> bool {
-        let since = self.oldest.load(Relaxed);
-        let patience = match self.bulk_thread {
-            None => Duration::ZERO,
-            Some(_) if has_small_requests => HELP_BESIDE_SMALL_REQUESTS_AFTER,
-            Some(_) => HELP_AFTER,
+        let (line, stand_in) = match job {
+            Job::Send { .. } => (&self.sends, &self.links[0]),
+            Job::Run(_) => (&self.runs, &self.shards[from_shard]),
         };
-        since != NOTHING_WAITS && (patience.is_zero() || Time(since) + patience <= now)
+        line.change(|waiting| waiting.push_back(Waiting { job, since: now, from_shard }));
+        self.bulk_thread.as_ref().unwrap_or(stand_in).ring();
+        if self.bulk_thread.is_none() { self.links[0].ring() }
     }
 
-    /// Takes one step of what `peers` has begun to send or else, if `may_take`, of the oldest job.
-    /// Returns whether there was anything to do.
-    pub fn step(&self, peers: &mut Peers<Message>, may_take: bool) -> bool {
-        if peers.send_once(Lane::Bulk) {
-            return true;
-        }
-        may_take && self.take_step(|to, message| peers.enqueue(to, Lane::Bulk, message))
-    }
-
-    /// Takes the oldest job, if there is one.
-    fn take_step(&self, send: impl FnOnce(HostId, Message)) -> bool {
-        if self.oldest.load(Relaxed) == NOTHING_WAITS {
-            return false;
-        }
-        let Some(Waiting { job, from_shard, .. }) = self.change(VecDeque::pop_front) else {
-            return false;
+    /// The line with the oldest job that `taker` should take.
+    fn line_for(&self, taker: Taker, now: Time) -> Option<&Line> {
+        let has_bulk_thread = self.bulk_thread.is_some();
+        let (for_sends, for_runs) = match taker {
+            Taker::BulkThread => (Duration::ZERO, Duration::ZERO),
+            Taker::Link { has_small_requests } => {
+                let help_after = match has_small_requests {
+                    true => crate::knob!("BESIDE", HELP_BESIDE_SMALL_REQUESTS_AFTER),
+                    false => crate::knob!("HELP", HELP_AFTER),
+                };
+                (if has_bulk_thread { help_after } else { Duration::ZERO }, help_after)
+            }
+            Taker::Shard if has_bulk_thread => return self.runs.due(crate::knob!("SHARD", Duration::from_secs(100)), now).map(|it| it.1),
+            Taker::Shard => return self.runs.due(crate::knob!("SHARD", Duration::ZERO), now).map(|it| it.1),
         };
-        if self.needs_help(clock::now(), false) {
+        let due = [self.sends.due(for_sends, now), self.runs.due(for_runs, now)];
+        due.into_iter().flatten().min_by_key(|(since, _)| *since).map(|(_, line)| line)
+    }
+
+    /// Takes one step of what `peers` has begun to send, or else of a job. Returns whether there was any.
+    pub fn step(&self, peers: &mut Peers<Message>, taker: Taker, now: Time) -> bool {
+        peers.send_once(Lane::Bulk)
+            || self.take(taker, now, |to, message| peers.enqueue(to, Lane::Bulk, message))
+    }
+
+    /// Runs a job on a shard's thread, if that should. Returns whether it did.
+    pub fn run_on_shard(&self, now: Time) -> bool {
+        self.take(Taker::Shard, now, |_, _| unreachable!("a shard has no socket to a peer"))
+    }
+
+    fn take(&self, taker: Taker, now: Time, send: impl FnOnce(HostId, Message)) -> bool {
+        let next = self.line_for(taker, now).and_then(|line| line.change(VecDeque::pop_front));
+        let Some(Waiting { job, from_shard, .. }) = next else { return false };
+        if self.line_for(Taker::Link { has_small_requests: crate::knob!("LATEWAKE", Duration::ZERO) > Duration::ZERO }, now).is_some() {
             self.links.iter().for_each(|bell| bell.ring());
         }
         match job {
@@ -145,7 +177,7 @@ mod tests {
     use crate::event_loop::WAKE;
     use crate::handle::{ControlMessage, Inbox};
     use crate::pacing::{Linger, Poller};
-    use crate::{Polling, peers};
+    use crate::{Polling, clock, peers};
 
     fn queue(has_bulk_thread: bool) -> BulkQueue {
         let bell = || Doorbell::new(Poll::new().unwrap().registry(), WAKE).unwrap();

@@ -12,12 +12,12 @@ use std::time::Duration;
 use mio::{Events, Poll, Token};
 use tandem_protocol::{Lane, Message, Purpose, Time};
 
-use crate::bulk::BulkQueue;
+use crate::bulk::{BulkQueue, Taker};
 use crate::clock;
 use crate::doorbell::Doorbell;
 use crate::handle::{ControlMessage, Inbox};
 use crate::links::{Incoming, Outgoing};
-use crate::pacing::Poller;
+use crate::pacing::{Activity, Poller};
 use crate::peers::{Endpoint, PeerEvent, Peers};
 use crate::pipe::{Inlet, Outlet};
 
@@ -26,6 +26,8 @@ const FIRST_PEER: Token = Token(1);
 const BULK_STEP_EVERY: Duration = Duration::from_micros(100);
 /// After a small write's record, more are expected for this long.
 const RECORDS_LAST: Duration = Duration::from_millis(2);
+/// It is longer than TCP delays an acknowledgement.
+const LOOK_FOR_STALLS_EVERY: Duration = Duration::from_millis(100);
 
 /// A carrier's ends of its pipes, by shard. The bulk thread has no outgoing ones.
 #[derive(Default)]
@@ -47,6 +49,7 @@ pub struct Carrier {
     now: Time,
     last_record: Time,
     last_bulk_step: Time,
+    last_look_for_stalls: Time,
     /// A shard has yet to make room for what has been received. Meanwhile TCP holds the peers back.
     is_ahead_of_a_shard: bool,
 }
@@ -71,6 +74,7 @@ impl Carrier {
             now: clock::now(),
             last_record: Time(0),
             last_bulk_step: Time(0),
+            last_look_for_stalls: Time(0),
             is_ahead_of_a_shard: false,
         })
     }
@@ -105,6 +109,7 @@ impl Carrier {
         let mut busy = self.send_fast();
         self.collect_events(Some(Duration::ZERO))?;
         busy |= !self.is_ahead_of_a_shard && self.peers.receive_fast();
+        self.report_stalls();
         self.pass_on();
         if busy && self.now < self.last_bulk_step + BULK_STEP_EVERY {
             return Ok(true);
@@ -113,7 +118,7 @@ impl Carrier {
         if stepped {
             self.pass_on();
             self.now = clock::now();
-            self.poller.guest_is_active(self.now);
+            self.poller.note(Activity::Bulk, self.now);
         }
         self.last_bulk_step = self.now;
         Ok(busy || stepped)
@@ -145,13 +150,25 @@ impl Carrier {
         self.peers.send_once(Lane::Fast) || any
     }
 
+    /// Lets the shards use another link long before TCP gives a dead connection up.
+    fn report_stalls(&mut self) {
+        if self.now >= self.last_look_for_stalls + LOOK_FOR_STALLS_EVERY {
+            self.last_look_for_stalls = self.now;
+            for peer in self.peers.stalled() {
+                self.pipes.incoming.iter_mut().for_each(|it| it.push(Incoming::Stalled(peer)));
+            }
+        }
+    }
+
     fn step_bulk(&mut self) -> bool {
-        let is_link = !self.pipes.outgoing.is_empty();
-        let has_records = self.now < self.last_record + RECORDS_LAST;
-        let may_take = !is_link || self.bulk.needs_help(self.now, has_records);
+        let has_small_requests = self.now < self.last_record + RECORDS_LAST;
+        let taker = match self.pipes.outgoing.is_empty() {
+            true => Taker::BulkThread,
+            false => Taker::Link { has_small_requests },
+        };
         let received = !self.is_ahead_of_a_shard && self.peers.receive_once(Lane::Bulk);
         self.pass_on();
-        self.bulk.step(&mut self.peers, may_take) || received
+        self.bulk.step(&mut self.peers, taker, self.now) || received
     }
 
     fn note(&mut self, message: &Message, lane: Lane) {
@@ -170,11 +187,12 @@ impl Carrier {
                     self.note(message, *lane);
                     message.precompute();
                     let shard = message.shard(self.pipes.incoming.len()).unwrap_or(0);
-                    self.pipes.incoming[shard].push(event);
+                    self.pipes.incoming[shard].push(Incoming::Event(event));
                 }
                 PeerEvent::Unreachable(host) => {
-                    let shards = self.pipes.incoming.iter_mut();
-                    shards.for_each(|shard| shard.push(PeerEvent::Unreachable(*host)));
+                    for shard in &mut self.pipes.incoming {
+                        shard.push(Incoming::Event(PeerEvent::Unreachable(*host)));
+                    }
                 }
             }
         }

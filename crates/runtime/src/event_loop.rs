@@ -46,11 +46,12 @@ const EVENTS_PER_TURN: usize = 256;
 type Step = fn(&mut EventLoop) -> bool;
 
 /// The stages of large requests, which take it in turns.
-const LARGE: [Step; 4] = [
+const LARGE: [Step; 5] = [
     |this| this.control.make_deferred_calls(),
     |this| this.work_left && this.host.work_for_large_requests(clock::now()),
     |this| this.flash.start_large_reads(),
     |this| this.kept.take().map(|work| work()).is_some(),
+    |this| this.bulk.run_on_shard(clock::now()),
 ];
 
 /// The kinds of background work, which take it in turns.

@@ -43,3 +43,13 @@ pub use tandem_tls::Credentials;
 fn random() -> std::io::Result<u64> {
     getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))
 }
+
+/// Temporary: microseconds from the environment.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static IT: std::sync::LazyLock<Option<u64>> =
+            std::sync::LazyLock::new(|| std::env::var($name).ok().map(|it| it.parse().unwrap()));
+        IT.map_or($default, std::time::Duration::from_micros)
+    }};
+}

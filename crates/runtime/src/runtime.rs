@@ -319,6 +319,14 @@ impl Common {
     ) -> io::Result<()> {
         let run = || {
             let poller = match self.settings.link_cores.get(index) {
+                Some(&core @ Some(_)) if index > 0 => {
+                    settle_on(core)?;
+                    Poller::new(self.settings.polling, Linger::FOR_SURGES)
+                }
+                Some(None) if crate::knob!("LINKSLEEP", Duration::ZERO) > Duration::ZERO => {
+                    settle_on(None)?;
+                    Poller::new(crate::Polling::Never, Linger::FOR_SURGES)
+                }
                 Some(&core) => settle_on(core).map(|()| self.poller(core))?,
                 None => Poller::new(self.settings.polling, Linger::BETWEEN_JOBS),
             };

@@ -35,6 +35,8 @@ impl Linger {
     pub const ON_OWN_CORE: Self = Self(Duration::from_secs(1));
     /// The core may be a guest's, so only a steady load is worth it.
     pub const ON_ANY_CORE: Self = Self(Duration::from_millis(5));
+    /// For a link thread that only a surge needs. It outlasts the pauses of a busy host's traffic to one peer.
+    pub const FOR_SURGES: Self = Self(Duration::from_millis(20));
     /// Each wake of the bulk thread holds a shard up for as long as a small write does. So it polls
     /// through the pauses of a steady flow of large requests. See journal/mixed-traffic.md.
     pub const BETWEEN_JOBS: Self = Self(Duration::from_millis(2));
@@ -47,6 +49,8 @@ pub enum Activity {
     Guest,
     /// Flash has an urgent operation. That may be a peer's read, or only an idle host's own probe.
     Flash,
+    /// This thread has taken a step of bulk work.
+    Bulk,
 }
 
 pub struct Poller {
@@ -89,6 +93,7 @@ impl Poller {
         let linger = match activity {
             Activity::Guest => self.linger,
             Activity::Flash => Linger::ON_ANY_CORE.0,
+            Activity::Bulk => crate::knob!("BULKLINGER", Linger::BETWEEN_JOBS.0),
         };
         (self.guest_seen, self.poll_until) = (Some(now), self.poll_until.max(now + linger));
     }
@@ -111,7 +116,7 @@ impl Poller {
     /// Ends an empty turn. Now and then that lets anything else that wants this core have it.
     /// Returns the time afterwards.
     pub fn offer_core(&mut self, mut now: Time) -> Time {
-        let is_own = self.linger == Linger::ON_OWN_CORE.0;
+        let is_own = self.linger > Linger::ON_ANY_CORE.0;
         if now >= self.offered + if is_own { OFFER_OWN_CORE_EVERY } else { OFFER_EVERY } {
             std::thread::yield_now();
             now = clock::now();

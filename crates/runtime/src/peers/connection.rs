@@ -110,6 +110,9 @@ pub struct Connection {
     closing: bool,
     writable: bool,
     short_sends_left: u32,
+    /// What the peer's TCP had not acknowledged at the last look, and what has been written since.
+    /// A receive shows that the connection works, and clears both.
+    unacknowledged: (usize, usize),
 }
 
 impl Connection {
@@ -136,6 +139,7 @@ impl Connection {
             closing: false,
             writable: true,
             short_sends_left: 0,
+            unacknowledged: (0, 0),
         }
     }
 
@@ -169,6 +173,15 @@ impl Connection {
         is_congested
     }
 
+    /// Whether bytes have waited since the last call, and the peer's TCP has acknowledged none of them.
+    pub fn is_stalled(&mut self) -> bool {
+        let (before, written) = self.unacknowledged;
+        if before + written > 0 {
+            self.unacknowledged = (unacknowledged_bytes(&self.socket), 0);
+        }
+        before > 0 && self.unacknowledged.0 >= before + written
+    }
+
     /// Makes one system call. Returns whether there may be more to receive.
     pub fn receive<M: Payload>(
         &mut self,
@@ -184,6 +197,7 @@ impl Connection {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
             Err(error) => return Err(error),
         };
+        self.unacknowledged = (0, 0);
         let input = &mut scratch.input[..start + len];
         if let Some(tls) = &mut self.tls {
             input[..start].copy_from_slice(&self.partial_record);
@@ -209,6 +223,7 @@ impl Connection {
     ) -> io::Result<()> {
         if self.has_unsent() {
             let len = write(&mut self.socket, &self.unsent)?;
+            self.unacknowledged.1 += len;
             self.writable = len > 0;
             self.unsent.drain(..len);
             return Ok(());
@@ -223,6 +238,7 @@ impl Connection {
         queue.write(sizes, limit, self.version, &mut sealer);
         let bytes = sealer.finish()?;
         let len = write(&mut self.socket, bytes)?;
+        self.unacknowledged.1 += len;
         self.writable = len > 0;
         self.unsent.extend_from_slice(&bytes[len..]);
         Ok(())
@@ -245,6 +261,15 @@ fn bytes_at_card(socket: &TcpStream) -> u32 {
         )
     };
     figures[libc::SK_MEMINFO_WMEM_ALLOC as usize]
+}
+
+/// How much of what has been written the peer's TCP has not acknowledged, or 0 if the kernel does not say.
+#[allow(unsafe_code)]
+fn unacknowledged_bytes(socket: &TcpStream) -> usize {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the kernel writes one integer.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    bytes as usize
 }
 
 /// Returns 0 if the socket is full, in which case an event will say when it has room.

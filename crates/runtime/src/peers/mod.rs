@@ -152,6 +152,12 @@ impl<M: Payload> Peers<M> {
         }
     }
 
+    /// The peers to which the fast lane has got nothing through since the last call, although it has tried.
+    pub fn stalled(&mut self) -> impl Iterator<Item = HostId> {
+        let fast = self.connections.iter_mut().filter(|(_, it)| it.lane == Lane::Fast);
+        fast.filter_map(|(_, it)| it.is_stalled().then_some(it.peer.host))
+    }
+
     pub fn next_event(&mut self) -> Option<PeerEvent<M>> {
         self.events.pop_front()
     }
