@@ -15,5 +15,5 @@ case $n in
 3) two; mixed;;
 4) db; peak;;
 5) two; mixed;;
-6) one;;
+6) one; b nbd9 tandem --workload mixed --front-end nbd --duration 2500ms --threads 12; nbd;;
 esac
