@@ -188,29 +188,39 @@ mod tests {
         Job::Run(Box::new(|| {}))
     }
 
+    fn takes(queue: &BulkQueue, taker: Taker, now: Time) -> bool {
+        queue.line_for(taker, now).is_some()
+    }
+
     #[test]
     fn a_job_is_left_to_the_bulk_thread_and_for_longer_beside_small_requests() {
         let queue = queue(true);
-        assert!(!queue.needs_help(Time(u64::MAX), false));
+        let helpers = |waited| {
+            let links = [false, true].map(|has_small_requests| Taker::Link { has_small_requests });
+            links.map(|link| takes(&queue, link, Time(5) + waited))
+        };
+        assert_eq!(helpers(Duration::from_secs(9)), [false, false]);
         queue.push(nothing(), 0, Time(5));
-        let helpers = |waited| [false, true].map(|it| queue.needs_help(Time(5) + waited, it));
         let waits = [Duration::ZERO, HELP_AFTER, HELP_BESIDE_SMALL_REQUESTS_AFTER];
         assert_eq!(waits.map(helpers), [[false, false], [true, false], [true, true]]);
     }
 
     #[test]
-    fn without_a_bulk_thread_a_link_thread_is_woken_and_takes_a_job_whatever_its_clock_says() {
+    fn without_a_bulk_thread_the_shard_stays_awake_and_runs_a_job_whatever_its_clock_says() {
         let queue = queue(false);
         queue.push(nothing(), 0, Time(5));
-        assert!(!queue.links[0].prepare_to_sleep() && queue.needs_help(Time(0), true));
+        assert!(!queue.shards[0].prepare_to_sleep());
+        assert!(!takes(&queue, Taker::Link { has_small_requests: false }, Time(5)));
+        assert!(queue.run_on_shard(Time(0)) && !queue.run_on_shard(Time(9)));
     }
 
     #[test]
     fn a_sleeping_link_thread_is_woken_only_once_the_bulk_thread_is_behind() {
-        let (queue, future) = (queue(true), Time(u64::MAX / 2));
-        [future, future, Time(0)].into_iter().for_each(|at| queue.push(nothing(), 0, at));
-        assert!(queue.links[0].prepare_to_sleep() && queue.take_step(|_, _| {}));
-        assert!(queue.links[0].is_asleep() && queue.take_step(|_, _| {}));
+        let (queue, now) = (queue(true), Time(0) + HELP_BESIDE_SMALL_REQUESTS_AFTER);
+        [now, now, Time(0)].into_iter().for_each(|at| queue.push(nothing(), 0, at));
+        let take = || queue.take(Taker::BulkThread, now, |_, _| {});
+        assert!(queue.links[0].prepare_to_sleep() && take());
+        assert!(queue.links[0].is_asleep() && take());
         assert!(!queue.links[0].is_asleep());
     }
 

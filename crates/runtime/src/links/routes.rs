@@ -121,3 +121,72 @@ impl Routes {
         self.stalled.push((peer, link, now + DETOUR_FOR));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Time = Time(1_000_000_000);
+
+    fn peer(name: &str) -> HostId {
+        name.parse().unwrap()
+    }
+
+    /// The links of `count` records, each in a turn of its own and `micros` after the last.
+    fn records(routes: &mut Routes, now: &mut Time, count: usize, micros: u64) -> Vec<usize> {
+        let turn = |_| {
+            *now = *now + Duration::from_micros(micros);
+            routes.end_turn();
+            routes.choose(peer("a"), Purpose::Record, *now)
+        };
+        (0..count).map(turn).collect()
+    }
+
+    #[test]
+    fn a_busy_host_with_short_bursts_leaves_its_second_link_asleep() {
+        let (mut routes, mut now) = (Routes::new(2), START);
+        for _ in 0..100 {
+            assert_eq!(records(&mut routes, &mut now, 30, 15), [0; 30]);
+            assert_eq!(records(&mut routes, &mut now, 30, 80), [0; 30]);
+            for purpose in [Purpose::Renewal, Purpose::Other] {
+                assert_eq!(routes.choose(peer("a"), purpose, now), 0);
+            }
+        }
+        assert!(routes.take_sleepers().is_empty());
+    }
+
+    #[test]
+    fn a_surge_uses_other_links_once_they_have_had_time_to_wake_and_the_next_one_at_once() {
+        let (mut routes, mut now) = (Routes::new(3), START);
+        while routes.take_sleepers() != (1..3) {
+            assert_eq!(records(&mut routes, &mut now, 1, 10), [0]);
+            assert!(now < START + SURGE_BACKLOG);
+        }
+        let waking = WAKING.as_micros() as usize / 10 - 1;
+        assert_eq!(records(&mut routes, &mut now, waking, 10), vec![0; waking]);
+        assert_eq!(records(&mut routes, &mut now, 4, 10), [1, 2, 0, 1]);
+        assert!(routes.take_sleepers().is_empty());
+
+        now = now + SPREAD_FOR / 2;
+        assert_eq!(records(&mut routes, &mut now, 3, 10), [0, 1, 2]);
+        assert_eq!(routes.choose(peer("a"), Purpose::Renewal, now), 2);
+        now = now + SPREAD_FOR;
+        assert_eq!(records(&mut routes, &mut now, 3, 10), [0, 0, 0]);
+    }
+
+    #[test]
+    fn a_stalled_link_is_avoided_for_a_while_and_only_for_its_peer() {
+        let mut routes = Routes::new(2);
+        let links = |routes: &mut Routes, to, now| {
+            use Purpose::*;
+            [Record, Acknowledgement, Renewal, Lease, Other].map(|it| routes.choose(to, it, now))
+        };
+        routes.avoid(0, peer("a"), START);
+        assert_eq!(links(&mut routes, peer("a"), START), [1; 5]);
+        assert_eq!(links(&mut routes, peer("b"), START), [0; 5]);
+        assert_eq!(links(&mut routes, peer("a"), START + DETOUR_FOR), [0; 5]);
+
+        [0, 1].into_iter().for_each(|link| routes.avoid(link, peer("a"), START));
+        assert_eq!(links(&mut routes, peer("a"), START), [0; 5]);
+    }
+}

@@ -173,11 +173,20 @@ impl Connection {
         is_congested
     }
 
+    /// How much of what has been written the peer's TCP has not acknowledged, or 0 if the kernel does not say.
+    #[allow(unsafe_code)]
+    pub fn unacknowledged_bytes(&self) -> usize {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: the kernel writes one integer.
+        unsafe { libc::ioctl(self.socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+        bytes as usize
+    }
+
     /// Whether bytes have waited since the last call, and the peer's TCP has acknowledged none of them.
     pub fn is_stalled(&mut self) -> bool {
         let (before, written) = self.unacknowledged;
         if before + written > 0 {
-            self.unacknowledged = (unacknowledged_bytes(&self.socket), 0);
+            self.unacknowledged = (self.unacknowledged_bytes(), 0);
         }
         before > 0 && self.unacknowledged.0 >= before + written
     }
@@ -261,15 +270,6 @@ fn bytes_at_card(socket: &TcpStream) -> u32 {
         )
     };
     figures[libc::SK_MEMINFO_WMEM_ALLOC as usize]
-}
-
-/// How much of what has been written the peer's TCP has not acknowledged, or 0 if the kernel does not say.
-#[allow(unsafe_code)]
-fn unacknowledged_bytes(socket: &TcpStream) -> usize {
-    let mut bytes: libc::c_int = 0;
-    // SAFETY: the kernel writes one integer.
-    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
-    bytes as usize
 }
 
 /// Returns 0 if the socket is full, in which case an event will say when it has room.

@@ -323,6 +323,24 @@ fn packets_that_are_lost_while_a_connection_is_idle_do_not_break_it() {
 }
 
 #[test]
+fn a_connection_stalls_if_its_packets_are_lost_and_not_if_the_peer_is_only_slow_to_read() {
+    let (mut a, b) = connected();
+    let send_and_look = |a: &mut Node| {
+        a.send(&b, Lane::Fast, vec![2]);
+        a.turn();
+        Vec::from_iter(a.peers.stalled())
+    };
+    for _ in 0..3 {
+        assert_eq!(send_and_look(&mut a), []);
+        while a.peers.connections[0].unacknowledged_bytes() > 0 {
+            std::thread::yield_now();
+        }
+    }
+    deafen(&b);
+    assert_eq!([(); 3].map(|()| send_and_look(&mut a)), [vec![], vec![host("b")], vec![host("b")]]);
+}
+
+#[test]
 fn a_connection_that_is_black_holed_either_way_is_replaced() {
     for sender_is_deaf in [false, true] {
         let (mut a, mut b) = connected();
