@@ -8,6 +8,6 @@ S='all=--env BACKLOG=0,new=--env A=1'
 echo "$S"
 case $n in
 1|3|5) b mixed "$S" --workload mixed --duration 2s;;
-2|4) b peak "$S" --duration 2500ms;;
+2|4) b peak "$S" --duration 2500ms; b one 'new=--env A=1,h0=--env HELP=0' one-disk --hosts 2 --duration 700ms --dirty 300M;;
 6) b quiet "$S" --rate 167 --duration 3s;;
 esac
