@@ -29,7 +29,7 @@ impl DataThread {
 
     /// Runs until the shard is told to stop.
     pub fn run(&mut self) -> io::Result<()> {
-        while !self.shard.is_stopped() {
+tandem_log::x::on(); while !self.shard.is_stopped() { tandem_log::x::m("idle"); tandem_log::x::turn();
             self.turn()?;
         }
         Ok(())
@@ -46,7 +46,7 @@ impl DataThread {
         if large {
             self.end_step();
         }
-        let background = self.do_background_work();
+        tandem_log::x::m(if large {"large"} else {"idle"}); let background = self.do_background_work(); tandem_log::x::m(if background.as_ref().is_some_and(|it| it.any) {"bg"} else {"idle"});
         if small.has_more || large || background.as_ref().is_some_and(|it| it.any || it.has_more) {
             return Ok(());
         }

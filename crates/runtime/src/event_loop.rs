@@ -156,13 +156,13 @@ impl EventLoop {
         {
             self.collect_events(before, Some(Duration::ZERO))?;
         }
-        self.links.count_arrivals();
-        let now = clock::now();
+self.links.count_arrivals(); tandem_log::x::m("idle");
+ let now = clock::now();
         let mut served = self.serve_small_requests(now);
-        served.has_more |= self.clear_the_way();
+        tandem_log::x::m("idle"); served.has_more |= self.clear_the_way(); tandem_log::x::m("clear");
         // Timers do not wait for a turn: one of them sends a late record to a standby.
         if self.host.deadline().is_some_and(|deadline| deadline <= now) {
-            self.work();
+self.work(); tandem_log::x::m("timer");
             self.guests.tracer.did(Work::Background);
         }
         served.has_more |= self.links.flush();
@@ -210,19 +210,18 @@ impl EventLoop {
     /// Does all that small writes may be waiting for, and some of what small reads are.
     fn serve_small_requests(&mut self, now: Time) -> Served {
         let mut events = self.take_completions(now);
-        let has_more = (0..MESSAGES_PER_TURN).all(|_| self.take_control_message());
+        tandem_log::x::m("idle"); let has_more = (0..MESSAGES_PER_TURN).all(|_| self.take_control_message());
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.send_output(Outlets::NONE);
         self.guests.tracer.tried(Work::SmallRequests, events > 0);
         let looked = if events > 0 { clock::now() } else { now };
         let busy = self.guests.poll(looked, |now, event| {
-            self.activity = Some(Activity::Guest);
-            let Some(event) = self.reads.put_off(now, event) else { return };
+            self.activity = Some(Activity::Guest); tandem_log::x::req(); tandem_log::x::m("pre"); let Some(event) = self.reads.put_off(now, event) else { return };
             if !matches!(event, Event::Guest(_)) {
                 // What is said of a guest must not overtake its requests.
                 std::iter::from_fn(|| self.reads.next()).for_each(|it| self.host.handle(now, it));
             }
-            self.host.handle(now, event);
+let n = match &event { Event::Guest(r) => { match &r.op { tandem_protocol::GuestOp::Read{len,..} => if *len<=16384 {"h.read"} else {"h.lread"}, tandem_protocol::GuestOp::Write{data,..} => if data.len()<=16384 {"h.write"} else {"h.lwrite"}, _ => "h.other" }}, _ => "h.other" }; tandem_log::x::m("pre"); self.host.handle(now, event); tandem_log::x::m(n);
             self.work_left = true;
             events += 1;
         });
@@ -240,14 +239,14 @@ impl EventLoop {
             return false;
         }
         let (mut now, mut any, mut task_steps) = (clock::now(), false, events.div_ceil(2));
-        let slice_end = if events == 0 { now + READ_SLICE } else { now };
+        let slice_end = if events == 0 { now + Duration::from_micros(tandem_log::knob!("X_SLICE",4)) } else { now };
         loop {
             let has_time = now < slice_end || self.reads.is_overdue(now);
             let ran =
                 (has_time || task_steps > 0) && self.work_left && self.host.work_for_guests(now);
-            task_steps = task_steps.saturating_sub(1);
+            tandem_log::x::m(if ran {"task"} else {"idle"}); task_steps = task_steps.saturating_sub(1);
             match has_time.then(|| self.reads.next()).flatten() {
-                Some(event) => self.tell(now, event),
+                Some(event) => { let n = match &event { Event::FlashDone{..} => "fd.read", _ => "h.read" }; self.tell(now, event); tandem_log::x::m(n) }
                 None if !ran => break,
                 None => {}
             }
@@ -286,8 +285,7 @@ impl EventLoop {
     fn step_large_request(&mut self) -> bool {
         let stepped = (0..LARGE.len()).any(|_| {
             self.next_large = (self.next_large + 1) % LARGE.len();
-            LARGE[self.next_large](self)
-        });
+let any = LARGE[self.next_large](self); if any { tandem_log::x::m(["L.defer","L.task","L.reads","L.kept"][self.next_large]); } any });
         self.send_output(Outlets::NONE);
         self.guests.tracer.tried(Work::LargeRequests, stepped);
         stepped
@@ -300,8 +298,7 @@ impl EventLoop {
         self.flash.take_started().for_each(|op| self.host.flash_started(op));
         while let Some((op, result)) = self.flash.next_done(now) {
             if let Some(event) = self.reads.put_off(now, Event::FlashDone { op, result }) {
-                self.tell(now, event);
-                events += 1;
+tandem_log::x::m("reap"); self.tell(now, event); tandem_log::x::m("fd.write");                events += 1;
             }
         }
         while let Some(event) = self.links.next_event(now) {
@@ -311,7 +308,7 @@ impl EventLoop {
                     if message.is_for_a_guest(lane) {
                         self.activity = Some(Activity::Guest);
                     }
-                    self.tell(now, Event::Message { from, message });
+                    tandem_log::x::m("pop"); let n = match message.purpose() { tandem_protocol::Purpose::Record => "m.record", tandem_protocol::Purpose::Acknowledgement => "m.ack", tandem_protocol::Purpose::Lease => "m.lease", tandem_protocol::Purpose::Renewal => "m.renew", _ => "m.other" }; self.tell(now, Event::Message { from, message }); tandem_log::x::m(n);
                 }
                 PeerEvent::Unreachable(host) => self.tell(now, Event::Unreachable(host)),
             }
@@ -337,16 +334,15 @@ impl EventLoop {
         while let Some(action) = self.host.next_action() {
             outlets.guests |= matches!(action, Action::Answer { .. });
             outlets.flash |= matches!(action, Action::Flash { urgency: Urgency::Guest, .. });
-            self.route(*now.get_or_insert_with(clock::now), action);
+            let n = match &action { Action::Answer{result: Ok(d), ..} if d.len()>0 => "a.read", Action::Answer{..} => "a.write", Action::Send{..} => "a.send", Action::Flash{..} => "a.flash", _ => "a.other" }; self.route(*now.get_or_insert_with(clock::now), action); tandem_log::x::m(n);
         }
         if outlets.guests {
-            self.guests.flush();
+self.guests.flush(); tandem_log::x::m(if now.is_some() {"g.flush"} else {"idle"});
         }
-        if now.is_some() {
-            self.links.flush();
+if now.is_some() { self.links.flush(); tandem_log::x::m("l.flush");
         }
         if outlets.flash {
-            self.flash.start_urgent();
+self.flash.start_urgent(); tandem_log::x::m(if now.is_some() {"submit"} else {"idle"});
         }
     }
 
@@ -438,7 +434,7 @@ impl EventLoop {
     }
 
     fn work(&mut self) -> bool {
-        self.work_left = self.host.work(clock::now());
+        self.work_left = self.host.work(clock::now()); tandem_log::x::m("bg");
         self.send_output(Outlets::NONE);
         true
     }
@@ -448,7 +444,7 @@ impl EventLoop {
         if let Some(event) = self.control.open(message, &mut self.guests, &mut self.flash) {
             self.tell(clock::now(), event);
         }
-        self.host.set_probing(self.guests.tracer.is_on());
+self.host.set_probing(self.guests.tracer.is_on()); tandem_log::x::m("ctl");
         true
     }
 }

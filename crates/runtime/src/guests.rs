@@ -95,8 +95,8 @@ impl Guests {
             }
         }
         self.tracer.looking(now);
-        self.frontends.set_time(now);
-        let busy = self.frontends.poll(&mut self.requests);
+        self.frontends.set_time(now); tandem_log::x::m("idle");
+        let busy = self.frontends.poll(&mut self.requests); tandem_log::x::m(if self.requests.is_empty() {"idle"} else {"fe"});
         if !busy {
             self.tracer.found_nothing();
             self.stopwatch.count_stopped();

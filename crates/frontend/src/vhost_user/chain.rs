@@ -168,7 +168,8 @@ impl Chain {
             // The header, the data and the status are each in another core's cache. Their fetches
             // overlap, and the status is ours by the time of the answer.
             if self.descriptors <= PREFETCHED_DESCRIPTORS {
-                memory.prefetch(address, descriptor.is_write_only());
+memory.prefetch(address, descriptor.is_write_only());
+ let k = tandem_log::knob!("X_PFW",0); if k>0 && !descriptor.is_write_only() && (512..=16384).contains(&len) { for page in (0..u64::from(len)).step_by(4096) { for line in 0..k { memory.prefetch(address.unchecked_add(page+line*64), false) } } }
             }
             if descriptor.refers_to_indirect_table() {
                 if indirect || !len.is_multiple_of(DESCRIPTOR_BYTES) {

@@ -185,7 +185,7 @@ impl Traffic {
             if descriptors >= TURN_DESCRIPTORS || self.is_full() {
                 break;
             }
-            let Some(mut request) = device.take()? else { break };
+            let Some(mut request) = device.take()? else { break }; tandem_log::x::m("ring");
             (request.number, self.taken) = (self.taken, self.taken + 1);
             request.command.written().into_iter().for_each(|it| self.writes.insert(it));
             descriptors += request.descriptors;
@@ -229,8 +229,8 @@ impl Traffic {
                     self.transfers.begin_write(request, permit, offset, &device.memory);
                     return Ok(0);
                 }
-                let (len, mut data) = (len as usize, WriteData::room_for(len as usize));
-                request.data.gather(&device.memory, &mut data, len)?;
+                tandem_log::x::m("fe"); let (len, mut data) = (len as usize, WriteData::room_for(len as usize)); tandem_log::x::m("buf");
+                request.data.gather(&device.memory, &mut data, len)?; tandem_log::x::m("gather");
                 (GuestOp::Write { offset, data: WriteData::filled(data) }, len)
             }
         };
@@ -299,7 +299,7 @@ impl Traffic {
                 Ok(())
             }
             Ok(data) => {
-                data.buffers().try_for_each(|part| request.fill(&device.memory, part))?;
+                if data.len()>0 {tandem_log::x::m("a.pre"); data.buffers().try_for_each(|part| request.fill(&device.memory, part))?; tandem_log::x::m("scatter");}
                 device.complete(request, Status::Ok)
             }
             Err(_) => device.complete(request, Status::IoError),

@@ -19,12 +19,12 @@ pub struct ReadSteps(VecDeque<(Time, Event)>);
 impl ReadSteps {
     /// Keeps an event if it is a step of a read, and gives any other back.
     pub fn put_off(&mut self, now: Time, event: Event) -> Option<Event> {
-        match &event {
+if tandem_log::knob!("X_PAT",300)==0 {return Some(event)} match &event {
             Event::Guest(GuestRequest { op: GuestOp::Read { .. }, .. }) => {}
-            Event::FlashDone { result: Ok(data), .. } if !data.is_empty() => {}
+            Event::FlashDone { result: Ok(data), .. } if !data.is_empty() => { let k = tandem_log::knob!("X_PFR",0) as usize; if k>0 && data.len()<=20480 { for page in data.chunks(4096) { for line in page.chunks(64).take(k) { tandem_log::x::pf(line.as_ptr()) } } } }
             _ => return Some(event),
         }
-        self.0.push_back((now + PATIENCE, event));
+        self.0.push_back((now + Duration::from_micros(tandem_log::knob!("X_PAT",300)), event));
         None
     }
 

@@ -185,7 +185,7 @@ impl WritePath<'_> {
                     staged.draft.record(header, None).expect("drafts are cut as records are");
                 (record, Some((staged.id, staged.holders(self.node.now()))))
             }
-            None => (self.state.admission.record(key, header), None),
+            None => { tandem_log::x::m("w.pre"); let r = self.state.admission.record(key, header); tandem_log::x::m("sum"); (r, None) }
         };
         self.state.staging.admitted(key, part.range.end);
         self.push(record, staged, Waiter::Guest(part));
@@ -294,7 +294,7 @@ impl WritePath<'_> {
         while let Some(done) = self.state.commits.pop_committed(quorum) {
             let meta = done.record.meta();
             self.probe(|| Probe::Committed(meta.seqs.end));
-            owner.change_index(&meta.range, |index| index.apply(meta));
+            tandem_log::x::m("c.pre"); owner.change_index(&meta.range, |index| index.apply(meta)); tandem_log::x::m("index");
             let needed = done.acknowledgements_needed(quorum);
             self.state.replicas.keep_quickest(needed, done.sent, done.acknowledged);
             self.state.timings.committed(self.node.now(), &done, quorum);
