@@ -18,7 +18,7 @@ use crate::flash::Drives;
 use crate::guests::Guests;
 use crate::handle::RegistryCall;
 use crate::links::Links;
-use crate::pacing::Activity;
+use crate::pacing::{Activity, ReadSteps};
 use crate::peers::PeerEvent;
 use crate::trace::Work;
 
@@ -36,8 +36,8 @@ const SHORT_JOB_BYTES: u64 = 64 << 10;
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
 /// Large requests take steps for this long in a turn. Many steps cost less than the turn around them.
 const LARGE_SLICE: Duration = Duration::from_micros(8);
-/// How many steps of guests' reads are taken at a time.
-const GUEST_STEPS: usize = 8;
+/// The same for small reads.
+const READ_SLICE: Duration = Duration::from_micros(4);
 /// How many messages from other threads are taken at a time.
 const MESSAGES_PER_TURN: usize = 8;
 const EVENTS_PER_TURN: usize = 256;
@@ -102,6 +102,7 @@ pub struct EventLoop {
     /// A short job that it has not woken another thread for.
     kept: Option<bulk::Work>,
     guests: Guests,
+    reads: ReadSteps,
     control: ControlChannel,
     /// What has happened since the thread last asked.
     activity: Option<Activity>,
@@ -128,6 +129,7 @@ impl EventLoop {
             bulk,
             kept: None,
             guests,
+            reads: ReadSteps::default(),
             control,
             activity: None,
             work_left: true,
@@ -190,6 +192,7 @@ impl EventLoop {
         }
         let may_sleep = !self.control.is_stopped()
             && self.kept.is_none()
+            && self.reads.is_empty()
             && !links.flush()
             && flash.prepare_to_sleep()
             && guests.frontends.prepare_to_sleep()
@@ -204,36 +207,54 @@ impl EventLoop {
         Ok(may_sleep)
     }
 
-    /// Does all that small requests may be waiting for.
+    /// Does all that small writes may be waiting for, and some of what small reads are.
     fn serve_small_requests(&mut self, now: Time) -> Served {
-        let any = self.take_completions(now);
+        let mut events = self.take_completions(now);
         let has_more = (0..MESSAGES_PER_TURN).all(|_| self.take_control_message());
         // Answers that are ready leave before new requests are read, which takes far longer.
-        self.serve_reads();
         self.send_output(Outlets::NONE);
-        self.guests.tracer.tried(Work::SmallRequests, any);
-        let mut arrived = false;
-        let looked = if any { clock::now() } else { now };
+        self.guests.tracer.tried(Work::SmallRequests, events > 0);
+        let looked = if events > 0 { clock::now() } else { now };
         let busy = self.guests.poll(looked, |now, event| {
             self.activity = Some(Activity::Guest);
+            let Some(event) = self.reads.put_off(now, event) else { return };
+            if !matches!(event, Event::Guest(_)) {
+                // What is said of a guest must not overtake its requests.
+                std::iter::from_fn(|| self.reads.next()).for_each(|it| self.host.handle(now, it));
+            }
             self.host.handle(now, event);
             self.work_left = true;
-            arrived = true;
+            events += 1;
         });
-        if arrived {
-            self.serve_reads();
-        }
         self.send_output(Outlets::ALL);
         self.guests.tracer.tried(Work::SmallRequests, busy);
-        Served { any: any || arrived, has_more: busy || has_more }
+        let stepped = self.serve_reads(events);
+        self.guests.tracer.tried(Work::SmallReads, stepped);
+        Served { any: events > 0 || stepped, has_more: busy || has_more || stepped }
     }
 
-    fn serve_reads(&mut self) {
-        for _ in 0..GUEST_STEPS {
-            if !self.work_left || !self.host.work_for_guests(clock::now()) {
-                break;
-            }
+    /// Gives reads a slice if this turn has had no other `events`. Otherwise it takes only the steps that are
+    /// overdue, and a few of guests' tasks, so that no flood of writes can starve those.
+    fn serve_reads(&mut self, events: usize) -> bool {
+        if self.reads.is_empty() && !self.work_left {
+            return false;
         }
+        let (mut now, mut any, mut task_steps) = (clock::now(), false, events.div_ceil(2));
+        let slice_end = if events == 0 { now + READ_SLICE } else { now };
+        loop {
+            let has_time = now < slice_end || self.reads.is_overdue(now);
+            let ran =
+                (has_time || task_steps > 0) && self.work_left && self.host.work_for_guests(now);
+            task_steps = task_steps.saturating_sub(1);
+            match has_time.then(|| self.reads.next()).flatten() {
+                Some(event) => self.tell(now, event),
+                None if !ran => break,
+                None => {}
+            }
+            (now, any) = (clock::now(), true);
+        }
+        self.send_output(Outlets::NONE);
+        any
     }
 
     /// Takes a step of a large answer over NBD, which small ones wait behind, and hands out what other
@@ -285,14 +306,16 @@ impl EventLoop {
         stepped
     }
 
-    /// Tells the host what flash and peers have finished. Returns whether there was anything.
+    /// Tells the host what flash and peers have finished. Returns how many events that was.
     /// `now` must have been read since the links' arrivals were counted.
-    fn take_completions(&mut self, now: Time) -> bool {
-        let mut any = false;
+    fn take_completions(&mut self, now: Time) -> usize {
+        let mut events = 0;
         self.flash.take_started().for_each(|op| self.host.flash_started(op));
         while let Some((op, result)) = self.flash.next_done(now) {
-            self.tell(now, Event::FlashDone { op, result });
-            any = true;
+            if let Some(event) = self.reads.put_off(now, Event::FlashDone { op, result }) {
+                self.tell(now, event);
+                events += 1;
+            }
         }
         while let Some(event) = self.links.next_event(now) {
             match event {
@@ -305,9 +328,9 @@ impl EventLoop {
                 }
                 PeerEvent::Unreachable(host) => self.tell(now, Event::Unreachable(host)),
             }
-            any = true;
+            events += 1;
         }
-        any
+        events
     }
 
     /// `now` must have been read after the event arrived: the process may have been paused before.
@@ -416,7 +439,7 @@ impl EventLoop {
             self.guests.tracer.did(Work::Background);
             (any, idle_kinds) = (true, 0);
             self.links.count_arrivals();
-            if self.take_completions(clock::now()) {
+            if self.take_completions(clock::now()) > 0 {
                 self.send_output(Outlets::NONE);
                 self.guests.tracer.did(Work::SmallRequests);
             }

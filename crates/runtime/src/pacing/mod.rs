@@ -3,8 +3,10 @@
 mod background;
 mod polling;
 mod precedence;
+mod reads;
 pub mod scheduler;
 
 pub use self::background::BackgroundShare;
 pub use self::polling::{Activity, Linger, Poller};
 pub use self::precedence::Precedence;
+pub use self::reads::ReadSteps;

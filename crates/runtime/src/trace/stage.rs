@@ -55,6 +55,7 @@ categories! {
     /// What a shard's thread does.
     Work {
         SmallRequests => "small requests",
+        SmallReads => "small reads",
         LargeRequests => "large requests",
         PeersBulk => "peers' bulk",
         Background => "background work",
