@@ -217,7 +217,7 @@ impl EventLoop {
         let looked = if events > 0 { clock::now() } else { now };
         let busy = self.guests.poll(looked, |now, event| {
             self.activity = Some(Activity::Guest);
-            let Some(event) = self.reads.put_off(now, event) else { return };
+            let Some(event) = self.reads.put_off(event) else { return };
             if !matches!(event, Event::Guest(_)) {
                 // What is said of a guest must not overtake its requests.
                 std::iter::from_fn(|| self.reads.next()).for_each(|it| self.host.handle(now, it));
@@ -233,28 +233,26 @@ impl EventLoop {
         Served { any: events > 0 || stepped, has_more: busy || has_more || stepped }
     }
 
-    /// Gives reads a slice if this turn has had no other `events`. Otherwise it takes only the steps that are
-    /// overdue, and a few of guests' tasks, so that no flood of writes can starve those.
+    /// Gives reads, and guests' tasks, a slice if this turn has had no other `events`, and else the steps that
+    /// those have earned them. Returns whether they took any.
     fn serve_reads(&mut self, events: usize) -> bool {
-        if self.reads.is_empty() && !self.work_left {
+        let earned = self.reads.earn(events);
+        if (events > 0 && earned == 0) || (self.reads.is_empty() && !self.work_left) {
             return false;
         }
-        let (mut now, mut any, mut task_steps) = (clock::now(), false, events.div_ceil(2));
+        let (mut now, mut steps) = (clock::now(), 0);
         let slice_end = if events == 0 { now + READ_SLICE } else { now };
-        loop {
-            let has_time = now < slice_end || self.reads.is_overdue(now);
-            let ran =
-                (has_time || task_steps > 0) && self.work_left && self.host.work_for_guests(now);
-            task_steps = task_steps.saturating_sub(1);
-            match has_time.then(|| self.reads.next()).flatten() {
+        while steps < earned || now < slice_end {
+            let ran = self.work_left && self.host.work_for_guests(now);
+            match self.reads.next() {
                 Some(event) => self.tell(now, event),
                 None if !ran => break,
                 None => {}
             }
-            (now, any) = (clock::now(), true);
+            (now, steps) = (clock::now(), steps + 1);
         }
         self.send_output(Outlets::NONE);
-        any
+        steps > 0
     }
 
     /// Takes a step of a large answer over NBD, which small ones wait behind, and hands out what other
@@ -312,7 +310,7 @@ impl EventLoop {
         let mut events = 0;
         self.flash.take_started().for_each(|op| self.host.flash_started(op));
         while let Some((op, result)) = self.flash.next_done(now) {
-            if let Some(event) = self.reads.put_off(now, Event::FlashDone { op, result }) {
+            if let Some(event) = self.reads.put_off(Event::FlashDone { op, result }) {
                 self.tell(now, event);
                 events += 1;
             }
