@@ -8,12 +8,11 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_channel::oneshot;
 use futures_util::{StreamExt, stream};
 use tandem_log::excerpt::{BadExcerpt, Excerpt};
 use tandem_log::index::BLOCK_SECTORS;
-use tandem_log::{Sector, Span, buffer};
+use tandem_log::{Sector, Span};
 
 use super::Owner;
 use super::array::Backoff;
@@ -100,38 +99,20 @@ impl Owner {
         Ok(())
     }
 
-    /// The answer to a direct read, unless flash has failed to give some of it.
-    pub fn finish_direct_read(&self, range: &Range<Sector>, batch: &Batch) -> Option<Bytes> {
-        let data_of = |wanted| self.trusted_data(self.node.excerpt(batch, wanted).ok()?);
-        let data = match batch.wanted() {
-            [only] if only.piece.range == *range => data_of(only)?,
-            several => {
-                // What lies between the pieces that were read is zeros.
-                let mut joined = buffer::take(range.bytes() as usize);
-                for wanted in several {
-                    joined.resize((range.start..wanted.piece.range.start).bytes() as usize, 0);
-                    joined.extend_from_slice(&data_of(wanted)?);
-                }
-                joined.resize(range.bytes() as usize, 0);
-                joined.freeze()
-            }
-        };
-        self.figures.borrow_mut().read_hits += 1;
-        Some(data)
-    }
-
-    /// The same for a large one, given what became of verifying each of its pieces.
-    pub fn finish_large_read(
+    /// The answer to a direct read, given what became of verifying each of its pieces, unless flash has failed
+    /// to give some of it.
+    pub fn finish_direct_read(
         &self,
         range: &Range<Sector>,
         batch: &Batch,
-        verified: Vec<Result<Excerpt, BadExcerpt>>,
+        verified: impl IntoIterator<Item = Result<Excerpt, BadExcerpt>>,
     ) -> Option<ReadData> {
         let (mut data, mut reached) = (ReadData::default(), range.start);
         for (wanted, found) in batch.wanted().iter().zip(verified) {
             // What lies between the pieces that were read is zeros.
             data.push(zeros(&(reached..wanted.piece.range.start)));
-            data.push(unpinned(self.trusted_data(self.node.accept(wanted, found).ok()?)?));
+            let piece = self.trusted_data(self.node.accept(wanted, found).ok()?)?;
+            data.push(if wanted.piece.range == *range { piece } else { unpinned(piece) });
             reached = wanted.piece.range.end;
         }
         data.push(zeros(&(reached..range.end)));
