@@ -348,6 +348,22 @@ impl Record {
         Self { header, front: bytes.freeze(), apart: Bytes::new() }
     }
 
+    /// The same, given the sums of that data's whole blocks, which it does not read.
+    pub(crate) fn summed(
+        header: Header,
+        mut bytes: BytesMut,
+        whole_blocks: &[u32],
+        digest: KeyedDigest,
+    ) -> Self {
+        let (sector, data) = bytes.split_at_mut(SECTOR);
+        header.begin(sector, data.len(), 0);
+        bytes.resize(header.meta.seqs.bytes() as usize, 0);
+        let (sector, stored) = bytes.split_at_mut(SECTOR);
+        let rest = stored[whole_blocks.len() * BLOCK..].chunks(BLOCK).map(checksum);
+        finish_header(sector, stored, Some(digest), whole_blocks.iter().copied().chain(rest));
+        Self { header, front: bytes.freeze(), apart: Bytes::new() }
+    }
+
     /// Builds a record without copying its data, given the checksums of that data's whole blocks.
     /// The data must need no escaping. Given its digest too, this does not read those blocks.
     pub(crate) fn around(

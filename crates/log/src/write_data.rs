@@ -7,8 +7,9 @@ use std::ops::{Deref, Range};
 
 use bytes::{Buf, Bytes, BytesMut};
 
+use crate::digest::{Key, KeyedDigest};
 use crate::record::{BLOCK_BYTES, Header, Record, free_sector};
-use crate::{SECTOR_BYTES, escape};
+use crate::{SECTOR_BYTES, Sector, escape};
 
 const SECTOR: usize = SECTOR_BYTES as usize;
 
@@ -20,10 +21,29 @@ pub struct WriteData(Memory);
 enum Memory {
     /// A sector of zeros, and then the data. Nobody else can see it.
     Own(BytesMut),
+    /// The same, with all that a header needs to say of it. It needs no escaping.
+    Summed(BytesMut, Box<Sums>),
     Shared(Bytes),
 }
 
+#[derive(Clone, Debug)]
+struct Sums {
+    whole_blocks: arrayvec::ArrayVec<u32, 8>,
+    digest: KeyedDigest,
+}
+
 impl WriteData {
+    /// Like [`Self::filled`], and reads the data now, so that the thread that makes its record need not.
+    pub fn summed(room: BytesMut, start: Sector, key: Key) -> Self {
+        let data = &room[SECTOR..];
+        if escape::is_needed(data) {
+            return Self::filled(room);
+        }
+        let whole_blocks = data.chunks_exact(BLOCK_BYTES as usize).map(crate::checksum).collect();
+        let sums = Box::new(Sums { whole_blocks, digest: key.digest(start, data) });
+        Self(Memory::Summed(room, sums))
+    }
+
     /// A buffer that holds the free sector. Append `len` bytes, and give it to [`Self::filled`].
     pub fn room_for(len: usize) -> BytesMut {
         // No flash has sectors that are larger than a block, so this covers any record's padding.
@@ -46,7 +66,7 @@ impl WriteData {
     pub fn share(&mut self, part: Range<usize>) -> Bytes {
         match &mut self.0 {
             Memory::Shared(data) => data.slice(part),
-            Memory::Own(room) => {
+            Memory::Own(room) | Memory::Summed(room, _) => {
                 room.advance(SECTOR);
                 self.0 = Memory::Shared(std::mem::take(room).freeze());
                 self.share(part)
@@ -66,6 +86,12 @@ impl WriteData {
                 self.0 = Memory::Shared(record.stored_data());
                 record
             }
+            Memory::Summed(room, sums) if part == (0..len) => {
+                let record =
+                    Record::summed(header, std::mem::take(room), &sums.whole_blocks, sums.digest);
+                self.0 = Memory::Shared(record.stored_data());
+                record
+            }
             _ => Record::new(header, &self[part]),
         }
     }
@@ -76,7 +102,7 @@ impl Deref for WriteData {
 
     fn deref(&self) -> &[u8] {
         match &self.0 {
-            Memory::Own(room) => &room[SECTOR..],
+            Memory::Own(room) | Memory::Summed(room, _) => &room[SECTOR..],
             Memory::Shared(data) => data,
         }
     }

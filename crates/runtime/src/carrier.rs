@@ -135,7 +135,16 @@ impl Carrier {
         let mut any = false;
         for shard in 0..self.pipes.outgoing.len() {
             for _ in 0..self.pipes.outgoing[shard].slots() {
-                let (to, message) = self.pipes.outgoing[shard].pop().expect("it was counted");
+                let (to, message) = match self.pipes.outgoing[shard].pop().expect("it was counted")
+                {
+                    Outgoing::Send(to, message) => (to, message),
+                    Outgoing::Run(job, done) => {
+                        job.run();
+                        done.ring();
+                        any = true;
+                        continue;
+                    }
+                };
                 self.note(&message, Lane::Fast);
                 self.peers.enqueue(to, Lane::Fast, message);
                 any = true;

@@ -260,7 +260,11 @@ impl EventLoop {
     fn clear_the_way(&mut self) -> bool {
         let stepped = self.guests.frontends.step();
         for copy in Vec::from_iter(self.guests.frontends.take_jobs()) {
-            self.hand_out(copy.is_short, Box::new(|| copy.run()), clock::now());
+            if copy.is_urgent {
+                self.links.run(copy, self.bell.clone());
+            } else {
+                self.hand_out(copy.is_short, Box::new(|| copy.run()), clock::now());
+            }
         }
         self.guests.tracer.tried(Work::LargeRequests, stepped);
         stepped

@@ -27,6 +27,9 @@ const TURN_DESCRIPTORS: usize = 256;
 /// Bounds the memory of waiting requests. QEMU's default ring fits, full of the longest chains.
 const MAX_WAITING_DESCRIPTORS: usize = 128 * 129;
 
+/// A link thread copies and sums a page if this many writes wait behind it.
+const HAND_OUT_BEHIND: usize = 1;
+
 #[derive(Default)]
 pub struct Traffic {
     /// Requests that have left their ring and have no permit yet, by class, and since when.
@@ -229,6 +232,16 @@ impl Traffic {
                     self.transfers.begin_write(request, permit, offset, &device.memory);
                     return Ok(0);
                 }
+                let behind = self.waiting[Class::SmallWrite as usize].len();
+                if len >= 8 << 10 && behind >= HAND_OUT_BEHIND {
+                    intake.jobs.push(self.transfers.begin_small_write(
+                        request,
+                        permit,
+                        offset,
+                        &device.memory,
+                    ));
+                    return Ok(len as usize);
+                }
                 let (len, mut data) = (len as usize, WriteData::room_for(len as usize));
                 request.data.gather(&device.memory, &mut data, len)?;
                 (GuestOp::Write { offset, data: WriteData::filled(data) }, len)
@@ -319,7 +332,7 @@ impl Traffic {
             progressed = true;
             match copied {
                 Copied::Write { request, permit, offset, data } => {
-                    let op = GuestOp::Write { offset, data: data.into() };
+                    let op = GuestOp::Write { offset, data };
                     self.submit(request, permit, op, device, session, intake);
                 }
                 Copied::Read { mut request, permit } => match request.next_part() {

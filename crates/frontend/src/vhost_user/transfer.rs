@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, PoisonError, RwLock, mpsc};
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use slab::Slab;
-use tandem_log::buffer;
+use tandem_log::{WriteData, buffer};
 use tandem_protocol::ReadData;
 
 use super::Fault;
@@ -34,6 +34,9 @@ enum Piece {
     /// An empty part of a write's buffer, and its place among the parts.
     FromGuest(usize, BytesMut),
     ToGuest(ReadData),
+    /// All of a small write, at this offset, to be summed as well.
+    Small(u64, BytesMut),
+    Summed(WriteData),
 }
 
 /// What jobs share with their connection.
@@ -52,6 +55,18 @@ impl PieceCopy {
             let (memory, len) = (self.memory.on_this_thread(), self.guest.len());
             let result = match &mut self.piece {
                 Piece::FromGuest(_, data) => self.guest.gather(&memory, data, len),
+                Piece::Small(offset, room) => {
+                    let result = self.guest.gather(&memory, room, len);
+                    let secret =
+                        std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), *offset);
+                    let (start, key) = (
+                        tandem_log::Sector(*offset / 512),
+                        tandem_log::digest::Key::new([secret; 5]),
+                    );
+                    self.piece = Piece::Summed(WriteData::summed(std::mem::take(room), start, key));
+                    result
+                }
+                Piece::Summed(_) => unreachable!("a job runs once"),
                 Piece::ToGuest(data) => {
                     data.buffers().try_for_each(|part| self.guest.scatter(&memory, part))
                 }
@@ -63,7 +78,7 @@ impl PieceCopy {
 
 /// A request whose data has all been copied.
 pub enum Copied {
-    Write { request: Request, permit: Permit, offset: u64, data: Bytes },
+    Write { request: Request, permit: Permit, offset: u64, data: WriteData },
     Read { request: Request, permit: Permit },
 }
 
@@ -81,6 +96,7 @@ struct Transfer {
 enum Data {
     Write { offset: u64, unfilled: BytesMut, parts: Vec<BytesMut> },
     Read(ReadData),
+    Small(u64, Option<WriteData>),
 }
 
 /// One connection's large requests whose data is being copied.
@@ -115,6 +131,20 @@ impl Transfers {
         let data = Data::Write { offset, unfilled, parts: Vec::new() };
         let key = self.begin(request, permit, data, memory);
         self.waiting[0].push_back(key);
+    }
+
+    pub fn begin_small_write(
+        &mut self,
+        request: Request,
+        permit: Permit,
+        offset: u64,
+        memory: &Memory,
+    ) -> CopyJob {
+        let key = self.begin(request, permit, Data::Small(offset, None), memory);
+        self.jobs += 1;
+        let mut job = self.all[key].next_job(key, &self.link);
+        job.is_urgent = true;
+        job
     }
 
     pub fn begin_read(
@@ -156,10 +186,10 @@ impl Transfers {
             let transfer = &mut self.all[job.transfer];
             (self.jobs, transfer.jobs) = (self.jobs - 1, transfer.jobs - 1);
             transfer.fault = transfer.fault.take().or(result.err());
-            if let (Piece::FromGuest(place, part), Data::Write { parts, .. }) =
-                (job.piece, &mut transfer.data)
-            {
-                parts[place] = part;
+            match (job.piece, &mut transfer.data) {
+                (Piece::FromGuest(place, part), Data::Write { parts, .. }) => parts[place] = part,
+                (Piece::Summed(summed), Data::Small(_, data)) => *data = Some(summed),
+                _ => {}
             }
             if transfer.jobs == 0 && transfer.rest.len() == 0 {
                 return self.all.remove(job.transfer).finish(memory).map(Some);
@@ -185,6 +215,7 @@ impl Transfer {
                 parts.push(BytesMut::new());
                 Piece::FromGuest(parts.len() - 1, std::mem::replace(unfilled, rest))
             }
+            Data::Small(offset, _) => Piece::Small(*offset, WriteData::room_for(guest.len())),
             Data::Read(data) => Piece::ToGuest(data.split_to(guest.len())),
         };
         self.jobs += 1;
@@ -201,7 +232,11 @@ impl Transfer {
                 // The parts are neighbours in one buffer, so joining them copies nothing.
                 let mut data = BytesMut::new();
                 parts.into_iter().for_each(|part| data.unsplit(part));
-                Ok(Copied::Write { request, permit, offset, data: data.freeze() })
+                Ok(Copied::Write { request, permit, offset, data: data.freeze().into() })
+            }
+            Data::Small(offset, data) => {
+                fault.map_or(Ok(()), Err)?;
+                Ok(Copied::Write { request, permit, offset, data: data.expect("its job has run") })
             }
             Data::Read(_) => {
                 request.written_bytes += request.data.len();

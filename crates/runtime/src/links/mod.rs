@@ -19,7 +19,11 @@ use crate::pipe::{Inlet, Outlet};
 const BUSY_FOR: Duration = Duration::from_micros(100);
 
 /// A message for a peer's fast lane.
-pub type Outgoing = (HostId, Message);
+#[allow(clippy::large_enum_variant, reason = "most are messages")]
+pub enum Outgoing {
+    Send(HostId, Message),
+    Run(tandem_frontend::CopyJob, std::sync::Arc<crate::doorbell::Doorbell>),
+}
 
 /// What a carrier passes to a shard.
 pub type Incoming = PeerEvent<Message>;
@@ -40,6 +44,7 @@ pub struct Links {
     records_came_by: usize,
     renewals_came_by: usize,
     next_other: usize,
+    next_job: usize,
     order: LogOrder<(Identity, Message)>,
 }
 
@@ -54,6 +59,7 @@ impl Links {
             records_came_by: 0,
             renewals_came_by: 0,
             next_other: 0,
+            next_job: 0,
             order: LogOrder::default(),
         }
     }
@@ -79,7 +85,17 @@ impl Links {
                 (self.next_other >> 16) % self.outgoing.len()
             }
         };
-        self.outgoing[link].push((to, message));
+        self.outgoing[link].push(Outgoing::Send(to, message));
+    }
+
+    /// Has the link threads take turns at small writes' bytes.
+    pub fn run(
+        &mut self,
+        job: tandem_frontend::CopyJob,
+        done: std::sync::Arc<crate::doorbell::Doorbell>,
+    ) {
+        self.next_job = (self.next_job + 1) % self.outgoing.len();
+        self.outgoing[self.next_job].push(Outgoing::Run(job, done));
     }
 
     /// Ends a turn's messages. Returns whether some wait for room, so that the shard must not sleep.
