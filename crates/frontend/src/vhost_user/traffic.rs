@@ -166,8 +166,8 @@ impl Traffic {
             && device.has_inherited();
         for class in Class::ALL.into_iter().filter(|class| class.writes() || !reads_wait) {
             let mut copied_bytes = 0;
-            for _ in 0..TURN_REQUESTS {
-                let Some((request, permit)) = self.admit(class, session) else { break };
+            for _ in 0..tandem_log::knob!("X_TURN",16) {
+ let Some((request, permit)) = self.admit(class, session) else { break };
                 progressed = true;
                 copied_bytes += self.begin(request, permit, device, session, intake)?;
                 if copied_bytes >= TURN_BYTES {
@@ -233,7 +233,7 @@ impl Traffic {
                     return Ok(0);
                 }
                 let behind = self.waiting[Class::SmallWrite as usize].len();
-                if len >= 8 << 10 && behind >= HAND_OUT_BEHIND {
+                if len >= 8 << 10 && behind >= tandem_log::knob!("X_OUT",9999) as usize {
                     intake.jobs.push(self.transfers.begin_small_write(
                         request,
                         permit,

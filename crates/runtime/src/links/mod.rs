@@ -70,7 +70,7 @@ impl Links {
             Purpose::Record => {
                 if !std::mem::replace(&mut self.has_sent_records, true) {
                     let (last, at) = self.records;
-                    let next = if now < at + BUSY_FOR { last + 1 } else { 0 };
+                    if now < at + Duration::from_micros(tandem_log::knob!("X_STICK",0)) { return self.outgoing[last].push(Outgoing::Send(to, message)); } let next = if now < at + BUSY_FOR { last + 1 } else { 0 };
                     self.records = (next % self.outgoing.len(), now);
                 }
                 self.records.0
