@@ -29,7 +29,7 @@ impl DataThread {
 
     /// Runs until the shard is told to stop.
     pub fn run(&mut self) -> io::Result<()> {
-        while !self.shard.is_stopped() {
+tandem_log::x::on(); while !self.shard.is_stopped() { tandem_log::x::m("idle"); tandem_log::x::turn();
             self.turn()?;
         }
         Ok(())

@@ -184,7 +184,7 @@ impl Owner {
                 lease.alarm.rung().await;
                 continue;
             }
-            let wanted = lease.proof.borrow().moment();
+            tandem_log::x::m("?others"); let wanted = lease.proof.borrow().moment();
             let time_limit = {
                 let replicas = &self.writes.borrow().replicas;
                 self.ask_members_for_lease(replicas, usize::MAX);
@@ -196,7 +196,7 @@ impl Owner {
             };
             let renewed = lease.renewed.until(|| lease.covers(wanted));
             if self.node.clock.within(time_limit, renewed).await.is_none() {
-                if !lease.probing.replace(true) {
+                tandem_log::x::m("?probe"); if !lease.probing.replace(true) {
                     self.spawn(crate::Urgency::Guest, Self::probe);
                 }
                 // A probe that was already on its way is too old for the latest reads.

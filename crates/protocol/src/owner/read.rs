@@ -64,8 +64,7 @@ impl Owner {
         request: GuestRequest,
         range: &Range<Sector>,
     ) -> Result<(), GuestRequest> {
-        let urgency = read_urgency(range);
-        if range.sectors() > SLICE_SECTORS
+let urgency = read_urgency(range); if urgency==Urgency::Guest { tandem_log::x::req(); if self.node.holder.responsiveness.is_in_doubt() {tandem_log::x::m("?slow")} else if self.locks.borrow().has_writer(range) {tandem_log::x::m("?lock")} }        if range.sectors() > SLICE_SECTORS
             || self.node.holder.responsiveness.is_in_doubt()
             || self.is_in_doubt(range)
             || self.locks.borrow().has_writer(range)
@@ -90,8 +89,7 @@ impl Owner {
         let pieces = batch.wanted().iter().map(|wanted| &wanted.piece);
         let room = self.disk.read_windows.try_take(pieces, urgency);
         let Some(room) = room.filter(|_| reached == range.end && !batch.wanted().is_empty()) else {
-            self.node.recycle_batch(batch);
-            return Err(request);
+tandem_log::x::m(if urgency!=Urgency::Guest {"?large"} else if reached!=range.end {"?absent"} else {"?room"}); self.node.recycle_batch(batch);            return Err(request);
         };
         self.clean.stream_for(range);
         let reader = Reader::Guest(request, self.epoch, self.ask_for_lease());

@@ -65,7 +65,7 @@ impl Routes {
             Purpose::Record => {
                 let is_spread = self.count_message(now);
                 let (last, at) = self.records;
-                if !std::mem::replace(&mut self.has_sent_records, true) && now >= at + GATHERS_FOR {
+                if !std::mem::replace(&mut self.has_sent_records, true) && (tandem_log::knob!("X_OFF",0)==1 || now >= at + GATHERS_FOR) {
                     let next = if is_spread && now < at + BUSY_FOR { last + 1 } else { 0 };
                     self.records = (next % self.links, now);
                 }
@@ -91,7 +91,7 @@ impl Routes {
 
     /// Returns whether all links are in use.
     fn count_message(&mut self, now: Time) -> bool {
-        let surge_at = now + SURGE_BACKLOG;
+        let surge_at = now + Duration::from_micros(tandem_log::knob!("X_SURGE",800));
         self.caught_up_at = (self.caught_up_at.max(now) + MESSAGE_COST).min(surge_at);
         if self.caught_up_at == surge_at {
             if now >= self.spread.end {
@@ -104,7 +104,7 @@ impl Routes {
 
     /// Whether several links are in use.
     pub fn is_spread(&self, now: Time) -> bool {
-        self.links > 1 && self.spread.contains(&now)
+        tandem_log::knob!("X_OFF",0)==0 && self.links > 1 && self.spread.contains(&now)
     }
 
     /// The link that takes the next job.

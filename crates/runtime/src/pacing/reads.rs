@@ -27,8 +27,7 @@ pub struct ReadSteps {
 impl ReadSteps {
     /// Keeps an event if it is a step of a read, and gives any other back.
     pub fn put_off(&mut self, event: Event) -> Option<Event> {
-        match event {
-            Event::Guest(read @ GuestRequest { op: GuestOp::Read { .. }, .. }) => {
+if tandem_log::knob!("X_OFF",0)==1 {return Some(event)} match event { Event::Guest(read @ GuestRequest { op: GuestOp::Read { .. }, .. }) => {
                 match self.beginning.iter_mut().rfind(|it| it[0].disk == read.disk) {
                     Some(queue) => queue.push_back(read),
                     None => {
@@ -49,8 +48,8 @@ impl ReadSteps {
     /// How many steps reads may take after a turn's other `events`.
     pub fn earn(&mut self, events: usize) -> usize {
         let events = self.events + events;
-        self.events = events % EVENTS_PER_STEP;
-        events / EVENTS_PER_STEP
+        self.events = events % tandem_log::knob!("X_SHARE",8) as usize;
+        events / tandem_log::knob!("X_SHARE",8) as usize
     }
 
     pub fn is_empty(&self) -> bool {
