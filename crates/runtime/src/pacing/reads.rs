@@ -10,6 +10,9 @@ use tandem_protocol::{Event, GuestOp, GuestRequest};
 
 /// Reads earn a step for this many other events. A write is three events, and a read two steps.
 const EVENTS_PER_STEP: usize = 8;
+/// No more steps than this are left over from a turn. A longer backlog would fill its guest's queue, where
+/// writes would then wait, and a shard that has caught up with writes makes no batches of them.
+const MOST_PUT_OFF: usize = 8;
 
 /// The events that begin and finish reads. To the host, their wait is the guest's or the flash's.
 #[derive(Default)]
@@ -50,7 +53,9 @@ impl ReadSteps {
     pub fn earn(&mut self, events: usize) -> usize {
         let events = self.events + events;
         self.events = events % EVENTS_PER_STEP;
-        events / EVENTS_PER_STEP
+        let waiting =
+            self.finishing.len() + self.beginning.iter().map(VecDeque::len).sum::<usize>();
+        (events / EVENTS_PER_STEP).max(waiting.saturating_sub(MOST_PUT_OFF))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -108,6 +113,15 @@ mod tests {
         });
         assert_eq!(Vec::from_iter(order), [0, 1, 4, 5, 2, 6, 3]);
         assert!(reads.is_empty());
+    }
+
+    #[test]
+    fn only_a_short_backlog_outlasts_a_turn() {
+        let mut reads = ReadSteps::default();
+        for count in 1..100usize {
+            reads.put_off(Event::FlashDone { op: OpId(0), result: Ok("a".into()) });
+            assert_eq!(reads.earn(0), count.saturating_sub(MOST_PUT_OFF));
+        }
     }
 
     #[test]
