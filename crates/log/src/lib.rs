@@ -28,3 +28,5 @@ pub use write_data::WriteData;
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
+
+#[allow(missing_docs)] pub mod x;

@@ -55,7 +55,7 @@ impl ReadSteps {
         self.events = events % EVENTS_PER_STEP;
         let waiting =
             self.finishing.len() + self.beginning.iter().map(VecDeque::len).sum::<usize>();
-        (events / EVENTS_PER_STEP).max(waiting.saturating_sub(MOST_PUT_OFF))
+        (events / EVENTS_PER_STEP).max(waiting.saturating_sub(tandem_log::knob!("X_K",8) as usize))
     }
 
     pub fn is_empty(&self) -> bool {
