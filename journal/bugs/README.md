@@ -505,6 +505,7 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [torn-snapshot-is-added.md](torn-snapshot-is-added.md): `disk add` took a snapshot that held a state which the guest never had.
 - [control-thread-overflows-its-stack.md](control-thread-overflows-its-stack.md): A debug build's control thread ran out of stack.
 - [recovery-adopts-a-lone-foreign-ledger.md](recovery-adopts-a-lone-foreign-ledger.md): One machine with foreign flash was a majority, once every ledger of the cluster was lost.
+- [existing-is-refused-as-existing.md](existing-is-refused-as-existing.md): A group's checkpoint with `--existing` was refused while an interrupted run's was being stored.
 
 ## The scripts, run again
 

@@ -101,8 +101,11 @@ impl Operator {
                 self.release_checkpoint(name, Some(terms.job)).await?;
             }
         }
+        // An interrupted run's checkpoint may have been on its way into the entry, where the next try finds it.
+        let is_existing = error.code() == <&str>::from(&Refusal::CheckpointExists(String::new()));
         match error {
             Error::Refused { problem, .. } if problem.is_overtaken() => Ok(None),
+            _ if is_existing && terms.existing => Ok(None),
             error => Err(error),
         }
     }
