@@ -87,3 +87,39 @@ Each part was taken away in turn, to see that a test notices.
 
 The 15 s random run in `make test` missed the first two, which is why the scenario exists. No test covers a reused pid,
 a kernel older than 6.5, or a client outside the daemon's PID namespace.
+
+## The hook and tickets in detail
+
+This is how 0.6.0 behaves, in more detail than [install.md](../docs/install.md) needs.
+
+It acts on each disk of a guest whose socket is in the host's `socket_dir`, which must be the same on every host. The path may go
+through symbolic links, and may be in a `<disk>` or in `<qemu:commandline>`. A disk at a printed address gets only the tickets and their checks: you attach and move it.
+In a guest of Nova's, such disks are Cinder's. They get a ticket only when the guest is saved or arrives, and only a restore needs one.
+
+| libvirt | the hook |
+| --- | --- |
+| prepares to boot or restore the guest | attaches its disks, and makes them a group. It takes them from another host if that has no guest on them, or is silent |
+| is asked to receive it | puts a new ticket in its definition's `<metadata>`, and an empty `GUEST.xml.new` in `/etc/libvirt/qemu` |
+| prepares to start QEMU for that definition | `disk migrate --to` this host, unless the guest lacks the disk's ticket |
+| has started QEMU | gives each disk the new ticket. It stops an arrival or a restore that came without the previous one, before the guest has run |
+| has sent it away | leaves word of that in `socket_dir` for its daemon, and runs `disk migrate --finish` |
+| has saved it | ends any migration that libvirt had begun and not settled |
+| gives up receiving it | `disk migrate --abort` |
+| stops it | voids its ticket, unless it was saved, and in any case on the disks that it has unplugged. The disk stays attached, and goes on draining |
+
+The hook learns why a guest has ended from the guest's log in `/var/log/libvirt/qemu`, and takes an end without a reason for no migration. If your libvirt logs elsewhere, set `TANDEM_LIBVIRT_LOGS` in `/etc/default/tandem`. `tandem doctor` checks that folder.
+
+libvirt runs no hook at a switch-over. So when an NBD guest first writes at its destination, the source's daemon runs `virsh --readonly domstate`. Its user needs libvirt's read-only socket, which is open to all by default.
+The packaged unit names that with `LIBVIRT_DEFAULT_URI=qemu:///system`. Without an answer, the write waits until libvirt has ended the source's QEMU, which in post-copy is after the last page.
+The source also asks once a second during any migration. If libvirt has given that up and the guest runs on, the source may end the disk's migration, so that no copy at the destination can take the disk. The hook refuses an arrival or a restore at a printed address that has ended. To try again, run `disk migrate --abort`, and `--to` for a new address.
+
+A disk's ticket is replaced when a guest boots, arrives or is restored on it, so saved memory can be restored only once. It is voided when the disk
+is taken by force or attached with `--accept-restore`, when the guest stops without being saved, and as soon as another running guest connects to the disk. A tool may read a saved guest's disk, and the disk may be moved, but a tool's first
+write waits until etcd has voided the ticket. A guest's write waits for that only if etcd has been away ever since the guest connected, or if its saved memory was restored without libvirt.
+
+A disk gets its first ticket when its guest boots, arrives or is restored. It gets none while it is shared. Unless the disk is shared, a restore always needs its ticket or `disk attach --resume`.
+A migration with a disk that has never had a ticket, and any migration or restore with a shared one, gets three weaker checks, for which the definition has the elements `disks`, `forced` and `host`. The disk must be the one that the guest started with, and not a later one of that name. If the saved guest lacks `disks`, no other disk may ever have had the name. It must not have been
+taken by force since the guest booted, and a migrating guest must come from the host that has the disk.
+
+libvirt answers nothing about a guest while a hook runs for it, and `virsh list` waits too. The hook gives up after 15 s when a guest stops, and after 30 s at each step of an arrival, a
+boot or a restore. A guest that is marked with `virsh autostart` is then started as soon as its disks are ready, as after a power cut. It waits 5 minutes for each guest of the host that has that mark. Any other must be started again, and a `virsh restore` must be repeated. Once a restore has been asked for, the hook boots that guest no more until it has next been started.
