@@ -414,7 +414,7 @@ The second run was of those four seeds, once, with memory to spare and load aver
 
 ## The long runs before the release
 
-[evidence.md](../docs/evidence.md#what-has-been-run) has those that were completed. Most ran side by side, at load averages of 100 to 200 on 32 cores.
+[earlier-runs.md](earlier-runs.md#the-last-runs-before-050) has those that were completed. Most ran side by side, at load averages of 100 to 200 on 32 cores.
 
 | fresh seeds | commit | broken |
 | ---: | --- | --- |
@@ -624,7 +624,7 @@ Three testers showed 15 different bugs in b317a4e9. Three more tried the fixes a
 All are mended but four, which have scripts, and one that got an upgrade step. No tester has tried the last mend, of a checkpoint's export in the hook, though its finder's script passes.
 The first tester of the core checked 16.9 million requests. One round was flagged for a [bug](bugs/setting-passes-over-a-host-without-etcd.md), and one because its own volume could not grow.
 
-[evidence.md](../docs/evidence.md#what-has-been-run) has the last run of each kind. These are the others.
+[earlier-runs.md](earlier-runs.md#the-runs-of-050) has the last run of each kind. These are the others.
 
 | run | result |
 | --- | --- |

@@ -1,7 +1,7 @@
 # Fault tests before the audit
 
 These runs were made on 0.2.0 and on the builds around it, before [the audit](audits.md) existed. "The audit" below is [an earlier one](audit.md), by `tandem-lab chaos`.
-They say nothing of the present code, whose results are in [evidence.md](../docs/evidence.md#what-has-been-run). The tests that they name are explained there.
+They say nothing of the present code, whose results are in [testing.md](../docs/testing.md#what-has-been-run-on-this-release). The tests that they name are in [lab/README.md](../lab/README.md).
 
 ## On one machine
 
@@ -127,7 +127,7 @@ end; it is the median of the three peers. The one slow run was not traced.
 | `plain` at 1,000 writes a second | 4.0, 4.9, 3.6 | 1.0, 1.2, 0.9 |
 | `peak` at 4,000 | 32.8, 4.3, 4.7 | 7.9, 1.0, 1.3 |
 
-To repeat this, [install](../docs/install.md) on virtual machines and [record and check](../docs/chaos.md#on-separate-machines). Cut power with
+To repeat this, [install](../docs/install.md) on virtual machines and [record and check](../lab/chaos/README.md#on-separate-machines). Cut power with
 `echo b >/proc/sysrq-trigger`, partition with nftables, and measure with `tandem-lab bench --uri`. For the scratch builds, make
 `choose` in `crates/runtime/src/flash/device` skip `bypass_cache` and use `Syncs::Shared`; then turn the ring's `Fsync` into a `Nop`.
 
@@ -158,7 +158,7 @@ only below the watermark. For those, the evidence is the simulator's (`sim/tests
 | --- | --- | --- |
 | `.ci/run`, in a clean clone | 7d3bc6ff | **One of 2,267 tests hung.** Its emulated target has been [changed since](shared-iscsi-sessions.md#one-stalled-lun). |
 | [the audit](../lab/audit/README.md), all 54 scenarios, once each | 121829b8, with a draft of logging again | No promise broke in 23,616,492 requests, with 1,907 faults. It was a development build, and promise A14 was not tried. |
-| [the simulator](../docs/simulator.md), on seeds that had never been run | 69df55dd | None of 100,000 seeds broke a promise. |
+| [the simulator](../lab/sim/README.md), on seeds that had never been run | 69df55dd | None of 100,000 seeds broke a promise. |
 | `make upgrades`, its tests | 7d3bc6ff | Passed: a dirty cluster of 0.3.0 upgraded under load, went back, and committed. |
 | the commands of `make power-cuts` | 4ecd4627 | Passed: 72 scenarios on each kind of drive, and 30 minutes of random faults with 5,286,478 requests. |
 | `make ceph`, its faults | 4ecd4627 | Passed: every scenario, and 10 minutes of random faults with 1,856,819 requests. |
@@ -175,3 +175,30 @@ only below the watermark. For those, the evidence is the simulator's (`sim/tests
 | the nine fuzzers, for 300 s each | 09b8bd3b | None crashed. |
 | [the scripts of the bugs that were known before the fixes](bugs/README.md#the-scripts-run-again) | 4ecd4627 | Of 103, 92 are fixed, 8 end in a refusal, and **3 are known issues.** One of the 92, on memory, failed when it was run again, probably by noise. |
 | [what the fixes cost](cost-of-the-fixes.md), as medians of three runs in turn with the last build before them | 7998ae6c | Small writes' p99 went from 257 to 287 µs at peak, and from 1.0 to 2.6 ms with mixed traffic. A migration's longest wait went from 62 to 74 ms, and `host failover` from 0.82 to 3.82 s. |
+
+## The runs of 0.5.0
+
+Each row gives the latest run, and the commit that it was made on. [The journal](audits.md) has the details and every run before it, the failed ones included.
+All were on one virtual machine with 32 cores, while it was busy with other work. Tandem has not run on real flash or in production.
+The programs of 0.5.0 are those of ffc2d3bb. They differ from 1072c192 in one line of the hook, and from 4d754a90 in mends to the hook, the commands, RBD and a host's start.
+
+| run | commit | result |
+| --- | --- | --- |
+| `make test`, its Rust tests | 3304fa37 | All 2,760 passed, and so did the upgrades from 0.3.0 and 0.4.0. One did not run, for lack of zram. |
+| [the simulator](../lab/sim/README.md), on 100,000 seeds that had never been run | ffc2d3bb | **Two broke a promise.** So did two of 128,000 on the builds just before. [All four](bugs/four-seeds-fail.md) are open. |
+| [the audit](../lab/audit/README.md), all 67 scenarios, once each | 1072c192 | No promise broke in 26,739,619 requests. **The scenario `debt` did not set all of its case up,** there or in a second run. |
+| a tester's record of requests, judged by two checkers | ffc2d3bb | No promise broke in 22 rounds with 3,827,813 requests, six of them beside 0.4.0. Such a record cannot judge the promises of the API, libvirt, OpenStack, security or installing. |
+| the commands of `make power-cuts` | 4d754a90 | Passed: 80 scenarios on each kind of drive, and 30 minutes of random faults with 8,419,063 requests. |
+| `make ceph`, its faults | 1072c192 | Passed: 78 scenarios, and 10 minutes of random faults with 2,094,997 requests. |
+| `make ceph`, its timed migrations | ffc2d3bb | **Failed:** the five rounds' longest waits were 34 to 51 ms, against a limit of 50. |
+| `make paths`, its test | 7be1045d | Passed. The longest wait was 5.3 s, against a limit of 10. |
+| `make migrations`, its test, on QEMU 7.2 | 87dd801d | Passed, with 112 daemons killed or stopped. |
+| `make demo` and `make packages`, in a fresh clone | 87dd801d | Passed. |
+| `make openstack`, types `vhost` and `nbd` | 4d754a90 | Passed: 27 steps of each scenario, and 74 and 76 of tempest's tests. It skipped 19 and 23. |
+| `make openstack`, type `tgt` | b317a4e9 | All 22 steps passed. |
+| `make openstack`, type `lio` | b317a4e9 | **One of 22 steps failed,** by [a mistake of the rig's](bugs/rigs-initiator-name-is-invalid.md). With that mended, the step passed at 1072c192. |
+| [what the fixes cost](cost-of-the-fixes.md#what-the-fixes-of-050-cost), as medians of three runs in turn with 0.4.0 | c5fb94da | Small writes' p99 at peak was 316 µs before and 239 after, and a migration's longest wait 56 and 57 ms. The noise is larger than either difference. |
+
+`make flood`, `make storms`, `make restarts`, the fuzzers and the migrations on QEMU 10 [last ran on earlier releases](#the-last-runs-before-050).
+
+Power was cut to separate machines only [under 0.2.0](#on-separate-machines), and that has not been repeated on this code. On one machine, `make power-cuts` stands in for it, with drives that lose unsynced writes.

@@ -1,7 +1,7 @@
 # Harsher seeds, and narrower excuses
 
 The simulator passed millions of seeds while one unwritable sector on a real target could lose a write. Its array and its flash failed either wholly or not at all,
-its faults seldom met, and its checkers excused too much. [docs/simulator.md](../docs/simulator.md) describes it as it is now.
+its faults seldom met, and its checkers excused too much. [lab/sim/README.md](../lab/sim/README.md) describes it as it is now.
 
 ## Which seeds are harsher
 

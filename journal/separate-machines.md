@@ -92,4 +92,4 @@ every disk had a caretaker after 7 s instead of 35. But the survivors have no ro
 repair stalled on one full host though its neighbours had room. 24bacad fixes that in the simulator; this run was not repeated.
 
 To repeat this, give each host its own ports, flash and `socket_dir` in one config. Load the disks with
-`tandem-lab bench --dirty 0 --rate 100 --uri …`, and [record and check](../docs/chaos.md#on-separate-machines).
+`tandem-lab bench --dirty 0 --rate 100 --uri …`, and [record and check](../lab/chaos/README.md#on-separate-machines).

@@ -1,7 +1,7 @@
 # The simulator
 
 A model of the protocol's core rules would leave out space, repair, attachments and the code
-itself. The simulator runs that code. [docs/simulator.md](../docs/simulator.md) says how to use it.
+itself. The simulator runs that code. [lab/sim/README.md](../lab/sim/README.md) says how to use it.
 
 ## Decisions
 

@@ -13,7 +13,7 @@ slower, for reasons unknown.
 | A cost for each event and action, on the thread that would do it. | Messages are opaque to the simulator, and nothing that we can measure tells their cost from the rest. |
 | **A cost for each request and flash operation, on one pool of threads.** | Built. Each cost is what one benchmark measures when it saturates its cores. |
 
-[docs/simulator.md](../docs/simulator.md#what-work-costs) has the costs. In a storm they are slowed with the rates. Only guests' requests and background work are held up.
+[lab/sim/README.md](../lab/sim/README.md#what-work-costs) has the costs. In a storm they are slowed with the rates. Only guests' requests and background work are held up.
 A log write uses its time without waiting for it, because the protocol's timers are not slowed, and would take every record for late.
 
 The owner's and the mirror's parts of a write could not be told apart. One core that only owned took 8 µs for a small write, and one that also mirrored

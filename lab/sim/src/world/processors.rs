@@ -27,7 +27,7 @@ pub(crate) struct Work {
     is_background: bool,
 }
 
-// docs/simulator.md says how each was measured.
+// lab/sim/README.md says how each was measured.
 /// What an owner spends on a write beyond what its mirror does.
 const GUEST_WRITE: Cost = Cost { nanos: 3900, nanos_per_kib: 1550 };
 const GUEST_READ: Cost = Cost { nanos: 4400, nanos_per_kib: 700 };
