@@ -123,3 +123,66 @@ taken by force since the guest booted, and a migrating guest must come from the 
 
 libvirt answers nothing about a guest while a hook runs for it, and `virsh list` waits too. The hook gives up after 15 s when a guest stops, and after 30 s at each step of an arrival, a
 boot or a restore. A guest that is marked with `virsh autostart` is then started as soon as its disks are ready, as after a power cut. It waits 5 minutes for each guest of the host that has that mark. Any other must be started again, and a `virsh restore` must be repeated. Once a restore has been asked for, the hook boots that guest no more until it has next been started.
+
+## Addresses and writers in detail
+
+This is how 0.6.0 behaves, in more detail than [front-ends.md](../docs/front-ends.md) needs.
+
+Whoever can open a socket has the disk. Sockets have mode 0660, so put QEMU's user in the daemon's
+group. If `socket_dir` is too long for a socket address, the printed path goes through a symbolic
+link, which is in `/run/tandem` under the packaged unit and otherwise in `/tmp`. The daemon makes an attachment's socket again if its file is deleted.
+
+That admits the one QEMU whose `-name` is `GUEST`, also across restarts of the daemon. A shared disk keeps the guests that were named before. Any other gets that guest's ticket and group. A plain `virsh migrate` then moves the disk.
+The command refuses a QEMU that still had the disk, or an earlier disk of that name, when an attachment ended.
+
+A disk can also be hot-plugged at its printed address. It then takes the ticket of the guest's other disks. If the guest has none, name it with `--guest` all the same, or its saved memory is restored only after `disk attach --resume`.
+The hook moves no such disk, since its address does not exist on another host. To migrate such a guest, give `virsh migrate --xml` its running definition with the fixed address, and
+run `disk migrate --finish` afterwards if the guest is idle. If the guest started with none of Tandem's disks, and another guest has had this one, first run `disk migrate --to HOST --from ADDRESS` for it.
+A guest that has replaced a shared disk by another of the same name is restored only after `disk attach --resume`.
+
+**A stale guest gets I/O errors**, at either address, as soon as its daemon has learned from etcd that the attachment is
+over. An ended attachment's sockets stay while a client is connected or a guest that lost the disk still runs, and otherwise for at least ten minutes. The exception
+is a disk that is detached with no client at all, whose sockets go at once. A guest that finds no socket waits, and is
+never served.
+
+The daemon reads a client's start time from `/proc`. So the fixed address needs QEMU to be in the daemon's PID namespace or
+one below it, and a `/proc` without `hidepid`. Otherwise the daemon closes the connection, and logs why. It is the process
+that connects that counts, so do not put a proxy in front of the fixed address.
+
+The time of each first offer, and which QEMUs have the attachment, is in a `.offer` file beside the sockets. A reboot empties `/run`, so the daemon keeps copies in
+`$STATE_DIRECTORY/offers`, and a guest that starts before its daemon is served. The systemd unit sets that variable to `/var/lib/tandem`, and
+another supervisor should set it too. If both files are lost, the daemon cannot tell running guests from stale ones at the fixed address, and they wait until
+you vouch for them.
+
+`disk attach --force` ends the present attachment even if that is on the same host, and prints new addresses. In four cases it keeps the attachment on that host, and its guest goes on:
+
+- It repeats a force. That is so for five minutes after a forced attach or a fail-over has given the disk to that host, unless `socket_dir` has been emptied since. Later, use plain `disk attach` to see the addresses again.
+- The host is the source of a migration. The force then aborts the migration, and ends only the destination's guest.
+- The host is a migration's destination, and its guest could not finish arriving because the source is silent. That is so for five minutes after the host took the disk without the source, or while others of its group are on their way.
+- It has `--accept-loss`, which lets a guest that waits go on.
+
+`disk detach --force` always shuts a client out.
+
+`disk detach` ends the attachment first, and drains the disk afterwards. It refuses while a client is connected. With `--force`
+the client's reads and writes fail at once. Only the attached host sees connections, so while it is down or cut
+off, only `--force` detaches the disk. For 3 s after a restart, `detach` waits for clients to return. A vhost-user guest does so at once, even if it is paused.
+QEMU's NBD client reconnects only at its next request, so a process that was connected before the restart counts until it connects again or exits. So does a QEMU whose relay has died.
+A daemon cannot see the exit of a process outside its PID namespace. Such a client counts until it connects again, so if it has gone meanwhile, `detach` needs `--force`.
+Before Linux 6.9 the daemon cannot tell such clients apart, so that holds even if it has connected again.
+
+The daemon recognises a QEMU by the command line of the process that connects. Either the program is named `qemu-system-*`, `qemu-kvm`, `kvm` or `qemu`, or libvirt
+started it, or it has one of the options `-machine`, `-drive`, `-blockdev` and `-chardev`. A program whose name begins with `cloud-hypervisor`, `crosvm` or `firecracker` counts as a QEMU too.
+A vhost-user client that the daemon cannot see in `/proc` counts as a guest, for as long as it is connected.
+
+A QEMU may also use a proxy, be handed its socket, or use NBD out of the daemon's sight. So the connection of any other program counts as a guest if it is set up as QEMU does it: over NBD it asks
+for a metadata context, and over vhost-user it offers an eventfd for errors. Any other `qemu-nbd` and `qemu-storage-daemon` count too, and so does `qemu-img` behind a proxy. Any other process that uses vhost-user is one guest, however many connections it has, unless it is one of the tools above. Any other NBD client is a tool.
+While another guest has the disk, such a connection is closed over vhost-user. Over NBD it gets a read-only export, which a backup can use and a guest cannot, and only the daemon's log says so.
+It has the disk only while it is open. If it has written, its process also keeps the disk across a restart of the daemon. But a proxy that forks has a new process for each connection,
+so another guest can then get in before an idle one behind it has reconnected.
+
+A process that had the right when the daemon or the relay died keeps it until it reconnects or exits, since it may send its unanswered writes again.
+If it has closed the disk meanwhile and still runs, end it, or run `tandem disk detach --force` and attach the disk again.
+
+A guest that the daemon knows only by its connection keeps the right across a restart only once it has written.
+A tool outside the daemon's PID namespace does not keep it across a restart, because the daemon could not see it exit.
+Before Linux 6.9, each connection of such a tool counts as a process of its own, so give `nbdcopy` the option `--connections=1` there.

@@ -118,3 +118,19 @@ One control did not bear that out. A plain, unencrypted RBD volume was unplugged
 So the cause is not known, and Tandem is not ruled out. The failed guest's console was not kept. The test was not run again, and it stays in the suite.
 
 Step 5 of the manual was followed on the rig with the `openstack` client and `--no-network`. The guest booted from a 20 GiB vhost-user volume and wrote to it.
+
+## Copies and reimages in detail
+
+This is how 0.6.0 behaves, in more detail than [openstack.md](../docs/openstack.md) needs.
+
+A drain can take hours, and the snapshot or volume stays `creating` for that long. A snapshot's progress reads `captured` as soon as its instant is fixed. Nova thaws a quiesced guest at that point.
+
+A reimage waits for the volume's unfinished copies, and Nova gives a rebuild only `reimage_timeout_per_gb`. So let a snapshot become `available` before you rebuild its server. A reimage from a server's snapshot also waits for a drain.
+
+If a server connects before Cinder has passed a reimage to the driver, the reimage fails, and leaves the volume in `error` with its data.
+
+Each copy, revert, retype or backup that waits for a drain keeps one of its back end's threads, and up to two open files. The driver therefore raises the default of Cinder's `executor_thread_pool_size` from 64 to 4096.
+
+It refuses a further one once they have three quarters of the threads. Give `cinder-volume` a limit on open files to match.
+
+A disk's RBD image is a little larger than its volume. The driver keeps that room out of clones, backups, uploads and volumes that are made from snapshots, for which it notes the disk's size in each snapshot's `provider_location`.

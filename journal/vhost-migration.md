@@ -91,3 +91,40 @@ The guests ran under emulation, not KVM.
 The fuzz target `vhost_user` found one fault in its first three minutes. A VMM that asked for acknowledgements before it had asked for the
 features got none from the daemon, and the relay waited for one for ever. That stalled only its own connection.
 With that mended, it was clean for 21 core-minutes, or 200,802 inputs.
+
+## Migrating without libvirt, in detail
+
+This is how 0.6.0 behaves, in more detail than [front-ends.md](../docs/front-ends.md) needs.
+
+3. Migrate as usual. A guest's disk moves only on its source's word. A device's stop counts as that only if the device has run without a break since before `--to`, and the source's daemon was serving the disk then. So a guest that was paused, resumed or booted meanwhile needs `--finish`. If all of the guest's disks use vhost-user, the source sees their devices stop, and each disk moves when the guest starts to run on h2.
+   NBD shows nothing of the kind, so the guest's first write on h2 waits for step 5. Under libvirt, the source's libvirt gives the word instead.
+
+`--finish` is refused while the source has a guest that it has not seen leave, because the guest at the destination may then be another one. `--force` moves the disk all the same, and the source's guest gets only errors.
+A source that is silent for three seconds is passed over, so be sure that its guest has left. A tool needs no such word: its first write at the destination moves the disk, as any client's does on a shared disk.
+A QEMU that boots at the destination gets the disk as soon as the source has no client. Until then its reads wait too, and over NBD so does QEMU's start. If the source's guest writes meanwhile, that ends the migration.
+An unknown vhost-user program counts as a guest here if it negotiates the log of changed pages, which live migration needs.
+
+**Only the disk's present guest may migrate,** and no daemon can see where a guest comes from. `--from` checks that: it fails unless the address, given as a path or an
+NBD URI, is the present attachment's. You may leave it out, unless the disk has been taken by force and its old guest may still run. A QEMU with `-incoming` is then refused until the old host
+is back and that guest's QEMU has gone, or the host is retired. `disk attach` and `disk migrate --to` ask that host each time. To restore saved memory meanwhile, use `disk attach --resume`.
+Both options are refused while that host says that the old QEMU still runs. A daemon that was down can tell that the old guest has unplugged the disk meanwhile only if libvirt runs it, with no `<qemu:commandline>`.
+
+After a cancelled migration, quit the destination's QEMU and run `tandem disk migrate NAME --abort`. Once that returns, the destination serves nothing. It waits while neither the source nor the destination can reach etcd. It first asks every host whether etcd has lost a later migration.
+Once the guest has run at the destination, the source cannot be resumed.
+Until the disk has moved, Tandem cannot tell on which host the guest runs. So `disk attach` and `disk migrate --to` are refused for
+the source, as for any third host. `--finish` or `--abort` settles that. `attach --force` at the source aborts the migration too.
+`--finish` can be repeated, and succeeds if, and only if, the disk is where it was last sent. If it fails, `disk show` says which host has the disk.
+
+The guest's requests wait until the daemon is back, as at any other time. The migration may complete, fail or be cancelled meanwhile,
+and the guest's memory and disk are right. Over NBD, QEMU waits for the source's daemon before it switches over. Over vhost-user it
+does not, so a guest can also be moved away from a daemon that will not start. Without libvirt, that takes `--finish`. The destination finds the unfinished requests in the guest's rings.
+
+While a guest migrates away, its relay keeps a copy of the connection and of the device's state with the daemon, which gives it to systemd too.
+If the relay is killed, a new one carries on from that copy, and logs `another has taken over`. QEMU sees nothing, and the migration goes on.
+
+| what is killed | what happens |
+| --- | --- |
+| The relay, even as it passes on a message or hands over to the next daemon | The daemon starts another at once, and serves the guest meanwhile |
+| The relay and the daemon, under systemd 246 or later | The next daemon's relay takes over. Until then QEMU stands still if it stops the device, as it does to switch over. If no daemon will start, `systemctl stop tandem-host` closes the connection |
+| The relay and the daemon, without systemd | The connection closes |
+| The relay, and then the new one before it has logged that | The connection closes |
