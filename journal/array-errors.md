@@ -65,3 +65,27 @@ that disk's reads may fail and it may say `lost`, but it must recover unaided wh
 ## Left open
 
 The copy of the fence has one sector and no spare. If it goes bad, the disk waits for the operator ([san.md](../docs/san.md#when-the-array-fails-a-command)).
+
+## Errors and doubtful writes in detail
+
+This is how 0.6.0 behaves, in more detail than [san.md](../docs/san.md) needs.
+
+| the array gives | what the host does |
+| --- | --- |
+| a medium error on a read | A guest's read fails only if it needs that sector and the log has no copy of it. Overwriting the sector heals it. Destage does without the gap that it wanted to bridge. |
+| a medium error on a write | The 4 KiB block stays dirty and mirrored, and is tried again. All other data is destaged, and the log is freed, as long as at most 256 blocks are bad. `drain` and `detach` wait. With `--policy write-through`, the guest's write waits. |
+| a medium error in the array journal | Past the last frame it does no harm. Where it hides a frame, or the place of the next, a takeover waits and says so, until the sector can be read or `disk attach --force --accept-loss` gives the rest up. While a frame cannot be written, writes commit only at mirrors. So they do while a new owner cannot read the last frame and write it again, until that frame has been destaged, which begins as soon as a write waits for it. |
+| NOT READY, HARDWARE ERROR or RECOVERED ERROR for a read or a write, which is all that LIO says of a bad sector | The host tries the sector with the copy of the fence, the command, and that sector again. If only the command fails, it counts as a medium error. Otherwise it is a refusal. For a read, that sector is also written and flushed, since a page cache may have it while its device is away. |
+| out of space, or any other refusal | The command is tried again, once a second in the end. Dirty data is kept, and guests wait once flash is full. A write that had gone through to the array goes into the log instead, once write-back works again. |
+| a failed flush, a deferred error, iSCSI's "Target Failure", an aborted command or a broken connection | The host fences the LUN again from its other session, and repeats every write that was not flushed. Only a broken connection affects other LUNs. A disk that keeps failing is fenced at most twice a second. |
+| no answer for `array_deadline` (15 s, in `[tuning]`) | The same. The deadline doubles each time that it is missed, up to 16 minutes, and falls again when answers are prompt. So a slow or paused array only delays guests. |
+
+A target may report a lost write only once, and to any command: tgt gives the error to whichever write or flush syncs its file first. So a write counts as durable only if
+no write or flush failed between its sending and its sync, and only once those that were on their way beside that sync have been answered. A write-through, a frame or a stamp that
+is in doubt is repeated alone, so a bad sector delays the disk's other writes and cannot starve them. After any failure, destage makes each write durable by itself until a sweep is complete,
+which finds a sector that fails only at the flush. On a LUN a sync also waits for the reads beside it, which may have taken a deferred error. A deferred medium error that comes while a
+durable write is on its way fails that write, with no new fence, so that such a sector is found too. A durable write is a plain write followed by SYNCHRONIZE CACHE, because LIO can hide the failure of one with the FUA bit.
+
+A target with a page cache goes on showing a write that its drive has failed. So a host lists each write-through's range on the LUN before it sends the write. If it dies,
+the next owner writes those ranges back before its guest can read them, or keeps them as dirty data if they cannot be written. A write-through on a LUN therefore takes three round
+trips, and a disk has at most 32 at the array.

@@ -79,3 +79,63 @@ in 1 of 12 rounds with the default features and 2 of 12 without librbd's exclusi
 
 librados holds writes to a full pool back in silence, which would have looked like a stalled OSD, and would have stopped the fence too. The client asks for errors instead. The
 fence is an attribute, which takes no space by Ceph's count, so a takeover and trims still work.
+
+## Clients, fences and stamps in detail
+
+This is how 0.6.0 behaves, in more detail than [ceph.md](../docs/ceph.md) needs.
+
+A host spreads its images over four Ceph clients for each pool, namespace and user, and four more for those with `journaling` or in `rbd migration`. A client has about 15 threads, and an image has none of its own.
+
+The blocklist bans a whole client. That happens when a disk is taken from a host by force, when one of its logins is overdue or a request has taken 16 minutes, and when it moves after a write has failed, or is a clone or a journaled image that moves on a full pool.
+The client's other disks, about a quarter of the host's in that pool, then fence again on other clients, within a few seconds even if they are idle. They lose nothing, and their guests see no error, but their misses wait for the fence.
+An ordinary migration or detach bans nobody.
+
+A new owner reads the fence, and stops if
+that is newer. Otherwise it blocklists the client named there, gets the newest OSD map, brings that to every placement group of the image's pool and data pool,
+and puts itself in the fence by compare-and-set. After each read and flush, and
+before and after each write-through, an owner checks that the fence is still its own.
+
+An owner that stops in order, with every write answered, says so in the fence, and the next needs no blocklist. That covers a migration, a detach and
+a daemon's shutdown. A migration's destination connects while the migration is prepared. At the switch-over its guest [waits](bugs/unfenced-handover-forks-history.md#the-cost-on-ceph) until the source has closed the image,
+and the destination has fenced it and written the superblock. A source that has not closed it within 3 s is blocklisted. After a crash, the fence waits a quarter of a second
+for that word, and then about a second for the monitors.
+
+No lock is held while the disk is detached or its owner is dead or paused, nor between two logins, as in a migration, a restart, `disk set --copies` or after a ban.
+So the owner keeps a *stamp* in the image, past the disk and past the end of every snapshot. A roll-back begins by giving the image its snapshot's size, which cuts the stamp off, so even one that ends half-way is noticed.
+Each login looks for the stamp, and so do `disk drain`, `detach` and `remove` of a disk at rest. If it is missing, the disk stops until you accept that with `--accept-restore`.
+The stamp adds a read and two writes to each batch of write-throughs.
+
+An owner also stores *samples*: the checksums of up to 4 KiB of twelve of its writes and four of its trims, which are compared at the same times. Another program's write to a detached image can change one, so attach with `--accept-restore` after such a write too.
+
+### Room for the stamp
+
+| when | the image's size |
+| --- | --- |
+| the disk is first attached | It grows by 1 MiB. An image that was larger than the `--size` of `disk add` has room already. |
+| the first stamp after a snapshot | It grows by 4 KiB. If a snapshot is larger than the image, it grows to 4 KiB past that. |
+| `disk resize` | It becomes at least 1 MiB larger than the disk. |
+| `disk remove` | It gets the disk's size again, and the stamp is gone. An image that was added with room keeps its size, as does one with other data or over 1 GiB past the disk. On a full pool it keeps the room too, and the command says how to cut that off later. |
+
+### Images from 0.5.0
+
+No image is grown for a stamp until the upgrade from 0.5.0 is committed. Attached disks then get their stamps at once, and detached ones when they are next attached. Until then:
+
+- An image that was added without room has only its samples. They miss a roll-back that changes none of their bytes, such as one that undoes only the later part of a long write.
+- One that was added with room has a stamp that shows only a complete roll-back. So if another program has died with its lock, the disk waits. Repeat the roll-back, or else remove the lock with `rbd lock rm`, which loses nothing.
+
+### Clones and journaled images
+
+librbd can damage a clone, an image in `rbd migration` or one with `journaling` if a full pool fails only some of its requests. So these take no write or trim while their pool is full, not even over space that they have.
+
+| on a full pool | a clone | an image with `journaling`, or in a migration |
+| --- | --- | --- |
+| reads | work | work |
+| trims | wait | wait |
+| `rbd snap rm` | works after one more fence, which comes within about 15 s and bans the client | waits |
+| a move to another host, or any other new fence | works | works, and bans the old client; with `journaling` it waits for room if the image is also a clone or in a migration, or if its journal has a write left that needs space |
+
+An owner that logs in on a full pool opens a clone or a migrating image read-only, and logs in again once there is room. Meanwhile it holds no exclusive lock, so it is given no
+`rbd flatten` or `rbd migration execute`, which a full pool could damage. Nothing refuses `rbd snap rollback` then, either: it is noticed as for a detached disk.
+If you begin a flatten or a migration in that time, the program does the work itself, and once there is room the disk's misses and destage wait until it has finished.
+
+`rbd status` lists the owner of an image in the last column twice. The second watch keeps its lock alive if an OSD restarts on a full pool.

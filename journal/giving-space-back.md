@@ -28,3 +28,20 @@ mostly such runs, in space that may never have been mapped. A write now neither 
 A ragged edge is always written, although that may allocate its granule. Skipping one that read as zeros [lost data](bugs/repeated-trim-trusts-cached-zeros.md).
 
 The read-back is a sample. It catches a target that ignores the bit or understates its granule, unless the ends were zeros already. So the promise is [tried first](bugs/trimmed-block-stays-in-page-cache.md). `unmap=no` is for the rest.
+
+## Unmapping in detail
+
+This is how 0.6.0 behaves, in more detail than [san.md](../docs/san.md) needs.
+
+The LUN must say that it is thin and that unmapped sectors read as zeros (LBPME and LBPRZ), and take WRITE SAME with the UNMAP bit. On LIO, set
+`emulate_tpws`, and `unmap_zeroes_data` if the device below it does zero what it discards; on tgt, `thin_provisioning`. On any other LUN, a trim writes zeros. Only the target's whole granules are given back, and a trim
+that lies between dirty blocks within 64 KiB is written with them. The ragged ends of a trim are written as zeros, which can allocate a granule at each end.
+
+Once it has added the disk, `disk add` tries the promise on a granule of the journal, and warns and adds `unmap=no` if it fails, as it does on LIO's `fileio` over a block device. If it could not try, or was interrupted, the owner does, or else reads back all that it unmaps until it has seen data go. Until then it also writes zeros there, and unmaps them again.
+In any case the host reads back both ends of what it has unmapped. If they are not zeros, it notes that in the copy of the fence, writes zeros and logs that. No host then unmaps until the disk is removed.
+The same goes after a resize that moves the journal's end by exactly 64 KiB, even if it is given up at its last step, since that overwrites the note.
+If the target keeps failing to unmap sectors that it can write, the host writes zeros too, and unmaps no more until its next fence.
+That is only a sample, so if you see the warning, or do not trust the target's promise, add `?unmap=no` to the LUN's URI.
+
+When the pool is full, destage waits, the disk's note in `status` says "out of space", and `TandemArrayErrors` fires. Trims still go to the array. On a disk that is writing through, they are answered only once the array takes an overwrite.
+If the pool has no room for a ragged end, and the rest of that granule is zeros too, the whole granule is unmapped instead. LIO cannot say that a pool is full, so the host takes any write that a LUN refuses outright for that, if the LUN has a write cache, or has been seen to unmap data, by `disk add` or since the host logged in. The other cases are a known issue.

@@ -57,3 +57,25 @@ That sector [proved not to be enough](bugs/forged-fence-lets-stale-owner-in.md),
 
 Without ABORT, a write already inside the target can land late, so a taker there [resets the LUN](bugs/slow-write-outlives-plain-preempt.md) and waits. That is
 known to work only on tgt.
+
+## Logins and resets
+
+This is how 0.6.0 behaves, in more detail than [san.md](../docs/san.md) needs.
+
+A login reads the LUN before it registers, so it waits while the drive is stalled. If the holder of the reservation has not finished its own login
+within a second, its PREEMPT AND ABORT may still be waiting for a slow write. The taker then sends LOGICAL UNIT RESET first, and waits for the answer.
+A host with several LUNs on the target also does that if it has a command to the LUN unanswered, and always on LIO, where a PREEMPT AND ABORT that waits holds up its whole session.
+Other initiators that read the LUN see a unit attention.
+
+**Without PREEMPT AND ABORT**, a write that the target accepted before the takeover is not cancelled. So each login there ends with
+LOGICAL UNIT RESET, which leaves reservations alone, and which tgt answers only when every running command has ended. Other initiators that read the LUN see a unit attention.
+`disk add` refuses a target that refuses the reset, and a login whose reset is refused fails and is tried again. The standard requires that answer to wait, but `disk add` cannot test that it does, so it refuses such a target unless you pass `--allow-preempt-without-abort`.
+On a target that answers early, a slow write can land after the new owner's write to the same place.
+If a disk is on a target that has no such reset at all, every takeover, migration and reconnection waits until you restart the target, or clear the LUN's reservations once it is idle. Move such a disk to another target.
+
+On tgt no reservation stops WRITE SAME, which carries zeros and trims. Only the reset's unit attention does, so without PREEMPT AND ABORT each such command [runs alone](bugs/stale-zeros-pass-tgts-fence.md). Leave `ImmediateData` on.
+
+**If the target forgets reservations** when it restarts, a host asks etcd whether it is still the owner before it registers a key, so the target's disks wait
+while etcd is away. It does the same if the copy of the fence past the journal is missing. That copy can refuse a login, but never admits one.
+A missing copy is written again only if the superblock is in order, since after a resize its old place is the guest's.
+A host that finds no key also looks for its disk's journal further on, in case etcd has been restored to before a resize. That takes one small read for each 32 MiB of the LUN past the journal, and up to 16,000 more.

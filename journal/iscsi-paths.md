@@ -42,3 +42,14 @@ may ignore the upper byte and answer for another LUN. A login asks REPORT LUNS w
 
 The test of a paused owner shut a valve, and waited until the owner had counted a write. But a session that has been idle for a second reads
 its reservation before it writes, and then the valve held only that. The test now lets a mebibyte through, and waits until the valve holds what follows.
+
+## Choosing a portal
+
+This is how 0.6.0 behaves, in more detail than [san.md](../docs/san.md) needs.
+
+A host's first session starts with the portal in the URI, and its second prefers another. A session that has failed tries its last portal last. A portal that has not answered within half a second
+has the next tried beside it, in a trial session. If that answers first, the host logs in there. A portal on standby is passed over. Nothing moves back by itself, and ALUA's optimized paths are not preferred. A new owner uses its session at the URI's portal if it has one, so put
+the portal of the controller that owns the LUN in the URI. That portal is part of the volume's name, and cannot be changed. `disk set --portal` changes the others.
+
+`disk add` waits until every portal answers, checks that each leads to the same LUN and shows the same reservation, and fences across two of them. All portals must
+have one target name and one LUN number. A login that is redirected follows, up to four times, and the next login asks the configured portal again.

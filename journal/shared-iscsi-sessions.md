@@ -99,3 +99,64 @@ The audit's new `shared-sessions` moves twelve LUNs of one tgt among three hosts
 
 Three write-through guests then ran on one host while other LUNs of the same target were added, migrated, forced away and back, detached and removed. One LUN number was given to a new LUN. Another LUN was unmapped under its guest,
 replaced by a stranger, and put back. The stranger was not written to, and the disk drained afterwards. The neighbours' longest wait was 2.0 s, while the stranger was mapped, and otherwise 0.17 s. LIO was not tried.
+
+## Sessions, and how they are ended
+
+This is how 0.6.0 behaves, in more detail than [san.md](../docs/san.md) needs.
+
+A host has at most two sessions to a target for all of its LUNs that share their portals, however many it owns. It logs the second in when it gets a second LUN, or needs it for a fence, and it logs both out
+when it gives up its last LUN. Commands such as `disk add` open a few more of their own while they run.
+
+Each LUN uses one of the two sessions at a time. After a failure, its owner preempts that session from the other one. It never takes a reservation on a session that has a write to
+that LUN unanswered, because the write could then land. If neither session will do, the host ends one and logs in again, at most once in 15 s. The other LUNs on that session then
+fence again, and repeat the writes that they had not flushed. Their guests see no error.
+
+| when | the host's other LUNs |
+| --- | --- |
+| a LUN fails commands, migrates or is detached | go on, except as below. |
+| a LUN's drive stalls | go on. A LUN gets at most a quarter of what the others have left of the target's command window, and the last eighth is kept for fences. |
+| seven busy LUNs stall on one session, with LIO's default window of 64 | wait for up to `array_deadline`, and then move to the other session. Raise `default_cmdsn_depth` to allow for more. tgt's window does not fill. |
+| a disk is taken from the host by force, or has left it with a write that stays unanswered for 5 minutes, or for 15 s after the next owner's fence | fence again, since the host's sessions are ended. |
+| a target runs a session's commands one at a time, as LIO's `fileio` does by default, and a drive stalls | wait like those of a failed path. |
+
+LUNs share a pair of sessions if they have the same target name, and each has the portal that is in the URI of the LUN that logged the pair in. Any other LUN gets a further pair, so give all
+of a target's disks the same portals, spelled the same way, in any order. A further pair serves only LUNs that have the same portal in their URI. A session logs in with the CHAP user of the disk that needs it first. Every user of a target must therefore see all of that host's LUNs.
+
+Before a host logs in, it lists itself in the disk's entry, with its initiator name. Its ISIDs follow from its host name, and a
+login with the same name and ISID ends a session. If the host is alive, its other LUNs on that target then fence again.
+
+| the host | leaves the list when |
+| --- | --- |
+| has migrated or detached the disk | all its writes have been answered, or it has ended its own sessions. A host that has restarted since it got the disk also ends those of its earlier run, once. On a target whose portals share a port, as tgt's do, that ends its present sessions too. If it is still listed after 15 s, the next owner ends them. |
+| has lost the disk in a takeover | the new owner has logged in and out as each of its sessions, at every portal. That begins just after the fence. |
+| comes back while it is listed | it has ended the sessions of its earlier runs. |
+| ran 0.3.0 when it lost the disk | it runs a later release. Its ISIDs were random, so no session is ended: its restart discards what was in its sockets, but not what a proxy holds. |
+
+`disk add` writes in the journal, so it lists itself too, as `disk-add-` and eight digits, until its writes have been answered. If it is interrupted, the disk's first owner or `disk remove` ends its sessions.
+`disk remove` does the same, as `disk-remove-` and eight digits. After an interruption or a lost connection it needs every portal, or `disk vouch`.
+
+`tandem recover` and `disk remove --discard` are not listed, since they send nothing that could change data later. They raise the copy of the fence with COMPARE AND WRITE, which does nothing once that sector holds anything else.
+On a target that lacks that command, as tgt does, or a LUN with no copy, they take only the reservation, and the disk's next owner writes the copy. If the target forgets the reservation before then, the old owner must ask etcd, which refuses it.
+Those of 0.5.0 sent a plain write, so if one of them was interrupted, check the target's sessions before you remove its disk.
+
+LIO takes no login at a portal while it ends a session there that has a stalled command. So a host whose ending has silenced one portal ends nothing at the others until that one answers again.
+While a LUN is stalled, migrate its host's other disks, and do not restart its daemon: its own logins can close every portal in that way.
+
+An ending counts only if the target is seen to close a trial session in the same way. If it does not, or a portal is down or refuses the login, the host stays listed, and the logins that failed are repeated every 15 s. On a detached disk, that stops when its last owner restarts, and resumes at the next attach. Meanwhile `status` reports `stale-sessions`, `disk show --json` has the host in
+`stale_sessions`, and `disk remove` refuses unless it can end the sessions itself. If the portal will not come back, check that the target
+
+A portal that you take away with `disk set --portal` is not forgotten. Every listed host, the owner too, stays listed for that portal until its sessions there have ended. The owner needs no login for that if it has not
+restarted since it got the disk, and all of its writes have been answered. Otherwise the portal must still answer, or you must vouch. For an owner, `disk vouch` counts only for such portals.
+
+Where each portal is a target port of its own, and on any LIO, an owner's own broken session may last until it logs in under that name at that port again, or gives the disk up.
+So detach a disk before you clear its LUN's reservations by hand.
+
+The disk is served meanwhile: reads, and writes that go to flash, do not wait. The ending takes eight logins for each host and portal, which all of that host's disks on one target can share.
+After a migration the destination first gives the source 2 s to leave the list by itself, which it normally does at once.
+
+Except on LIO, an owner does the same for its own sessions: those of its earlier run after a restart, and one that it has left with a write unanswered. If its other LUNs use that session, it first sends a ping behind the write, and spares the session if that is answered within 4 s.
+
+`disk add --recover` cannot know every session of the LUN's earlier use: a superblock names no portals, and no command that was interrupted. It therefore lists unknown sessions, under its own name, and prints the command that takes them off.
+A plain `disk add` does the same on a target that refuses neither an empty write nor a COMPARE AND WRITE of zeros with a reservation conflict, since its trial must then send a sector, and so may an earlier one have. tgt and LIO are not such targets.
+
+A host also discards what it has not delivered when a session ends, when the daemon dies, and when the network or the daemon has stood still for 6 to 13 s. That limits the harm of mapping a LUN anew while a session could not be ended.
