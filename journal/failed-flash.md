@@ -119,3 +119,22 @@ What else the real processes showed:
   io_uring then made each submitting thread wait inside the kernel. Operations on FUSE and NFS now go straight to the kernel's workers,
   and the longest request is 1.43 s again.
 - A log in 750,000 pieces was taken over within 8 s of starting its two hosts.
+
+## The states of failed flash, and their times
+
+The manual of 0.6.0 leaves these details out.
+
+| the host's flash | because | the daemon |
+| --- | --- | --- |
+| *is failing* | a write failed, or records were missing all over it | still reads it, and tries a write after a probation of 1 s, which doubles up to 20 s while errors recur within a minute, or hangs within 4 s |
+| *is failing* | a start would not recognise it, because it was overwritten or its file is gone | still reads it, and writes nothing to it while that lasts |
+| *has failed* | an operation was overdue (the device finished nothing for 1.4 s, or kept one write for 3 s or one read for 30 s), or reads failed all over it | only probes it, and not before every old operation has finished |
+
+If the flash *could not be opened when the daemon started*, the log says why: the device is absent (or its path is mistyped),
+returns errors or does not answer, somebody else's data has been written to it, an earlier daemon's last write to it has not finished, its file is missing and may only be unmounted, or there is no room for the file. The host serves its guests from other
+hosts and the array. When an absent device appears with this host's flash on it, or that write finishes, the daemon stops cleanly, and systemd starts it again with the
+flash. It puts that off while its guests would then have to wait for etcd or the array, and its log says so. In the other cases, and for a blank device, restart the daemon yourself.
+
+After damage in four segments within ten minutes, the flash stops counting as a copy until the host has read all of it. At the default
+`repair_bytes_per_second` that takes at least 50 minutes for 3 TB. Segments that cannot be written and read back stay out of use, and
+count as full. The log names each: `a segment failed its test`. The host forgets them when it restarts, so replace such a device.

@@ -22,3 +22,24 @@ The factor of four is a judgement, and has not been tuned.
 
 A test expected a disk whose owner and mirror had both been killed to open once the mirror was back. It rightly waits for the owner too, because a
 restarted mirror may have come back with an old copy of its flash.
+
+## Where disks go, and when the command acts
+
+The manual of 0.6.0 leaves these details out.
+
+- **Where they go.** To hosts that are up and in service, spread by load. Among hosts of similar load, a disk goes to the one that holds
+  its log. A host whose flash is nearly full or has failed is the last resort, and a disk that was migrating goes to its destination.
+  A guest that waits there may be a stale copy, so it gets errors, and must be started again. If you know that its migration had completed, run `tandem disk migrate NAME --finish` first, and it runs on.
+  It knows nothing of your hypervisors' RAM or cores. `--to` sends all of the disks to one host, except those that were migrating. A group always stays together.
+- **If the host is alive**, and is not `host-isolated`, nothing is changed. The command listens for a second. It refuses if the host answers it or a partner, and waits for as long as the host renews its
+  lease in etcd. It goes on when hosts in two other fault domains have heard nothing, or else when the lease has lapsed. `--force` takes the disks at once, so pass it if you have switched the host off yourself.
+- **If a disk must wait** for five seconds, or has lost data, the command still prints all the disks, says what is wrong with that one, and
+  exits non-zero. See TandemDiskWaiting.
+- **If it finds no disk**, it compares etcd with the hosts' ledgers before it says so. If hosts in two fault domains are silent, it names them and exits non-zero.
+  There is then nothing to do, unless etcd has been restored.
+- **If other hosts are silent too**, and one is in another fault domain, it still exits with 0 once the disks have moved. But it says that its list is unconfirmed, and
+  names those hosts. If etcd has been restored, only they know of the disks that were attached since the snapshot. Repeat the command when they are back.
+- **Repeat it** after an interruption, or to see the addresses again. Until the dead host starts again it lists the disks that earlier runs
+  moved, as `moved earlier`, and leaves them where they are. Two runs at once agree. That list survives `tandem recover`, after which it may also have disks from the host's earlier deaths.
+
+With `--json` it prints `{"host", "disks": [{"name", "host", "nbd", "vhost_user", "problem", "moved_earlier"}], "unconfirmed": [HOST]}`. A disk with a `problem` has no addresses.

@@ -113,3 +113,39 @@ its guest wrote again. The volume's fence is the evidence that is left: if it is
 forgotten, and that claim may have moved the disk. Such a disk now comes back detached. The price is that a rightful guest gets errors if its
 host loses its ledger together with etcd, or could not write it and restarts, after a claim that no other ledger and no journal superblock recorded.
 It [keeps its guest](bugs/recover-brings-disk-back-detached.md) now if that claim is proved never to have served.
+
+## What the recovery does in rare cases
+
+The manual of 0.6.0 leaves these details out.
+
+A member of etcd that was restored by itself, outside the quorum, does no harm while the real members answer: hosts and commands ask every
+member, and use the one that is furthest ahead. If it is the only one that answers, hosts halt it, and after 10 s they stop the disks whose entries
+it has lost. They go on by themselves when a real member is back. Stop the stray member, erase its data, and add it with `etcdctl member add`.
+
+| it says | meaning | what to do |
+| --- | --- | --- |
+| a host "must be heard first" | The host is silent, or cannot read or write its ledger. It may have the only word of a later owner, so no disk is opened. A host that a restored etcd shows as retired is waited for too, since it may have come back with new flash. | Start it, or mend its flash. If that flash is gone for good, add `--gone HOST`, which retires it. Nothing else does. |
+| "the ledgers of … are gone" | As many hosts are lost as the disk has copies, and they may have had its last writes. | Bring back one of those devices. Otherwise restore the disk from a backup, or add `--accept-loss NAME`, attach it again, and check its filesystems. |
+| "its volume's superblock has a bad sector" | The ledger of a host that may have changed the disk is missing, and the volume's copy of that change may be in the bad sector. | Bring back that flash, or have the array repair the sector. Otherwise add `--accept-loss NAME`, and check its filesystems. |
+| "it has two histories" | A restored entry was changed before anybody noticed. The history that the volume's superblock has is kept. The other has acknowledged writes only if its owner ran 0.3.0, or if the volume or some flash was put back too. | Restore it from a backup, or add `--accept-loss NAME` and check its filesystems. Its dirty data then goes to the array before it opens. |
+| "it may have been resized" | The volume shows signs of a resize that no ledger has, so the journal's old place may hold the guest's data. Nothing is written to it, and `--accept-loss` does not open it. | State its size with `--size NAME=SIZE`. |
+| "its volume cannot be read" | The array did not answer within a few seconds, or the LUN is gone, or is another one now. Or a bad sector is slow to fail. | Mend that. If it "has not answered for 60s", run the command again, which waits four minutes for the LUN's spare space. Otherwise have the array repair the sector. If the disk had been removed, add `--discard ID`. |
+| "its volume does not show that it is still this disk's" | The volume has lost this disk's fence and superblock, or has a later disk's. Tandem will not touch it. | `--discard ID`, which gives up its dirty data. If the volume is still the disk's, `disk add` the volume again. |
+| another disk "is in use with the same name or volume" | A disk was added to the empty etcd in its place, or no ledger has heard of the older one's removal. | `--discard ID` the one that you do not want. |
+| a host's flash "may be another cluster's" | etcd is empty, and the ledgers do not show which cluster it held. They belong to several, or only one is left, and it names no other of your hosts. Or they were all kept under another certificate authority than yours. Nothing is changed. | Find out where that flash has been, and add `--cluster ID` for the cluster that this etcd has lost. |
+| a host's flash "is another cluster's" | Its ledger is left out, and nothing of it is changed. | Erase that flash. Only if it belongs to the cluster that this etcd has lost, add `--cluster ID`. |
+
+Disks that cannot be proved stay `stopped`, and all others are opened. A later run opens the rest without disturbing those. The reason
+is kept in the disk's entry and in the ledgers, so neither repeating the command nor losing etcd again opens such a disk.
+
+| the size that you state | what happens |
+| --- | --- |
+| is the one in the disk's entry | The disk opens, unless a superblock further on shows that it is larger. |
+| is that of a superblock further on | The first run corrects the entry. Repeat the command, and the disk opens with the writes in its journal. |
+| is smaller than the volume shows | The disk stays stopped. |
+| is larger, and the volume has no superblock of that size | The disk stays stopped. Bring back the flash of its last owner or mirror if you can. Otherwise `--discard ID`, which gives up its dirty data, and `disk add` the volume with that size. |
+
+`disk attach` can ask for `--size` too, if a disk on a LUN has no stamp yet and the LUN has a copy of a fence further on. If etcd was restored, run `tandem recover` instead.
+
+A LUN still has its last owner's reservation. Make sure that no host uses it. `--recover` takes the reservation over, once it has found the journal, so
+do not clear it: at a wrong size it is the only sign that the LUN was used. Afterwards, vouch for the LUN's earlier sessions, or `disk remove` will refuse. For `--accept-loss`, clear it first.
