@@ -70,3 +70,29 @@ These are medians of 15 alternating calls, with the worst in brackets, on nine h
 
 With the control plane's key, 1,170 requests gave the commands' fields values such as 2^64 - 1, 500 billion years, an empty string, a NUL, `--help` and a list of 300 names. No daemon died or logged a panic.
 `disk add`, `host retire`, `host evacuate` and portals were left out.
+
+## What changes a version, and which operations outlast a fault
+
+The manual of 0.6.0 leaves these details out.
+
+| the version of | also changes when |
+| --- | --- |
+| a disk that does not exist | a disk of that name is made, even if it is then removed again |
+| a disk in a group | another disk of the group changes. Only `disk migrate` and a forced `disk attach`, which move the whole group, mind that |
+| a host | one of its drives is added or removed, its daemon starts, or it returns after its lease has lapsed |
+
+A host keeps its operations in memory. It forgets one a day after its end, or once later results take 32 MiB, which is about 30,000 small ones. When its daemon stops, its operations are interrupted and forgotten, although
+a detached disk goes on draining. If you get `no-such-operation`, or the host is down, send the command again to any host. That is like repeating it on the command line, so do it before you send the disk's next command.
+
+A host that comes back does not finish what you have sent elsewhere. Once its lease in etcd has lapsed, which is when `status` calls it down, its operations fail with the code `unavailable`. That can also follow an outage of etcd.
+Send such a command again if you still want it. Only drains, traces, reloads and commands that change nothing go on.
+
+Close your connection to a silent host before you send its command to another. It then drops a request that it had not begun on, and the same `PUT` would start that afresh.
+
+A host that is silent but still up goes on with the operations that it has begun, so cancel them when you can. Each keeps to the disk, the attachment and the migration that it found first, and fails with `superseded` where it would change a later one.
+A setting, a resize, a checkpoint or a command for a host that a later command has overtaken fails with `changed`, or with `unavailable` if no `PUT` or `POST` for it is waiting for its answer.
+A command for a drive also fails with `unavailable` if nobody waits and it has yet to hear from the drive's host, or would have to ask it again. A removal leaves alone a drive that was added after it began.
+
+A daemon that carries out an operation for the admin or a control plane must ask other hosts for its steps, and its key alone does not allow those.
+So it sends a random token with each step. The other host calls the daemon back, at its address in the config or in etcd, and acts only if the daemon confirms that it has sent
+that request to that host. A token is good once. No operation can fetch a ledger or take part in a recovery. To learn whether etcd has lost data, an operation gets the entries that hosts know, without their volumes' URIs.
