@@ -118,3 +118,16 @@ The storms' small segments waste 7% of their flash, so the model is given that m
 | fullest in a week | 77% | 75% at 3,000 |
 
 Near balance it is therefore too cautious at full size. `lab/sim/tests/storms.rs` checks the first two rows at 10,000.
+
+## The sizing model's margins, and the limits on logging again
+
+The manual of 0.6.0 leaves these details out.
+
+The model errs on the safe side: it takes the array to be 5% slower, and keeps up to 6% of the flash for space that comes back late. A load that the array nearly keeps up with can
+last much longer than it says. With the load above, the scaled-down simulator lasts 8.8 to 9.2 hours. The model takes all hosts to be equally busy, and the array to have reads to spare, so size for your busiest hosts.
+
+| setting | default | what it trades |
+| --- | --- | --- |
+| `array_operation_bytes` | 64K | Up to 1M. Larger operations carry more writes, need more bandwidth, and make thin volumes allocate more. |
+| `relog_bytes_per_second` | 200 MB | Logging data again doubles the peak if two thirds of the writes are overwritten. In overload it can double the wear and the age of dirty data. 0 turns it off. |
+| `relog_age_limit` | 7 days | Data is not logged again if it would then be older than this, and never more than three times. |

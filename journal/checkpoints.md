@@ -52,3 +52,18 @@ array and released. On ten quiet cores, with flash in RAM and the tests' build, 
 - A disk whose guest is already being slowed gets no checkpoint. Its log cannot grow, so the checkpoint would break at once.
 - Breaking needs etcd. A write-through waits if etcd and the mirrors are away together.
 - The export does not use the disk's read cache, and does not tell a backup program where the zeros are.
+
+## Limits of exports, releases and snapshots
+
+The manual of 0.6.0 leaves these details out.
+
+The checkpoint is in the disk's entry, so it survives a migration, a restart, a fail-over and the loss of a mirror. The URI belongs to the host that printed
+it. That host goes on serving it after the disk has moved, by asking the new owner. Repeat the command with `--existing` for a URI on the new host.
+The first URI outlasts a restart of its host, and so do the last 16 others once the cluster has format 3.
+
+- A `--release` that finds no checkpoint, or one that is released already, checks etcd against the volume, since a restored etcd may never have heard of a break. If the array gives no answer
+  for 5 s, the hosts can confirm it instead: the disk's owner, and all others but those of one fault domain. That takes the admin's key.
+- The image has an index of its own, of up to 12 bytes for each 4 KiB that was dirty. It is built in the background, and the export's first read waits for that.
+
+A snapshot of a detached disk can need the flag too, if the detach met a full pool or came before the upgrade to 0.6.0 was committed. So can one of a checkpoint, if its owner changed while the array refused to write that entry.
+A disk that is set to write through counts as one that does once it has destaged its old log.

@@ -23,3 +23,12 @@ So a disk keeps one set, which its id picks among its owner's four. A host that 
 A fleet in which every host is a partner keeps the old choice. It has few threes anyway: 2,300 at 25 hosts.
 
 `lab/sim/tests/copysets.rs` has 112 disks on 28 hosts. They use at most 28 write sets, and the same ones again after a reboot.
+
+## What moves the chance of a loss
+
+The manual of 0.6.0 leaves these details out.
+
+In a fleet of more than 25 hosts, a disk with three copies stays on a fixed set of four hosts, and each host is in four such sets. The price is that 12 hosts share a repair, and not 24. Adding or retiring a host makes new sets.
+
+The lower figures hold while hosts have like drives of at least 8 GiB, because the copies of a record then go to drives in the same place on each host. A drive that is slow, full or 16 MiB behind passes its records to another,
+and a host that loses a drive deals its records out anew. Both move the chance towards the worst, until that data has been destaged. If 0.1% of the drives are ruined, two copies on eight drives give 2.5%, and 16% at worst.

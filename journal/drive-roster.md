@@ -83,3 +83,35 @@ and otherwise to a half of the whole. In both cases it avoids the frames that a 
 
 The cap is 128 MiB and not 256, because a start reads all of it from every drive. That is room for 16,000 entries, and 500 disks with eight holders each need 5 MiB of its 16.
 The daemon used to read the ledger twice, once to choose a cluster and once in the host. It now hands over what it has read, which also removed the list of known bad sectors from the path of every flash operation.
+
+## What a host does with each kind of changed drive
+
+The manual of 0.6.0 leaves these details out.
+
+| what happens to a drive | what the host does |
+| --- | --- |
+| It fails or hangs in a running host. | It stops using the drive, and takes it back when it works. After two minutes, it lets the drive go as soon as nothing depends on it. |
+| It drops off its bus, and its path then leads to a new device. | It goes on with that device, and counts its records once it has verified them. Use paths under `/dev/disk/by-id`, which follow the drive. |
+| It is absent at a start, or has somebody else's data. | It runs on the others, writes nothing there, and lets the drive go as soon as nothing depends on it. |
+| It is a file, and is missing. | It counts as absent, since its file system may not be mounted yet. If the file is gone for good, make an empty one. |
+| It is a file, and another file lies under the mount point of its file system. | It counts as absent until that is mounted. The host knows each file's mount point from `mounts.json` in its state directory. If the file system has been replaced or is gone for good, delete `mounts.json`, make an empty file at the path, and restart the daemon. |
+| It is a file on XFS, and a copy that `cp` made shares its blocks. | It counts as absent. Delete the copy or move it to another file system, and restart the daemon. |
+| It turns up later. | It takes the drive in as it runs, or starts afresh if it is still waiting for etcd. One that had been let go gets a new id, and keeps its records. |
+| It is an older copy of itself. | It treats the real drive as missing. Once that has been let go, the copy joins under a new id. |
+| It was partly erased. | The drive joins under a new id, with the records that are intact. Its old id counts as missing. |
+| It is blank at a start. | If `flash` lists the path, the drive is formatted and joins, and the one that was there counts as missing. Any other path is never formatted without `host drive add`. |
+| A copy of it is at another path. | It refuses to start, and names both paths. |
+
+A drive that fails for the third time in one run of the daemon stays out until `host drive add`.
+
+Until a drive has been let go, its host counts as silent for the disks that may have records there. So if the other copy is unavailable too, such a disk waits, and does not open without its last writes.
+That includes a power cut of the whole cluster from which one drive does not return: mend the drive, or remove it with `--force`. `tandem recover` also waits for a host that lacks a drive.
+If the drive is gone for good, pass `--gone-drives` with that host. The host must answer, and it keeps its other drives and stays in the cluster.
+
+An older copy is recognised if it lacks more than the last second or two of its host's writes, and another drive is there to show that. If all of a host's drives go back together, the host counts as
+restarted, like one with a single drive. If they go back to before a drive was added, and every path can be read, a start that does not find that drive gives it up.
+
+If no drive of a host's set is left, replace the drives and restart its daemon. The host then joins as an empty one. It does that only if every path in `flash` can be read, since one that cannot may hold its records. Otherwise it
+runs without flash until you mend the drive or take it out of the list.
+The same goes for a drive of an earlier set that is still listed. The host knows its present set, and the drives that were removed from earlier ones, from `drives.json` in its state directory.
+If `flash` has no path that is new to the host, it also waits for an absent drive that only that file names, and leaves a removed drive's path alone. To give all earlier drives up, delete the file and restart the daemon.

@@ -72,3 +72,18 @@ All of this ran on real processes.
 | A guest saved on one host, booted on another, and then restored on the first | It was refused, also if it was saved before the upgrade was committed. With a shared disk [it was restored](bugs/shared-disk-meets-stale-memory.md), which is fixed. |
 
 Starts that race with each other, and a group's move on a restored etcd, were not tried.
+
+## Which disks count as a guest's
+
+The manual of 0.6.0 leaves these details out.
+
+A guest has the disks of its group that are on its host. In mid-migration it has both those that have arrived and those that are on their way there.
+A disk that had reached the destination before the migration was prepared is not one of them.
+If the named disk's host says that this disk is unused and another is in use, this disk is not that guest's. `attach` and `migrate --to` then move only this one.
+
+A disk that has another libvirt guest's ticket is not taken along by `attach` or `migrate`, whatever its group.
+
+A fail-over, a start or a force changes all of the group's entries in one transaction of etcd. The new host first checks that it reaches every volume, and that no disk is stopped.
+If one fails the check, all stay where they were, and the error names that disk. Without `--to`, a fail-over tries up to three hosts. A migration's live destination comes first, even before `--to`, and is passed over only if it fails the check and has no guest of the group's.
+It tries several hosts for a disk that is in no group too, but in the end moves that one even if no host reaches its array. After the transaction a disk may still have to
+wait for a host that holds its data. It waits on the new host, with the others.

@@ -77,3 +77,26 @@ These times are of the tests' build, with the whole cluster on three cores of a 
 | A full backup of the same, alternately | 12.2, 15.9, 17.3 s |
 
 So the copy keeps up with `nbdcopy`, but the export gave both only 44 to 84 MiB/s there. An image's 16 reads at once would allow about 250 MiB/s. We have not found out whether the rest is the loaded machine or the window for misses.
+
+## When everything is marked, and what tracking costs
+
+The manual of 0.6.0 leaves these details out.
+
+| everything is marked if | because |
+| --- | --- |
+| The earlier job is unknown. | A disk remembers seven checkpoints, counting the new one. At 1 TiB it has room for six, and from 1.6 TiB on for three. It first forgets those that were made without `--since`, and then the oldest, but never the one that the new checkpoint names. |
+| The earlier checkpoint was made without `--since`, while the array did not answer for two seconds. | It was not kept waiting for a map of its own. |
+| The disk was detached. | Anything may have written to its volume. |
+| etcd was recovered, a loss was accepted, or the volume went back in time. | The disk may have changed without a write. |
+| The disk had the write-through policy, or a takeover found no free flash. | Those writes to the volume are not tracked. |
+| The array refused to write the map, as when its pool is full, or a sector of the map is damaged. A host's death in the middle of a resize can do that too. | A map counts only if it is whole. |
+| The array journal had frames in the maps' place when the disk's first checkpoint was made. | The next checkpoint tries again, and succeeds once those have been destaged. |
+| The earlier checkpoint is from before `tandem upgrade commit`. | Tandem 0.5.0 tracks nothing. Until the commit, `--since` is refused. |
+
+- Changes are marked in chunks of 64 KiB. Disks of up to 128 MiB have smaller chunks. Above 2 TiB a chunk doubles as the disk does, to 2 MiB at 64 TiB.
+- The maps are on the volume. A disk's first checkpoint takes a fifth of its array journal for them, for good. Its owner keeps up to 4 MiB in memory for each TiB.
+- A mirrored write waits for nothing more. A write that goes through to the array waits for one more write there, if its chunk is not marked yet.
+
+Every checkpoint's export offers `base:allocation` too, so `nbdcopy` and `qemu-img` skip what reads as zeros. Its holes are what the guest has trimmed or zeroed, and each 64 KiB that the array has not allocated.
+A LUN is asked only if it is thin and promises zeros there, and LIO does not answer. A host asks a LUN for at most a fifth of the time, and less if its answers are slow, as tgt's are for a file with very many holes.
+What it has not learnt within a second counts as data. tgt serves nobody during one answer, which takes about 0.3 s for a file with 262,000 extents, and longer if its machine is short of CPU. `nbdcopy --no-extents` asks nothing.

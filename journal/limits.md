@@ -42,3 +42,22 @@ One run each of fio over NBD, for 3 s after the burst was spent, on a busy machi
 | none | 62,950 reads | 1.8 |
 
 So the limits hold within 1%. The machine's noise hides any effect on the neighbour, even that of a disk without limits. What the test of three fields costs a small write was not timed.
+
+## Bursts and metrics
+
+The manual of 0.6.0 leaves these details out.
+
+A disk that uses less than a limit saves the rest, up to what the limit allows in the time of `--burst`, which is one second at first. It can spend that at full speed. A new limit, a restart and a move to another host each begin with a full burst.
+
+A request that is over a limit waits, and never fails for it. While small and large requests both wait, each kind gets half of the limit. `disk show` names a limit that is holding the disk back. Choose limits under which a guest's whole queue passes in a few seconds: a migration's switch-over waits for that queue, and
+a guest's kernel gives up after 30 s.
+
+These metrics have the labels `disk` and `op`, and count from when the disk came to its host. The setting `disk_traffic_metrics` turns them off.
+
+| metric | `op` |
+| --- | --- |
+| `tandem_disk_requests_total` | `read`, `write` (with trims and zeroes), `flush` |
+| `tandem_disk_bytes_total` | `read`, `write` |
+| `tandem_disk_request_duration_seconds`, a histogram that includes any wait for a limit | `read`, `write` |
+
+`disk set` has two hosts record new limits and portals, so they survive `tandem recover`. It first asks the hosts' ledgers whether etcd has been restored, and so waits while every host is off.

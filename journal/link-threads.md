@@ -100,3 +100,27 @@ Latencies are small writes' p99 in µs. The floor took 174, 126 and 102, and 151
 | --- | --- | --- |
 | `peak` | 230, 243, 235 | 178, 243, 205 |
 | `mixed` | 3,345, 2,766, 1,190 | 991, 956, 372 |
+
+## How many threads a host has, and when they poll
+
+The manual of 0.6.0 leaves these details out.
+
+| `cores` | `shards` | data threads | link threads | the bulk thread, the array client, etcd and the admin API |
+| --- | --- | --- | --- | --- |
+| `[4, 5, 6, 7]` | 0 | one, pinned to core 7 | two, pinned to cores 5 and 6 | core 4 |
+| `[4, 5, 6, 7]` | 2 | two, pinned to cores 6 and 7 | one, pinned to core 5 | core 4 |
+| `[4, 5, 6]` | 0 | one, pinned to core 6 | one, pinned to core 5 | core 4 |
+| `[4, 5]` | 0 | one, pinned to core 5 | one, on core 4, which shares the bulk thread's work with the data threads | core 4 |
+| `[4]` | 0 | one, on core 4 | the same | core 4 |
+| `[4, 5]` | 3 | three, on either core | one, on either core, which shares the bulk thread's work with the data threads | either core |
+
+Without `cores`, the threads may use any core. The host then has the threads of up to four cores: one for every four of the machine's, and for every 512 MiB of flash. If you ask for several shards, it has two link threads and the bulk thread besides.
+
+- Give the daemon four cores if you can, and keep guests off them: `cores` confines the daemon, and reserves nothing.
+- One disk's large requests can use the bulk thread and every link thread, but all of its requests pass through one shard. A second shard helps many busy disks, and never one disk's surge.
+- Hosts with different numbers of threads work together.
+- A host has at most 64 shards. To change the number, restart its daemon. The flash keeps its data.
+
+Data threads and link threads poll while their guests, or those that they mirror, are active. On a core of its own a thread goes on for 1 s after their last request, so a quiet guest
+does not wait for it to wake. Otherwise it stops after 5 ms. Only surges use the link threads after the first, so those stop after 20 ms, and a calm host burns two cores.
+The bulk thread sleeps 2 ms after its last job. No thread polls on a core that others want.

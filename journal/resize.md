@@ -58,3 +58,17 @@ With one 4 KiB write at a time, flash in RAM and the test array, the longest wri
 `--size +20G` made a disk of 10G one of 20G, because Rust's parser takes a plus sign. Giving the sign its usual meaning would make the command unsafe to repeat, so every size refuses one.
 
 A resize also returned once a caretaker had made it, while the guest's host was cut off and still offered the old size. It now waits for that host, as `disk set --shared` does.
+
+## The switch, and commands that are interrupted
+
+The manual of 0.6.0 leaves these details out.
+
+The owner zeroes the new space, and reads the unused part of the journal, while the guest runs. Then comes the *switch*: it closes the disk and opens it again, as in a restart, because the array journal moves to
+the new end, or at least starts there. The guest waits for that, for a few round trips to the array and etcd, and the disk's read cache starts empty. Dirty data stays dirty.
+If the array, etcd or the mirrors keep the guest's writes waiting for 5 s before the switch, they go on, the command fails, and nothing has changed. From the switch on, the guest needs both etcd and the array, as after a restart, and
+whichever host next opens the disk finishes the work. It passes over a sector of the old journal that cannot be written, if that had only zeros before the switch. For any other the disk waits,
+and `status` names it. Have the array mend it, or run `disk attach --force --accept-loss`, after which the guest reads there what the journal had.
+
+Interrupting a resize calls it off, unless its switch has been sent to etcd.
+`disk show` tells which. A resize that times out goes on, and so does a change of copies or policy that is interrupted or times out. The next command for the disk's size, copies or policy waits for it, if its host has the disk open.
+Otherwise a later resize takes an earlier one's place, and so does a later change of copies or policy. A volume that has grown stays so.

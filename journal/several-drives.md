@@ -198,3 +198,29 @@ The cost is that fewer hosts can help to repair one disk of a dense host. That h
 The owner goes by its own ledger, so a partner with far smaller flash can still fill, and an owner without flash has no bound.
 
 The first test asserted only that write sets stayed whole, and passed without the bound. It now also counts a ledger's records: 130 with the bound, and 260 without.
+
+## Limits of erasing, of the ledger and of a start
+
+The manual of 0.6.0 leaves these details out.
+
+Its flash is too small for the number of disks that it has a role in: 32 MiB has room for about 120, 128 GiB for 4,000, and 512 GiB for 16,000. The host
+says that it is full, so others stop mirroring to it and its own disks write through, until 10 s after it has fewer. It refuses `disk attach` and migrations of further disks, apart from a small reserve for a host with few disks of its own. Move disks away.
+
+Every past mirror that still has a disk's dirty data keeps its entry. So once a host's disks have enough holders to fill half of a ledger like its own, they rotate among the holders that they have.
+A host with much smaller flash than its partners can still run out of room.
+
+A disk without mirrors is also recorded by one of its host's partners, which give up to three quarters of their ledgers to that. If none has room, the first attach of a write-through
+disk is refused too. A disk that is in use goes on, and its host logs that a partner's ledger is full.
+
+The host copies the records that it still needs to its other drives and verifies them there, and the command returns when nothing depends on the drive and the daemon has closed it, or has found in 30 s that it cannot. If the others are too full, it waits for destage.
+If you interrupt it, the drive stays in use. The last working drive cannot be removed, and the host first tests with a write that another still works.
+
+A working drive with damaged records waits in the same way for those records. There `--force` moves the intact ones first.
+
+A self-encrypting drive does the same in its controller: add `--hw-opal-only` to `luksFormat`, with cryptsetup 2.7 or later. Tandem's tests cover neither of these, and their cost has not been measured.
+
+The gaps cost up to 3.5 KiB for each write, so a lone write of 4 KiB takes 8 KiB of flash in place of 4.5. The host also keeps each write's place in memory, which the index's budget does not count, and repair copies from such a drive one write at a time.
+
+All drives are opened and read at once. A start reads both ends of every segment, which is 480,000 reads for each TB.
+
+- A block device gets three quarters of its `queue/nr_requests` at once, so that a daemon can exit while it hangs. A hung file system or device-mapper target can still keep a daemon from exiting.
