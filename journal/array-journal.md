@@ -78,3 +78,16 @@ fifth of simulated disks had it, and at least 35 of the 88 seeds that failed at 
 A journal can still be full or unwritable, so the code for that stays, and the mode's fault tests now use a ring too small for any frame. One simulated disk in
 five has a full or tiny journal, if its cluster has enough hosts, and one run in eight has journals that cannot be written. Three rules had been shown to be needed only on volumes
 with no superblock. Their stories now put the superblock on bad sectors.
+
+## The journal's room
+
+This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/architecture.md) needs.
+
+With no mirror, a write goes in place on the array. If the log has anything on its range, an invalidation record must commit
+before the write is acknowledged, or a takeover would replay old data over it. Without mirrors that record goes to the **array
+journal**, which is under the same fence as the disk. Its room comes back only when the watermark has passed all of the log before it, so the last of that room is given out
+in step with the watermark. Up to 28 such records share one sector of it, and about 8,000 sectors are spread over the drain of the log. So each such write waits for a second if that drain takes two hours.
+Before `upgrade commit`, each record takes a whole sector of flash, and a drain of ten minutes can hold a deep queue for half a minute.
+
+Records in flight when the last mirror went commit in the journal too. If they can commit nowhere, the owner closes its
+epoch at the commit point, which voids them, and those writes resume as write-throughs.

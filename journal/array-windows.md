@@ -178,3 +178,29 @@ These are the first 20 misses of 60 seeds:
 With all 100 misses, on 180 fresh seeds of which 60 start at other moments, the mean is 1.67 and the worst 1.94. The fewest reads were 1,128. Each limit is about four deviations from its mean.
 
 The cost is that after a daemon starts, each shard's first 32 misses get one permit at a time. That takes about 130 ms at an array of 4 ms.
+
+## Destage in detail
+
+This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/architecture.md) needs.
+
+A sweep goes through the disk in address order and writes what is still live before some position, one operation at a time,
+with all dirty neighbours. It bridges gaps from the cache or, when the array has reads to spare, from the array. After a
+flush and a stamp, the watermark rises and holders free their space. When space is short, sweeps are sized to end within seconds, and a drain takes turns with them.
+A sweep that can neither write a block nor log it again still frees the log before the oldest such block.
+
+A short sweep aims each write at the densest window that covers the due data (`destage/aim.rs`), and disks get their turns by the size of their logs. If that window is poorer than usual, or under half of the log is live,
+the sweep appends the data to the log again and spends no operation on it (`destage/relog.rs`, `owner/relog.rs`). The copy is an ordinary record, and the watermark passes the original only once the copy has committed.
+Data is logged again at most three times, and never in a drain, a checkpoint or a takeover.
+
+Each shard sizes its windows at the array, one for writes and one for misses, by the latency that it sees (`share/controller.rs`). Twice a second it shrinks them for
+a few round trips, and takes the latency that is left as the array's own. So an array that has become slower is in full use again within about a second. All hosts do that at the same time of day,
+because one alone cannot empty the array's queue. If their clocks differ by much more than 10 ms, misses at a saturated array take longer.
+
+A fuller host keeps more writes queued at the array. From 80% full, disks beyond
+their fair share are eased down to their own drain rate, which they reach before 85%. From 90%, writes go through to the
+array, where destage keeps about half of the operations; the rest of the flash is for repair.
+A write that still waits for its turn at the array goes into the log as soon as that would take it without slowing.
+While etcd leaves a host's swaps unanswered, no log can be freed, so nobody is slowed: disks beyond their fair share write through, and leave the room to the others.
+
+A shard's disks share that window, and one volume may be far slower than the rest. So a permit is for one try of one write, and a disk falls back in the queue by the time that it keeps one beyond
+what is usual. Work that takes four times the usual, and at least 50 ms, loses its permit. Its disk's destage then starts nothing new until it has ended.

@@ -76,3 +76,32 @@ pages would have mended it only on some file systems, so the mode is deleted, an
 The threads that stand in for io_uring did not share the count of failed syncs. We kept them, because containers often forbid io_uring,
 and they now use the rings' code for it. Either way, a sync can succeed in the moment between another's failure and its being counted.
 The failure makes the device suspect, and its newest segments are verified when it is trusted again.
+
+## Overwritten flash in detail
+
+This is how 0.6.0 behaves, in more detail than [formats.md](../docs/formats.md) needs.
+
+Either superblock is enough. A flash file also has the extended attribute `user.tandem.flash`. If it loses both
+superblocks, that and at least one intact record tell it from somebody else's data, and it joins as new flash with
+whatever records still verify. If it has a record of release 0.2, it is refused and left as it is.
+
+A *guard* is 4 KiB with the same bytes as a superblock. Whatever overwrites the flash from one end passes a superblock and then its guard before it reaches a record.
+So flash that has lost both at either end joins as new flash too, and so does a file that was cut short. A guard that is damaged by itself is written again.
+
+Formatting also writes a *mark*, which is `TDU1` and 508 zeros, at both ends of every segment. Whatever a host writes there later says whose the segment is. So a segment with zeros at both ends, or with nothing
+but noise, has been overwritten, and a start treats it as unreadable. That stops a disk only if another copy is lost too. The segment gets its marks back once no takeover can depend on it.
+
+Flash that 0.3.0 formatted has marks in only some segments, and so has flash that has just been given a new id. Its host marks the rest in the background, and then says so in the superblock.
+Until then, a start takes zeros for an unused segment. 0.3.0 can open the flash before, during and after that.
+
+The daemon also samples up to 1,024 evenly spread *stretches* of four segments. Flash with a stretch that has no magic at any of its eight ends was erased in its middle, and also joins as new flash.
+
+Only flash that was overwritten with zeros joins as new flash. If such an end or stretch holds anything else, the drive may be somebody else's now, and a start writes nothing to it. The same goes for
+flash with the signature of a partition table, a file system, a RAID member or the like (`crates/runtime/src/flash/foreign.rs`), or with any other format's header in its first 64 KiB, even if both superblocks are intact. The daemon then runs without flash.
+
+A running daemon checks the ends and the stretches ten times a second, with four stretches each time, and sees that a flash file is still at its path. While a start would not find the flash under its id, it
+does not count as a copy. If both ends have turned to zeros, the daemon writes the first guard again, and nothing else. Flash with that guard and zeros at both ends joins as new flash.
+
+When a host learns its cluster's format, it raises its flash to that version before it stores anything in that format. From then on older releases refuse the flash, and the host
+uses that format even if etcd has forgotten it. One raised copy is enough. While neither copy takes the write, the flash is not written to, and does not count as a copy.
+The version falls only when a host that has no records leaves its cluster for another.

@@ -90,3 +90,13 @@ lost under `peak` (322 against 288), so the default stayed at one shard.
 
 - A large request makes about 87 small allocations for each MiB, and a device with sectors of 4 KiB needs one more copy of a staged record.
 - The hand-offs between threads have tests on real threads, and no model that tries every interleaving.
+
+## Staging in detail
+
+This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/architecture.md) needs.
+
+Records hold at most 32 KiB, and commit in order. So that a small write does not wait for a large one's bytes, a large write is **staged** first
+(`write/staging.rs`, `holder/drafts.rs`). It crosses the network in drafts that have no position, and waits in the mirror's memory. When the mirror has
+confirmed a draft, the owner numbers its records, and sends only their positions, checksums and digests. Each host then makes the same records from its own copy,
+and writes them to flash. A small write can find at most 256 KiB of such flash writes ahead of it. Staging promises nothing and leaves nothing on flash:
+if a draft is lost or late, its records are sent whole, one at a time. A new mirror gets the waiting drafts one at a time too.

@@ -86,3 +86,29 @@ The slow loads have not made faults rarer. The same 2,703 seeds injected 56,380 
 - Reads of older data waited for the whole index, until [outlines.md](outlines.md).
 - A loss that is found during the load makes all such reads wait until the operator accepts it, and not only reads of the lost records.
 - The memory of an index that is being built does not count towards the budget until its merge begins. Nor does one that a migration's source keeps: [`index_escapes_the_budget`](../lab/known-issues/index_escapes_the_budget.py).
+
+## While the index loads
+
+This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/architecture.md) needs.
+
+The epoch opens without waiting for the index (`owner/load.rs`), so the first write's wait does not grow with the dirty data. Holders send the log's
+**outline**, which is eight bytes a record, in spans that are asked for several at a time. The owner divides the records among regions of 4 GiB of the disk, and then sorts
+each region, first those that reads wait for. Until the load ends, the index knows only the ranges that the new epoch has written and that reads have asked for, and answers
+"not loaded" for the rest (`owner/index.rs`).
+
+| during the load | |
+| --- | --- |
+| mirrored writes, repair, a clean shutdown | go on as usual |
+| a read | is served if the new epoch has written all of its range, and otherwise waits for the outline and for its own region |
+| a write-through | logs an invalidation record, unless the index knows that its range needs none |
+| sweeps, and so the watermark, drains and detaches | wait |
+| a migration | is prepared and handed over as usual, and its destination loads the index again |
+| `dirty_bytes` | is null |
+
+A summary is never skipped. If no holder gives one, reads wait, and `status` says for whom, or that the data is lost. A takeover
+under `--accept-loss` loads the index before it opens, so that the acceptance covers the damage that only the summaries show. For the same reason, one that gives up
+records first reads all that are short of copies.
+
+When a disk's host is silent towards both etcd and every live member of its write set, a holder becomes **caretaker** (`disk/caretaker.rs`), to
+repair and drain it. The attachment stays, so a VM whose host returns has only waited. Other hosts leave the first claim to the live members of the write set, which may still hear the owner. If no holder is left, a neighbour of the absent host steps in. On each shard it runs at most 32 takeovers at a time that could
+finish, and 8 that must wait, so that the first hosts to boot after a power cut do not claim the whole fleet's.

@@ -124,3 +124,36 @@ Without `cores`, the threads may use any core. The host then has the threads of 
 Data threads and link threads poll while their guests, or those that they mirror, are active. On a core of its own a thread goes on for 1 s after their last request, so a quiet guest
 does not wait for it to wake. Otherwise it stops after 5 ms. Only surges use the link threads after the first, so those stop after 20 ms, and a calm host burns two cores.
 The bulk thread sleeps 2 ms after its last job. No thread polls on a core that others want.
+
+## Shards and their threads in detail
+
+This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/architecture.md) needs.
+
+| shared | how |
+| --- | --- |
+| free segments | Shards take them from one pool, so one disk can use the whole flash. When the pool runs short, the shard whose next eviction costs least refills it (`holder/pool.rs`). |
+| the state of the flash | The host reports the worst that any shard has seen (`holder/status.rs`). |
+| reading the flash at a start | Each shard reads a part, and passes what it finds to the disk's shard (`holder/recovery.rs`). |
+| the ledger | Every shard adds to it, and the first one writes it. |
+| budgets | Fullness, index memory and the repair rate are counted for the whole host. The scrub's rate and the share of the array are divided. |
+
+In each turn, a shard serves every small write that is ready, and then every small read (`crates/runtime/src/event_loop.rs`). A turn that finds none goes to large requests, and then perhaps to
+background work. Small requests may keep the thread to themselves for 10 ms. In a longer overload every turn does all three, and background work is sure of a quarter of the
+thread. A thread polls while guests are active, unless something else wants its core (`crates/runtime/src/pacing/`).
+
+A shard has no connection to any peer. It passes its messages to **link threads**, which encrypt and send them, and which receive and verify the peers' (`crates/runtime/src/carrier.rs`).
+They decide nothing, so only a shard ever acknowledges a record or grants a lease. A calm host uses one link thread, and the others sleep. One disk's surge is more than one can receive,
+so for 500 ms after a surge they take turns at the records, for 30 µs each. They then also copy and sum the vhost-user writes of 8 to 16 KiB that find a backlog. If a peer's TCP acknowledges nothing on one connection for 100 to 200 ms, that connection's messages go by another link thread for 3 s.
+The mirror holds a record for up to 300 µs while earlier ones may be on their way, so that its copy of the log stays in one piece (`crates/runtime/src/links/`).
+
+A shard leaves most of the work on a large request's bytes to the host's one **bulk queue**
+(`crates/runtime/src/bulk.rs`): copying from and to the guest, checksums, digests, and encrypting and sending on the bulk lane. Repair's
+bytes go the same way. The bulk thread takes those jobs, and polls for 2 ms after each. A link thread helps once a job has waited for 100 µs, or for 1.5 ms if it is carrying small requests.
+On a host without a bulk thread, the link thread sends, and the shard does the other jobs between small requests.
+A shard keeps one job of up to 64 KiB for itself if it would have to wake the bulk thread.
+
+The protocol knows only that `Action::Compute` and messages may be
+slow and out of order, which is how the simulator treats them.
+
+The array client, TLS handshakes, etcd and the admin API run on other threads, which shards reach by messages
+(`crates/runtime/src/control_channel.rs`). If a shard, a link thread or the bulk thread ends, all do, and if one is stuck, the host lets its lease in etcd lapse.

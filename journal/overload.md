@@ -67,3 +67,34 @@ The first run shared its cores with a second flood, so the comparison flatters t
 - The neighbour's writes still wait for a draft's round trip, behind every other disk's reserve. If that passes 200 ms, it again asks for more than its share.
 - A guest that reads cold data or fragments flat out waited for up to 28 s, and 30 s before the changes. [The window for misses had closed](bugs/cold-reads-wait-in-a-flood.md).
 - A disk that `write_limit` holds back still stages a whole window, which may expire.
+
+## Every queue and its bound
+
+This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/architecture.md) needs.
+
+| queue | bound | when it is full |
+| --- | --- | --- |
+| guests' requests in the daemon | 128 MiB, and a reserve for each disk (front-ends.md) | they wait in the guest's ring |
+| reads at the flash | 1 MiB or 128 pieces each for a disk's small reads, a disk's background reads, and a shard's large reads | the read waits, and disks take turns |
+| a shard's fills that are not yet on flash | 4 MiB | the miss is not cached |
+| a shard's log records that are not yet on flash | 64 MiB | the record is refused, and its owner sends it again |
+| the uncommitted records of a shard's disks | 8 MiB, and a reserve of 64 KiB for each disk | the write waits |
+| drafts | 1 MiB on their way for a shard, and a reserve of 128 KiB for each disk; what a slowed disk may write in 250 ms; 4 MiB for a disk at its mirror | the large write waits; the mirror drops a draft, and its records are sent whole |
+| a bulk connection's bytes at the network card | 64 KiB, and one send more | the sender waits, so that small writes do not |
+| a shard's requests for records from one peer | 1 MiB for each urgency, until the reply comes or is overdue | the request waits; clean data is read from the array after 20 ms |
+| a disk's misses at the array | 64 operations | the read waits |
+| a shard's misses at the array, of disks that miss often | as many as leave the array's latency as it is without a queue, and at least 4 while writes flood the link | the read waits, and disks take turns |
+| a disk's fetches ahead that are not yet cached | 256 | the miss fetches only what it needs |
+
+A deadline starts when the device, the peer or the array is given the operation, and not when it joins one of these queues.
+Each shard measures how long its mirrors' answers spend on the links (`owner/send_window.rs`). A record is not sent to a standby, to the array journal
+or again while it may just be waiting in that queue. While the queue is longer than 50 ms, disks have only their reserves on their way.
+A disk whose next large write has waited for a minute, in its front end or here, may have four reserves, within 1 MiB more for its shard. If it is being slowed for want of space, its large writes get at least 512 KiB a second, until the flash is 88% full.
+The time limit of a request that moves data stretches to three times the slowest recent reply of its kind from that peer, late ones included, and at most to 60 s (`patience.rs`).
+A draft keeps its room at each mirror until that mirror confirms it, or for as long by the same rule. While the link is flooded, a disk that has changed mirrors to find a quicker or emptier one
+commits 32 times what it has in flight before it does so again, since each change sends that again.
+A flash that has work and finishes none of it for 1.4 s has hung, wherever that work waits.
+
+A trim is cut into records that each replace at most 256 extents and 4,096 blocks of the index, and the next is logged only when
+the last has committed. Destage joins their zeros again, into requests of 4 MiB to 1 GiB that take the volume at most about half a second (`owner/array/zeros.rs`).
+A disk pays one permit for each 64 MiB of them.

@@ -68,3 +68,34 @@ was heavily loaded by other work, and the later build also has the batched write
   finding and verifying the pieces, and the task, lock, permit and timer of each write. That is 1.6% of a core at 625 operations a
   second, before the copy from flash, and would be 16% at ten times that.
 - A small read that misses still builds its fill before it answers, and one poll in eleven of such reads' tasks took over 15 µs.
+
+## The read path in detail
+
+This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/architecture.md) needs.
+
+The array charges as much for 64 KiB as for a sector, so a miss also fetches what follows it, as far as its last operation reaches. That is cached as a
+scan's data is, and a miss that it will cover waits for it. A large miss needs a permit, and so does each miss of a disk that makes over 60 a second, from a window
+that its shard keeps so small that the array has almost no queue (`share/misses.rs`). So cold disks wait on their own host, and hold up nobody else.
+
+From a record it takes an *excerpt*: the header and the 4 KiB blocks that it needs, each verified. Ranges that are near each other
+on flash are fetched by one operation. A read pins no segment, and its result is refused if the segment was reused meanwhile.
+Damage that a read meets starts a check of the whole segment, and that leads to repair.
+
+A small read whose data is all on this flash is a *direct read*: plain calls, with no lock. So is one of up to 128 KiB in at most eight pieces. It falls
+back to a task if a write-through or a write in doubt touches its range, or if flash does not give the data.
+Larger reads have their own queues, in the executor and in front of the flash, and are verified by whichever thread has time. They are answered
+from the buffers that flash filled, without being joined.
+
+A drive may work in order, so for a millisecond after each small write, large reads are *paced* (`crates/runtime/src/flash/mod.rs`). The drive then has 32 KiB of them, or one
+operation of up to 72 KiB. The next starts when that finishes, or after as long as it would take at 1 GB/s. Background operations are paced in the same way.
+
+A guest's read that a drive has had for two heartbeats, as at a sector that is slow to fail, is raced against another holder, or
+against the array if its data is clean (`owner/detour.rs`). Only the reads of those records go round the flash.
+
+A read needs a *lease* that covers its arrival: an answer from `copies - 1` members, or else from the array, to a request that was sent later.
+Requests and reads are numbered from one counter (`read/proof.rs`), so no read depends on a clock.
+
+The owner asks while it reads the data, and a drive's 80 µs usually hide the round trip. One answer covers every read that had arrived when it was asked for.
+A write's acknowledgement counts too, so a read waits up to 80 µs for a write in flight before it sends anything. The owner asks only as many members as it needs: those
+that answered most recently. If they are `hedge_after` late it asks all members, and after as long again it asks the array.
+Without enough mirrors, as under the write-through policy, that goes to the array, and a hit is no faster than a miss.

@@ -149,3 +149,50 @@ is kept in the disk's entry and in the ledgers, so neither repeating the command
 
 A LUN still has its last owner's reservation. Make sure that no host uses it. `--recover` takes the reservation over, once it has found the journal, so
 do not clear it: at a wrong size it is the only sign that the LUN was used. Afterwards, vouch for the LUN's earlier sessions, or `disk remove` will refuse. For `--accept-loss`, clear it first.
+
+## Witnesses and recovery in detail
+
+This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/architecture.md) needs.
+
+A host writes each version of an entry to the **ledger** on its flash before it acts on it. An owner also copies the entry to the
+**superblock** of the array journal before anything is acknowledged on the array's word alone, and before it serves any epoch. An entry from etcd that does not descend
+from the ledger's stops the disk, and **halts** etcd: every compare-and-swap is conditional on one key, which the host changes. A ledger of
+another cluster, or an entry from before the last recovery, halts nothing. Hosts use the member of etcd that is furthest ahead
+(`crates/registry/src/members.rs`), so they halt a stray member at most.
+
+`snapshot restore` begins a new raft log. So hosts keep one key at an index that the log has reached, and every new connection, a command's too, compares the two (`crates/registry/src/restores.rs`).
+That halts a restored etcd even if no running host knows of a later change.
+
+### The superblock names whoever counts
+
+An etcd that has gone back in another way may be believed by every host that is running. So nobody starts to count on etcd's word alone, and a takeover from a restored entry either finds every acknowledged write or stops.
+
+- An epoch serves only once it has fenced the volume, found no other history in the superblock, and written its entry there. Until then it only repairs and destages.
+- A new member of the write set, or the owner's returning flash, is a **newcomer** until the superblock has an entry that lists it. Its acknowledgements do not count until then.
+- The superblock has three places: two slots, and a sector with the entry's version. An owner writes two of them, and a takeover must read two. One bad sector therefore neither stops a disk nor hides a change.
+- The members that the superblock names are its **witnesses** (`volume/witnesses.rs`). If the array refuses an opening, or is slow to take a newcomer, the owner goes on once *every* witness has the entry in its ledger.
+  A takeover goes on only once *one* witness has answered, unless the disk was detached. This lets a host restart on a full pool, and mirrors restart or rotate while the array is away.
+  Witnesses cannot stand in for a new attachment, or if there are fewer of them than the disk has copies.
+- An array's cache can show a write that it has refused. So each place lists the versions that it may be hiding, and their members stay witnesses until two places have taken a write.
+  A torn slot shows no list, so no witnesses stand in for one while sectors are bad.
+- A witness that is in service stays among the holders, so that a full ledger does not drop the disk.
+- A restore breaks every connection to etcd. On a new one, a host reads an entry before it swaps it, and an owner changes its write set only once the present
+  members or the array have given it a lease (`owner/lease.rs`). A replaced owner gets none.
+
+A volume can be restored together with etcd, so a second history can still exist. To expose one, the entry keeps the last eight openings that had no word from the old owner or the superblock, or that
+the superblock refused. A takeover without the old owner also skips between 256 GiB and 32 TiB of positions, so that the other history's records are void.
+
+### Recovery
+
+`tandem recover` takes the newest entry that any ledger or superblock has, unless the superblock shows it to be from a second history. It writes it in a new **era**, and leaves the rest to an ordinary takeover.
+An owner that has kept running remembers its commit point, so it needs no mirror to tell it where its log ends (`takeover/last_commit.rs`).
+One pure function decides what it does (`recovery/plan.rs`), and one procedure orders the steps (`recovery/procedure.rs`). The command and the simulator run both.
+
+- It hears from every host whose flash is not retired. A host whose ledger does not work counts as silent. Only `--gone` retires flash. `--gone-drives` goes on without the missing drives of a host that answers.
+- What it cannot prove is a **doubt** (`entry/doubt.rs`), which stops that disk. The doubt is written to the entry before any flash is retired or let in,
+  and to the ledgers, with the era, before etcd opens. Only the missing evidence, or `--accept-loss` for that disk, ends it.
+- A host takes an entry of a later era only if neither its epoch nor its generation is lower than the one that it knows. After etcd and every ledger are lost, eras are counted anew, but those are not.
+- It fences a volume before it believes the superblock, but only a volume that shows itself to be the disk's.
+- It learns of volumes only from ledgers. So a disk is in one before its first claim, and an owner without mirrors has a partner record it too (`disk/ledgers.rs`).
+- Limits, portals and the password change without an epoch, so they have a version of their own. A command that changes them has two ledgers record the entry, and a recovery takes the latest.
+- A removed disk's tombstone reaches the ledgers (`disk/removals.rs`), so that the disk does not come back.

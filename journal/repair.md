@@ -92,3 +92,17 @@ The priority halved the rate and bought nothing there, so it was removed. The ta
 **That may not hold on a busier host.** In `mirror-loss`, whose busiest host has 1.5 times the load, nine of 20 runs with four chunks had a write of over 25 ms, and the worst 67 ms. With one chunk,
 none of six had at this limit, and one of three at 500 MB/s (44 ms). Those were other machines and commits, and the slow runs were not traced. The next step is to compare limits of 500 and 1,000 MB/s, and the priority, in
 that scenario. With six hosts the priority gave a p99 of 875 µs against 1,665, in one run each.
+
+## Repair and the scrub in detail
+
+This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/architecture.md) needs.
+
+To repair the records that are short of copies, the owner tells one holder to fetch them from another (`holder/copy.rs`), so many
+hosts repair at once. Each copy keeps four chunks of 256 KiB on their way. A host that is slow to read them refuses some, so that it reads none for a borrower that has given up. The host with the most to send sets the time, so an owner prefers the partners that have least of its log.
+
+What a holder has said counts only while it answers as the same incarnation, with the same count of damage, so old
+flash, empty flash and rot all lead to a new inventory. A scrub looks for rot all the time (`holder/scrub.rs`). The ledger keeps its findings, and after a restart those segments count only once they have been verified again. If damage turns up in four
+segments within ten minutes, the flash stops counting until a *survey* has read all of it, at the rate of a repair. A segment with a
+sector that failed is written and read back before it is used again, and stays out of use if that fails (`holder/quarantine.rs`). Both ends of every unused segment
+carry a mark, so a start can tell that one has been erased, and treats it as unreadable (`holder/marks.rs`). A device that fails or hangs
+stops counting all at once (`holder/device.rs`), and its host's own writes then go to one more mirror.

@@ -40,3 +40,16 @@ Those take some ten turns however many disks there are. A slower pace would reac
 
 **Debt.** We first had all freeing of space wait for a turn. Two tests of the throttle then failed: a heavy disk's rate fell by half from one second to the next, and a full host went on writing through.
 So a disk that frees a thousandth of flash that is 70% full still goes at once. On 256 MiB nearly every sweep does. On 3 TB that is 3 GB, so by arithmetic a host would have to free 6 GB a second to make two such writes. That size was not measured.
+
+## Turns in detail
+
+This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/architecture.md) needs.
+
+A disk's stamp, watermark and commit point go to etcd in its host's **turns**. Those are at least 0.6 s apart, and each is one transaction for up to 32 disks. Each disk's part is still a compare-and-swap of its own entry.
+Progress skips the turn if a command, a migration or a filling journal waits for it, if it frees a thousandth of flash that is 70% full, or if it is the stamp of a write-through whose counter no peer has.
+Apart from spare copies, holders free their log only below etcd's watermark, so a delay costs space and nothing else. An idle disk writes nothing, and its tasks sleep (`rounds.rs`).
+
+A host has one transaction of swaps in flight, and the next takes whatever has queued, with routine progress last. Six go without delay. After that, as at a start or a fail-over, they are 100 ms apart unless they are full.
+There is no pause before one with a swap for a disk that is migrating, or whose guest waits for it to open.
+
+A host has at most eight other requests at etcd, and only one while answers are slow. It leaves a member that is silent, but stays with one that is only busy, because a new connection must begin all its watches again.

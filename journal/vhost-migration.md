@@ -128,3 +128,22 @@ If the relay is killed, a new one carries on from that copy, and logs `another h
 | The relay and the daemon, under systemd 246 or later | The next daemon's relay takes over. Until then QEMU stands still if it stops the device, as it does to switch over. If no daemon will start, `systemctl stop tandem-host` closes the connection |
 | The relay and the daemon, without systemd | The connection closes |
 | The relay, and then the new one before it has logged that | The connection closes |
+
+## The switch-over in detail
+
+This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/architecture.md) needs.
+
+A daemon knows a stale guest by its process, and a migration or a restore gives a guest a new one. So under libvirt the entry has the guest's ticket, with the
+attachment and the QEMU that it was issued to. While that QEMU does not have the attachment, writes wait until a compare-and-swap has voided the ticket. A running guest does not leave that to its first write: the swap is made when
+it connects, and gives the disk the ticket that this QEMU has on another disk, if there is one. A guest that resumes is first recorded as the
+*next* run. Its ticket replaces the old one at the handover, or for a restore when all of its disks have admitted it, so a start that fails leaves the old ticket valid.
+
+If libvirt loses touch with a destination at the switch-over, it resumes the guest at the source, and the copy at the destination is stale (`migration/switch_over.rs`). So a source hands over only when it knows that its guest has left.
+Over vhost-user it sees the migration stop the device. A save does the same, and a copy can be made unseen whenever the device is stopped. So the stop counts only if the device had run without a break since before the source learned of the intent. The source notes that time in a file, once a read lease has shown that no caretaker had the disk by then, and the relay keeps the time of the device's last start, so a restart forgets neither (`frontend/src/intent_note.rs`, `vhost_user/uptime.rs`). Otherwise it asks libvirt whether the guest is still stopped for the switch-over, and the hook tells it when libvirt has ended that QEMU.
+Once one disk has followed the guest, the others take no more writes at the source. If libvirt says that the guest runs there, the source ends the migration. It does not wait for the copy to ask: from the arrival's announcement on, it asks each second whether the guest has been resumed and libvirt's job is over. Failing all that, the disk moves only at `migrate --finish`.
+Silence, death and the passing of time never count, because the destination cannot tell a source that died just after a good switch-over from one whose guest had gone on. For the same reason, a fail-over or a force to the destination makes a new attachment, unless another of the guest's disks has followed it already.
+The hook leaves its word in a file, which needs neither etcd nor a running daemon (`frontend/src/departure.rs`). The word names the intent, the run's ticket or the printed address, and counts for no later guest. The rule also covers a guest that is migrated without libvirt, but not a tool or a shared disk. A QEMU that has booted at the destination is nobody's copy, so a source that has no client hands over to it. It reads nothing before then.
+A write that the source's QEMU sends after a refused arrival proves that copy stale. The source then ends the intent of each disk that the copy asks for.
+
+Without libvirt nothing travels with the guest. The entry then lists the hosts that were forced out, and later attachments refuse an incoming QEMU until each of those hosts has said that its old QEMU is gone,
+or the operator vouches for the guest.

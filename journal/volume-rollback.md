@@ -66,3 +66,30 @@ A roll-back to a moment after the last stamp lost the writes since then, unnotic
 `lab/sim/tests/rolled_back_volume.rs` has the stories. One random run in eight rolls volumes back and puts them right again, and any write to the
 old copy fails the run. One disk in 16 ends with a restore that is accepted, and must then read exactly as the snapshot. Between faults, every run
 checks that neither slot alone, as it is or as a power loss would leave it, is below the entry's stamp.
+
+## Stamps and counters in detail
+
+This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/architecture.md) needs.
+
+After data has become durable on the volume, the owner writes a new **stamp** to both slots of the superblock, and then puts it in the entry.
+Every epoch but a disk's first begins with a stamp, and a drain, a clean shutdown or a caretaker that steps down ends with one.
+The owner reads the superblock at each login and before each write of it. A lower stamp than the entry's fails the login, so nothing is read from
+that volume or written to it. An owner that was serving gives up its claim, and the takeover that follows waits at its own login. Accepting the
+restore seals the holders, raises the watermark past the whole log, and ends the attachment.
+
+A volume can also lose what came after its last stamp, or go back without breaking a session.
+
+| what rests on the array | what guards it |
+| --- | --- |
+| destaged data | The watermark passes only what a stamp covers, so the log still has the rest. When a session breaks, the owner marks that dirty and destages it again. The guest notices nothing. A migration's source calls data clean only once it is stamped. |
+| a write-through, or a frame of the journal | Before it answers, the owner raises a **counter** on the volume and then in its ledger, and in format 3 tells a peer, if one answers. Writes that end together share one raise. A login stops the disk if the volume is behind a counter that its own host knows, or the last owner or a partner of that. Each new epoch puts that counter in the entry. |
+| a miss | It waits for a read of the stamp, which may be up to a second older. The two reads are sent together, unless the miss needs a permit. |
+
+A sweep gets its stamp within `stamp_interval`, and twenty times sooner on an idle array. It gets it at once if the journal is filling, if repair is
+stalled, or if flash is short and the stamp frees enough of it. After destage has had to repeat itself, it is stamped at doubling intervals, so that
+sessions which keep breaking still keep about half of their work.
+If the array refuses the stamp or the counter three times running, the other stands in for it, and `TandemStampsRefused` fires. While it refuses both, the watermark stands still
+and write-throughs wait, trims among them. A login waits if damage hides the last stamp or counter that the volume is known to have had.
+
+`disk add` takes a snapshot for an image if its superblock has a checkpoint on the volume. So an owner that finds such a superblock changes no data in place until it has written a slot or the counter.
+A counter of a later epoch than the slots shows that the checkpoint may have ended.

@@ -56,3 +56,15 @@ A quarter of the simulator's random runs stop a disk's host cleanly, for up to 1
 twin, a forced attach, a migration, a detach, or a lost registry. Those runs find the lack of `GuestEndsToken` by themselves, and the other three
 rules have stories in `lab/sim/tests/rules/saved_cache.rs`. The first story for `SameToken` caught nothing, because a stale *fill* is refused by its lineage
 as well. It takes a destaged record, which has no lineage. `owner-restarts-warm` plays the same on real processes.
+
+## The saved cache in detail
+
+This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/architecture.md) needs.
+
+A takeover discards all clean data, because its flash may be an old copy. A clean shutdown saves the cache instead. It writes each index to
+flash in *pages* that carry a random **token**, and the compare-and-swap that closes the epoch puts that token in the entry. The next start
+uses only pages with the entry's token. The token ends with the attachment, with a recovery of etcd, and with any epoch in which a guest
+can write. A caretaker's epoch passes it on.
+
+The pages are read while the disk serves, and count only where the log and the new epoch have nothing. For the first 250 ms a read waits
+for its page, and after that it misses. Saving stops after 2.5 s, and what has been saved by then is kept.
