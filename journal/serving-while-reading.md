@@ -1,7 +1,7 @@
 # Serving while the flash is read
 
 A start reads both ends of every segment, which takes about 50 s for 30 TB, and guests waited for all of it. The goal is a second at any size.
-[architecture.md](../docs/architecture.md#a-start-hostrs-holderrecoveryrs) has the design.
+[architecture.md](../docs/architecture.md#a-start) has the design.
 
 ## Results
 

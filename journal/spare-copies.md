@@ -1,7 +1,7 @@
 # Freeing spare copies
 
 Repair replaces the copies of a host that is away, and until 0.5.0 only the watermark freed the old ones. One round of maintenance in debt multiplied the needed flash by 1.4 to 1.5.
-[architecture.md](../docs/architecture.md#freeing-spare-copies-ownersparesrs-holdersparesrs) has the design.
+[architecture.md](../docs/architecture.md#freeing-spare-copies) has the design.
 
 ## Results
 

@@ -1,7 +1,7 @@
 # Turns at etcd
 
 A host's routine progress went to etcd once a second, but whatever was at all pressing went at once and alone. So batching stopped just when a fleet was in trouble. A transaction costs etcd several times what a key in it does.
-The goals are two routine writes a second from a host, and half a write for an opening. [architecture.md](../docs/architecture.md#what-a-host-asks-of-etcd-ownerprogressrs-cratesregistry) has the design.
+The goals are two routine writes a second from a host, and half a write for an opening. [architecture.md](../docs/architecture.md#what-a-host-asks-of-etcd) has the design.
 
 ## Results
 
