@@ -26,8 +26,8 @@ use crate::share::MissDemand;
 use crate::task::{Window, unless};
 use crate::volume::chunks::Chunks;
 use crate::{
-    Breakage, Caller, Checkpoint, Context, Decisions, Entry, Gap, Generation, GuestError, JobName,
-    Policy, Refusal, Urgency,
+    Breakage, Caller, Checkpoint, Context, Decisions, Gap, Generation, GuestError, JobName, Policy,
+    Refusal, Urgency,
 };
 
 /// How often the time that a checkpoint has left is written to the entry. Each change of owner may
@@ -271,15 +271,6 @@ impl Owner {
 
     fn is_short_of_space(&self) -> bool {
         self.write_path().usage().is_nearly_slowed() || self.journal.borrow().is_filling()
-    }
-
-    /// Changes the entry, unless a newer claim has been made.
-    pub(super) async fn change_entry(
-        &self,
-        mut change: impl FnMut(&mut Entry),
-    ) -> Result<(), Refusal> {
-        let mut ours = |entry: &mut Entry| (entry.epoch == self.epoch).then(|| change(entry));
-        self.disk.update(|entry| ours(entry).ok_or(Refusal::NotOwner)).await
     }
 
     fn threat_to(&self, image: &Image) -> Option<Breakage> {

@@ -6,7 +6,7 @@ use crate::fullness::Fullness;
 impl Owner {
     /// Whether some task may be waiting for a time, or for a change of which nobody tells it.
     pub fn has_work(&self) -> bool {
-        let (entry, writes) = (self.entry.borrow(), self.writes.borrow());
+        let (entry, writes) = (self.borrow_entry(), self.writes.borrow());
         self.phase() != Phase::Serving
             || entry.attachment.is_none_or(|it| it.host != self.node.me.host)
             || entry.watermark < writes.commits.next()

@@ -141,7 +141,7 @@ impl Owner {
     pub fn answer_under_lease(&self, request: GuestRequest, moment: Moment, data: ReadData) {
         if self.has_lease_for_read(moment) {
             self.node.act(Action::Answer { id: request.id, result: Ok(data) });
-        } else if self.entry.borrow().attachment.is_none() {
+        } else if self.borrow_entry().attachment.is_none() {
             self.disk.submit(request);
         } else {
             self.lease.waiting.borrow_mut().push((moment, request, data));
@@ -157,10 +157,6 @@ impl Owner {
     pub(super) fn trusts_registry(&self) -> bool {
         self.lease.vouched.get() == self.node.registry_connection.get()
             || !holds(Rule::LeaseBeforeListing)
-    }
-
-    pub fn registry_connected(&self) {
-        self.changed.notify();
     }
 
     /// Gets a lease for each new connection to the registry. It does so at once, since the members

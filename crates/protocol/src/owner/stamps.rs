@@ -225,7 +225,7 @@ impl Owner {
     }
 
     pub(super) fn is_stamp_due(&self) -> bool {
-        (self.entry.borrow().log.opened == self.epoch || self.stamping.wanted_early.get() > 0) && {
+        (self.borrow_entry().log.opened == self.epoch || self.stamping.wanted_early.get() > 0) && {
             let haste = self.haste();
             self.stamping.stamps.borrow().is_due(self.node.now(), haste)
         }

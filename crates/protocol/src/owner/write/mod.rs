@@ -97,7 +97,7 @@ pub struct WritePath<'a> {
 
 impl Owner {
     pub fn write_path(&self) -> WritePath<'_> {
-        let (entry, state) = (self.entry.borrow(), self.writes.borrow_mut());
+        let (entry, state) = (self.borrow_entry(), self.writes.borrow_mut());
         WritePath { owner: self, node: &self.node, entry, state }
     }
 }
