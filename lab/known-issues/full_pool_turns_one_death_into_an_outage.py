@@ -13,7 +13,7 @@ still overwrite the blocks that it has.
 Breaks: B6, "A disk survives any host's death", B4 and F1. promises.md admits both as limits.
 
 Cause: a new attachment, and a new mirror, count only once the journal's superblock names them
-(crates/protocol/src/owner/superblock.rs), and the array refuses that write.
+(crates/protocol/src/owner/array/superblock.rs), and the array refuses that write.
 
 Remedy: while the array refuses it, let the ledger of a host that the superblock already names bear
 witness to the new members. Give disks a standby in the mirror's own domain.

@@ -7,7 +7,7 @@ until "the array takes writes again, or the old mirror is back". F5, and DAT18: 
 or rotate while the array is away", if every witness answers, as all do here. architecture.md does
 mention that too few witnesses cannot stand in, but neither list of waits has it.
 
-Cause: when the last mirror leaves, `Owner::is_news` (crates/protocol/src/owner/superblock.rs)
+Cause: when the last mirror leaves, `FencedVolume::is_news` (crates/protocol/src/owner/array/superblock.rs)
 writes a superblock that names the owner alone, even for a disk that nobody uses.
 `Witnesses::to_tell` (volume/witnesses.rs) then gives `None`, so the returned mirror stays a
 newcomer. With two fault domains every reboot opens this window, and with more, every cut of over a

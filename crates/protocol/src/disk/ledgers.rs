@@ -230,7 +230,7 @@ impl Owner {
             let is_alone = entry.log.opened == self.epoch && entry.write_set.len() == 1;
             let wanted = if is_alone { LEDGERS - usize::from(disk.is_in_own_ledger()) } else { 0 };
             let was_full = disk.ask_partners(&mut partners, wanted).await;
-            self.ledger_partners.replace(partners.iter().map(|it| it.host).collect());
+            self.volume.set_ledger_partners(partners.iter().map(|it| it.host).collect());
             if partners.len() < wanted {
                 if was_full && !std::mem::replace(&mut has_warned, true) {
                     tracing::warn!(

@@ -59,7 +59,7 @@ impl Disk {
         if others.is_empty() || !holds(Rule::EndSessions) {
             return;
         }
-        owner.fenced().await;
+        owner.volume.fenced().await;
         let in_use = disk.in_use();
         owner.node.spawn(Urgency::Background, async move {
             let end = async |login: &Login| {

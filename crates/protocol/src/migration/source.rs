@@ -116,9 +116,9 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
 }
 
 async fn send_changes(disk: &Rc<Disk>, after: Option<Step>, hand_over: bool) -> Option<Reply> {
-    let owner = disk.claim().filter(|owner| owner.may_close())?;
+    let owner = disk.claim().filter(|owner| owner.volume.may_close(&owner.claim))?;
     // The destination would not serve without the superblock, so the guest must not go there.
-    let trial = owner.is_superblock_refused(SUPERBLOCK_TRIAL_TIMEOUT);
+    let trial = owner.volume.is_superblock_refused(&owner.claim, SUPERBLOCK_TRIAL_TIMEOUT);
     if after.is_none() && !hand_over && unless(owner.ended(), trial).await? {
         return Some(Reply::Full);
     }
@@ -133,7 +133,7 @@ async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Opti
         // From here on, the index calls clean only what a stamp in the entry covers.
         if owner.follower.replace(Some(follower)).is_none() && holds(Rule::HandOverOnlyStamped) {
             owner.doubt_unstamped();
-            owner.stamp_recorded().await;
+            owner.volume.stamp_recorded(&owner.claim).await;
         }
     } else {
         owner.follower.borrow_mut().as_mut()?.step.take_if(|step| Some(*step) == after)?;
@@ -196,7 +196,7 @@ fn close(owner: &Owner, unsent: Option<Sector>) -> Closed {
     if unsent.is_some() {
         owner.disk.handed_over.keep(owner);
     }
-    let journal = owner.journal.borrow();
+    let journal = owner.volume.journal();
     Closed {
         epoch: owner.epoch,
         end: owner.committed(),

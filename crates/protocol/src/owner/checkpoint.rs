@@ -129,7 +129,7 @@ impl Owner {
             self.disk.writes_repeated().await;
         }
         // An image leaves to the array what the log lacks.
-        self.unfinished.settled().await;
+        self.volume.unfinished().settled().await;
         // One may be on its way into the entry, or out of it.
         let is_settled = || self.image().is_some() == self.entry().held_checkpoint().is_some();
         self.changed.until(is_settled).await;
@@ -225,7 +225,7 @@ impl Owner {
             held.into_iter().for_each(|it| it.on_array = true);
         })
         .await?;
-        self.require_stamp();
+        self.volume.require_stamp(&self.claim);
         let ended = self.changed.until(|| self.held(checkpoint.id).is_err());
         unless(ended, self.drain_to(checkpoint.position)).await;
         self.held(checkpoint.id).map(drop)
@@ -235,7 +235,8 @@ impl Owner {
     pub async fn release_checkpoint(&self, id: Option<Generation>) -> Result<(), Refusal> {
         let is_on_array = || self.entry().held_checkpoint().is_some_and(|it| it.on_array);
         if is_on_array() {
-            unless(self.changed.until(|| !is_on_array()), self.verify_volume()).await;
+            unless(self.changed.until(|| !is_on_array()), self.volume.verify_volume(&self.claim))
+                .await;
         }
         self.change_entry(|entry| {
             let checkpoint = entry.checkpoint.as_mut().filter(|it| Some(it.id) == id);
@@ -270,7 +271,7 @@ impl Owner {
     }
 
     fn is_short_of_space(&self) -> bool {
-        self.write_path().usage().is_nearly_slowed() || self.journal.borrow().is_filling()
+        self.write_path().usage().is_nearly_slowed() || self.volume.journal().is_filling()
     }
 
     fn threat_to(&self, image: &Image) -> Option<Breakage> {
@@ -307,7 +308,7 @@ impl Owner {
             // Its caller may have given up, and have been told since that there is nothing to release.
             if !is_stored && !entry.has_overtaken(as_of) {
                 is_stored = true;
-                self.record_stamp(entry);
+                self.volume.record_stamp(entry);
                 if self.has_running_map_failed() {
                     entry.forget_written(Gap::Damaged);
                 }
@@ -372,7 +373,7 @@ impl Owner {
         // A registry that is restored may have it as held again. A takeover from that entry must
         // find that the volume is ahead.
         if holds(Rule::SuperblockBeforeWritingPast) {
-            self.write_superblock().await;
+            self.volume.write_superblock(&self.claim).await;
         }
         Ok(())
     }
@@ -428,8 +429,7 @@ impl Owner {
         self.changed.until(|| image.index.borrow().whole().is_ok()).await;
         loop {
             let room = image.reads.take(1).await;
-            let (mut parts, round) =
-                (parts_in(&image.index.borrow(), &range), self.stamping.round());
+            let (mut parts, round) = (parts_in(&image.index.borrow(), &range), self.volume.round());
             self.gather(&mut parts, Urgency::Background).await;
             let is_stranded = |part: &Part| part.is_dirty() && part.data.is_none();
             if !parts.iter().any(is_stranded) {

@@ -58,7 +58,7 @@ impl Owner {
         if missing().next().is_some() {
             let flash = &self.node.holder.responsiveness;
             // The array has too few operations to stand in for a cache that is merely slow.
-            if self.array.is_fenced() && missing().all(|it| !it.version.is_dirty()) {
+            if self.volume.is_fenced() && missing().all(|it| !it.version.is_dirty()) {
                 either(flash.stalled(), flash.late_with(self.disk.id, pieces)).await;
             } else {
                 flash.stalled().await;

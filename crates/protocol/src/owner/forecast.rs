@@ -36,7 +36,7 @@ impl Owner {
         let (log_bytes, dirty_bytes) =
             (self.write_path().usage().log_bytes, self.dirty_data_bytes());
         let (sweeps, mut forecast) = (self.sweeps.borrow(), self.forecast.borrow_mut());
-        let (at, array_writes) = (self.node.now(), self.figures.borrow().array_writes);
+        let (at, array_writes) = (self.node.now(), self.volume.writes());
         let (settled_bytes, sweep) = (sweeps.settled_bytes(), sweeps.running_since());
         forecast.rate.sample(Sample { at, array_writes, settled_bytes, sweep });
         let watermark_bytes = self.watermark().0 * SECTOR_BYTES;

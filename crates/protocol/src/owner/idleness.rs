@@ -12,7 +12,7 @@ impl Owner {
             || entry.watermark < writes.commits.next()
             || writes.admission.has_queued()
             || !self.locks.borrow().is_quiet()
-            || !self.are_stamps_settled()
+            || !self.volume.are_stamps_settled(&self.claim)
             || entry.held_checkpoint().is_some()
             || self.warm_source.get().is_some()
             || (!entry.is_idle() && self.may_go_idle())

@@ -40,21 +40,24 @@ impl Owner {
         range.end = later.map_or(range.end, |it| it.range.start);
         loop {
             yield_now().await;
-            let (parts, round) = (parts_in(&image.index.borrow(), &range), self.stamping.round());
+            let (parts, round) = (parts_in(&image.index.borrow(), &range), self.volume.round());
             let mut holes = RangeSet::new();
             if !parts.iter().all(|it| it.is_dirty()) {
                 let (offset, end) = (first.0 * SECTOR_BYTES, range.end.0 * SECTOR_BYTES);
                 // After a failure the blocks count as data, and whoever copies them meets the cause.
-                let answer = self.attempt(ArrayOp::Holes { offset, len: end - offset }).await;
+                let answer = self
+                    .volume
+                    .attempt(&self.claim, ArrayOp::Holes { offset, len: end - offset })
+                    .await;
                 let found = HoleMap::decode(offset..end, &answer.unwrap_or_default().0);
                 holes.extend(
                     found
                         .holes()
                         .map(|it| Sector(it.start / SECTOR_BYTES)..Sector(it.end / SECTOR_BYTES)),
                 );
-                self.verify_volume_for_miss().await;
+                self.volume.verify_volume_for_miss(&self.claim).await;
             }
-            if !holes.is_empty() && self.stamping.round() != round {
+            if !holes.is_empty() && self.volume.round() != round {
                 continue;
             }
             for part in parts {
@@ -76,7 +79,7 @@ impl Owner {
     async fn changes_in(&self, image: &Image, range: Range<Sector>) -> Bytes {
         let _turn = image.comparing.take(1).await;
         if image.difference.get().is_none() {
-            let _ = image.difference.set(self.read_difference().await);
+            let _ = image.difference.set(self.volume.read_difference(&self.claim).await);
         }
         match image.difference.get().and_then(Option::as_ref) {
             Some(written) => Extent::encode(written.runs(range).map(Extent::of)),

@@ -102,7 +102,7 @@ impl Owner {
         if seat.has_instant_come() {
             seat.made.get_or_init(|| {
                 // While it was seated, another command may have made one, or a write gone through and failed.
-                let is_ready = self.image().is_none() && self.unfinished.is_settled();
+                let is_ready = self.image().is_none() && self.volume.unfinished().is_settled();
                 is_ready.then_some(()).ok_or(Refusal::ChangedMeanwhile)?;
                 self.make_checkpoint(seat.order)
             });

@@ -204,7 +204,7 @@ impl Owner {
 
     async fn probe(self: Rc<Self>) {
         let number = self.asking().at;
-        self.retry(ArrayOp::Probe).await;
+        self.volume.retry(&self.claim, ArrayOp::Probe).await;
         self.lease.probing.set(false);
         self.extend_lease(number);
         self.lease.renewed.notify();

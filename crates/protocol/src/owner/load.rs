@@ -56,12 +56,13 @@ impl Load {
             }
             if rest == seqs {
                 // The takeover may have copied the tail to the journal, and its holders may be gone.
-                let records = owner.fetch_from_journal(seqs.clone()).await;
+                let records = owner.volume.fetch_from_journal(&owner.claim, seqs.clone()).await;
                 replay(&mut self.replay, &mut rest, records.iter().map(|it| it.meta().clone()))
                     .await;
                 if rest != seqs && !rest.is_empty() {
                     // Thousands of small frames may follow, of which no holder has a record either.
-                    self.journaled.extend(owner.list_journal_from(rest.start).await);
+                    self.journaled
+                        .extend(owner.volume.list_journal_from(&owner.claim, rest.start).await);
                     self.journaled.sort_by_key(|meta| meta.seqs.start);
                     self.journaled.dedup();
                 }

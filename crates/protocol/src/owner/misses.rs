@@ -76,7 +76,7 @@ pub(super) struct FetchAhead {
 
 impl Drop for FetchAhead {
     fn drop(&mut self) {
-        let misses = &self.owner.array.misses;
+        let misses = &self.owner.misses;
         misses.ahead.borrow_mut().remove(&self.key);
         misses.fetch_ended.notify();
     }
@@ -109,7 +109,7 @@ fn spans_to_read(parts: &[Part]) -> Vec<Range<Sector>> {
 impl Owner {
     /// If a fetch that is under way covers all that these parts lack, returns a wait for its end.
     pub(super) fn covering_fetch(&self, parts: &[Part]) -> Option<impl Future<Output = ()>> {
-        let (misses, span) = (&self.array.misses, missing_span(parts)?);
+        let (misses, span) = (&self.misses, missing_span(parts)?);
         let covers = |fetch: &Range<Sector>| fetch.start <= span.start && span.end <= fetch.end;
         let key = *misses.ahead.borrow().iter().find(|(_, fetch)| covers(fetch))?.0;
         Some(misses.fetch_ended.until(move || !misses.ahead.borrow().contains_key(&key)))
@@ -120,7 +120,7 @@ impl Owner {
     pub(super) async fn read_guests_misses(self: &Rc<Self>, parts: &mut [Part]) -> bool {
         let Some(last) = spans_to_read(parts).pop() else { return false };
         let ahead = self.plan_ahead(last, parts[parts.len() - 1].range.end).await;
-        let misses = &self.array.misses;
+        let misses = &self.misses;
         self.read_misses(parts, &misses.demand, ahead).await;
         if misses.was_light.get() {
             self.verify_volume_ahead();
@@ -155,7 +155,7 @@ impl Owner {
     /// that has lost their destage.
     pub(super) fn may_be_dirty_again(&self, parts: &[Part], round: Round) -> bool {
         let is_destaged = |it: Version| !it.is_dirty() && !it.seq().is_fill();
-        self.stamping.round() != round && parts.iter().any(|it| it.version.is_some_and(is_destaged))
+        self.volume.round() != round && parts.iter().any(|it| it.version.is_some_and(is_destaged))
     }
 
     /// Lengthens the last miss of a read that ends at `asked_end`, if that is free and of some use.
@@ -169,8 +169,8 @@ impl Owner {
         let is_possible = self.node.tuning.get().fetch_ahead
             && !beyond.is_empty()
             && self.may_fill()
-            && !self.unfinished.overlaps(&beyond)
-            && self.array.misses.ahead.borrow().len() < MOST_FETCHES_AHEAD
+            && !self.volume.unfinished().overlaps(&beyond)
+            && self.misses.ahead.borrow().len() < MOST_FETCHES_AHEAD
             && self.index.borrow().look_up(&beyond).is_ok()
             // The read holds a lock already, so a wait for another could deadlock with a write-through.
             && !self.locks.borrow().has_writer(&beyond);
@@ -180,7 +180,7 @@ impl Owner {
         unasked.retain(|part| part.version.is_none_or(|version| self.is_worth_filling(version)));
         let range = miss.start..unasked.last()?.range.end;
 
-        let misses = &self.array.misses;
+        let misses = &self.misses;
         let key = misses.next_key.replace(misses.next_key.get() + 1);
         misses.ahead.borrow_mut().insert(key, range.clone());
         Some(FetchAhead { owner: self.clone(), key, range, unasked, _lock })
@@ -194,7 +194,9 @@ impl Owner {
     ) -> Result<Bytes, MediumError> {
         if let Some(ahead) = ahead
             && let Ok(bytes) = self
-                .read_checked(&ahead.range, demand, || self.attempt_optional_read(&ahead.range))
+                .read_checked(&ahead.range, demand, || {
+                    self.volume.attempt_optional_read(&self.claim, &ahead.range)
+                })
                 .await
         {
             let wanted = bytes.slice(..span.bytes() as usize);
@@ -209,8 +211,10 @@ impl Owner {
         range: &Range<Sector>,
         demand: &MissDemand,
     ) -> Result<Bytes, MediumError> {
-        self.read_checked(range, demand, || self.retry_unless_medium_error(ArrayOp::read(range)))
-            .await
+        self.read_checked(range, demand, || {
+            self.volume.retry_unless_medium_error(&self.claim, ArrayOp::read(range))
+        })
+        .await
     }
 
     /// Does a read of the array once the disk's window and the host's have room for it. Its result counts
@@ -222,22 +226,22 @@ impl Owner {
         read: impl Fn() -> F,
     ) -> Result<Bytes, E> {
         let (node, share) = (&self.node, self.node.share.misses());
-        let _room = self.array.misses.window.take(operations(range)).await;
+        let _room = self.misses.window.take(operations(range)).await;
         loop {
-            self.fenced().await;
+            self.volume.fenced().await;
             let asked = node.now();
             let permit = share.admit(asked, demand, operations(range), self.weight()).await;
-            self.array.misses.was_light.set(permit.is_none());
-            let mut check = Box::pin(maybe_done(self.verify_volume_for_miss()));
+            self.misses.was_light.set(permit.is_none());
+            let mut check = Box::pin(maybe_done(self.volume.verify_volume_for_miss(&self.claim)));
             // A disk that is held to the host's window must not add the stamp's read to the array's queue.
-            if permit.is_some() && !self.stamping.is_being_checked() {
+            if permit.is_some() && !self.volume.is_being_checked() {
                 node.clock.within(share.overdue_after(), &mut check).await;
             }
             let timed = async {
-                (self.read_on_permit(permit, asked, demand, read()).await, self.stamping.round())
+                (self.read_on_permit(permit, asked, demand, read()).await, self.volume.round())
             };
             let ((), (result, round)) = join(check, timed).await;
-            if round == self.stamping.round() {
+            if round == self.volume.round() {
                 return result;
             }
         }
@@ -251,7 +255,7 @@ impl Owner {
         read: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {
         let (node, share) = (&self.node, self.node.share.misses());
-        let is_beside_stamp = self.stamping.is_being_checked();
+        let is_beside_stamp = self.volume.is_being_checked();
         let (sent, mut read) = (node.now(), std::pin::pin!(read));
         let result = match node.clock.within(share.overdue_after(), &mut read).await {
             Some(result) => result,
@@ -274,6 +278,15 @@ impl Owner {
             node.share.read_in(node.now(), node.now() - asked);
         }
         result
+    }
+
+    /// Reads the stamp again shortly before the last read is too old, so that the next miss need not wait.
+    fn verify_volume_ahead(self: &Rc<Self>) {
+        if let Some(soon) = self.volume.next_check(self.node.now()) {
+            self.spawn(Urgency::Guest, async move |owner| {
+                owner.volume.verify_volume_until(&owner.claim, soon).await
+            });
+        }
     }
 }
 

@@ -147,11 +147,7 @@ impl Owner {
         let mut figures = self.figures.borrow_mut();
         *(if any_missed { &mut figures.read_misses } else { &mut figures.read_hits }) += 1;
         if any_missed {
-            self.array.misses.timings.borrow_mut().missed(
-                self.node.now(),
-                began,
-                figures.read_hits,
-            );
+            self.misses.timings.borrow_mut().missed(self.node.now(), began, figures.read_hits);
         }
         Ok(data)
     }
@@ -188,7 +184,7 @@ impl Owner {
         let mut has_waited = false;
         loop {
             let lock = self.lock(range.clone(), Mode::Shared).await;
-            let (mut parts, round) = (self.parts(&range), self.stamping.round());
+            let (mut parts, round) = (self.parts(&range), self.volume.round());
             parts.iter_mut().for_each(|part| part.keep_from(&earlier));
             self.gather(&mut parts, urgency).await;
 

@@ -44,7 +44,7 @@ impl Owner {
             && path.check_write_back().is_ok()
             && path.has_room_to_append()
             && self.locks.borrow().is_quiet()
-            && !self.journal.borrow().is_filling()
+            && !self.volume.journal().is_filling()
             && !self.node.shard.is_link_flooded()
     }
 

@@ -17,7 +17,7 @@ impl Owner {
             let writes = self.writes.borrow();
             writes.commits.oldest().is_some_and(|oldest| {
                 self.node.now() - oldest.appended_at > STUCK_AFTER
-                    && !self.journal.borrow().takes(&oldest.record)
+                    && !self.volume.journal().takes(&oldest.record)
             })
         };
         loop {

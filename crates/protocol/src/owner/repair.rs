@@ -114,7 +114,7 @@ impl Owner {
                     tracing::warn!(disk = self.entry().spec.name, %why, "repair is stalled");
                 }
                 // That lets destage protect the rest, so it is of no use without the array.
-                if pause == BACK_OFF.end && self.is_past_checkpoint() && self.array.is_fenced() {
+                if pause == BACK_OFF.end && self.is_past_checkpoint() && self.volume.is_fenced() {
                     self.give_up_checkpoint(Breakage::Underprotected);
                 }
             }

@@ -28,7 +28,8 @@ impl Owner {
         let reason = reason.or_else(|| self.stalled_load()).or_else(|| self.unreachable_data());
         let (state, detail) = self.state(reason.as_ref());
         let waiting_for = reason.map(|it| it.waiting_for);
-        let waiting_for = waiting_for.or_else(|| self.why_opening_waits().map(|(_, hosts)| hosts));
+        let waiting_for = waiting_for
+            .or_else(|| self.volume.why_opening_waits(&self.claim).map(|(_, hosts)| hosts));
         DiskReport {
             disk: self.disk.id,
             name: entry.spec.name.clone(),
@@ -57,10 +58,8 @@ impl Owner {
             let detail = format!("a read of its owner's flash takes {delay:.1?} or more");
             all.push(Slowdown { cause: Cause::OwnFlash, peer: None, detail });
         }
-        all.extend(self.array.slowdown(now, tuning));
-        all.extend(
-            self.array.misses.timings.borrow().slowdown(now, self.figures.borrow().read_hits),
-        );
+        all.extend(self.volume.slowdown(now, tuning));
+        all.extend(self.misses.timings.borrow().slowdown(now, self.figures.borrow().read_hits));
         all
     }
 
@@ -87,10 +86,10 @@ impl Owner {
     }
 
     fn state(&self, reason: Option<&BlockedReason>) -> (DiskState, Option<String>) {
-        let detail = self.array.detail(self.node.now());
+        let detail = self.volume.detail(self.node.now());
         // A takeover gets no further than its login, unless the operator has accepted the restore.
         let is_accepted = self.phase() == Phase::Opening && reason.is_some();
-        if let Some(refusal) = self.rollback().filter(|_| !is_accepted) {
+        if let Some(refusal) = self.volume.rollback().filter(|_| !is_accepted) {
             return (DiskState::Stopped, Some(refusal.to_string()));
         }
         if let Some(reason) = reason {
@@ -100,7 +99,7 @@ impl Owner {
                 Some(reason.advice()),
             );
         }
-        if let JournalDamage::NotZeroed(offset) = self.journal_damage.get() {
+        if let JournalDamage::NotZeroed(offset) = self.volume.journal_damage() {
             let why = format!(
                 "waiting for the array: it cannot zero byte {offset} of the volume, which was the \
                  journal's before the disk grew; `disk attach --force --accept-loss` opens the disk \
@@ -108,7 +107,7 @@ impl Owner {
             );
             return (DiskState::Waiting, Some(why));
         }
-        if let JournalDamage::Blocks(offset) = self.journal_damage.get() {
+        if let JournalDamage::Blocks(offset) = self.volume.journal_damage() {
             let why = format!(
                 "waiting for the array: it cannot read byte {offset} of the volume, where the \
                  journal may hold acknowledged writes; `disk attach --force --accept-loss` opens \
@@ -116,13 +115,13 @@ impl Owner {
             );
             return (DiskState::Waiting, Some(why));
         }
-        if self.is_superblock_unreadable() {
+        if self.volume.is_superblock_unreadable() {
             let why = "waiting for the array: it cannot read the journal's superblock, which would \
                        show whether etcd or the volume has been restored; if neither has, `disk \
                        attach --force --accept-loss` at this host opens the disk and loses nothing";
             return (DiskState::Waiting, Some(why.into()));
         }
-        if let Some((why, _)) = self.why_opening_waits() {
+        if let Some((why, _)) = self.volume.why_opening_waits(&self.claim) {
             let cause = detail.map(|it| format!(" ({it})")).unwrap_or_default();
             return (DiskState::Waiting, Some(format!("{why}{cause}")));
         }
@@ -157,21 +156,20 @@ impl Owner {
         if self.disk.attached().is_none() {
             (DiskState::Caretaker, detail)
         } else if self.entry().spec.policy == Policy::WriteThrough {
-            (DiskState::WriteThrough, detail.or_else(|| self.unfinished.detail()))
+            (DiskState::WriteThrough, detail.or_else(|| self.volume.unfinished().detail()))
         } else if let Err(why) = write_back {
             (DiskState::WriteThrough, detail.or(Some(why.to_string())))
         } else if self.write_path().is_slowed() {
             (DiskState::Throttled, detail)
         } else {
-            (DiskState::WriteBack, detail.or_else(|| self.unfinished.detail()))
+            (DiskState::WriteBack, detail.or_else(|| self.volume.unfinished().detail()))
         }
     }
 
     fn timings(&self) -> Timings {
         let (now, hits) = (self.node.now(), self.figures.borrow().read_hits);
-        let (missed_reads, missed_part) =
-            self.array.misses.timings.borrow().timing(now, hits).unzip();
-        let of_writes = self.writes.borrow().timings.timings(now, &self.array.timings.borrow());
+        let (missed_reads, missed_part) = self.misses.timings.borrow().timing(now, hits).unzip();
+        let of_writes = self.writes.borrow().timings.timings(now, &self.volume.timings());
         Timings {
             missed_reads,
             missed_part,
@@ -206,19 +204,21 @@ impl Owner {
             dirty_bytes,
             dirty_zero_bytes: dirty.map(|(_, zeros)| zeros * SECTOR_BYTES),
             log_bytes,
-            stamps_refused: self.are_stamps_refused(),
+            stamps_refused: self.volume.are_stamps_refused(),
             guest_writes: self.writes.borrow().admission.completed(),
             // A takeover needs the log from the registry's watermark on, even what has been destaged.
             underprotected_bytes: self.underprotected().iter().map(Span::bytes).sum(),
             write_set_sound: entry.write_set.iter().skip(1).all(sound)
                 && !entry.holders.iter().any(|holder| overdue(holder.host))
-                && self.needed_witnesses(&entry.write_set).is_empty(),
+                && self.volume.needed_witnesses(&self.claim, &entry.write_set).is_empty(),
             seconds_to_full: self.node.fill_rate.borrow().seconds_for(headroom_bytes),
             seconds_to_full_at_most: None,
             seconds_to_drain: if dirty_bytes == Some(0) { Some(0.0) } else { seconds_to_drain },
             writes_to_drain,
             outlook: self.outlook(pressure),
             timings: self.timings(),
+            array_writes: self.volume.writes(),
+            array_write_ops: self.volume.write_operations(),
             ..self.figures.borrow().clone()
         }
     }

@@ -5,12 +5,12 @@
 //! the range, an *invalidation record* follows the write, and must commit before the write is
 //! acknowledged. While the index loads, the log may have something on any range that it does not know.
 //!
-//! Before either, the write is counted, so that a volume which loses it is noticed: see `super::counter`.
+//! Before either, the write is counted, so that a volume which loses it is noticed: see `super::array::counter`.
 //!
 //! If the array cannot write some sector, the data goes into the log after all, and stays dirty. The
 //! array's cache may show what it has failed to write, so that holds even where the write cannot be
 //! acknowledged from there: if this host died, its successor would read the write, and later lose it.
-//! `super::unfinished` covers a host that dies before it has logged the write.
+//! `super::array::unfinished` covers a host that dies before it has logged the write.
 //! A write that the array refuses, as when its pool is full, or that finds it away, goes
 //! into the log once write-back works again. So does one that is still waiting for its turn at the array.
 
@@ -61,7 +61,7 @@ impl Owner {
         self.progress.until(|| self.writes.borrow().admission.is_next_to_finish(&whole)).await;
         self.node.counters.borrow_mut().write_throughs += 1;
         let limit = match (payload.has_data(), priority) {
-            (false, _) => self.array.zero_size.sectors(),
+            (false, _) => self.volume.zero_sectors(),
             (true, Priority::AheadOfDestage) => MAX_ARRAY_BYTES / SECTOR_BYTES,
             (true, Priority::BesideDestage) => OPERATION_SECTORS,
         };
@@ -104,7 +104,7 @@ impl Owner {
             self.log_takes_writes()
                 && self.takes_writes()
                 && self.write_path().has_room_to_append()
-                && !(self.array.is_fenced() && self.write_path().is_slowed())
+                && !(self.volume.is_fenced() && self.write_path().is_slowed())
         })
     }
 
@@ -128,8 +128,8 @@ impl Owner {
     async fn supersede(&self, range: &Range<Sector>) {
         // Without an invalidation record, only the watermark and the voids keep old records from a
         // replay.
-        while !self.is_logged(range) && !self.is_entry_recoverable() {
-            self.write_superblock().await;
+        while !self.is_logged(range) && !self.volume.is_entry_recoverable(&self.claim) {
+            self.volume.write_superblock(&self.claim).await;
         }
         if self.is_logged(range) && holds(Rule::Supersede) {
             self.progress.until(|| self.write_path().has_room_to_append()).await;
@@ -149,25 +149,34 @@ impl Owner {
         let mut listed = None;
         let log_takes_it = || self.log_takes_writes();
         let mut attempt = async || {
-            unless(self.changed.until(|| !self.array.is_fenced() && log_takes_it()), self.fenced())
+            unless(
+                self.changed.until(|| !self.volume.is_fenced() && log_takes_it()),
+                self.volume.fenced(),
+            )
+            .await
+            .ok_or(Failure::Disconnected)?;
+            self.volume
+                .withdraw_old_checkpoint(&self.claim)
                 .await
-                .ok_or(Failure::Disconnected)?;
-            self.withdraw_old_checkpoint().await.then_some(()).ok_or(Failure::Rejected)?;
+                .then_some(())
+                .ok_or(Failure::Rejected)?;
             let work = async {
                 // It keeps its old place in the list until it has a new one, unless others need the room.
-                listed.take_if(|_| self.unfinished.is_crowded());
-                listed = self.list_write_through(&payload.range).await?;
+                listed.take_if(|_| self.volume.unfinished().is_crowded());
+                listed = self.volume.list_write_through(&self.claim, &payload.range).await?;
                 self.store_as_written(&payload.range).await?;
-                let round = self.stamping.round();
+                let round = self.volume.round();
                 self.write_timed(write.clone(), priority).await?;
                 listed = None;
-                self.count_write(round).await
+                self.volume.count_write(&self.claim, round).await
             };
             match priority {
                 Priority::AheadOfDestage => work.await,
                 Priority::BesideDestage => {
                     let permit = unless(self.log_opens(), self.permit_to_write_through()).await;
-                    self.on_permit(permit.ok_or(Failure::Disconnected)?, work).await
+                    self.volume
+                        .on_permit(&self.claim, permit.ok_or(Failure::Disconnected)?, work)
+                        .await
                 }
             }
         };
@@ -182,7 +191,7 @@ impl Owner {
             // The lock keeps destage from logging these blocks again, so this has the room for that.
             let has_room = self.can_commit()
                 || (self.is_logged(&payload.range)
-                    && self.journal.borrow().has_room_to_log_again());
+                    && self.volume.journal().has_room_to_log_again());
             let is_write_back = self.entry().spec.policy == Policy::WriteBack;
             let belongs_in_log = failure == Failure::Medium || log_takes_it();
             if belongs_in_log && !is_in_log && has_room {
@@ -190,7 +199,7 @@ impl Owner {
                 // acknowledges, so it goes on trying. It must leave room for its invalidation records.
                 let may_log = || {
                     is_write_back
-                        || (!self.journal.borrow().is_filling() && holds(Rule::LogFailedWrite))
+                        || (!self.volume.journal().is_filling() && holds(Rule::LogFailedWrite))
                 };
                 let limit = if payload.has_data() { MAX_DATA_SECTORS } else { MAX_RANGE_SECTORS };
                 for part in cut(payload.range.clone(), limit) {
@@ -214,21 +223,22 @@ impl Owner {
     async fn permit_to_write_through(&self) -> Permit {
         let _gate = self.write_through_gate.take(1).await;
         let (share, turn) = (&self.node.share, &self.write_through_turn);
-        if self.counter.join_batch(self.node.now()) {
+        if self.volume.join_batch(self.node.now()) {
             share.permit_at_once(turn, self.weight())
         } else {
-            self.fenced().await;
+            self.volume.fenced().await;
             let permit = share.permit(turn, self.weight()).await;
-            let counter_writes = if self.lists_write_throughs() { 2.0 } else { 1.0 };
+            let counter_writes =
+                if self.volume.lists_write_throughs(&self.claim) { 2.0 } else { 1.0 };
             turn.charge(counter_writes, self.weight());
-            self.counter.begin_batch(self.node.now());
+            self.volume.begin_batch(self.node.now());
             permit
         }
     }
 
     async fn write_timed(&self, write: ArrayOp, priority: Priority) -> Result<(), Failure> {
         let asked = self.node.now();
-        self.attempt(write).await?;
+        self.volume.attempt(&self.claim, write).await?;
         if priority == Priority::BesideDestage {
             self.node.share.wrote_in(self.node.now() - asked, Duration::ZERO);
         }
@@ -250,7 +260,7 @@ impl Owner {
 
     /// Whether a new record has somewhere to go.
     pub(super) fn can_commit(&self) -> bool {
-        self.journal.borrow().has_room() || self.write_path().check_write_back().is_ok()
+        self.volume.journal().has_room() || self.write_path().check_write_back().is_ok()
     }
 
     /// Locks the range. If an invalidation record would be needed and could not commit, this waits
@@ -260,8 +270,8 @@ impl Owner {
         loop {
             let lock = self.lock(range.clone(), Mode::Exclusive).await;
             // Each of the others may need a record too, and all that wait are woken together.
-            let coming_bytes = self.journal_bytes_for(self.locks.borrow().writers() - 1);
-            let has_room = self.journal.borrow().has_paced_room(coming_bytes)
+            let coming_bytes = self.volume.journal_bytes_for(self.locks.borrow().writers() - 1);
+            let has_room = self.volume.journal().has_paced_room(coming_bytes)
                 || self.write_path().check_write_back().is_ok();
             let may_go = self.takes_writes() && (has_room || !self.is_logged(range));
             if may_go && (self.image().is_none() || !holds(Rule::BreakBeforeWritingPast)) {

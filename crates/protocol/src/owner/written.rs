@@ -8,21 +8,16 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
 use tandem_log::{Sector, Seq};
 
-use super::array::Failure;
-use super::maps::for_each_page;
+use super::array::{Failure, SUPERBLOCK_TIMEOUT, for_each_page};
 use super::{Owner, Phase};
 use crate::rules::{Rule, holds};
 use crate::task::{Window, yield_now};
 use crate::volume::map_area::{MapArea, MapId};
 use crate::write::tracker::Tracker;
 use crate::{Gap, Refusal, Urgency};
-
-/// How long one wait for the superblock lasts. A full pool may refuse it for good.
-pub(super) const SUPERBLOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What one claim keeps for incremental backups.
 pub struct Tracking {
@@ -104,7 +99,7 @@ impl Owner {
             }
             // The last owner may have destaged those records, and have failed to write the map.
             if !map.tracker.borrow().touched_pages().is_empty() {
-                self.require_stamp();
+                self.volume.require_stamp(&self.claim);
             }
         }
         map.has_inherited.set(true);
@@ -153,16 +148,16 @@ impl Owner {
         }
         self.first_map_written().await;
         yield_now().await;
-        self.fenced().await;
-        let (area, round) = (MapArea::of(&self.entry().spec), self.stamping.round());
+        self.volume.fenced().await;
+        let (area, round) = (MapArea::of(&self.entry().spec), self.volume.round());
         // An earlier round may have seen an old copy of the volume, so its read does not count.
         if tracker.borrow().stored_in(page, round).is_none() {
-            let found = self.read_page(area, *id, page, round).await?;
+            let found = self.volume.read_page(&self.claim, area, *id, page, round).await?;
             tracker.borrow_mut().load(&found);
         }
         let Some(news) = tracker.borrow().news(page, round) else { return Ok(()) };
         let update = news.encode(id.checkpoint, tracker.borrow().stored_in(page, round));
-        self.write_to_map(*id, update, round).await?;
+        self.volume.write_to_map(&self.claim, *id, update, round).await?;
         tracker.borrow_mut().note_stored(page, news, round);
         Ok(())
     }
@@ -170,12 +165,12 @@ impl Owner {
     /// Returns once a write-through may change a range over the present connection, which is then fenced.
     pub(super) async fn store_as_written(&self, range: &Range<Sector>) -> Result<(), Failure> {
         loop {
-            self.fenced().await;
+            self.volume.fenced().await;
             let Some(map) = self.running_map().filter(|_| holds(Rule::MapBeforeWriteThrough))
             else {
                 return Ok(());
             };
-            let pages = map.tracker.borrow().pages_without(range, self.stamping.round());
+            let pages = map.tracker.borrow().pages_without(range, self.volume.round());
             if pages.is_empty() {
                 return Ok(());
             }
@@ -194,7 +189,10 @@ impl Owner {
         if self.entry().running_map().is_some() {
             self.change_entry(|entry| entry.forget_written(why)).await?;
             // A registry that is restored may lose that swap. A takeover must then find the volume ahead.
-            self.node.clock.within(SUPERBLOCK_TIMEOUT, self.write_superblock()).await;
+            self.node
+                .clock
+                .within(SUPERBLOCK_TIMEOUT, self.volume.write_superblock(&self.claim))
+                .await;
         }
         Ok(())
     }

@@ -27,7 +27,7 @@ impl LoneCopies {
         log: &RangeSet<Seq>,
     ) -> Result<(), BlockedReason> {
         let mut unread = owner.short_on_flash(log);
-        owner.journal.borrow().durable_seqs().for_each(|seqs| unread.remove(seqs));
+        owner.volume.journal().durable_seqs().for_each(|seqs| unread.remove(seqs));
         self.verified.iter().for_each(|seqs| unread.remove(seqs.clone()));
         for Range { mut start, end } in unread {
             while start < end {

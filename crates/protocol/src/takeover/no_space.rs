@@ -27,11 +27,12 @@ fn there_is_room(owner: &Owner) -> bool {
 /// fails that write, this gives up as soon as enough hosts have room, so that the tail can go there.
 pub async fn write_superblock_or_find_room(owner: &Owner) -> bool {
     let room = async {
-        while !(owner.has_superblock_write_failed() && there_is_room(owner)) {
+        while !(owner.volume.has_superblock_write_failed() && there_is_room(owner)) {
             owner.node.clock.tick(LOOK_FOR_ROOM_EVERY).await;
         }
     };
-    owner.is_entry_recoverable() || unless(room, owner.write_superblock()).await.is_some()
+    owner.volume.is_entry_recoverable(&owner.claim)
+        || unless(room, owner.volume.write_superblock(&owner.claim)).await.is_some()
 }
 
 /// Destages the adopted log, which ends at `end`, and returns whether the array has flushed all of

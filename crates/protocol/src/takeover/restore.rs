@@ -26,7 +26,7 @@ pub async fn give_up_log(owner: &Rc<Owner>) {
     };
     owner.node.clock.sleep(lease_wait(owner, &evidence)).await;
     let given_up = owner.disk.update(|entry| {
-        if entry.epoch != owner.epoch || owner.stopped_by_rollback().is_none() {
+        if entry.epoch != owner.epoch || owner.volume.stopped_by_rollback(&owner.claim).is_none() {
             return Err(Refusal::NotOwner);
         }
         tracing::warn!(disk = entry.spec.name, "giving up the log for a volume that was restored");

@@ -5,17 +5,16 @@
 //! served meanwhile. Nobody leaves the entry's list here: `disk/sessions.rs` sees to that.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use tandem_log::HostId;
 
-use super::Backoff;
-use crate::owner::Owner;
+use super::{Backoff, FencedVolume};
+use crate::owner::Claim;
 use crate::rules::{Rule, holds};
 use crate::task::{Signal, unless};
-use crate::{ArrayOp, SessionsOf, Token, Urgency};
+use crate::{ArrayOp, SessionsOf, Token};
 
 /// How long a write waits for a host that gave the disk up to leave the list by itself. Ending its sessions
 /// makes its other LUNs fence again.
@@ -33,6 +32,12 @@ pub(super) struct Predecessors {
     failure: RefCell<Option<String>>,
 }
 
+/// The hosts whose sessions must end, with their initiators.
+pub struct FormerOwners {
+    named: Vec<(HostId, String)>,
+    silent: Option<HostId>,
+}
+
 impl Predecessors {
     /// Why writes wait, if an ending has failed.
     pub(super) fn detail(&self) -> Option<String> {
@@ -40,15 +45,16 @@ impl Predecessors {
     }
 }
 
-impl Owner {
-    /// Must be called before the claim's first write.
-    pub(in crate::owner) fn hold_writes_for_predecessors(self: &Rc<Self>) {
-        let (entry, me) = (self.entry(), self.node.me);
+impl FencedVolume {
+    /// Must be called before the claim's first write. If writes must wait, the caller gives the result to
+    /// [`Self::end_sessions_before_writes`].
+    pub fn hold_writes_for_predecessors(&self, claim: &Claim) -> Option<FormerOwners> {
+        let (entry, me) = (claim.entry(), claim.node.me);
         if !entry.spec.volume.traits().sessions_outlive_fence
             || !holds(Rule::EndSessions)
             || !holds(Rule::EndSessionsFirst)
         {
-            return;
+            return None;
         }
         let earlier = entry.logins.iter().filter(|it| !it.is_only_of(me));
         let mut named: Vec<_> =
@@ -57,38 +63,45 @@ impl Owner {
         named.dedup();
         // The host whose epoch a takeover closes is presumed to be silent.
         let silent = entry.owner.map(|open| open.host);
-        self.array.predecessors.can_have_sessions.set(true);
-        self.spawn(Urgency::Guest, async move |owner| {
-            let predecessors = &owner.array.predecessors;
-            loop {
-                predecessors.changed.until(|| predecessors.hold_up_a_write.get()).await;
-                join_all(named.drain(..).map(|(host, initiator)| {
-                    let grace = Some(GRACE).filter(|_| Some(host) != silent && host != me.host);
-                    owner.outlast_sessions_of(host, initiator, grace)
-                }))
-                .await;
-                let token = owner.end_before_writing(me.host, SessionsOf::EarlierTokens).await;
-                predecessors.ended_for.set(Some(token));
-                predecessors.failure.take();
-                predecessors.hold_up_a_write.set(false);
-                predecessors.changed.notify();
-            }
-        });
+        self.connection.predecessors.can_have_sessions.set(true);
+        Some(FormerOwners { named, silent })
     }
 
-    pub(super) fn must_wait_for_predecessors(&self, request: &ArrayOp) -> bool {
-        let predecessors = &self.array.predecessors;
+    /// Ends the sessions that hold up a write, for as long as the claim lasts.
+    pub async fn end_sessions_before_writes(
+        &self,
+        claim: &Claim,
+        FormerOwners { mut named, silent }: FormerOwners,
+    ) {
+        let (predecessors, me) = (&self.connection.predecessors, claim.node.me);
+        loop {
+            predecessors.changed.until(|| predecessors.hold_up_a_write.get()).await;
+            join_all(named.drain(..).map(|(host, initiator)| {
+                let grace = Some(GRACE).filter(|_| Some(host) != silent && host != me.host);
+                self.outlast_sessions_of(claim, host, initiator, grace)
+            }))
+            .await;
+            let token = self.end_before_writing(claim, me.host, SessionsOf::EarlierTokens).await;
+            predecessors.ended_for.set(Some(token));
+            predecessors.failure.take();
+            predecessors.hold_up_a_write.set(false);
+            predecessors.changed.notify();
+        }
+    }
+
+    pub(super) fn must_wait_for_predecessors(&self, claim: &Claim, request: &ArrayOp) -> bool {
+        let predecessors = &self.connection.predecessors;
         let (ArrayOp::Write { offset, .. } | ArrayOp::Zero { offset, .. }) = request else {
             return false;
         };
         predecessors.can_have_sessions.get()
-            && predecessors.ended_for.get() != Some(self.token())
-            && !self.is_in_superblock(*offset)
+            && predecessors.ended_for.get() != Some(self.token(claim))
+            && !self.is_in_superblock(claim, *offset)
     }
 
     /// The connection may have been replaced again by the time that this returns.
     pub(super) async fn wait_for_predecessors(&self) {
-        let predecessors = &self.array.predecessors;
+        let predecessors = &self.connection.predecessors;
         let (before, changed) = (predecessors.ended_for.get(), &predecessors.changed);
         if !predecessors.hold_up_a_write.replace(true) {
             changed.notify();
@@ -98,39 +111,46 @@ impl Owner {
         changed.until(is_over).await;
     }
 
-    async fn outlast_sessions_of(&self, host: HostId, initiator: String, grace: Option<Duration>) {
-        let is_unlisted =
-            || self.disk.entry().is_some_and(|entry| entry.logins.iter().all(|it| it.host != host));
+    async fn outlast_sessions_of(
+        &self,
+        claim: &Claim,
+        host: HostId,
+        initiator: String,
+        grace: Option<Duration>,
+    ) {
+        let is_unlisted = || {
+            claim.disk.entry().is_some_and(|entry| entry.logins.iter().all(|it| it.host != host))
+        };
         if is_unlisted() {
             return;
         }
         let end = async {
             if let Some(grace) = grace {
-                self.node.clock.sleep(grace).await;
+                claim.node.clock.sleep(grace).await;
             }
-            self.end_before_writing(host, SessionsOf::Predecessor { host, initiator }).await
+            self.end_before_writing(claim, host, SessionsOf::Predecessor { host, initiator }).await
         };
-        unless(self.disk.changed.until(is_unlisted), end).await;
+        unless(claim.disk.changed.until(is_unlisted), end).await;
     }
 
     /// Returns the token whose fence preceded the ending. It needs no word from the registry, which may be away.
-    async fn end_before_writing(&self, host: HostId, whose: SessionsOf) -> Token {
+    async fn end_before_writing(&self, claim: &Claim, host: HostId, whose: SessionsOf) -> Token {
         let mut backoff = Backoff::default();
         loop {
             // An owner that has been replaced would end the sessions of its successor.
-            if host != self.node.me.host {
-                self.retry(ArrayOp::Probe).await;
+            if host != claim.node.me.host {
+                self.retry(claim, ArrayOp::Probe).await;
             }
             self.fenced().await;
-            let (token, volume) = (self.token(), self.array.volume.borrow().clone());
-            let Err(why) = self.node.end_sessions(volume, whose.clone(), None).await else {
+            let (token, volume) = (self.token(claim), self.connection.volume.borrow().clone());
+            let Err(why) = claim.node.end_sessions(volume, whose.clone(), None).await else {
                 return token;
             };
             let what = format!("writes to the array wait for the end of {host}'s sessions: {why}");
-            if self.array.predecessors.failure.replace(Some(what.clone())).is_none() {
-                tracing::warn!(disk = self.entry().spec.name, "{what}");
+            if self.connection.predecessors.failure.replace(Some(what.clone())).is_none() {
+                tracing::warn!(disk = claim.entry().spec.name, "{what}");
             }
-            self.back_off(&mut backoff).await;
+            claim.back_off(&mut backoff).await;
         }
     }
 }

@@ -29,7 +29,7 @@ impl WritePath<'_> {
             || !replicas.is_mirrored(self.node);
         let delay = if hopeless {
             Duration::ZERO
-        } else if self.state.timings.do_mirrors_lag() && !self.owner.journal.borrow().is_filling() {
+        } else if self.state.timings.do_mirrors_lag() && !self.owner.volume.journal().is_filling() {
             self.hedge_delay()
         } else {
             self.resend_delay()

@@ -63,7 +63,7 @@ impl WritePath<'_> {
     /// But a checkpoint must be broken before a write-through, and that takes the registry too.
     fn waits_in_vain(&self) -> bool {
         self.node.shard.common().is_registry_stuck.load(Relaxed)
-            && self.owner.array.is_fenced()
+            && self.owner.volume.is_fenced()
             && self.owner.image().is_none()
     }
 
@@ -94,7 +94,7 @@ impl WritePath<'_> {
         }
         self.state.timings.fell_back(now, why);
         // From here it can go either way, and keeps its turn and its pace.
-        if !self.owner.array.is_fenced() {
+        if !self.owner.volume.is_fenced() {
             return Route::Wait(why.into(), None);
         }
         match why {

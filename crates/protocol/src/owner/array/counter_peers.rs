@@ -11,10 +11,11 @@ use futures_util::future::{join_all, ready};
 use futures_util::stream::FuturesUnordered;
 use tandem_log::HostId;
 
-use super::Owner;
+use super::{FencedVolume, VolumeUser};
 use crate::disk::Disk;
 use crate::limits::HEARTBEAT;
 use crate::message::{Reply, Request};
+use crate::owner::Claim;
 use crate::rules::{Rule, holds};
 use crate::task::unless;
 use crate::{Stamp, Urgency};
@@ -49,7 +50,7 @@ pub async fn ask_for_counter(disk: &Disk, host: HostId) -> Option<Stamp> {
 }
 
 impl Disk {
-    /// The peer's half of [`Owner::tell_a_peer`].
+    /// The peer's half of [`FencedVolume::tell_a_peer`].
     pub async fn note_counter(&self, counter: Stamp) -> Option<Reply> {
         let ledger = &self.node.ledger;
         ledger.raise_counter(self.id, counter)?;
@@ -58,42 +59,50 @@ impl Disk {
     }
 }
 
-impl Owner {
+impl FencedVolume {
+    pub fn set_ledger_partners(&self, hosts: Vec<HostId>) {
+        self.ledger_partners.replace(hosts);
+    }
+
     /// Returns once another host knows `counter`, or none that has the disk answers.
-    pub(super) async fn tell_a_peer(&self, counter: Stamp) {
+    pub(super) async fn tell_a_peer(&self, claim: &Claim, counter: Stamp) {
         if !holds(Rule::TellAPeerTheCounter) {
             return;
         }
         let mut hosts = self.ledger_partners.borrow().clone();
-        hosts.extend(self.entry().write_set.iter().map(|it| it.host));
-        hosts.retain(|host| self.node.fleet.borrow().is_prompt(*host));
-        let tell = |host| ask(&self.disk, host, Request::NoteCounter(counter));
+        hosts.extend(claim.entry().write_set.iter().map(|it| it.host));
+        hosts.retain(|host| claim.node.fleet.borrow().is_prompt(*host));
+        let tell = |host| ask(&claim.disk, host, Request::NoteCounter(counter));
         let replies: FuturesUnordered<_> = hosts.into_iter().map(tell).collect();
         let has_heard = replies.any(|reply| ready(matches!(reply, Some(Reply::Done)))).await;
-        self.stamping.reporting().note_counter(has_heard);
+        self.reporting().note_counter(has_heard);
     }
 
     /// The highest counter of an earlier epoch that the last owner knows, or any host that it may have told.
     /// If that owner and some of those are silent, they are returned too.
-    pub(super) async fn ask_peers_for_counter(&self) -> (Stamp, Vec<HostId>) {
-        let entry = self.entry();
-        let last = self.warm_source.get().or(entry.owner.map(|it| it.host));
+    pub(super) async fn ask_peers_for_counter(
+        &self,
+        claim: &Claim,
+        user: &impl VolumeUser,
+    ) -> (Stamp, Vec<HostId>) {
+        let entry = claim.entry();
+        let last = user.handed_over_by().or(entry.owner.map(|it| it.host));
         let mut hosts = std::collections::BTreeSet::from_iter(last);
         if let Some(last) = last {
             hosts.extend(entry.write_set.iter().map(|it| it.host));
-            hosts.extend(self.node.fleet.borrow().partners_of(last));
-            hosts.extend(self.node.fleet.borrow().usual_partners_of(last));
+            hosts.extend(claim.node.fleet.borrow().partners_of(last));
+            hosts.extend(claim.node.fleet.borrow().usual_partners_of(last));
         }
-        let counters = join_all(hosts.iter().map(|it| ask_for_counter(&self.disk, *it))).await;
+        let counters = join_all(hosts.iter().map(|it| ask_for_counter(&claim.disk, *it))).await;
         let silent = hosts.into_iter().zip(&counters).filter(|(_, it)| it.is_none()).map(|it| it.0);
-        let fleet = self.node.fleet.borrow();
+        let fleet = claim.node.fleet.borrow();
         let mut silent = Vec::from_iter(
-            silent.filter(|it| *it != self.node.me.host && !fleet.is_host_retired(*it)),
+            silent.filter(|it| *it != claim.node.me.host && !fleet.is_host_retired(*it)),
         );
         if silent.len() < 2 || last.is_some_and(|it| !silent.contains(&it)) {
             silent.clear();
         }
-        let earlier = counters.into_iter().flatten().filter(|it| it.epoch() < self.epoch);
+        let earlier = counters.into_iter().flatten().filter(|it| it.epoch() < claim.epoch);
         (earlier.max().unwrap_or_default(), silent)
     }
 }

@@ -19,8 +19,8 @@ use bytes::Bytes;
 use futures_util::future::{join, join_all};
 use tandem_log::Epoch;
 
-use super::array::{Backoff, Failure};
-use super::{Owner, Phase};
+use super::{Backoff, Failure, FencedVolume, VolumeUser};
+use crate::owner::{Claim, Phase};
 use crate::rules::{Rule, holds};
 use crate::share::{ArrayShare, Turn};
 use crate::task::{Signal, either, unless};
@@ -38,7 +38,7 @@ const REREAD_PAUSE: Duration = Duration::from_millis(200);
 
 /// How far one claim has got with the superblock.
 #[derive(Default)]
-pub struct Progress {
+pub(super) struct Progress {
     written: Cell<Option<LogVersion>>,
     wanted: Cell<Option<LogVersion>>,
     /// No guest waits for this version, so it takes its turn with destage.
@@ -64,30 +64,13 @@ pub struct Progress {
     has_shown_all: Cell<bool>,
     /// The newest entry in a slot may be one of an earlier epoch, which has a checkpoint on the volume.
     shows_old_checkpoint: Cell<bool>,
-    pub changed: Signal,
+    pub(super) changed: Signal,
 }
 
 impl Progress {
     /// Whether some login has found the superblock in order.
     pub fn has_passed(&self) -> bool {
         self.has_passed.get()
-    }
-
-    /// The newest version that two places have.
-    pub fn written(&self) -> Option<LogVersion> {
-        self.written.get()
-    }
-
-    /// Has the entry written at once, ahead of destage, unless `log` is there already.
-    pub fn want(&self, log: LogVersion) {
-        self.wanted.update(|wanted| wanted.max(Some(log)));
-        self.changed.notify();
-    }
-
-    /// The same, but in turn with destage.
-    pub fn want_in_turn(&self, log: LogVersion) {
-        self.wanted_in_turn.update(|wanted| wanted.max(Some(log)));
-        self.changed.notify();
     }
 
     /// Whether a guest waits for the entry to be written.
@@ -107,25 +90,53 @@ pub(super) enum Finding {
     RolledBack(Refusal),
 }
 
-impl Owner {
-    /// Ends a claim that the array has shown to be behind, and has the disk stopped unless the
-    /// registry has a newer claim.
-    pub(super) fn end_as_outdated(&self, reason: String) {
-        self.disk.outdated_claim.replace(Some((self.epoch, reason)));
-        self.end("the array knows of a newer owner");
+impl FencedVolume {
+    /// Is notified when the superblock has been read or written, or is wanted.
+    pub fn superblock_changed(&self) -> &Signal {
+        &self.superblock.changed
     }
 
-    pub(super) fn is_in_superblock(&self, offset: u64) -> bool {
-        JournalSuperblock::extent(&self.borrow_entry().spec).contains(&offset)
+    /// The newest version of the entry that two places in the superblock have.
+    pub fn superblock_version(&self) -> Option<LogVersion> {
+        self.superblock.written.get()
+    }
+
+    /// Has the entry written at once, ahead of destage, unless `log` is there already.
+    pub fn want_superblock(&self, log: LogVersion) {
+        self.superblock.wanted.update(|wanted| wanted.max(Some(log)));
+        self.superblock.changed.notify();
+    }
+
+    /// Has the entry written in turn with destage, unless `log` is there already.
+    pub fn want_superblock_in_turn(&self, log: LogVersion) {
+        self.superblock.wanted_in_turn.update(|wanted| wanted.max(Some(log)));
+        self.superblock.changed.notify();
+    }
+
+    /// Ends a claim that the array has shown to be behind, and has the disk stopped unless the
+    /// registry has a newer claim.
+    pub(super) fn end_as_outdated(&self, claim: &Claim, user: &impl VolumeUser, reason: String) {
+        claim.disk.outdated_claim.replace(Some((claim.epoch, reason)));
+        user.end_claim("the array knows of a newer owner");
+    }
+
+    pub(super) fn is_in_superblock(&self, claim: &Claim, offset: u64) -> bool {
+        JournalSuperblock::extent(&claim.borrow_entry().spec).contains(&offset)
     }
 
     /// A bad sector must not keep the disk closed. Its place is no evidence until it is written again.
-    async fn read_superblock(&self, token: Token) -> Result<JournalSuperblock, Failure> {
-        let spec = &self.entry().spec;
+    async fn read_superblock(
+        &self,
+        claim: &Claim,
+        token: Token,
+    ) -> Result<JournalSuperblock, Failure> {
+        let spec = &claim.entry().spec;
         let start = JournalSuperblock::extent(spec).start;
-        let read = |offset, len| self.attempt_under(token, ArrayOp::Read { offset, len });
+        let read = |offset, len| self.attempt_under(claim, token, ArrayOp::Read { offset, len });
         match read(start, JournalSuperblock::BYTES).await {
-            Err(Failure::Medium) if token != self.token() => return Err(Failure::Disconnected),
+            Err(Failure::Medium) if token != self.token(claim) => {
+                return Err(Failure::Disconnected);
+            }
             Err(Failure::Medium) => {}
             both => return both.map(|bytes| JournalSuperblock::decode(&bytes)),
         }
@@ -143,22 +154,26 @@ impl Owner {
             if parts[..2].iter().any(Option::is_some) {
                 break;
             }
-            self.node.clock.sleep(REREAD_PAUSE).await;
+            claim.node.clock.sleep(REREAD_PAUSE).await;
         }
         Ok(JournalSuperblock::decode_parts(&parts))
     }
 
     /// Reads the superblock, and compares it with what was known before the read.
-    pub(super) async fn examine_superblock(&self, token: Token) -> Result<Finding, Failure> {
-        let entry = self.entry();
+    pub(super) async fn examine_superblock(
+        &self,
+        claim: &Claim,
+        token: Token,
+    ) -> Result<Finding, Failure> {
+        let entry = claim.entry();
         let known = entry.stamp.max(self.stamping.held());
-        let counter = self.known_counter();
-        let superblock = self.read_superblock(token).await?;
+        let counter = self.known_counter(claim);
+        let superblock = self.read_superblock(claim, token).await?;
         self.counter.is_hidden.set(superblock.counter(&entry.spec).is_none());
         let counted = superblock.check_counter(&entry, counter);
-        let is_ahead = |found: &Entry| !self.entry().has_history_of(found);
+        let is_ahead = |found: &Entry| !claim.entry().has_history_of(found);
         let ahead = superblock.entry(&entry.spec).filter(is_ahead).map(|it| it.log);
-        let version = superblock.version(&entry.spec).filter(|it| it.is_ahead_of(&self.entry()));
+        let version = superblock.version(&entry.spec).filter(|it| it.is_ahead_of(&claim.entry()));
         let ahead = ahead.or(version.map(|it| it.log));
         Ok(match (ahead, superblock.check_stamp(&entry, known).and(counted)) {
             (Some(log), _) if holds(Rule::CheckSuperblock) => Finding::Ahead(log.opened),
@@ -168,24 +183,33 @@ impl Owner {
     }
 
     /// Whether a connection that has just been fenced may be used.
-    pub(super) async fn check_volume(&self, token: Token) -> bool {
-        match self.examine_superblock(token).await {
-            Ok(Finding::InOrder(found)) if !self.has_read_enough(&found) => {}
+    pub(super) async fn check_volume(
+        &self,
+        claim: &Claim,
+        user: &impl VolumeUser,
+        token: Token,
+    ) -> bool {
+        match self.examine_superblock(claim, token).await {
+            Ok(Finding::InOrder(found)) if !self.has_read_enough(claim, &found) => {}
             Ok(Finding::InOrder(found)) => {
                 self.superblock.has_shown_all.update(|before| before || !found.is_harmed());
-                if self.is_superblock_unheard() && !self.note_unchecked_opening().await {
+                if self.is_superblock_unheard() && !self.note_unchecked_opening(claim).await {
                     return false;
                 }
-                self.inherit_unfinished_writes(&found);
+                self.inherit_unfinished_writes(claim, &found);
                 self.superblock.has_passed.set(true);
                 self.stamping.forget_rollback();
                 self.superblock.changed.notify();
                 return true;
             }
-            Ok(Finding::Ahead(epoch)) => self.end_as_outdated(format!(
-                "etcd has gone back in time: the volume has a later entry, of epoch {epoch}"
-            )),
-            Ok(Finding::RolledBack(refusal)) => self.stop_for_rollback(refusal).await,
+            Ok(Finding::Ahead(epoch)) => self.end_as_outdated(
+                claim,
+                user,
+                format!(
+                    "etcd has gone back in time: the volume has a later entry, of epoch {epoch}"
+                ),
+            ),
+            Ok(Finding::RolledBack(refusal)) => self.stop_for_rollback(claim, user, refusal).await,
             Err(_) => {}
         }
         false
@@ -194,17 +218,17 @@ impl Owner {
     /// Whether this login has seen the volume's last mark and what the last complete write has left, or the
     /// operator lets it go on without. A claim's later logins need only the mark, since the fence shows that the
     /// claim is the newest.
-    fn has_read_enough(&self, found: &JournalSuperblock) -> bool {
-        let (progress, entry) = (&self.superblock, self.entry());
+    fn has_read_enough(&self, claim: &Claim, found: &JournalSuperblock) -> bool {
+        let (progress, entry) = (&self.superblock, claim.entry());
         if !progress.has_passed.get() {
             progress.witnesses.replace(Witnesses::read(found, &entry.spec));
             progress.shows_old_checkpoint.set(found.may_show_a_checkpoint(&entry.spec));
         }
-        let known = entry.mark().max(self.stamping.mark()).max(self.known_counter());
+        let known = entry.mark().max(self.stamping.mark()).max(self.known_counter(claim));
         let has_mark = found.newest_mark(&entry.spec) >= known || !holds(Rule::SeeTheMark);
         let has_places =
             progress.has_passed.get() || found.is_readable() || !holds(Rule::ReadTwoPlaces);
-        let is_enough = has_mark && has_places || self.disk.consent.excuses_superblock();
+        let is_enough = has_mark && has_places || claim.disk.consent.excuses_superblock();
         progress.is_unreadable.set(!is_enough);
         is_enough
     }
@@ -221,14 +245,14 @@ impl Owner {
 
     /// Whether a login that has found no copy of the fence may write one. If the entry is from before a
     /// resize, that place is the guest's, and the superblock is missing too.
-    pub(super) async fn may_place_fence_copy(&self) -> bool {
-        let entry = self.entry();
+    pub(super) async fn may_place_fence_copy(&self, claim: &Claim, user: &impl VolumeUser) -> bool {
+        let entry = claim.entry();
         // An open epoch has written the superblock, even if the entry has no stamp yet.
         let opening = entry.owner.map(|it| Stamp::first_of(it.epoch));
         if entry.stamp == Stamp::default() && opening.is_none() {
             return true;
         }
-        let refusal = match self.examine_superblock(self.token()).await {
+        let refusal = match self.examine_superblock(claim, self.token(claim)).await {
             Ok(Finding::RolledBack(refusal)) => refusal,
             Ok(Finding::InOrder(superblock)) => match (superblock.stamp(&entry.spec), opening) {
                 (Some(found), Some(known)) if found == Stamp::default() => {
@@ -239,21 +263,21 @@ impl Owner {
             Ok(Finding::Ahead(_)) => return true,
             Err(_) => return false,
         };
-        self.stop_for_rollback(refusal).await;
+        self.stop_for_rollback(claim, user, refusal).await;
         false
     }
 
     /// Sees to it that the entry notes an opening which the superblock cannot vouch for, before anything
     /// overwrites that. Returns whether it does. A takeover makes its note as it opens, so only a handover waits.
-    async fn note_unchecked_opening(&self) -> bool {
-        let entry = self.entry();
-        if entry.log.opened != self.epoch
-            || entry.possible_forks.iter().any(|it| it.0 == self.epoch)
+    async fn note_unchecked_opening(&self, claim: &Claim) -> bool {
+        let entry = claim.entry();
+        if entry.log.opened != claim.epoch
+            || entry.possible_forks.iter().any(|it| it.0 == claim.epoch)
         {
             return true;
         }
-        let noted = self.disk.update(|entry| {
-            (entry.epoch == self.epoch).then_some(()).ok_or(Refusal::NotOwner)?;
+        let noted = claim.disk.update(|entry| {
+            (entry.epoch == claim.epoch).then_some(()).ok_or(Refusal::NotOwner)?;
             entry.note_own_opening();
             Ok(())
         });
@@ -262,54 +286,53 @@ impl Owner {
 
     /// Whether the last fence has failed, and no login has got as far as to judge the superblock.
     pub fn cannot_reach_volume(&self) -> bool {
-        self.array.has_fence_failed()
-            && !self.superblock.has_passed.get()
-            && self.rollback().is_none()
+        self.has_fence_failed() && !self.superblock.has_passed.get() && self.rollback().is_none()
     }
 
     /// Keeps the superblock's entry current, and stamps the volume.
-    pub(super) async fn keep_superblock(self: Rc<Self>) {
+    pub async fn keep_superblock(&self, claim: &Claim, user: &impl VolumeUser) {
         let progress = &self.superblock;
         let (mut last, mut backoff, mut retry_at) =
             (None::<Rc<Entry>>, Backoff::default(), Time(0));
         let mut unmarked = Backoff::default();
         loop {
-            if progress.is_wanted() && last.as_deref().is_some_and(|it| self.is_as_good(it)) {
-                progress.written.set(Some(last.insert(self.entry()).log));
+            if progress.is_wanted() && last.as_deref().is_some_and(|it| self.is_as_good(claim, it))
+            {
+                progress.written.set(Some(last.insert(claim.entry()).log));
                 progress.changed.notify();
             }
-            let is_stamp_due = self.is_stamp_due();
+            let is_stamp_due = self.is_stamp_due(claim, user);
             if !is_stamp_due {
-                let changed = either(self.changed.next(), progress.changed.next());
-                if !self.is_news(last.as_deref()) && !progress.is_wanted() {
+                let changed = either(claim.changed.next(), progress.changed.next());
+                if !self.is_news(claim, last.as_deref()) && !progress.is_wanted() {
                     changed.await;
                     continue;
-                } else if self.node.now() < retry_at && !progress.is_trial_wanted.get() {
-                    either(changed, self.node.clock.sleep_until(retry_at)).await;
+                } else if claim.node.now() < retry_at && !progress.is_trial_wanted.get() {
+                    either(changed, claim.node.clock.sleep_until(retry_at)).await;
                     continue;
                 }
             }
-            let coverage = is_stamp_due.then(|| self.begin_stamp());
+            let coverage = is_stamp_due.then(|| self.begin_stamp(user));
             // This comes first, because the watermark goes on even if the stamp keeps being refused.
             if is_stamp_due
                 && holds(Rule::MapBeforeStamp)
-                && self.store_running_map().await.is_err()
+                && user.store_running_map().await.is_err()
             {
                 continue;
             }
-            let result = self.update_superblock(is_stamp_due).await;
+            let result = self.update_superblock(claim, is_stamp_due).await;
             match &result {
                 Ok((entry, _)) => {
                     if last.replace(entry.clone()).is_some_and(|it| it.write_set != entry.write_set)
                     {
                         // A former witness can now be dropped from the holders.
-                        self.changed.notify();
+                        claim.changed.notify();
                     }
                     backoff = Backoff::default();
                 }
                 Err(Failure::Disconnected) => continue,
                 Err(Failure::Medium | Failure::Rejected) => {
-                    retry_at = self.node.now() + backoff.next(&mut self.node.rng.borrow_mut());
+                    retry_at = claim.node.now() + backoff.next(&mut claim.node.rng.borrow_mut());
                 }
             }
             progress.is_refused.set(result.is_err());
@@ -317,9 +340,9 @@ impl Owner {
                 progress.changed.notify();
             }
             let Some(coverage) = coverage else { continue };
-            if self.finish_stamp(coverage, result.ok().and_then(|(_, stamp)| stamp)).await {
+            if self.finish_stamp(claim, coverage, result.ok().and_then(|(_, stamp)| stamp)).await {
                 let is_trial_wanted = progress.changed.until(|| progress.is_trial_wanted.get());
-                unless(is_trial_wanted, self.back_off(&mut unmarked)).await;
+                unless(is_trial_wanted, claim.back_off(&mut unmarked)).await;
             } else {
                 unmarked = Backoff::default();
             }
@@ -327,8 +350,8 @@ impl Owner {
     }
 
     /// Whether the entry's only change since it was `written` is its stamp or counter, which the superblock has already.
-    fn is_as_good(&self, written: &Entry) -> bool {
-        let entry = self.entry();
+    fn is_as_good(&self, claim: &Claim, written: &Entry) -> bool {
+        let entry = claim.entry();
         entry.log.changes == written.log.changes + 1
             && Entry { stamp: entry.stamp, counter: entry.counter, ..written.clone() }
                 .has_same_log(&entry)
@@ -337,15 +360,15 @@ impl Owner {
     /// Whether the entry is worth writing for its own sake, when this claim has `last` written that one.
     /// It is once the epoch is open, when it names a former member that a takeover might not hear from, and
     /// when a disk that writes through has destaged its old log.
-    fn is_news(&self, last: Option<&Entry>) -> bool {
+    fn is_news(&self, claim: &Claim, last: Option<&Entry>) -> bool {
         let write_set = last.map_or(&[][..], |it| &it.write_set);
-        let (entry, fleet, progress) = (self.entry(), self.node.fleet.borrow(), &self.superblock);
+        let (entry, fleet, progress) = (claim.entry(), claim.node.fleet.borrow(), &self.superblock);
         let is_there = |it: &Identity| {
             fleet.in_service(it.host) && fleet.up(it.host).is_some_and(|(now, _)| now == *it)
         };
         let is_gone = |it: &Identity| !entry.write_set.contains(it) && !is_there(it);
         // A member that joined since the last write may be gone again, so sizes are compared too.
-        entry.log.opened == self.epoch
+        entry.log.opened == claim.epoch
             && (write_set.len() != entry.write_set.len()
                 || write_set.iter().any(is_gone)
                 || (last.is_some_and(Entry::may_be_dirty) && !entry.may_be_dirty())
@@ -353,38 +376,44 @@ impl Owner {
     }
 
     /// Does `work` in its turn at `queue`, or at once if a guest waits for the superblock.
-    async fn in_turn<T>(&self, queue: &ArrayShare, work: impl Future<Output = T>) -> T {
+    async fn in_turn<T>(
+        &self,
+        claim: &Claim,
+        queue: &ArrayShare,
+        work: impl Future<Output = T>,
+    ) -> T {
         let progress = &self.superblock;
         self.fenced().await;
         let turn = Turn::default();
         // A quick volume must not wait for a turn of every slow one.
-        let quickness = queue.fits_in_permit(self.array.timings.borrow().last_answer_took());
-        let permit = queue.permit(&turn, self.weight() * quickness);
+        let quickness = queue.fits_in_permit(self.connection.timings.borrow().last_answer_took());
+        let permit = queue.permit(&turn, claim.weight() * quickness);
         match unless(progress.changed.until(|| progress.is_wanted()), permit).await {
-            Some(permit) => self.on_permit(permit, work).await,
+            Some(permit) => self.on_permit(claim, permit, work).await,
             None => work.await,
         }
     }
 
     /// Reads the superblock, and then writes the entry and a new stamp.
-    async fn update_superblock(&self, both_slots: bool) -> Result<Written, Failure> {
+    async fn update_superblock(&self, claim: &Claim, both_slots: bool) -> Result<Written, Failure> {
         let examine = async {
             self.fenced().await;
-            self.examine_superblock(self.token()).await
+            self.examine_superblock(claim, self.token(claim)).await
         };
-        let share = &self.node.share;
-        let Finding::InOrder(found) = self.in_turn(&share.background_reads(), examine).await?
+        let share = &claim.node.share;
+        let Finding::InOrder(found) =
+            self.in_turn(claim, &share.background_reads(), examine).await?
         else {
             // The login finds the same, and stops the disk.
             self.log_in_again();
             return Err(Failure::Disconnected);
         };
         let progress = &self.superblock;
-        progress.witnesses.borrow_mut().read_again(&found, &self.entry().spec);
+        progress.witnesses.borrow_mut().read_again(&found, &claim.entry().spec);
         let write = async {
-            let is_open = self.entry().log.opened == self.epoch;
-            let result = match self.spare_witnesses(&found).await {
-                Ok(()) => self.overwrite_places(&found, both_slots).await,
+            let is_open = claim.entry().log.opened == claim.epoch;
+            let result = match self.spare_witnesses(claim, &found).await {
+                Ok(()) => self.overwrite_places(claim, &found, both_slots).await,
                 Err(failure) => Err(failure),
             };
             if is_open && matches!(result, Err(Failure::Medium | Failure::Rejected)) {
@@ -394,13 +423,17 @@ impl Owner {
             }
             result
         };
-        self.in_turn(share, write).await
+        self.in_turn(claim, share, write).await
     }
 
     /// A write that a full pool refuses may land all the same. One that named too few witnesses would then keep
     /// every mirror from counting. So before such a write, the present version is written again as a trial.
-    async fn spare_witnesses(&self, found: &JournalSuperblock) -> Result<(), Failure> {
-        let entry = self.entry();
+    async fn spare_witnesses(
+        &self,
+        claim: &Claim,
+        found: &JournalSuperblock,
+    ) -> Result<(), Failure> {
+        let entry = claim.entry();
         let are_enough = |it: &EntryVersion| it.witnesses().len() >= entry.spec.copies;
         let present = found.versions(&entry.spec).into_iter().max_by_key(|it| it.log);
         let present = present.filter(are_enough).map(|it| self.version_sector(&it));
@@ -409,24 +442,26 @@ impl Owner {
             return Ok(());
         };
         let offset = JournalSuperblock::version_sector(&entry.spec).start;
-        match self.attempt(ArrayOp::Write { offset, data, durable: true }).await {
+        match self.attempt(claim, ArrayOp::Write { offset, data, durable: true }).await {
             Ok(_) | Err(Failure::Medium) => Ok(()),
             Err(failure) => Err(failure),
         }
     }
 
-    fn version_sector(&self, version: &EntryVersion) -> Bytes {
+    pub fn version_sector(&self, version: &EntryVersion) -> Bytes {
         let hidden = holds(Rule::ListInVersionSector).then(|| self.witnesses().hidden_by(version));
         VersionSector::encode(version, hidden.unwrap_or_default())
     }
 
     /// What to put in the slots of a superblock that is new, and its stamp. That vouches for this
     /// volume, so the one that is in use is examined first.
-    pub(super) async fn next_superblock(&self, spec: &DiskSpec) -> (Bytes, Stamp) {
+    pub(super) async fn next_superblock(&self, claim: &Claim, spec: &DiskSpec) -> (Bytes, Stamp) {
         loop {
             self.fenced().await;
-            if let Ok(Finding::InOrder(found)) = self.examine_superblock(self.token()).await {
-                let entry = self.entry();
+            if let Ok(Finding::InOrder(found)) =
+                self.examine_superblock(claim, self.token(claim)).await
+            {
+                let entry = claim.entry();
                 let stamp = self.stamping.issue(found.stamp(&entry.spec));
                 // Whoever finds this one knows the new size, so it describes the disk after the switch.
                 let grown = Entry {
@@ -446,10 +481,11 @@ impl Owner {
     /// lists hidden versions, or if `both_slots` are to have the stamp. Those two are then enough, unless the write set has changed.
     async fn overwrite_places(
         &self,
+        claim: &Claim,
         found: &JournalSuperblock,
         both_slots: bool,
     ) -> Result<Written, Failure> {
-        let (progress, entry) = (&self.superblock, self.entry());
+        let (progress, entry) = (&self.superblock, claim.entry());
         let stamp = self.stamping.issue(found.stamp(&entry.spec));
         let version = EntryVersion::of(&entry);
         let hidden = || self.witnesses().hidden_by(&version);
@@ -461,7 +497,7 @@ impl Owner {
             progress.changed.notify();
         };
         let write = async |offset, data| {
-            let result = self.attempt(ArrayOp::Write { offset, data, durable: true }).await;
+            let result = self.attempt(claim, ArrayOp::Write { offset, data, durable: true }).await;
             places.update(|count| count + usize::from(result.is_ok()));
             if places.get() >= needed {
                 progress.witnesses.replace(Witnesses::found(vec![version.clone()]));
@@ -476,7 +512,7 @@ impl Owner {
             let has_list = !hidden().is_empty();
             let data = JournalSuperblock::encode_over(&entry, stamp, hidden());
             let has_old_checkpoint =
-                entry.log.opened < self.epoch && entry.has_checkpoint_on_volume();
+                entry.log.opened < claim.epoch && entry.has_checkpoint_on_volume();
             progress.shows_old_checkpoint.update(|before| before || has_old_checkpoint);
             let result = write(offset, data).await;
             if result.is_ok() {
@@ -521,27 +557,27 @@ impl Owner {
 
     /// Writes the superblock, and returns whether the array refuses that. If it has not answered within
     /// `time_limit`, its last answer stands.
-    pub async fn is_superblock_refused(&self, time_limit: Duration) -> bool {
+    pub async fn is_superblock_refused(&self, claim: &Claim, time_limit: Duration) -> bool {
         let progress = &self.superblock;
         progress.is_trial_wanted.set(true);
         progress.changed.notify();
         let tried = progress.changed.until(|| !progress.is_trial_wanted.get());
-        self.node.clock.within(time_limit, tried).await;
+        claim.node.clock.within(time_limit, tried).await;
         progress.is_refused.get()
     }
 
     /// Waits until the superblock has the entry as it is now.
-    pub async fn write_superblock(&self) {
-        let (progress, entry) = (&self.superblock, self.entry());
-        if !self.is_entry_recoverable() {
-            progress.want(entry.log);
+    pub async fn write_superblock(&self, claim: &Claim) {
+        let (progress, entry) = (&self.superblock, claim.entry());
+        if !self.is_entry_recoverable(claim) {
+            self.want_superblock(entry.log);
             progress.changed.until(|| progress.written.get() >= Some(entry.log)).await;
         }
     }
 
     /// Tries once to keep the superblock from vouching for an earlier epoch's checkpoint. Returns whether
     /// the disk's data may now be changed in place. A counter of this epoch shows that the slots are out of date.
-    pub(super) async fn withdraw_old_checkpoint(&self) -> bool {
+    pub async fn withdraw_old_checkpoint(&self, claim: &Claim) -> bool {
         if !self.superblock.has_passed() {
             self.fenced().await;
         }
@@ -551,16 +587,16 @@ impl Owner {
                 || !holds(Rule::WithdrawOldCheckpoint)
         };
         if !is_withdrawn() {
-            self.require_stamp();
-            unless(self.superblock.changed.until(is_withdrawn), self.stamp_at_once()).await;
+            self.require_stamp(claim);
+            unless(self.superblock.changed.until(is_withdrawn), self.stamp_at_once(claim)).await;
         }
         is_withdrawn()
     }
 
     /// Whether the epoch is open, and a login has held it against the superblock. A closed entry no longer
     /// says which run opened its epoch, so nothing could then show that it was the second to.
-    pub fn may_close(&self) -> bool {
-        self.phase() > Phase::Opening
+    pub fn may_close(&self, claim: &Claim) -> bool {
+        claim.phase() > Phase::Opening
             && (self.superblock.has_passed.get() || !holds(Rule::CheckBeforeClosing))
     }
 
@@ -574,8 +610,8 @@ impl Owner {
         self.superblock.failed_slot.get().is_some()
     }
 
-    pub(super) fn has_written_opening(&self) -> bool {
-        self.superblock.written.get().is_some_and(|log| log.opened == self.epoch)
+    pub(super) fn has_written_opening(&self, claim: &Claim) -> bool {
+        self.superblock.written.get().is_some_and(|log| log.opened == claim.epoch)
     }
 
     pub(super) fn is_opening_refused(&self) -> bool {
@@ -583,8 +619,8 @@ impl Owner {
     }
 
     /// Whether a recovery would find the entry as it is now.
-    pub fn is_entry_recoverable(&self) -> bool {
-        self.superblock.written.get() >= Some(self.borrow_entry().log)
+    pub fn is_entry_recoverable(&self, claim: &Claim) -> bool {
+        self.superblock.written.get() >= Some(claim.borrow_entry().log)
             || !holds(Rule::SuperblockBeforeWriteThrough)
     }
 }

@@ -13,8 +13,8 @@ use std::time::Duration;
 use futures_util::future::join;
 use tandem_log::HostId;
 
-use super::Owner;
-use super::array::Failure;
+use super::{Failure, FencedVolume, VolumeUser};
+use crate::owner::Claim;
 use crate::rules::{Rule, holds};
 use crate::task::Window;
 use crate::volume::counter::CounterSector;
@@ -33,7 +33,7 @@ const BATCH_WRITES: u32 = 4;
 const BATCH_TIME: Duration = Duration::from_millis(1);
 
 /// One claim's use of the counter's sector.
-pub struct Counter {
+pub(super) struct Counter {
     /// The highest that this claim has made durable.
     raised: Cell<Stamp>,
     /// What the last owner has said that it had.
@@ -68,22 +68,6 @@ impl Default for Counter {
 }
 
 impl Counter {
-    /// Keeps the counter where it is for as long as the result lives.
-    pub async fn hold(&self) -> impl Sized + use<> {
-        self.writing.take(1).await
-    }
-
-    /// A write-through has got a permit. Those that wait behind it may go too, and share its raise.
-    pub fn begin_batch(&self, now: Time) {
-        self.batch.set((now + BATCH_TIME, BATCH_WRITES - 1));
-    }
-
-    pub fn join_batch(&self, now: Time) -> bool {
-        let (until, room) = self.batch.get();
-        self.batch.set((until, room.saturating_sub(1)));
-        now <= until && room > 0
-    }
-
     pub fn raised(&self) -> Stamp {
         self.raised.get()
     }
@@ -93,38 +77,57 @@ impl Counter {
     }
 }
 
-impl Owner {
+impl FencedVolume {
+    /// Keeps the counter where it is for as long as the result lives.
+    pub async fn hold_counter(&self) -> impl Sized + use<> {
+        self.counter.writing.take(1).await
+    }
+
+    /// A write-through has got a permit. Those that wait behind it may go too, and share its raise.
+    pub fn begin_batch(&self, now: Time) {
+        self.counter.batch.set((now + BATCH_TIME, BATCH_WRITES - 1));
+    }
+
+    pub fn join_batch(&self, now: Time) -> bool {
+        let (until, room) = self.counter.batch.get();
+        self.counter.batch.set((until, room.saturating_sub(1)));
+        now <= until && room > 0
+    }
+
     /// Counts a write that has become durable in `round`, so that it can be answered. If this fails, nothing
     /// would show that the volume had lost that write, so it must be made again.
-    pub(super) async fn count_write(&self, round: Round) -> Result<(), Failure> {
-        self.note_unlogged_write();
+    pub async fn count_write(&self, claim: &Claim, round: Round) -> Result<(), Failure> {
+        self.note_unlogged_write(claim);
         if !holds(Rule::CountBeforeAnswering) {
             return Ok(());
         }
-        let mark = match self.write_counter_sector().await {
-            Ok(_) if self.counter.is_hidden.get() => self.stamp_in_place_of_counter().await?,
+        let mark = match self.write_counter_sector(claim).await {
+            Ok(_) if self.counter.is_hidden.get() => self.stamp_in_place_of_counter(claim).await?,
             Err(Failure::Medium | Failure::Rejected) if !holds(Rule::MarkOrWait) => return Ok(()),
-            Err(Failure::Medium | Failure::Rejected) => self.stamp_in_place_of_counter().await?,
+            Err(Failure::Medium | Failure::Rejected) => {
+                self.stamp_in_place_of_counter(claim).await?
+            }
             counter => counter?,
         };
-        (self.stamping.round() == round).then_some(()).ok_or(Failure::Disconnected)?;
-        join(self.node.ledger.record_counter(self.disk.id, mark), self.tell_a_peer(mark)).await;
+        (self.round() == round).then_some(()).ok_or(Failure::Disconnected)?;
+        join(claim.node.ledger.record_counter(claim.disk.id, mark), self.tell_a_peer(claim, mark))
+            .await;
         Ok(())
     }
 
     /// Returns the counter, once a write of the sector that began after this call is durable.
-    pub(super) async fn write_counter_sector(&self) -> Result<Stamp, Failure> {
+    pub(super) async fn write_counter_sector(&self, claim: &Claim) -> Result<Stamp, Failure> {
         let (counter, earlier) = (&self.counter, self.counter.writes_begun.get());
         let _turn = counter.writing.take(1).await;
         if counter.last_written.get() > earlier {
             return Ok(counter.raised.get());
         }
         if let Some((at, failure)) = counter.refusal.get()
-            && self.node.now() < at + REFUSAL_PAUSE
+            && claim.node.now() < at + REFUSAL_PAUSE
         {
             return Err(failure);
         }
-        let (offset, mut tries) = (JournalSuperblock::counter_sector(&self.entry().spec).start, 0);
+        let (offset, mut tries) = (JournalSuperblock::counter_sector(&claim.entry().spec).start, 0);
         loop {
             self.fenced().await;
             counter.writes_begun.update(|count| count + 1);
@@ -132,9 +135,11 @@ impl Owner {
                 counter: self.stamping.issue(None),
                 unfinished: self.unfinished.list(),
             };
-            let data = sector.encode(self.disk.id);
-            let Err(failure) = self.attempt(ArrayOp::Write { offset, data, durable: true }).await
+            let data = sector.encode(claim.disk.id);
+            let Err(failure) =
+                self.attempt(claim, ArrayOp::Write { offset, data, durable: true }).await
             else {
+                debug_assert!(sector.counter >= counter.raised.get(), "the counter never falls");
                 counter.raised.set(sector.counter);
                 counter.last_written.set(counter.writes_begun.get());
                 counter.refusal.set(None);
@@ -144,26 +149,26 @@ impl Owner {
             if failure == Failure::Disconnected {
                 return Err(failure);
             } else if tries == TRIES {
-                counter.refusal.set(Some((self.node.now(), failure)));
+                counter.refusal.set(Some((claim.node.now(), failure)));
                 return Err(failure);
             }
         }
     }
 
     /// Learns how far the last owner had counted. That host is fenced by now.
-    pub(super) async fn inherit_counter(&self) {
+    pub(super) async fn inherit_counter(&self, claim: &Claim, user: &impl VolumeUser) {
         if self.counter.inherited.get().is_none() {
-            self.counter.inherited.set(Some(self.ask_peers_for_counter().await.0));
+            self.counter.inherited.set(Some(self.ask_peers_for_counter(claim, user).await.0));
         }
     }
 
     /// Asks again before the epoch opens, since hosts may have started after the login. Returns those that
     /// are still silent, and may know a higher counter than those that answer.
-    pub async fn confirm_counter(&self) -> Vec<HostId> {
-        let (counter, silent) = self.ask_peers_for_counter().await;
+    pub async fn confirm_counter(&self, claim: &Claim, user: &impl VolumeUser) -> Vec<HostId> {
+        let (counter, silent) = self.ask_peers_for_counter(claim, user).await;
         if Some(counter) > self.counter.inherited.get() {
             self.counter.inherited.set(Some(counter));
-            self.verify_volume().await;
+            self.verify_volume(claim).await;
         }
         silent
     }
@@ -174,19 +179,19 @@ impl Owner {
     }
 
     /// The highest counter that the volume is known to have had.
-    pub(super) fn known_counter(&self) -> Stamp {
-        let entry = self.entry();
+    pub(super) fn known_counter(&self, claim: &Claim) -> Stamp {
+        let entry = claim.entry();
         // Accepting a restore closes the epoch and clears the entry's stamp, but no ledger's counter.
         let still_counts = |it: &Stamp| {
             entry.stamp != Stamp::default() || entry.owner.is_some_and(|o| o.epoch == it.epoch())
         };
-        let remembered = [self.node.ledger.counter(self.disk.id), self.counter.inherited.get()];
+        let remembered = [claim.node.ledger.counter(claim.disk.id), self.counter.inherited.get()];
         let others = remembered.into_iter().flatten().filter(still_counts).chain(entry.counter);
         others.fold(self.counter.raised.get(), Stamp::max)
     }
 
     /// Leaves the counter to the next claim, which may be another host's.
-    pub fn record_counter(&self, entry: &mut Entry) {
-        entry.counter = Some(self.known_counter()).filter(|it| *it > entry.stamp);
+    pub fn record_counter(&self, claim: &Claim, entry: &mut Entry) {
+        entry.counter = Some(self.known_counter(claim)).filter(|it| *it > entry.stamp);
     }
 }
