@@ -18,7 +18,7 @@ use futures_channel::oneshot;
 use tandem_log::{Sector, Seq};
 
 use super::fetch::{Part, parts_in};
-use super::maps::Prepared;
+use super::written::Prepared;
 use super::{Owner, OwnerIndex, Phase};
 use crate::node::Node;
 use crate::rules::{Rule, holds};
@@ -172,7 +172,7 @@ impl Owner {
         unless(self.changed.until(|| self.held(id).is_err()), self.progress.until(are_answered))
             .await;
         // A claim that ended now would leave the next backup without a map.
-        self.node.clock.within(MAP_PATIENCE, self.first_map_written()).await;
+        self.node.clock.within(MAP_PATIENCE, self.written.first_map_written(&self.claim)).await;
         self.held(id)
     }
 
@@ -289,7 +289,12 @@ impl Owner {
         // This has a task of its own, because a write that is dropped costs its connection.
         let (done, prepared) = oneshot::channel();
         self.spawn(Urgency::Guest, async move |owner| {
-            owner.prepare_maps(checkpoint.id, since, |it| _ = done.send(it)).await;
+            owner
+                .written
+                .prepare_maps(&owner.claim, &owner.volume, checkpoint.id, since, |it| {
+                    _ = done.send(it)
+                })
+                .await;
         });
         let threatened = self.changed.until(|| self.threat_to(image).is_some());
         let prepared = async {
@@ -309,7 +314,7 @@ impl Owner {
             if !is_stored && !entry.has_overtaken(as_of) {
                 is_stored = true;
                 self.volume.record_stamp(entry);
-                if self.has_running_map_failed() {
+                if self.written.has_running_map_failed() {
                     entry.forget_written(Gap::Damaged);
                 }
                 match prepared {

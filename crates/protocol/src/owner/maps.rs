@@ -1,61 +1,40 @@
-//! Preparing the maps of written chunks for a new checkpoint. `super::array::maps` reads and writes them.
+//! Giving a new map of written chunks the records that are already in the log. `super::written` keeps the maps.
+
+use std::rc::Rc;
+
+use tandem_log::{Sector, Seq};
 
 use super::Owner;
+use super::written::RunningMap;
+use crate::Urgency;
 use crate::rules::{Rule, holds};
-use crate::volume::chunks::Chunks;
-use crate::volume::map_area::MapId;
-use crate::{Comparison, Gap, Generation, JobName};
-
-/// What the swap that stores a checkpoint says of the maps.
-#[derive(Clone, Copy)]
-pub struct Prepared {
-    pub map: Result<MapId, Gap>,
-    pub comparison: Option<Comparison>,
-}
 
 impl Owner {
-    /// For a checkpoint whose position is fixed: writes its blank map, and completes the one that it ends.
-    /// If it ends none, `ready` is called without waiting for the array.
-    pub(super) async fn prepare_maps(
-        &self,
-        id: Generation,
-        since: Option<JobName>,
-        ready: impl FnOnce(Prepared),
-    ) {
-        let _turn = self.tracking.preparing.take(1).await;
-        let placed = self.volume.place_new_map(&self.claim, id, since).await;
-        let write_blank = async || {
-            if let Ok(map) = placed {
-                self.volume.write_map(&self.claim, map, &Chunks::new(map.grid)).await;
-            }
-        };
-        if self.entry().running_map().is_none() {
-            self.tracking.is_writing_first.set(true);
-            ready(self.compare(placed, since).await);
-            write_blank().await;
-            self.tracking.is_writing_first.set(false);
-            return self.changed.notify();
+    /// Starts or stops keeping a map, as the entry says.
+    pub(super) fn follow_running_map(self: &Rc<Self>) {
+        if let Some(map) = self.written.follow_entry(&self.claim) {
+            let floor = self.entry().running_from().max(self.watermark());
+            self.spawn(Urgency::Background, |owner| owner.mark_inherited_log(map, floor));
         }
-        write_blank().await;
-        self.changed.until(|| self.knows_all_written()).await;
-        // Without a stamp, a volume that has lost the end of the running map would go unnoticed.
-        let is_refused = holds(Rule::MapBeforeCheckpoint)
-            && self.volume.stamp_unless_refused(&self.claim).await.is_err();
-        ready(self.compare(if is_refused { Err(Gap::Damaged) } else { placed }, since).await);
     }
 
-    async fn compare(&self, map: Result<MapId, Gap>, since: Option<JobName>) -> Prepared {
-        let Some(since) = since else { return Prepared { map, comparison: None } };
-        let marked = match map {
-            Ok(_) => self.bytes_written_since(since).await,
-            Err(gap) => Err(gap),
-        };
-        Prepared { map, comparison: Some(Comparison { since, marked }) }
-    }
-
-    async fn bytes_written_since(&self, job: JobName) -> Result<u64, Gap> {
-        let maps = self.entry().maps_since(job)?;
-        (!self.has_running_map_failed()).then_some(()).ok_or(Gap::Damaged)?;
-        Ok(self.volume.join_maps(&self.claim, &maps).await.ok_or(Gap::Damaged)?.marked_bytes())
+    /// The index keeps every live record above the watermark, and no sweep begins until this is done. A
+    /// write that replaces one meanwhile marks its chunks by itself.
+    async fn mark_inherited_log(self: Rc<Self>, map: Rc<RunningMap>, floor: Seq) {
+        let has_records = self.entry().log_until(self.committed()).iter().any(|it| it.end > floor);
+        if has_records && holds(Rule::MarkInheritedLog) {
+            self.index_loaded().await;
+            let mut from = Sector(0);
+            while let Some(pieces) = self.stride(&mut from).await {
+                let logged = pieces.iter().filter(|it| it.version.is_logged(floor));
+                logged.for_each(|it| map.mark_inherited(&it.range));
+            }
+            // The last owner may have destaged those records, and have failed to write the map.
+            if map.has_marks() {
+                self.volume.require_stamp(&self.claim);
+            }
+        }
+        map.finish_inheriting();
+        self.changed.notify();
     }
 }

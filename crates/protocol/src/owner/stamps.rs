@@ -58,7 +58,7 @@ impl Owner {
     pub(super) fn record_stamp_and_watermark(&self, entry: &mut Entry) {
         self.volume.record_stamp(entry);
         entry.rolled_back_to = self.volume.rolled_back_to();
-        if self.has_running_map_failed() {
+        if self.written.has_running_map_failed() {
             entry.forget_written(Gap::Damaged);
         }
         entry.raise_watermark(match holds(Rule::StampBeforeWatermark) {
@@ -104,6 +104,6 @@ impl VolumeUser for Owner {
     }
 
     async fn store_running_map(&self) -> Result<(), Failure> {
-        Self::store_running_map(self).await
+        self.written.store_running_map(&self.claim, &self.volume).await
     }
 }

@@ -164,7 +164,7 @@ impl Owner {
                 // It keeps its old place in the list until it has a new one, unless others need the room.
                 listed.take_if(|_| self.volume.unfinished().is_crowded());
                 listed = self.volume.list_write_through(&self.claim, &payload.range).await?;
-                self.store_as_written(&payload.range).await?;
+                self.written.store_as_written(&self.claim, &self.volume, &payload.range).await?;
                 let round = self.volume.round();
                 self.write_timed(write.clone(), priority).await?;
                 listed = None;

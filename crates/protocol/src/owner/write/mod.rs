@@ -296,7 +296,7 @@ impl WritePath<'_> {
             self.probe(|| Probe::Committed(meta.seqs.end));
             owner.change_index(&meta.range, |index| index.apply(meta));
             if !matches!(done.waiter, Waiter::Copy(_)) {
-                owner.tracking.note_commit(&meta.range);
+                owner.written.note_commit(&meta.range);
             }
             let needed = done.acknowledgements_needed(quorum);
             self.state.replicas.keep_quickest(needed, done.sent, done.acknowledged);
