@@ -16,6 +16,6 @@ mod volume;
 mod witnesses;
 
 pub use self::destination::{forward, receive, seize};
-pub use self::source::{Follower, HandedOver, serve};
+pub use self::source::{HandedOver, serve};
 pub use self::switch_over::SwitchOver;
 pub use self::witnesses::Witnesses;

@@ -17,29 +17,8 @@ use crate::message::{Changes, Closed, Patch, Reply, SourceRequest, Step};
 use crate::node::Node;
 use crate::owner::{Owner, OwnerIndex, discard_index};
 use crate::rules::{Rule, holds};
-use crate::task::{OnDrop, unless};
+use crate::task::unless;
 use crate::{Attachment, MAX_ARRAY_BYTES, Time, Urgency};
-
-/// Bounds the forwarded reads in progress, whatever the destination asks for.
-const FORWARDED_READS_AT_ONCE: u32 = 256;
-
-/// The source's record of how far the destination has followed the index.
-pub struct Follower {
-    /// The ranges whose index entries the destination has yet to be sent.
-    pub changed: RangeSet<Sector>,
-    /// Identifies the last reply, which the next request must name. `None` while a reply is being
-    /// made.
-    step: Option<Step>,
-    asked: Time,
-}
-
-impl Follower {
-    /// Whether to stop collecting changes, which would pile up for ever if the destination had
-    /// died. A destination that returns copies the whole index again.
-    pub fn has_gone_quiet(&self, now: Time) -> bool {
-        now - self.asked > FOLLOWER_TIMEOUT
-    }
-}
 
 /// The index of the last epoch that this host handed over, for as long as its successor copies it.
 #[derive(Default)]
@@ -88,12 +67,7 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
             if range.is_empty() || !fits || range.bytes() > MAX_ARRAY_BYTES {
                 return None;
             }
-            let running = &owner.forwarded_reads;
-            if running.get() >= FORWARDED_READS_AT_ONCE {
-                return None;
-            }
-            running.set(running.get() + 1);
-            let _done = OnDrop(|| running.set(running.get() - 1));
+            let _running = owner.handover.admit_read()?;
             Some(
                 unless(owner.ended(), owner.read(range))
                     .await?
@@ -127,16 +101,12 @@ async fn send_changes(disk: &Rc<Disk>, after: Option<Step>, hand_over: bool) -> 
 
 async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Option<Changes> {
     let node = &owner.node;
-    if after.is_none() {
-        let changed = [Sector(0)..SECTOR_LIMIT].into_iter().collect();
-        let follower = Follower { changed, step: None, asked: node.now() };
+    if let Some(after) = after {
+        owner.handover.resume(after).then_some(())?;
+    } else if owner.handover.begin(node.now()) && holds(Rule::HandOverOnlyStamped) {
         // From here on, the index calls clean only what a stamp in the entry covers.
-        if owner.follower.replace(Some(follower)).is_none() && holds(Rule::HandOverOnlyStamped) {
-            owner.doubt_unstamped();
-            owner.volume.stamp_recorded(&owner.claim).await;
-        }
-    } else {
-        owner.follower.borrow_mut().as_mut()?.step.take_if(|step| Some(*step) == after)?;
+        owner.doubt_unstamped();
+        owner.volume.stamp_recorded(&owner.claim).await;
     }
     let hand_over = hand_over && owner.disk.switch_over.agrees_to_hand_over(&owner.disk);
     if hand_over {
@@ -148,14 +118,9 @@ async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Opti
     }
 
     let step = Step(node.rng.borrow_mut().u64(..));
-    let (patches, unsent) = {
-        let mut follower = owner.follower.borrow_mut();
-        // While this waited, the destination may have started again and been sent a first step.
-        // Then this request is out of date.
-        let follower = follower.as_mut().filter(|follower| follower.step.is_none())?;
-        (follower.step, follower.asked) = (Some(step), node.now());
-        (take_patches(owner, &mut follower.changed), follower.changed.first().map(|it| it.start))
-    };
+    let (patches, unsent) = owner.handover.reply(step, node.now(), |changed| {
+        (take_patches(owner, changed), changed.first().map(|it| it.start))
+    })?;
     let has_more = unsent.is_some() && !patches.is_empty();
     let closed = hand_over.then(|| close(owner, unsent));
     Some(Changes { step, patches, has_more, closed })
