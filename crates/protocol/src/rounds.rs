@@ -27,7 +27,7 @@ pub async fn make_rounds(node: Rc<Node>) {
             totals.earned_bytes += owner.earned_bytes();
             totals.log_bytes += owner.write_path().usage().log_bytes;
             totals.unstamped_bytes += owner.unstamped_bytes();
-            need = need.max(if owner.exposed.get() {
+            need = need.max(if owner.protection.is_exposed() {
                 Fullness::FULL
             } else {
                 owner.write_path().pressure()

@@ -1,4 +1,4 @@
-//! Giving up copies that the owner no longer needs here. `owner/spares.rs` decides which those are.
+//! Giving up copies that the owner no longer needs here. `owner/protection/spares.rs` decides which those are.
 //!
 //! Space comes back a segment at a time, so the holder first *offers* the segments that lie wholly in
 //! what is spare. The owner stops counting just those, and then takes the offer up by its number.

@@ -3,6 +3,8 @@
 use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
 
+use tandem_log::outline::Outline;
+use tandem_log::record::RecordMeta;
 use tandem_log::{Epoch, Seq, Span};
 
 use super::Backoff;
@@ -159,5 +161,9 @@ impl Claim {
 
     pub fn registry_connected(&self) {
         self.changed.notify();
+    }
+
+    pub(super) fn metas(&self, outline: &Outline) -> impl Iterator<Item = RecordMeta> {
+        outline.metas(self.node.geometry.sector_bytes)
     }
 }

@@ -73,7 +73,7 @@ impl Owner {
             let source = self.warm_source.get();
             return source.filter(|it| self.node.standing_of(*it).is_some()).into_iter().collect();
         }
-        let mut peers = self.sources(piece.version.seq());
+        let mut peers = self.protection.sources(&self.claim, piece.version.seq());
         peers.retain(|host| *host != self.node.me.host);
         peers.sort_by_key(|host| self.time_for_reply(*host, urgency));
         peers

@@ -209,7 +209,8 @@ impl Owner {
     async fn fetch_outlines(&self, mut span: Range<Seq>) -> Vec<Outline> {
         let mut outlines = Vec::new();
         while !span.is_empty()
-            && let Some(outline) = self.fetch_outline(span.clone(), Urgency::GuestBulk).await
+            && let Some(outline) =
+                self.protection.fetch_outline(&self.claim, span.clone(), Urgency::GuestBulk).await
         {
             span.start = outlines.push_mut(outline).seqs.end;
         }

@@ -141,7 +141,7 @@ impl Owner {
         let is_pressing = is_wanted
             || next.holders != known.holders
             || known.mark() < reporting.wanted_stamp.max(reporting.stamp_of_unlogged)
-            || self.exposed.get()
+            || self.protection.is_exposed()
             || self.frees_a_holder(next)
             || self.underprotected().first().is_some_and(|seqs| seqs.start < watermark)
             || self.write_path().check_write_back().is_err()
@@ -165,7 +165,7 @@ impl Owner {
     /// Whether the watermark of `next` is past all records of some holder outside the write set.
     fn frees_a_holder(&self, next: &Entry) -> bool {
         next.holders.iter().any(|holder| {
-            let has_above = |at| self.replica_map.borrow().may_have_above(holder.host, at);
+            let has_above = |at| self.protection.replica_map().may_have_above(holder.host, at);
             next.write_set.iter().all(|member| member.host != holder.host)
                 && has_above(self.watermark())
                 && !has_above(next.watermark)

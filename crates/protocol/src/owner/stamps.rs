@@ -95,7 +95,8 @@ impl VolumeUser for Owner {
             is_all_swept: conditions.backlog_sectors == 0,
             is_space_short: conditions.space_is_short(),
             is_nearly_full: conditions.usage.pressure >= ROOM_ENDS,
-            is_awaited: self.exposed.get() || conditions.call_for_stamp(self.unstamped_bytes()),
+            is_awaited: self.protection.is_exposed()
+                || conditions.call_for_stamp(self.unstamped_bytes()),
         }
     }
 

@@ -26,13 +26,16 @@ impl LoneCopies {
         owner: &Owner,
         log: &RangeSet<Seq>,
     ) -> Result<(), BlockedReason> {
-        let mut unread = owner.short_on_flash(log);
+        let mut unread = owner.protection.short_on_flash(&owner.claim, log);
         owner.volume.journal().durable_seqs().for_each(|seqs| unread.remove(seqs));
         self.verified.iter().for_each(|seqs| unread.remove(seqs.clone()));
         for Range { mut start, end } in unread {
             while start < end {
                 let chunk = start..end.min(start + TAIL_CHUNK_SECTORS);
-                let records = owner.fetch(chunk, Urgency::GuestBulk).await;
+                let records = owner
+                    .protection
+                    .fetch(&owner.claim, &owner.volume, chunk, Urgency::GuestBulk)
+                    .await;
                 let unreadable = || BlockedReason::unreadable(owner, "the record", start);
                 let next = records.last().ok_or_else(unreadable)?.seqs().end;
                 self.verified.insert(start..next);

@@ -69,7 +69,7 @@ impl BlockedReason {
 
     /// A holder said that it has the records from `seq` on, and then did not produce them.
     pub fn unreadable(owner: &Owner, what: &str, seq: Seq) -> Self {
-        let mut waiting_for = owner.holders_of(seq);
+        let mut waiting_for = owner.protection.holders_of(seq);
         if waiting_for.is_empty() {
             waiting_for.push(owner.node.me.host);
         }

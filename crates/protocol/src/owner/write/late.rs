@@ -99,7 +99,7 @@ impl WritePath<'_> {
     pub fn add_members(&mut self, joining: &[Identity]) {
         for member in joining {
             self.state.replicas.add(*member);
-            self.owner.replica_map.borrow_mut().list(member.host);
+            self.owner.protection.list(member.host);
         }
         self.choose_active();
     }

@@ -246,7 +246,7 @@ impl WritePath<'_> {
         if result.is_ok() {
             self.state.timings.stored_locally(self.node.now(), seqs.end, appended);
             self.probe(|| Probe::Durable(seqs.clone(), Place::OwnFlash));
-            self.owner.replica_map.borrow_mut().add(self.node.me, self.node.health(), seqs);
+            self.owner.protection.note_stored(&self.owner.claim, seqs);
         }
         self.commit();
     }
@@ -267,7 +267,7 @@ impl WritePath<'_> {
         if !seqs.is_empty() {
             self.state.timings.acknowledged(now, from.host, asked.at, took);
         }
-        self.owner.replica_map.borrow_mut().add_acknowledged(from, health, seqs.clone());
+        self.owner.protection.note_acknowledged(from, health, seqs.clone());
         if let Some(member) =
             self.state.replicas.acknowledged(from, asked.at, now, !seqs.is_empty())
         {

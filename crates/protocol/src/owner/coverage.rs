@@ -1,0 +1,82 @@
+//! Which parts of the committed log lack copies, or are out of reach. `super::protection` knows what the holders have.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use tandem_log::{HostId, Seq, Span};
+
+use super::Owner;
+use crate::Identity;
+use crate::message::Reply;
+
+impl Owner {
+    /// The committed log with fewer than `copies` copies in different fault domains, on hosts
+    /// that answer, are in service and have working flash. What the array journal has durably needs none.
+    pub(super) fn underprotected(&self) -> RangeSet<Seq> {
+        let mut log = self.entry().log_until(self.committed());
+        self.volume.journal().durable_seqs().for_each(|seqs| log.remove(seqs));
+        self.protection.short_on_flash(&self.claim, &log)
+    }
+
+    /// Whether the log has all its copies, without any that a holder had only before this damage count.
+    /// If so, the entry gets the commit point, which that holder waits for too.
+    pub async fn confirm_repair(&self, holder: Identity, damage: u64) -> Option<Reply> {
+        let (run, health) = self.node.standing_of(holder.host)?;
+        (run == holder && health.damage >= damage && self.underprotected().is_empty())
+            .then_some(())?;
+        let committed = self.committed();
+        let raised = self.change_entry(|entry| entry.committed = entry.committed.max(committed));
+        raised.await.ok().map(|_| Reply::Done)
+    }
+
+    /// The committed log that would be underprotected if the journal were gone, and is not now.
+    pub(super) fn short_without_journal(&self) -> RangeSet<Seq> {
+        let (log, journaled) = (self.entry().log_until(self.committed()), self.volume.journal());
+        self.protection.short_on_flash(
+            &self.claim,
+            &log.intersection(&journaled.all_seqs().collect()).collect(),
+        )
+    }
+
+    pub(super) fn log_outside_journal(&self) -> RangeSet<Seq> {
+        let mut log = self.entry().log_until(self.committed());
+        self.volume.journal().seqs().for_each(|seqs| log.remove(seqs));
+        log
+    }
+
+    /// The committed log that no holder that answers has, and the silent ones that may have it. A
+    /// holder is silent about what it may have on a drive that is out of reach.
+    pub(super) fn out_of_reach(&self) -> (RangeSet<Seq>, Vec<HostId>) {
+        self.protection.out_of_reach_in(
+            &self.claim,
+            self.log_outside_journal(),
+            self.sweeps.borrow().swept(),
+        )
+    }
+
+    /// The committed log that no holder has, as far as waiting could change that.
+    pub(super) fn holes(&self) -> RangeSet<Seq> {
+        let (missing, silent) = self.out_of_reach();
+        if silent.is_empty() { missing } else { RangeSet::new() }
+    }
+
+    /// Whether some of [`Self::holes`] are in this stretch of the committed log.
+    pub(super) fn has_holes_in(&self, seqs: Range<Seq>) -> bool {
+        let log = self.entry().log_until(seqs.end);
+        let log = log.iter().filter_map(|it| it.overlap(&seqs));
+        let (mut missing, silent) = self.protection.out_of_reach_in(
+            &self.claim,
+            log.collect(),
+            self.sweeps.borrow().swept(),
+        );
+        if missing.is_empty() || !silent.is_empty() {
+            return false;
+        }
+        self.volume.journal().seqs().for_each(|seqs| missing.remove(seqs));
+        !missing.is_empty()
+    }
+
+    pub fn has_holes(&self) -> bool {
+        !self.holes().is_empty()
+    }
+}
