@@ -169,6 +169,8 @@ pub enum Rule {
     FreeBelowWatermark,
     /// A copy is spare only if its records have all their copies on other flash that counts.
     ReleaseOnlySpareCopies,
+    /// A host's records count as copies only once the registry has told of its fault domain.
+    CountOnlyKnownDomains,
     /// A copy is spare only below the entry's commit point. Above it, a takeover takes a missing record for evidence.
     ReleaseBelowCommitPoint,
     /// A spare copy stops counting before its holder is told to release it, whatever the outcome.

@@ -248,6 +248,8 @@ needed! {
     freeing_above_the_watermark_loses_writes: FreeBelowWatermark, random_run => Protection;
     a_spare_copy_is_freed_for_one_that_is_leaving:
         ReleaseOnlySpareCopies, an_evacuated_host_dies_with_the_owner => Drain;
+    a_spare_copy_is_freed_for_one_in_the_owners_domain:
+        CountOnlyKnownDomains, an_owner_starts_without_news_of_the_fleet => Protection;
     a_spare_copy_is_freed_past_the_commit_point:
         ReleaseBelowCommitPoint, a_third_copy_is_made_while_the_registry_is_away => Protection;
     a_spare_copy_is_freed_at_two_holders: UncountBeforeReleasing, the_answer_to_a_release_is_lost => Protection;

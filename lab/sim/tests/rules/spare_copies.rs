@@ -179,6 +179,40 @@ pub fn a_holder_is_asked_to_release_for_one_that_it_does_not_know(seed: u64) -> 
     lose(&mut world, &[OWNER])
 }
 
+/// The owner's neighbour has a third copy. The owner restarts, and its watch of the fleet is silent.
+pub fn an_owner_starts_without_news_of_the_fleet(seed: u64) -> Verdict {
+    let [small, neighbour] = PEERS;
+    let mut layout = layout(&[small]);
+    layout.hosts[neighbour.0].domain = layout.hosts[OWNER.0].domain;
+    let mut world = World::new(layout, seed);
+    // Repair gives it that copy while it is listed in the wrong domain.
+    world.move_to_domain_of(neighbour, small);
+    world.set_evacuating(neighbour, true);
+    world.run_for(secs(1))?;
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.inject(Fault::ArrayDown);
+    fill(&mut world)?;
+    world.set_evacuating(neighbour, false);
+    world.set_evacuating(small, true);
+    world.run_for(secs(3))?;
+    world.move_to_domain_of(neighbour, OWNER);
+    world.run_for(secs(1))?;
+    world.set_evacuating(small, false);
+    world.run_for(secs(3))?;
+    world.inject(Fault::WatchStalls(OWNER));
+    world.inject_for(Fault::Down(OWNER), ms(100));
+    // The restart needs the array only for its fence.
+    let opened = world.entry(DISK).log.opened;
+    world.lift(Fault::ArrayDown);
+    world.run_until(secs(5), |it| Ok(it.entry(DISK).log.opened > opened))?;
+    world.inject(Fault::ArrayDown);
+    world.run_for(secs(10))?;
+    world.lift(Fault::WatchStalls(OWNER));
+    world.run_for(secs(3))?;
+    lose(&mut world, &[OWNER, neighbour])
+}
+
 /// Another disk's writes take the released segments, and the power fails before any is durable.
 pub fn power_fails_as_a_released_segment_is_used_again(seed: u64) -> Verdict {
     const OTHER: DiskId = DiskId(2);
@@ -226,6 +260,7 @@ fn with_every_rule_no_spare_copy_story_breaks_a_promise() {
         a_release_arrives_late,
         released_records_are_needed_again,
         a_holder_is_asked_to_release_for_one_that_it_does_not_know,
+        an_owner_starts_without_news_of_the_fleet,
         power_fails_as_a_released_segment_is_used_again,
     ];
     for (number, story) in stories.into_iter().enumerate() {
