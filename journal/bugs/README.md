@@ -86,7 +86,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [resize-zeroes-only-copy-in-journal.md](resize-zeroes-only-copy-in-journal.md): A resize zeroed the only copy of a write.
 - [restored-entry-lacks-a-mirror.md](restored-entry-lacks-a-mirror.md): A restored entry lacked the mirror that had the last writes.
 - [stale-entry-puts-fence-in-guests-data.md](stale-entry-puts-fence-in-guests-data.md): An entry from before a resize put the fence's copy in the guest's data.
-- [closed-connection-escapes-the-fence.md](closed-connection-escapes-the-fence.md): On LIO, a stalled write of a closed connection escaped the fence. **It is still open for a portal that is down or already silent, a refused name, a disk of 0.2.0 and a host's own sessions.**
+- [closed-connection-escapes-the-fence.md](closed-connection-escapes-the-fence.md): On LIO, a stalled write of a closed connection escaped the fence. **It is still open if that connection's whole portal group is down, or no longer admits its host.**
 - [unknown-domain-counts-as-another.md](unknown-domain-counts-as-another.md): A host that has just restarted can free a copy, and leave both others in one fault domain. **It is still open.**
 - [closed-socket-delivers-stale-writes.md](closed-socket-delivers-stale-writes.md): A closed socket delivered a stale owner's writes to a LUN without a reservation.
 - [stale-zeros-pass-tgts-fence.md](stale-zeros-pass-tgts-fence.md): A stale owner's zeros passed the fence on tgt.

@@ -1,21 +1,26 @@
 # A closed connection's write escapes the fence on LIO
 
-It loses acknowledged data on `iscsi://`, and 0.5.0 has it too. It is fixed for a takeover, and [some cases are **still open**](#still-open).
+It lost acknowledged data on `iscsi://`, and 0.5.0 has it. It is fixed wherever the owner can log in to the closed connection's portal group.
+[Where it cannot](#still-open), LIO gives an initiator no way to tell.
 
 ## The story
 
-A destage stalls in the target's drive. The guest overwrites that block, and the write is acknowledged. The owner is killed, so its connection closes.
-Another host fences 4 s or more later, and drains. Then the stall ends, and both the LUN and the guest have the old data.
+A destage stalls in the target's drive. The guest overwrites that block, and the write is acknowledged. The connection closes, because the owner is killed or its link flaps.
+The next fence comes some seconds later, from another host or from the same one, and its owner drains. Then the stall ends, and both the LUN and the guest have the old data.
 
 ## The cause
 
-LIO marks a closed connection's commands `CMD_T_FABRIC_STOP`, and `__target_check_io_state` skips those for PREEMPT AND ABORT. By the source, it does so for LOGICAL UNIT RESET too.
-The target's stacks show `iscsit_close_connection` in `__transport_wait_for_tasks`, while the fence returns in 0.1 to 0.3 s. Only a login that reinstates the session at its own portal waits for the write.
-A new owner made such logins at one portal only, and took 4 s of LIO's silence for leave to write.
+All names are from `drivers/target` of Linux 6.1.197.
+
+`iscsit_release_commands_from_conn` marks a closed connection's commands `CMD_T_FABRIC_STOP`. `__target_check_io_state` skips those, for PREEMPT AND ABORT and for LOGICAL UNIT RESET.
+The target's stacks show `iscsit_close_connection` in `__transport_wait_for_tasks`, while the fence returns in 0.1 to 0.3 s.
+
+A login under the same name and ISID does wait for the write (`iscsi_check_for_session_reinstatement`). It searches only its own portal group, and only after it has been admitted.
+It holds that group's `np_login_sem` meanwhile. So every portal of the group takes connections and answers no login, from any host, until the write has landed.
 
 Earlier tests missed it, because a suspended drive also holds up the fence's read of the mark.
 
-## The runs
+## The first runs
 
 All ran at fe2ba0a5 on an emulated LIO of Linux 6.1, with two portals in separate groups.
 
@@ -26,29 +31,69 @@ All ran at fe2ba0a5 on an emulated LIO of Linux 6.1, with two portals in separat
 | control: the owner lives, so its connection stays open | passed, once |
 | the array's client alone | old data, once. Its control, which keeps the connection open, passed once. |
 
-## The fixes tried
+## The search for one command
 
-| try | result |
+A command that waited for every older write would need no names and no portals. There is none. Only the first row was run, and the others follow from the source.
+
+| idea | why it fails |
 | --- | --- |
-| One ORDERED command after the fence. | It waits, but LIO had not answered it 50 s after the stall ended. |
-| The test itself ends the old owner's sessions at every portal before it writes, and takes silence for a reason to wait. | It waited out a stall of 40 s, and passed. One stalled LUN then delays its neighbours' destage, and a portal that is down remains a hole. |
+| an ORDERED command after the fence | It waits, but LIO had not answered it 50 s after the stall ended. `target_cmd_interrupted` ends a stopped or aborted command without `transport_complete_task_attr`, so the device's count `non_ordered` never returns to zero. Every later command to the LUN then queues behind the ORDERED one. |
+| LOGICAL UNIT RESET | It skips the same commands. |
+| SYNCHRONIZE CACHE, or a read of the block | Neither is ordered behind a write that the drive has not completed. |
+| COMPARE AND WRITE | Its lock, `caw_sem`, excludes only others of its kind. |
+| READ FULL STATUS | It shows registrations, which outlive their sessions. |
+| RESERVE (6), which LIO releases only once its session has gone | It cannot be held beside a persistent reservation, and a reset releases it. |
+| error recovery level 2, where a lost connection's commands can still be aborted | It is off by default on LIO. |
+| a login with the old session's TSIH, to ask whether it exists | It too needs the session's own group, and it skips a session that is being ended. |
+| keeping the records that were in flight, and writing them again afterwards | Nothing says when "afterwards" is. A write that was never sent looks like one that is still stalled. So this needs the same login, and only postpones the wait until the flash is full. |
 
 ## The fix
 
-On LIO, `Endings::end_before_writing` goes to every portal that takes a TCP connection. If one is silent for an ending's login, or the taker's own portal for a login under the taker's own name, the ending fails and the owner tries again.
-A portal that refuses connections, hangs up on them or takes none for 4 s is down, and is passed over. The last does not count for one that has already been silent, since the waiting logins may have filled its queue.
+There is one rule, in `iscsi/ending/lio.rs`. Before a token's first data write on LIO, every name that may have a closed connection is logged in at every portal that is not down. A portal that takes connections and answers no login is not down.
+Reads and writes to flash do not wait.
 
-The test is `new_data_waits_for_a_stalled_write_of_a_closed_connection_on_lio`. The test of a portal that answers no login had required that writes go on, which was the bug. It now requires that they wait, and go on once that portal is down.
+| case | what closes it | test in `iscsi_closed.rs` |
+| --- | --- | --- |
+| a dead owner | its six names are ended | `…of_a_closed_connection_on_lio` |
+| the owner's earlier run | the same, for its own names | `…of_the_owners_earlier_run_on_lio` |
+| the owner's broken session | each name that was closed with a write unanswered is ended. A session that answers a ping after the fence was still open at the fence, and is spared. | `…of_the_owners_broken_session_on_lio` |
+| a portal that another taker has silenced, or the old owner's own new login | silence means wait, whoever caused it | `…that_another_taker_has_silenced` |
+| a portal that is down, in a group that has another | the login at the other waits | `…if_its_group_has_another` |
+| a disk with no identity on record | the host asks for it at each fence | `…has_no_identity_on_record` |
 
-The first form also waited for any other portal that takes connections and answers no login. That covers a second taker, but a hung portal then holds up destage after every takeover, and nothing tells the two apart.
-`an_owner_paused_in_mid_destage_on_one_path_cannot_change_the_lun_after_a_takeover_on_the_other` requires that it does not, and did not finish. So a portal that has answered the taker nothing counts as down.
-One that hangs in the middle of an ending still holds up destage, until it is restarted or taken away.
+A host must not end its own present session. So it notes the `TargetPortalGroupTag` of each login, and does not log a name in twice in one group.
+
+Without the fix, the last five tests failed, once each: the ending returned beside the stalled write. `lab/e2e/tests/arrays/closed_connections.rs` has the first three stories with real daemons.
+
+### The wrong turns
+
+The first fix covered only a dead owner. It also took any failure but silence for a refusal, and wrote. A trial that a slow target had not finished in 4 s was one such. Now those mean wait.
+And it forgot that a portal was silent as soon as another ending could not connect there, which is how a long stall ends up.
+
+That fix counted a portal that was silent from the start as down, because `an_owner_paused_in_mid_destage_on_one_path_cannot_change_the_lun_after_a_takeover_on_the_other` required destage to go on beside a relay that takes connections and passes nothing on.
+But that is exactly what a group looks like while it waits for a stalled write, so the test required the loss. It now requires that the guest is served, that destage waits, and that it goes on once that path hangs up. The old owner's session is still never ended in it.
+
+### What it costs
+
+- One stalled LUN delays the destage of the other disks that its host had on that target. A write-through disk's guest waits with it.
+- A portal that takes connections and never answers, such as a proxy that has hung, holds up destage after a takeover or a restart. That lasts until it answers, refuses connections, or is taken away.
+- A portal that takes no connection delays the first write by 2.5 s.
+
+A path that hangs under a running owner holds up nothing more than that. The owner has seen its session's pings go unanswered, which no ending causes, so it counts that portal as down until it answers.
 
 ## Still open
 
-Each needs a write that is stalled in LIO's drive when its connection closes.
+Each needs a write that is stalled in LIO's drive when its connection closes, and that is still stalled after the next fence and the next write of that block.
 
-- Another host's ending has already silenced the old owner's portal, and the taker has fenced through another. That can happen when a dead host's disks go to several hosts. It was not run.
-- The old owner's portal is down for the taker, or LIO refuses the old owner's name, as with a CHAP secret for each host. Waiting would make a fail-over need an operator. Neither was run.
-- The session is the owner's own: that of its earlier run after a restart, or one that broke. On LIO an owner does not end those before it writes, and its next login may go to another portal. This follows from the code, and was not run.
-- The disk has no identity on record, because 0.2.0 added it. The identity is what shows that a target is LIO. A first form of the test had none, and its ending returned beside the stalled write.
+- **No portal of that connection's group can be reached.** A target with all its portals in one group does not have this case. A group whose queue of 256 connections has filled with waiting logins looks the same to a host that comes later.
+- **LIO no longer admits the old owner's name there**, because its access list or its password was changed after it had logged in.
+
+The tests `still_open_…` in `iscsi_closed.rs` show the old data landing in both. No initiator can tell either from a target on which nothing is stalled: only a login that the session's own group has admitted looks for it.
+The one safe answer is to wait for that group. Then the failure of one path would stop destage, and so would a dead host's removal from the access list.
+
+LIO is recognised by the company number in a LUN's identity, 001405h. A site that has changed `wwn/company_id` gets the treatment of other targets, which is one portal.
+
+## Fibre Channel
+
+`scsi://` does not have this hole, by the source. Only the iSCSI target sets `CMD_T_FABRIC_STOP`. `tcm_fc`, `tcm_qla2xxx` and `efct` all call `transport_generic_free_cmd` without its wait, so a closed session's commands can still be aborted, and the fence waits for them.
+On FCoE no fence returned beside a stalled write, with the link flapping or staying down. The kernel's iSCSI initiator did lose the data, and `scsi://` refuses such paths.

@@ -5,65 +5,188 @@ mod common;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::thread;
-use std::time::Duration;
 
-use common::{Host, block_on, token, write};
+use common::{Host, block_on, is_broken, token, write};
 use tandem_array::{ArrayAdmin, ClientOptions, initiator_name};
-use tandem_cluster::harness::{Fabric, Transport, wait_until};
-use tandem_protocol::{ArrayOp, JOURNAL_BYTES, SessionsOf, Volume};
+use tandem_cluster::harness::{Cable, CableFault, Fabric, wait_until};
+use tandem_protocol::{ArrayOp, JOURNAL_BYTES, SessionsOf, Token, Volume};
 
 const DISK_BYTES: u64 = 32 << 20;
-const CARRIER: (&str, &str) = ("tandem-scsi-carrier", env!("CARGO_BIN_EXE_tandem-scsi-carrier"));
-/// Only a fabric's LIO can hold up one write. The forwarded ports of its hosts 3 and 4 become portals.
-const OPEN_PORTALS: &str = "iscsiadm -m node --logout >/dev/null
-    kill $(cat /run/hosts/[34]/listener); sleep 1
-    cd /sys/kernel/config/target/iscsi/$IQN:target &&
-    mkdir tpgt_1/np/0.0.0.0:7003 tpgt_2/np/0.0.0.0:7004";
+/// It starts at the second portal, since its connection number is odd. An even one starts at the first.
+const OLD: Token = token(1, 1);
+
+/// A LUN with two portals. Only a fabric's LIO can hold up one write.
+struct Target {
+    fabric: Fabric,
+    volume: Volume,
+    /// It leads to the second portal.
+    cable: Cable,
+}
+
+impl Target {
+    fn with_two_groups() -> Self {
+        Self::start(2)
+    }
+
+    fn with_one_group() -> Self {
+        Self::start(1)
+    }
+
+    fn start(second_portals_group: u8) -> Self {
+        let (fabric, [first, second]) =
+            Fabric::with_portals([1, second_portals_group], DISK_BYTES + JOURNAL_BYTES).unwrap();
+        let cable = Cable::new(second).unwrap();
+        let uri = format!("iscsi://{first}/{}/0?portal={}", Fabric::TARGET, cable.address());
+        let admin = ArrayAdmin::new(ClientOptions::default());
+        let identity = Some(block_on(admin.inspect(&uri.parse().unwrap())).unwrap().identity);
+        let volume = Volume { uri, identity, journal_bytes: JOURNAL_BYTES };
+        let volume = block_on(admin.adopt(&volume, DISK_BYTES, false)).unwrap().volume;
+        Self { fabric, volume, cable }
+    }
+
+    fn host(&self, name: &str, token: Token) -> Host {
+        let host = Some(name.parse().unwrap());
+        let mut host =
+            Host::on(self.volume.clone(), ClientOptions { host, ..ClientOptions::default() });
+        host.fence(token);
+        host
+    }
+
+    /// The host `old`, whose write through the second portal is in the drive.
+    fn stalled_owner(&self) -> Host {
+        let mut old = self.host("old", OLD);
+        self.fabric.hold_writes().unwrap();
+        old.submit(OLD, write(0, 1, 512));
+        wait_until("a write in the drive", || self.fabric.has_held_a_write()).unwrap();
+        old
+    }
+
+    fn kill_a_stalled_owner(&self) {
+        drop(self.stalled_owner());
+        self.fabric.wait_for_a_closing_connection().unwrap();
+    }
+
+    fn first_byte(&self) -> u8 {
+        let (lun, mut byte) = (File::open(self.fabric.lun_path()).unwrap(), [0]);
+        lun.read_exact_at(&mut byte, 0).map(|()| byte[0]).unwrap()
+    }
+
+    fn overwrite(&self, owner: &mut Host, token: Token) {
+        let write = ArrayOp::Write { offset: 0, data: vec![2; 512].into(), durable: true };
+        owner.run(token, write).unwrap();
+        assert_eq!(self.first_byte(), 2);
+    }
+
+    /// Checks that the ending lasts as long as the stall, and spares the owner's present session.
+    fn check_that_new_data_waits(&self, owner: &mut Host, token: Token, whose: &SessionsOf) {
+        // The first try silences a portal, and the second finds it silent.
+        for _ in 0..2 {
+            let why = owner.end_sessions(whose.clone()).unwrap_err().to_string();
+            assert!(why.contains("silent"), "{why}");
+        }
+        assert_eq!(owner.read(token, 0, 512)[0], 0, "reads do not wait");
+        self.fabric.release_writes().unwrap();
+        wait_until("the ending", || owner.end_sessions(whose.clone()).is_ok()).unwrap();
+        assert_eq!(self.first_byte(), 1, "the stalled write has landed by now");
+        self.overwrite(owner, token);
+    }
+
+    fn check_that_old_data_lands_on_new(&self) {
+        let mut new = self.host("new", token(2, 0));
+        new.must_end_sessions(predecessor());
+        self.overwrite(&mut new, token(2, 0));
+        self.fabric.release_writes().unwrap();
+        wait_until("the stalled write", || self.first_byte() == 1).unwrap();
+    }
+}
+
+fn predecessor() -> SessionsOf {
+    SessionsOf::Predecessor { host: "old".parse().unwrap(), initiator: initiator_name().into() }
+}
+
+fn new_data_waits_for_a_killed_owners_write(target: &Target, next_owner: &str) {
+    target.kill_a_stalled_owner();
+    let mut owner = target.host(next_owner, token(2, 0));
+    target.check_that_new_data_waits(&mut owner, token(2, 0), &predecessor());
+}
 
 #[test]
 fn new_data_waits_for_a_stalled_write_of_a_closed_connection_on_lio() {
-    let fabric =
-        Fabric::start(Transport::Iscsi, 4, DISK_BYTES + JOURNAL_BYTES, &[CARRIER]).unwrap();
-    fabric.run(OPEN_PORTALS).unwrap();
-    let [first, second] = [3, 4].map(|host| fabric.carriers(host));
-    let uri = format!("iscsi://{first}/iqn.2026-01.invalid.tandem:target/0?portal={second}");
-    let admin = ArrayAdmin::new(ClientOptions::default());
-    let identity = Some(block_on(admin.inspect(&uri.parse().unwrap())).unwrap().identity);
-    let volume = Volume { uri, identity, journal_bytes: JOURNAL_BYTES };
-    let volume = block_on(admin.adopt(&volume, DISK_BYTES, false)).unwrap().volume;
-    let [mut old, mut new] = ["old", "new"].map(|name| {
-        let host = Some(name.parse().unwrap());
-        Host::on(volume.clone(), ClientOptions { host, ..ClientOptions::default() })
-    });
-    // An odd connection number starts at the second portal, and the taker's own is the first.
-    old.fence(token(1, 1));
-    fabric.hold_writes().unwrap();
-    old.submit(token(1, 1), write(0, 1, 512));
-    wait_until("a write in the drive", || fabric.has_held_a_write()).unwrap();
-    drop(old);
-    // LIO begins to free the connection's commands meanwhile.
-    thread::sleep(Duration::from_secs(3));
+    new_data_waits_for_a_killed_owners_write(&Target::with_two_groups(), "new");
+}
 
-    new.fence(token(2, 0));
-    let whose = SessionsOf::Predecessor {
-        host: "old".parse().unwrap(),
-        initiator: initiator_name().into(),
-    };
-    // The first try silences the portal, and the second finds it silent.
-    for _ in 0..2 {
-        let why = new.end_sessions(whose.clone()).unwrap_err().to_string();
-        assert!(why.contains(&second.to_string()), "{why}");
+#[test]
+fn new_data_waits_for_a_stalled_write_of_the_owners_earlier_run_on_lio() {
+    new_data_waits_for_a_killed_owners_write(&Target::with_two_groups(), "old");
+}
+
+#[test]
+fn new_data_waits_on_lio_although_the_disk_has_no_identity_on_record() {
+    let mut target = Target::with_two_groups();
+    target.volume.identity = None;
+    new_data_waits_for_a_killed_owners_write(&target, "new");
+}
+
+/// The owner goes on under its second name, so its own login ends nothing.
+fn new_data_waits_for_the_owners_broken_session(target: &Target, portal_comes_back: bool) {
+    let mut owner = target.stalled_owner();
+    target.cable.fail(CableFault::Closed).unwrap();
+    target.fabric.wait_for_a_closing_connection().unwrap();
+    assert!(is_broken(&owner.run(OLD, ArrayOp::Probe)));
+    if portal_comes_back {
+        target.cable.mend();
     }
-    fabric.release_writes().unwrap();
-    wait_until("the ending", || new.end_sessions(whose.clone()).is_ok()).unwrap();
-    let lun = File::open(fabric.lun_path()).unwrap();
-    let first_byte = || {
-        let mut byte = [0];
-        lun.read_exact_at(&mut byte, 0).map(|()| byte[0]).unwrap()
-    };
-    assert_eq!(first_byte(), 1, "the stalled write has landed by now");
-    new.run(token(2, 0), ArrayOp::Write { offset: 0, data: vec![2; 512].into(), durable: true })
-        .unwrap();
-    assert_eq!(first_byte(), 2);
+    owner.release(OLD);
+    owner.fence(token(1, 2));
+    target.check_that_new_data_waits(&mut owner, token(1, 2), &SessionsOf::EarlierTokens);
+}
+
+#[test]
+fn new_data_waits_for_a_stalled_write_of_the_owners_broken_session_on_lio() {
+    new_data_waits_for_the_owners_broken_session(&Target::with_two_groups(), true);
+}
+
+#[test]
+fn new_data_waits_on_lio_although_the_broken_sessions_portal_is_down_if_its_group_has_another() {
+    new_data_waits_for_the_owners_broken_session(&Target::with_one_group(), false);
+}
+
+/// A login under its first name at the other portal would end the session that it uses.
+#[test]
+fn a_restarted_owner_spares_its_new_session_if_lios_portals_are_in_one_group() {
+    let target = Target::with_one_group();
+    drop(target.host("old", OLD));
+    let mut owner = target.host("old", token(2, 0));
+    owner.must_end_sessions(predecessor());
+    target.overwrite(&mut owner, token(2, 0));
+}
+
+/// The second taker's disk could as well be another of the dead host's.
+#[test]
+fn new_data_waits_for_a_portal_of_lio_that_another_taker_has_silenced() {
+    let target = Target::with_two_groups();
+    target.kill_a_stalled_owner();
+    target.host("first", token(2, 0)).end_sessions(predecessor()).unwrap_err();
+    let mut second = target.host("second", token(3, 0));
+    target.check_that_new_data_waits(&mut second, token(3, 0), &predecessor());
+}
+
+/// Only a login to its own group can tell that a session is still there. See
+/// journal/bugs/closed-connection-escapes-the-fence.md.
+#[test]
+fn still_open_a_stalled_write_lands_on_new_data_if_its_whole_portal_group_is_down_on_lio() {
+    let target = Target::with_two_groups();
+    target.kill_a_stalled_owner();
+    target.cable.fail(CableFault::Closed).unwrap();
+    target.check_that_old_data_lands_on_new();
+}
+
+/// LIO looks for the session that a login replaces only after it has admitted that login.
+#[test]
+fn still_open_a_stalled_write_lands_on_new_data_if_lio_no_longer_admits_its_host() {
+    let target = Target::with_two_groups();
+    target.kill_a_stalled_owner();
+    let group = format!("/sys/kernel/config/target/iscsi/{}/tpgt_2", Fabric::TARGET);
+    target.fabric.run(&format!("echo 1 >{group}/attrib/authentication")).unwrap();
+    target.check_that_old_data_lands_on_new();
 }

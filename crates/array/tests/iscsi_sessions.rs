@@ -332,6 +332,27 @@ fn a_portal_that_answers_no_login_on_lio_holds_up_writes_and_spares_the_other() 
     assert!(doors[1].admitted() > before);
 }
 
+/// The logins that wait at such a portal fill its queue of connections in the end.
+#[test]
+fn a_silent_portal_of_lio_holds_up_writes_although_it_has_stopped_taking_connections() {
+    let san = San::lio(LUN_BYTES).unwrap();
+    let (mut volume, cable) = (adopt(&san), Cable::new(san.second_portal()).unwrap());
+    volume.uri += &format!("&portal={}", cable.address());
+    let mut new = host("new", &volume);
+    new.fence(token(2, 0));
+    cable.fail(CableFault::Silent).unwrap();
+    let has_met_it = |why: String| why.contains(&format!("through {}", cable.address()));
+    let mut end = || new.end_sessions(predecessor(initiator_name())).unwrap_err().to_string();
+    wait_until("the silent portal's turn", || has_met_it(end())).unwrap();
+
+    cable.fail(CableFault::Cut).unwrap();
+    new.end_sessions(sessions_of("other")).unwrap_err();
+    let why = new.end_sessions(predecessor(initiator_name())).unwrap_err().to_string();
+    assert!(has_met_it(why));
+    cable.mend();
+    new.must_end_sessions(predecessor(initiator_name()));
+}
+
 #[test]
 fn a_predecessor_whose_sessions_have_ended_since_the_fence_needs_no_login() {
     let san = San::tgt(LUN_BYTES).unwrap();

@@ -10,7 +10,7 @@ use std::thread;
 
 use anyhow::Result;
 use rustix::fs::{SeekFrom, seek};
-use tandem_cluster::harness::{Cluster, San, TIMEOUT, Valve, run_tool, wait_for, wait_until};
+use tandem_cluster::harness::{Cluster, Door, San, TIMEOUT, Valve, run_tool, wait_for, wait_until};
 use tandem_guest::{Client, Stamp};
 use tandem_protocol::DiskSpec;
 
@@ -133,11 +133,10 @@ fn pause_in_mid_destage_and_take_over(has_second_path: bool) -> Result<()> {
     let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("128M");
     let (san, cluster) = (San::lio(LUN_BYTES)?, builder.set("hold", "1h").up()?);
     let valve = Valve::new(san.portal())?;
+    let door = Door::new(valve.address())?;
     let second_path = ["--portal", &san.second_portal().to_string()];
-    cluster.run(&add(
-        &san.uri_at(valve.address()),
-        if has_second_path { &second_path } else { &[] },
-    ))?;
+    cluster
+        .run(&add(&san.uri_at(door.address()), if has_second_path { &second_path } else { &[] }))?;
     let mut stale = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     write_image(&mut stale, 1)?;
     // Only destage sends this much, so the valve shuts on its writes, and keeps them on their way for
@@ -155,6 +154,15 @@ fn pause_in_mid_destage_and_take_over(has_second_path: bool) -> Result<()> {
     assert!(reads_as(&mut guest, 1)?);
     write_image(&mut guest, 2)?;
     drop(guest);
+    if has_second_path {
+        // LIO is as silent as this valve while it ends a session that has a stalled write. So destage waits until
+        // the path is down for new connections. The old owner's session is never ended.
+        let mut drain = cluster.command(&["disk", "drain", "vm"]).spawn()?;
+        let waits = |status: serde_json::Value| status.to_string().contains("end of h1's sessions");
+        wait_until("destage to wait", || cluster.status().is_ok_and(waits))?;
+        drain.kill().and_then(|()| drain.wait())?;
+        door.shut();
+    }
     cluster.detach("vm")?;
     assert!(lun_holds(&san, 2)?);
     let before = fs::read(san.lun_path())?;

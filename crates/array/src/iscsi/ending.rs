@@ -3,19 +3,21 @@
 //! A login ends the session that has its name and ISID, for all of that session's LUNs. So one login
 //! serves every LUN that had asked before it began.
 
+mod lio;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use tandem_log::HostId;
-use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::names::{self, SessionName};
 use super::session::{Nexus, PATIENCE, Session, SessionState};
 use super::uri::{Chap, Lun, Target};
+use crate::liveness::CONNECT_WITHIN;
 use crate::scsi::Fault;
 
 /// How often a login is made at a portal that works, if other logins under its name keep cutting it.
@@ -27,9 +29,11 @@ const FIRST_PAUSE: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub(super) struct Endings {
     steps: RefCell<HashMap<(String, Step), Rc<Progress>>>,
-    /// The portals at which an ending's login has met silence, and no trial has worked since. LIO takes no login
-    /// at a portal while it ends a session there that has a stalled command, and the next portal may go the same way.
+    /// The portals at which a login has met silence, and none has been answered since. LIO takes no login in a
+    /// portal group while it ends a session there that has a stalled command, and the next may go the same way.
     clogged: RefCell<HashSet<String>>,
+    /// The group that each target's portal named at the last login there.
+    groups: RefCell<HashMap<(String, String), u16>>,
 }
 
 #[derive(PartialEq, Eq, Hash)]
@@ -40,6 +44,11 @@ enum Step {
         initiator: String,
     },
     Login(Nexus),
+    /// Seeing that a portal of LIO answers.
+    Check {
+        portal: String,
+        is_hung: bool,
+    },
 }
 
 #[derive(Default)]
@@ -78,6 +87,17 @@ impl Endings {
     pub(super) fn note_login(&self, lun: &Lun, session: &SessionState) {
         let progress = self.progress(lun, Step::Login(session.nexus.clone()));
         progress.done_at.update(|at| at.max(Some(session.began_at)));
+        self.note_group(lun, session);
+    }
+
+    fn note_group(&self, lun: &Lun, session: &SessionState) {
+        let portal = (lun.target.clone(), session.nexus.portal.clone());
+        self.groups.borrow_mut().extend(session.portal_group().map(|group| (portal, group)));
+    }
+
+    /// When the last login of this nexus began, of those that succeeded.
+    fn last_login(&self, lun: &Lun, nexus: &Nexus) -> Option<Instant> {
+        self.progress(lun, Step::Login(nexus.clone())).done_at.get()
     }
 
     /// Sees that each nexus has had a login since its time. It fails if any portal does, and tries the
@@ -104,13 +124,10 @@ impl Endings {
         lun: &Lun,
         mut names: Vec<(SessionName, Instant)>,
     ) -> Vec<(SessionName, Instant)> {
-        let steps = self.steps.borrow();
         names.retain(|(name, since)| {
             lun.portals.iter().all(|portal| {
-                let login = Step::Login(Nexus { name: name.clone(), portal: portal.clone() });
-                steps
-                    .get(&(lun.target.clone(), login))
-                    .is_none_or(|it| it.done_at.get() <= Some(*since))
+                let nexus = Nexus { name: name.clone(), portal: portal.clone() };
+                self.last_login(lun, &nexus) <= Some(*since)
             })
         });
         names
@@ -119,75 +136,36 @@ impl Endings {
     /// Sees that each name has had a login since its time, at `own_portal` or else at the first other one
     /// that answers. On tgt that ends its sessions at all portals.
     ///
-    /// LIO's fence passes over the commands of a connection that has closed, and only a login at that
-    /// connection's portal waits for them. So there it is every portal that is not down.
-    ///
-    /// Writes wait for this. So it fails only while this host could not log in either, or LIO is silent, and
-    /// gives up with a warning if the target will not end those sessions.
-    pub(super) async fn end_before_writing(
+    /// Writes wait for this. So it fails only while this host could not log in either, and gives up with a
+    /// warning if the target will not end those sessions.
+    pub(super) async fn end_at_one_portal(
         &self,
         lun: &Lun,
         names: &[(SessionName, Instant)],
         own_portal: &str,
     ) -> Result<(), Fault> {
-        if names.is_empty() {
-            return Ok(());
-        }
         let (mut portals, mut failures) = (lun.portals.clone(), Vec::new());
-        portals.sort_by_key(|it| (!self.is_clogged(it), it != own_portal));
-        for portal in &portals {
-            let through = |fault| format!("through {portal}, {fault}");
-            if lun.is_on_lio()
-                && let Err(fault) = self.check_takes_connections(portal).await
-            {
-                self.clogged.borrow_mut().remove(portal);
-                failures.push(through(fault));
-                continue;
-            }
-            // Only on LIO does the silence of one portal say anything of the others.
-            let known = if lun.is_on_lio() { lun.portals.clone() } else { vec![portal.clone()] };
+        portals.sort_by_key(|it| it != own_portal);
+        for portal in portals {
             let at_portal =
                 |name: &SessionName| Nexus { name: name.clone(), portal: portal.clone() };
             let sessions: Vec<_> =
                 names.iter().map(|(name, since)| (at_portal(name), *since)).collect();
-            let address = Target { portals: known, ..lun.address.clone() };
-            match self
-                .end_unless_refused(&Lun { address, ..lun.clone() }, &sessions, own_portal)
-                .await
-            {
+            // Only on LIO does the silence of one portal say anything of the others.
+            let address = Target { portals: vec![portal.clone()], ..lun.address.clone() };
+            match self.end_unless_refused(&Lun { address, ..lun.clone() }, &sessions).await {
                 Ok(refusal) => {
-                    if let Some(why) = refusal {
-                        tracing::warn!(%lun, %why, "writing although a former owner may have sessions");
-                    }
-                    if !lun.is_on_lio() {
-                        return Ok(());
-                    }
+                    refusal.inspect(|why| warn_of_refusal(lun, why));
+                    return Ok(());
                 }
-                Err(fault) if self.is_lio_busy(lun) => return Err(Fault::Lost(through(fault))),
-                Err(fault) => failures.push(through(fault)),
+                Err(fault) => failures.push(format!("through {portal}, {fault}")),
             }
         }
-        (failures.len() < portals.len())
-            .then_some(())
-            .ok_or_else(|| Fault::Lost(failures.join("; ")))
+        Err(Fault::Lost(failures.join("; ")))
     }
 
     fn is_clogged(&self, portal: &str) -> bool {
         self.clogged.borrow().contains(portal)
-    }
-
-    /// Whether the target may be waiting for a stalled command of a session that it ends.
-    fn is_lio_busy(&self, lun: &Lun) -> bool {
-        lun.is_on_lio() && lun.portals.iter().any(|it| self.is_clogged(it))
-    }
-
-    /// LIO's kernel takes connections while its logins wait. A clogged portal's queue of them may have filled.
-    async fn check_takes_connections(&self, portal: &str) -> Result<(), Fault> {
-        match timeout(PATIENCE, TcpStream::connect(portal)).await {
-            Ok(connected) => Ok(connected.map(drop)?),
-            Err(_) if self.is_clogged(portal) => Ok(()),
-            Err(_) => Err(Fault::Lost(format!("it has taken no connection for {PATIENCE:?}"))),
-        }
     }
 
     /// Ends sessions that are all at one portal, or returns the target's reason not to. It fails if that portal is down.
@@ -195,7 +173,6 @@ impl Endings {
         &self,
         lun: &Lun,
         sessions: &[(Nexus, Instant)],
-        own_portal: &str,
     ) -> Result<Option<Fault>, Fault> {
         let end = async || {
             let asked_at = Instant::now();
@@ -210,25 +187,8 @@ impl Endings {
         }
         // A target may hang up on a name that it does not admit, or ignore it.
         let [name, ..] = names::of_command();
-        let own = Nexus { name, portal: sessions[0].0.portal.clone() };
-        let log_in = async || Session::log_in(&own, lun, true).await.map(drop);
-        if !lun.is_on_lio() {
-            log_in().await?;
-            return Ok(end().await.err());
-        }
-        // A portal that has answered this host nothing may have hung for good, so it counts as down.
-        match own.portal == own_portal || self.is_clogged(&own.portal) {
-            true => self.note_silence(&own.portal, log_in()).await?,
-            false => log_in().await?,
-        }
-        match end().await {
-            Err(fault @ Fault::Lost(_)) if self.is_lio_busy(lun) => Err(fault),
-            // Another host's ending may have silenced the portal meanwhile.
-            Err(fault @ Fault::Lost(_)) => {
-                self.note_silence(&own.portal, log_in()).await.map(|()| Some(fault))
-            }
-            ended => Ok(ended.err()),
-        }
+        Session::log_in(&Nexus { name, portal: sessions[0].0.portal.clone() }, lun, true).await?;
+        Ok(end().await.err())
     }
 
     async fn end_after_trial(
@@ -238,11 +198,26 @@ impl Endings {
         since: Instant,
         asked_at: Instant,
     ) -> Result<(), Fault> {
-        let Nexus { name, portal } = nexus;
-        let trial = Step::Trial { portal: portal.clone(), initiator: name.usual().initiator };
-        let [trial, login] = [trial, Step::Login(nexus.clone())].map(|it| self.progress(lun, it));
-        trial.once(lun, since, asked_at, try_ending(nexus, lun)).await?;
+        self.trial(nexus, lun, since, asked_at).await?;
+        let login = self.progress(lun, Step::Login(nexus.clone()));
+        // The trial has shown the portal's group. A second login there could end this host's present session.
+        if lun.is_on_lio() {
+            login.done_at.update(|at| at.max(self.last_login_in_group(lun, nexus)));
+        }
         login.once(lun, since, asked_at, self.end_one(nexus, lun)).await
+    }
+
+    async fn trial(
+        &self,
+        nexus: &Nexus,
+        lun: &Lun,
+        since: Instant,
+        asked_at: Instant,
+    ) -> Result<(), Fault> {
+        let Nexus { name, portal } = nexus;
+        let step = Step::Trial { portal: portal.clone(), initiator: name.usual().initiator };
+        let work = async { try_ending(nexus, lun).await.map(|it| self.note_group(lun, &it)) };
+        self.progress(lun, step).once(lun, since, asked_at, work).await
     }
 
     async fn end_one(&self, nexus: &Nexus, lun: &Lun) -> Result<(), Fault> {
@@ -255,7 +230,8 @@ impl Endings {
         self.note_silence(&nexus.portal, log_in_and_out(nexus, lun)).await
     }
 
-    /// A portal that answers `login`, or hangs up on it, is not clogged.
+    /// A portal that answers `login`, or hangs up on it, is not clogged. One that takes no connection stays as it
+    /// was, since the logins that wait at a clogged portal can fill its queue.
     async fn note_silence(
         &self,
         portal: &str,
@@ -263,9 +239,10 @@ impl Endings {
     ) -> Result<(), Fault> {
         let began_at = Instant::now();
         let result = login.await;
-        if matches!(result, Err(Fault::Lost(_))) && began_at.elapsed() >= PATIENCE {
+        let waited = matches!(result, Err(Fault::Lost(_))).then(|| began_at.elapsed());
+        if waited >= Some(PATIENCE) {
             self.clogged.borrow_mut().insert(portal.to_owned());
-        } else {
+        } else if waited < Some(CONNECT_WITHIN) {
             self.clogged.borrow_mut().remove(portal);
         }
         result
@@ -294,20 +271,24 @@ impl Progress {
     }
 }
 
+fn warn_of_refusal(lun: &Lun, why: &Fault) {
+    tracing::warn!(%lun, %why, "writing although a former owner may have sessions");
+}
+
 /// The same machine's usual name at the same portal, with an ISID that ends nobody's session.
 fn harmless(nexus: &Nexus) -> Nexus {
     Nexus { name: nexus.name.usual().with_random_isid(), ..nexus.clone() }
 }
 
 /// A target says nothing of the session that a login has ended, or has failed to. So this has one
-/// session of ours end another, under an ISID that nobody else uses.
-async fn try_ending(nexus: &Nexus, lun: &Lun) -> Result<(), Fault> {
+/// session of ours end another, under an ISID that nobody else uses. Returns the one that has ended.
+async fn try_ending(nexus: &Nexus, lun: &Lun) -> Result<Rc<SessionState>, Fault> {
     let own = harmless(nexus);
     let witness = Session::log_in(&own, lun, true).await?;
     let _successor = Session::log_in(&own, lun, true).await?;
     let kept = "it keeps a session although another has logged in with its name and ISID";
     let closed = timeout(PATIENCE, witness.state.ended_at.wait()).await;
-    closed.map(drop).map_err(|_| Fault::Unusable(kept.into()))
+    closed.map(|_| witness.state.clone()).map_err(|_| Fault::Unusable(kept.into()))
 }
 
 /// On LIO such a login inherits the host's reservations, so it sends no command.

@@ -1,12 +1,12 @@
 //! What a host's earlier tokens have left behind at one LUN.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::time::Instant;
 
 use tandem_log::Epoch;
-use tandem_protocol::SessionsOf;
+use tandem_protocol::{SessionsOf, VolumeId};
 use tokio::sync::watch;
 
 use super::names::SessionName;
@@ -22,6 +22,8 @@ pub(super) type Request = (SessionsOf, Option<String>);
 pub(super) struct History {
     /// The side that the last token used, or tried first.
     pub side: Cell<Option<Side>>,
+    /// What the LUN gave as its identity at the last fence, if the disk has none on record.
+    pub identity: RefCell<Option<VolumeId>>,
     latest_caller: Cell<u64>,
     /// For each portal. Each caller that may use it has a receiver.
     callers: RefCell<HashMap<String, watch::Sender<()>>>,
@@ -29,6 +31,8 @@ pub(super) struct History {
     sessions: RefCell<Vec<Rc<SessionState>>>,
     /// When each nexus was last closed with a change of this LUN unanswered.
     cut_short: RefCell<HashMap<Nexus, Instant>>,
+    /// The portals at which its last session stopped answering pings.
+    hung: RefCell<HashSet<String>>,
     /// Since the last fence, a session has been closed with a command that may be in the LUN's drive.
     has_lost_commands: Cell<bool>,
     epoch: Cell<Epoch>,
@@ -53,6 +57,7 @@ impl History {
 
     pub(super) fn note_use(&self, session: &Rc<SessionState>, lun: &Lun) {
         self.note_closed_sessions(lun);
+        self.hung.borrow_mut().remove(&session.nexus.portal);
         let mut sessions = self.sessions.borrow_mut();
         if !sessions.iter().any(|it| Rc::ptr_eq(it, session)) {
             sessions.push(session.clone());
@@ -64,6 +69,9 @@ impl History {
             let Some(&closed_at) = session.ended_at.get() else { return true };
             let owed = session.traffic.borrow().owed(lun.number);
             self.has_lost_commands.update(|has| has || owed.drive);
+            if session.has_hung.get() {
+                self.hung.borrow_mut().insert(session.nexus.portal.clone());
+            }
             if owed.change {
                 let mut cut_short = self.cut_short.borrow_mut();
                 let last = cut_short.entry(session.nexus.clone()).or_insert(closed_at);
@@ -71,6 +79,15 @@ impl History {
             }
             false
         });
+    }
+
+    pub(super) fn hung_portals(&self) -> Vec<String> {
+        self.hung.borrow().iter().cloned().collect()
+    }
+
+    /// The LUN with its identity, which shows what kind of target has it.
+    pub(super) fn identified(&self, lun: &Lun) -> Lun {
+        Lun { identity: lun.identity.clone().or(self.identity.borrow().clone()), ..lun.clone() }
     }
 
     /// Whether a command of an earlier token may be held up in the LUN's drive.
@@ -112,16 +129,20 @@ impl History {
         cut_short.into_iter().filter(|(nexus, _)| portals.contains(&nexus.portal)).collect()
     }
 
-    /// Closes each session but `present` that has a change of the LUN unanswered, unless other LUNs use it and the
-    /// target has that change. Returns the names of those and of all earlier such sessions, each with when it was closed.
+    /// Closes each session but `present` that has a change of the LUN unanswered. Returns the names of those and of all
+    /// earlier such sessions, each with when it was closed.
+    ///
+    /// One that answers a ping has delivered that change, and was still open at the fence, which has therefore stopped
+    /// it. Such a session is spared if other LUNs use it, and on LIO, where a login can silence a portal.
     pub(super) async fn close_replaced(
         &self,
         lun: &Lun,
         present: &Nexus,
     ) -> Vec<(SessionName, Instant)> {
         for session in self.unanswered(lun, &lun.portals) {
-            let is_shared = session.traffic.borrow().serves_others_than(lun.number);
-            if session.nexus != *present && !(is_shared && session.has_delivered_all().await) {
+            let may_spare =
+                lun.is_on_lio() || session.traffic.borrow().serves_others_than(lun.number);
+            if session.nexus != *present && !(may_spare && session.has_delivered_all().await) {
                 session.end(Fault::Lost(format!("its session had a write to {lun} unanswered")));
             }
         }

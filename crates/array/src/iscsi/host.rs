@@ -93,18 +93,26 @@ impl OwnSessions {
                         let names = names::of_host(host, initiator, &lun).concat();
                         names.into_iter().map(|name| (name, since)).collect::<Vec<_>>()
                     };
-                    let names = match &whose {
-                        SessionsOf::Predecessor { host, initiator } if Some(*host) != own => {
-                            names_of(*host, initiator, fenced_at)
-                        }
-                        // On LIO such a login can silence the portal on which this host's other LUNs depend.
-                        _ if lun.is_on_lio() => Vec::new(),
+                    let lun = history.identified(&lun);
+                    let (names, are_own, hung) = match &whose {
                         SessionsOf::Predecessor { host, initiator } => {
-                            endings.not_reused(&lun, names_of(*host, initiator, started_at))
+                            let is_own = Some(*host) == own;
+                            let since = if is_own { started_at } else { fenced_at };
+                            (names_of(*host, initiator, since), is_own, Vec::new())
                         }
-                        _ => endings.not_reused(&lun, history.close_replaced(&lun, &present).await),
+                        _ => (
+                            history.close_replaced(&lun, &present).await,
+                            true,
+                            history.hung_portals(),
+                        ),
                     };
-                    return endings.end_before_writing(&lun, &names, &present.portal).await;
+                    if lun.is_on_lio() {
+                        return endings
+                            .end_at_every_portal(&lun, &names, &present.portal, &hung)
+                            .await;
+                    }
+                    let names = if are_own { endings.not_reused(&lun, names) } else { names };
+                    return endings.end_at_one_portal(&lun, &names, &present.portal).await;
                 }
                 // A repeat leaves out what has worked. That host may be alive, and have other LUNs.
                 SessionsOf::Host { host, initiator } => {

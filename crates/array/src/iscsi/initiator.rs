@@ -7,8 +7,8 @@ use super::session::Session;
 use super::uri::{Lun, Target};
 use crate::lun::Taker;
 use crate::lun::look::{Look, Taken, held_by_session, unless_fenced};
-use crate::scsi::Fault;
 use crate::scsi::reservation::{self, Key, Registrar, Reservations};
+use crate::scsi::{Fault, identity};
 
 /// How often the two sessions take turns. The holder's name can change while takers race.
 const MAX_TURNS: usize = 12;
@@ -16,6 +16,9 @@ const MAX_TURNS: usize = 12;
 /// Takes the reservation for `key`.
 pub(super) async fn take(look: Look<Target>, lun: &Lun, key: Key) -> Result<Taken<Session>, Fault> {
     let Look { route: (caller, mut side), mut channel, mark, .. } = look;
+    if caller.is_host() && lun.identity.is_none() {
+        caller.history.identity.replace(identity::read_if_any(&channel).await?);
+    }
     let (settled, displaced) = (Cell::new(mark), Cell::new(None));
     // The channel on the other side, and whether the key is registered through each.
     let (mut spare, mut registered) = (None, [false; 2]);
@@ -68,5 +71,5 @@ pub(super) async fn take(look: Look<Target>, lun: &Lun, key: Key) -> Result<Take
 fn could_block(caller: &Caller, lun: &Lun) -> bool {
     lun.abort
         && caller.has_neighbours()
-        && (lun.is_on_lio() || caller.history.may_have_stalled(lun))
+        && (caller.history.identified(lun).is_on_lio() || caller.history.may_have_stalled(lun))
 }

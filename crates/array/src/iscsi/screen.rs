@@ -12,9 +12,9 @@ use std::future::poll_fn;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Instant;
 
@@ -50,6 +50,8 @@ pub(super) struct Terms {
     no_immediate_data: AtomicBool,
     /// How many commands it has had room for since the login, by its MaxCmdSN. It wraps.
     granted: AtomicU32,
+    /// Its TargetPortalGroupTag. A login replaces sessions only within that group.
+    pub portal_group: OnceLock<u16>,
 }
 
 impl Terms {
@@ -227,6 +229,10 @@ impl Answers {
             let mut keys = self.pdu[HEADER_BYTES..].split(|byte| *byte == 0);
             if keys.clone().any(|key| key == b"ImmediateData=No") {
                 self.terms.no_immediate_data.store(true, Relaxed);
+            }
+            let group = keys.clone().find_map(|key| key.strip_prefix(b"TargetPortalGroupTag="));
+            if let Some(group) = group.and_then(|it| str::from_utf8(it).ok()?.parse().ok()) {
+                let _ = self.terms.portal_group.set(group);
             }
             self.has_agreed_on_digests |= keys.any(|key| key == b"HeaderDigest=CRC32C");
             if self.pdu[1] & LOGGED_IN == LOGGED_IN && self.has_agreed_on_digests {

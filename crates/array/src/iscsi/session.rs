@@ -67,6 +67,8 @@ pub(super) struct SessionState {
     /// The first check since the target last sent anything.
     silent_since: Cell<Option<Instant>>,
     is_logged_in: Cell<bool>,
+    /// The target has left a ping unanswered for too long.
+    pub has_hung: Cell<bool>,
 }
 
 impl Session {
@@ -117,6 +119,7 @@ impl Session {
             has_other_paths: has_other_paths.into(),
             silent_since: Cell::default(),
             is_logged_in: Cell::default(),
+            has_hung: Cell::default(),
         });
         let session = Self { state: state.clone(), fences: RefCell::default() };
         task::spawn_local(async move {
@@ -203,11 +206,16 @@ impl SessionState {
         call(self.context.borrow_mut().as_mut().map_err(|fault| fault.clone())?)
     }
 
+    pub(super) fn portal_group(&self) -> Option<u16> {
+        self.terms.portal_group.get().copied()
+    }
+
     /// Closes the connection, and ends every channel. Returns the first reason given.
     pub(super) fn end(&self, fault: Fault) -> Fault {
         if let Err(earlier) = self.with(|_| Ok(())) {
             return earlier;
         }
+        self.has_hung.update(|has| has || self.overdue_silence().is_some());
         drop((self.context.replace(Err(fault.clone())), self.step.take()));
         self.traffic.borrow_mut().end_all(&fault);
         let _ = self.ended_at.set(Instant::now());
@@ -303,7 +311,9 @@ impl SessionState {
             }
             self.ping().ok()?.await.ok()?.ok()
         };
-        timeout(self.patience(), pong).await.is_ok_and(|it| it.is_some())
+        let pong = timeout(self.patience(), pong).await;
+        self.has_hung.update(|has| has || pong.is_err());
+        pong.is_ok_and(|it| it.is_some())
     }
 
     fn patience(&self) -> Duration {

@@ -14,6 +14,11 @@ pub(crate) async fn read(nexus: &impl Nexus) -> Result<VolumeId, Fault> {
     best(read_all(nexus).await?)
 }
 
+/// The same, for a LUN that need not have one.
+pub(crate) async fn read_if_any(nexus: &impl Nexus) -> Result<Option<VolumeId>, Fault> {
+    Ok(read_all(nexus).await?.into_iter().next())
+}
+
 /// Any designator will do, since new firmware may add a better one.
 pub(crate) async fn check(nexus: &impl Nexus, expected: Option<&VolumeId>) -> Result<(), Fault> {
     let Some(expected) = expected else { return Ok(()) };

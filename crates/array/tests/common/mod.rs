@@ -25,7 +25,7 @@ pub type Outcome = Result<Bytes, ArrayError>;
 
 pub const VOLUME_BYTES: u64 = 2 << 30;
 
-pub fn token(epoch: u64, connection: u64) -> Token {
+pub const fn token(epoch: u64, connection: u64) -> Token {
     Token { epoch: Epoch(epoch), connection }
 }
 

@@ -1,6 +1,7 @@
 //! Disks under load on real arrays, while paths fail and disks move.
 
 mod ceph;
+mod closed_connections;
 mod fibre_channel;
 mod load;
 mod old_journals;

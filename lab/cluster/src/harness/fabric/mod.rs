@@ -38,6 +38,8 @@ pub struct Fabric {
 impl Fabric {
     /// The LUN.
     pub const URI: &str = "scsi://naa.6001405abcd000100000000000000000";
+    /// The target's iSCSI name.
+    pub const TARGET: &str = "iqn.2026-01.invalid.tandem:target";
 
     /// Boots it. Hosts are numbered from 1. `programs` are names for the guest's path, each with its file, and must
     /// include `tandem-scsi-carrier`.
@@ -47,6 +49,22 @@ impl Fabric {
         lun_bytes: u64,
         programs: &[(&str, &str)],
     ) -> Result<Self> {
+        let fabric = Self::boot(hosts, lun_bytes, programs)?;
+        let file = if transport == Transport::Fcoe { "fcoe.sh" } else { "iscsi.sh" };
+        fabric.run(&format!(". /programs/functions.sh && . /programs/{file} && start"))?;
+        Ok(fabric)
+    }
+
+    /// Boots only its target, for `iscsi://`. Also returns two portals, which are in these portal groups.
+    pub fn with_portals(groups: [u8; 2], lun_bytes: u64) -> Result<(Self, [SocketAddr; 2])> {
+        let (fabric, [first, second]) = (Self::boot(2, lun_bytes, &[])?, groups);
+        fabric.run(". /programs/functions.sh && . /programs/iscsi.sh && serve_lun")?;
+        fabric.run(&format!("open_portal {first} 7001 && open_portal {second} 7002"))?;
+        let portals = [1, 2].map(|host| fabric.carriers(host));
+        Ok((fabric, portals))
+    }
+
+    fn boot(hosts: usize, lun_bytes: u64, programs: &[(&str, &str)]) -> Result<Self> {
         let dir = super::scratch()?;
         File::create(dir.path().join("lun.raw"))?.set_len(lun_bytes)?;
         let folder = dir.path().join("programs");
@@ -78,10 +96,7 @@ impl Fabric {
         });
         // The first boot downloads the guest.
         ensure!(lines.recv().is_ok_and(|it| it == "READY"), "the guest did not boot");
-        let fabric = Self { _qemu: qemu, dir, shell: (input, lines).into(), carriers };
-        let file = if transport == Transport::Fcoe { "fcoe.sh" } else { "iscsi.sh" };
-        fabric.run(&format!(". /programs/functions.sh && . /programs/{file} && start"))?;
-        Ok(fabric)
+        Ok(Self { _qemu: qemu, dir, shell: (input, lines).into(), carriers })
     }
 
     /// Runs a script in the guest's shell, which has `functions.sh`. Returns what it printed, or fails with that.
@@ -109,6 +124,11 @@ impl Fabric {
     /// Where the guest starts a carrier for each of a host's connections.
     pub fn carriers(&self, host: usize) -> SocketAddr {
         self.carriers[host - 1]
+    }
+
+    /// Waits until LIO is closing an iSCSI connection that has a command in the drive.
+    pub fn wait_for_a_closing_connection(&self) -> Result<()> {
+        self.wait_for("grep -qs __transport_wait_for_tasks /proc/[0-9]*/stack").map(drop)
     }
 
     /// A new socket that stands for a host's `/run/tandem-scsi.sock`.
