@@ -20,13 +20,13 @@ pub async fn make_rounds(node: Rc<Node>) {
         let mut need = node.own_fullness();
         for owner in node.claims().into_iter().filter(|it| it.phase() != Phase::Ended) {
             totals.disks += 1;
-            totals.sweeping += u32::from(owner.is_sweeping());
+            totals.sweeping += u32::from(owner.destager.is_sweeping());
             totals.squeezed += u32::from(owner.write_path().is_squeezed());
             totals.weight += owner.weight();
             totals.index_bytes += owner.index_bytes();
             totals.earned_bytes += owner.earned_bytes();
             totals.log_bytes += owner.write_path().usage().log_bytes;
-            totals.unstamped_bytes += owner.unstamped_bytes();
+            totals.unstamped_bytes += owner.destager.unstamped_bytes(&owner);
             need = need.max(if owner.protection.is_exposed() {
                 Fullness::FULL
             } else {

@@ -105,7 +105,7 @@ async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Opti
         owner.handover.resume(after).then_some(())?;
     } else if owner.handover.begin(node.now()) && holds(Rule::HandOverOnlyStamped) {
         // From here on, the index calls clean only what a stamp in the entry covers.
-        owner.doubt_unstamped();
+        owner.destager.doubt_unstamped(owner);
         owner.volume.stamp_recorded(&owner.claim).await;
     }
     let hand_over = hand_over && owner.disk.switch_over.agrees_to_hand_over(&owner.disk);

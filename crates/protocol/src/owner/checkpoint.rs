@@ -115,7 +115,7 @@ impl Owner {
             // Otherwise the claim is over.
             if owner.keep_checkpoint(checkpoint, order, &image).await.is_ok() {
                 owner.disk.image.take();
-                owner.sweeps.borrow_mut().hurry();
+                owner.destager.hurry();
                 owner.changed.notify();
             }
         });
@@ -227,7 +227,7 @@ impl Owner {
         .await?;
         self.volume.require_stamp(&self.claim);
         let ended = self.changed.until(|| self.held(checkpoint.id).is_err());
-        unless(ended, self.drain_to(checkpoint.position)).await;
+        unless(ended, self.destager.drain_to(self, checkpoint.position)).await;
         self.held(checkpoint.id).map(drop)
     }
 
@@ -388,11 +388,11 @@ impl Owner {
             // Guests' reads wait for the live index, so that has the summaries to itself first.
             self.changed.until(|| self.phase() > Phase::Opening && self.is_index_loaded()).await;
             // The image leaves to the array what has been swept, and could not make that dirty again.
-            self.doubt_unstamped();
+            self.destager.doubt_unstamped(&self);
             let mut log = self.entry().log_until(image.position);
             // No sweep moves the watermark until this is loaded, but an earlier one may be about to.
-            if self.swept() > Seq(0) {
-                log.remove(Seq(0)..self.swept());
+            if self.destager.swept(&self.claim) > Seq(0) {
+                log.remove(Seq(0)..self.destager.swept(&self.claim));
             }
             image.index.replace(self.replay(&log).await.into());
             self.changed.notify();

@@ -50,7 +50,7 @@ impl Owner {
         self.protection.out_of_reach_in(
             &self.claim,
             self.log_outside_journal(),
-            self.sweeps.borrow().swept(),
+            self.destager.sweeps().swept(),
         )
     }
 
@@ -67,7 +67,7 @@ impl Owner {
         let (mut missing, silent) = self.protection.out_of_reach_in(
             &self.claim,
             log.collect(),
-            self.sweeps.borrow().swept(),
+            self.destager.sweeps().swept(),
         );
         if missing.is_empty() || !silent.is_empty() {
             return false;

@@ -35,7 +35,7 @@ impl Owner {
     pub(super) fn sample_forecast(self: &Rc<Self>) {
         let (log_bytes, dirty_bytes) =
             (self.write_path().usage().log_bytes, self.dirty_data_bytes());
-        let (sweeps, mut forecast) = (self.sweeps.borrow(), self.forecast.borrow_mut());
+        let (sweeps, mut forecast) = (self.destager.sweeps(), self.forecast.borrow_mut());
         let (at, array_writes) = (self.node.now(), self.volume.writes());
         let (settled_bytes, sweep) = (sweeps.settled_bytes(), sweeps.running_since());
         forecast.rate.sample(Sample { at, array_writes, settled_bytes, sweep });
@@ -84,7 +84,7 @@ impl Owner {
                 meter.load(&it, dirty_bytes, size_bytes, self.weight(), header_bytes)
             }),
             array_writes_per_second: meter.array_writes_per_second(),
-            unstamped_bytes: self.unstamped_bytes(),
+            unstamped_bytes: self.destager.unstamped_bytes(self),
             seconds_between_stamps: tuning.stamp_interval.as_secs_f64(),
             relog_bytes_per_second: tuning.relog_bytes_per_second as f64,
             relog_age_limit_seconds: tuning.relog_age_limit.as_secs_f64(),
@@ -102,7 +102,7 @@ impl Owner {
 
     async fn take_census(self: Rc<Self>) {
         let (dirty_bytes, node) = (self.dirty_data_bytes().max(1), &self.node);
-        let reach = self.write_reach();
+        let reach = self.destager.write_reach(&self.claim);
         let bridges = reach.bridges
             || (node.tuning.get().bridge_from_array
                 && node.share.reads_were_lately_cheaper(node.now()));

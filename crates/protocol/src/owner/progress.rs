@@ -130,7 +130,8 @@ impl Owner {
         let Entry { watermark, committed, stamp, counter, .. } = *next;
         let mut progressed = Entry { watermark, committed, stamp, counter, ..Entry::clone(&known) };
         progressed.holders.retain(|holder| next.holders.contains(holder));
-        let (reporting, conditions) = (self.volume.reporting(), self.sweep_conditions());
+        let (reporting, conditions) =
+            (self.volume.reporting(), self.destager.sweep_conditions(self));
         let is_wanted = known.watermark < reporting.wanted_watermark;
         // Nobody waits for a caretaker that drains the disk of a host which is away.
         let is_unattended = known.attachment.is_some_and(|it| it.host != self.node.me.host)

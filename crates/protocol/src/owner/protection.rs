@@ -27,7 +27,7 @@ pub struct Protection {
 }
 
 impl Protection {
-    pub(super) fn new(claim: &Claim) -> Self {
+    pub fn new(claim: &Claim) -> Self {
         let (entry, me) = (claim.entry(), claim.node.me.host);
         Self {
             replica_map: ReplicaMap::new(&entry, me).into(),
@@ -39,12 +39,12 @@ impl Protection {
     }
 
     /// The claim's entry shows its epoch open.
-    pub(super) fn open(&self, claim: &Claim) {
+    pub fn open(&self, claim: &Claim) {
         self.replica_map.borrow_mut().open(&claim.entry());
     }
 
     /// Never hold it across an `await`.
-    pub(super) fn replica_map(&self) -> Ref<'_, ReplicaMap> {
+    pub fn replica_map(&self) -> Ref<'_, ReplicaMap> {
         self.replica_map.borrow()
     }
 
@@ -54,18 +54,18 @@ impl Protection {
     }
 
     /// Stops relying on a holder, before the registry drops it.
-    pub(super) fn unlist(&self, host: HostId) {
+    pub fn unlist(&self, host: HostId) {
         self.replica_map.borrow_mut().unlist(host);
     }
 
     /// This host's flash has made some records durable.
     #[inline]
-    pub(super) fn note_stored(&self, claim: &Claim, seqs: Range<Seq>) {
+    pub fn note_stored(&self, claim: &Claim, seqs: Range<Seq>) {
         self.replica_map.borrow_mut().add(claim.node.me, claim.node.health(), seqs);
     }
 
     #[inline]
-    pub(super) fn note_acknowledged(&self, from: Identity, health: Health, seqs: Range<Seq>) {
+    pub fn note_acknowledged(&self, from: Identity, health: Health, seqs: Range<Seq>) {
         self.replica_map.borrow_mut().add_acknowledged(from, health, seqs);
     }
 
@@ -75,12 +75,12 @@ impl Protection {
     }
 
     /// Repair has found nothing to copy.
-    pub(super) fn note_protected(&self) {
+    pub fn note_protected(&self) {
         self.exposed.set(false);
     }
 
     /// Whether the entry listed this host as a holder when the claim began.
-    pub(super) fn was_holder(&self) -> bool {
+    pub fn was_holder(&self) -> bool {
         self.was_holder
     }
 }

@@ -43,7 +43,7 @@ impl Owner {
                 continue;
             };
             if needed {
-                self.sweeps.borrow_mut().hurry();
+                self.destager.hurry();
                 // A short stall is usual while a mirror is being replaced.
                 if pause == BACK_OFF.end && logged.replace(why) != Some(why) {
                     tracing::warn!(disk = self.entry().spec.name, %why, "repair is stalled");

@@ -198,7 +198,7 @@ impl Owner {
         let headroom = (Fullness::SLOW.fraction() - pressure.fraction()).max(0.0);
         let headroom_bytes = (headroom * self.node.flash_bytes() as f64) as u64;
         let (writes_to_drain, seconds_to_drain) = self.forecast_drain();
-        let age = self.sweeps.borrow().ages.oldest(self.node.now(), entry.watermark);
+        let age = self.destager.sweeps().ages.oldest(self.node.now(), entry.watermark);
         DiskFigures {
             dirty_age_seconds: Some(if log_bytes == 0 { 0.0 } else { age.as_secs_f64() }),
             dirty_bytes,

@@ -28,7 +28,6 @@ use super::payload::Payload;
 use super::write::Waiter;
 use super::{NotLoaded, Owner};
 use crate::rules::{Rule, holds};
-use crate::share::Permit;
 use crate::task::{unless, yield_now};
 use crate::write::admission::WritePart;
 use crate::write::cut;
@@ -173,7 +172,8 @@ impl Owner {
             match priority {
                 Priority::AheadOfDestage => work.await,
                 Priority::BesideDestage => {
-                    let permit = unless(self.log_opens(), self.permit_to_write_through()).await;
+                    let permit =
+                        unless(self.log_opens(), self.destager.permit_to_write_through(self)).await;
                     self.volume
                         .on_permit(&self.claim, permit.ok_or(Failure::Disconnected)?, work)
                         .await
@@ -216,24 +216,6 @@ impl Owner {
             self.back_off(&mut backoff).await;
         }
         Stored::InPlace
-    }
-
-    /// A permit is for one try, so a volume that refuses writes keeps none between them. It pays for the
-    /// counter's writes too, which would otherwise take the array from destage.
-    async fn permit_to_write_through(&self) -> Permit {
-        let _gate = self.write_through_gate.take(1).await;
-        let (share, turn) = (&self.node.share, &self.write_through_turn);
-        if self.volume.join_batch(self.node.now()) {
-            share.permit_at_once(turn, self.weight())
-        } else {
-            self.volume.fenced().await;
-            let permit = share.permit(turn, self.weight()).await;
-            let counter_writes =
-                if self.volume.lists_write_throughs(&self.claim) { 2.0 } else { 1.0 };
-            turn.charge(counter_writes, self.weight());
-            self.volume.begin_batch(self.node.now());
-            permit
-        }
     }
 
     async fn write_timed(&self, write: ArrayOp, priority: Priority) -> Result<(), Failure> {
@@ -281,7 +263,7 @@ impl Owner {
             if self.takes_writes() {
                 self.give_up_checkpoint(Breakage::WriteThrough);
             }
-            self.sweeps.borrow_mut().hurry();
+            self.destager.hurry();
             self.changed.next().await;
         }
     }

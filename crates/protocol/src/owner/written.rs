@@ -103,7 +103,7 @@ impl WrittenMaps {
         self.running_map()
     }
 
-    pub fn running_map(&self) -> Option<Rc<RunningMap>> {
+    fn running_map(&self) -> Option<Rc<RunningMap>> {
         self.running.borrow().clone()
     }
 
@@ -258,7 +258,7 @@ impl WrittenMaps {
         );
     }
 
-    pub async fn compare(
+    async fn compare(
         &self,
         claim: &Claim,
         volume: &FencedVolume,

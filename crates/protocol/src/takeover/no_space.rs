@@ -48,5 +48,5 @@ pub async fn destage_instead(owner: &Rc<Owner>, end: Seq) -> bool {
             room.set(there_is_room(owner));
         }
     };
-    unless(watch, owner.destage_adopted(end, || room.get())).await == Some(true)
+    unless(watch, owner.destager.destage_adopted(owner, end, || room.get())).await == Some(true)
 }

@@ -62,7 +62,7 @@ impl FencedVolume {
     }
 
     /// Gives `heir` the marks of `map`, and stamps that.
-    pub async fn fold(&self, claim: &Claim, map: MapId, heir: MapId) -> Option<()> {
+    async fn fold(&self, claim: &Claim, map: MapId, heir: MapId) -> Option<()> {
         let area = MapArea::of(&claim.entry().spec);
         loop {
             self.fenced().await;

@@ -448,7 +448,7 @@ impl FencedVolume {
         }
     }
 
-    pub fn version_sector(&self, version: &EntryVersion) -> Bytes {
+    fn version_sector(&self, version: &EntryVersion) -> Bytes {
         let hidden = holds(Rule::ListInVersionSector).then(|| self.witnesses().hidden_by(version));
         VersionSector::encode(version, hidden.unwrap_or_default())
     }

@@ -308,7 +308,7 @@ impl WritePath<'_> {
         }
         if self.state.commits.committed() > before {
             owner.progress.notify();
-            if owner.sweeps.borrow().is_resting() && self.pressure() >= Fullness::SHORT {
+            if owner.destager.sweeps().is_resting() && self.pressure() >= Fullness::SHORT {
                 owner.changed.notify();
             }
             self.admit_soon();

@@ -169,7 +169,7 @@ impl WritePath<'_> {
                 .saturating_sub(void_bytes),
             fair_share_bytes: usable * weight as f64
                 / self.node.totals.get().weight.max(weight) as f64,
-            freeing_bytes_per_second: self.owner.sweeps.borrow().freeing_bytes_per_second(),
+            freeing_bytes_per_second: self.owner.destager.sweeps().freeing_bytes_per_second(),
         }
     }
 

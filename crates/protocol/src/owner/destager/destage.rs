@@ -26,13 +26,14 @@ use tandem_log::index::{BLOCK_SECTORS, Index, Piece, Search};
 use tandem_log::record::{Kind, MAX_DATA_SECTORS};
 use tandem_log::{SECTOR_BYTES, Sector, Seq, Span};
 
-use super::array::{Failure, OPERATION_SECTORS, Streak, ZERO_BYTES_PER_PERMIT};
-use super::fetch::{Part, parts_in};
-use super::locks::Mode;
-use super::payload::Payload;
-use super::{Image, Owner, OwnerIndex};
+use super::Destager;
 use crate::destage::aim::Reach;
 use crate::destage::sweeps::Arrears;
+use crate::owner::array::{Failure, OPERATION_SECTORS, Streak, ZERO_BYTES_PER_PERMIT};
+use crate::owner::fetch::{Part, parts_in};
+use crate::owner::locks::Mode;
+use crate::owner::payload::Payload;
+use crate::owner::{Claim, Image, Owner, OwnerIndex};
 use crate::rules::{Rule, holds};
 use crate::task::{Signal, Steps, Window, unless, yield_now};
 use crate::volume::stamp::Round;
@@ -44,6 +45,16 @@ const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UNWRITABLE_BLOCKS: u32 = 256;
 /// Copies commit in order with a guest's writes, so no more than one large record's worth is ahead of those.
 const RELOG_WINDOW_BYTES: u64 = MAX_DATA_SECTORS * SECTOR_BYTES;
+
+/// What a pass is to write.
+pub(super) struct Goal {
+    /// The checkpoint whose image it writes, if it does not write the live disk.
+    pub image: Option<Rc<Image>>,
+    pub from: Sector,
+    /// Data is due if its record is before this position.
+    pub due: Seq,
+    pub is_short: bool,
+}
 
 /// How a pass ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,29 +129,27 @@ enum Plan {
     Patch(Vec<Part>, Round),
 }
 
-impl Owner {
+impl Destager {
     /// Destages every dirty sector, starting at `from`, whose record is before `due`. What it leaves
     /// undone is added to `arrears`.
     pub(super) async fn destage(
-        self: &Rc<Self>,
-        image: Option<Rc<Image>>,
-        mut from: Sector,
-        mut due: Seq,
-        is_short: bool,
+        &self,
+        owner: &Rc<Owner>,
+        Goal { image, mut from, mut due, is_short }: Goal,
         arrears: &mut Arrears,
         should_stop: impl Fn() -> bool,
     ) -> PassOutcome {
         let is_careful = self.has_failed_writes.get();
         let pass = Rc::new(Pass { image, is_careful, ..Pass::default() });
         pass.arrears.replace(std::mem::take(arrears));
-        let (mut stopped_at, mut flushed_at) = (None, self.node.now());
+        let (mut stopped_at, mut flushed_at) = (None, owner.node.now());
         let is_ordinary = is_short && pass.image.is_none() && !self.sweeps.borrow().is_draining();
         let may_relog = (is_ordinary || !holds(Rule::RelogOnlyInShortSweeps))
-            && self.underprotected().is_empty();
+            && owner.underprotected().is_empty();
         let may_aim = (is_short || may_relog) && !is_careful;
         let (mut written_to, copies) = (from, Window::new(RELOG_WINDOW_BYTES));
-        let mut last_commit = (self.committed(), self.node.now());
-        while let Some(mut start) = self.next_due(&pass, from, due).await {
+        let mut last_commit = (owner.committed(), owner.node.now());
+        while let Some(mut start) = self.next_due(owner, &pass, from, due).await {
             // Overdue writes are outside the window, so nothing else limits their number.
             self.destage_turn.caught_up().await;
             if should_stop() {
@@ -148,7 +157,7 @@ impl Owner {
                 pass.arrears.borrow_mut().miss_all_from(start);
                 break;
             }
-            if !self.volume.withdraw_old_checkpoint(&self.claim).await {
+            if !owner.volume.withdraw_old_checkpoint(&owner.claim).await {
                 pass.failed.set(true);
                 pass.rejected.set(true);
                 pass.arrears.borrow_mut().miss_all_from(start);
@@ -156,35 +165,38 @@ impl Owner {
             }
             // Once the guest has paused for `hold`, the next sweep would take its newer data at once. What
             // lies ahead costs fewer writes now, together with its older neighbours.
-            if last_commit.0 != self.committed() {
-                last_commit = (self.committed(), self.node.now());
+            if last_commit.0 != owner.committed() {
+                last_commit = (owner.committed(), owner.node.now());
             } else if !is_short
                 && pass.image.is_none()
                 && !is_careful
-                && self.node.now() - last_commit.1 > self.node.tuning.get().hold
+                && owner.node.now() - last_commit.1 > owner.node.tuning.get().hold
             {
-                due = due.max(self.committed());
+                due = due.max(owner.committed());
             }
             let (due_at, mut may_read, mut _read) = (start, true, None);
-            if may_aim && let Some(piece) = self.due_data(&pass, start, due) {
+            if may_aim && let Some(piece) = self.due_data(owner, &pass, start, due) {
                 // Two writes of a pass may be at the array together, and could land in either order.
                 let floor = if holds(Rule::AimPastLastWrite) { written_to } else { Sector(0) };
-                let aim = |reach: Reach| reach.aim(&pass.loaded_index(self), &piece.range, floor);
-                let best = aim(self.write_reach());
-                if may_relog && !pass.is_overtaken(self) && self.should_relog(&piece, best.gain) {
-                    self.pace_relog(piece.range.bytes()).await;
+                let aim = |reach: Reach| reach.aim(&pass.loaded_index(owner), &piece.range, floor);
+                let best = aim(self.write_reach(&owner.claim));
+                if may_relog
+                    && !pass.is_overtaken(owner)
+                    && self.should_relog(owner, &piece, best.gain)
+                {
+                    self.pace_relog(&owner.claim, piece.range.bytes()).await;
                     let room = copies.take(piece.range.bytes()).await;
                     from = piece.range.end;
-                    self.spawn_in(&pass, async move |owner, _| {
+                    self.spawn_in(owner, &pass, async move |owner, _| {
                         let _room = room;
-                        owner.relog(piece).await
+                        owner.destager.relog(owner, piece).await
                     });
                     continue;
                 }
                 self.sweeps.borrow_mut().relogs.note_writes(best.gain, 1);
-                let unread = aim(Reach { bridges: false, ..self.write_reach() });
+                let unread = aim(Reach { bridges: false, ..self.write_reach(&owner.claim) });
                 if best.gain > unread.gain {
-                    _read = self.node.share.spare_reads().reserve(self.node.now());
+                    _read = owner.node.share.spare_reads().reserve(owner.node.now());
                     may_read = _read.is_some();
                 }
 
@@ -192,10 +204,10 @@ impl Owner {
             }
             // A write-through that keeps failing may be waiting for the room that this pass frees. And
             // whoever waits for its lock keeps later write-throughs from the rest of the range.
-            let mut reach = self.reach(&pass, start);
-            match self.locks.borrow().first_stuck(&reach) {
+            let mut reach = self.reach(owner, &pass, start);
+            match owner.locks.borrow().first_stuck(&reach) {
                 Some(stuck) if stuck.start == start => {
-                    pass.leave(self, start..stuck.end);
+                    pass.leave(owner, start..stuck.end);
                     pass.arrears.borrow_mut().miss(&(start..stuck.end));
                     from = stuck.end;
                     continue;
@@ -203,51 +215,55 @@ impl Owner {
                 Some(stuck) => reach.end = stuck.start,
                 None => {}
             }
-            let stuck = self.progress.until(|| self.locks.borrow().first_stuck(&reach).is_some());
-            let Some(lock) = unless(stuck, self.lock(reach.clone(), Mode::Shared)).await else {
+            let stuck = owner.progress.until(|| owner.locks.borrow().first_stuck(&reach).is_some());
+            let Some(lock) = unless(stuck, owner.lock(reach.clone(), Mode::Shared)).await else {
                 continue;
             };
-            let asked = self.node.now();
-            let permit = self.array_turn().await;
-            if is_short && self.node.now() > asked {
-                self.sweeps.borrow_mut().relogs.note_wait(self.node.now());
+            let asked = owner.node.now();
+            let permit = self.array_turn(owner).await;
+            if is_short && owner.node.now() > asked {
+                self.sweeps.borrow_mut().relogs.note_wait(owner.node.now());
             }
-            if pass.is_overtaken(self) {
+            if pass.is_overtaken(owner) {
                 // The checkpoint may be gone again before the writes that are under way have ended.
                 pass.failed.set(true);
                 pass.arrears.borrow_mut().miss_all_from(Sector(0));
                 break;
             }
             let first_before = if start < due_at { Seq::LIMIT } else { due };
-            let Some((range, plan)) = self.plan(&pass, &reach, first_before, may_read) else {
+            let Some((range, plan)) = self.plan(owner, &pass, &reach, first_before, may_read)
+            else {
                 continue;
             };
             // A write that was aimed backwards may fall short of the due piece, which is then found again.
             (from, written_to) = (from.max(range.end), range.end);
             permit.charge(range.bytes() / ZERO_BYTES_PER_PERMIT);
 
-            let before = pass.image.as_ref().map_or(self.committed(), |image| image.position);
-            self.spawn_in(&pass, async move |owner, pass| {
+            let before = pass.image.as_ref().map_or(owner.committed(), |image| image.position);
+            self.spawn_in(owner, &pass, async move |owner, pass| {
                 let _lock = lock;
-                let work = owner.carry_out(range.clone(), plan, before, pass);
+                let work = owner.destager.carry_out(owner, range.clone(), plan, before, pass);
                 let done = owner.volume.on_permit(&owner.claim, permit, work).await;
                 if done.is_none() {
                     pass.arrears.borrow_mut().miss(&range);
                 }
                 done
             });
-            let is_wanted = self.volume.wants_flush(pass.unflushed.borrow().len());
-            if is_wanted || self.node.now() - flushed_at >= FLUSH_INTERVAL {
-                flushed_at = self.node.now();
-                self.spawn_in(&pass, async |owner, pass| owner.flush(pass).await);
+            let is_wanted = owner.volume.wants_flush(pass.unflushed.borrow().len());
+            if is_wanted || owner.node.now() - flushed_at >= FLUSH_INTERVAL {
+                flushed_at = owner.node.now();
+                self.spawn_in(owner, &pass, async |owner, pass| {
+                    owner.destager.flush(owner, pass).await
+                });
             }
         }
         pass.task_ended.until(|| pass.tasks.get() == 0).await;
-        let is_flushed =
-            self.flush(&pass).await.is_some() && !pass.failed.get() && !pass.is_overtaken(self);
+        let is_flushed = self.flush(owner, &pass).await.is_some()
+            && !pass.failed.get()
+            && !pass.is_overtaken(owner);
         let (is_rejected, is_relogged) = (pass.rejected.get(), pass.unwritable_blocks.get() > 0);
         *arrears = pass.arrears.take();
-        if pass.is_overtaken(self) {
+        if pass.is_overtaken(owner) {
             arrears.miss_all_from(Sector(0));
         }
         match (is_flushed, stopped_at) {
@@ -266,13 +282,14 @@ impl Owner {
     }
 
     fn spawn_in(
-        self: &Rc<Self>,
+        &self,
+        owner: &Rc<Owner>,
         pass: &Rc<Pass>,
-        task: impl AsyncFnOnce(&Self, &Pass) -> Option<()> + 'static,
+        task: impl AsyncFnOnce(&Owner, &Pass) -> Option<()> + 'static,
     ) {
         let pass = pass.clone();
         pass.tasks.set(pass.tasks.get() + 1);
-        self.spawn(Urgency::Background, |owner| async move {
+        owner.spawn(Urgency::Background, |owner| async move {
             if task(&owner, &pass).await.is_none() {
                 pass.failed.set(true);
             }
@@ -281,10 +298,16 @@ impl Owner {
         });
     }
 
-    async fn next_due(&self, pass: &Pass, mut from: Sector, due: Seq) -> Option<Sector> {
+    async fn next_due(
+        &self,
+        owner: &Owner,
+        pass: &Pass,
+        mut from: Sector,
+        due: Seq,
+    ) -> Option<Sector> {
         loop {
             yield_now().await;
-            let index = pass.loaded_index(self);
+            let index = pass.loaded_index(owner);
             if index.dirty_sectors() == 0 {
                 return None;
             }
@@ -297,9 +320,9 @@ impl Owner {
     }
 
     /// What one write of data may cover now.
-    pub(super) fn write_reach(&self) -> Reach {
-        let tuning = self.node.tuning.get();
-        let (share, now) = (&self.node.share, self.node.now());
+    pub fn write_reach(&self, claim: &Claim) -> Reach {
+        let tuning = claim.node.tuning.get();
+        let (share, now) = (&claim.node.share, claim.node.now());
         let are_cheaper = share.reads_are_cheaper(now)
             || (self.sweeps.borrow().relogs.has_waited(now) && !share.are_reads_reserved(now));
         Reach {
@@ -309,79 +332,82 @@ impl Owner {
     }
 
     /// The piece of data that is due at `start`, unless write-throughs may be in the way of its write.
-    fn due_data(&self, pass: &Pass, start: Sector, due: Seq) -> Option<Piece> {
-        let piece = pass.loaded_index(self).pieces(start..start + MAX_DATA_SECTORS).next()?;
+    fn due_data(&self, owner: &Owner, pass: &Pass, start: Sector, due: Seq) -> Option<Piece> {
+        let piece = pass.loaded_index(owner).pieces(start..start + MAX_DATA_SECTORS).next()?;
         let Piece { range, version } = &piece;
         let is_due = range.start == start && version.is_dirty() && version.seq() < due;
-        (is_due && !version.is_zero() && self.locks.borrow().is_quiet()).then_some(piece)
+        (is_due && !version.is_zero() && owner.locks.borrow().is_quiet()).then_some(piece)
     }
 
     /// The most that one operation from `start` could cover.
-    fn reach(&self, pass: &Pass, start: Sector) -> Range<Sector> {
+    fn reach(&self, owner: &Owner, pass: &Pass, start: Sector) -> Range<Sector> {
         let zeros_end =
-            pass.loaded_index(self).end_of_dirty_zeros(start..start + self.volume.zero_sectors());
-        start..zeros_end.max(self.write_reach().end(start))
+            pass.loaded_index(owner).end_of_dirty_zeros(start..start + owner.volume.zero_sectors());
+        start..zeros_end.max(self.write_reach(&owner.claim).end(start))
     }
 
     /// Chooses what to write, unless what was due has been overwritten during the wait.
     fn plan(
         &self,
+        owner: &Owner,
         pass: &Pass,
         reach: &Range<Sector>,
         due: Seq,
         may_read: bool,
     ) -> Option<(Range<Sector>, Plan)> {
-        let Piece { range, version } = pass.loaded_index(self).pieces(reach.clone()).next()?;
+        let Piece { range, version } = pass.loaded_index(owner).pieces(reach.clone()).next()?;
         if range.start != reach.start || !version.is_dirty() || version.seq() >= due {
             return None;
         }
-        let zeros = reach.start..pass.loaded_index(self).end_of_dirty_zeros(reach.clone());
+        let zeros = reach.start..pass.loaded_index(owner).end_of_dirty_zeros(reach.clone());
         if version.kind() == Kind::Zero || zeros.sectors() >= OPERATION_SECTORS {
             return Some((zeros, Plan::Zeros(version.kind())));
         }
-        let end = reach.end.min(self.write_reach().end(reach.start));
-        let mut parts = parts_in(&pass.index(self), &(reach.start..end));
+        let end = reach.end.min(self.write_reach(&owner.claim).end(reach.start));
+        let mut parts = parts_in(&pass.index(owner), &(reach.start..end));
         let needs_space =
             |part: &Part| part.version.is_some_and(|it| it.is_dirty() && it.kind() != Kind::Zero);
         let dirty_end = |parts: &[Part]| parts.iter().rposition(needs_space).map_or(0, |at| at + 1);
         let at_hand =
-            |part: &Part| part.is_dirty() || part.version.is_some_and(|it| self.is_local(it));
+            |part: &Part| part.is_dirty() || part.version.is_some_and(|it| owner.is_local(it));
         let bridged = dirty_end(&parts[..parts.iter().take_while(|part| at_hand(part)).count()]);
 
-        let patch = bridged < dirty_end(&parts) && may_read && self.write_reach().bridges;
+        let patch =
+            bridged < dirty_end(&parts) && may_read && self.write_reach(&owner.claim).bridges;
         parts.truncate(if patch { dirty_end(&parts) } else { bridged });
         let range = reach.start..parts.last()?.range.end;
-        let round = self.volume.round();
+        let round = owner.volume.round();
         Some((range, if patch { Plan::Patch(parts, round) } else { Plan::Merge(parts) }))
     }
 
     async fn carry_out(
         &self,
+        owner: &Owner,
         range: Range<Sector>,
         plan: Plan,
         before: Seq,
         pass: &Pass,
     ) -> Option<()> {
-        let began = self.node.now();
+        let began = owner.node.now();
         let write = async |range, kind, data| {
-            let (payload, gathering) = (Payload { range, kind, data }, self.node.now() - began);
-            self.write_around_bad_sectors(payload, before, gathering, pass).await
+            let (payload, gathering) = (Payload { range, kind, data }, owner.node.now() - began);
+            self.write_around_bad_sectors(owner, payload, before, gathering, pass).await
         };
         let parts = match plan {
             Plan::Zeros(kind) => return write(range, kind, Bytes::new()).await,
             Plan::Merge(mut parts) => {
-                self.gather(&mut parts, Urgency::Background).await;
+                owner.gather(&mut parts, Urgency::Background).await;
                 parts
             }
             Plan::Patch(mut parts, round) => {
                 parts
                     .iter_mut()
                     .for_each(|part| part.version = part.version.filter(|it| it.is_dirty()));
-                let old = self.volume.attempt(&self.claim, ArrayOp::read(&range)).await;
-                if old == Err(Failure::Disconnected) || self.volume.round() != round {
+                let old = owner.volume.attempt(&owner.claim, ArrayOp::read(&range)).await;
+                if old == Err(Failure::Disconnected) || owner.volume.round() != round {
                     return None;
                 }
-                self.gather(&mut parts, Urgency::Background).await;
+                owner.gather(&mut parts, Urgency::Background).await;
                 if let Ok((old, _)) = old {
                     let clean = parts.iter_mut().filter(|part| !part.is_dirty());
                     clean.for_each(|part| part.fill_from(range.start, &old));
@@ -393,7 +419,7 @@ impl Owner {
         for run in
             parts.split(|part| part.data.is_none()).filter(|run| run.iter().any(Part::is_dirty))
         {
-            let data = self.join_elsewhere(run).await;
+            let data = owner.join_elsewhere(run).await;
             write(run[0].range.start..run[run.len() - 1].range.end, Kind::Data, data).await?;
         }
         parts.iter().all(|part| part.data.is_some() || !part.is_dirty()).then_some(())
@@ -402,6 +428,7 @@ impl Owner {
     /// Writes what was chosen at the commit point `before`, and took `gathering` to read.
     async fn write_around_bad_sectors(
         &self,
+        owner: &Owner,
         payload: Payload,
         before: Seq,
         gathering: Duration,
@@ -409,17 +436,17 @@ impl Owner {
     ) -> Option<()> {
         let (mut next, mut later) = (Some(payload.range.clone()), Vec::new());
         while let Some(part) = next.take().or_else(|| later.pop()) {
-            self.volume.fenced().await;
-            let (asked, round) = (self.node.now(), self.volume.round());
+            owner.volume.fenced().await;
+            let (asked, round) = (owner.node.now(), owner.volume.round());
             let request = payload.slice(part.clone()).to_request(pass.is_careful);
-            match self
+            match owner
                 .volume
-                .attempt(&self.claim, request)
+                .attempt(&owner.claim, request)
                 .await
                 .inspect_err(|_| self.has_failed_writes.set(true))
             {
                 Ok((_, streak)) => {
-                    self.node.share.wrote_in(self.node.now() - asked, gathering);
+                    owner.node.share.wrote_in(owner.node.now() - asked, gathering);
                     let written = Written { range: part, before, streak, round };
                     pass.unflushed.borrow_mut().push(written);
                 }
@@ -429,11 +456,11 @@ impl Owner {
                     if let Some(middle) = middle_block_boundary(&part) {
                         later.extend([middle..part.end, part.start..middle]);
                     } else if self
-                        .relog_unwritable(payload.slice(part.clone()), before, pass)
+                        .relog_unwritable(owner, payload.slice(part.clone()), before, pass)
                         .await
                         .is_none()
                     {
-                        pass.leave(self, part);
+                        pass.leave(owner, part);
                     }
                 }
                 Err(Failure::Medium | Failure::Rejected) => {
@@ -447,7 +474,13 @@ impl Owner {
 
     /// Gives new records to what is dirty in an unwritable block and older than `before`. The
     /// caller's lock keeps write-throughs out.
-    async fn relog_unwritable(&self, payload: Payload, before: Seq, pass: &Pass) -> Option<()> {
+    async fn relog_unwritable(
+        &self,
+        owner: &Owner,
+        payload: Payload,
+        before: Seq,
+        pass: &Pass,
+    ) -> Option<()> {
         let block = &payload.range;
         pass.arrears.borrow_mut().miss(block);
         // A new record would lie past the checkpoint, and so be no part of the image.
@@ -456,44 +489,44 @@ impl Owner {
             return None;
         }
         let oldest_piece = || {
-            let index = self.loaded_index();
+            let index = owner.loaded_index();
             index
                 .pieces(block.clone())
                 .find(|it| it.version.is_dirty() && it.version.seq() < before)
         };
         // A block that a guest has overwritten meanwhile needs no new record, but the volume then has
         // neither version, so a drain is not over.
-        if self.loaded_index().pieces(block.clone()).any(|it| it.version.is_dirty()) {
+        if owner.loaded_index().pieces(block.clone()).any(|it| it.version.is_dirty()) {
             pass.unwritable_blocks.set(pass.unwritable_blocks.get() + 1);
         }
         loop {
             // The copy must not follow a guest's newer write that has yet to commit.
             let may_append =
-                || self.write_path().has_room_to_append() && !self.is_being_logged(block);
-            self.progress.until(|| may_append() || oldest_piece().is_none()).await;
+                || owner.write_path().has_room_to_append() && !owner.is_being_logged(block);
+            owner.progress.until(|| may_append() || oldest_piece().is_none()).await;
             let Some(Piece { range, version }) = oldest_piece() else { return Some(()) };
             // No frame can follow an inherited one that the array has lost. Only this pass can free that.
-            let is_blocked = self.volume.journal().inherited_frame().is_some();
-            let has_room = self.write_path().check_write_back().is_ok()
-                || (!is_blocked && self.volume.journal().has_room_to_log_again());
-            if !self.takes_writes() || !has_room {
+            let is_blocked = owner.volume.journal().inherited_frame().is_some();
+            let has_room = owner.write_path().check_write_back().is_ok()
+                || (!is_blocked && owner.volume.journal().has_room_to_log_again());
+            if !owner.takes_writes() || !has_room {
                 return None;
             }
-            self.append_copy(payload.slice(range), version.seq()).await;
+            self.append_copy(owner, payload.slice(range), version.seq()).await;
         }
     }
 
     /// Marks clean what has been written, once the array has vouched for it.
-    async fn flush(&self, pass: &Pass) -> Option<()> {
+    async fn flush(&self, owner: &Owner, pass: &Pass) -> Option<()> {
         let written = pass.unflushed.take();
         let Some(last) = written.last() else { return Some(()) };
-        if written.iter().any(|it| it.round != self.volume.round()) {
-            self.volume.note_repeat();
+        if written.iter().any(|it| it.round != owner.volume.round()) {
+            owner.volume.note_repeat();
         }
         let flushed = match !pass.is_careful && holds(Rule::FlushBeforeWatermark) {
-            true => self
+            true => owner
                 .volume
-                .attempt(&self.claim, ArrayOp::Flush)
+                .attempt(&owner.claim, ArrayOp::Flush)
                 .await
                 .ok()
                 .map(|(_, streak)| streak),
@@ -506,17 +539,17 @@ impl Owner {
             pass.arrears.borrow_mut().miss(&lost.range);
         }
         flushed?;
-        self.volume.note_durable_write(&self.claim);
+        owner.volume.note_durable_write(&owner.claim);
         // A migration's destination takes over the index, and not the list of what lacks a stamp.
-        if self.handover.is_followed() && holds(Rule::HandOverOnlyStamped) {
-            self.volume.stamp_volume(&self.claim).await;
+        if owner.handover.is_followed() && holds(Rule::HandOverOnlyStamped) {
+            owner.volume.stamp_volume(&owner.claim).await;
         }
         let (mut steps, mut is_all_settled) = (Steps::default(), is_all_durable);
         for written in written.iter().filter(|it| is_durable(it)) {
             // Settling a block in the index takes about as long as copying it does.
             steps.make_room_for(written.range.bytes()).await;
-            if written.round == self.volume.round() {
-                self.settle(pass, written);
+            if written.round == owner.volume.round() {
+                self.settle(owner, pass, written);
             } else {
                 pass.arrears.borrow_mut().miss(&written.range);
                 is_all_settled = false;
@@ -526,7 +559,7 @@ impl Owner {
     }
 
     /// What the live index has from before a checkpoint is in the image too, so both are settled.
-    fn settle(&self, pass: &Pass, written: &Written) {
+    fn settle(&self, owner: &Owner, pass: &Pass, written: &Written) {
         let is_written = |it: &Piece| it.version.is_dirty() && it.version.seq() < written.before;
         let written_of = |index: &Index| -> Vec<_> {
             index.pieces(written.range.clone()).filter(is_written).collect()
@@ -534,8 +567,8 @@ impl Owner {
         let settle = |index: &mut Index, it: &Piece| {
             index.set(it.range.clone(), Some(it.version.settled()));
         };
-        self.volume.note_destaged(written.range.clone());
-        let live = written_of(&self.loaded_index());
+        owner.volume.note_destaged(written.range.clone());
+        let live = written_of(&owner.loaded_index());
         for piece in live {
             // Zeros take one header on flash, however long they are.
             let bytes = if piece.version.is_zero() {
@@ -544,10 +577,10 @@ impl Owner {
                 piece.range.bytes()
             };
             self.sweeps.borrow_mut().count_settled(bytes);
-            self.change_index(&piece.range, |index| settle(index, &piece));
+            owner.change_index(&piece.range, |index| settle(index, &piece));
         }
         if let Some(image) = &pass.image {
-            let pieces = written_of(&pass.loaded_index(self));
+            let pieces = written_of(&pass.loaded_index(owner));
             for piece in pieces {
                 image.index.borrow_mut().change(&piece.range, |index| settle(index, &piece));
             }
