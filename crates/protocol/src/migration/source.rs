@@ -69,7 +69,7 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
             }
             let _running = owner.handover.admit_read()?;
             Some(
-                unless(owner.ended(), owner.read(range))
+                unless(owner.ended(), owner.reader.read(&owner, range))
                     .await?
                     .map_or(Reply::Damaged, |data| Reply::Bytes(data.into_bytes())),
             )
@@ -165,8 +165,8 @@ fn close(owner: &Owner, unsent: Option<Sector>) -> Closed {
     Closed {
         epoch: owner.epoch,
         end: owner.committed(),
-        lineage: owner.clean.lineage.get(),
-        next_fill: owner.clean.end_of_fills(),
+        lineage: owner.reader.lineage(),
+        next_fill: owner.reader.end_of_fills(),
         frames: journal.frames(),
         journal_tail: journal.tail(),
         unsent,

@@ -435,11 +435,11 @@ impl Owner {
         loop {
             let room = image.reads.take(1).await;
             let (mut parts, round) = (parts_in(&image.index.borrow(), &range), self.volume.round());
-            self.gather(&mut parts, Urgency::Background).await;
+            self.reader.gather(self, &mut parts, Urgency::Background).await;
             let is_stranded = |part: &Part| part.is_dirty() && part.data.is_none();
             if !parts.iter().any(is_stranded) {
-                self.read_misses(&mut parts, &image.demand, None).await;
-                if self.may_be_dirty_again(&parts, round) {
+                self.reader.read_misses(self, &mut parts, &image.demand, None).await;
+                if self.reader.may_be_dirty_again(self, &parts, round) {
                     continue;
                 }
                 parts
@@ -447,7 +447,7 @@ impl Owner {
                     .all(|part| part.data.is_some())
                     .then_some(())
                     .ok_or(GuestError::Damaged)?;
-                return Ok(self.join_elsewhere(&parts).await);
+                return Ok(self.reader.join_elsewhere(&self.claim, &parts).await);
             }
             // Its holders may come back, or it may have been destaged meanwhile.
             drop(room);

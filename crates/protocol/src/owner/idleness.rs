@@ -14,7 +14,7 @@ impl Owner {
             || !self.locks.borrow().is_quiet()
             || !self.volume.are_stamps_settled(&self.claim)
             || entry.held_checkpoint().is_some()
-            || self.warm_source.get().is_some()
+            || self.reader.warm_source().is_some()
             || (!entry.is_idle() && self.may_go_idle())
             || entry.write_set.len() != 1 + self.node.wanted_members(&entry)
             || entry.owner_is_flashless

@@ -16,9 +16,11 @@ use tandem_log::outline::Outline;
 use tandem_log::record::RecordMeta;
 use tandem_log::{SECTOR_BYTES, Sector, Seq};
 
+use super::fetch::{Part, parts_in};
 use super::{Owner, OwnerIndex};
 use crate::Urgency;
 use crate::node::Node;
+use crate::rules::{Rule, holds};
 use crate::task::yield_now;
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -29,6 +31,9 @@ const SPANS_AT_ONCE: usize = 3;
 const RECORDS_IN_A_STEP: usize = 512;
 const MERGE_STEPS_AT_A_TIME: usize = 4;
 const DISMANTLING_STEPS_AT_A_TIME: usize = 64;
+
+/// How many pieces a walk looks at between rests.
+const STRIDE: usize = 64;
 
 /// A log whose summaries are being read, oldest first.
 struct Load {
@@ -283,5 +288,25 @@ impl Owner {
     /// The whole index, for a task that has waited for it.
     pub fn loaded_index(&self) -> Ref<'_, Index> {
         Ref::map(self.index.borrow(), |it| it.whole().expect("the caller has waited for the load"))
+    }
+
+    /// The next few pieces from `from` on, which it moves past them.
+    pub(super) async fn stride(&self, from: &mut Sector) -> Option<Vec<Piece>> {
+        yield_now().await;
+        let index = self.loaded_index();
+        let pieces: Vec<_> = index.pieces(index.window(*from)?).take(STRIDE).collect();
+        *from = pieces.last()?.range.end;
+        Some(pieces)
+    }
+
+    /// A takeover may have adopted a write that is about to be repeated. Whoever saw it now could
+    /// overwrite it, and see it come back.
+    pub(super) fn is_in_doubt(&self, range: &Range<Sector>) -> bool {
+        self.writes.borrow().admission.is_in_doubt(range) && holds(Rule::RepeatBeforeReads)
+    }
+
+    /// What the index says of a range now. The caller has waited until the index knows the range.
+    pub(super) fn parts(&self, range: &Range<Sector>) -> Vec<Part> {
+        parts_in(&self.index.borrow(), range)
     }
 }

@@ -59,7 +59,7 @@ impl Owner {
             all.push(Slowdown { cause: Cause::OwnFlash, peer: None, detail });
         }
         all.extend(self.volume.slowdown(now, tuning));
-        all.extend(self.misses.timings.borrow().slowdown(now, self.figures.borrow().read_hits));
+        all.extend(self.reader.slowdown(now));
         all
     }
 
@@ -167,8 +167,8 @@ impl Owner {
     }
 
     fn timings(&self) -> Timings {
-        let (now, hits) = (self.node.now(), self.figures.borrow().read_hits);
-        let (missed_reads, missed_part) = self.misses.timings.borrow().timing(now, hits).unzip();
+        let now = self.node.now();
+        let (missed_reads, missed_part) = self.reader.miss_timing(now).unzip();
         let of_writes = self.writes.borrow().timings.timings(now, &self.volume.timings());
         Timings {
             missed_reads,
@@ -199,6 +199,7 @@ impl Owner {
         let headroom_bytes = (headroom * self.node.flash_bytes() as f64) as u64;
         let (writes_to_drain, seconds_to_drain) = self.forecast_drain();
         let age = self.destager.sweeps().ages.oldest(self.node.now(), entry.watermark);
+        let (read_hits, read_misses) = self.reader.hits_and_misses();
         DiskFigures {
             dirty_age_seconds: Some(if log_bytes == 0 { 0.0 } else { age.as_secs_f64() }),
             dirty_bytes,
@@ -219,7 +220,8 @@ impl Owner {
             timings: self.timings(),
             array_writes: self.volume.writes(),
             array_write_ops: self.volume.write_operations(),
-            ..self.figures.borrow().clone()
+            read_hits,
+            read_misses,
         }
     }
 }

@@ -21,7 +21,7 @@ impl VolumeUser for Owner {
     }
 
     fn handed_over_by(&self) -> Option<HostId> {
-        self.warm_source.get()
+        self.reader.warm_source()
     }
 
     fn haste(&self) -> Haste {

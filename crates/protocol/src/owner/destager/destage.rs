@@ -368,8 +368,10 @@ impl Destager {
         let needs_space =
             |part: &Part| part.version.is_some_and(|it| it.is_dirty() && it.kind() != Kind::Zero);
         let dirty_end = |parts: &[Part]| parts.iter().rposition(needs_space).map_or(0, |at| at + 1);
-        let at_hand =
-            |part: &Part| part.is_dirty() || part.version.is_some_and(|it| owner.is_local(it));
+        let at_hand = |part: &Part| {
+            part.is_dirty()
+                || part.version.is_some_and(|it| owner.reader.is_local(&owner.claim, it))
+        };
         let bridged = dirty_end(&parts[..parts.iter().take_while(|part| at_hand(part)).count()]);
 
         let patch =
@@ -396,7 +398,7 @@ impl Destager {
         let parts = match plan {
             Plan::Zeros(kind) => return write(range, kind, Bytes::new()).await,
             Plan::Merge(mut parts) => {
-                owner.gather(&mut parts, Urgency::Background).await;
+                owner.reader.gather(owner, &mut parts, Urgency::Background).await;
                 parts
             }
             Plan::Patch(mut parts, round) => {
@@ -407,7 +409,7 @@ impl Destager {
                 if old == Err(Failure::Disconnected) || owner.volume.round() != round {
                     return None;
                 }
-                owner.gather(&mut parts, Urgency::Background).await;
+                owner.reader.gather(owner, &mut parts, Urgency::Background).await;
                 if let Ok((old, _)) = old {
                     let clean = parts.iter_mut().filter(|part| !part.is_dirty());
                     clean.for_each(|part| part.fill_from(range.start, &old));
@@ -419,7 +421,7 @@ impl Destager {
         for run in
             parts.split(|part| part.data.is_none()).filter(|run| run.iter().any(Part::is_dirty))
         {
-            let data = owner.join_elsewhere(run).await;
+            let data = owner.reader.join_elsewhere(&owner.claim, run).await;
             write(run[0].range.start..run[run.len() - 1].range.end, Kind::Data, data).await?;
         }
         parts.iter().all(|part| part.data.is_some() || !part.is_dirty()).then_some(())

@@ -72,7 +72,7 @@ impl Destager {
     /// Gives new records to what is still live of a piece. After `None`, some of it may still be due.
     pub(super) async fn relog(&self, owner: &Owner, Piece { range, version }: Piece) -> Option<()> {
         let mut parts = [Part { range: range.clone(), version: Some(version), data: None }];
-        owner.gather(&mut parts, Urgency::Background).await;
+        owner.reader.gather(owner, &mut parts, Urgency::Background).await;
         let payload =
             Payload { range: range.clone(), kind: Kind::Data, data: parts[0].data.take()? };
         let mut rest = range;

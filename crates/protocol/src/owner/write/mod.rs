@@ -229,7 +229,8 @@ impl WritePath<'_> {
         store_locally(owner, pending);
         if wakes {
             for host in replicas.standbys() {
-                let (asked, record) = (owner.asking(), pending.record.bytes().into());
+                let (asked, record) =
+                    (owner.reader.asking(&owner.claim), pending.record.bytes().into());
                 self.node.send(host, Lane::Fast, Body::Append { asked, record });
             }
         }
@@ -261,7 +262,7 @@ impl WritePath<'_> {
         took: Duration,
     ) {
         let now = self.node.now();
-        if asked.epoch != self.owner.epoch || !self.owner.lease.has_given(asked.at) {
+        if asked.epoch != self.owner.epoch || !self.owner.reader.has_asked(asked.at) {
             return;
         }
         if !seqs.is_empty() {
@@ -276,7 +277,7 @@ impl WritePath<'_> {
             }
             self.state.commits.mark_acknowledged(&seqs, member);
             self.commit();
-            self.owner.member_answered(&self.state);
+            self.owner.reader.member_answered(&self.owner.claim, &self.state);
         }
     }
 
@@ -352,7 +353,7 @@ fn send_to_mirrors(
     staged: Option<(DraftId, MemberSet)>,
 ) {
     for (host, member) in replicas.recipients(sent) {
-        let asked = owner.asking();
+        let asked = owner.reader.asking(&owner.claim);
         let body = match staged.filter(|(_, holders)| holders.has(member)) {
             Some((draft, _)) => {
                 let Header { meta, committed, .. } = record.header().clone();

@@ -12,23 +12,22 @@ use tandem_log::index::{Piece, Version};
 use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Record, RecordMeta};
 use tandem_log::{Epoch, Sector, Seq, Span};
 
-use super::fetch::{Part, join};
+use super::Reader;
 use super::fill_numbers::FillNumbers;
-use super::locks::Mode;
 use super::saved_cache::Restore;
-use super::{Owner, Phase};
 use crate::Urgency;
 use crate::fullness::Fullness;
 use crate::holder::{Completion, Stream};
+use crate::owner::fetch::{Part, join};
+use crate::owner::locks::Mode;
+use crate::owner::{Claim, Owner, Phase};
 use crate::rules::{Rule, holds};
-use crate::task::{Steps, yield_now};
+use crate::task::Steps;
 use crate::write::cut;
 
 /// Reads that follow one another for this long are a scan.
 const SCAN_SECTORS: u64 = 1024;
 const WARM_READS_AT_ONCE: usize = 4;
-/// How many pieces a walk looks at between rests.
-const STRIDE: usize = 64;
 
 pub struct Clean {
     /// The epoch of the last takeover, which every fill has in its header. Fills are numbered afresh
@@ -70,20 +69,22 @@ impl Clean {
     }
 }
 
-impl Owner {
+impl Reader {
     /// Whether a fill may replace `version` in the index. A version that a takeover would replay
     /// must stay there, or a write-through would not know to supersede it.
-    pub(super) fn is_worth_filling(&self, version: Version) -> bool {
-        !version.is_dirty() && !version.is_logged(self.watermark()) && !self.is_local(version)
+    pub(super) fn is_worth_filling(&self, claim: &Claim, version: Version) -> bool {
+        !version.is_dirty()
+            && !version.is_logged(claim.watermark())
+            && !self.is_local(claim, version)
     }
 
     /// Whether there is room to cache more. Whoever goes on with this lineage has been told where its
     /// numbers end, so an owner that is closing caches nothing.
-    pub(super) fn may_fill(&self) -> bool {
-        self.phase() == Phase::Serving
-            && self.node.health().fullness.has_room()
-            && self.node.index_fullness() < Fullness::SLOW
-            && self.node.holder.store().backlog.has_room_for_fills()
+    pub(super) fn may_fill(&self, claim: &Claim) -> bool {
+        claim.phase() == Phase::Serving
+            && claim.node.health().fullness.has_room()
+            && claim.node.index_fullness() < Fullness::SLOW
+            && claim.node.holder.store().backlog.has_room_for_fills()
     }
 
     /// Caches on this host's flash the parts that were read from the array or a peer. The caller
@@ -91,13 +92,14 @@ impl Owner {
     /// last fill's write, if it made any.
     pub(super) async fn admit_fills(
         &self,
+        owner: &Owner,
         parts: &[Part],
         stream: Stream,
     ) -> Option<oneshot::Receiver<bool>> {
         let wanted = |part: &Part| {
             part.data.is_some()
-                && part.version.is_none_or(|version| self.is_worth_filling(version))
-                && self.is_unchanged(part, &part.range)
+                && part.version.is_none_or(|version| self.is_worth_filling(&owner.claim, version))
+                && self.is_unchanged(owner, part, &part.range)
         };
         let runs = parts.chunk_by(|one, next| one.range.end == next.range.start);
         let runs = runs.flat_map(|run| run.split(|part| !wanted(part)));
@@ -108,14 +110,14 @@ impl Owner {
             for range in cut(whole, MAX_DATA_SECTORS) {
                 // The data may be joined, and is then copied into its record and checksummed.
                 steps.make_room_for(2 * range.bytes()).await;
-                if !self.may_fill() {
+                if !self.may_fill(&owner.claim) {
                     return written;
                 }
                 // A write may have committed since the last step.
-                if run.iter().all(|part| self.is_unchanged(part, &range)) {
+                if run.iter().all(|part| self.is_unchanged(owner, part, &range)) {
                     let within: Vec<_> =
                         run.iter().filter_map(|part| part.within(&range)).collect();
-                    written = Some(self.fill(&range, &join(&within), stream));
+                    written = Some(self.fill(owner, &range, &join(&within), stream));
                 }
             }
         }
@@ -123,18 +125,25 @@ impl Owner {
     }
 
     /// Whether the index still says of a part, as far as it lies in `range`, what it said before.
-    fn is_unchanged(&self, part: &Part, range: &Range<Sector>) -> bool {
+    fn is_unchanged(&self, owner: &Owner, part: &Part, range: &Range<Sector>) -> bool {
         let Some(both) = part.range.overlap(range) else { return true };
-        matches!(&self.parts(&both)[..], [now] if now.version == part.version)
+        matches!(&owner.parts(&both)[..], [now] if now.version == part.version)
             || !holds(Rule::FillBehindWrites)
     }
 
     /// The index names the fill at once. Until it is on flash, reads of it simply miss.
-    fn fill(&self, range: &Range<Sector>, data: &[u8], stream: Stream) -> oneshot::Receiver<bool> {
+    fn fill(
+        &self,
+        owner: &Owner,
+        range: &Range<Sector>,
+        data: &[u8],
+        stream: Stream,
+    ) -> oneshot::Receiver<bool> {
         let (sender, written) = oneshot::channel();
-        if let Some(meta) = self.append_fill(range.clone(), data, stream, Completion::Tell(sender))
+        if let Some(meta) =
+            self.append_fill(&owner.claim, range.clone(), data, stream, Completion::Tell(sender))
         {
-            self.change_index(range, |index| index.apply(&meta));
+            owner.change_index(range, |index| index.apply(&meta));
         }
         written
     }
@@ -142,6 +151,7 @@ impl Owner {
     /// Gives data the next number, and starts to write it, unless the flash cannot take it.
     pub(super) fn append_fill(
         &self,
+        claim: &Claim,
         range: Range<Sector>,
         data: &[u8],
         stream: Stream,
@@ -149,41 +159,34 @@ impl Owner {
     ) -> Option<RecordMeta> {
         let seq = self.clean.numbers.borrow_mut().next(stream);
         // After a migration, the position is the source's word.
-        let meta = RecordMeta::new(seq, Kind::Data, range, self.node.geometry.sector_bytes);
+        let meta = RecordMeta::new(seq, Kind::Data, range, claim.node.geometry.sector_bytes);
         // Once the claim has ended, the next numbers may be another host's.
-        if !meta.is_sound() || self.phase() == Phase::Ended {
+        if !meta.is_sound() || claim.phase() == Phase::Ended {
             return None;
         }
         self.clean.numbers.borrow_mut().advance(stream, meta.seqs.end);
-        let (disk, epoch) = (self.disk.id, self.clean.lineage.get());
+        let (disk, epoch) = (claim.disk.id, self.clean.lineage.get());
         let record = [Record::new(Header { disk, epoch, committed: Seq(0), meta }, data)];
-        let is_taken = self.node.append(disk, stream, &record, then) > 0;
+        let is_taken = claim.node.append(disk, stream, &record, then) > 0;
         is_taken.then(|| record[0].meta().clone())
-    }
-
-    /// The next few pieces from `from` on, which it moves past them.
-    pub(super) async fn stride(&self, from: &mut Sector) -> Option<Vec<Piece>> {
-        yield_now().await;
-        let index = self.loaded_index();
-        let pieces: Vec<_> = index.pieces(index.window(*from)?).take(STRIDE).collect();
-        *from = pieces.last()?.range.end;
-        Some(pieces)
     }
 
     /// After a migration, copies the source's clean data: once at the start, and once more for
     /// what was dirty then and has been destaged since.
-    pub(super) async fn warm_up(self: Rc<Self>) {
+    pub async fn warm_up(&self, owner: &Rc<Owner>) {
         let Some(source) = self.warm_source.get() else { return };
-        let handed_over = self.committed();
-        self.index_loaded().await;
+        let handed_over = owner.committed();
+        owner.index_loaded().await;
         for watermark in [Seq(0), handed_over] {
-            self.changed.until(|| self.watermark() >= watermark).await;
+            owner.changed.until(|| owner.watermark() >= watermark).await;
             let mut from = Sector(0);
-            while let Some(pieces) = self.stride(&mut from).await {
-                let cold = pieces.into_iter().filter(|piece| self.is_worth_filling(piece.version));
-                let warm = |piece: Piece| self.warm(piece.range);
+            while let Some(pieces) = owner.stride(&mut from).await {
+                let cold = pieces
+                    .into_iter()
+                    .filter(|piece| self.is_worth_filling(&owner.claim, piece.version));
+                let warm = |piece: Piece| self.warm(owner, piece.range);
                 stream::iter(cold).for_each_concurrent(WARM_READS_AT_ONCE, warm).await;
-                if !self.node.fleet.borrow().is_live(source) {
+                if !owner.node.fleet.borrow().is_live(source) {
                     break;
                 }
             }
@@ -191,44 +194,45 @@ impl Owner {
         self.warm_source.set(None);
     }
 
-    async fn warm(self: &Rc<Self>, range: Range<Sector>) {
-        self.node.clock.sleep_until(self.node.pace_copy(range.bytes(), false)).await;
-        let _lock = self.lock(range.clone(), Mode::Shared).await;
-        let mut parts = self.parts(&range);
-        self.gather(&mut parts, Urgency::Background).await;
-        self.admit_fills(&parts, Stream::Fill).await;
+    async fn warm(&self, owner: &Rc<Owner>, range: Range<Sector>) {
+        owner.node.clock.sleep_until(owner.node.pace_copy(range.bytes(), false)).await;
+        let _lock = owner.lock(range.clone(), Mode::Shared).await;
+        let mut parts = owner.parts(&range);
+        self.gather(owner, &mut parts, Urgency::Background).await;
+        self.admit_fills(owner, &parts, Stream::Fill).await;
     }
 
     /// Drops from the index what has been evicted from flash, once there is enough of it to pay
     /// for the walk. When index memory is short, it drops all that is clean.
-    pub(super) async fn keep_index_small(self: Rc<Self>) {
-        self.index_loaded().await;
-        let evicted = || self.node.holder.store().evicted_sectors(self.disk.id);
-        let tight = || self.node.index_fullness() >= Fullness::SHORT;
+    pub async fn keep_index_small(&self, owner: &Rc<Owner>) {
+        owner.index_loaded().await;
+        let evicted = || owner.node.holder.store().evicted_sectors(owner.disk.id);
+        let tight = || owner.node.index_fullness() >= Fullness::SHORT;
         // A disk that only reads never moves its watermark, so each shortage is worth one walk.
         let has_walked = Cell::new(false);
         loop {
-            let (evicted_then, watermark_then) = (evicted(), self.watermark());
+            let (evicted_then, watermark_then) = (evicted(), owner.watermark());
             let stale = || {
                 // Data takes at least a byte of index for each sector, and a long run of zeros next to none.
-                let index = self.loaded_index();
+                let index = owner.loaded_index();
                 evicted() - evicted_then > index.sectors().min(index.memory_bytes()) / 8
             };
             let due = || {
                 has_walked.update(|it| it && tight());
-                stale() || (tight() && (!has_walked.get() || self.watermark() > watermark_then))
+                stale() || (tight() && (!has_walked.get() || owner.watermark() > watermark_then))
             };
-            self.changed.until(|| self.warm_source.get().is_none() && due()).await;
+            owner.changed.until(|| self.warm_source.get().is_none() && due()).await;
             has_walked.set(tight());
 
             let mut from = Sector(0);
-            while let Some(pieces) = self.stride(&mut from).await {
+            while let Some(pieces) = owner.stride(&mut from).await {
                 for Piece { range, version } in pieces {
-                    let clean = !version.is_dirty() && !version.is_logged(self.watermark());
-                    let useless = version.is_zero() || !self.is_local(version) || tight();
+                    let clean = !version.is_dirty() && !version.is_logged(owner.watermark());
+                    let useless =
+                        version.is_zero() || !self.is_local(&owner.claim, version) || tight();
                     // A read in progress tells by the index whether its range has been written.
-                    if clean && useless && !self.locks.borrow().overlaps(&range) {
-                        self.change_index(&range, |index| index.set(range.clone(), None));
+                    if clean && useless && !owner.locks.borrow().overlaps(&range) {
+                        owner.change_index(&range, |index| index.set(range.clone(), None));
                     }
                 }
             }

@@ -14,12 +14,12 @@ use tandem_log::excerpt::{BadExcerpt, Excerpt};
 use tandem_log::index::BLOCK_SECTORS;
 use tandem_log::{Sector, Span};
 
-use super::Owner;
-use super::array::Backoff;
-use super::fetch::{Part, join, unpinned, zeros};
-use super::locks::Mode;
-use crate::holder::{Batch, Reader, Stream};
-use crate::rules::{Rule, holds};
+use super::Reader;
+use crate::holder::{self, Batch, Stream};
+use crate::owner::array::Backoff;
+use crate::owner::fetch::{Part, join, unpinned, zeros};
+use crate::owner::locks::Mode;
+use crate::owner::{Claim, Owner};
 use crate::task::{unless, yield_now};
 use crate::write::cut;
 use crate::{GuestError, GuestRequest, ReadData, SMALL_REQUEST_BYTES, Urgency};
@@ -48,39 +48,34 @@ async fn compact(parts: Vec<Part>, range: &Range<Sector>) -> Vec<Part> {
     vec![Part { range: range.clone(), version: None, data: Some(join(&parts)) }]
 }
 
-impl Owner {
-    /// A takeover may have adopted a write that is about to be repeated. Whoever saw it now could
-    /// overwrite it, and see it come back.
-    fn is_in_doubt(&self, range: &Range<Sector>) -> bool {
-        self.writes.borrow().admission.is_in_doubt(range) && holds(Rule::RepeatBeforeReads)
-    }
-
+impl Reader {
     /// Starts a direct read, or gives the request back if it needs a task.
     ///
     /// The read takes effect now, when the index is consulted. It needs no range lock, because it
     /// neither reads the array nor fills the cache: a later write-through cannot change its data.
     pub fn start_direct_read(
         &self,
+        owner: &Owner,
         request: GuestRequest,
         range: &Range<Sector>,
     ) -> Result<(), GuestRequest> {
         let urgency = read_urgency(range);
         if range.sectors() > SLICE_SECTORS
-            || self.node.holder.responsiveness.is_in_doubt()
-            || self.is_in_doubt(range)
-            || self.locks.borrow().has_writer(range)
+            || owner.node.holder.responsiveness.is_in_doubt()
+            || owner.is_in_doubt(range)
+            || owner.locks.borrow().has_writer(range)
         {
             return Err(request);
         }
-        let index = self.index.borrow();
+        let index = owner.index.borrow();
         let Ok(pieces) = index.look_up(range) else { return Err(request) };
-        let (mut batch, mut reached) = (self.node.new_batch(), range.start);
+        let (mut batch, mut reached) = (owner.node.new_batch(), range.start);
         for piece in pieces {
             let end = piece.range.end;
             let is_at_hand = piece.range.start == reached
                 && (urgency == Urgency::Guest || batch.wanted().len() < DIRECT_PIECES)
                 && (piece.version.is_zero()
-                    || self.node.add_to_batch(&mut batch, self.disk.id, piece));
+                    || owner.node.add_to_batch(&mut batch, owner.disk.id, piece));
             if !is_at_hand {
                 break;
             }
@@ -88,14 +83,14 @@ impl Owner {
         }
         drop(index);
         let pieces = batch.wanted().iter().map(|wanted| &wanted.piece);
-        let room = self.disk.read_windows.try_take(pieces, urgency);
+        let room = owner.disk.read_windows.try_take(pieces, urgency);
         let Some(room) = room.filter(|_| reached == range.end && !batch.wanted().is_empty()) else {
-            self.node.recycle_batch(batch);
+            owner.node.recycle_batch(batch);
             return Err(request);
         };
         self.clean.stream_for(range);
-        let reader = Reader::Guest(request, self.epoch, self.ask_for_lease());
-        self.node.start_batch(batch, urgency, room, reader);
+        let reader = holder::Reader::Guest(request, owner.epoch, self.ask_for_lease(owner));
+        owner.node.start_batch(batch, urgency, room, reader);
         Ok(())
     }
 
@@ -103,6 +98,7 @@ impl Owner {
     /// to give some of it.
     pub fn finish_direct_read(
         &self,
+        claim: &Claim,
         range: &Range<Sector>,
         batch: &Batch,
         verified: impl IntoIterator<Item = Result<Excerpt, BadExcerpt>>,
@@ -111,56 +107,60 @@ impl Owner {
         for (wanted, found) in batch.wanted().iter().zip(verified) {
             // What lies between the pieces that were read is zeros.
             data.push(zeros(&(reached..wanted.piece.range.start)));
-            let piece = self.trusted_data(self.node.accept(wanted, found).ok()?)?;
+            let piece = self.trusted_data(claim.node.accept(wanted, found).ok()?)?;
             data.push(if wanted.piece.range == *range { piece } else { unpinned(piece) });
             reached = wanted.piece.range.end;
         }
         data.push(zeros(&(reached..range.end)));
-        self.figures.borrow_mut().read_hits += 1;
+        self.hits.update(|count| count + 1);
         Some(data)
     }
 
     /// Any read. The caller must give up on it when the claim ends.
-    pub async fn read(self: &Rc<Self>, range: Range<Sector>) -> Result<ReadData, GuestError> {
+    pub async fn read(
+        &self,
+        owner: &Rc<Owner>,
+        range: Range<Sector>,
+    ) -> Result<ReadData, GuestError> {
         let (stream, urgency) = (self.clean.stream_for(&range), read_urgency(&range));
-        let began = self.node.now();
-        self.index_knows(&range).await;
-        self.await_restore(&range).await;
-        self.await_unfinished_writes(&range).await;
-        self.progress.until(|| !self.is_in_doubt(&range)).await;
-        let arrived = self.ask_for_lease();
+        let began = owner.node.now();
+        owner.index_knows(&range).await;
+        self.await_restore(&owner.claim, &range).await;
+        owner.await_unfinished_writes(&range).await;
+        owner.progress.until(|| !owner.is_in_doubt(&range)).await;
+        let arrived = self.ask_for_lease(owner);
         let (mut data, mut any_missed) = (ReadData::default(), false);
         let mut take = |(parts, missed): Slice| {
             data.extend(parts.into_iter().map(|part| part.data.expect("a slice has all its data")));
             any_missed |= missed;
         };
         if range.sectors() <= SLICE_SECTORS {
-            take(self.read_slice(range, stream, urgency).await?);
+            take(self.read_slice(owner, range, stream, urgency).await?);
         } else {
-            let slices = cut(range, SLICE_SECTORS).map(|it| self.spawn_slice(it, stream));
+            let slices = cut(range, SLICE_SECTORS).map(|it| self.spawn_slice(owner, it, stream));
             let mut slices = stream::iter(slices).buffered(SLICES_AT_ONCE);
             while let Some(slice) = slices.next().await {
                 take(slice?);
             }
         }
         self.await_lease(arrived).await;
-        let mut figures = self.figures.borrow_mut();
-        *(if any_missed { &mut figures.read_misses } else { &mut figures.read_hits }) += 1;
+        (if any_missed { &self.missed } else { &self.hits }).update(|count| count + 1);
         if any_missed {
-            self.misses.timings.borrow_mut().missed(self.node.now(), began, figures.read_hits);
+            self.misses.timings.borrow_mut().missed(owner.node.now(), began, self.hits.get());
         }
         Ok(data)
     }
 
     /// Reads a slice in a task, which stops if the returned future is dropped.
     fn spawn_slice(
-        self: &Rc<Self>,
+        &self,
+        owner: &Rc<Owner>,
         range: Range<Sector>,
         stream: Stream,
     ) -> impl Future<Output = Result<Slice, GuestError>> + use<> {
         let (mut sender, slice) = oneshot::channel();
-        self.spawn(Urgency::GuestBulk, |owner| async move {
-            let read = owner.read_slice(range, stream, Urgency::GuestBulk);
+        owner.spawn(Urgency::GuestBulk, |owner| async move {
+            let read = owner.reader.read_slice(&owner, range, stream, Urgency::GuestBulk);
             if let Some(result) = unless(sender.cancellation(), read).await {
                 drop(sender.send(result));
             }
@@ -175,7 +175,8 @@ impl Owner {
     }
 
     async fn read_slice(
-        self: &Rc<Self>,
+        &self,
+        owner: &Rc<Owner>,
         range: Range<Sector>,
         stream: Stream,
         urgency: Urgency,
@@ -183,10 +184,10 @@ impl Owner {
         let (mut backoff, mut earlier) = (Backoff::default(), Vec::new());
         let mut has_waited = false;
         loop {
-            let lock = self.lock(range.clone(), Mode::Shared).await;
-            let (mut parts, round) = (self.parts(&range), self.volume.round());
+            let lock = owner.lock(range.clone(), Mode::Shared).await;
+            let (mut parts, round) = (owner.parts(&range), owner.volume.round());
             parts.iter_mut().for_each(|part| part.keep_from(&earlier));
-            self.gather(&mut parts, urgency).await;
+            self.gather(owner, &mut parts, urgency).await;
 
             let stranded = parts.iter().filter(|part| part.is_dirty() && part.data.is_none());
             let stranded: Vec<_> = stranded.filter_map(|part| part.version).collect();
@@ -197,44 +198,44 @@ impl Owner {
                     has_waited = true;
                     continue;
                 }
-                let missed = self.read_guests_misses(&mut parts).await || has_waited;
-                if missed && self.may_be_dirty_again(&parts, round) {
+                let missed = self.read_guests_misses(owner, &mut parts).await || has_waited;
+                if missed && self.may_be_dirty_again(owner, &parts, round) {
                     continue;
                 }
-                self.admit_fills(&parts, stream).await;
+                self.admit_fills(owner, &parts, stream).await;
                 let unreadable = || parts.iter().filter(|part| part.data.is_none());
                 if unreadable().next().is_none() {
                     return Ok((compact(parts, &range).await, missed));
                 }
-                if unreadable().any(|part| !self.holders_may_have(part)) {
-                    return Err(self.confirm_damage().await);
+                if unreadable().any(|part| !self.holders_may_have(owner, part)) {
+                    return Err(self.confirm_damage(owner).await);
                 }
                 drop(lock);
-                self.back_off(&mut backoff).await;
+                owner.back_off(&mut backoff).await;
                 continue;
             }
             // Its holders may come back, or it may be destaged or overwritten meanwhile.
             drop(lock);
             earlier = parts;
-            let (holes, now) = (self.holes(), self.parts(&range));
+            let (holes, now) = (owner.holes(), owner.parts(&range));
             let hopeless = |version| now.iter().any(|part| part.version == Some(version));
             if stranded.into_iter().any(|it| holes.contains(&it.seq()) && hopeless(it)) {
-                return Err(self.confirm_damage().await);
+                return Err(self.confirm_damage(owner).await);
             }
-            self.writes.borrow_mut().timings.read_is_stranded(self.node.now());
-            self.node.clock.sleep(RETRY).await;
+            owner.writes.borrow_mut().timings.read_is_stranded(owner.node.now());
+            owner.node.clock.sleep(RETRY).await;
         }
     }
 
     /// A successor may have written the block since, so this answer needs a lease as any other does.
-    async fn confirm_damage(&self) -> GuestError {
-        self.await_lease(self.ask_for_lease()).await;
+    async fn confirm_damage(&self, owner: &Owner) -> GuestError {
+        self.await_lease(self.ask_for_lease(owner)).await;
         GuestError::Damaged
     }
 
     /// Whether a destaged part is still in the log, on a holder that may just be slow to answer.
-    fn holders_may_have(&self, part: &Part) -> bool {
-        let in_log = part.version.filter(|version| version.is_logged(self.watermark()));
-        in_log.is_some_and(|version| !self.holes().contains(&version.seq()))
+    fn holders_may_have(&self, owner: &Owner, part: &Part) -> bool {
+        let in_log = part.version.filter(|version| version.is_logged(owner.watermark()));
+        in_log.is_some_and(|version| !owner.holes().contains(&version.seq()))
     }
 }

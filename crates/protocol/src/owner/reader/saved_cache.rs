@@ -19,10 +19,11 @@ use tandem_log::index::{Index, Piece, Version};
 use tandem_log::record::{MAX_DATA_SECTORS, Record, SECTOR_LIMIT};
 use tandem_log::{SECTOR_BYTES, Sector, Seq, Span};
 
-use super::Owner;
+use super::Reader;
 use crate::fullness::Fullness;
 use crate::holder::{Completion, Stream};
 use crate::limits::{CACHE_SAVE_LIMIT, CACHE_SYNC_LIMIT};
+use crate::owner::{Claim, Owner};
 use crate::rules::{Rule, holds};
 use crate::task::{Signal, yield_now};
 use crate::{SavedCache, Time, Urgency};
@@ -102,38 +103,41 @@ impl Restore {
     }
 }
 
-impl Owner {
+impl Reader {
     /// Writes the index to flash, or as much of it as there is time for. The caller has made sure
     /// that the guest's data changes no more.
-    pub(super) async fn save_cache(&self) -> Option<SavedCache> {
-        let (node, attachment) = (&self.node, self.disk.attached()?);
-        self.is_index_loaded().then_some(())?;
+    pub async fn save_cache(&self, owner: &Owner) -> Option<SavedCache> {
+        let (node, attachment) = (&owner.node, owner.disk.attached()?);
+        owner.is_index_loaded().then_some(())?;
         let (token, first) = (node.rng.borrow_mut().u64(..), self.clean.end_of_fills());
         self.clean.number_fills_from(first);
-        let is_whole = node.clock.within(CACHE_SAVE_LIMIT, self.write_pages(token)).await;
+        let is_whole = node.clock.within(CACHE_SAVE_LIMIT, self.write_pages(owner, token)).await;
         if is_whole != Some(true) {
-            tracing::warn!(disk = self.entry().spec.name, "not all of the read cache was saved");
+            tracing::warn!(disk = owner.entry().spec.name, "not all of the read cache was saved");
         }
-        node.clock.within(CACHE_SYNC_LIMIT, node.close_fills(self.disk.id)).await;
+        node.clock.within(CACHE_SYNC_LIMIT, node.close_fills(owner.disk.id)).await;
         let (lineage, pages) = (self.clean.lineage.get(), first..self.clean.end_of_fills());
-        let saved = SavedCache { token, attachment, last_epoch: self.epoch, lineage, pages };
+        let saved = SavedCache { token, attachment, last_epoch: owner.epoch, lineage, pages };
         Some(saved).filter(|saved| !saved.pages.is_empty())
     }
 
     /// Returns whether the flash took them all.
-    async fn write_pages(&self, token: u64) -> bool {
+    async fn write_pages(&self, owner: &Owner, token: u64) -> bool {
         let mut from = Sector(0);
         loop {
-            let page = Page::take(token, &self.loaded_index(), &mut from);
+            let page = Page::take(token, &owner.loaded_index(), &mut from);
             if page.pieces.is_empty() {
                 return true;
             }
-            while !self.node.holder.store().backlog.has_room_for_fills() {
-                self.node.clock.sleep(BACKLOG_PAUSE).await;
+            while !owner.node.holder.store().backlog.has_room_for_fills() {
+                owner.node.clock.sleep(BACKLOG_PAUSE).await;
             }
             let bytes = page.encode();
             let range = Sector(0)..Sector(bytes.len() as u64 / SECTOR_BYTES);
-            if self.append_fill(range, &bytes, Stream::Fill, Completion::Nothing).is_none() {
+            if self
+                .append_fill(&owner.claim, range, &bytes, Stream::Fill, Completion::Nothing)
+                .is_none()
+            {
                 return false;
             }
             yield_now().await;
@@ -141,16 +145,18 @@ impl Owner {
     }
 
     /// Goes on with a saved cache. The epoch is about to open, and has changed nothing yet.
-    pub fn start_restoring_cache(self: &Rc<Self>, saved: SavedCache) {
+    pub fn start_restoring_cache(&self, owner: &Rc<Owner>, saved: SavedCache) {
         self.clean.lineage.set(saved.lineage);
         self.clean.number_fills_from(saved.pages.end);
         let restore = &self.clean.restore;
         restore.changed.replace(Some(RangeSet::new()));
-        if !self.node.is_reading_flash() {
-            restore.reads_wait_until.set(self.node.now() + READS_WAIT);
+        if !owner.node.is_reading_flash() {
+            restore.reads_wait_until.set(owner.node.now() + READS_WAIT);
         }
-        let watermark = self.watermark();
-        self.spawn(Urgency::GuestBulk, move |owner| owner.restore_cache(saved, watermark));
+        let watermark = owner.watermark();
+        owner.spawn(Urgency::GuestBulk, async move |owner| {
+            owner.reader.restore_cache(&owner, saved, watermark).await
+        });
     }
 
     /// Whether it may yet need fills that the start has found, although the entry's token has ended.
@@ -159,23 +165,23 @@ impl Owner {
     }
 
     /// `watermark` is where the adopted log starts. Its records are the load's to put in the index.
-    async fn restore_cache(self: Rc<Self>, saved: SavedCache, watermark: Seq) {
-        self.node.flash_read_or_failed().await;
+    async fn restore_cache(&self, owner: &Rc<Owner>, saved: SavedCache, watermark: Seq) {
+        owner.node.flash_read_or_failed().await;
         let is_wanted = |lineage| lineage == saved.lineage || !holds(Rule::SameToken);
-        self.node.holder.store_mut().adopt_found_fills(self.disk.id, is_wanted);
-        self.index_loaded().await;
-        let (restore, began, mut sectors) = (&self.clean.restore, self.node.now(), 0);
+        owner.node.holder.store_mut().adopt_found_fills(owner.disk.id, is_wanted);
+        owner.index_loaded().await;
+        let (restore, began, mut sectors) = (&self.clean.restore, owner.node.now(), 0);
         let mut unread = saved.pages;
-        while let Some(records) = self.next_pages(&mut unread).await
-            && self.node.index_fullness() < Fullness::SHORT
+        while let Some(records) = self.next_pages(&owner.claim, &mut unread).await
+            && owner.node.index_fullness() < Fullness::SHORT
         {
             let pages = records.iter().filter_map(Page::decode);
             let pages = pages.filter(|page| page.token == saved.token || !holds(Rule::SameToken));
             for (count, Piece { range, version }) in (1..).zip(pages.flat_map(Page::into_pieces)) {
                 restore.reached.set(range.end);
                 // What was dirty at the shutdown, and is in the log no more, has been destaged.
-                if !version.is_logged(watermark) && self.is_local(version) {
-                    sectors += self.restore_piece(range, version.settled());
+                if !version.is_logged(watermark) && self.is_local(&owner.claim, version) {
+                    sectors += self.restore_piece(owner, range, version.settled());
                 }
                 if count % PIECES_IN_A_STEP == 0 {
                     yield_now().await;
@@ -185,16 +191,16 @@ impl Owner {
         }
         restore.changed.take();
         restore.advanced.notify();
-        let (disk, took) = (&self.entry().spec.name, self.node.now() - began);
+        let (disk, took) = (&owner.entry().spec.name, owner.node.now() - began);
         tracing::info!(disk, sectors, ?took, "restored the read cache");
     }
 
     /// The next few records of `unread` that this flash has, which it moves past them.
-    async fn next_pages(&self, unread: &mut Range<Seq>) -> Option<Vec<Record>> {
-        let run = self.node.holder.store().first_run_within(self.disk.id, unread)?;
-        let (records, _) = self
+    async fn next_pages(&self, claim: &Claim, unread: &mut Range<Seq>) -> Option<Vec<Record>> {
+        let run = claim.node.holder.store().first_run_within(claim.disk.id, unread)?;
+        let (records, _) = claim
             .node
-            .read_records(self.disk.id, run.clone(), Urgency::GuestBulk)
+            .read_records(claim.disk.id, run.clone(), Urgency::GuestBulk)
             .await
             .unwrap_or_default();
         unread.start = records.last().map_or(run.end, |last| last.seqs().end);
@@ -202,15 +208,15 @@ impl Owner {
     }
 
     /// Gives a version to the parts of a range that the index has never had. Returns their sectors.
-    fn restore_piece(&self, range: Range<Sector>, version: Version) -> u64 {
+    fn restore_piece(&self, owner: &Owner, range: Range<Sector>, version: Version) -> u64 {
         // While this is out of its place, the restore's own changes are not noted.
         let changed = self.clean.restore.changed.take().expect("the restore is under way");
         let mut sectors = 0;
         let mut set = |range: Range<Sector>| {
-            self.change_index(&range, |index| index.set(range.clone(), Some(version)));
+            owner.change_index(&range, |index| index.set(range.clone(), Some(version)));
             sectors += range.sectors();
         };
-        for part in self.parts(&range).into_iter().filter(|part| part.version.is_none()) {
+        for part in owner.parts(&range).into_iter().filter(|part| part.version.is_none()) {
             match holds(Rule::RestoreUnderWrites) {
                 true => changed.gaps(&part.range).for_each(&mut set),
                 false => set(part.range),
@@ -221,11 +227,11 @@ impl Owner {
     }
 
     /// Waits a moment for the pages of a range, so that a restart sends no rush of reads to the array.
-    pub(super) async fn await_restore(&self, range: &Range<Sector>) {
-        let (restore, now) = (&self.clean.restore, self.node.now());
+    pub(super) async fn await_restore(&self, claim: &Claim, range: &Range<Sector>) {
+        let (restore, now) = (&self.clean.restore, claim.node.now());
         if now < restore.reads_wait_until.get() {
             let passed = restore.advanced.until(|| restore.has_passed(range));
-            self.node.clock.within(restore.reads_wait_until.get() - now, passed).await;
+            claim.node.clock.within(restore.reads_wait_until.get() - now, passed).await;
         }
     }
 }

@@ -14,10 +14,11 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use super::Owner;
-use super::write::WriteState;
+use super::Reader;
 use crate::message::{AppendContext, Body};
 use crate::node::Node;
+use crate::owner::write::WriteState;
+use crate::owner::{Claim, Owner};
 use crate::read::proof::{Moment, Proof, Step};
 use crate::rules::{Rule, holds};
 use crate::task::{Alarm, Signal, unless};
@@ -61,32 +62,36 @@ fn late_after(replicas: &ReplicaSet) -> Duration {
     replicas.hedge_delay().min(RETRY / 2)
 }
 
-impl Owner {
+impl Reader {
     /// What a mirror echoes in its acknowledgement of a record.
-    pub(super) fn asking(&self) -> AppendContext {
-        self.context(self.lease.proof.borrow_mut().next_number(self.node.now()))
+    pub fn asking(&self, claim: &Claim) -> AppendContext {
+        self.context(claim, self.lease.proof.borrow_mut().next_number(claim.node.now()))
     }
 
-    fn context(&self, number: Time) -> AppendContext {
-        AppendContext { disk: self.disk.id, epoch: self.epoch, at: number }
+    fn context(&self, claim: &Claim, number: Time) -> AppendContext {
+        AppendContext { disk: claim.disk.id, epoch: claim.epoch, at: number }
     }
 
     /// Asks for a lease that covers the present moment, and returns that. That is enough for a read
     /// however late it comes, because a read need only see the writes acknowledged before it arrived.
-    pub fn ask_for_lease(&self) -> Moment {
+    pub fn ask_for_lease(&self, owner: &Owner) -> Moment {
         let moment = self.lease.proof.borrow().moment();
-        self.want_lease(moment);
+        self.want_lease(owner, moment);
         moment
     }
 
-    fn want_lease(&self, moment: Moment) {
+    fn want_lease(&self, owner: &Owner, moment: Moment) {
         self.lease.proof.borrow_mut().want(moment);
-        self.pursue_lease(&self.writes.borrow());
+        self.pursue_lease(&owner.claim, &owner.writes.borrow());
     }
 
     /// Asks as few members as will do, if that is due. What goes wrong is left to [`Self::keep_lease`].
-    fn pursue_lease(&self, WriteState { replicas, commits, .. }: &WriteState) -> Step {
-        let (node, alarm, now) = (&*self.node, &self.lease.alarm, self.node.now());
+    fn pursue_lease(
+        &self,
+        claim: &Claim,
+        WriteState { replicas, commits, .. }: &WriteState,
+    ) -> Step {
+        let (node, alarm, now) = (&*claim.node, &self.lease.alarm, claim.node.now());
         let (needed, late_after) = (replicas.mirrors_needed(node), late_after(replicas));
         let awaits_mirror = commits.newest().is_some_and(|it| it.acknowledged.len() < needed);
         let step = match self.lease.proof.borrow_mut().next_step(now, awaits_mirror, late_after) {
@@ -96,7 +101,7 @@ impl Owner {
         match step {
             Step::Rest => alarm.clear(),
             Step::Ask => {
-                self.ask_members_for_lease(replicas, needed);
+                self.ask_members_for_lease(claim, replicas, needed);
                 alarm.clear();
                 alarm.set(now + late_after);
             }
@@ -106,24 +111,29 @@ impl Owner {
         step
     }
 
-    fn ask_members_for_lease(&self, replicas: &ReplicaSet, most: usize) {
-        let asked = self.context(self.lease.proof.borrow_mut().next_renewal(self.node.now()));
+    fn ask_members_for_lease(&self, claim: &Claim, replicas: &ReplicaSet, most: usize) {
+        let asked =
+            self.context(claim, self.lease.proof.borrow_mut().next_renewal(claim.node.now()));
         for member in replicas.quickest_to_grant(most) {
-            self.node.send(member, Lane::Fast, Body::Renew { asked });
+            claim.node.send(member, Lane::Fast, Body::Renew { asked });
         }
     }
 
     /// A member has acknowledged a request, with or without a record.
-    pub(super) fn member_answered(&self, writes: &WriteState) {
-        writes.replicas.granted(&*self.node).into_iter().for_each(|it| self.extend_lease(it));
-        self.pursue_lease(writes);
+    pub fn member_answered(&self, claim: &Claim, writes: &WriteState) {
+        writes
+            .replicas
+            .granted(&*claim.node)
+            .into_iter()
+            .for_each(|it| self.extend_lease(claim, it));
+        self.pursue_lease(claim, writes);
     }
 
-    fn extend_lease(&self, number: Time) {
+    fn extend_lease(&self, claim: &Claim, number: Time) {
         if self.lease.proof.borrow_mut().prove(number) {
             let mut waiting = self.lease.waiting.borrow_mut();
             for (_, request, data) in waiting.extract_if(.., |it| self.lease.covers(it.0)) {
-                self.node.act(Action::Answer { id: request.id, result: Ok(data) });
+                claim.node.act(Action::Answer { id: request.id, result: Ok(data) });
             }
             self.lease.renewed.notify();
         }
@@ -138,75 +148,87 @@ impl Owner {
     }
 
     /// Answers a direct read as soon as a lease covers it.
-    pub fn answer_under_lease(&self, request: GuestRequest, moment: Moment, data: ReadData) {
+    pub fn answer_under_lease(
+        &self,
+        claim: &Claim,
+        request: GuestRequest,
+        moment: Moment,
+        data: ReadData,
+    ) {
         if self.has_lease_for_read(moment) {
-            self.node.act(Action::Answer { id: request.id, result: Ok(data) });
-        } else if self.borrow_entry().attachment.is_none() {
-            self.disk.submit(request);
+            claim.node.act(Action::Answer { id: request.id, result: Ok(data) });
+        } else if claim.borrow_entry().attachment.is_none() {
+            claim.disk.submit(request);
         } else {
             self.lease.waiting.borrow_mut().push((moment, request, data));
         }
     }
 
     /// This claim no longer serves their guest, so the waiting reads start over.
-    pub(super) fn return_waiting_reads(&self) {
-        self.lease.waiting.take().into_iter().for_each(|(_, request, _)| self.disk.submit(request));
+    pub fn return_waiting_reads(&self, claim: &Claim) {
+        self.lease
+            .waiting
+            .take()
+            .into_iter()
+            .for_each(|(_, request, _)| claim.disk.submit(request));
     }
 
     /// Whether this claim has been shown to be the newest since the host last connected to the registry.
-    pub(super) fn trusts_registry(&self) -> bool {
-        self.lease.vouched.get() == self.node.registry_connection.get()
+    pub fn trusts_registry(&self, claim: &Claim) -> bool {
+        self.lease.vouched.get() == claim.node.registry_connection.get()
             || !holds(Rule::LeaseBeforeListing)
     }
 
     /// Gets a lease for each new connection to the registry. It does so at once, since the members
     /// that can give one may be gone by the time that they need replacing.
-    pub(super) async fn vouch_for_registry(self: Rc<Self>) {
+    pub async fn vouch_for_registry(&self, owner: &Rc<Owner>) {
         loop {
-            self.changed.until(|| !self.trusts_registry()).await;
-            let connection = self.node.registry_connection.get();
-            let connected = self.ask_for_lease();
+            owner.changed.until(|| !self.trusts_registry(&owner.claim)).await;
+            let connection = owner.node.registry_connection.get();
+            let connected = self.ask_for_lease(owner);
             self.lease.renewed.until(|| self.lease.covers(connected)).await;
             self.lease.vouched.set(connection);
-            self.changed.notify();
+            owner.changed.notify();
         }
     }
 
     /// Gets a lease that is late from any members, or else from the array.
-    pub(super) async fn keep_lease(self: Rc<Self>) {
+    pub async fn keep_lease(&self, owner: &Rc<Owner>) {
         let lease = &self.lease;
         loop {
-            if self.pursue_lease(&self.writes.borrow()) != Step::AskOthers {
+            if self.pursue_lease(&owner.claim, &owner.writes.borrow()) != Step::AskOthers {
                 lease.alarm.rung().await;
                 continue;
             }
             let wanted = lease.proof.borrow().moment();
             let time_limit = {
-                let replicas = &self.writes.borrow().replicas;
-                self.ask_members_for_lease(replicas, usize::MAX);
-                if replicas.is_mirrored(&*self.node) {
+                let replicas = &owner.writes.borrow().replicas;
+                self.ask_members_for_lease(&owner.claim, replicas, usize::MAX);
+                if replicas.is_mirrored(&*owner.node) {
                     late_after(replicas)
                 } else {
                     Duration::ZERO
                 }
             };
             let renewed = lease.renewed.until(|| lease.covers(wanted));
-            if self.node.clock.within(time_limit, renewed).await.is_none() {
+            if owner.node.clock.within(time_limit, renewed).await.is_none() {
                 if !lease.probing.replace(true) {
-                    self.spawn(crate::Urgency::Guest, Self::probe);
+                    owner.spawn(crate::Urgency::Guest, async |owner| {
+                        owner.reader.probe(&owner).await
+                    });
                 }
                 // A probe that was already on its way is too old for the latest reads.
                 let answered = || lease.covers(wanted) || !lease.probing.get();
-                unless(self.node.clock.sleep(RETRY), lease.renewed.until(answered)).await;
+                unless(owner.node.clock.sleep(RETRY), lease.renewed.until(answered)).await;
             }
         }
     }
 
-    async fn probe(self: Rc<Self>) {
-        let number = self.asking().at;
-        self.volume.retry(&self.claim, ArrayOp::Probe).await;
+    async fn probe(&self, owner: &Rc<Owner>) {
+        let number = self.asking(&owner.claim).at;
+        owner.volume.retry(&owner.claim, ArrayOp::Probe).await;
         self.lease.probing.set(false);
-        self.extend_lease(number);
+        self.extend_lease(&owner.claim, number);
         self.lease.renewed.notify();
     }
 }

@@ -17,12 +17,13 @@ use futures_util::future::{join, join_all, maybe_done};
 use tandem_log::index::Version;
 use tandem_log::{SECTOR_BYTES, Sector, Span};
 
-use super::Owner;
-use super::array::{MediumError, OPERATION_SECTORS, operations};
-use super::fetch::Part;
-use super::locks::{Lock, Mode};
+use super::Reader;
 use crate::holder::Stream;
 use crate::limits::MISS_WINDOW_OPERATIONS;
+use crate::owner::Owner;
+use crate::owner::array::{MediumError, OPERATION_SECTORS, operations};
+use crate::owner::fetch::Part;
+use crate::owner::locks::{Lock, Mode};
 use crate::share::MissDemand;
 use crate::task::{Signal, Window};
 use crate::volume::stamp::Round;
@@ -65,7 +66,7 @@ impl Default for Misses {
 }
 
 /// A fetch that reaches beyond its read.
-pub(super) struct FetchAhead {
+pub struct FetchAhead {
     owner: Rc<Owner>,
     key: u64,
     range: Range<Sector>,
@@ -76,7 +77,7 @@ pub(super) struct FetchAhead {
 
 impl Drop for FetchAhead {
     fn drop(&mut self) {
-        let misses = &self.owner.misses;
+        let misses = &self.owner.reader.misses;
         misses.ahead.borrow_mut().remove(&self.key);
         misses.fetch_ended.notify();
     }
@@ -106,7 +107,7 @@ fn spans_to_read(parts: &[Part]) -> Vec<Range<Sector>> {
     spans
 }
 
-impl Owner {
+impl Reader {
     /// If a fetch that is under way covers all that these parts lack, returns a wait for its end.
     pub(super) fn covering_fetch(&self, parts: &[Part]) -> Option<impl Future<Output = ()>> {
         let (misses, span) = (&self.misses, missing_span(parts)?);
@@ -117,26 +118,28 @@ impl Owner {
 
     /// Gives a guest's read what no flash had, and fetches ahead of it. The caller has a lock on the
     /// parts. Returns whether any needed the array.
-    pub(super) async fn read_guests_misses(self: &Rc<Self>, parts: &mut [Part]) -> bool {
+    pub(super) async fn read_guests_misses(&self, owner: &Rc<Owner>, parts: &mut [Part]) -> bool {
         let Some(last) = spans_to_read(parts).pop() else { return false };
-        let ahead = self.plan_ahead(last, parts[parts.len() - 1].range.end).await;
+        let ahead = self.plan_ahead(owner, last, parts[parts.len() - 1].range.end).await;
         let misses = &self.misses;
-        self.read_misses(parts, &misses.demand, ahead).await;
+        self.read_misses(owner, parts, &misses.demand, ahead).await;
         if misses.was_light.get() {
-            self.verify_volume_ahead();
+            self.verify_volume_ahead(owner);
         }
         true
     }
 
     /// Reads from the array what no flash had. A part with a bad sector is left without data.
-    pub(super) async fn read_misses(
+    pub async fn read_misses(
         &self,
+        owner: &Owner,
         parts: &mut [Part],
         demand: &MissDemand,
         mut ahead: Option<FetchAhead>,
     ) {
         let spans = spans_to_read(parts);
-        let reads = spans.iter().rev().map(|span| self.read_span(span, demand, ahead.take()));
+        let reads =
+            spans.iter().rev().map(|span| self.read_span(owner, span, demand, ahead.take()));
         for (span, read) in spans.iter().rev().zip(join_all(reads).await) {
             let missing =
                 |part: &&mut Part| part.data.is_none() && span.contains(&part.range.start);
@@ -145,7 +148,9 @@ impl Owner {
                     Ok(bytes) => part.fill_from(span.start, bytes),
                     Err(MediumError) if part.range == *span => {}
                     // The bad sector may lie between the parts, under data that flash has.
-                    Err(MediumError) => part.data = self.read_array(&part.range, demand).await.ok(),
+                    Err(MediumError) => {
+                        part.data = self.read_array(owner, &part.range, demand).await.ok()
+                    }
                 }
             }
         }
@@ -153,49 +158,53 @@ impl Owner {
 
     /// Whether parts that the index called clean in `round` may since have been read from a volume
     /// that has lost their destage.
-    pub(super) fn may_be_dirty_again(&self, parts: &[Part], round: Round) -> bool {
+    pub fn may_be_dirty_again(&self, owner: &Owner, parts: &[Part], round: Round) -> bool {
         let is_destaged = |it: Version| !it.is_dirty() && !it.seq().is_fill();
-        self.volume.round() != round && parts.iter().any(|it| it.version.is_some_and(is_destaged))
+        owner.volume.round() != round && parts.iter().any(|it| it.version.is_some_and(is_destaged))
     }
 
     /// Lengthens the last miss of a read that ends at `asked_end`, if that is free and of some use.
     async fn plan_ahead(
-        self: &Rc<Self>,
+        &self,
+        owner: &Rc<Owner>,
         miss: Range<Sector>,
         asked_end: Sector,
     ) -> Option<FetchAhead> {
         let paid_end = miss.start + operations(&miss) * OPERATION_SECTORS;
-        let beyond = asked_end..paid_end.min(Sector(self.entry().spec.size_bytes / SECTOR_BYTES));
-        let is_possible = self.node.tuning.get().fetch_ahead
+        let beyond = asked_end..paid_end.min(Sector(owner.entry().spec.size_bytes / SECTOR_BYTES));
+        let is_possible = owner.node.tuning.get().fetch_ahead
             && !beyond.is_empty()
-            && self.may_fill()
-            && !self.volume.unfinished().overlaps(&beyond)
+            && self.may_fill(&owner.claim)
+            && !owner.volume.unfinished().overlaps(&beyond)
             && self.misses.ahead.borrow().len() < MOST_FETCHES_AHEAD
-            && self.index.borrow().look_up(&beyond).is_ok()
+            && owner.index.borrow().look_up(&beyond).is_ok()
             // The read holds a lock already, so a wait for another could deadlock with a write-through.
-            && !self.locks.borrow().has_writer(&beyond);
+            && !owner.locks.borrow().has_writer(&beyond);
         is_possible.then_some(())?;
-        let _lock = self.lock(beyond.clone(), Mode::Shared).await;
-        let mut unasked = self.parts(&beyond);
-        unasked.retain(|part| part.version.is_none_or(|version| self.is_worth_filling(version)));
+        let _lock = owner.lock(beyond.clone(), Mode::Shared).await;
+        let mut unasked = owner.parts(&beyond);
+        unasked.retain(|part| {
+            part.version.is_none_or(|version| self.is_worth_filling(&owner.claim, version))
+        });
         let range = miss.start..unasked.last()?.range.end;
 
         let misses = &self.misses;
         let key = misses.next_key.replace(misses.next_key.get() + 1);
         misses.ahead.borrow_mut().insert(key, range.clone());
-        Some(FetchAhead { owner: self.clone(), key, range, unasked, _lock })
+        Some(FetchAhead { owner: owner.clone(), key, range, unasked, _lock })
     }
 
     async fn read_span(
         &self,
+        owner: &Owner,
         span: &Range<Sector>,
         demand: &MissDemand,
         ahead: Option<FetchAhead>,
     ) -> Result<Bytes, MediumError> {
         if let Some(ahead) = ahead
             && let Ok(bytes) = self
-                .read_checked(&ahead.range, demand, || {
-                    self.volume.attempt_optional_read(&self.claim, &ahead.range)
+                .read_checked(owner, &ahead.range, demand, || {
+                    owner.volume.attempt_optional_read(&owner.claim, &ahead.range)
                 })
                 .await
         {
@@ -203,16 +212,17 @@ impl Owner {
             ahead.owner.clone().spawn(Urgency::GuestBulk, |_| ahead.cache(bytes));
             return Ok(wanted);
         }
-        self.read_array(span, demand).await
+        self.read_array(owner, span, demand).await
     }
 
     async fn read_array(
         &self,
+        owner: &Owner,
         range: &Range<Sector>,
         demand: &MissDemand,
     ) -> Result<Bytes, MediumError> {
-        self.read_checked(range, demand, || {
-            self.volume.retry_unless_medium_error(&self.claim, ArrayOp::read(range))
+        self.read_checked(owner, range, demand, || {
+            owner.volume.retry_unless_medium_error(&owner.claim, ArrayOp::read(range))
         })
         .await
     }
@@ -221,27 +231,31 @@ impl Owner {
     /// only if the stamp is found in order over the same connection.
     async fn read_checked<E, F: Future<Output = Result<Bytes, E>>>(
         &self,
+        owner: &Owner,
         range: &Range<Sector>,
         demand: &MissDemand,
         read: impl Fn() -> F,
     ) -> Result<Bytes, E> {
-        let (node, share) = (&self.node, self.node.share.misses());
+        let (node, share) = (&owner.node, owner.node.share.misses());
         let _room = self.misses.window.take(operations(range)).await;
         loop {
-            self.volume.fenced().await;
+            owner.volume.fenced().await;
             let asked = node.now();
-            let permit = share.admit(asked, demand, operations(range), self.weight()).await;
+            let permit = share.admit(asked, demand, operations(range), owner.weight()).await;
             self.misses.was_light.set(permit.is_none());
-            let mut check = Box::pin(maybe_done(self.volume.verify_volume_for_miss(&self.claim)));
+            let mut check = Box::pin(maybe_done(owner.volume.verify_volume_for_miss(&owner.claim)));
             // A disk that is held to the host's window must not add the stamp's read to the array's queue.
-            if permit.is_some() && !self.volume.is_being_checked() {
+            if permit.is_some() && !owner.volume.is_being_checked() {
                 node.clock.within(share.overdue_after(), &mut check).await;
             }
             let timed = async {
-                (self.read_on_permit(permit, asked, demand, read()).await, self.volume.round())
+                (
+                    self.read_on_permit(owner, permit, asked, demand, read()).await,
+                    owner.volume.round(),
+                )
             };
             let ((), (result, round)) = join(check, timed).await;
-            if round == self.volume.round() {
+            if round == owner.volume.round() {
                 return result;
             }
         }
@@ -249,18 +263,19 @@ impl Owner {
 
     async fn read_on_permit<E>(
         &self,
+        owner: &Owner,
         mut permit: Option<impl Sized + 'static>,
         asked: Time,
         demand: &MissDemand,
         read: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {
-        let (node, share) = (&self.node, self.node.share.misses());
-        let is_beside_stamp = self.volume.is_being_checked();
+        let (node, share) = (&owner.node, owner.node.share.misses());
+        let is_beside_stamp = owner.volume.is_being_checked();
         let (sent, mut read) = (node.now(), std::pin::pin!(read));
         let result = match node.clock.within(share.overdue_after(), &mut read).await {
             Some(result) => result,
             None => {
-                demand.charge_overdue(self.weight());
+                demand.charge_overdue(owner.weight());
                 permit.take();
                 read.await
             }
@@ -281,9 +296,9 @@ impl Owner {
     }
 
     /// Reads the stamp again shortly before the last read is too old, so that the next miss need not wait.
-    fn verify_volume_ahead(self: &Rc<Self>) {
-        if let Some(soon) = self.volume.next_check(self.node.now()) {
-            self.spawn(Urgency::Guest, async move |owner| {
+    fn verify_volume_ahead(&self, owner: &Rc<Owner>) {
+        if let Some(soon) = owner.volume.next_check(owner.node.now()) {
+            owner.spawn(Urgency::Guest, async move |owner| {
                 owner.volume.verify_volume_until(&owner.claim, soon).await
             });
         }
@@ -295,7 +310,7 @@ impl FetchAhead {
     async fn cache(mut self, bytes: Bytes) {
         self.unasked.iter_mut().for_each(|part| part.fill_from(self.range.start, &bytes));
         let owner = &self.owner;
-        if let Some(written) = owner.admit_fills(&self.unasked, Stream::Scan).await {
+        if let Some(written) = owner.reader.admit_fills(owner, &self.unasked, Stream::Scan).await {
             owner.node.clock.within(FILL_WAIT, written).await;
         }
     }
