@@ -24,7 +24,7 @@ pub async fn make_rounds(node: Rc<Node>) {
             totals.squeezed += u32::from(owner.write_path().is_squeezed());
             totals.weight += owner.weight();
             totals.index_bytes += owner.index_bytes();
-            totals.earned_bytes += owner.earned_bytes();
+            totals.earned_bytes += owner.report.earned_bytes();
             totals.log_bytes += owner.write_path().usage().log_bytes;
             totals.unstamped_bytes += owner.destager.unstamped_bytes(&owner);
             need = need.max(if owner.protection.is_exposed() {

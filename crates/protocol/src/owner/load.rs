@@ -309,4 +309,9 @@ impl Owner {
     pub(super) fn parts(&self, range: &Range<Sector>) -> Vec<Part> {
         parts_in(&self.index.borrow(), range)
     }
+
+    pub(super) fn dirty_data_bytes(&self) -> u64 {
+        let index = self.index.borrow();
+        index.whole().map_or(0, |it| it.dirty_sectors() - it.dirty_zero_sectors()) * SECTOR_BYTES
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tandem_log::SECTOR_BYTES;
 
-use super::{Owner, Phase};
+use super::Report;
 use crate::Urgency;
 use crate::destage::census::{Census, Count};
 use crate::destage::drain_rate::{DrainRate, Sample};
@@ -13,6 +13,7 @@ use crate::destage::fill_rate::Earned;
 use crate::destage::load::{LoadMeter, Tally};
 use crate::destage::outlook::Outlook;
 use crate::fullness::Fullness;
+use crate::owner::{Owner, Phase};
 use crate::task::yield_now;
 
 const SHORTEST_REST: Duration = Duration::from_secs(1);
@@ -30,33 +31,33 @@ pub struct Forecast {
     was_sweeping: bool,
 }
 
-impl Owner {
+impl Report {
     /// Call it at each heartbeat.
-    pub(super) fn sample_forecast(self: &Rc<Self>) {
+    pub fn sample_forecast(&self, owner: &Rc<Owner>) {
         let (log_bytes, dirty_bytes) =
-            (self.write_path().usage().log_bytes, self.dirty_data_bytes());
-        let (sweeps, mut forecast) = (self.destager.sweeps(), self.forecast.borrow_mut());
-        let (at, array_writes) = (self.node.now(), self.volume.writes());
+            (owner.write_path().usage().log_bytes, owner.dirty_data_bytes());
+        let (sweeps, mut forecast) = (owner.destager.sweeps(), self.forecast.borrow_mut());
+        let (at, array_writes) = (owner.node.now(), owner.volume.writes());
         let (settled_bytes, sweep) = (sweeps.settled_bytes(), sweeps.running_since());
         forecast.rate.sample(Sample { at, array_writes, settled_bytes, sweep });
-        let watermark_bytes = self.watermark().0 * SECTOR_BYTES;
+        let watermark_bytes = owner.watermark().0 * SECTOR_BYTES;
         forecast.earned.sample(settled_bytes, watermark_bytes, log_bytes, dirty_bytes);
-        if self.phase() >= Phase::Serving && self.is_index_loaded() {
-            let logged_bytes = (self.writes.borrow().commits.next().0 * SECTOR_BYTES
+        if owner.phase() >= Phase::Serving && owner.is_index_loaded() {
+            let logged_bytes = (owner.writes.borrow().commits.next().0 * SECTOR_BYTES
                 - sweeps.relogs.added_bytes()) as f64;
-            let headers = self.writes.borrow().admission.completed();
+            let headers = owner.writes.borrow().admission.completed();
             let tally = Tally {
                 logged_bytes,
-                written_bytes: logged_bytes - (headers * self.node.geometry.sector_bytes) as f64,
+                written_bytes: logged_bytes - (headers * owner.node.geometry.sector_bytes) as f64,
                 dirtied_bytes: (dirty_bytes + settled_bytes) as f64,
                 array_writes: array_writes as f64,
             };
             let was_sweeping = std::mem::replace(&mut forecast.was_sweeping, sweep.is_some());
-            let others_sweep = self.node.totals.get().sweeping > u32::from(was_sweeping);
+            let others_sweep = owner.node.totals.get().sweeping > u32::from(was_sweeping);
             forecast.meter.sample(at, tally, log_bytes, sweep.is_some() || others_sweep);
         }
         if dirty_bytes > 0 && !std::mem::replace(&mut forecast.is_counting, true) {
-            self.spawn(Urgency::Background, Self::take_census);
+            owner.spawn(Urgency::Background, async |owner| owner.report.take_census(&owner).await);
         }
     }
 
@@ -66,8 +67,8 @@ impl Owner {
     }
 
     /// The array writes that a drain would take, and the seconds at this disk's present share of the array.
-    pub(super) fn forecast_drain(&self) -> (u64, Option<f64>) {
-        let (dirty_bytes, forecast) = (self.dirty_data_bytes(), self.forecast.borrow());
+    pub(super) fn forecast_drain(&self, owner: &Owner) -> (u64, Option<f64>) {
+        let (dirty_bytes, forecast) = (owner.dirty_data_bytes(), self.forecast.borrow());
         // What is left may be only trims, or a log that waits for its stamp.
         let counted = forecast.count.map(|it| it.writes as f64 / it.dirty_bytes as f64);
         let writes_per_byte = counted.or((dirty_bytes == 0).then_some(0.0));
@@ -75,40 +76,36 @@ impl Owner {
         (writes.unwrap_or(0), writes.and_then(|it| forecast.rate.seconds_for(it)))
     }
 
-    pub(super) fn outlook(&self, pressure: Fullness) -> Outlook {
+    pub(super) fn outlook(&self, owner: &Owner, pressure: Fullness) -> Outlook {
         let Forecast { meter, count, .. } = &*self.forecast.borrow();
-        let (dirty_bytes, size_bytes) = (self.dirty_data_bytes(), self.entry().spec.size_bytes);
-        let (tuning, header_bytes) = (self.node.tuning.get(), self.node.geometry.sector_bytes);
+        let (dirty_bytes, size_bytes) = (owner.dirty_data_bytes(), owner.entry().spec.size_bytes);
+        let (tuning, header_bytes) = (owner.node.tuning.get(), owner.node.geometry.sector_bytes);
         Outlook {
             load: count.and_then(|it| {
-                meter.load(&it, dirty_bytes, size_bytes, self.weight(), header_bytes)
+                meter.load(&it, dirty_bytes, size_bytes, owner.weight(), header_bytes)
             }),
             array_writes_per_second: meter.array_writes_per_second(),
-            unstamped_bytes: self.destager.unstamped_bytes(self),
+            unstamped_bytes: owner.destager.unstamped_bytes(owner),
             seconds_between_stamps: tuning.stamp_interval.as_secs_f64(),
             relog_bytes_per_second: tuning.relog_bytes_per_second as f64,
             relog_age_limit_seconds: tuning.relog_age_limit.as_secs_f64(),
             hold_seconds: tuning.hold.as_secs_f64(),
             pressure: pressure.fraction(),
-            dip: self.node.fill_rate.borrow().dip_bytes() as f64
-                / self.node.flash_bytes().max(1) as f64,
+            dip: owner.node.fill_rate.borrow().dip_bytes() as f64
+                / owner.node.flash_bytes().max(1) as f64,
         }
     }
 
-    pub(super) fn dirty_data_bytes(&self) -> u64 {
-        let index = self.index.borrow();
-        index.whole().map_or(0, |it| it.dirty_sectors() - it.dirty_zero_sectors()) * SECTOR_BYTES
-    }
-
-    async fn take_census(self: Rc<Self>) {
-        let (dirty_bytes, node) = (self.dirty_data_bytes().max(1), &self.node);
-        let reach = self.destager.write_reach(&self.claim);
+    async fn take_census(&self, owner: &Rc<Owner>) {
+        debug_assert!(self.forecast.borrow().is_counting);
+        let (dirty_bytes, node) = (owner.dirty_data_bytes().max(1), &owner.node);
+        let reach = owner.destager.write_reach(&owner.claim);
         let bridges = reach.bridges
             || (node.tuning.get().bridge_from_array
                 && node.share.reads_were_lately_cheaper(node.now()));
         let (mut census, mut steps) = (Census::new(dirty_bytes, reach.sectors, bridges), 0u32);
         let count = loop {
-            if let Some(count) = census.step(&self.loaded_index()) {
+            if let Some(count) = census.step(&owner.loaded_index()) {
                 break count;
             }
             steps += 1;
