@@ -44,7 +44,7 @@ pub async fn make(disk: &Rc<Disk>, change: Change, name: Option<Revision>) -> Re
         owner.change(change.clone()).await?;
     };
     drop(turn);
-    if disk.attached().is_none() && owner.entry().log_until(owner.committed()).is_empty() {
+    if disk.attached().is_none() && owner.entry().log_until(owner.log.committed()).is_empty() {
         if owner.entry().attachment.is_some() {
             owner.step_down().await;
         } else {

@@ -33,7 +33,7 @@ struct LastIndex {
 impl HandedOver {
     /// Takes the index of a claim that has ended.
     fn keep(&self, owner: &Owner) {
-        let (node, index) = (owner.node.clone(), owner.index.take());
+        let (node, index) = (owner.node.clone(), owner.log.take_index());
         let last = Rc::new(LastIndex { epoch: owner.epoch, index, asked: node.now().into() });
         self.0.replace(Rc::downgrade(&last));
         owner.node.spawn(Urgency::Background, async move {
@@ -142,7 +142,7 @@ fn patch(index: &Index, mut range: Range<Sector>, most_pieces: usize) -> Patch {
 
 /// There are none while the index is loading.
 fn take_patches(owner: &Owner, changed: &mut RangeSet<Sector>) -> Vec<Patch> {
-    let index = owner.index.borrow();
+    let index = owner.log.index();
     let Ok(index) = index.whole() else { return Vec::new() };
     let (mut patches, mut room) = (Vec::new(), page_pieces(&owner.node));
     while let Some(range) = changed.first().filter(|_| room > 0).cloned() {
@@ -164,7 +164,7 @@ fn close(owner: &Owner, unsent: Option<Sector>) -> Closed {
     let journal = owner.volume.journal();
     Closed {
         epoch: owner.epoch,
-        end: owner.committed(),
+        end: owner.log.committed(),
         lineage: owner.reader.lineage(),
         next_fill: owner.reader.end_of_fills(),
         frames: journal.frames(),

@@ -91,7 +91,7 @@ impl Owner {
     /// The RAM in the live index and in the checkpoint's.
     pub fn index_bytes(&self) -> u64 {
         let of_image = self.image().map_or(0, |image| image.index.borrow().memory_bytes());
-        self.index.borrow().memory_bytes() + of_image
+        self.log.index().memory_bytes() + of_image
     }
 
     /// Starts to obey a checkpoint, and stores it if it comes with an order.
@@ -155,7 +155,7 @@ impl Owner {
             },
         };
         // A restart has a guest repeat all of an unanswered write, so nobody may learn of a part of one.
-        let begun = Vec::from_iter(self.writes.borrow().admission.begun());
+        let begun = Vec::from_iter(self.log.writes().admission.begun());
         let image = self.image();
         let is_stored = || self.entry().checkpoint.is_some_and(|it| it.id == id);
         self.changed.until(|| is_stored() || self.image().is_none_or(|it| it.id != id)).await;
@@ -168,7 +168,7 @@ impl Owner {
             checkpoint.into_iter().for_each(|it| it.seconds_left = it.seconds_left.max(seconds));
         })
         .await?;
-        let are_answered = || !self.writes.borrow().admission.begun().any(|it| begun.contains(&it));
+        let are_answered = || !self.log.writes().admission.begun().any(|it| begun.contains(&it));
         unless(self.changed.until(|| self.held(id).is_err()), self.progress.until(are_answered))
             .await;
         // A claim that ended now would leave the next backup without a map.
@@ -186,7 +186,7 @@ impl Owner {
             return Err(Refusal::CheckpointBroken(why));
         }
         // A write-through that has begun has no position in the log, and is still changing the volume.
-        if entry.spec.policy == Policy::WriteThrough || !self.locks.borrow().is_quiet() {
+        if entry.spec.policy == Policy::WriteThrough || !self.log.locks().is_quiet() {
             return Err(Refusal::NoCheckpoint(Breakage::WriteThrough));
         }
         if self.is_short_of_space() {
@@ -195,7 +195,7 @@ impl Owner {
         let id = Generation::of_checkpoint(self.node.rng.borrow_mut().u64(..), begun_by);
         let checkpoint = Checkpoint {
             id,
-            position: self.committed(),
+            position: self.log.committed(),
             size_bytes: entry.spec.size_bytes,
             host: self.node.me.host,
             obeyed_in: self.epoch,
@@ -247,7 +247,7 @@ impl Owner {
 
     /// Whether a drain would have to write past a checkpoint.
     pub fn is_past_checkpoint(&self) -> bool {
-        let log = self.entry().log_until(self.committed());
+        let log = self.entry().log_until(self.log.committed());
         self.image().is_some_and(|image| log.overlaps(&(image.position..Seq::LIMIT)))
     }
 
@@ -386,7 +386,9 @@ impl Owner {
     async fn load_image(self: Rc<Self>, image: Rc<Image>) {
         let load = async {
             // Guests' reads wait for the live index, so that has the summaries to itself first.
-            self.changed.until(|| self.phase() > Phase::Opening && self.is_index_loaded()).await;
+            self.changed
+                .until(|| self.phase() > Phase::Opening && self.log.is_index_loaded())
+                .await;
             // The image leaves to the array what has been swept, and could not make that dirty again.
             self.destager.doubt_unstamped(&self);
             let mut log = self.entry().log_until(image.position);
@@ -394,7 +396,7 @@ impl Owner {
             if self.destager.swept(&self.claim) > Seq(0) {
                 log.remove(Seq(0)..self.destager.swept(&self.claim));
             }
-            image.index.replace(self.replay(&log).await.into());
+            image.index.replace(self.log.replay(&self, &log).await.into());
             self.changed.notify();
         };
         unless(self.changed.until(|| self.image().is_none_or(|it| it.id != image.id)), load).await;

@@ -13,7 +13,7 @@ impl Owner {
     /// The committed log with fewer than `copies` copies in different fault domains, on hosts
     /// that answer, are in service and have working flash. What the array journal has durably needs none.
     pub(super) fn underprotected(&self) -> RangeSet<Seq> {
-        let mut log = self.entry().log_until(self.committed());
+        let mut log = self.entry().log_until(self.log.committed());
         self.volume.journal().durable_seqs().for_each(|seqs| log.remove(seqs));
         self.protection.short_on_flash(&self.claim, &log)
     }
@@ -24,14 +24,15 @@ impl Owner {
         let (run, health) = self.node.standing_of(holder.host)?;
         (run == holder && health.damage >= damage && self.underprotected().is_empty())
             .then_some(())?;
-        let committed = self.committed();
+        let committed = self.log.committed();
         let raised = self.change_entry(|entry| entry.committed = entry.committed.max(committed));
         raised.await.ok().map(|_| Reply::Done)
     }
 
     /// The committed log that would be underprotected if the journal were gone, and is not now.
     pub(super) fn short_without_journal(&self) -> RangeSet<Seq> {
-        let (log, journaled) = (self.entry().log_until(self.committed()), self.volume.journal());
+        let (log, journaled) =
+            (self.entry().log_until(self.log.committed()), self.volume.journal());
         self.protection.short_on_flash(
             &self.claim,
             &log.intersection(&journaled.all_seqs().collect()).collect(),
@@ -39,7 +40,7 @@ impl Owner {
     }
 
     pub(super) fn log_outside_journal(&self) -> RangeSet<Seq> {
-        let mut log = self.entry().log_until(self.committed());
+        let mut log = self.entry().log_until(self.log.committed());
         self.volume.journal().seqs().for_each(|seqs| log.remove(seqs));
         log
     }

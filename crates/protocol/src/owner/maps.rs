@@ -21,11 +21,12 @@ impl Owner {
     /// The index keeps every live record above the watermark, and no sweep begins until this is done. A
     /// write that replaces one meanwhile marks its chunks by itself.
     async fn mark_inherited_log(self: Rc<Self>, map: Rc<RunningMap>, floor: Seq) {
-        let has_records = self.entry().log_until(self.committed()).iter().any(|it| it.end > floor);
+        let has_records =
+            self.entry().log_until(self.log.committed()).iter().any(|it| it.end > floor);
         if has_records && holds(Rule::MarkInheritedLog) {
-            self.index_loaded().await;
+            self.log.index_loaded(&self.claim).await;
             let mut from = Sector(0);
-            while let Some(pieces) = self.stride(&mut from).await {
+            while let Some(pieces) = self.log.stride(&mut from).await {
                 let logged = pieces.iter().filter(|it| it.version.is_logged(floor));
                 logged.for_each(|it| map.mark_inherited(&it.range));
             }

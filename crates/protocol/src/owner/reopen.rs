@@ -14,7 +14,7 @@ use crate::limits::STUCK_AFTER;
 impl Owner {
     pub(super) async fn reopen_if_stuck(self: Rc<Self>) {
         let stuck = || {
-            let writes = self.writes.borrow();
+            let writes = self.log.writes();
             writes.commits.oldest().is_some_and(|oldest| {
                 self.node.now() - oldest.appended_at > STUCK_AFTER
                     && !self.volume.journal().takes(&oldest.record)
@@ -30,7 +30,7 @@ impl Owner {
         }
         tracing::warn!(disk = self.entry().spec.name, "no mirror takes the last writes: reopening");
         self.enter(Phase::Closing);
-        self.writes.borrow_mut().commits.freeze();
+        self.log.freeze();
         self.close_at_commit_point(|_| Ok(())).await;
         self.end("its tail was stuck");
     }

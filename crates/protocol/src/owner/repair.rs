@@ -17,7 +17,8 @@ const BACK_OFF: Range<Duration> = Duration::from_millis(50)..Duration::from_secs
 
 impl Owner {
     pub(super) async fn keep_protected(self: Rc<Self>) {
-        let (mut pause, mut logged, inherited) = (BACK_OFF.start, None, Seq(0)..self.committed());
+        let (mut pause, mut logged, inherited) =
+            (BACK_OFF.start, None, Seq(0)..self.log.committed());
         loop {
             self.protection.update_inventories(&self.claim).await;
 
@@ -64,7 +65,7 @@ impl Owner {
             || self.node.is_reading_flash()
             || self.node.health().fullness >= Fullness::SHORT
             || self.node.holder.responsiveness.is_slow()
-            || self.writes.borrow().timings.has_gone_round_own_flash(self.node.now())
+            || self.log.writes().timings.has_gone_round_own_flash(self.node.now())
         {
             return RangeSet::new();
         }
@@ -85,7 +86,7 @@ impl Owner {
             && fleet.hosts().any(|info| fleet.takes_duty(info.host));
         let entry = self.entry();
         let ends_detach =
-            entry.attachment.is_none() && entry.log_until(self.committed()).is_empty();
+            entry.attachment.is_none() && entry.log_until(self.log.committed()).is_empty();
         let is_wanted =
             self.disk.attached().is_some() || self.disk.changers.get() > 0 || ends_detach;
         if can_be_relieved && !is_wanted && self.phase() == Phase::Serving {
@@ -96,9 +97,9 @@ impl Owner {
 
     /// Most disks never have a holder that is short of space, and so need no task for this.
     pub(super) fn look_for_spare_copies(self: &Rc<Self>) {
-        if self.protection.begin_freeing_spares(&self.claim, &|| self.committed()) {
+        if self.protection.begin_freeing_spares(&self.claim, &|| self.log.committed()) {
             self.spawn(Urgency::Background, async |owner| {
-                owner.protection.free_spare_copies(&owner.claim, &|| owner.committed()).await
+                owner.protection.free_spare_copies(&owner.claim, &|| owner.log.committed()).await
             });
         }
     }

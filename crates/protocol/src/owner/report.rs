@@ -49,7 +49,7 @@ impl Report {
 
     pub fn describe(&self, owner: &Owner) -> DiskReport {
         let entry = owner.entry();
-        let members = owner.writes.borrow().replicas.hosts();
+        let members = owner.log.writes().replicas.hosts();
         let mut holders = vec![owner.node.me.host];
         for host in members.into_iter().chain(entry.holders.iter().map(|it| it.host)) {
             if !holders.contains(&host) {
@@ -82,7 +82,7 @@ impl Report {
 
     fn slowdowns(&self, owner: &Owner) -> Vec<Slowdown> {
         let (writes, now, tuning) =
-            (owner.writes.borrow(), owner.node.now(), &owner.node.tuning.get());
+            (owner.log.writes(), owner.node.now(), &owner.node.tuning.get());
         let mut all = owner.disk.limit_gate.limiter().slowdowns(now);
         all.extend(writes.timings.slowdowns(now, tuning, &writes.replicas.mirrors()));
         if let Some(delay) = owner.node.holder.responsiveness.lasting_delay()
@@ -99,7 +99,7 @@ impl Report {
     /// Why reads wait, if a summary cannot be read. If some of the log is out of reach, that decides
     /// whether waiting can help.
     fn stalled_load(&self, owner: &Owner) -> Option<BlockedReason> {
-        let position = owner.index.borrow().stalled_at()?;
+        let position = owner.log.index().stalled_at()?;
         let what = "reads wait, because the summary of the records";
         let reason = BlockedReason::unreadable(owner, what, position);
         Some(match self.unreachable_data(owner) {
@@ -162,7 +162,7 @@ impl Report {
             return (DiskState::Recovering, detail);
         }
         let (flash, write_back) = (owner.node.flash_state(), owner.write_path().check_write_back());
-        let has_newcomers = owner.writes.borrow().newcomers.awaited().is_some();
+        let has_newcomers = owner.log.writes().newcomers.awaited().is_some();
         let detail = match has_newcomers && write_back.is_err() {
             true => {
                 let why = "a new mirror counts once the array has taken the journal's superblock";
@@ -177,7 +177,7 @@ impl Report {
             mirrored.then(|| format!("writes go to other hosts alone: this host's flash {why}"))
         });
         let detail = detail.or_else(|| {
-            (!owner.is_index_loaded())
+            (!owner.log.is_index_loaded())
                 .then(|| "reads and destage wait for the index to load".into())
         });
         let detail = detail.or_else(|| {
@@ -203,7 +203,7 @@ impl Report {
     fn timings(&self, owner: &Owner) -> Timings {
         let now = owner.node.now();
         let (missed_reads, missed_part) = owner.reader.miss_timing(now).unzip();
-        let of_writes = owner.writes.borrow().timings.timings(now, &owner.volume.timings());
+        let of_writes = owner.log.writes().timings.timings(now, &owner.volume.timings());
         Timings {
             missed_reads,
             missed_part,
@@ -214,12 +214,8 @@ impl Report {
     fn figures(&self, owner: &Owner) -> DiskFigures {
         let (entry, fleet) = (owner.entry(), owner.node.fleet.borrow());
         let Usage { log_bytes, pressure, .. } = owner.write_path().usage();
-        let dirty = owner
-            .index
-            .borrow()
-            .whole()
-            .ok()
-            .map(|it| (it.dirty_sectors(), it.dirty_zero_sectors()));
+        let dirty =
+            owner.log.index().whole().ok().map(|it| (it.dirty_sectors(), it.dirty_zero_sectors()));
         // Until the watermark has passed it, a takeover would make the log dirty again.
         let dirty_bytes = dirty
             .map(|(all, zeros)| ((all - zeros) * SECTOR_BYTES).max(log_bytes.min(SECTOR_BYTES)));
@@ -240,7 +236,7 @@ impl Report {
             dirty_zero_bytes: dirty.map(|(_, zeros)| zeros * SECTOR_BYTES),
             log_bytes,
             stamps_refused: owner.volume.are_stamps_refused(),
-            guest_writes: owner.writes.borrow().admission.completed(),
+            guest_writes: owner.log.writes().admission.completed(),
             // A takeover needs the log from the registry's watermark on, even what has been destaged.
             underprotected_bytes: owner.underprotected().iter().map(Span::bytes).sum(),
             write_set_sound: entry.write_set.iter().skip(1).all(sound)

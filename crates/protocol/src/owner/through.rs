@@ -22,11 +22,10 @@ use futures_channel::oneshot;
 use tandem_log::record::{Kind, MAX_DATA_SECTORS, MAX_RANGE_SECTORS};
 use tandem_log::{SECTOR_BYTES, Sector};
 
+use super::Owner;
 use super::array::{Backoff, Failure, OPERATION_SECTORS};
-use super::locks::{Lock, Mode};
+use super::log::{Lock, Mode, Waiter};
 use super::payload::Payload;
-use super::write::Waiter;
-use super::{NotLoaded, Owner};
 use crate::rules::{Rule, holds};
 use crate::task::{unless, yield_now};
 use crate::write::admission::WritePart;
@@ -57,7 +56,7 @@ impl Owner {
         payload: Payload,
         priority: Priority,
     ) {
-        self.progress.until(|| self.writes.borrow().admission.is_next_to_finish(&whole)).await;
+        self.progress.until(|| self.log.writes().admission.is_next_to_finish(&whole)).await;
         self.node.counters.borrow_mut().write_throughs += 1;
         let limit = match (payload.has_data(), priority) {
             (false, _) => self.volume.zero_sectors(),
@@ -77,7 +76,7 @@ impl Owner {
 
             let mut rest = part;
             while !rest.is_empty() {
-                let step = self.index.borrow().first_step(rest.clone());
+                let step = self.log.index().first_step(rest.clone());
                 rest.start = step.end;
                 // Records in the log supersede the older ones by themselves.
                 if stored == Stored::InPlace {
@@ -112,13 +111,13 @@ impl Owner {
     async fn log_start_of(&self, whole: &WritePart, part: Payload) -> Sector {
         let first = match part.has_data() {
             true => cut(part.range.clone(), MAX_DATA_SECTORS).next().expect("no part is empty"),
-            false => self.index.borrow().first_step(part.range.clone()),
+            false => self.log.index().first_step(part.range.clone()),
         };
         let Payload { range, kind, data } = part.slice(first);
         let rest = whole.piece(range.end..whole.range.end);
         self.write_path().append(kind, range.clone(), &data, Waiter::Guest(whole.piece(range)));
         if !rest.range.is_empty() {
-            self.progress.until(|| self.writes.borrow().admission.is_next_to_finish(&rest)).await;
+            self.progress.until(|| self.log.writes().admission.is_next_to_finish(&rest)).await;
         }
         rest.range.start
     }
@@ -127,16 +126,16 @@ impl Owner {
     async fn supersede(&self, range: &Range<Sector>) {
         // Without an invalidation record, only the watermark and the voids keep old records from a
         // replay.
-        while !self.is_logged(range) && !self.volume.is_entry_recoverable(&self.claim) {
+        while !self.log.is_logged(&self.claim, range)
+            && !self.volume.is_entry_recoverable(&self.claim)
+        {
             self.volume.write_superblock(&self.claim).await;
         }
-        if self.is_logged(range) && holds(Rule::Supersede) {
+        if self.log.is_logged(&self.claim, range) && holds(Rule::Supersede) {
             self.progress.until(|| self.write_path().has_room_to_append()).await;
             self.append_and_commit(Kind::Invalidate, range.clone(), &[]).await;
-        } else if holds(Rule::FollowWriteThroughs) {
-            self.change_index(range, |index| index.set(range.clone(), None));
         } else {
-            self.index.borrow_mut().change(range, |index| index.set(range.clone(), None));
+            self.log.forget_range(self, range);
         }
     }
 
@@ -190,7 +189,7 @@ impl Owner {
             lock.mark_stuck();
             // The lock keeps destage from logging these blocks again, so this has the room for that.
             let has_room = self.can_commit()
-                || (self.is_logged(&payload.range)
+                || (self.log.is_logged(&self.claim, &payload.range)
                     && self.volume.journal().has_room_to_log_again());
             let is_write_back = self.entry().spec.policy == Policy::WriteBack;
             let belongs_in_log = failure == Failure::Medium || log_takes_it();
@@ -250,12 +249,13 @@ impl Owner {
     /// sweep. It also waits until a checkpoint has been broken.
     async fn lock_for_write_through(self: &Rc<Self>, range: &Range<Sector>) -> Lock {
         loop {
-            let lock = self.lock(range.clone(), Mode::Exclusive).await;
+            let lock = self.log.lock(self, range.clone(), Mode::Exclusive).await;
             // Each of the others may need a record too, and all that wait are woken together.
-            let coming_bytes = self.volume.journal_bytes_for(self.locks.borrow().writers() - 1);
+            let coming_bytes = self.volume.journal_bytes_for(self.log.locks().writers() - 1);
             let has_room = self.volume.journal().has_paced_room(coming_bytes)
                 || self.write_path().check_write_back().is_ok();
-            let may_go = self.takes_writes() && (has_room || !self.is_logged(range));
+            let may_go =
+                self.takes_writes() && (has_room || !self.log.is_logged(&self.claim, range));
             if may_go && (self.image().is_none() || !holds(Rule::BreakBeforeWritingPast)) {
                 return lock;
             }
@@ -266,20 +266,5 @@ impl Owner {
             self.destager.hurry();
             self.changed.next().await;
         }
-    }
-
-    /// Whether a takeover could replay something over this range.
-    fn is_logged(&self, range: &Range<Sector>) -> bool {
-        let (index, watermark) = (self.index.borrow(), self.watermark());
-        self.is_being_logged(range)
-            || match index.look_up(range) {
-                Ok(mut pieces) => pieces.any(|it| it.version.is_logged(watermark)),
-                Err(NotLoaded) => holds(Rule::SupersedeUnloaded),
-            }
-    }
-
-    /// Whether a record that has yet to commit overlaps this range.
-    pub(super) fn is_being_logged(&self, range: &Range<Sector>) -> bool {
-        self.writes.borrow().commits.overlaps(range)
     }
 }

@@ -13,7 +13,7 @@ impl VolumeUser for Owner {
     }
 
     fn resume_writes(&self) {
-        self.admissible.notify();
+        self.log.resume_writes();
     }
 
     fn doubt_unstamped(&self) {

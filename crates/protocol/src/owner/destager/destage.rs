@@ -31,7 +31,7 @@ use crate::destage::aim::Reach;
 use crate::destage::sweeps::Arrears;
 use crate::owner::array::{Failure, OPERATION_SECTORS, Streak, ZERO_BYTES_PER_PERMIT};
 use crate::owner::fetch::{Part, parts_in};
-use crate::owner::locks::Mode;
+use crate::owner::log::Mode;
 use crate::owner::payload::Payload;
 use crate::owner::{Claim, Image, Owner, OwnerIndex};
 use crate::rules::{Rule, holds};
@@ -91,7 +91,7 @@ struct Pass {
 
 impl Pass {
     fn index<'a>(&'a self, owner: &'a Owner) -> Ref<'a, OwnerIndex> {
-        self.image.as_ref().map_or(&owner.index, |image| &image.index).borrow()
+        self.image.as_ref().map_or_else(|| owner.log.index(), |image| image.index.borrow())
     }
 
     fn loaded_index<'a>(&'a self, owner: &'a Owner) -> Ref<'a, Index> {
@@ -148,7 +148,7 @@ impl Destager {
             && owner.underprotected().is_empty();
         let may_aim = (is_short || may_relog) && !is_careful;
         let (mut written_to, copies) = (from, Window::new(RELOG_WINDOW_BYTES));
-        let mut last_commit = (owner.committed(), owner.node.now());
+        let mut last_commit = (owner.log.committed(), owner.node.now());
         while let Some(mut start) = self.next_due(owner, &pass, from, due).await {
             // Overdue writes are outside the window, so nothing else limits their number.
             self.destage_turn.caught_up().await;
@@ -165,14 +165,14 @@ impl Destager {
             }
             // Once the guest has paused for `hold`, the next sweep would take its newer data at once. What
             // lies ahead costs fewer writes now, together with its older neighbours.
-            if last_commit.0 != owner.committed() {
-                last_commit = (owner.committed(), owner.node.now());
+            if last_commit.0 != owner.log.committed() {
+                last_commit = (owner.log.committed(), owner.node.now());
             } else if !is_short
                 && pass.image.is_none()
                 && !is_careful
                 && owner.node.now() - last_commit.1 > owner.node.tuning.get().hold
             {
-                due = due.max(owner.committed());
+                due = due.max(owner.log.committed());
             }
             let (due_at, mut may_read, mut _read) = (start, true, None);
             if may_aim && let Some(piece) = self.due_data(owner, &pass, start, due) {
@@ -205,7 +205,7 @@ impl Destager {
             // A write-through that keeps failing may be waiting for the room that this pass frees. And
             // whoever waits for its lock keeps later write-throughs from the rest of the range.
             let mut reach = self.reach(owner, &pass, start);
-            match owner.locks.borrow().first_stuck(&reach) {
+            match owner.log.locks().first_stuck(&reach) {
                 Some(stuck) if stuck.start == start => {
                     pass.leave(owner, start..stuck.end);
                     pass.arrears.borrow_mut().miss(&(start..stuck.end));
@@ -215,8 +215,10 @@ impl Destager {
                 Some(stuck) => reach.end = stuck.start,
                 None => {}
             }
-            let stuck = owner.progress.until(|| owner.locks.borrow().first_stuck(&reach).is_some());
-            let Some(lock) = unless(stuck, owner.lock(reach.clone(), Mode::Shared)).await else {
+            let stuck = owner.progress.until(|| owner.log.locks().first_stuck(&reach).is_some());
+            let Some(lock) =
+                unless(stuck, owner.log.lock(owner, reach.clone(), Mode::Shared)).await
+            else {
                 continue;
             };
             let asked = owner.node.now();
@@ -239,7 +241,7 @@ impl Destager {
             (from, written_to) = (from.max(range.end), range.end);
             permit.charge(range.bytes() / ZERO_BYTES_PER_PERMIT);
 
-            let before = pass.image.as_ref().map_or(owner.committed(), |image| image.position);
+            let before = pass.image.as_ref().map_or(owner.log.committed(), |image| image.position);
             self.spawn_in(owner, &pass, async move |owner, pass| {
                 let _lock = lock;
                 let work = owner.destager.carry_out(owner, range.clone(), plan, before, pass);
@@ -336,7 +338,7 @@ impl Destager {
         let piece = pass.loaded_index(owner).pieces(start..start + MAX_DATA_SECTORS).next()?;
         let Piece { range, version } = &piece;
         let is_due = range.start == start && version.is_dirty() && version.seq() < due;
-        (is_due && !version.is_zero() && owner.locks.borrow().is_quiet()).then_some(piece)
+        (is_due && !version.is_zero() && owner.log.locks().is_quiet()).then_some(piece)
     }
 
     /// The most that one operation from `start` could cover.
@@ -491,20 +493,20 @@ impl Destager {
             return None;
         }
         let oldest_piece = || {
-            let index = owner.loaded_index();
+            let index = owner.log.loaded_index();
             index
                 .pieces(block.clone())
                 .find(|it| it.version.is_dirty() && it.version.seq() < before)
         };
         // A block that a guest has overwritten meanwhile needs no new record, but the volume then has
         // neither version, so a drain is not over.
-        if owner.loaded_index().pieces(block.clone()).any(|it| it.version.is_dirty()) {
+        if owner.log.loaded_index().pieces(block.clone()).any(|it| it.version.is_dirty()) {
             pass.unwritable_blocks.set(pass.unwritable_blocks.get() + 1);
         }
         loop {
             // The copy must not follow a guest's newer write that has yet to commit.
             let may_append =
-                || owner.write_path().has_room_to_append() && !owner.is_being_logged(block);
+                || owner.write_path().has_room_to_append() && !owner.log.is_being_logged(block);
             owner.progress.until(|| may_append() || oldest_piece().is_none()).await;
             let Some(Piece { range, version }) = oldest_piece() else { return Some(()) };
             // No frame can follow an inherited one that the array has lost. Only this pass can free that.
@@ -570,7 +572,7 @@ impl Destager {
             index.set(it.range.clone(), Some(it.version.settled()));
         };
         owner.volume.note_destaged(written.range.clone());
-        let live = written_of(&owner.loaded_index());
+        let live = written_of(&owner.log.loaded_index());
         for piece in live {
             // Zeros take one header on flash, however long they are.
             let bytes = if piece.version.is_zero() {
@@ -579,7 +581,7 @@ impl Destager {
                 piece.range.bytes()
             };
             self.sweeps.borrow_mut().count_settled(bytes);
-            owner.change_index(&piece.range, |index| settle(index, &piece));
+            owner.log.change_index(owner, &piece.range, |index| settle(index, &piece));
         }
         if let Some(image) = &pass.image {
             let pieces = written_of(&pass.loaded_index(owner));

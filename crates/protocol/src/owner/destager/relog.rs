@@ -10,8 +10,8 @@ use tandem_log::{Seq, Span};
 use super::Destager;
 use crate::destage::relog::{Lap, MOST_RELOGS};
 use crate::owner::fetch::Part;
+use crate::owner::log::Waiter;
 use crate::owner::payload::Payload;
-use crate::owner::write::Waiter;
 use crate::owner::{Claim, Owner};
 use crate::rules::{Rule, holds};
 use crate::{Policy, Urgency};
@@ -44,15 +44,15 @@ impl Destager {
             && owner.disk.attached().is_some()
             && path.check_write_back().is_ok()
             && path.has_room_to_append()
-            && owner.locks.borrow().is_quiet()
+            && owner.log.locks().is_quiet()
             && !owner.volume.journal().is_filling()
             && !owner.node.shard.is_link_flooded()
     }
 
     /// How much of the unswept log its dirty data would take, in records of one block.
     fn live_part(&self, owner: &Owner) -> f64 {
-        let blocks = owner.dirty_data_bytes() / BLOCK_BYTES;
-        let log_bytes = owner.log_bytes_between(self.swept(&owner.claim), owner.committed());
+        let blocks = owner.log.dirty_data_bytes() / BLOCK_BYTES;
+        let log_bytes = owner.log_bytes_between(self.swept(&owner.claim), owner.log.committed());
         (blocks * (BLOCK_BYTES + owner.node.geometry.sector_bytes)) as f64 / log_bytes as f64
     }
 
@@ -78,11 +78,11 @@ impl Destager {
         let mut rest = range;
         loop {
             let live =
-                || owner.loaded_index().pieces(rest.clone()).find(|it| it.version == version);
+                || owner.log.loaded_index().pieces(rest.clone()).find(|it| it.version == version);
             // The copy must not follow a guest's newer write that has yet to commit. Nothing may be awaited
             // between these checks and the append.
             let is_contested =
-                |it: Piece| owner.is_being_logged(&it.range) && holds(Rule::RelogOnlyLatest);
+                |it: Piece| owner.log.is_being_logged(&it.range) && holds(Rule::RelogOnlyLatest);
             owner.progress.until(|| !live().is_some_and(is_contested)).await;
             let Some(piece) = live() else { return Some(()) };
             self.may_relog(owner).then_some(())?;
@@ -105,7 +105,7 @@ impl Destager {
         original: Seq,
     ) -> impl Future<Output = ()> + use<> {
         let (next, (sender, committed)) =
-            (|| owner.writes.borrow().commits.next(), oneshot::channel());
+            (|| owner.log.writes().commits.next(), oneshot::channel());
         let start = next();
         owner.write_path().append(payload.kind, payload.range, &payload.data, Waiter::Copy(sender));
         let (mut sweeps, bytes) = (self.sweeps.borrow_mut(), (start..next()).bytes());

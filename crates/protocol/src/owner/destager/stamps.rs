@@ -40,8 +40,10 @@ impl Destager {
             index.set(it.range.clone(), Some(it.version.unsettled()));
         };
         for range in &ranges {
-            let live = clean_in(&owner.index.borrow(), range);
-            live.iter().for_each(|it| owner.change_index(&it.range, |index| unsettle(index, it)));
+            let live = clean_in(&owner.log.index(), range);
+            live.iter().for_each(|it| {
+                owner.log.change_index(owner, &it.range, |index| unsettle(index, it))
+            });
             if let Some(image) = owner.image() {
                 let of_image = &mut *image.index.borrow_mut();
                 for piece in clean_in(of_image, range) {

@@ -13,7 +13,6 @@ use crate::fullness::Fullness;
 use crate::owner::{Claim, Owner};
 use crate::rules::{Rule, holds};
 use crate::share::Permit;
-use crate::write::commit_queue::CommitQueue;
 use crate::{Breakage, Gap, Urgency};
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -30,7 +29,7 @@ impl Destager {
         if owner.is_past_checkpoint() {
             owner.break_checkpoint(Breakage::Drain).await;
         }
-        self.drain_to(owner, owner.committed()).await;
+        self.drain_to(owner, owner.log.committed()).await;
     }
 
     /// The same for the log before `target`, which sweeps must be free to reach.
@@ -62,14 +61,14 @@ impl Destager {
         end: Seq,
         give_up: impl Fn() -> bool,
     ) -> bool {
-        owner.writes.borrow_mut().commits = CommitQueue::new(end);
+        owner.log.start_at(end);
         owner.break_checkpoint(Breakage::Space).await;
         // A later attempt may leave out records that this one has destaged, and nobody could then mark those.
         if owner.written.give_up_maps(&owner.claim, &owner.volume, Gap::NoSpace).await.is_err() {
             return false;
         }
         loop {
-            let dirty_sectors = owner.loaded_index().dirty_sectors();
+            let dirty_sectors = owner.log.loaded_index().dirty_sectors();
             let (round, mut arrears) = (owner.volume.round(), Arrears::default());
             let goal = Goal { image: None, from: Sector(0), due: end, is_short: false };
             match self.destage(owner, goal, &mut arrears, &give_up).await {
@@ -86,7 +85,7 @@ impl Destager {
                 PassOutcome::Relogged | PassOutcome::Stopped(_) | PassOutcome::Incomplete => {}
             }
             // A record may be out of reach, and only a new takeover attempt can say why.
-            if give_up() || owner.loaded_index().dirty_sectors() == dirty_sectors {
+            if give_up() || owner.log.loaded_index().dirty_sectors() == dirty_sectors {
                 return false;
             }
         }
@@ -127,7 +126,7 @@ impl Destager {
     fn sweep_limit(&self, owner: &Owner) -> Seq {
         owner
             .image_to_sweep()
-            .map_or(owner.committed(), |image| image.position.max(self.swept(&owner.claim)))
+            .map_or(owner.log.committed(), |image| image.position.max(self.swept(&owner.claim)))
     }
 
     pub fn sweep_conditions(&self, owner: &Owner) -> Conditions {
@@ -146,7 +145,7 @@ impl Destager {
 
     pub async fn keep_sweeping(&self, owner: &Rc<Owner>) {
         self.sweeps.borrow_mut().ages.inherit(owner.entry().committed);
-        owner.index_loaded().await;
+        owner.log.index_loaded(&owner.claim).await;
         let sweeps = &self.sweeps;
         // While unwritable blocks hold the watermark back, everything else has been destaged up to
         // here.

@@ -19,7 +19,7 @@ use crate::Urgency;
 use crate::fullness::Fullness;
 use crate::holder::{Completion, Stream};
 use crate::owner::fetch::{Part, join};
-use crate::owner::locks::Mode;
+use crate::owner::log::Mode;
 use crate::owner::{Claim, Owner, Phase};
 use crate::rules::{Rule, holds};
 use crate::task::Steps;
@@ -127,7 +127,7 @@ impl Reader {
     /// Whether the index still says of a part, as far as it lies in `range`, what it said before.
     fn is_unchanged(&self, owner: &Owner, part: &Part, range: &Range<Sector>) -> bool {
         let Some(both) = part.range.overlap(range) else { return true };
-        matches!(&owner.parts(&both)[..], [now] if now.version == part.version)
+        matches!(&owner.log.parts(&both)[..], [now] if now.version == part.version)
             || !holds(Rule::FillBehindWrites)
     }
 
@@ -143,7 +143,7 @@ impl Reader {
         if let Some(meta) =
             self.append_fill(&owner.claim, range.clone(), data, stream, Completion::Tell(sender))
         {
-            owner.change_index(range, |index| index.apply(&meta));
+            owner.log.change_index(owner, range, |index| index.apply(&meta));
         }
         written
     }
@@ -175,12 +175,12 @@ impl Reader {
     /// what was dirty then and has been destaged since.
     pub async fn warm_up(&self, owner: &Rc<Owner>) {
         let Some(source) = self.warm_source.get() else { return };
-        let handed_over = owner.committed();
-        owner.index_loaded().await;
+        let handed_over = owner.log.committed();
+        owner.log.index_loaded(&owner.claim).await;
         for watermark in [Seq(0), handed_over] {
             owner.changed.until(|| owner.watermark() >= watermark).await;
             let mut from = Sector(0);
-            while let Some(pieces) = owner.stride(&mut from).await {
+            while let Some(pieces) = owner.log.stride(&mut from).await {
                 let cold = pieces
                     .into_iter()
                     .filter(|piece| self.is_worth_filling(&owner.claim, piece.version));
@@ -196,8 +196,8 @@ impl Reader {
 
     async fn warm(&self, owner: &Rc<Owner>, range: Range<Sector>) {
         owner.node.clock.sleep_until(owner.node.pace_copy(range.bytes(), false)).await;
-        let _lock = owner.lock(range.clone(), Mode::Shared).await;
-        let mut parts = owner.parts(&range);
+        let _lock = owner.log.lock(owner, range.clone(), Mode::Shared).await;
+        let mut parts = owner.log.parts(&range);
         self.gather(owner, &mut parts, Urgency::Background).await;
         self.admit_fills(owner, &parts, Stream::Fill).await;
     }
@@ -205,7 +205,7 @@ impl Reader {
     /// Drops from the index what has been evicted from flash, once there is enough of it to pay
     /// for the walk. When index memory is short, it drops all that is clean.
     pub async fn keep_index_small(&self, owner: &Rc<Owner>) {
-        owner.index_loaded().await;
+        owner.log.index_loaded(&owner.claim).await;
         let evicted = || owner.node.holder.store().evicted_sectors(owner.disk.id);
         let tight = || owner.node.index_fullness() >= Fullness::SHORT;
         // A disk that only reads never moves its watermark, so each shortage is worth one walk.
@@ -214,7 +214,7 @@ impl Reader {
             let (evicted_then, watermark_then) = (evicted(), owner.watermark());
             let stale = || {
                 // Data takes at least a byte of index for each sector, and a long run of zeros next to none.
-                let index = owner.loaded_index();
+                let index = owner.log.loaded_index();
                 evicted() - evicted_then > index.sectors().min(index.memory_bytes()) / 8
             };
             let due = || {
@@ -225,14 +225,16 @@ impl Reader {
             has_walked.set(tight());
 
             let mut from = Sector(0);
-            while let Some(pieces) = owner.stride(&mut from).await {
+            while let Some(pieces) = owner.log.stride(&mut from).await {
                 for Piece { range, version } in pieces {
                     let clean = !version.is_dirty() && !version.is_logged(owner.watermark());
                     let useless =
                         version.is_zero() || !self.is_local(&owner.claim, version) || tight();
                     // A read in progress tells by the index whether its range has been written.
-                    if clean && useless && !owner.locks.borrow().overlaps(&range) {
-                        owner.change_index(&range, |index| index.set(range.clone(), None));
+                    if clean && useless && !owner.log.locks().overlaps(&range) {
+                        owner
+                            .log
+                            .change_index(owner, &range, |index| index.set(range.clone(), None));
                     }
                 }
             }

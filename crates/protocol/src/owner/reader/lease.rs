@@ -17,7 +17,7 @@ use std::time::Duration;
 use super::Reader;
 use crate::message::{AppendContext, Body};
 use crate::node::Node;
-use crate::owner::write::WriteState;
+use crate::owner::log::WriteState;
 use crate::owner::{Claim, Owner};
 use crate::read::proof::{Moment, Proof, Step};
 use crate::rules::{Rule, holds};
@@ -82,7 +82,7 @@ impl Reader {
 
     fn want_lease(&self, owner: &Owner, moment: Moment) {
         self.lease.proof.borrow_mut().want(moment);
-        self.pursue_lease(&owner.claim, &owner.writes.borrow());
+        self.pursue_lease(&owner.claim, &owner.log.writes());
     }
 
     /// Asks as few members as will do, if that is due. What goes wrong is left to [`Self::keep_lease`].
@@ -196,13 +196,13 @@ impl Reader {
     pub async fn keep_lease(&self, owner: &Rc<Owner>) {
         let lease = &self.lease;
         loop {
-            if self.pursue_lease(&owner.claim, &owner.writes.borrow()) != Step::AskOthers {
+            if self.pursue_lease(&owner.claim, &owner.log.writes()) != Step::AskOthers {
                 lease.alarm.rung().await;
                 continue;
             }
             let wanted = lease.proof.borrow().moment();
             let time_limit = {
-                let replicas = &owner.writes.borrow().replicas;
+                let replicas = &owner.log.writes().replicas;
                 self.ask_members_for_lease(&owner.claim, replicas, usize::MAX);
                 if replicas.is_mirrored(&*owner.node) {
                     late_after(replicas)

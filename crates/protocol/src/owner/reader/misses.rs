@@ -23,7 +23,7 @@ use crate::limits::MISS_WINDOW_OPERATIONS;
 use crate::owner::Owner;
 use crate::owner::array::{MediumError, OPERATION_SECTORS, operations};
 use crate::owner::fetch::Part;
-use crate::owner::locks::{Lock, Mode};
+use crate::owner::log::{Lock, Mode};
 use crate::share::MissDemand;
 use crate::task::{Signal, Window};
 use crate::volume::stamp::Round;
@@ -177,12 +177,12 @@ impl Reader {
             && self.may_fill(&owner.claim)
             && !owner.volume.unfinished().overlaps(&beyond)
             && self.misses.ahead.borrow().len() < MOST_FETCHES_AHEAD
-            && owner.index.borrow().look_up(&beyond).is_ok()
+            && owner.log.index().look_up(&beyond).is_ok()
             // The read holds a lock already, so a wait for another could deadlock with a write-through.
-            && !owner.locks.borrow().has_writer(&beyond);
+            && !owner.log.locks().has_writer(&beyond);
         is_possible.then_some(())?;
-        let _lock = owner.lock(beyond.clone(), Mode::Shared).await;
-        let mut unasked = owner.parts(&beyond);
+        let _lock = owner.log.lock(owner, beyond.clone(), Mode::Shared).await;
+        let mut unasked = owner.log.parts(&beyond);
         unasked.retain(|part| {
             part.version.is_none_or(|version| self.is_worth_filling(&owner.claim, version))
         });

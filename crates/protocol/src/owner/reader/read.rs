@@ -18,7 +18,7 @@ use super::Reader;
 use crate::holder::{self, Batch, Stream};
 use crate::owner::array::Backoff;
 use crate::owner::fetch::{Part, join, unpinned, zeros};
-use crate::owner::locks::Mode;
+use crate::owner::log::Mode;
 use crate::owner::{Claim, Owner};
 use crate::task::{unless, yield_now};
 use crate::write::cut;
@@ -62,12 +62,12 @@ impl Reader {
         let urgency = read_urgency(range);
         if range.sectors() > SLICE_SECTORS
             || owner.node.holder.responsiveness.is_in_doubt()
-            || owner.is_in_doubt(range)
-            || owner.locks.borrow().has_writer(range)
+            || owner.log.is_in_doubt(range)
+            || owner.log.locks().has_writer(range)
         {
             return Err(request);
         }
-        let index = owner.index.borrow();
+        let index = owner.log.index();
         let Ok(pieces) = index.look_up(range) else { return Err(request) };
         let (mut batch, mut reached) = (owner.node.new_batch(), range.start);
         for piece in pieces {
@@ -124,10 +124,10 @@ impl Reader {
     ) -> Result<ReadData, GuestError> {
         let (stream, urgency) = (self.clean.stream_for(&range), read_urgency(&range));
         let began = owner.node.now();
-        owner.index_knows(&range).await;
+        owner.log.index_knows(&owner.claim, &range).await;
         self.await_restore(&owner.claim, &range).await;
         owner.await_unfinished_writes(&range).await;
-        owner.progress.until(|| !owner.is_in_doubt(&range)).await;
+        owner.progress.until(|| !owner.log.is_in_doubt(&range)).await;
         let arrived = self.ask_for_lease(owner);
         let (mut data, mut any_missed) = (ReadData::default(), false);
         let mut take = |(parts, missed): Slice| {
@@ -184,8 +184,8 @@ impl Reader {
         let (mut backoff, mut earlier) = (Backoff::default(), Vec::new());
         let mut has_waited = false;
         loop {
-            let lock = owner.lock(range.clone(), Mode::Shared).await;
-            let (mut parts, round) = (owner.parts(&range), owner.volume.round());
+            let lock = owner.log.lock(owner, range.clone(), Mode::Shared).await;
+            let (mut parts, round) = (owner.log.parts(&range), owner.volume.round());
             parts.iter_mut().for_each(|part| part.keep_from(&earlier));
             self.gather(owner, &mut parts, urgency).await;
 
@@ -217,12 +217,12 @@ impl Reader {
             // Its holders may come back, or it may be destaged or overwritten meanwhile.
             drop(lock);
             earlier = parts;
-            let (holes, now) = (owner.holes(), owner.parts(&range));
+            let (holes, now) = (owner.holes(), owner.log.parts(&range));
             let hopeless = |version| now.iter().any(|part| part.version == Some(version));
             if stranded.into_iter().any(|it| holes.contains(&it.seq()) && hopeless(it)) {
                 return Err(self.confirm_damage(owner).await);
             }
-            owner.writes.borrow_mut().timings.read_is_stranded(owner.node.now());
+            owner.log.note_stranded_read(&owner.claim);
             owner.node.clock.sleep(RETRY).await;
         }
     }

@@ -108,7 +108,7 @@ impl Reader {
     /// that the guest's data changes no more.
     pub async fn save_cache(&self, owner: &Owner) -> Option<SavedCache> {
         let (node, attachment) = (&owner.node, owner.disk.attached()?);
-        owner.is_index_loaded().then_some(())?;
+        owner.log.is_index_loaded().then_some(())?;
         let (token, first) = (node.rng.borrow_mut().u64(..), self.clean.end_of_fills());
         self.clean.number_fills_from(first);
         let is_whole = node.clock.within(CACHE_SAVE_LIMIT, self.write_pages(owner, token)).await;
@@ -125,7 +125,7 @@ impl Reader {
     async fn write_pages(&self, owner: &Owner, token: u64) -> bool {
         let mut from = Sector(0);
         loop {
-            let page = Page::take(token, &owner.loaded_index(), &mut from);
+            let page = Page::take(token, &owner.log.loaded_index(), &mut from);
             if page.pieces.is_empty() {
                 return true;
             }
@@ -169,7 +169,7 @@ impl Reader {
         owner.node.flash_read_or_failed().await;
         let is_wanted = |lineage| lineage == saved.lineage || !holds(Rule::SameToken);
         owner.node.holder.store_mut().adopt_found_fills(owner.disk.id, is_wanted);
-        owner.index_loaded().await;
+        owner.log.index_loaded(&owner.claim).await;
         let (restore, began, mut sectors) = (&self.clean.restore, owner.node.now(), 0);
         let mut unread = saved.pages;
         while let Some(records) = self.next_pages(&owner.claim, &mut unread).await
@@ -213,10 +213,10 @@ impl Reader {
         let changed = self.clean.restore.changed.take().expect("the restore is under way");
         let mut sectors = 0;
         let mut set = |range: Range<Sector>| {
-            owner.change_index(&range, |index| index.set(range.clone(), Some(version)));
+            owner.log.change_index(owner, &range, |index| index.set(range.clone(), Some(version)));
             sectors += range.sectors();
         };
-        for part in owner.parts(&range).into_iter().filter(|part| part.version.is_none()) {
+        for part in owner.log.parts(&range).into_iter().filter(|part| part.version.is_none()) {
             match holds(Rule::RestoreUnderWrites) {
                 true => changed.gaps(&part.range).for_each(&mut set),
                 false => set(part.range),

@@ -35,17 +35,17 @@ impl Report {
     /// Call it at each heartbeat.
     pub fn sample_forecast(&self, owner: &Rc<Owner>) {
         let (log_bytes, dirty_bytes) =
-            (owner.write_path().usage().log_bytes, owner.dirty_data_bytes());
+            (owner.write_path().usage().log_bytes, owner.log.dirty_data_bytes());
         let (sweeps, mut forecast) = (owner.destager.sweeps(), self.forecast.borrow_mut());
         let (at, array_writes) = (owner.node.now(), owner.volume.writes());
         let (settled_bytes, sweep) = (sweeps.settled_bytes(), sweeps.running_since());
         forecast.rate.sample(Sample { at, array_writes, settled_bytes, sweep });
         let watermark_bytes = owner.watermark().0 * SECTOR_BYTES;
         forecast.earned.sample(settled_bytes, watermark_bytes, log_bytes, dirty_bytes);
-        if owner.phase() >= Phase::Serving && owner.is_index_loaded() {
-            let logged_bytes = (owner.writes.borrow().commits.next().0 * SECTOR_BYTES
+        if owner.phase() >= Phase::Serving && owner.log.is_index_loaded() {
+            let logged_bytes = (owner.log.writes().commits.next().0 * SECTOR_BYTES
                 - sweeps.relogs.added_bytes()) as f64;
-            let headers = owner.writes.borrow().admission.completed();
+            let headers = owner.log.writes().admission.completed();
             let tally = Tally {
                 logged_bytes,
                 written_bytes: logged_bytes - (headers * owner.node.geometry.sector_bytes) as f64,
@@ -68,7 +68,7 @@ impl Report {
 
     /// The array writes that a drain would take, and the seconds at this disk's present share of the array.
     pub(super) fn forecast_drain(&self, owner: &Owner) -> (u64, Option<f64>) {
-        let (dirty_bytes, forecast) = (owner.dirty_data_bytes(), self.forecast.borrow());
+        let (dirty_bytes, forecast) = (owner.log.dirty_data_bytes(), self.forecast.borrow());
         // What is left may be only trims, or a log that waits for its stamp.
         let counted = forecast.count.map(|it| it.writes as f64 / it.dirty_bytes as f64);
         let writes_per_byte = counted.or((dirty_bytes == 0).then_some(0.0));
@@ -78,7 +78,8 @@ impl Report {
 
     pub(super) fn outlook(&self, owner: &Owner, pressure: Fullness) -> Outlook {
         let Forecast { meter, count, .. } = &*self.forecast.borrow();
-        let (dirty_bytes, size_bytes) = (owner.dirty_data_bytes(), owner.entry().spec.size_bytes);
+        let (dirty_bytes, size_bytes) =
+            (owner.log.dirty_data_bytes(), owner.entry().spec.size_bytes);
         let (tuning, header_bytes) = (owner.node.tuning.get(), owner.node.geometry.sector_bytes);
         Outlook {
             load: count.and_then(|it| {
@@ -98,14 +99,14 @@ impl Report {
 
     async fn take_census(&self, owner: &Rc<Owner>) {
         debug_assert!(self.forecast.borrow().is_counting);
-        let (dirty_bytes, node) = (owner.dirty_data_bytes().max(1), &owner.node);
+        let (dirty_bytes, node) = (owner.log.dirty_data_bytes().max(1), &owner.node);
         let reach = owner.destager.write_reach(&owner.claim);
         let bridges = reach.bridges
             || (node.tuning.get().bridge_from_array
                 && node.share.reads_were_lately_cheaper(node.now()));
         let (mut census, mut steps) = (Census::new(dirty_bytes, reach.sectors, bridges), 0u32);
         let count = loop {
-            if let Some(count) = census.step(&owner.loaded_index()) {
+            if let Some(count) = census.step(&owner.log.loaded_index()) {
                 break count;
             }
             steps += 1;

@@ -6,10 +6,11 @@ use tandem_log::SECTOR_BYTES;
 use tandem_log::digest::Key;
 use tandem_log::record::MAX_DATA_SECTORS;
 
-use super::{Owner, WritePath, WriteState};
+use super::{WritePath, WriteState};
 use crate::fullness::Fullness;
 use crate::limits::{DRAFT_TRUSTED_FOR, STAGING_WINDOW_BYTES};
 use crate::message::{AppendContext, Body, DraftId};
+use crate::owner::Claim;
 use crate::write::replica_set::MemberSet;
 use crate::{Hold, Identity, Lane, Policy, Probe};
 
@@ -21,7 +22,7 @@ const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(5);
 /// Only a deep queue waits this long at the least pace of a disk that is being slowed.
 const OVERDUE_AFTER: Duration = Duration::from_secs(60);
 
-impl Owner {
+impl Claim {
     /// The key for the digests of a draft that is made now.
     fn digest_key(&self) -> Key {
         let (node, incarnation) = (&self.node, self.node.me.incarnation.0);
@@ -124,7 +125,7 @@ impl WritePath<'_> {
                 window_bytes = self.node.tuning.get().large_write_window_bytes.max(1);
             } else if now < late_at {
                 self.probe(|| Probe::Held(Hold::Draft));
-                self.owner.alarm.set(late_at);
+                self.owner.log.alarm.set(late_at);
                 return false;
             }
         }

@@ -13,9 +13,9 @@ impl WritePath<'_> {
     /// Sets the alarm for when the oldest record will be late.
     pub(super) fn watch_oldest(&self) {
         if let Some((oldest, journal_due)) = self.state.commits.oldest().zip(self.journal_due()) {
-            self.owner.alarm.set(journal_due.min(oldest.appended_at + self.hedge_delay()));
+            self.owner.log.alarm.set(journal_due.min(oldest.appended_at + self.hedge_delay()));
         } else if !self.state.admission.has_queued() {
-            self.owner.alarm.clear();
+            self.owner.log.alarm.clear();
         }
     }
 
@@ -70,7 +70,7 @@ impl WritePath<'_> {
             owner.changed.notify();
         }
         let dues = [hedge_due, journal_due, resend_due];
-        dues.into_iter().filter(|due| *due > now).for_each(|due| owner.alarm.set(due));
+        dues.into_iter().filter(|due| *due > now).for_each(|due| owner.log.alarm.set(due));
     }
 
     /// Whether a record that needs every member has waited as long as for a hedge.
@@ -107,7 +107,7 @@ impl WritePath<'_> {
     /// Stops counting a member: its lease, and its acknowledgements of uncommitted records.
     pub fn remove_member(&mut self, host: HostId) {
         self.state.newcomers.remove(host);
-        self.owner.admissible.notify();
+        self.owner.log.admissible.notify();
         if let Some(member) = self.state.replicas.remove(host) {
             self.state.commits.forget(member);
             self.state.staging.forget(member);
@@ -120,7 +120,7 @@ impl WritePath<'_> {
             self.send_pending();
         }
         if choice == Choice::Changed {
-            self.owner.alarm.set(self.node.now());
+            self.owner.log.alarm.set(self.node.now());
         }
     }
 

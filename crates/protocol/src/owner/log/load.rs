@@ -16,11 +16,10 @@ use tandem_log::outline::Outline;
 use tandem_log::record::RecordMeta;
 use tandem_log::{SECTOR_BYTES, Sector, Seq};
 
-use super::fetch::{Part, parts_in};
-use super::{Owner, OwnerIndex};
+use super::Log;
 use crate::Urgency;
 use crate::node::Node;
-use crate::rules::{Rule, holds};
+use crate::owner::{Claim, Owner, OwnerIndex};
 use crate::task::yield_now;
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -31,9 +30,6 @@ const SPANS_AT_ONCE: usize = 3;
 const RECORDS_IN_A_STEP: usize = 512;
 const MERGE_STEPS_AT_A_TIME: usize = 4;
 const DISMANTLING_STEPS_AT_A_TIME: usize = 64;
-
-/// How many pieces a walk looks at between rests.
-const STRIDE: usize = 64;
 
 /// A log whose summaries are being read, oldest first.
 struct Load {
@@ -76,7 +72,7 @@ impl Load {
                 return Err(seqs.start);
             }
             self.unread.remove(seqs.start..rest.start);
-            owner.index.borrow_mut().set_stalled_at(None);
+            owner.log.index.borrow_mut().set_stalled_at(None);
         }
         Ok(())
     }
@@ -87,12 +83,13 @@ impl Load {
         let sectors = SPAN_SEGMENTS * owner.node.geometry.segment_bytes / SECTOR_BYTES;
         let (starts, end) = ((rest.start.0..rest.end.0).step_by(sectors as usize), rest.end);
         let spans = starts.map(Seq).map(|start| start..end.min(start + sectors));
-        let fetch = async |span: Range<Seq>| (span.end, owner.fetch_outlines(span).await);
+        let fetch =
+            async |span: Range<Seq>| (span.end, owner.log.fetch_outlines(owner, span).await);
         let mut spans = stream::iter(spans).map(fetch).buffered(SPANS_AT_ONCE);
         while let Some((end, outlines)) = spans.next().await {
             for outline in outlines {
                 replay(&mut self.replay, rest, owner.metas(&outline)).await;
-                owner.index.borrow_mut().set_stalled_at(None);
+                owner.log.index.borrow_mut().set_stalled_at(None);
                 if !rest.is_empty() {
                     pause(&owner.node, owner.node.tuning.get().index_load_pause).await;
                 }
@@ -154,17 +151,18 @@ pub fn discard_index(node: &Node, index: OwnerIndex) {
     });
 }
 
-impl Owner {
+impl Log {
     /// Loads the index before the epoch opens, or returns the position whose summary no holder gave.
     pub async fn load_index(
         &self,
+        owner: &Owner,
         log: &RangeSet<Seq>,
         journaled: &[RecordMeta],
     ) -> Result<(), Seq> {
         let mut load = Load::new(log, journaled);
-        load.read_summaries(self).await?;
+        load.read_summaries(owner).await?;
         let index = load.replay.finish(yield_now).await;
-        discard_index(&self.node, self.index.replace(index.into()));
+        discard_index(&owner.node, self.index.replace(index.into()));
         Ok(())
     }
 
@@ -172,50 +170,55 @@ impl Owner {
     ///
     /// The load has the urgency of a large read, because guests' reads wait for it. In the
     /// background it would share its time with the repair that follows a takeover.
-    pub fn start_loading_index(self: &Rc<Self>, log: &RangeSet<Seq>, journaled: &[RecordMeta]) {
-        discard_index(&self.node, self.index.take());
+    pub fn start_loading_index(
+        &self,
+        owner: &Rc<Owner>,
+        log: &RangeSet<Seq>,
+        journaled: &[RecordMeta],
+    ) {
+        discard_index(&owner.node, self.index.take());
         let load = Load::new(log, journaled);
-        self.spawn(Urgency::GuestBulk, async |owner| owner.keep_loading(load).await);
+        owner.spawn(Urgency::GuestBulk, async |owner| owner.log.keep_loading(&owner, load).await);
     }
 
     /// Loads the index of the log that this epoch has opened with, under what it knows already.
-    pub async fn load_from_summaries(&self, log: &RangeSet<Seq>) {
-        self.keep_loading(Load::new(log, &[])).await;
+    pub async fn load_from_summaries(&self, owner: &Owner, log: &RangeSet<Seq>) {
+        self.keep_loading(owner, Load::new(log, &[])).await;
     }
 
     /// A summary is never skipped: any sector might be dirty in the records that it lists.
-    async fn keep_loading(&self, mut load: Load) {
-        let (began, mut logged) = (self.node.now(), None);
-        let disk = self.entry().spec.name.clone();
-        while let Err(position) = load.read_summaries(self).await {
+    async fn keep_loading(&self, owner: &Owner, mut load: Load) {
+        let (began, mut logged) = (owner.node.now(), None);
+        let disk = owner.entry().spec.name.clone();
+        while let Err(position) = load.read_summaries(owner).await {
             self.index.borrow_mut().set_stalled_at(Some(position));
             if logged.replace(position) != Some(position) {
                 tracing::warn!(disk, %position, "reads wait: no holder gives the log's summary");
             }
-            self.node.clock.sleep(RETRY).await;
+            owner.node.clock.sleep(RETRY).await;
         }
-        let (mut adopted, read_in) = (Index::default(), self.node.now() - began);
+        let (mut adopted, read_in) = (Index::default(), owner.node.now() - began);
         while let Some(unwanted) = load.replay.unsorted() {
             for range in self.take_wanted() {
                 load.replay.sort(range.start, &mut adopted, yield_now).await;
-                self.reveal(range.clone(), adopted.pieces(range));
+                self.reveal(&owner.claim, range.clone(), adopted.pieces(range));
                 yield_now().await;
             }
-            pause_between_steps(&self.node).await;
+            pause_between_steps(&owner.node).await;
             load.replay.sort(unwanted, &mut adopted, yield_now).await;
         }
         let dirty_sectors = adopted.dirty_sectors();
-        self.merge_index(adopted).await;
-        let took = self.node.now() - began;
+        self.merge_index(&owner.claim, adopted).await;
+        let took = owner.node.now() - began;
         tracing::info!(disk, dirty_sectors, summaries = ?read_in, ?took, "loaded the index");
     }
 
     /// The outlines of a span, as far as holders give them.
-    async fn fetch_outlines(&self, mut span: Range<Seq>) -> Vec<Outline> {
+    async fn fetch_outlines(&self, owner: &Owner, mut span: Range<Seq>) -> Vec<Outline> {
         let mut outlines = Vec::new();
         while !span.is_empty()
             && let Some(outline) =
-                self.protection.fetch_outline(&self.claim, span.clone(), Urgency::GuestBulk).await
+                owner.protection.fetch_outline(&owner.claim, span.clone(), Urgency::GuestBulk).await
         {
             span.start = outlines.push_mut(outline).seqs.end;
         }
@@ -223,13 +226,13 @@ impl Owner {
     }
 
     /// Ends the load with the whole index of what the epoch opened with.
-    pub async fn merge_index(&self, adopted: Index) {
+    pub async fn merge_index(&self, claim: &Claim, adopted: Index) {
         self.index.borrow_mut().begin_merge(adopted);
         let merge_step = |_| self.index.borrow_mut().merge_step();
         let replaced = loop {
             for range in self.take_wanted() {
                 self.index.borrow_mut().reveal_from_merge(range);
-                self.changed.notify();
+                claim.changed.notify();
                 yield_now().await;
             }
             match (0..MERGE_STEPS_AT_A_TIME).find_map(merge_step) {
@@ -237,33 +240,33 @@ impl Owner {
                 None => yield_now().await,
             }
         };
-        discard_index(&self.node, replaced);
-        self.changed.notify();
+        discard_index(&claim.node, replaced);
+        claim.changed.notify();
     }
 
     /// The index of a part of the log, however long its holders take to give their summaries.
-    pub(super) async fn replay(&self, log: &RangeSet<Seq>) -> Index {
+    pub async fn replay(&self, owner: &Owner, log: &RangeSet<Seq>) -> Index {
         let mut load = Load::new(log, &[]);
-        while load.read_summaries(self).await.is_err() {
-            self.node.clock.sleep(RETRY).await;
+        while load.read_summaries(owner).await.is_err() {
+            owner.node.clock.sleep(RETRY).await;
         }
         load.replay.finish(yield_now).await
     }
 
     /// Waits until the index knows a range, and has the load see to that first.
-    pub(super) async fn index_knows(&self, range: &Range<Sector>) {
+    pub async fn index_knows(&self, claim: &Claim, range: &Range<Sector>) {
         let is_known = || {
             let mut index = self.index.borrow_mut();
             let is_known = index.look_up(range).is_ok();
             if !is_known && !range.is_empty() {
                 index.want(range.clone());
                 if index.stalled_at().is_some() {
-                    self.writes.borrow_mut().timings.read_is_stranded(self.node.now());
+                    self.writes.borrow_mut().timings.read_is_stranded(claim.node.now());
                 }
             }
             is_known
         };
-        self.changed.until(is_known).await;
+        claim.changed.until(is_known).await;
     }
 
     /// The ranges that reads wait for. Each lies in one region.
@@ -272,46 +275,26 @@ impl Owner {
     }
 
     /// Lets the reads of a range go on. `pieces` are all that the adopted index has there.
-    pub fn reveal(&self, range: Range<Sector>, pieces: impl IntoIterator<Item = Piece>) {
+    pub fn reveal(
+        &self,
+        claim: &Claim,
+        range: Range<Sector>,
+        pieces: impl IntoIterator<Item = Piece>,
+    ) {
         self.index.borrow_mut().reveal(range, pieces);
-        self.changed.notify();
+        claim.changed.notify();
     }
 
     pub fn is_index_loaded(&self) -> bool {
         self.index.borrow().whole().is_ok()
     }
 
-    pub(super) async fn index_loaded(&self) {
-        self.changed.until(|| self.is_index_loaded()).await;
+    pub async fn index_loaded(&self, claim: &Claim) {
+        claim.changed.until(|| self.is_index_loaded()).await;
     }
 
     /// The whole index, for a task that has waited for it.
     pub fn loaded_index(&self) -> Ref<'_, Index> {
         Ref::map(self.index.borrow(), |it| it.whole().expect("the caller has waited for the load"))
-    }
-
-    /// The next few pieces from `from` on, which it moves past them.
-    pub(super) async fn stride(&self, from: &mut Sector) -> Option<Vec<Piece>> {
-        yield_now().await;
-        let index = self.loaded_index();
-        let pieces: Vec<_> = index.pieces(index.window(*from)?).take(STRIDE).collect();
-        *from = pieces.last()?.range.end;
-        Some(pieces)
-    }
-
-    /// A takeover may have adopted a write that is about to be repeated. Whoever saw it now could
-    /// overwrite it, and see it come back.
-    pub(super) fn is_in_doubt(&self, range: &Range<Sector>) -> bool {
-        self.writes.borrow().admission.is_in_doubt(range) && holds(Rule::RepeatBeforeReads)
-    }
-
-    /// What the index says of a range now. The caller has waited until the index knows the range.
-    pub(super) fn parts(&self, range: &Range<Sector>) -> Vec<Part> {
-        parts_in(&self.index.borrow(), range)
-    }
-
-    pub(super) fn dirty_data_bytes(&self) -> u64 {
-        let index = self.index.borrow();
-        index.whole().map_or(0, |it| it.dirty_sectors() - it.dirty_zero_sectors()) * SECTOR_BYTES
     }
 }

@@ -26,14 +26,14 @@ use tandem_log::record::{Header, Kind, Record, RecordMeta};
 use tandem_log::{SECTOR_BYTES, Sector, Seq, Span};
 
 use self::room::Route;
-use super::Owner;
-use super::payload::Payload;
 use super::send_window::{SendWindow, Traffic};
-use super::through::Priority;
 use crate::fullness::Fullness;
 use crate::holder::{Completion, Stream};
 use crate::message::{AppendContext, Body, DraftId, Health, StagedRecord};
 use crate::node::Node;
+use crate::owner::Owner;
+use crate::owner::payload::Payload;
+use crate::owner::through::Priority;
 use crate::rules::{Rule, holds};
 use crate::timings::WriteTimings;
 use crate::write::admission::{Admission, InDoubt, Size, WriteKey, WritePart};
@@ -97,7 +97,7 @@ pub struct WritePath<'a> {
 
 impl Owner {
     pub fn write_path(&self) -> WritePath<'_> {
-        let (entry, state) = (self.borrow_entry(), self.writes.borrow_mut());
+        let (entry, state) = (self.borrow_entry(), self.log.writes.borrow_mut());
         WritePath { owner: self, node: &self.node, entry, state }
     }
 }
@@ -125,7 +125,7 @@ impl WritePath<'_> {
     /// Asks for [`Self::admit_step`] to be called, if any write waits.
     pub fn admit_soon(&self) {
         if self.state.admission.has_queued() {
-            self.owner.admissible.notify();
+            self.owner.log.admissible.notify();
         }
     }
 
@@ -165,7 +165,7 @@ impl WritePath<'_> {
             Route::Wait(hold, until) => {
                 self.probe(|| Probe::Held(hold));
                 self.state.admission.hold_back();
-                until.into_iter().for_each(|at| self.owner.alarm.set(at));
+                until.into_iter().for_each(|at| self.owner.log.alarm.set(at));
                 None
             }
         }
@@ -175,7 +175,7 @@ impl WritePath<'_> {
         let (WriteState { admission, commits, .. }, copies) =
             (&*self.state, self.entry.spec.copies);
         self.probe(|| Probe::Appended { write: admission.id(key), seq: commits.next(), copies });
-        let first_step = |range| self.owner.index.borrow().first_step(range);
+        let first_step = |range| self.owner.log.index.borrow().first_step(range);
         let part = self.state.admission.take_record(key, first_step);
         let header = self.next_header(self.state.admission.kind(key), part.range.clone());
         let log_bytes = header.meta.seqs.bytes();
@@ -220,7 +220,7 @@ impl WritePath<'_> {
         let (owner, WriteState { commits, replicas, .. }) = (self.owner, &mut *self.state);
         if !holds(Rule::ShowOnlyCommitted) {
             let meta = record.meta();
-            owner.index.borrow_mut().change(&meta.range, |index| index.apply(meta));
+            owner.log.index.borrow_mut().change(&meta.range, |index| index.apply(meta));
         }
         let is_oldest = commits.oldest().is_none();
         let wakes = is_oldest && commits.must_wake_members();
@@ -295,7 +295,7 @@ impl WritePath<'_> {
         while let Some(done) = self.state.commits.pop_committed(quorum) {
             let meta = done.record.meta();
             self.probe(|| Probe::Committed(meta.seqs.end));
-            owner.change_index(&meta.range, |index| index.apply(meta));
+            owner.log.change_index(owner, &meta.range, |index| index.apply(meta));
             if !matches!(done.waiter, Waiter::Copy(_)) {
                 owner.written.note_commit(&meta.range);
             }

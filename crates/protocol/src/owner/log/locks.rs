@@ -8,7 +8,8 @@ use std::rc::Rc;
 
 use tandem_log::{Sector, Span};
 
-use super::Owner;
+use super::Log;
+use crate::owner::Owner;
 use crate::rules::{Rule, holds};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,14 +76,14 @@ pub struct Lock {
 impl Lock {
     /// Tells others not to queue for this lock, which is an exclusive one. Call it after each failure.
     pub fn mark_stuck(&self) {
-        *self.owner.locks.borrow_mut().stuck.entry(self.ticket).or_default() += 1;
+        *self.owner.log.locks.borrow_mut().stuck.entry(self.ticket).or_default() += 1;
         self.owner.progress.notify();
     }
 }
 
 impl Drop for Lock {
     fn drop(&mut self) {
-        let mut locks = self.owner.locks.borrow_mut();
+        let mut locks = self.owner.log.locks.borrow_mut();
         if !locks.is_quiet() {
             self.owner.progress.notify();
         }
@@ -91,13 +92,13 @@ impl Drop for Lock {
     }
 }
 
-impl Owner {
+impl Log {
     /// Nobody keeps a place in the queue while waiting for a stuck write-through. That would keep others
     /// from the rest of its own range, and the stuck one may be waiting for the destage of that.
     ///
     /// But on a flaky array, some newer write would always be stuck in the way of a large request. So each
     /// time that a waiter has stood aside, it keeps its place through one more failure.
-    pub(super) async fn lock(self: &Rc<Self>, range: Range<Sector>, mode: Mode) -> Lock {
+    pub async fn lock(&self, owner: &Rc<Owner>, range: Range<Sector>, mode: Mode) -> Lock {
         let mut patience = 0;
         loop {
             let ticket = {
@@ -108,14 +109,14 @@ impl Owner {
                 side.insert(locks.asked, range.clone());
                 locks.asked
             };
-            let lock = Lock { owner: self.clone(), ticket };
+            let lock = Lock { owner: owner.clone(), ticket };
             let is_free =
                 || !self.locks.borrow().blocks(ticket, &range, mode) || !holds(Rule::RangeLock);
             let failing = || self.locks.borrow().failing_in(&range, patience);
-            self.progress.until(|| is_free() || failing().is_some()).await;
+            owner.progress.until(|| is_free() || failing().is_some()).await;
             let Some(stuck) = failing().filter(|_| !is_free()) else { return lock };
             drop(lock);
-            self.progress.until(|| !self.locks.borrow().stuck.contains_key(&stuck)).await;
+            owner.progress.until(|| !self.locks.borrow().stuck.contains_key(&stuck)).await;
             patience += 1;
         }
     }
