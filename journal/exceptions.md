@@ -2,7 +2,7 @@
 
 This is as things stood at e2158fff. Several of the cases that it calls open have been fixed since, and their tests renamed. [The known issues](../README.md#known-issues) are current.
 
-[The audit's list](../lab/audit/PROMISES.md#exceptions-that-the-documents-make) has the 25 exceptions that the documents made at eb67427. Each is now *fixed*, or has *no fix* for the reason given, or is *open*:
+The documents made 25 exceptions at eb67427, which `lab/audit/PROMISES.md` gave in full until 0.5.0. Each is now *fixed*, or has *no fix* for the reason given, or is *open*:
 one of the [known issues](../README.md#known-issues), with a script in `lab/known-issues` or a `still_open_` test.
 
 | | exception | now | test or reason |

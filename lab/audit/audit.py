@@ -19,19 +19,22 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 import history  # noqa: E402
+import images  # noqa: E402
 import waits  # noqa: E402
 from rig import Over, Rig  # noqa: E402
 from round import Round  # noqa: E402
 from scenarios import SCENARIOS  # noqa: E402
 
 HERE = Path(__file__).resolve().parent
-TOOLS = "cc etcd ip nft nsenter tc losetup tgtd tgtadm ceph-mon ceph-osd rbd mkfs.ext4 fsfreeze".split()
+TOOLS = "cc etcd ip nft nsenter tc losetup tgtd tgtadm ceph-mon ceph-osd rbd mkfs.ext4 fsfreeze nbdcopy nbdinfo qemu-img".split()
 EVERY_ROUND = "B2 C3 D1 D2 D3 D5 F28".split()  # what every round tries, whatever it plays
 ALWAYS_NEEDED = {"writes": 1000, "reads": 300, "trims and zeros": 10, "flushes": 10, "requests over vhost-user": 500}
 TRIED_BY = {"C1": "drains compared", "C4": "checkpoints read", "C5": "checkpoints compared on the array", "C6": "resizes",
             "C7": "settings changed", "C9": "write-through volumes compared", "C10": "checkpoints that held", "C16": "reloads",
             "C13": "disks removed and added again", "A6": "fault: array killed", "A1": "moves on a SAN",
-            "A8": "moves on Ceph", "V8": "writes refused as read-only", "U1": "upgrades committed"}
+            "A8": "moves on Ceph", "V8": "writes refused as read-only", "U1": "upgrades committed",
+            "C27": "partial bitmaps", "C28": "joint checkpoints read", "C30": "maps with holes", "F39": "hosts lost after spare copies were freed",
+            "F40": "guests served while their host read its flash", "F41": "erased drives searched"}
 
 
 def variety(seed, scenario):
@@ -81,9 +84,10 @@ def play_round(name, seed, seconds, folder):
                     rig.broken("D5", f"{host} logged: {line}")
             shutil.copytree(rig.dir / "logs", folder / "logs")
     findings, counts = list(rig.findings), rig.counts
+    images.share_instants(histories.values())
     for disk, record in histories.items():
         kinds = Counter()  # A flood of one kind of finding must not hide another kind.
-        for promises, moment, text in history.check(record):
+        for promises, moment, text in itertools.chain(history.check(record), images.check(record)):
             kinds[kind := frozenset(promises)] += 1
             findings += [(promises, moment, f"{disk}: {text}")] * (kinds[kind] <= 50)
         counts.update(record.counts)
@@ -150,9 +154,9 @@ def report(results, whole):
     vacuous = [f"{name} had only {counts[what]} {what}" for name, counts in by_scenario.items() if not counts["failed"]
                for what, least in (ALWAYS_NEEDED | dict.fromkeys(filter(None, SCENARIOS[name].needs.split(", ")), 1)).items() if counts[what] < least]
     print(f"\n{'promise':8}{'verdict':10}{'tried':>7}{'requests':>13}{'faults':>8}  (in the rounds that tried it)")
-    for promise, text, how in re.findall(r"^\| ([A-Z]\d+) \| (.*?) \|.*\| (.*?) \|$", (HERE / "PROMISES.md").read_text(), re.M):
+    for promise, text, how in re.findall(r"^\| ([A-Z]+\d+) \| (.*?) \| (.*?) \|$", (HERE / "PROMISES.md").read_text(), re.M):
         seen = by_promise[promise]
-        if seen or promise in broken or not how.startswith("not checked"):
+        if seen or promise in broken or not how.startswith(("not checked", "under ")):
             verdict = "BROKEN" if promise in broken else "held" if seen else "not tried"
             vacuous += [f"{promise} was not tried"] * (whole and verdict == "not tried")
             note = " ".join(broken[promise][:4]) if promise in broken else text[:70]
@@ -183,6 +187,7 @@ def main():
     if options.round_in:
         return play_round(*options.scenario, options.seed, options.seconds, options.round_in)
     os.environ["PATH"] += ":/usr/sbin:/sbin"
+    os.environ.setdefault("TANDEM_LOG", "info,tandem_protocol::holder::spares=debug")  # for returns.py
     tandem = os.path.abspath(os.environ.get("TANDEM", "target/release/tandem"))
     if missing := [need for need in (tandem, f"{tandem}-lab", *TOOLS) if not shutil.which(need)] + ["/dev/fuse"] * (not os.path.exists("/dev/fuse")) + ["root"] * bool(os.geteuid()):
         parser.error(f"it needs {', '.join(missing)}. Run it as root from the project's folder, after `make deps build`")

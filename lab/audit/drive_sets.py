@@ -8,6 +8,7 @@ from collections.abc import Iterator
 
 from episodes import _outlive_the_other_copy, episode, storm
 from guests import Disk
+from images import guests_sectors
 from rig import MIB
 from round import Round
 from silences import ask_for_everything, etcd_restored, snapshot_etcd
@@ -33,10 +34,22 @@ def _wipe(r: Round, bay: str) -> None:
     r.rig.overwrite_drive(bay, bytes(r.rig.flash_bytes))
 
 
-def _remove(r: Round, host: str, bay: str, despite_faults: bool = False) -> None:
+def _remove(r: Round, host: str, bay: str, despite_faults: bool = False) -> bool:
+    """Returns whether it is said to be erased."""
     words = "host", "drive", "remove", host, r.rig.paths[bay]
-    r.rig.insist("F35", *words, despite_faults=despite_faults)
+    removal = r.rig.insist("F35", *words, despite_faults=despite_faults)[1]
     r.rig.count("drives removed")
+    if removal.get("erased"):
+        _search_erased(r, bay)
+    return bool(removal.get("erased"))
+
+
+def _search_erased(r: Round, bay: str) -> None:
+    with r.rig.medium(bay) as fd:
+        left = guests_sectors(os.pread(fd, r.rig.flash_bytes, 0))
+    r.rig.count("erased drives searched")
+    if left:
+        r.rig.broken("F41", f"{bay} is said to be erased, and has {left} of the guests' sectors")
 
 
 def _add(r: Round, host: str, bay: str) -> None:
@@ -235,8 +248,10 @@ def drive_removed(r: Round, disk: Disk) -> None:
     """As soon as the command returns, the host loses power, and the drive and another host go."""
     host, bay, other = _pick(r, disk)
     r.strike()
-    _remove(r, host, bay)
+    is_erased = _remove(r, host, bay)
     with r.rig.killed(host), r.rig.destroyed(other):
+        if is_erased:  # A power cut must not bring anything back.
+            _search_erased(r, bay)
         _wipe(r, bay)
     r.protected()
     _add(r, host, bay)

@@ -796,7 +796,7 @@ def invalid_requests(r, disk):
     link.close()
 
 
-# ---- Where the documents promise less than the requirements. The ids are those of the exceptions in PROMISES.md.
+# ---- Where the documents promise less than the requirements. The ids are those of the exceptions in journal/exceptions.md.
 
 @episode("B3 D4")
 def etcd_restored_under_a_stale_owner(r, disk):

@@ -2,11 +2,14 @@
 from dataclasses import dataclass, field
 
 import drive_sets
+from backups import all_disks_move, backup, backups_restored, joint_checkpoint, tracked_checkpoint
 from episodes import *  # noqa: F403
 from flaws import *  # noqa: F403
 from relogging import amid_copies
+from returns import served_while_flash_is_read, spare_copies_freed
 from sessions import sessions_counted
 from silences import boot_behind_cuts, faults_while_idle, live_host_failed_over
+from stale_copies import copy_waits_for_the_word
 from tenants import hostile_vmms
 from writers import second_writer
 
@@ -22,6 +25,8 @@ class Scenario:
     endings: tuple = (calm_ending, owner_never_returns)
     load: tuple = ()  # names in guests.LOADS; by default any
     array_has_cache: bool = False  # it then loses that cache whenever it is killed, and its volumes can have flaws
+    one_host: bool = False  # whether all disks begin on one, as a guest's do
+    needs_commit: bool = False  # whether an upgrade is committed before the round begins
 
 
 OUTAGES = [outages, outages, rolling_restart, everything_killed, mirror_away]
@@ -31,6 +36,8 @@ AMID = [outages, forced_attach_amid_outages, migrations_amid_outages, host_destr
 OPERATIONS = (drain, resize, change, checkpoint, checkpoint, retune)
 ONE_DISK, TWO_DISKS = ({},), ({}, {"base_mib": 4084})
 UNSHARED = ({"shared": False}, {"shared": False, "base_mib": 4084}, {"shared": False, "copies": 3})
+SPARSE = ({"span_mib": 72}, {"span_mib": 72, "base_mib": 4060})  # A trickle seldom writes twice to one chunk of a bitmap.
+TOGETHER = [all_disks_move, all_disks_move, outages, rolling_restart, everything_killed, host_destroyed_amid_outages]
 MANY_DISKS = ({"span_mib": 6, "pace": 0.2},) * 12
 SHARING = [storm, forced_attach, forced_attach_amid_outages, outages, maintenance, sessions_counted]  # for disks that share a host's sessions with the array
 ROOMY, ANY_FLASH, SCRUB = {"flash_mib": 256}, {"flash": "any", "flash_mib": 64}, {"scrub_bytes_per_second": 64 * MIB}
@@ -71,6 +78,21 @@ SCENARIOS = {
     "one-writer": Scenario([second_writer, second_writer, *AMID[:3], everything_killed, owner_destroyed],
                            "second writers refused, second writers refused after a restart", disks=UNSHARED),
     "one-writer-storm": Scenario([storm, storm, rolling_restart, detached], "move: migration, move: forced attach", OPERATIONS, {"flash": "any"}, disks=UNSHARED),
+    "stale-copies": Scenario([copy_waits_for_the_word] * 3 + [outages], "copies of a guest that were kept waiting, move: migration", disks=UNSHARED,
+                             needs_commit=True),
+
+    # Backups
+    "bitmaps": Scenario([*AMID, migrations, owner_destroyed, owner_alone, etcd_lost], "partial bitmaps across a move, partial bitmaps across a restart, maps with holes",
+                        (tracked_checkpoint,) * 8 + (drain, change), ROOMY, disks=SPARSE, load=("trickle",), needs_commit=True),
+    "bitmaps-and-power-cuts": Scenario([array_power_cuts, array_power_cuts, everything_killed, forced_attach_amid_outages, migrations_amid_outages],
+                                       "partial bitmaps across a restart", (tracked_checkpoint,) * 4 + (drain, resize), SMALL_SAN, disks=TWO_DISKS,
+                                       load=("trickle",), array_has_cache=True, needs_commit=True),
+    "bitmaps-on-ceph": Scenario([*AMID[:4], migrations], "partial bitmaps, maps with holes", (tracked_checkpoint,) * 4 + (resize,), {"ceph": True, "hosts": 3},
+                                disks=ONE_DISK, load=("trickle",), needs_commit=True),
+    "one-instant": Scenario(TOGETHER, "joint checkpoints read", (joint_checkpoint,), ROOMY, disks=({"span_mib": 6, "pace": 0.6},) * 3, load=("mixed",),
+                            one_host=True, needs_commit=True),
+    "backups": Scenario(TOGETHER, "incremental backups read, backups killed half-way, backups restored", (backup,), ROOMY, disks=SPARSE,
+                        endings=(backups_restored,), load=("trickle", "trickle", "trickle", "trims"), one_host=True, needs_commit=True),
 
     # Commands amid faults
     "changes": Scenario([*AMID, migrations], "resizes, settings changed, drains compared", (drain, resize, resize, change, change, retune)),
@@ -95,6 +117,8 @@ SCENARIOS = {
                                     "episodes that began amid copies", cluster=STARVED, tuning=QUICK_STAMPS, disks=ONE_DISK, load=("trickle",)),
     "copies-and-power-cuts": Scenario([*map(amid_copies, [power_cut, array_power_cuts])], "episodes that began amid copies", cluster=DRIVES | STARVED,
                                       tuning=QUICK_STAMPS, disks=ONE_DISK, load=("trickle",), array_has_cache=True),
+    "spare-copies": Scenario([spare_copies_freed], "hosts lost after spare copies were freed", cluster=STARVED | {"hosts": 4}, tuning=QUICK_STAMPS,
+                             disks=ONE_DISK, load=("trickle",), needs_commit=True),
     "cramped": Scenario([*AMID, owner_alone, flash_full], "", OPERATIONS, {"hosts": 3, "flash_mib": 32, "array_iops": 1500}, {"index_budget_bytes": 150_000}),
     "slow-array": Scenario([outages, migrations, forced_attach], "checkpoints read", (checkpoint, drain), {"array_iops": 150, "array_latency": "10ms"} | ROOMY,
                            disks=({"span_mib": 12}, {"base_mib": 4090, "span_mib": 12}), load=("trickle", "reads")),
@@ -112,6 +136,8 @@ SCENARIOS = {
     "power-cuts": Scenario([power_cut, power_cut, everything_killed, outages, migrations_amid_outages], "fault: power cut that lost unsynced writes",
                            cluster=DRIVES, disks=TWO_DISKS, load=("mixed", "surges", "surges and large", "large")),
     "staggered-boots": Scenario([staggered_boot, one_host_boots_much_later, one_host_is_excused], "staggered boots", cluster={"hosts": 5, "flash_mib": 64}),
+    "slow-starts": Scenario([served_while_flash_is_read], "guests served while their host read its flash", cluster=ROOMY, tuning=DIRTY,
+                            disks=({"span_mib": 12}, {"span_mib": 12, "base_mib": 4090}), load=("mixed", "trims", "trickle"), needs_commit=True),
     "unheard-hosts": Scenario([boot_behind_cuts, live_host_failed_over], "staggered boots, live hosts failed over without --force",
                               cluster={"hosts": 5, "flash_mib": 64}, disks=TWO_DISKS),
     "san-power-cuts": Scenario([*[array_power_cuts] * 3, array_power_cut_amid_a_sync, everything_killed, forced_attach_amid_outages, migrations_amid_outages],
@@ -129,7 +155,7 @@ SCENARIOS = {
                             "fault: drive missing, fault: drives changed paths", cluster=SETS | {"hosts": 3, "flash": "any"}, tuning=DIRTY, disks=TWO_DISKS),
     "absent-drives": Scenario([drive_sets.absent_drive_is_let_go, drive_sets.etcd_lost_without_a_drive], "drives let go, fault: etcd restored",
                               cluster=SETS | {"flash": "any"}, tuning=DIRTY, disks=TWO_DISKS),
-    "replaced-drives": Scenario([drive_sets.drive_removed, drive_sets.drives_replaced_in_a_storm], "drives removed, drives added", cluster=FAULTY_SETS, tuning=DIRTY,
+    "replaced-drives": Scenario([drive_sets.drive_removed, drive_sets.drives_replaced_in_a_storm], "drives removed, drives added, erased drives searched", cluster=FAULTY_SETS, tuning=DIRTY,
                                 disks=TWO_DISKS),
 
     # Faults that leave most of a thing working
