@@ -39,12 +39,11 @@ def _remove(r: Round, host: str, bay: str, despite_faults: bool = False) -> bool
     words = "host", "drive", "remove", host, r.rig.paths[bay]
     removal = r.rig.insist("F35", *words, despite_faults=despite_faults)[1]
     r.rig.count("drives removed")
-    if removal.get("erased"):
-        _search_erased(r, bay)
     return bool(removal.get("erased"))
 
 
 def _search_erased(r: Round, bay: str) -> None:
+    """Call it while the host is dead, since a power cut may have undone the erasure."""
     with r.rig.medium(bay) as fd:
         left = guests_sectors(os.pread(fd, r.rig.flash_bytes, 0))
     r.rig.count("erased drives searched")
@@ -250,7 +249,7 @@ def drive_removed(r: Round, disk: Disk) -> None:
     r.strike()
     is_erased = _remove(r, host, bay)
     with r.rig.killed(host), r.rig.destroyed(other):
-        if is_erased:  # A power cut must not bring anything back.
+        if is_erased:
             _search_erased(r, bay)
         _wipe(r, bay)
     r.protected()
@@ -264,9 +263,11 @@ def drives_replaced_in_a_storm(r: Round, disk: Disk) -> None:
     def replace(host: str) -> None:
         while time.time() < end:
             r.rig.sleep(1, 4)
-            _remove(r, host, bay := r.rng.choice(r.rig.bays[host]))
+            is_erased = _remove(r, host, bay := r.rng.choice(r.rig.bays[host]))
             if r.rng.random() < 0.5:
                 with r.rig.killed(host):
+                    if is_erased:
+                        _search_erased(r, bay)
                     _wipe(r, bay)
             _add(r, host, bay)
 

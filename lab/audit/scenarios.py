@@ -25,6 +25,7 @@ class Scenario:
     endings: tuple = (calm_ending, owner_never_returns)
     load: tuple = ()  # names in guests.LOADS; by default any
     array_has_cache: bool = False  # it then loses that cache whenever it is killed, and its volumes can have flaws
+    waits_for_needs: bool = False  # whether a round plays more episodes until it has those counts
     one_host: bool = False  # whether all disks begin on one, as a guest's do
     needs_commit: bool = False  # whether an upgrade is committed before the round begins
 
@@ -79,20 +80,20 @@ SCENARIOS = {
                            "second writers refused, second writers refused after a restart", disks=UNSHARED),
     "one-writer-storm": Scenario([storm, storm, rolling_restart, detached], "move: migration, move: forced attach", OPERATIONS, {"flash": "any"}, disks=UNSHARED),
     "stale-copies": Scenario([copy_waits_for_the_word] * 3 + [outages], "copies of a guest that were kept waiting, move: migration", disks=UNSHARED,
-                             needs_commit=True),
+                             needs_commit=True, waits_for_needs=True),
 
     # Backups
     "bitmaps": Scenario([*AMID, migrations, owner_destroyed, owner_alone, etcd_lost], "partial bitmaps across a move, partial bitmaps across a restart, maps with holes",
-                        (tracked_checkpoint,) * 8 + (drain, change), ROOMY, disks=SPARSE, load=("trickle",), needs_commit=True),
+                        (tracked_checkpoint,) * 8 + (drain, change), ROOMY, disks=SPARSE, load=("trickle",), needs_commit=True, waits_for_needs=True),
     "bitmaps-and-power-cuts": Scenario([array_power_cuts, array_power_cuts, everything_killed, forced_attach_amid_outages, migrations_amid_outages],
                                        "partial bitmaps across a restart", (tracked_checkpoint,) * 4 + (drain, resize), SMALL_SAN, disks=TWO_DISKS,
-                                       load=("trickle",), array_has_cache=True, needs_commit=True),
+                                       load=("trickle",), array_has_cache=True, needs_commit=True, waits_for_needs=True),
     "bitmaps-on-ceph": Scenario([*AMID[:4], migrations], "partial bitmaps, maps with holes", (tracked_checkpoint,) * 4 + (resize,), {"ceph": True, "hosts": 3},
-                                disks=ONE_DISK, load=("trickle",), needs_commit=True),
+                                disks=ONE_DISK, load=("trickle",), needs_commit=True, waits_for_needs=True),
     "one-instant": Scenario(TOGETHER, "joint checkpoints read", (joint_checkpoint,), ROOMY, disks=({"span_mib": 6, "pace": 0.6},) * 3, load=("mixed",),
-                            one_host=True, needs_commit=True),
-    "backups": Scenario(TOGETHER, "incremental backups read, backups killed half-way, backups restored", (backup,), ROOMY, disks=SPARSE,
-                        endings=(backups_restored,), load=("trickle", "trickle", "trickle", "trims"), one_host=True, needs_commit=True),
+                            one_host=True, needs_commit=True, waits_for_needs=True),
+    "backups": Scenario(TOGETHER, "incremental backups read, backups killed half-way", (backup,), ROOMY, disks=SPARSE,
+                        endings=(backups_restored,), load=("trickle", "trickle", "trickle", "trims"), one_host=True, needs_commit=True, waits_for_needs=True),
 
     # Commands amid faults
     "changes": Scenario([*AMID, migrations], "resizes, settings changed, drains compared", (drain, resize, resize, change, change, retune)),
@@ -118,7 +119,7 @@ SCENARIOS = {
     "copies-and-power-cuts": Scenario([*map(amid_copies, [power_cut, array_power_cuts])], "episodes that began amid copies", cluster=DRIVES | STARVED,
                                       tuning=QUICK_STAMPS, disks=ONE_DISK, load=("trickle",), array_has_cache=True),
     "spare-copies": Scenario([spare_copies_freed], "hosts lost after spare copies were freed", cluster=STARVED | {"hosts": 4}, tuning=QUICK_STAMPS,
-                             disks=ONE_DISK, load=("trickle",), needs_commit=True),
+                             disks=ONE_DISK, load=("trickle",), needs_commit=True, waits_for_needs=True),
     "cramped": Scenario([*AMID, owner_alone, flash_full], "", OPERATIONS, {"hosts": 3, "flash_mib": 32, "array_iops": 1500}, {"index_budget_bytes": 150_000}),
     "slow-array": Scenario([outages, migrations, forced_attach], "checkpoints read", (checkpoint, drain), {"array_iops": 150, "array_latency": "10ms"} | ROOMY,
                            disks=({"span_mib": 12}, {"base_mib": 4090, "span_mib": 12}), load=("trickle", "reads")),
@@ -137,7 +138,7 @@ SCENARIOS = {
                            cluster=DRIVES, disks=TWO_DISKS, load=("mixed", "surges", "surges and large", "large")),
     "staggered-boots": Scenario([staggered_boot, one_host_boots_much_later, one_host_is_excused], "staggered boots", cluster={"hosts": 5, "flash_mib": 64}),
     "slow-starts": Scenario([served_while_flash_is_read], "guests served while their host read its flash", cluster=ROOMY, tuning=DIRTY,
-                            disks=({"span_mib": 12}, {"span_mib": 12, "base_mib": 4090}), load=("mixed", "trims", "trickle"), needs_commit=True),
+                            disks=({"span_mib": 12}, {"span_mib": 12, "base_mib": 4090}), load=("mixed", "trims", "trickle"), needs_commit=True, waits_for_needs=True),
     "unheard-hosts": Scenario([boot_behind_cuts, live_host_failed_over], "staggered boots, live hosts failed over without --force",
                               cluster={"hosts": 5, "flash_mib": 64}, disks=TWO_DISKS),
     "san-power-cuts": Scenario([*[array_power_cuts] * 3, array_power_cut_amid_a_sync, everything_killed, forced_attach_amid_outages, migrations_amid_outages],
