@@ -1,4 +1,4 @@
-//! `tandem-lab bench`: measures the main number and the figures beside it. `docs/benchmarking.md`
+//! `tandem-lab bench`: measures the main number and the figures beside it. `journal/measuring.md`
 //! describes the method.
 //!
 //! A [`scenario`] makes a [`plan`] from the command line, starts a [`subject`], drives a
