@@ -78,6 +78,14 @@ These times are of the tests' build, with the whole cluster on three cores of a 
 
 So the copy keeps up with `nbdcopy`, but the export gave both only 44 to 84 MiB/s there. An image's 16 reads at once would allow about 250 MiB/s. We have not found out whether the rest is the loaded machine or the window for misses.
 
+### Long chains, and images that were cut short
+
+A run that followed the manual alone found two faults. Every run failed from the 116th on, because QEMU joins each `../backup-…/` without resolving it and the path outgrew 4,096 bytes. The check of the last image passed, and only the new one could not be opened.
+And a run built on an image that had been cut short, so its own image restored 8.7 MB of zeros with no error.
+
+A chain now ends at 90 images. Absolute paths would have lifted that limit, but the folders could then not be moved. Each run has `qemu-img check` read every image of the chain.
+That tool overlooks a cut of less than a cluster, so a finished image is padded to whole clusters and any other length counts as a cut. A list of sizes in each folder would be quicker, but would not see damaged tables, and `qemu-img rebase` would outdate it.
+
 ## When everything is marked, and what tracking costs
 
 The manual of 0.6.0 leaves these details out.

@@ -265,6 +265,49 @@ fn a_backup_is_full_if_its_chain_has_lost_an_image_and_leaves_another_jobs_check
 }
 
 #[test]
+fn a_backup_is_full_if_an_earlier_image_was_cut_short() -> Result<()> {
+    let cluster = cluster()?;
+    let disk = Disk::full(&cluster, "vm", 4)?;
+    let mut full = image(&back_up(&cluster, &["vm"])?["vm"])?;
+    for cut_bytes in [512, MIB as u64] {
+        assert_eq!(back_up(&cluster, &["vm"])?["vm"]["full"], false);
+        let file = fs::File::options().write(true).open(full)?;
+        file.set_len(file.metadata()?.len() - cut_bytes)?;
+        let report = &back_up(&cluster, &["vm"])?["vm"];
+        full = image(report)?;
+        assert!(report["full"] == true && contents(&full)? == disk.model, "{report}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_chain_ends_before_it_is_too_long_for_qemu() -> Result<()> {
+    let cluster = cluster()?;
+    let disk = Disk::full(&cluster, "vm", 1)?;
+    let first = image(&back_up(&cluster, &["vm"])?["vm"])?;
+    // Empty images stand for 88 earlier nights.
+    let night = |number: u32| format!("../backup-20000101T000000-{number:08x}/vm.qcow2");
+    let rest_on = |image: &Path, number| {
+        let words = ["rebase", "-u", "-F", "qcow2", "-b", &night(number)];
+        run_tool(Command::new("qemu-img").args(words).arg(image))
+    };
+    for number in 0..88 {
+        let image = first.with_file_name(night(number));
+        fs::create_dir(image.parent().context("no folder")?)?;
+        run_tool(Command::new("qemu-img").args(["create", "-f", "qcow2"]).arg(&image).arg("1M"))?;
+        fs::File::options().write(true).open(&image)?.set_len(4 * CHUNK)?;
+        number.checked_sub(1).map(|earlier| rest_on(&image, earlier)).transpose()?;
+    }
+    rest_on(&first, 87)?;
+
+    for is_full in [false, true, false] {
+        let report = &back_up(&cluster, &["vm"])?["vm"];
+        assert!(report["full"] == is_full && contents(&image(report)?)? == disk.model, "{report}");
+    }
+    Ok(())
+}
+
+#[test]
 fn nothing_from_a_full_run_on_needs_an_earlier_folder() -> Result<()> {
     let cluster = cluster()?;
     let disks = [Disk::full(&cluster, "a", 1)?, Disk::full(&cluster, "b", 1)?];

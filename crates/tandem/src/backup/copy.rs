@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
@@ -11,13 +11,12 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use tandem_nbd::{STATE_DIRTY, STATE_ZERO};
 
+use super::chain::{self, CLUSTER_BYTES};
 use super::libnbd::{self, Connection};
 
 /// An export reads no more at once, and takes twice as many connections.
 const READERS: usize = 16;
 const READ_BYTES: u64 = 512 << 10;
-/// qcow2's unit of allocation.
-const CLUSTER_BYTES: usize = 64 << 10;
 
 /// One disk's part of a backup.
 pub struct Copy {
@@ -41,12 +40,9 @@ pub struct Base {
 /// Fails unless the tools that a copy needs are installed.
 pub fn check_tools() -> Result<()> {
     libnbd::library()?;
-    ["qemu-img", "qemu-nbd"].into_iter().try_for_each(|it| run(Command::new(it).arg("--version")))
-}
-
-/// Fails unless an image and all that it rests on can be opened.
-pub fn check_chain(image: &Path) -> Result<()> {
-    run(Command::new("qemu-img").args(["info", "--backing-chain", "-U", "-f", "qcow2"]).arg(image))
+    ["qemu-img", "qemu-nbd"]
+        .into_iter()
+        .try_for_each(|it| run(Command::new(it).arg("--version")).map(drop))
 }
 
 /// The size of an export's image.
@@ -55,13 +51,14 @@ pub fn size_of(uri: &str) -> Result<u64> {
     Connection::to(uri, None).context(advice)?.size_bytes()
 }
 
-fn run(command: &mut Command) -> Result<()> {
+/// Returns what the tool printed.
+pub fn run(command: &mut Command) -> Result<Vec<u8>> {
     let program = command.get_program().display().to_string();
     let missing =
         || format!("cannot run `{program}`: install it, for example with `apt install qemu-utils`");
     let output = command.output().with_context(missing)?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim_end());
-    Ok(())
+    Ok(output.stdout)
 }
 
 impl Copy {
@@ -81,7 +78,7 @@ impl Copy {
             let read_bytes = ends.sum::<Result<u64>>()?;
             planned.map(|()| read_bytes)
         })?;
-        image.flush().context("cannot write its image")?;
+        image.flush().and_then(|()| chain::pad(&self.image)).context("cannot write its image")?;
         Ok(read_bytes)
     }
 

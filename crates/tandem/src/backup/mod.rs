@@ -1,5 +1,6 @@
 //! `tandem backup`: a chain of qcow2 images for a disk, or for a guest's disks together.
 
+mod chain;
 mod copy;
 mod folder;
 mod libnbd;
@@ -239,8 +240,7 @@ impl Backup {
             .as_ref()
             .ok_or_else(|| tandem_protocol::Gap::OlderRelease.to_string())?;
         changed.everything_because.clone().map_or(Ok(()), Err)?;
-        copy::check_chain(&self.folder.image(job, disk))
-            .map_err(|why| format!("the last image cannot be used ({why})"))?;
+        chain::check_base(&self.folder.image(job, disk))?;
         Ok(Base { path: Folder::relative_image(job, disk), context: changed.context.clone() })
     }
 
