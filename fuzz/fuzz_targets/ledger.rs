@@ -13,6 +13,7 @@ const REGION_BYTES: usize = 16 << 10;
 #[derive(Arbitrary, Debug)]
 enum Record {
     Disk,
+    DiskWithPassword,
     Freeze,
     Departures,
     Certified,
@@ -30,16 +31,18 @@ struct Frame {
     flips: Vec<u8>,
 }
 
+fn disk() -> String {
+    format!(r#"{{"revision":5,"owned":2,"entry":{{{}}}}}"#, tandem_fuzz::ENTRY_FIELDS)
+}
+
 impl Frame {
     fn encode(&self) -> Vec<u8> {
         let mut body = Vec::new();
         for (record, edits) in &self.records {
             let truth = match record {
-                Record::Disk => {
-                    format!(
-                        r#"{{"revision":5,"owned":2,"entry":{{{}}}}}"#,
-                        tandem_fuzz::ENTRY_FIELDS
-                    )
+                Record::Disk => disk(),
+                Record::DiskWithPassword => {
+                    disk().replace(r#""uri":"""#, r#""uri":"iscsi://u%{encrypted}p@san/iqn.x/1""#)
                 }
                 Record::Freeze => r#"{"frozen_until":1}"#.into(),
                 Record::Departures => r#"{"former_clusters":[3]}"#.into(),

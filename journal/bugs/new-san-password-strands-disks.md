@@ -29,9 +29,4 @@ The owner logs in again, and requests that need the array wait for that.
 
 On tgt, the password was changed three times: under writes, between two resizes that one host missed, and just before etcd was lost. In the last case the recovery left the disk stopped, a repeated `disk add` gave it
 the password, and a second recovery opened it with all its data. The old password was refused. None of the four was in a log, in `status`, `disk show` or a recovery's plan, or in the LUN's journal and superblock.
-Ledgers have it, as [security.md](../../docs/security.md) says, and flash keeps earlier ones until that part of the ledger is written again.
-
-## Why flash still keeps earlier passwords
-
-A fix would write a snapshot of the ledger, and then zero the rest of it. Those older frames are what a start falls back on if the newest has rotted, and zeros that a stalled drive lands late could erase a later frame.
-That would risk the record that a recovery needs, to hide a password that the SAN no longer accepts, beside the one that it does. It has not been tried.
+Ledgers had it in the clear, and flash kept earlier ones until that part of the ledger was written again. They are now [encrypted](../passwords-on-flash.md).

@@ -96,6 +96,13 @@ impl Shard {
         self.common.ledger.lock().read_by_driver = ledgers;
     }
 
+    /// Has the ledger keep passwords encrypted, once the cluster's format allows that. Call it before
+    /// the host starts. The first frame may be written before any event, so this takes the `format` too.
+    pub fn give_cipher(&self, cipher: Arc<dyn crate::PasswordCipher>, format: u16) {
+        let mut ledger = self.common.ledger.lock();
+        (ledger.cipher, ledger.may_encrypt) = (Some(cipher), format >= crate::FOURTH_FORMAT);
+    }
+
     /// The only shard of a host that runs on one thread.
     pub fn only() -> Self {
         Self::split(1).remove(0)

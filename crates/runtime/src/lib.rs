@@ -22,6 +22,7 @@ pub mod inspect;
 mod latency;
 mod links;
 mod pacing;
+mod password_key;
 mod peers;
 mod pipe;
 mod runtime;
@@ -36,6 +37,7 @@ pub use flash::{
 pub use handle::{Handle, RegistryCall, Stopped, Trace};
 pub use latency::{DiskTraffic, Latencies};
 pub use pacing::scheduler::ask_for_short_slices;
+pub use password_key::PasswordKey;
 pub use runtime::{Error, Runtime};
 pub use settings::{FlashSettings, Polling, Settings, StandIn};
 pub use tandem_tls::Credentials;

@@ -33,7 +33,7 @@ use crate::links::Links;
 use crate::pacing::{Linger, Poller, scheduler};
 use crate::peers::{self, Addresses, Endpoint, Local};
 use crate::pipe::pipe;
-use crate::{FlashSettings, Settings};
+use crate::{FlashSettings, PasswordKey, Settings};
 
 /// The buffers that a thread's first burst of requests needs, as lengths and counts.
 const PREFAULTED: [(usize, usize); 4] =
@@ -63,6 +63,7 @@ pub struct Runtime {
     config: HostConfig,
     ledger: HostLedger,
     drive_ledgers: Vec<DriveLedger>,
+    password_key: PasswordKey,
     inboxes: Vec<Inbox>,
     /// The link threads', and then the bulk thread's.
     carrier_inboxes: Vec<Inbox>,
@@ -88,7 +89,9 @@ impl Runtime {
             false => opener.find_members()?,
         };
         let (flash, geometry, drives) = (found.flash, found.geometry, found.configs());
-        let (drive_ledgers, late_drives) = (found.ledgers(), found.late_drives(&opener));
+        let (mut drive_ledgers, late_drives) = (found.ledgers(), found.late_drives(&opener));
+        let password_key = PasswordKey::open(settings.state_dir.as_deref())?;
+        drive_ledgers.iter_mut().for_each(|it| it.decrypt_passwords(&password_key));
         let memory = rustix::system::sysinfo();
         let incarnation = Incarnation(crate::random()?);
         let identity = Identity { host: settings.name, incarnation, flash };
@@ -104,6 +107,7 @@ impl Runtime {
         Ok(Self {
             ledger: HostLedger::from_drives(identity, geometry, &drive_ledgers),
             drive_ledgers,
+            password_key,
             config: HostConfig {
                 identity,
                 initiator: tandem_array::initiator_name().into(),
@@ -240,6 +244,7 @@ impl Runtime {
         let common = &Common { settings, config, drives, directory, services, bulk };
         let shards = Shard::split(count);
         shards[0].give_ledgers(self.drive_ledgers);
+        shards[0].give_cipher(Arc::new(self.password_key), common.services.flash.format());
         let mut shards = shards.into_iter().zip(inboxes).zip(shards_ends);
         let ((first, inbox), first_links) = shards.next().expect("there is a shard");
         let carriers = carrier_inboxes.into_iter().zip(endpoints).zip(carriers_ends).enumerate();

@@ -637,6 +637,24 @@ fn an_operation_compares_etcd_with_what_hosts_know_although_it_gets_no_ledger() 
     Ok(())
 }
 
+/// No host follows a detached disk, so its ledgers keep a password that they cannot decrypt.
+#[test]
+fn an_operation_takes_no_lost_password_for_a_loss_in_etcd() -> Result<()> {
+    let (san, cluster) = (San::tgt(128 << 20)?, cluster()?);
+    let api = Api::new(&cluster, "h4", "control")?;
+    let mut add =
+        json!({ "command": "disk add", "name": "vm", "volume": san.uri(), "size": "16M" });
+    add["allow_preempt_without_abort"] = true.into();
+    api.run(add)?;
+    api.run(json!({ "command": "disk set", "name": "vm", "weight": 2 }))?;
+    for host in cluster.hosts() {
+        cluster.stop(&host)?;
+        std::fs::remove_file(cluster.dir().join("state").join(&host).join("passwords.key"))?;
+        cluster.start(&host)?;
+    }
+    api.run(json!({ "command": "disk set", "name": "vm", "weight": 3 })).map(drop)
+}
+
 #[test]
 fn the_key_of_a_dead_host_cannot_pass_a_request_off_as_a_step() -> Result<()> {
     let cluster = cluster()?;

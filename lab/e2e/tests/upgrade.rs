@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use busy_guests::{HOSTS, tandem, under_load};
 use serde_json::Value;
 use tandem_admin::config::FLASH_IN_MEMORY;
-use tandem_cluster::harness::{Cluster, DiskView, TIMEOUT, wait_for, wait_until};
+use tandem_cluster::harness::{Cluster, DiskView, San, TIMEOUT, wait_for, wait_until};
 use tandem_guest::Client;
 use tandem_protocol::FORMATS;
 
@@ -299,5 +299,65 @@ fn a_volume_on_a_kernel_path_is_refused_until_the_commit() -> Result<()> {
     ensure!(refusal.contains("`tandem upgrade commit` first"), "{refusal}");
     let refusal = add("/dev/null").err().context("it was added")?.to_string();
     ensure!(refusal.contains("/dev/null is not a SCSI LUN"), "{refusal}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "this is `make upgrades`"]
+fn the_commit_erases_the_passwords_that_the_last_release_has_left_on_flash() -> Result<()> {
+    let (old, new) = (&*last_release()?, Path::new(TANDEM));
+    let mut san = San::tgt(96 << 20)?;
+    let cluster = Cluster::builder(old).flash_size("64M").set("hold", "1h").up()?;
+    let add = |san: &San| {
+        let flag = "--allow-preempt-without-abort";
+        cluster.run(&["disk", "add", "vm", "--size", "16M", "--volume", &san.uri(), flag])
+    };
+    add(&san)?;
+    let uri = cluster.attach("vm", "h1")?.nbd;
+    let mirror = cluster
+        .wait_for_disk("vm", "a mirror", |it| it.holders.len() > 1)
+        .and_then(|_| cluster.entry("vm"))?
+        .holders[1]
+        .host;
+    Client::connect(&uri, TIMEOUT)?.write(0, &[1; 4096])?;
+    let passwords = [San::PASSWORD, "the-second-secret"];
+    san.restart_with_password(passwords[1])?;
+    add(&san)?;
+    let has = |host, password: &str| {
+        Ok::<_, anyhow::Error>(!cluster.find_in_flash(host, password.as_bytes())?.is_empty())
+    };
+    ensure!(has("h1", passwords[0])? && has("h1", passwords[1])?);
+
+    // Until the commit, the last release can recover from the ledgers that this one has written.
+    let restart = |tandem: &Path, loses_etcd: bool| {
+        cluster.kill_together(&HOSTS)?;
+        loses_etcd.then(|| lose_etcd(&cluster)).transpose()?;
+        HOSTS.into_iter().try_for_each(|host| cluster.start_as(host, tandem))
+    };
+    let check_data = || {
+        let uri = wait_for("the disk", || cluster.attach("vm", "h1"))?.nbd;
+        ensure!(Client::connect(&uri, TIMEOUT)?.read(0, 4096)? == [1; 4096]);
+        wait_until_sound(&cluster)
+    };
+    restart(new, false).and_then(|()| check_data())?;
+    restart(old, true)?;
+    wait_for("the recovery", || cluster.run(&["recover", "--yes"]))?;
+    check_data()?;
+    restart(new, false).and_then(|()| check_data())?;
+
+    // The mirror is down at the commit, and erases its copies when it starts.
+    cluster.stop(mirror.as_str())?;
+    tandem(&cluster, &["upgrade", "commit"])?;
+    ensure!(format(&cluster)? == FORMATS.newest && has(mirror.as_str(), passwords[1])?);
+    cluster.start_as(mirror.as_str(), new)?;
+    for host in HOSTS {
+        wait_until("the erasure", || passwords.iter().all(|it| has(host, it).is_ok_and(|it| !it)))?;
+    }
+    restart(new, true)?;
+    wait_for("the recovery", || tandem(&cluster, &["recover", "--yes"]))?;
+    let sockets: Value =
+        tandem(&cluster, &["--json", "disk", "attach", "vm", "--host", "h1"])?.parse()?;
+    let uri = sockets["nbd"].as_str().context("no address")?;
+    ensure!(Client::connect(uri, TIMEOUT)?.read(0, 4096)? == [1; 4096]);
     Ok(())
 }

@@ -293,7 +293,12 @@ async fn ledger(
 async fn known_entries(daemon: State<Arc<Daemon>>) -> Answer<Json<LedgerAnswer>> {
     let mut answer = ledger(daemon, Query::default(), HeaderMap::new(), Bytes::new()).await?;
     for record in &mut answer.ledger.records {
-        record.entry.spec.volume.uri = digest_of_uri(&record.entry.spec.volume.uri);
+        let volume = &mut record.entry.spec.volume;
+        // The caller cannot know a ciphertext.
+        if volume.encrypted_password().is_some() {
+            *volume = volume.with_encrypted_password("");
+        }
+        volume.uri = digest_of_uri(&volume.uri);
         record.doubt = None;
     }
     Ok(answer)

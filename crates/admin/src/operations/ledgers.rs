@@ -204,14 +204,17 @@ fn is_live(fleet: &Fleet, host: &HostId) -> bool {
     fleet.get(host).is_some_and(|it| it.live)
 }
 
-/// Puts a URI back wherever a host has given the digest of the one in etcd. Any other digest stays, and
-/// differs from etcd's URI just as the host's own does.
+/// Puts a URI back wherever a host has given the digest of the one in etcd, with or without its password.
+/// Any other digest stays, and differs from etcd's URI just as the host's own does.
 fn with_uris(mut host: HostFacts, registry: &RegistryFacts) -> HostFacts {
     for spec in host.ledger.records.iter_mut().map(|it| &mut it.entry.spec) {
         if let Some((_, stored)) = registry.entries.get(&spec.id)
-            && spec.volume.uri == digest_of_uri(&stored.spec.volume.uri)
+            && let volume = &stored.spec.volume
+            && [volume, &volume.with_encrypted_password("")]
+                .map(|it| digest_of_uri(&it.uri))
+                .contains(&spec.volume.uri)
         {
-            spec.volume.uri.clone_from(&stored.spec.volume.uri);
+            spec.volume.uri.clone_from(&volume.uri);
         }
     }
     host

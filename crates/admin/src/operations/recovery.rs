@@ -32,6 +32,8 @@ const ARRAY_PATIENCE: Duration = Duration::from_secs(5);
 /// six tries of 30 s, and the whole command has five minutes by default.
 const SECTOR_PATIENCE: Duration = Duration::from_secs(240);
 const VOLUMES_AT_ONCE: usize = 16;
+const PASSWORD_NEEDED: &str = "no host has the key to its CHAP password: after `tandem recover --yes`, \
+    repeat its `disk add` with the password, and then recover again";
 
 impl Operator {
     /// Says what [`Operator::recover`] would do. It changes nothing.
@@ -196,6 +198,9 @@ impl<'a> Site<'a> {
         self.operator.note("the array has not answered");
         let give_up_at = Instant::now() + ARRAY_PATIENCE;
         let persist = async |(spec, detail): (&DiskSpec, D)| loop {
+            if spec.volume.encrypted_password().is_some() {
+                return (spec.id, Err(PASSWORD_NEEDED.into()));
+            }
             let result = match timeout(limit, call(spec, &detail)).await {
                 Ok(Err(AdminError::Unreachable { .. })) if Instant::now() < give_up_at => {
                     sleep(POLL).await;

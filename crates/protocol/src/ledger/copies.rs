@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tandem_log::DriveId;
 
-use super::cursor::Cursor;
+use super::cursor::{Cursor, Writes};
 use super::stored::newest_first;
 use super::{DriveLedger, Table};
-use crate::{DriveStage, FlashOp, Roster, Standing};
+use crate::{DriveStage, Roster, Standing};
 
 #[derive(Default)]
 pub struct Copies {
@@ -130,12 +130,24 @@ impl Copies {
         self.roster.is_stored() && !self.roster.lists_the_same(&self.written)
     }
 
+    /// Whether a drive wants another frame, in order to erase passwords. One that has missed the last
+    /// frame goes on once it takes another.
+    pub fn is_erasing(&self, table: &Table) -> bool {
+        table.encrypts()
+            && self.cursors.values().any(|it| it.has(table.serial()) && !it.is_erased())
+    }
+
+    /// Each failed write counts against a drive, so a sector that takes none must not be tried again.
+    pub fn give_up_erasing(&mut self, id: DriveId) {
+        self.cursors.get_mut(&id).expect("a write was begun").give_up_erasing();
+    }
+
     /// The writes of the next frame. They go to the members that work, or to all if none does.
     pub fn begin_write(
         &mut self,
         table: &mut Table,
         works: impl Fn(DriveId) -> bool,
-    ) -> Vec<(DriveId, FlashOp)> {
+    ) -> Vec<(DriveId, Writes)> {
         let members = Vec::from_iter(self.roster.members().map(|it| it.id));
         let any_works = members.iter().any(|id| self.has_read(*id) && works(*id));
         let mut targets = Vec::from_iter(self.cursors.iter_mut().filter(|(id, cursor)| {

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use tandem_log::{Geometry, Span};
 
 use super::DriveLedger;
+use super::passwords::{ErasureStep, Exposed};
 use crate::FlashOp;
 
 /// The two forms of the next frame, each with both of its copies.
@@ -18,6 +19,16 @@ pub struct NextFrame<F> {
     /// For a drive that has the frame before. There is none if every drive needs a snapshot.
     pub update: Option<Bytes>,
     pub snapshot: LazyCell<Bytes, F>,
+    /// It has no password in the clear, and nor will any later frame.
+    pub is_encrypted: bool,
+}
+
+/// What one drive is given for a frame.
+pub struct Writes {
+    /// Erases frames that are no longer needed. It must be over before the frame is written, which may go
+    /// to the same place.
+    pub zeros: Option<FlashOp>,
+    pub frame: FlashOp,
 }
 
 pub struct Cursor {
@@ -34,6 +45,7 @@ pub struct Cursor {
     /// Where the snapshot after a failed one starts.
     retry_at: Option<u64>,
     in_flight: Option<Write>,
+    exposed: Exposed,
 }
 
 #[derive(Clone, Copy)]
@@ -57,6 +69,7 @@ impl Cursor {
             starts: [0; 2],
             retry_at: None,
             in_flight: None,
+            exposed: ledger.exposed.clone(),
         }
     }
 
@@ -70,13 +83,36 @@ impl Cursor {
         Some(self.in_flight?.serial)
     }
 
-    /// The write for this drive, unless its ledger is too small. It must be
-    /// [finished](Self::finish) before another is begun.
-    pub fn begin(&mut self, frame: &NextFrame<impl FnOnce() -> Bytes>) -> Option<FlashOp> {
+    /// Whether nothing is left to do about passwords in the clear.
+    pub fn is_erased(&self) -> bool {
+        self.exposed.is_erased()
+    }
+
+    pub fn give_up_erasing(&mut self) {
+        self.exposed = Exposed::default();
+    }
+
+    /// After a start or a failed write, a later snapshot than the needed one may turn up. So nothing is
+    /// erased until a frame has succeeded, and never in a physical sector that has a needed frame.
+    fn next_erasure_step(&mut self) -> Option<ErasureStep> {
+        let Write { start, end, .. } = self.last?;
+        self.exposed.next_step(self.whole_sectors(start..end))
+    }
+
+    fn whole_sectors(&self, bytes: Range<u64>) -> Range<u64> {
+        bytes.start - bytes.start % self.alignment..bytes.end.next_multiple_of(self.alignment)
+    }
+
+    /// The writes for this drive, unless its ledger is too small. They must be
+    /// [finished](Self::finish) before others are begun.
+    pub fn begin(&mut self, frame: &NextFrame<impl FnOnce() -> Bytes>) -> Option<Writes> {
         assert!(self.in_flight.is_none(), "a torn frame must be the last");
+        let step = frame.is_encrypted.then(|| self.next_erasure_step()).flatten();
         let after = |last: &Write| last.end.next_multiple_of(self.alignment);
         let update = self.last.zip(frame.update.clone()).filter(|(last, data)| {
-            last.serial + 1 == frame.serial && after(last) + data.len() as u64 <= last.limit
+            last.serial + 1 == frame.serial
+                && after(last) + data.len() as u64 <= last.limit
+                && !matches!(step, Some(ErasureStep::Snapshot))
         });
         let (start, offset, limit, data) = match update {
             Some((last, data)) => (last.start, after(&last), last.limit, data),
@@ -88,7 +124,17 @@ impl Cursor {
         };
         let (serial, end) = (frame.serial, offset + data.len() as u64);
         self.in_flight = Some(Write { serial, start, end, limit });
-        Some(FlashOp::Write { offset: self.geometry.ledger().start + offset, data })
+        if !frame.is_encrypted {
+            self.exposed.note(self.whole_sectors(offset..end), &data);
+        }
+        let write = |at, data| FlashOp::Write { offset: self.geometry.ledger().start + at, data };
+        let zeros = match step {
+            Some(ErasureStep::Erase(Range { start, end })) => {
+                Some(write(start, vec![0; (end - start) as usize].into()))
+            }
+            _ => None,
+        };
+        Some(Writes { zeros, frame: write(offset, data) })
     }
 
     /// The half for a snapshot whose two copies have `bytes`, if there is room for one copy at least.

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tandem_log::{ClusterId, DiskId, FlashId};
 
-use super::LedgerRecord;
 use super::damage::Damage;
 use super::frame::Frame;
+use super::passwords::Exposed;
+use super::{LedgerRecord, PasswordCipher};
 use crate::rules::{Rule, holds};
 use crate::{DriveConfig, DriveStage, Era, Revision, Roster, Stamp, Standing};
 
@@ -64,6 +65,7 @@ pub struct DriveLedger {
     pub(super) serial: u64,
     /// The bytes from its newest snapshot to its last frame.
     pub(super) needed: Range<u64>,
+    pub(super) exposed: Exposed,
     /// Both copies of so many frames may have been unreadable.
     pub(super) unread_frames: u64,
     pub(super) cluster: Option<ClusterId>,
@@ -92,6 +94,7 @@ impl DriveLedger {
             drive,
             serial: frames.keys().last().copied().unwrap_or(0),
             needed: start as u64..end as u64,
+            exposed: Exposed::in_region(region),
             unread_frames: bad_sectors as u64 / 2,
             cluster: None,
             former_clusters: Vec::new(),
@@ -105,6 +108,18 @@ impl DriveLedger {
             frame.records.iter().for_each(|encoded| ledger.apply(encoded, frame.serial));
         }
         ledger
+    }
+
+    /// Decrypts the records' passwords. Those that another key has encrypted stay as they are.
+    pub fn decrypt_passwords(&mut self, cipher: &dyn PasswordCipher) {
+        let results = self.rows.values_mut().map(|(row, ..)| row.record.decrypt(cipher));
+        if let disks @ 1.. = results.filter(|is_clear| !is_clear).count() {
+            tracing::warn!(
+                drive = %self.drive.id,
+                disks,
+                "the ledger has CHAP passwords under a key that this host has lost: it takes those that it needs from etcd again",
+            );
+        }
     }
 
     /// The only cluster that the drive may join. A ledger without entries binds it to none.

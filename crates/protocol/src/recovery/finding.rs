@@ -108,7 +108,18 @@ impl<'a> Survey<'a> {
             newest(all()).expect("the registry or a ledger has each disk that is decided about");
         let mut found = found.clone();
         all().for_each(|entry| found.keep_latest_settings(entry));
+        self.find_password(&mut found);
         found
+    }
+
+    /// Gives an entry whose host has lost its key the latest password that any other copy has. If that
+    /// is out of date, the array refuses it.
+    fn find_password(&self, entry: &mut Entry) {
+        let disk = entry.spec.id;
+        let in_ledgers = self.records(disk).map(|(_, it)| &it.entry);
+        let mut copies = Vec::from_iter(in_ledgers.chain(self.in_registry(disk)));
+        copies.sort_by_key(|it| it.settings_version);
+        copies.iter().rev().for_each(|it| entry.spec.volume.borrow_password(&it.spec.volume));
     }
 
     /// Weighs all that is known of one disk, for a recovery of `era`.
@@ -137,6 +148,7 @@ impl<'a> Survey<'a> {
         all.iter().for_each(|entry| newest.keep_release(entry));
         all.iter().for_each(|entry| newest.keep_latest_attachment(entry));
         all.iter().for_each(|entry| newest.keep_latest_settings(entry));
+        self.find_password(&mut newest);
         if newest.attachment.is_some_and(|right| !is_in_last_era(right, &all)) {
             (newest.attachment, newest.migration) = (None, None);
         }

@@ -51,7 +51,9 @@ impl Shelf {
 impl Run<'_> {
     /// Writes a frame, which only the `working` drives take. Returns whether it is durable.
     fn write(&mut self, working: &[u64]) -> bool {
-        for (id, request) in self.copies.begin_write(&mut self.table, |_| true) {
+        for (id, Writes { frame: request, .. }) in
+            self.copies.begin_write(&mut self.table, |_| true)
+        {
             if working.contains(&id.0) {
                 let data = &request.buffers()[0];
                 let region = &mut self.shelf.0[id.0 as usize];

@@ -29,7 +29,7 @@ impl OneDrive {
     }
 
     fn begin_write(&mut self) -> FlashOp {
-        self.1.begin(&self.0.begin_write(None)).expect("the limit on records leaves room")
+        self.1.begin(&self.0.begin_write(None)).expect("the limit on records leaves room").frame
     }
 
     fn finish_write(&mut self, succeeded: bool) {
