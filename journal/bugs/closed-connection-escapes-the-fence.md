@@ -63,7 +63,7 @@ Reads and writes to flash do not wait.
 
 A host must not end its own present session. So it notes the `TargetPortalGroupTag` of each login, and does not log a name in twice in one group.
 
-Without the fix, the last five tests failed, once each: the ending returned beside the stalled write. `lab/e2e/tests/arrays/closed_connections.rs` has the first three stories with real daemons.
+Without the fix, the last five tests failed, once each: the ending returned beside the stalled write. `lab/e2e/tests/arrays/closed_connections.rs` has the first three stories with real daemons. Before this fix, the restart and the flap failed there too, once each.
 
 ### The wrong turns
 
@@ -85,11 +85,13 @@ A path that hangs under a running owner holds up nothing more than that. The own
 
 Each needs a write that is stalled in LIO's drive when its connection closes, and that is still stalled after the next fence and the next write of that block.
 
-- **No portal of that connection's group can be reached.** A target with all its portals in one group does not have this case. A group whose queue of 256 connections has filled with waiting logins looks the same to a host that comes later.
+- **No portal of that connection's group can be reached.** A target with all its portals in one group does not have this case. Two silenced groups pass for such a one. One has had its queue of 256 connections filled with waiting logins before this host first came. The other is behind a path that hung under this owner, and was silenced by another login before the owner saw it answer again. Neither was run.
 - **LIO no longer admits the old owner's name there**, because its access list or its password was changed after it had logged in.
 
 The tests `still_open_…` in `iscsi_closed.rs` show the old data landing in both. No initiator can tell either from a target on which nothing is stalled: only a login that the session's own group has admitted looks for it.
 The one safe answer is to wait for that group. Then the failure of one path would stop destage, and so would a dead host's removal from the access list.
+
+The superblock and the mark are written without this wait. A stalled write of either can therefore put an older one back, until its next write. That was not run.
 
 LIO is recognised by the company number in a LUN's identity, 001405h. A site that has changed `wwn/company_id` gets the treatment of other targets, which is one portal.
 
