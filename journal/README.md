@@ -84,6 +84,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [one-daemon-a-name.md](one-daemon-a-name.md): refusing a second daemon under a host's name, without slowing a restart.
 - [stuck-daemon.md](stuck-daemon.md): telling a stuck thread from a slow device or a pause, and starting without flash.
 - [keys.md](keys.md): revoking a host's key, why etcd's own permissions would not do, and how a retired host comes back.
+- [passwords-on-flash.md](passwords-on-flash.md): why only the password is encrypted, under a key in the state directory, and how the clear copies are erased.
 - [one-format.md](one-format.md): asking about old formats once, and the offline commit.
 - [upgrades.md](upgrades.md): two numbers for rolling upgrades, fixtures that find new messages by themselves, and leaving 0.2.
 - [iscsi-fencing.md](iscsi-fencing.md): making a fence that only rises out of SCSI reservations.

@@ -87,7 +87,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [restored-entry-lacks-a-mirror.md](restored-entry-lacks-a-mirror.md): A restored entry lacked the mirror that had the last writes.
 - [stale-entry-puts-fence-in-guests-data.md](stale-entry-puts-fence-in-guests-data.md): An entry from before a resize put the fence's copy in the guest's data.
 - [closed-connection-escapes-the-fence.md](closed-connection-escapes-the-fence.md): On LIO, a stalled write of a closed connection escaped the fence. **It is still open if that connection's whole portal group is down, or no longer admits its host.**
-- [unknown-domain-counts-as-another.md](unknown-domain-counts-as-another.md): A host that has just restarted can free a copy, and leave both others in one fault domain. **It is still open.**
+- [unknown-domain-counts-as-another.md](unknown-domain-counts-as-another.md): A host that has just restarted can free a copy, and leave both others in one fault domain.
 - [closed-socket-delivers-stale-writes.md](closed-socket-delivers-stale-writes.md): A closed socket delivered a stale owner's writes to a LUN without a reservation.
 - [stale-zeros-pass-tgts-fence.md](stale-zeros-pass-tgts-fence.md): A stale owner's zeros passed the fence on tgt.
 - [second-resize-hides-the-first.md](second-resize-hides-the-first.md): A second resize hid the first from a recovery.
@@ -120,6 +120,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 
 ## Hangs, crashes and guests that lose their disks
 
+- [returning-mirror-waits-for-the-array.md](returning-mirror-waits-for-the-array.md): A mirror that returns while the array is away may not count. **It is still open.**
 - [adopted-frame-is-awaited-for-ever.md](adopted-frame-is-awaited-for-ever.md): A disk waits for ever after it has adopted a frame that the array never took.
 - [attach-succeeds-without-sockets.md](attach-succeeds-without-sockets.md): `attach` printed sockets that did not exist.
 - [busy-host-closes-its-miss-window.md](busy-host-closes-its-miss-window.md): A busy host read from an idle array one request at a time. **A host that delays every read still does.**
@@ -263,6 +264,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 
 ## Found while fixing
 
+- [write-fails-on-a-rotten-journal.md](write-fails-on-a-rotten-journal.md): A seed's write failed rightly, and the checker excused only reads.
 - [cached-frame-hides-later-frames.md](cached-frame-hides-later-frames.md): A frame that was only in the array's cache hid later frames.
 - [called-off-resize-covers-fence.md](called-off-resize-covers-fence.md): A resize that was called off could leave a LUN without the copy of its fence.
 - [destination-without-a-path-is-ready.md](destination-without-a-path-is-ready.md): A destination without a path to the array said that it was ready.

@@ -1020,7 +1020,7 @@ fn a_search_for_fences_further_on_waits_for_a_sector_that_is_slow_to_fail() {
     assert_eq!(block_on(admin.fences_further_on(&scene.volume)).unwrap(), []);
 }
 
-/// A known issue, which the README lists.
+/// A known issue, which docs/known-issues.md lists.
 #[test]
 fn still_open_one_sector_that_never_answers_fails_the_search_for_fences_further_on() {
     let scene = Scene::with_room(8 << 20);

@@ -754,7 +754,7 @@ fn recovery_leaves_it_stopped(cluster: &Cluster, flags: &[&str]) -> Result<()> {
     })
 }
 
-/// A known issue, which the README lists.
+/// A known issue, which docs/known-issues.md lists.
 #[test]
 fn still_open_a_superblock_sector_that_is_slow_to_fail_keeps_its_disk_stopped() -> Result<()> {
     let (mut san, slot) = (San::tgt(200 * MIB)?, 8 * MIB + JOURNAL - (64 << 10));

@@ -1,4 +1,4 @@
-//! Bugs that are still open, and that the README lists. Each test asserts that its bug is **there**,
+//! Bugs that are still open, and that docs/known-issues.md lists. Each test asserts that its bug is **there**,
 //! so it fails once that is fixed. Then turn it round, move it, and delete its row.
 
 use tandem_log::DiskId;

@@ -1,4 +1,4 @@
-//! Waits and limits that the README lists as known issues. Each test asserts that its bug is
+//! Waits and limits that docs/known-issues.md lists. Each test asserts that its bug is
 //! **there**, so it fails once that is fixed. Then turn it round, move it, and delete its row.
 
 use std::ops::Range;

@@ -91,7 +91,7 @@ fn seed_that_repeats() -> Verdict<u64> {
     Ok(seed)
 }
 
-/// A bug that the README lists. This fails once it is fixed.
+/// A bug that docs/known-issues.md lists. This fails once it is fixed.
 #[test]
 fn still_open_a_host_that_was_named_as_gone_can_fence_the_rightful_owner() -> Verdict {
     assert!(race(seed_that_repeats()?, [ms(500), ms(0)], false)?, "the bug is fixed");
