@@ -1,6 +1,6 @@
 # Where the documents contradicted each other
 
-A reader of e2158fff's documents listed 29 contradictions. This is what became of each. No promise was weakened: where the product breaks one, the promise stands and the bug is a [known issue](../README.md#known-issues).
+A reader of e2158fff's documents listed 29 contradictions. This is what became of each. No promise was weakened: where the product breaks one, the promise stands and the bug is a [known issue](../docs/known-issues.md).
 
 | | subject | outcome |
 | --- | --- | --- |

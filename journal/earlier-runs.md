@@ -25,7 +25,7 @@ Those runs came before hosts had shards. `tandem-lab chaos` now gives each host 
 At 94654ca, 9 of the simulator's seeds 60,000,000 to 61,999,999 broke a promise, in 1,624,383,725 requests and 41,906,317 faults. None showed a lost write or a wrong read.
 The [journal](forgotten-histories.md) has their causes, and those of the others from that time. Each is fixed, or is a stop that the promises allow.
 
-Two defects that are now among the [known issues](../README.md#known-issues) were each first seen in a scratch build in which etcd and flash are lost several times as often, about once in a million of its seeds.
+Two defects that are now among the [known issues](../docs/known-issues.md) were each first seen in a scratch build in which etcd and flash are lost several times as often, about once in a million of its seeds.
 
 | after | what happens |
 | --- | --- |

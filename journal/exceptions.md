@@ -1,9 +1,9 @@
 # The exceptions to the promises
 
-This is as things stood at e2158fff. Several of the cases that it calls open have been fixed since, and their tests renamed. [The known issues](../README.md#known-issues) are current.
+This is as things stood at e2158fff. Several of the cases that it calls open have been fixed since, and their tests renamed. [The known issues](../docs/known-issues.md) are current.
 
 The documents made 25 exceptions at eb67427, which `lab/audit/PROMISES.md` gave in full until 0.5.0. Each is now *fixed*, or has *no fix* for the reason given, or is *open*:
-one of the [known issues](../README.md#known-issues), with a script in `lab/known-issues` or a `still_open_` test.
+one of the [known issues](../docs/known-issues.md), with a script in `lab/known-issues` or a `still_open_` test.
 
 | | exception | now | test or reason |
 | --- | --- | --- | --- |

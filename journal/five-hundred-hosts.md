@@ -59,7 +59,7 @@ That build nested every swap in an outer transaction, and the test of a full etc
 ### The second run
 
 The hosts' machines had eight cores, so it does not show that the changes alone would have saved the first. No change was timed by itself. When the guests began to write, etcd took 4,300 keys a second, and then settled at 1,900. No live host's lease lapsed at any time.
-[docs/scale.md](../docs/scale.md#500-hosts-and-50000-disks-scaled) has the results. The rack's disks were forced back to its empty hosts before they were read, and all 50,000 were read after the power cut.
+[docs/scale.md](earlier-runs.md#500-hosts-and-50000-disks-scaled) has the results. The rack's disks were forced back to its empty hosts before they were read, and all 50,000 were read after the power cut.
 
 | aim | result | what is in the way |
 | --- | --- | --- |

@@ -4,7 +4,7 @@
 
 A death leaves 600 GB with one copy, and each host may spend 500 MB/s on repair. The goal is two copies within 120 s. All
 figures are simulated (`tandem-lab sim --storm reprotection --dirty-gb 290`), and brought to full size as
-[docs/scale.md](../docs/scale.md) describes.
+[docs/scale.md](earlier-runs.md#scale-as-first-measured) describes.
 
 ## Who copies
 

@@ -58,7 +58,7 @@ disk's stream has in flight. The machine was not idle in these runs: a traced ru
 
 ## What it gained
 
-[docs/benchmarks.md](../docs/benchmarks.md#with-shards) has the tables. No host falls behind under `mixed` at peak, and its p99 is 60 to 90 times
+[docs/benchmarks.md](earlier-runs.md#with-shards) has the tables. No host falls behind under `mixed` at peak, and its p99 is 60 to 90 times
 lower. On `peak` the gain is a fifth or less, for three polling cores in place of two. In two runs on the faster machine one shard took 100 and 193 µs
 on `peak`, and three took 91 and 115.
 

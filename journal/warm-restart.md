@@ -47,7 +47,7 @@ a gap in the index, which only that memory tells from a gap that the pages may f
 
 ## Results
 
-`tandem-lab bench clean-restart` is in [benchmarks.md](../docs/benchmarks.md#cold-starts-and-clean-restarts). Neither the save nor the restore was timed with a full-size
+`tandem-lab bench clean-restart` is in [benchmarks.md](earlier-runs.md#cold-starts-and-clean-restarts). Neither the save nor the restore was timed with a full-size
 index. One of 3 TB may not be saved whole in the 2.5 s that are allowed, and its restore will outlast the 250 ms for which reads wait.
 
 ## How it is tested

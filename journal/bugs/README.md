@@ -1,6 +1,6 @@
 # Bugs
 
-There is one file for each bug that was worked on after eb67427: how it showed, its cause, its fix, its test and what the fix cost. [The README](../../README.md#known-issues) lists all the bugs that are open,
+There is one file for each bug that was worked on after eb67427: how it showed, its cause, its fix, its test and what the fix cost. [The README](../../docs/known-issues.md) lists all the bugs that are open,
 and [audits.md](../audits.md) the runs that looked for more. [The last section](#the-scripts-run-again) says what became of the scripts that first showed these bugs.
 
 ## Lost data and wrong answers
@@ -516,7 +516,7 @@ That was on a release build of 4ecd4627, three at a time, at load averages of 10
 
 - **fixed** (92): the script set its case up, and the bug was absent. Three scripts did not reach all of their case, and their rows say what was run in their place.
 - **refused** (8): Tandem refuses a step that the case needs, makes it wait, or no longer takes it, so the rest was not tried. The row names the step, and the test that shows this.
-- **open** (3): the bug, or a part of it, is still there, and is a [known issue](../../README.md#known-issues).
+- **open** (3): the bug, or a part of it, is still there, and is a [known issue](../../docs/known-issues.md).
 
 As a control, all had been run on eb67427, where 100 showed their bugs. The other three depend on timing. In three runs there, `second_history_corrupts_the_first` and `accept_loss_drops_a_rebooting_hosts_data`
 each showed its bug once, and `resize_zeroes_only_copy_in_journal` never did. So their rows rest on what they printed, and not on their verdicts.

@@ -43,7 +43,7 @@ No shorter search can be sure. Take a LUN with a plain image, and any stretch of
 its superblock and the copy of its fence. With one write in the journal those are a few sectors, and the disk's size shifts them to any sector. `disk add` must take the first LUN and refuse the second, so it can leave no long run of sectors unread.
 
 **Refusing to attach such a disk** while it is at rest, until it has grown to a searched place, keeps this release from ever journalling where `disk add` does not look. The script then could not attach its disk.
-But it breaks the [upgrade from 0.2](../../docs/upgrades.md#from-02-to-03) for every disk of an odd size, whose LUN may first have to grow. `a_disk_keeps_the_place_in_which_an_earlier_release_left_its_fence` failed, and so did the test of such a disk that grew by a little.
+But it breaks the [upgrade from 0.2](../../docs/upgrades.md#from-02) for every disk of an odd size, whose LUN may first have to grow. `a_disk_keeps_the_place_in_which_an_earlier_release_left_its_fence` failed, and so did the test of such a disk that grew by a little.
 
 Shortening such a journal at its first attach was not built. A snapshot of etcd from before would then lead a takeover to the wrong place for the superblock, which by reading is another way to lose the same writes.
 

@@ -43,4 +43,4 @@ A second attack found that `migrate --finish` [had no part in the count](finish-
 A forced attach that was held up in the network was refused, as it should be. After etcd had been restored or emptied, the commands were refused until the recovery, and then attach, migrate and detach all succeeded. The count went back, from 4 to 1 in one case.
 
 A command of eb67427 cannot read the entries of these daemons, and changes nothing. The reverse is not refused: with daemons of eb67427 still running, `detach`, `migrate --abort` and `disk set` of this release store the count, and so an entry that those daemons cannot read.
-`migrate --finish` now takes the same step. [The upgrade](../../docs/upgrades.md#from-an-unreleased-build-of-03) stops them first. When it was made only after such a command, the writes from before and after that command were there.
+`migrate --finish` now takes the same step. [The upgrade](../../docs/upgrades.md) stops them first. When it was made only after such a command, the writes from before and after that command were there.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Every daemon of eb67427 was stopped, and 0.3 was started, as [the guide](../../docs/upgrades.md#from-an-unreleased-build-of-03) says. Each disk on Ceph then stayed `recovering`, with "the volume's URI has
+Every daemon of eb67427 was stopped, and 0.3 was started, as [the guide](../../docs/upgrades.md) says. Each disk on Ceph then stayed `recovering`, with "the volume's URI has
 an unknown option". Its guest hung, its dirty data was out of reach, and the old build refused the flash. Only `disk remove --discard` worked.
 
 Found by a tester of the operator's tools.
