@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 
 use common::{Host, block_on, is_broken, token, write};
 use tandem_array::{ArrayAdmin, ClientOptions, initiator_name};
-use tandem_cluster::harness::{Cable, CableFault, Fabric, wait_until};
+use tandem_cluster::harness::{Cable, CableFault, Fabric, wait_for, wait_until};
 use tandem_protocol::{ArrayOp, JOURNAL_BYTES, SessionsOf, Token, Volume};
 
 const DISK_BYTES: u64 = 32 << 20;
@@ -38,7 +38,9 @@ impl Target {
         let cable = Cable::new(second).unwrap();
         let uri = format!("iscsi://{first}/{}/0?portal={}", Fabric::TARGET, cable.address());
         let admin = ArrayAdmin::new(ClientOptions::default());
-        let identity = Some(block_on(admin.inspect(&uri.parse().unwrap())).unwrap().identity);
+        // A target that has just booted can be slow to take its first login.
+        let inspect = || Ok(block_on(admin.inspect(&uri.parse().unwrap()))?);
+        let identity = Some(wait_for("the target", inspect).unwrap().identity);
         let volume = Volume { uri, identity, journal_bytes: JOURNAL_BYTES };
         let volume = block_on(admin.adopt(&volume, DISK_BYTES, false)).unwrap().volume;
         Self { fabric, volume, cable }
