@@ -33,7 +33,7 @@ pub async fn make_rounds(node: Rc<Node>) {
                 owner.write_path().pressure()
             });
             owner.heartbeat();
-            if owner.has_work() || round % IDLE_ROUNDS == owner.disk.id.0 % IDLE_ROUNDS {
+            if owner.has_work() || round % IDLE_ROUNDS == owner.disk().id.0 % IDLE_ROUNDS {
                 owner.wake_tasks();
             }
             yield_now().await;

@@ -213,7 +213,7 @@ impl Disk {
 impl Owner {
     /// Keeps the disk in two ledgers while its write set has only this host.
     pub async fn keep_in_two_ledgers(self: Rc<Self>) {
-        let (disk, node, mut partners) = (&self.disk, &self.node, Vec::<Identity>::new());
+        let (disk, node, mut partners) = (self.disk(), self.node(), Vec::<Identity>::new());
         let (mut refresh_at, mut has_warned) = (node.now() + REFRESH, false);
         while holds(Rule::TwoLedgers) {
             if node.now() >= refresh_at {
@@ -227,7 +227,7 @@ impl Owner {
                     && node.standing_of(it.host).is_some_and(|(now, _)| now == *it)
             });
             let entry = self.entry();
-            let is_alone = entry.log.opened == self.epoch && entry.write_set.len() == 1;
+            let is_alone = entry.log.opened == self.epoch() && entry.write_set.len() == 1;
             let wanted = if is_alone { LEDGERS - usize::from(disk.is_in_own_ledger()) } else { 0 };
             let was_full = disk.ask_partners(&mut partners, wanted).await;
             self.volume.set_ledger_partners(partners.iter().map(|it| it.host).collect());

@@ -53,7 +53,7 @@ impl Disk {
     /// Ends the other listed hosts' sessions, once this claim's fence keeps them from writing through new
     /// ones. That goes on after a detach, until some host makes another claim.
     pub async fn end_other_hosts_sessions(owner: Rc<Owner>) {
-        let (disk, entry) = (owner.disk.clone(), owner.entry());
+        let (disk, entry) = (owner.disk().clone(), owner.entry());
         let others = entry.logins.iter().filter(|it| it.host != disk.node.me.host);
         let others: Vec<_> = others.cloned().collect();
         if others.is_empty() || !holds(Rule::EndSessions) {
@@ -61,7 +61,7 @@ impl Disk {
         }
         owner.volume.fenced().await;
         let in_use = disk.in_use();
-        owner.node.spawn(Urgency::Background, async move {
+        owner.node().spawn(Urgency::Background, async move {
             let end = async |login: &Login| {
                 let (host, Some(initiator)) = (login.host, login.initiator.clone()) else { return };
                 // The host whose epoch a takeover closes is presumed to be silent.

@@ -33,10 +33,10 @@ struct LastIndex {
 impl HandedOver {
     /// Takes the index of a claim that has ended.
     fn keep(&self, owner: &Owner) {
-        let (node, index) = (owner.node.clone(), owner.log.take_index());
-        let last = Rc::new(LastIndex { epoch: owner.epoch, index, asked: node.now().into() });
+        let (node, index) = (owner.node().clone(), owner.log.take_index());
+        let last = Rc::new(LastIndex { epoch: owner.epoch(), index, asked: node.now().into() });
         self.0.replace(Rc::downgrade(&last));
-        owner.node.spawn(Urgency::Background, async move {
+        owner.node().spawn(Urgency::Background, async move {
             while node.now() < last.asked.get() + FOLLOWER_TIMEOUT {
                 node.clock.sleep_until(last.asked.get() + FOLLOWER_TIMEOUT).await;
             }
@@ -100,7 +100,7 @@ async fn send_changes(disk: &Rc<Disk>, after: Option<Step>, hand_over: bool) -> 
 }
 
 async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Option<Changes> {
-    let node = &owner.node;
+    let node = owner.node();
     if let Some(after) = after {
         owner.handover.resume(after).then_some(())?;
     } else if owner.handover.begin(node.now()) && holds(Rule::HandOverOnlyStamped) {
@@ -108,10 +108,10 @@ async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Opti
         owner.destager.doubt_unstamped(owner);
         owner.volume.stamp_recorded(&owner.claim).await;
     }
-    let hand_over = hand_over && owner.disk.switch_over.agrees_to_hand_over(&owner.disk);
+    let hand_over = hand_over && owner.disk().switch_over.agrees_to_hand_over(owner.disk());
     if hand_over {
         owner.spawn(Urgency::Guest, |owner| async move {
-            owner.node.clock.sleep(HANDOVER_TIMEOUT).await;
+            owner.node().clock.sleep(HANDOVER_TIMEOUT).await;
             owner.end("the handover stalled");
         });
         owner.quiesce().await;
@@ -144,7 +144,7 @@ fn patch(index: &Index, mut range: Range<Sector>, most_pieces: usize) -> Patch {
 fn take_patches(owner: &Owner, changed: &mut RangeSet<Sector>) -> Vec<Patch> {
     let index = owner.log.index();
     let Ok(index) = index.whole() else { return Vec::new() };
-    let (mut patches, mut room) = (Vec::new(), page_pieces(&owner.node));
+    let (mut patches, mut room) = (Vec::new(), page_pieces(owner.node()));
     while let Some(range) = changed.first().filter(|_| room > 0).cloned() {
         let patch = patches.push_mut(patch(index, range, room));
         room -= patch.pieces.len().max(1);
@@ -156,14 +156,14 @@ fn take_patches(owner: &Owner, changed: &mut RangeSet<Sector>) -> Vec<Patch> {
 /// Stops serving for good, and describes the end of the epoch. This host answers no read after the
 /// destination has this reply, so the destination has no lease to wait out.
 fn close(owner: &Owner, unsent: Option<Sector>) -> Closed {
-    owner.disk.yielded_until.set(owner.node.now() + HANDOVER_TIMEOUT);
+    owner.disk().yielded_until.set(owner.node().now() + HANDOVER_TIMEOUT);
     owner.end("handed over");
     if unsent.is_some() {
-        owner.disk.handed_over.keep(owner);
+        owner.disk().handed_over.keep(owner);
     }
     let journal = owner.volume.journal();
     Closed {
-        epoch: owner.epoch,
+        epoch: owner.epoch(),
         end: owner.log.committed(),
         lineage: owner.reader.lineage(),
         next_fill: owner.reader.end_of_fills(),

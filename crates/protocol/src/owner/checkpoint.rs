@@ -85,7 +85,7 @@ impl Drop for Image {
 
 impl Owner {
     pub(super) fn image(&self) -> Option<Rc<Image>> {
-        self.disk.image.borrow().clone()
+        self.disk().image.borrow().clone()
     }
 
     /// The RAM in the live index and in the checkpoint's.
@@ -97,7 +97,7 @@ impl Owner {
     /// Starts to obey a checkpoint, and stores it if it comes with an order.
     pub(super) fn hold(self: &Rc<Self>, checkpoint: Checkpoint, order: Option<Order>) {
         let image = Rc::new(Image {
-            node: self.node.clone(),
+            node: self.node().clone(),
             id: checkpoint.id,
             position: checkpoint.position,
             index: RefCell::default(),
@@ -109,14 +109,14 @@ impl Owner {
             difference: OnceCell::new(),
             comparing: Window::new(1),
         });
-        self.disk.image.replace(Some(image.clone()));
+        self.disk().image.replace(Some(image.clone()));
         self.spawn(Urgency::Background, |owner| owner.load_image(image.clone()));
         self.spawn(Urgency::Guest, async move |owner| {
             // Otherwise the claim is over.
             if owner.keep_checkpoint(checkpoint, order, &image).await.is_ok() {
-                owner.disk.image.take();
+                owner.disk().image.take();
                 owner.destager.hurry();
-                owner.changed.notify();
+                owner.changed().notify();
             }
         });
     }
@@ -126,18 +126,18 @@ impl Owner {
         let Order { seconds, job, begun_by, disks, .. } = order;
         // One that is held would run out while its renewal waited.
         if self.entry().held_checkpoint().is_none() {
-            self.disk.writes_repeated().await;
+            self.disk().writes_repeated().await;
         }
         // An image leaves to the array what the log lacks.
         self.volume.unfinished().settled().await;
         // One may be on its way into the entry, or out of it.
         let is_settled = || self.image().is_some() == self.entry().held_checkpoint().is_some();
-        self.changed.until(is_settled).await;
+        self.changed().until(is_settled).await;
         if let Some(last) = self.entry().unreleased_checkpoint() {
             last.check_job(Some(job))?;
         }
         // Until the commit, scripts and hosts of 0.5.0 cannot say that they mean the existing one.
-        let must_be_own = self.node.has_fourth_format() && holds(Rule::OneRunPerCheckpoint);
+        let must_be_own = self.node().has_fourth_format() && holds(Rule::OneRunPerCheckpoint);
         let id = match self.image() {
             Some(image) if must_be_own && begun_by.is_some_and(|it| image.id.begun_by() != it) => {
                 return Err(Refusal::CheckpointExists(job.into()));
@@ -145,8 +145,8 @@ impl Owner {
             Some(image) => {
                 self.entry().check_since(order.since)?;
                 image.renewals.set(image.renewals.get() + 1);
-                self.changed.notify();
-                self.changed.until(|| !image.is_counting_down.get()).await;
+                self.changed().notify();
+                self.changed().until(|| !image.is_counting_down.get()).await;
                 image.id
             }
             None => match begun_by.filter(|_| disks > 1) {
@@ -158,7 +158,7 @@ impl Owner {
         let begun = Vec::from_iter(self.log.writes().admission.begun());
         let image = self.image();
         let is_stored = || self.entry().checkpoint.is_some_and(|it| it.id == id);
-        self.changed.until(|| is_stored() || self.image().is_none_or(|it| it.id != id)).await;
+        self.changed().until(|| is_stored() || self.image().is_none_or(|it| it.id != id)).await;
         let threat = image.and_then(|it| it.in_the_way.get());
         is_stored()
             .then_some(())
@@ -169,10 +169,13 @@ impl Owner {
         })
         .await?;
         let are_answered = || !self.log.writes().admission.begun().any(|it| begun.contains(&it));
-        unless(self.changed.until(|| self.held(id).is_err()), self.progress.until(are_answered))
-            .await;
+        unless(
+            self.changed().until(|| self.held(id).is_err()),
+            self.progress().until(are_answered),
+        )
+        .await;
         // A claim that ended now would leave the next backup without a map.
-        self.node.clock.within(MAP_PATIENCE, self.written.first_map_written(&self.claim)).await;
+        self.node().clock.within(MAP_PATIENCE, self.written.first_map_written(&self.claim)).await;
         self.held(id)
     }
 
@@ -192,13 +195,13 @@ impl Owner {
         if self.is_short_of_space() {
             return Err(Refusal::NoCheckpoint(Breakage::Space));
         }
-        let id = Generation::of_checkpoint(self.node.rng.borrow_mut().u64(..), begun_by);
+        let id = Generation::of_checkpoint(self.node().rng.borrow_mut().u64(..), begun_by);
         let checkpoint = Checkpoint {
             id,
             position: self.log.committed(),
             size_bytes: entry.spec.size_bytes,
-            host: self.node.me.host,
-            obeyed_in: self.epoch,
+            host: self.node().me.host,
+            obeyed_in: self.epoch(),
             seconds_left,
             broken: None,
             released: false,
@@ -226,7 +229,7 @@ impl Owner {
         })
         .await?;
         self.volume.require_stamp(&self.claim);
-        let ended = self.changed.until(|| self.held(checkpoint.id).is_err());
+        let ended = self.changed().until(|| self.held(checkpoint.id).is_err());
         unless(ended, self.destager.drain_to(self, checkpoint.position)).await;
         self.held(checkpoint.id).map(drop)
     }
@@ -235,7 +238,7 @@ impl Owner {
     pub async fn release_checkpoint(&self, id: Option<Generation>) -> Result<(), Refusal> {
         let is_on_array = || self.entry().held_checkpoint().is_some_and(|it| it.on_array);
         if is_on_array() {
-            unless(self.changed.until(|| !is_on_array()), self.volume.verify_volume(&self.claim))
+            unless(self.changed().until(|| !is_on_array()), self.volume.verify_volume(&self.claim))
                 .await;
         }
         self.change_entry(|entry| {
@@ -255,7 +258,7 @@ impl Owner {
     pub(super) fn give_up_checkpoint(&self, why: Breakage) {
         if let Some(image) = self.image().filter(|it| it.in_the_way.get().is_none()) {
             image.in_the_way.set(Some(why));
-            self.changed.notify();
+            self.changed().notify();
         }
     }
 
@@ -266,7 +269,7 @@ impl Owner {
             self.image().is_none()
         };
         while !is_gone() {
-            self.changed.next().await;
+            self.changed().next().await;
         }
     }
 
@@ -296,11 +299,11 @@ impl Owner {
                 })
                 .await;
         });
-        let threatened = self.changed.until(|| self.threat_to(image).is_some());
+        let threatened = self.changed().until(|| self.threat_to(image).is_some());
         let prepared = async {
             match since {
                 Some(_) => prepared.await.ok(),
-                None => self.node.clock.within(MAP_PATIENCE, prepared).await?.ok(),
+                None => self.node().clock.within(MAP_PATIENCE, prepared).await?.ok(),
             }
         };
         let Some(prepared) = unless(threatened, prepared).await else {
@@ -344,7 +347,7 @@ impl Owner {
         }
         // A takeover must not change the log before it has checked the entry against the volume.
         let is_open = || self.phase() > Phase::Opening;
-        self.changed.until(|| is_open() || image.in_the_way.get().is_some()).await;
+        self.changed().until(|| is_open() || image.in_the_way.get().is_some()).await;
 
         let threat = || self.threat_to(image);
         while let Ok(held) = self.held(image.id) {
@@ -352,9 +355,9 @@ impl Owner {
             let renewals = image.renewals.get();
             let is_renewed = || image.renewals.get() != renewals;
             let news = self
-                .changed
+                .changed()
                 .until(|| threat().is_some() || is_renewed() || self.held(image.id) != Ok(held));
-            let is_due = self.node.clock.within(Duration::from_secs(step), news).await.is_none()
+            let is_due = self.node().clock.within(Duration::from_secs(step), news).await.is_none()
                 && !is_renewed();
             image.is_counting_down.set(is_due);
             let expired = (is_due && step == held.seconds_left).then_some(Breakage::Expired);
@@ -369,7 +372,7 @@ impl Owner {
             })
             .await?;
             if image.is_counting_down.take() {
-                self.changed.notify();
+                self.changed().notify();
             }
         }
         if let Err(Refusal::CheckpointBroken(why)) = self.held(image.id) {
@@ -386,7 +389,7 @@ impl Owner {
     async fn load_image(self: Rc<Self>, image: Rc<Image>) {
         let load = async {
             // Guests' reads wait for the live index, so that has the summaries to itself first.
-            self.changed
+            self.changed()
                 .until(|| self.phase() > Phase::Opening && self.log.is_index_loaded())
                 .await;
             // The image leaves to the array what has been swept, and could not make that dirty again.
@@ -397,9 +400,10 @@ impl Owner {
                 log.remove(Seq(0)..self.destager.swept(&self.claim));
             }
             image.index.replace(self.log.replay(&self, &log).await.into());
-            self.changed.notify();
+            self.changed().notify();
         };
-        unless(self.changed.until(|| self.image().is_none_or(|it| it.id != image.id)), load).await;
+        unless(self.changed().until(|| self.image().is_none_or(|it| it.id != image.id)), load)
+            .await;
     }
 
     /// Whether this is the image that is held or, for `None`, whether none is.
@@ -422,7 +426,7 @@ impl Owner {
         let is_held = || self.held(id).is_ok();
         let image = self.image().filter(|_| is_held()).ok_or(GuestError::Moved)?;
         // This looks at the checkpoint whenever the read has got further, and so after its last step.
-        let ended = self.changed.until(|| !is_held() && holds(Rule::CheckAfterReadingImage));
+        let ended = self.changed().until(|| !is_held() && holds(Rule::CheckAfterReadingImage));
         let read = async {
             match context {
                 Some(context) => Ok(self.describe_held(&image, context, range).await),
@@ -433,7 +437,7 @@ impl Owner {
     }
 
     async fn read_held(&self, image: &Image, range: Range<Sector>) -> Result<Bytes, GuestError> {
-        self.changed.until(|| image.index.borrow().whole().is_ok()).await;
+        self.changed().until(|| image.index.borrow().whole().is_ok()).await;
         loop {
             let room = image.reads.take(1).await;
             let (mut parts, round) = (parts_in(&image.index.borrow(), &range), self.volume.round());
@@ -458,7 +462,7 @@ impl Owner {
             if dirty.any(|version| holes.contains(&version.seq())) {
                 return Err(GuestError::Damaged);
             }
-            self.node.clock.sleep(RETRY).await;
+            self.node().clock.sleep(RETRY).await;
         }
     }
 }

@@ -27,9 +27,9 @@ pub enum Phase {
 
 /// This host's claim on one epoch of one disk. It knows none of the owner's other parts.
 pub struct Claim {
-    pub node: Rc<Node>,
-    pub disk: Rc<Disk>,
-    pub epoch: Epoch,
+    node: Rc<Node>,
+    disk: Rc<Disk>,
+    epoch: Epoch,
     /// The latest entry that has this claim.
     entry: RefCell<Rc<Entry>>,
     /// It never goes back.
@@ -37,10 +37,8 @@ pub struct Claim {
     /// A change keeps new writes waiting, and may yet let them go on.
     holds_writes: Cell<bool>,
     scope: Scope,
-    /// Wakes the tasks: at each heartbeat while it has work, and when anything changes but the commit point.
-    pub changed: Signal,
-    /// A record has committed, or a lock has been released.
-    pub(super) progress: Signal,
+    changed: Signal,
+    progress: Signal,
 }
 
 impl Claim {
@@ -57,6 +55,28 @@ impl Claim {
             changed: Signal::default(),
             progress: Signal::default(),
         }
+    }
+
+    pub fn node(&self) -> &Rc<Node> {
+        &self.node
+    }
+
+    pub fn disk(&self) -> &Rc<Disk> {
+        &self.disk
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Wakes the tasks: at each heartbeat while it has work, and when anything changes but the commit point.
+    pub fn changed(&self) -> &Signal {
+        &self.changed
+    }
+
+    /// Is notified when a record has committed, or a lock has been released.
+    pub(super) fn progress(&self) -> &Signal {
+        &self.progress
     }
 
     /// Runs a task until it returns or the claim ends.

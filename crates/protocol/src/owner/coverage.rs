@@ -21,7 +21,7 @@ impl Owner {
     /// Whether the log has all its copies, without any that a holder had only before this damage count.
     /// If so, the entry gets the commit point, which that holder waits for too.
     pub async fn confirm_repair(&self, holder: Identity, damage: u64) -> Option<Reply> {
-        let (run, health) = self.node.standing_of(holder.host)?;
+        let (run, health) = self.node().standing_of(holder.host)?;
         (run == holder && health.damage >= damage && self.underprotected().is_empty())
             .then_some(())?;
         let committed = self.log.committed();

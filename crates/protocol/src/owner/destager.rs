@@ -55,7 +55,7 @@ impl Destager {
     pub fn sample(&self, claim: &Claim, end: Seq) {
         let mut sweeps = self.sweeps.borrow_mut();
         debug_assert!(sweeps.swept() <= end, "no sweep passes the end of the log");
-        sweeps.sample(claim.node.now());
-        sweeps.ages.sample(claim.node.now(), claim.watermark(), end);
+        sweeps.sample(claim.node().now());
+        sweeps.ages.sample(claim.node().now(), claim.watermark(), end);
     }
 }

@@ -31,7 +31,7 @@ impl Owner {
     /// The log has the last word on what is dirty, and the array on the rest, just as for a read.
     async fn holes_in(&self, image: &Image, mut range: Range<Sector>) -> Bytes {
         const UNIT_SECTORS: u64 = HoleMap::UNIT_BYTES / SECTOR_BYTES;
-        self.changed.until(|| image.index.borrow().whole().is_ok()).await;
+        self.changed().until(|| image.index.borrow().whole().is_ok()).await;
         let _room = image.reads.take(1).await;
         let first = Sector(range.start.0 / UNIT_SECTORS * UNIT_SECTORS);
         range.end = range.end.min(first + HoleMap::MOST_BYTES / SECTOR_BYTES);

@@ -63,20 +63,20 @@ impl Owner {
         disks: usize,
     ) -> Result<Generation, Refusal> {
         let seat = self.take_seat(order, caller, disks).ok_or(Refusal::ChangedMeanwhile)?;
-        let end = self.node.now() + PATIENCE;
+        let end = self.node().now() + PATIENCE;
         loop {
             self.fix_image_if_due(&seat);
             match seat.made.get() {
                 Some(made) => return made.clone(),
-                None if self.node.now() >= end => return Err(Refusal::ChangedMeanwhile),
-                None => self.node.clock.sleep(POLL).await,
+                None if self.node().now() >= end => return Err(Refusal::ChangedMeanwhile),
+                None => self.node().clock.sleep(POLL).await,
             }
         }
     }
 
     /// A disk that comes after the instant may have taken later writes, so it gets no seat.
     fn take_seat(&self, order: Order, caller: Caller, disks: usize) -> Option<Rc<Seat>> {
-        let (node, disk) = (self.node.clone(), self.disk.id);
+        let (node, disk) = (self.node().clone(), self.disk().id);
         self.seat.borrow().upgrade().is_none().then_some(())?;
         {
             let mut meetings = node.shard.common().meetings.lock();

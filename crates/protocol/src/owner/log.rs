@@ -9,7 +9,6 @@ mod write;
 
 use std::cell::{Ref, RefCell};
 use std::ops::Range;
-
 use std::time::Duration;
 
 use tandem_log::index::{Index, Piece};
@@ -45,10 +44,10 @@ pub struct Log {
 impl Log {
     pub fn new(claim: &Claim) -> Self {
         Self {
-            writes: WriteState::new(&claim.entry().spec, &claim.node).into(),
+            writes: WriteState::new(&claim.entry().spec, claim.node()).into(),
             index: RefCell::default(),
             locks: RefCell::default(),
-            alarm: Alarm::new(&claim.node.clock),
+            alarm: Alarm::new(&claim.node().clock),
             admissible: Signal::default(),
         }
     }
@@ -100,7 +99,7 @@ impl Log {
 
     /// A read waits for records that are out of reach.
     pub fn note_stranded_read(&self, claim: &Claim) {
-        self.writes.borrow_mut().timings.read_is_stranded(claim.node.now());
+        self.writes.borrow_mut().timings.read_is_stranded(claim.node().now());
     }
 
     /// Returns the old index. A large one should go to [`discard_index`].
@@ -140,7 +139,7 @@ impl Log {
 
     pub async fn writes_finished(&self, claim: &Claim) {
         claim
-            .progress
+            .progress()
             .until(|| {
                 self.writes.borrow().commits.oldest().is_none() && self.locks.borrow().is_quiet()
             })

@@ -36,6 +36,6 @@ impl Owner {
             }
         }
         map.finish_inheriting();
-        self.changed.notify();
+        self.changed().notify();
     }
 }

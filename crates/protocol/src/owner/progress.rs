@@ -134,7 +134,7 @@ impl Owner {
             (self.volume.reporting(), self.destager.sweep_conditions(self));
         let is_wanted = known.watermark < reporting.wanted_watermark;
         // Nobody waits for a caretaker that drains the disk of a host which is away.
-        let is_unattended = known.attachment.is_some_and(|it| it.host != self.node.me.host)
+        let is_unattended = known.attachment.is_some_and(|it| it.host != self.node().me.host)
             && known.migration.is_none();
         let is_awaited = *next != progressed
             || (!is_unattended && (is_wanted || known.mark() < reporting.wanted_stamp))
@@ -146,10 +146,10 @@ impl Owner {
             || self.frees_a_holder(next)
             || self.underprotected().first().is_some_and(|seqs| seqs.start < watermark)
             || self.write_path().check_write_back().is_err()
-            || self.node.index_fullness() >= Fullness::SHORT;
+            || self.node().index_fullness() >= Fullness::SHORT;
         let freed_bytes = self.log_bytes_between(known.watermark, watermark);
         let frees_much =
-            Fullness::of(freed_bytes, self.node.geometry.bytes()) >= WORTH_FREEING_AT_ONCE;
+            Fullness::of(freed_bytes, self.node().geometry.bytes()) >= WORTH_FREEING_AT_ONCE;
         let pressure = conditions.usage.pressure;
         match pressure >= Fullness::SHORT {
             _ if is_awaited => Leeway::None,

@@ -28,7 +28,7 @@ pub struct Protection {
 
 impl Protection {
     pub fn new(claim: &Claim) -> Self {
-        let (entry, me) = (claim.entry(), claim.node.me.host);
+        let (entry, me) = (claim.entry(), claim.node().me.host);
         Self {
             replica_map: ReplicaMap::new(&entry, me).into(),
             questioned: RefCell::default(),
@@ -61,7 +61,7 @@ impl Protection {
     /// This host's flash has made some records durable.
     #[inline]
     pub fn note_stored(&self, claim: &Claim, seqs: Range<Seq>) {
-        self.replica_map.borrow_mut().add(claim.node.me, claim.node.health(), seqs);
+        self.replica_map.borrow_mut().add(claim.node().me, claim.node().health(), seqs);
     }
 
     #[inline]

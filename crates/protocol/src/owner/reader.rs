@@ -31,8 +31,8 @@ pub struct Reader {
 impl Reader {
     pub fn new(claim: &Claim) -> Self {
         Self {
-            lease: lease::Lease::new(&claim.node),
-            clean: clean::Clean::new(claim.epoch),
+            lease: lease::Lease::new(claim.node()),
+            clean: clean::Clean::new(claim.epoch()),
             misses: misses::Misses::default(),
             warm_source: Cell::default(),
             hits: Cell::default(),

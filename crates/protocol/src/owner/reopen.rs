@@ -16,15 +16,15 @@ impl Owner {
         let stuck = || {
             let writes = self.log.writes();
             writes.commits.oldest().is_some_and(|oldest| {
-                self.node.now() - oldest.appended_at > STUCK_AFTER
+                self.node().now() - oldest.appended_at > STUCK_AFTER
                     && !self.volume.journal().takes(&oldest.record)
             })
         };
         loop {
-            self.changed.until(stuck).await;
+            self.changed().until(stuck).await;
             // A closing owner never serves again, and needs the registry to finish. So it starts to
             // close only once the registry has answered.
-            if self.disk.refresh().await.is_ok() && stuck() {
+            if self.disk().refresh().await.is_ok() && stuck() {
                 break;
             }
         }

@@ -24,7 +24,9 @@ impl Owner {
 
             let mut short = self.underprotected();
             // The missing copies are most likely on the drives that are being read.
-            if self.protection.was_holder() && self.node.is_reading_flash() && !inherited.is_empty()
+            if self.protection.was_holder()
+                && self.node().is_reading_flash()
+                && !inherited.is_empty()
             {
                 short.remove(inherited.clone());
             }
@@ -34,7 +36,7 @@ impl Owner {
                 self.protection.note_protected();
                 logged = None;
                 self.step_down_if_evacuating();
-                either(self.changed.next(), self.node.fleet_changed.next()).await;
+                either(self.changed().next(), self.node().fleet_changed.next()).await;
                 continue;
             }
             let result = self.protection.copy(&self.claim, &work, needed).await;
@@ -54,24 +56,24 @@ impl Owner {
                     self.give_up_checkpoint(Breakage::Underprotected);
                 }
             }
-            either(self.node.clock.sleep(pause), self.node.fleet_changed.next()).await;
+            either(self.node().clock.sleep(pause), self.node().fleet_changed.next()).await;
             pause = (pause * 2).min(BACK_OFF.end);
         }
     }
 
     /// The log that this host lacks, if a guest reads it here and its flash has room and time to spare.
     fn away(&self) -> RangeSet<Seq> {
-        if self.disk.attached().is_none()
-            || self.node.is_reading_flash()
-            || self.node.health().fullness >= Fullness::SHORT
-            || self.node.holder.responsiveness.is_slow()
-            || self.log.writes().timings.has_gone_round_own_flash(self.node.now())
+        if self.disk().attached().is_none()
+            || self.node().is_reading_flash()
+            || self.node().health().fullness >= Fullness::SHORT
+            || self.node().holder.responsiveness.is_slow()
+            || self.log.writes().timings.has_gone_round_own_flash(self.node().now())
         {
             return RangeSet::new();
         }
         let mut log = self.log_outside_journal();
         self.protection.survey(&self.claim, |holders| {
-            let mine = holders.iter().filter(|(host, _)| *host == self.node.me.host);
+            let mine = holders.iter().filter(|(host, _)| *host == self.node().me.host);
             let mine = mine.filter_map(|(_, state)| state.have()).flat_map(RangeSet::iter);
             mine.for_each(|seqs| log.remove(seqs.clone()));
         });
@@ -81,17 +83,17 @@ impl Owner {
     /// A caretaker whose host is being evacuated closes its epoch, if there is a host in service
     /// to take the disk. Otherwise it would only take the disk again.
     fn step_down_if_evacuating(self: &Rc<Self>) {
-        let fleet = self.node.fleet.borrow();
-        let can_be_relieved = !fleet.in_service(self.node.me.host)
+        let fleet = self.node().fleet.borrow();
+        let can_be_relieved = !fleet.in_service(self.node().me.host)
             && fleet.hosts().any(|info| fleet.takes_duty(info.host));
         let entry = self.entry();
         let ends_detach =
             entry.attachment.is_none() && entry.log_until(self.log.committed()).is_empty();
         let is_wanted =
-            self.disk.attached().is_some() || self.disk.changers.get() > 0 || ends_detach;
+            self.disk().attached().is_some() || self.disk().changers.get() > 0 || ends_detach;
         if can_be_relieved && !is_wanted && self.phase() == Phase::Serving {
             let owner = self.clone();
-            self.node.spawn(Urgency::Background, async move { owner.step_down().await });
+            self.node().spawn(Urgency::Background, async move { owner.step_down().await });
         }
     }
 

@@ -50,7 +50,7 @@ impl Report {
     pub fn describe(&self, owner: &Owner) -> DiskReport {
         let entry = owner.entry();
         let members = owner.log.writes().replicas.hosts();
-        let mut holders = vec![owner.node.me.host];
+        let mut holders = vec![owner.node().me.host];
         for host in members.into_iter().chain(entry.holders.iter().map(|it| it.host)) {
             if !holders.contains(&host) {
                 holders.push(host);
@@ -64,11 +64,11 @@ impl Report {
         let waiting_for = waiting_for
             .or_else(|| owner.volume.why_opening_waits(&owner.claim).map(|(_, hosts)| hosts));
         DiskReport {
-            disk: owner.disk.id,
+            disk: owner.disk().id,
             name: entry.spec.name.clone(),
             size_bytes: entry.spec.size_bytes,
             policy: entry.spec.policy,
-            epoch: owner.epoch,
+            epoch: owner.epoch(),
             state,
             detached: entry.attachment.is_none(),
             checkpoint_broken: entry.has_broken_checkpoint(),
@@ -82,10 +82,10 @@ impl Report {
 
     fn slowdowns(&self, owner: &Owner) -> Vec<Slowdown> {
         let (writes, now, tuning) =
-            (owner.log.writes(), owner.node.now(), &owner.node.tuning.get());
-        let mut all = owner.disk.limit_gate.limiter().slowdowns(now);
+            (owner.log.writes(), owner.node().now(), &owner.node().tuning.get());
+        let mut all = owner.disk().limit_gate.limiter().slowdowns(now);
         all.extend(writes.timings.slowdowns(now, tuning, &writes.replicas.mirrors()));
-        if let Some(delay) = owner.node.holder.responsiveness.lasting_delay()
+        if let Some(delay) = owner.node().holder.responsiveness.lasting_delay()
             && !all.iter().any(|it| it.cause == Cause::OwnFlash)
         {
             let detail = format!("a read of its owner's flash takes {delay:.1?} or more");
@@ -119,7 +119,7 @@ impl Report {
     }
 
     fn state(&self, owner: &Owner, reason: Option<&BlockedReason>) -> (DiskState, Option<String>) {
-        let detail = owner.volume.detail(owner.node.now());
+        let detail = owner.volume.detail(owner.node().now());
         // A takeover gets no further than its login, unless the operator has accepted the restore.
         let is_accepted = owner.phase() == Phase::Opening && reason.is_some();
         if let Some(refusal) = owner.volume.rollback().filter(|_| !is_accepted) {
@@ -161,7 +161,8 @@ impl Report {
         if owner.phase() < Phase::Serving {
             return (DiskState::Recovering, detail);
         }
-        let (flash, write_back) = (owner.node.flash_state(), owner.write_path().check_write_back());
+        let (flash, write_back) =
+            (owner.node().flash_state(), owner.write_path().check_write_back());
         let has_newcomers = owner.log.writes().newcomers.awaited().is_some();
         let detail = match has_newcomers && write_back.is_err() {
             true => {
@@ -173,7 +174,7 @@ impl Report {
         let detail = detail.or_else(|| {
             let mirrored = !flash.is_working() && write_back.is_ok();
             let why: &dyn std::fmt::Display =
-                if owner.node.is_flash_failing() { &flash } else { &"is still being read" };
+                if owner.node().is_flash_failing() { &flash } else { &"is still being read" };
             mirrored.then(|| format!("writes go to other hosts alone: this host's flash {why}"))
         });
         let detail = detail.or_else(|| {
@@ -184,10 +185,10 @@ impl Report {
             let why = "its guest has arrived at another host, but libvirt has not said that it has left this one, nor has \
                        the guest shown it; stop the end that must not go on, and then run `disk migrate` with \
                        `--finish` or `--abort`";
-            let switch_over = &owner.disk.switch_over;
-            (switch_over.is_in_doubt(&owner.disk) || switch_over.holds_writes(&owner.disk)).then(|| why.into())
+            let switch_over = &owner.disk().switch_over;
+            (switch_over.is_in_doubt(owner.disk()) || switch_over.holds_writes(owner.disk())).then(|| why.into())
         });
-        if owner.disk.attached().is_none() {
+        if owner.disk().attached().is_none() {
             (DiskState::Caretaker, detail)
         } else if owner.entry().spec.policy == Policy::WriteThrough {
             (DiskState::WriteThrough, detail.or_else(|| owner.volume.unfinished().detail()))
@@ -201,18 +202,18 @@ impl Report {
     }
 
     fn timings(&self, owner: &Owner) -> Timings {
-        let now = owner.node.now();
+        let now = owner.node().now();
         let (missed_reads, missed_part) = owner.reader.miss_timing(now).unzip();
         let of_writes = owner.log.writes().timings.timings(now, &owner.volume.timings());
         Timings {
             missed_reads,
             missed_part,
-            ..owner.disk.limit_gate.limiter().add_held_times(of_writes)
+            ..owner.disk().limit_gate.limiter().add_held_times(of_writes)
         }
     }
 
     fn figures(&self, owner: &Owner) -> DiskFigures {
-        let (entry, fleet) = (owner.entry(), owner.node.fleet.borrow());
+        let (entry, fleet) = (owner.entry(), owner.node().fleet.borrow());
         let Usage { log_bytes, pressure, .. } = owner.write_path().usage();
         let dirty =
             owner.log.index().whole().ok().map(|it| (it.dirty_sectors(), it.dirty_zero_sectors()));
@@ -221,14 +222,14 @@ impl Report {
             .map(|(all, zeros)| ((all - zeros) * SECTOR_BYTES).max(log_bytes.min(SECTOR_BYTES)));
         let sound = |member: &Identity| {
             let same = fleet.up(member.host).is_some_and(|(identity, _)| identity == *member);
-            same && fleet.is_prompt(member.host) && owner.node.counts_as_copy(member.host)
+            same && fleet.is_prompt(member.host) && owner.node().counts_as_copy(member.host)
         };
         // Its copies count until it is found to be down.
         let overdue = |host| fleet.up(host).is_some() && !fleet.is_prompt(host);
         let headroom = (Fullness::SLOW.fraction() - pressure.fraction()).max(0.0);
-        let headroom_bytes = (headroom * owner.node.flash_bytes() as f64) as u64;
+        let headroom_bytes = (headroom * owner.node().flash_bytes() as f64) as u64;
         let (writes_to_drain, seconds_to_drain) = self.forecast_drain(owner);
-        let age = owner.destager.sweeps().ages.oldest(owner.node.now(), entry.watermark);
+        let age = owner.destager.sweeps().ages.oldest(owner.node().now(), entry.watermark);
         let (read_hits, read_misses) = owner.reader.hits_and_misses();
         DiskFigures {
             dirty_age_seconds: Some(if log_bytes == 0 { 0.0 } else { age.as_secs_f64() }),
@@ -242,7 +243,7 @@ impl Report {
             write_set_sound: entry.write_set.iter().skip(1).all(sound)
                 && !entry.holders.iter().any(|holder| overdue(holder.host))
                 && owner.volume.needed_witnesses(&owner.claim, &entry.write_set).is_empty(),
-            seconds_to_full: owner.node.fill_rate.borrow().seconds_for(headroom_bytes),
+            seconds_to_full: owner.node().fill_rate.borrow().seconds_for(headroom_bytes),
             seconds_to_full_at_most: None,
             seconds_to_drain: if dirty_bytes == Some(0) { Some(0.0) } else { seconds_to_drain },
             writes_to_drain,

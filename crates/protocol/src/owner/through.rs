@@ -56,8 +56,8 @@ impl Owner {
         payload: Payload,
         priority: Priority,
     ) {
-        self.progress.until(|| self.log.writes().admission.is_next_to_finish(&whole)).await;
-        self.node.counters.borrow_mut().write_throughs += 1;
+        self.progress().until(|| self.log.writes().admission.is_next_to_finish(&whole)).await;
+        self.node().counters.borrow_mut().write_throughs += 1;
         let limit = match (payload.has_data(), priority) {
             (false, _) => self.volume.zero_sectors(),
             (true, Priority::AheadOfDestage) => MAX_ARRAY_BYTES / SECTOR_BYTES,
@@ -98,7 +98,7 @@ impl Owner {
     /// Waits until the log is the better way for a write that has not been sent. A disk that is being
     /// slowed keeps to the array while there is one, or it would take the room as fast as that was freed.
     fn log_opens(&self) -> impl Future<Output = ()> {
-        self.changed.until(|| {
+        self.changed().until(|| {
             self.log_takes_writes()
                 && self.takes_writes()
                 && self.write_path().has_room_to_append()
@@ -117,7 +117,7 @@ impl Owner {
         let rest = whole.piece(range.end..whole.range.end);
         self.write_path().append(kind, range.clone(), &data, Waiter::Guest(whole.piece(range)));
         if !rest.range.is_empty() {
-            self.progress.until(|| self.log.writes().admission.is_next_to_finish(&rest)).await;
+            self.progress().until(|| self.log.writes().admission.is_next_to_finish(&rest)).await;
         }
         rest.range.start
     }
@@ -132,7 +132,7 @@ impl Owner {
             self.volume.write_superblock(&self.claim).await;
         }
         if self.log.is_logged(&self.claim, range) && holds(Rule::Supersede) {
-            self.progress.until(|| self.write_path().has_room_to_append()).await;
+            self.progress().until(|| self.write_path().has_room_to_append()).await;
             self.append_and_commit(Kind::Invalidate, range.clone(), &[]).await;
         } else {
             self.log.forget_range(self, range);
@@ -148,7 +148,7 @@ impl Owner {
         let log_takes_it = || self.log_takes_writes();
         let mut attempt = async || {
             unless(
-                self.changed.until(|| !self.volume.is_fenced() && log_takes_it()),
+                self.changed().until(|| !self.volume.is_fenced() && log_takes_it()),
                 self.volume.fenced(),
             )
             .await
@@ -202,7 +202,7 @@ impl Owner {
                 };
                 let limit = if payload.has_data() { MAX_DATA_SECTORS } else { MAX_RANGE_SECTORS };
                 for part in cut(payload.range.clone(), limit) {
-                    self.progress.until(|| self.write_path().has_room_to_append()).await;
+                    self.progress().until(|| self.write_path().has_room_to_append()).await;
                     if may_log() {
                         self.log_and_commit(payload.slice(part)).await;
                         is_in_log = true;
@@ -218,10 +218,10 @@ impl Owner {
     }
 
     async fn write_timed(&self, write: ArrayOp, priority: Priority) -> Result<(), Failure> {
-        let asked = self.node.now();
+        let asked = self.node().now();
         self.volume.attempt(&self.claim, write).await?;
         if priority == Priority::BesideDestage {
-            self.node.share.wrote_in(self.node.now() - asked, Duration::ZERO);
+            self.node().share.wrote_in(self.node().now() - asked, Duration::ZERO);
         }
         Ok(())
     }
@@ -264,7 +264,7 @@ impl Owner {
                 self.give_up_checkpoint(Breakage::WriteThrough);
             }
             self.destager.hurry();
-            self.changed.next().await;
+            self.changed().next().await;
         }
     }
 }

@@ -139,7 +139,7 @@ impl WrittenMaps {
             Err(Failure::Medium | Failure::Rejected) if !map.has_failed.replace(true) => {
                 let disk = &claim.entry().spec.name;
                 tracing::warn!(disk, "its next backup will be full: {}", Gap::Damaged);
-                claim.changed.notify();
+                claim.changed().notify();
                 Ok(())
             }
             Err(Failure::Disconnected) if !map.has_failed.get() => Err(Failure::Disconnected),
@@ -148,7 +148,7 @@ impl WrittenMaps {
     }
 
     pub async fn first_map_written(&self, claim: &Claim) {
-        claim.changed.until(|| !self.is_writing_first.get()).await;
+        claim.changed().until(|| !self.is_writing_first.get()).await;
     }
 
     async fn store_page(
@@ -218,7 +218,7 @@ impl WrittenMaps {
         if claim.entry().running_map().is_some() {
             claim.change_entry(|entry| entry.forget_written(why)).await?;
             // A registry that is restored may lose that swap. A takeover must then find the volume ahead.
-            claim.node.clock.within(SUPERBLOCK_TIMEOUT, volume.write_superblock(claim)).await;
+            claim.node().clock.within(SUPERBLOCK_TIMEOUT, volume.write_superblock(claim)).await;
         }
         Ok(())
     }
@@ -245,10 +245,10 @@ impl WrittenMaps {
             ready(self.compare(claim, volume, placed, since).await);
             write_blank().await;
             self.is_writing_first.set(false);
-            return claim.changed.notify();
+            return claim.changed().notify();
         }
         write_blank().await;
-        claim.changed.until(|| self.knows_all_written()).await;
+        claim.changed().until(|| self.knows_all_written()).await;
         // Without a stamp, a volume that has lost the end of the running map would go unnoticed.
         let is_refused =
             holds(Rule::MapBeforeCheckpoint) && volume.stamp_unless_refused(claim).await.is_err();

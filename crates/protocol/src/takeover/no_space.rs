@@ -18,7 +18,7 @@ const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
 
 /// Whether enough hosts have room for copying the tail to be worth another try.
 fn there_is_room(owner: &Owner) -> bool {
-    let (node, entry) = (&owner.node, owner.entry());
+    let (node, entry) = (owner.node(), owner.entry());
     let here = usize::from(node.health().fullness.has_room());
     here + node.recruits(&entry, &[], &[]).len() >= entry.spec.copies
 }
@@ -28,7 +28,7 @@ fn there_is_room(owner: &Owner) -> bool {
 pub async fn write_superblock_or_find_room(owner: &Owner) -> bool {
     let room = async {
         while !(owner.volume.has_superblock_write_failed() && there_is_room(owner)) {
-            owner.node.clock.tick(LOOK_FOR_ROOM_EVERY).await;
+            owner.node().clock.tick(LOOK_FOR_ROOM_EVERY).await;
         }
     };
     owner.volume.is_entry_recoverable(&owner.claim)
@@ -44,7 +44,7 @@ pub async fn destage_instead(owner: &Rc<Owner>, end: Seq) -> bool {
     }
     let watch = async {
         loop {
-            owner.node.clock.tick(LOOK_FOR_ROOM_EVERY).await;
+            owner.node().clock.tick(LOOK_FOR_ROOM_EVERY).await;
             room.set(there_is_room(owner));
         }
     };

@@ -22,11 +22,12 @@ pub async fn give_up_log(owner: &Rc<Owner>) {
             Ok(adoption) => break adoption,
             Err(reason) => super::report(owner, reason),
         }
-        owner.node.clock.sleep(RETRY).await;
+        owner.node().clock.sleep(RETRY).await;
     };
-    owner.node.clock.sleep(lease_wait(owner, &evidence)).await;
-    let given_up = owner.disk.update(|entry| {
-        if entry.epoch != owner.epoch || owner.volume.stopped_by_rollback(&owner.claim).is_none() {
+    owner.node().clock.sleep(lease_wait(owner, &evidence)).await;
+    let given_up = owner.disk().update(|entry| {
+        if entry.epoch != owner.epoch() || owner.volume.stopped_by_rollback(&owner.claim).is_none()
+        {
             return Err(Refusal::NotOwner);
         }
         tracing::warn!(disk = entry.spec.name, "giving up the log for a volume that was restored");
@@ -38,7 +39,7 @@ pub async fn give_up_log(owner: &Rc<Owner>) {
         (entry.owes_stamp, entry.counter) = (false, None);
         entry.break_checkpoint(Breakage::Loss);
         entry.forget_written(crate::Gap::Loss);
-        entry.claim(owner.node.me.host);
+        entry.claim(owner.node().me.host);
         entry.note_force();
         (entry.attachment, entry.migration) = (None, None);
         // The restored superblock names the hosts of its own time, and no takeover should wait for those.

@@ -71,7 +71,7 @@ impl BlockedReason {
     pub fn unreadable(owner: &Owner, what: &str, seq: Seq) -> Self {
         let mut waiting_for = owner.protection.holders_of(seq);
         if waiting_for.is_empty() {
-            waiting_for.push(owner.node.me.host);
+            waiting_for.push(owner.node().me.host);
         }
         Self { what: format!("{what} at log position {seq} cannot be read"), waiting_for }
     }

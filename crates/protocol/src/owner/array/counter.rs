@@ -110,8 +110,11 @@ impl FencedVolume {
             counter => counter?,
         };
         (self.round() == round).then_some(()).ok_or(Failure::Disconnected)?;
-        join(claim.node.ledger.record_counter(claim.disk.id, mark), self.tell_a_peer(claim, mark))
-            .await;
+        join(
+            claim.node().ledger.record_counter(claim.disk().id, mark),
+            self.tell_a_peer(claim, mark),
+        )
+        .await;
         Ok(())
     }
 
@@ -123,7 +126,7 @@ impl FencedVolume {
             return Ok(counter.raised.get());
         }
         if let Some((at, failure)) = counter.refusal.get()
-            && claim.node.now() < at + REFUSAL_PAUSE
+            && claim.node().now() < at + REFUSAL_PAUSE
         {
             return Err(failure);
         }
@@ -135,7 +138,7 @@ impl FencedVolume {
                 counter: self.stamping.issue(None),
                 unfinished: self.unfinished.list(),
             };
-            let data = sector.encode(claim.disk.id);
+            let data = sector.encode(claim.disk().id);
             let Err(failure) =
                 self.attempt(claim, ArrayOp::Write { offset, data, durable: true }).await
             else {
@@ -149,7 +152,7 @@ impl FencedVolume {
             if failure == Failure::Disconnected {
                 return Err(failure);
             } else if tries == TRIES {
-                counter.refusal.set(Some((claim.node.now(), failure)));
+                counter.refusal.set(Some((claim.node().now(), failure)));
                 return Err(failure);
             }
         }
@@ -185,7 +188,8 @@ impl FencedVolume {
         let still_counts = |it: &Stamp| {
             entry.stamp != Stamp::default() || entry.owner.is_some_and(|o| o.epoch == it.epoch())
         };
-        let remembered = [claim.node.ledger.counter(claim.disk.id), self.counter.inherited.get()];
+        let remembered =
+            [claim.node().ledger.counter(claim.disk().id), self.counter.inherited.get()];
         let others = remembered.into_iter().flatten().filter(still_counts).chain(entry.counter);
         others.fold(self.counter.raised.get(), Stamp::max)
     }

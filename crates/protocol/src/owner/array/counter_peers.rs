@@ -71,8 +71,8 @@ impl FencedVolume {
         }
         let mut hosts = self.ledger_partners.borrow().clone();
         hosts.extend(claim.entry().write_set.iter().map(|it| it.host));
-        hosts.retain(|host| claim.node.fleet.borrow().is_prompt(*host));
-        let tell = |host| ask(&claim.disk, host, Request::NoteCounter(counter));
+        hosts.retain(|host| claim.node().fleet.borrow().is_prompt(*host));
+        let tell = |host| ask(claim.disk(), host, Request::NoteCounter(counter));
         let replies: FuturesUnordered<_> = hosts.into_iter().map(tell).collect();
         let has_heard = replies.any(|reply| ready(matches!(reply, Some(Reply::Done)))).await;
         self.reporting().note_counter(has_heard);
@@ -90,19 +90,19 @@ impl FencedVolume {
         let mut hosts = std::collections::BTreeSet::from_iter(last);
         if let Some(last) = last {
             hosts.extend(entry.write_set.iter().map(|it| it.host));
-            hosts.extend(claim.node.fleet.borrow().partners_of(last));
-            hosts.extend(claim.node.fleet.borrow().usual_partners_of(last));
+            hosts.extend(claim.node().fleet.borrow().partners_of(last));
+            hosts.extend(claim.node().fleet.borrow().usual_partners_of(last));
         }
-        let counters = join_all(hosts.iter().map(|it| ask_for_counter(&claim.disk, *it))).await;
+        let counters = join_all(hosts.iter().map(|it| ask_for_counter(claim.disk(), *it))).await;
         let silent = hosts.into_iter().zip(&counters).filter(|(_, it)| it.is_none()).map(|it| it.0);
-        let fleet = claim.node.fleet.borrow();
+        let fleet = claim.node().fleet.borrow();
         let mut silent = Vec::from_iter(
-            silent.filter(|it| *it != claim.node.me.host && !fleet.is_host_retired(*it)),
+            silent.filter(|it| *it != claim.node().me.host && !fleet.is_host_retired(*it)),
         );
         if silent.len() < 2 || last.is_some_and(|it| !silent.contains(&it)) {
             silent.clear();
         }
-        let earlier = counters.into_iter().flatten().filter(|it| it.epoch() < claim.epoch);
+        let earlier = counters.into_iter().flatten().filter(|it| it.epoch() < claim.epoch());
         (earlier.max().unwrap_or_default(), silent)
     }
 }

@@ -54,7 +54,7 @@ impl FencedVolume {
                 Err(Failure::Medium | Failure::Rejected) => break,
             }
         }
-        let detail = self.detail(claim.node.now());
+        let detail = self.detail(claim.node().now());
         Err(Refusal::NotChanged(detail.unwrap_or("the array keeps failing".into())))
     }
 
@@ -130,7 +130,7 @@ impl FencedVolume {
             } else if is_zeroed || self.may_leave_unzeroed(claim, offset).await {
                 self.journal_damage.set(JournalDamage::None);
             } else {
-                claim.node.clock.sleep(REWRITE_INTERVAL).await;
+                claim.node().clock.sleep(REWRITE_INTERVAL).await;
                 rest.push((offset, len));
             }
         }
@@ -151,7 +151,7 @@ impl FencedVolume {
             return true;
         }
         let (disk, damage) = (&entry.spec.name, JournalDamage::NotZeroed(offset));
-        if claim.disk.consent.accepts_loss() {
+        if claim.disk().consent.accepts_loss() {
             tracing::warn!(disk, offset, "a sector of the new space keeps what the journal had");
             return true;
         }

@@ -103,7 +103,8 @@ impl FencedVolume {
         let Some(positions) = self.journal.borrow().inherited_frame() else { return };
         self.journal.borrow_mut().doubt_last_frame();
         if self.journal.borrow().inherited_bytes.is_none() {
-            let is_whole = |it: &Bytes| frame::decode(claim.disk.id, positions.start, it).is_some();
+            let is_whole =
+                |it: &Bytes| frame::decode(claim.disk().id, positions.start, it).is_some();
             let read = self.read_journal(claim, positions.clone()).await.ok().filter(is_whole);
             self.journal.borrow_mut().inherited_bytes = read;
         }
@@ -121,12 +122,12 @@ impl FencedVolume {
             }
         }
         self.journal.borrow_mut().note_written();
-        claim.changed.notify();
+        claim.changed().notify();
     }
 
     /// Appends one frame. Only one is ever in flight, so a torn frame is always the last.
     pub async fn append_frame(&self, claim: &Claim, records: &[Record]) {
-        claim.changed.until(|| self.journal.borrow().knows_next_place()).await;
+        claim.changed().until(|| self.journal.borrow().knows_next_place()).await;
         let position = self.journal.borrow().tail();
         let packed = frame::pack(position, records);
         let frame = packed.unwrap_or_else(|| frame::encode(position, records));
@@ -134,7 +135,7 @@ impl FencedVolume {
         self.journal.borrow_mut().note_data_until(position + frame.len() as u64);
         // A recovery must find this frame's epoch, and a head that the frame does not overwrite.
         self.write_superblock(claim).await;
-        claim.node.counters.borrow_mut().journal_bytes += frame.len() as u64;
+        claim.node().counters.borrow_mut().journal_bytes += frame.len() as u64;
         let mut backoff = Backoff::default();
         loop {
             self.fenced().await;
@@ -166,7 +167,7 @@ impl FencedVolume {
             let position = self.journal.borrow().tail();
             // The size of the frame here, or of the header that shows that there is none.
             let needed = |bytes: &[u8]| {
-                frame::peek(claim.disk.id, position, bytes).unwrap_or(frame::HEADER_BYTES)
+                frame::peek(claim.disk().id, position, bytes).unwrap_or(frame::HEADER_BYTES)
             };
             if (buffer.len() as u64) < needed(&buffer) {
                 let ahead = position..position + size.min(2 * frame::MAX_BYTES);
@@ -177,11 +178,11 @@ impl FencedVolume {
                 if self.may_stop_at_bad_sector(claim, position + buffer.len() as u64) {
                     break;
                 }
-                claim.node.clock.sleep(REREAD_INTERVAL).await;
+                claim.node().clock.sleep(REREAD_INTERVAL).await;
                 continue;
             }
             self.journal_damage.set(JournalDamage::None);
-            let Some(records) = frame::decode(claim.disk.id, position, &buffer) else { break };
+            let Some(records) = frame::decode(claim.disk().id, position, &buffer) else { break };
             self.journal.borrow_mut().push(&records, len);
             committed = records.iter().map(|it| it.header().committed).fold(committed, Seq::max);
             metas.extend(records.iter().map(|record| record.meta().clone()));
@@ -203,7 +204,7 @@ impl FencedVolume {
         if entry.is_closed_and_drained() {
             return true;
         }
-        if claim.disk.consent.accepts_loss() {
+        if claim.disk().consent.accepts_loss() {
             tracing::warn!(disk, offset, "giving up the array journal from a bad sector on");
             self.journal_damage.set(JournalDamage::CutShort);
             return true;
@@ -222,9 +223,9 @@ impl FencedVolume {
         while !unread.is_empty() {
             let ahead = unread.start..unread.end.min(unread.start + 2 * frame::MAX_BYTES);
             let mut buffer = self.read_journal_prefix(claim, ahead.clone()).await;
-            while let Some(records) = frame::decode(claim.disk.id, unread.start, &buffer) {
+            while let Some(records) = frame::decode(claim.disk().id, unread.start, &buffer) {
                 let bytes =
-                    frame::peek(claim.disk.id, unread.start, &buffer).expect("it is a frame");
+                    frame::peek(claim.disk().id, unread.start, &buffer).expect("it is a frame");
                 metas.extend(records.iter().map(|record| record.meta().clone()));
                 unread.start += bytes;
                 buffer = buffer.slice(bytes as usize..);
@@ -263,7 +264,7 @@ impl FencedVolume {
         bytes: &Bytes,
         seqs: Range<Seq>,
     ) -> Vec<Record> {
-        let records = frame::decode(claim.disk.id, position, bytes).unwrap_or_default();
+        let records = frame::decode(claim.disk().id, position, bytes).unwrap_or_default();
         let wanted = records.into_iter().skip_while(|it| it.seqs().start != seqs.start);
         wanted.take_while(|it| it.seqs().start < seqs.end).collect()
     }
@@ -287,10 +288,10 @@ impl FencedVolume {
             return Vec::new();
         };
         // A record's checksum covers its padding too.
-        let len = seqs.bytes().next_multiple_of(claim.node.geometry.sector_bytes);
+        let len = seqs.bytes().next_multiple_of(claim.node().geometry.sector_bytes);
         let len = len.min(end - start);
         let bytes = self.read_journal_prefix(claim, start..start + len).await;
-        let mut records = Record::parse_run(claim.disk.id, &bytes);
+        let mut records = Record::parse_run(claim.disk().id, &bytes);
         if records.first().is_none_or(|first| first.seqs().start != seqs.start) {
             records.clear();
         }

@@ -83,7 +83,7 @@ impl FencedVolume {
 
     /// Takes the maps' area from the journal's ring, unless that has been done.
     async fn shorten_ring(&self, claim: &Claim) -> Result<(), Gap> {
-        claim.node.has_fourth_format().then_some(()).ok_or(Gap::OlderRelease)?;
+        claim.node().has_fourth_format().then_some(()).ok_or(Gap::OlderRelease)?;
         MapArea::of(&claim.entry().spec).has_room().then_some(()).ok_or(Gap::NoRoom)?;
         if claim.entry().short_ring_from.is_none() {
             let from = self.journal.borrow_mut().plan_to_shorten().ok_or(Gap::NoRoom)?;

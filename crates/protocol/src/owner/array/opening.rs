@@ -18,12 +18,12 @@ impl FencedVolume {
     /// Waits until a recovery would find this epoch's opening. Repair needs no more than that: it only
     /// copies what is committed, and nothing reaches the volume before a login has checked it.
     pub async fn opening_recoverable(&self, claim: &Claim) {
-        let is_in_ledger = || claim.disk.has_recorded_opening(claim.epoch);
-        if claim.disk.attached().is_some() || !is_in_ledger() {
+        let is_in_ledger = || claim.disk().has_recorded_opening(claim.epoch());
+        if claim.disk().attached().is_some() || !is_in_ledger() {
             self.want_superblock(claim.entry().log);
         }
         while !(self.has_written_opening(claim) || is_in_ledger()) {
-            either(self.superblock.changed.next(), claim.disk.changed.next()).await;
+            either(self.superblock.changed.next(), claim.disk().changed.next()).await;
         }
     }
 
@@ -44,20 +44,20 @@ impl FencedVolume {
     /// A mirror is sure to hear only of an opening, so a guest is served by the next epoch, which has the
     /// note from its start.
     async fn record_refused_opening(&self, claim: &Claim, user: &impl VolumeUser) {
-        if claim.disk.second_opening.get() != Some(claim.epoch) {
-            let noted = claim.disk.update(|entry| {
-                (entry.epoch == claim.epoch).then_some(()).ok_or(Refusal::NotOwner)?;
-                entry.note_possible_fork(claim.epoch, None);
+        if claim.disk().second_opening.get() != Some(claim.epoch()) {
+            let noted = claim.disk().update(|entry| {
+                (entry.epoch == claim.epoch()).then_some(()).ok_or(Refusal::NotOwner)?;
+                entry.note_possible_fork(claim.epoch(), None);
                 Ok(())
             });
             let is_noted = noted.await.is_ok();
-            if !is_noted || claim.disk.attached().is_some() {
-                claim.disk.second_opening.set(is_noted.then_some(Epoch(claim.epoch.0 + 1)));
+            if !is_noted || claim.disk().attached().is_some() {
+                claim.disk().second_opening.set(is_noted.then_some(Epoch(claim.epoch().0 + 1)));
                 user.end_claim("the superblock has refused its opening");
                 return std::future::pending().await;
             }
         }
-        claim.disk.recorded_by_a_peer(claim.epoch).await;
+        claim.disk().recorded_by_a_peer(claim.epoch()).await;
         if holds(Rule::TellEveryWitness) {
             self.recorded_by_witnesses(claim).await;
         }
@@ -66,14 +66,14 @@ impl FencedVolume {
     /// The witnesses that have not been retired, or `None` if they cannot stand in for the superblock.
     fn witnesses_to_tell(&self, claim: &Claim, entry: &Entry) -> Option<Vec<HostId>> {
         let witnesses = self.witnesses().to_tell(entry, self.superblock.has_bad_sectors.get())?;
-        let fleet = claim.node.fleet.borrow();
+        let fleet = claim.node().fleet.borrow();
         let may_return = |it: &&Identity| !fleet.is_retired(it.host, it.flash);
         Some(witnesses.iter().filter(may_return).map(|it| it.host).collect())
     }
 
     /// The witnesses that are down or evacuated, and that a takeover from `write_set` might wait for.
     pub fn needed_witnesses(&self, claim: &Claim, write_set: &[Identity]) -> Vec<HostId> {
-        let fleet = claim.node.fleet.borrow();
+        let fleet = claim.node().fleet.borrow();
         self.witnesses().still_needed(claim.copies(), |it| {
             write_set.iter().any(|member| member.host == it.host)
                 || fleet.takes_duty(it.host)
@@ -84,7 +84,8 @@ impl FencedVolume {
     /// The witnesses to list as holders, since a full ledger drops disks in which its host has no role. An
     /// evacuation waits for every entry that lists its host, so that host stays only while it is needed.
     pub fn witnesses_to_list(&self, claim: &Claim, write_set: &[Identity]) -> Vec<Holder> {
-        let (needed, fleet) = (self.needed_witnesses(claim, write_set), claim.node.fleet.borrow());
+        let (needed, fleet) =
+            (self.needed_witnesses(claim, write_set), claim.node().fleet.borrow());
         let stays = |it: &&Identity| {
             let may_fill = fleet.in_service(it.host) && holds(Rule::WitnessesStayHolders);
             let has_ledger =
@@ -105,7 +106,7 @@ impl FencedVolume {
             if let Some(log) = self.ask_witnesses(claim).await {
                 return log;
             }
-            claim.node.clock.sleep(ASK_AGAIN).await;
+            claim.node().clock.sleep(ASK_AGAIN).await;
         }
     }
 
@@ -117,8 +118,8 @@ impl FencedVolume {
     }
 
     async fn tell_witnesses(&self, claim: &Claim, entry: &Entry, hosts: &[HostId]) -> bool {
-        let (disk, me) = (&claim.disk, claim.node.me.host);
-        if !hosts.iter().all(|host| *host == me || claim.node.fleet.borrow().is_live(*host)) {
+        let (disk, me) = (claim.disk(), claim.node().me.host);
+        if !hosts.iter().all(|host| *host == me || claim.node().fleet.borrow().is_live(*host)) {
             return false;
         }
         let tell = async |host: &HostId| match *host == me {
@@ -143,11 +144,11 @@ impl FencedVolume {
             let why = format!("{waiting}, because this host's ledger does not work");
             Some((why, Vec::new()))
         } else if let Some(mut hosts) = self.witnesses_to_tell(claim, &claim.entry()) {
-            hosts.retain(|host| *host != claim.node.me.host);
+            hosts.retain(|host| *host != claim.node().me.host);
             let names = Vec::from_iter(hosts.iter().map(HostId::as_str)).join(" and ");
             let who = if hosts.is_empty() { "any other host" } else { &names };
             let why = format!("{waiting}, or for {who} to record this epoch; {way_out}");
-            hosts.retain(|host| claim.node.standing_of(*host).is_none());
+            hosts.retain(|host| claim.node().standing_of(*host).is_none());
             Some((why, hosts))
         } else {
             Some((format!("{waiting}; {way_out}"), Vec::new()))

@@ -49,7 +49,7 @@ impl FencedVolume {
     /// Must be called before the claim's first write. If writes must wait, the caller gives the result to
     /// [`Self::end_sessions_before_writes`].
     pub fn hold_writes_for_predecessors(&self, claim: &Claim) -> Option<FormerOwners> {
-        let (entry, me) = (claim.entry(), claim.node.me);
+        let (entry, me) = (claim.entry(), claim.node().me);
         if !entry.spec.volume.traits().sessions_outlive_fence
             || !holds(Rule::EndSessions)
             || !holds(Rule::EndSessionsFirst)
@@ -73,7 +73,7 @@ impl FencedVolume {
         claim: &Claim,
         FormerOwners { mut named, silent }: FormerOwners,
     ) {
-        let (predecessors, me) = (&self.connection.predecessors, claim.node.me);
+        let (predecessors, me) = (&self.connection.predecessors, claim.node().me);
         loop {
             predecessors.changed.until(|| predecessors.hold_up_a_write.get()).await;
             join_all(named.drain(..).map(|(host, initiator)| {
@@ -119,18 +119,18 @@ impl FencedVolume {
         grace: Option<Duration>,
     ) {
         let is_unlisted = || {
-            claim.disk.entry().is_some_and(|entry| entry.logins.iter().all(|it| it.host != host))
+            claim.disk().entry().is_some_and(|entry| entry.logins.iter().all(|it| it.host != host))
         };
         if is_unlisted() {
             return;
         }
         let end = async {
             if let Some(grace) = grace {
-                claim.node.clock.sleep(grace).await;
+                claim.node().clock.sleep(grace).await;
             }
             self.end_before_writing(claim, host, SessionsOf::Predecessor { host, initiator }).await
         };
-        unless(claim.disk.changed.until(is_unlisted), end).await;
+        unless(claim.disk().changed.until(is_unlisted), end).await;
     }
 
     /// Returns the token whose fence preceded the ending. It needs no word from the registry, which may be away.
@@ -138,12 +138,12 @@ impl FencedVolume {
         let mut backoff = Backoff::default();
         loop {
             // An owner that has been replaced would end the sessions of its successor.
-            if host != claim.node.me.host {
+            if host != claim.node().me.host {
                 self.retry(claim, ArrayOp::Probe).await;
             }
             self.fenced().await;
             let (token, volume) = (self.token(claim), self.connection.volume.borrow().clone());
-            let Err(why) = claim.node.end_sessions(volume, whose.clone(), None).await else {
+            let Err(why) = claim.node().end_sessions(volume, whose.clone(), None).await else {
                 return token;
             };
             let what = format!("writes to the array wait for the end of {host}'s sessions: {why}");

@@ -129,7 +129,7 @@ impl FencedVolume {
         let mut backoff = Backoff::default();
         loop {
             self.fenced().await;
-            let sent = claim.node.now();
+            let sent = claim.node().now();
             match self.examine_superblock(claim, self.token(claim)).await {
                 Ok(Finding::InOrder(found)) => {
                     let is_hidden = found.stamp(&claim.entry().spec).is_none();
@@ -146,7 +146,7 @@ impl FencedVolume {
     /// Returns once the volume was found in order at most a second before now. A volume that goes back
     /// without breaking its sessions causes no login, so nothing else would show that to a reader.
     pub async fn verify_volume_for_miss(&self, claim: &Claim) {
-        self.verify_volume_until(claim, claim.node.now()).await;
+        self.verify_volume_until(claim, claim.node().now()).await;
     }
 
     pub async fn verify_volume_until(&self, claim: &Claim, moment: Time) {
@@ -174,15 +174,15 @@ impl FencedVolume {
     ) {
         if self.stamping.rollback.replace(Some(refusal.clone())).is_none() {
             tracing::error!(disk = claim.entry().spec.name, "{refusal}");
-            claim.disk.changed.notify();
+            claim.disk().changed.notify();
         }
         let is_open = claim.phase() > Phase::Opening;
         if is_open {
             claim.enter(Phase::Closing);
         }
         // The next login may be another host's, and may be unable to read the superblock.
-        let recorded = claim.disk.update(|entry| {
-            (entry.epoch == claim.epoch).then_some(()).ok_or(Refusal::NotOwner)?;
+        let recorded = claim.disk().update(|entry| {
+            (entry.epoch == claim.epoch()).then_some(()).ok_or(Refusal::NotOwner)?;
             self.record_stamp(entry);
             self.record_counter(claim, entry);
             entry.rolled_back_to = self.rolled_back_to();
@@ -220,10 +220,10 @@ impl FencedVolume {
     }
 
     pub(super) fn is_stamp_due(&self, claim: &Claim, user: &impl VolumeUser) -> bool {
-        (claim.borrow_entry().log.opened == claim.epoch || self.stamping.wanted_early.get() > 0)
+        (claim.borrow_entry().log.opened == claim.epoch() || self.stamping.wanted_early.get() > 0)
             && {
                 let haste = user.haste();
-                self.stamping.stamps.borrow().is_due(claim.node.now(), haste)
+                self.stamping.stamps.borrow().is_due(claim.node().now(), haste)
             }
     }
 
@@ -255,11 +255,11 @@ impl FencedVolume {
         blockage.set(mark.err().filter(|it| *it != Failure::Disconnected));
         let stamps = &mut *stamps.borrow_mut();
         let guards_only_copy = !stamps.covers(last_unlogged_write.get());
-        stamps.finish(claim.node.now(), coverage, mark.unwrap_or(Mark::Nothing));
+        stamps.finish(claim.node().now(), coverage, mark.unwrap_or(Mark::Nothing));
         if guards_only_copy {
             self.reporting().note_stamp_of_unlogged(stamps.mark());
         }
-        claim.changed.notify();
+        claim.changed().notify();
         blockage.get().is_some()
     }
 
@@ -267,7 +267,7 @@ impl FencedVolume {
     pub async fn stamp_unless_refused(&self, claim: &Claim) -> Result<(), Failure> {
         self.note_durable_write(claim);
         self.stamping.blockage.take();
-        let is_blocked = claim.changed.until(|| self.stamping.blockage.get().is_some());
+        let is_blocked = claim.changed().until(|| self.stamping.blockage.get().is_some());
         let stamped = unless(is_blocked, self.stamp_at_once(claim)).await;
         stamped.ok_or(self.stamping.blockage.get().unwrap_or(Failure::Rejected))
     }
@@ -282,7 +282,7 @@ impl FencedVolume {
 
     /// Data has become durable on the volume, and the next stamp must vouch for it.
     pub fn note_durable_write(&self, claim: &Claim) {
-        self.stamping.stamps.borrow_mut().note_write(claim.node.now());
+        self.stamping.stamps.borrow_mut().note_write(claim.node().now());
     }
 
     /// The same for data that is in no log, and is being counted. The registry gets its stamp within a turn.
@@ -294,7 +294,7 @@ impl FencedVolume {
     /// Has the next drain stamp the volume even if nothing was written. The old stamp is read first,
     /// so that drain does not vouch for a volume that has gone back in time.
     pub fn require_stamp(&self, claim: &Claim) {
-        self.stamping.stamps.borrow_mut().wish(claim.node.now());
+        self.stamping.stamps.borrow_mut().wish(claim.node().now());
     }
 
     /// An RBD image gets room for a stamp with the next one, which an idle disk would never write.
@@ -302,7 +302,7 @@ impl FencedVolume {
         if claim.entry().spec.volume.is_rbd_image() {
             self.require_stamp(claim);
             self.stamping.stamps.borrow_mut().hurry();
-            claim.changed.notify();
+            claim.changed().notify();
         }
     }
 
@@ -315,8 +315,8 @@ impl FencedVolume {
     async fn stamp_written(&self, claim: &Claim) {
         let stamps = &self.stamping.stamps;
         let writes = stamps.borrow_mut().hurry();
-        claim.changed.notify();
-        claim.changed.until(|| stamps.borrow().covers(writes)).await;
+        claim.changed().notify();
+        claim.changed().until(|| stamps.borrow().covers(writes)).await;
     }
 
     /// Stamps what is durable now, even if the epoch is not open. The caller's next swap records the stamp.
@@ -330,7 +330,7 @@ impl FencedVolume {
     /// away does not keep the epoch open.
     pub async fn stamp_last_writes(&self, claim: &Claim) {
         self.set_stamp_interval(Duration::ZERO);
-        claim.node.clock.within(LAST_STAMP_LIMIT, self.stamp_volume(claim)).await;
+        claim.node().clock.within(LAST_STAMP_LIMIT, self.stamp_volume(claim)).await;
     }
 
     /// If that stamp has not come about, the entry that closes the epoch calls for another owner.
@@ -355,8 +355,8 @@ impl FencedVolume {
         let mark = self.stamping.mark();
         if claim.entry().mark() < mark {
             self.reporting().want_stamp(mark);
-            claim.changed.notify();
-            claim.changed.until(|| claim.entry().mark() >= mark).await;
+            claim.changed().notify();
+            claim.changed().until(|| claim.entry().mark() >= mark).await;
         }
     }
 

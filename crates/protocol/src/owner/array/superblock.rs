@@ -116,7 +116,7 @@ impl FencedVolume {
     /// Ends a claim that the array has shown to be behind, and has the disk stopped unless the
     /// registry has a newer claim.
     pub(super) fn end_as_outdated(&self, claim: &Claim, user: &impl VolumeUser, reason: String) {
-        claim.disk.outdated_claim.replace(Some((claim.epoch, reason)));
+        claim.disk().outdated_claim.replace(Some((claim.epoch(), reason)));
         user.end_claim("the array knows of a newer owner");
     }
 
@@ -154,7 +154,7 @@ impl FencedVolume {
             if parts[..2].iter().any(Option::is_some) {
                 break;
             }
-            claim.node.clock.sleep(REREAD_PAUSE).await;
+            claim.node().clock.sleep(REREAD_PAUSE).await;
         }
         Ok(JournalSuperblock::decode_parts(&parts))
     }
@@ -228,7 +228,7 @@ impl FencedVolume {
         let has_mark = found.newest_mark(&entry.spec) >= known || !holds(Rule::SeeTheMark);
         let has_places =
             progress.has_passed.get() || found.is_readable() || !holds(Rule::ReadTwoPlaces);
-        let is_enough = has_mark && has_places || claim.disk.consent.excuses_superblock();
+        let is_enough = has_mark && has_places || claim.disk().consent.excuses_superblock();
         progress.is_unreadable.set(!is_enough);
         is_enough
     }
@@ -271,13 +271,13 @@ impl FencedVolume {
     /// overwrites that. Returns whether it does. A takeover makes its note as it opens, so only a handover waits.
     async fn note_unchecked_opening(&self, claim: &Claim) -> bool {
         let entry = claim.entry();
-        if entry.log.opened != claim.epoch
-            || entry.possible_forks.iter().any(|it| it.0 == claim.epoch)
+        if entry.log.opened != claim.epoch()
+            || entry.possible_forks.iter().any(|it| it.0 == claim.epoch())
         {
             return true;
         }
-        let noted = claim.disk.update(|entry| {
-            (entry.epoch == claim.epoch).then_some(()).ok_or(Refusal::NotOwner)?;
+        let noted = claim.disk().update(|entry| {
+            (entry.epoch == claim.epoch()).then_some(()).ok_or(Refusal::NotOwner)?;
             entry.note_own_opening();
             Ok(())
         });
@@ -303,12 +303,12 @@ impl FencedVolume {
             }
             let is_stamp_due = self.is_stamp_due(claim, user);
             if !is_stamp_due {
-                let changed = either(claim.changed.next(), progress.changed.next());
+                let changed = either(claim.changed().next(), progress.changed.next());
                 if !self.is_news(claim, last.as_deref()) && !progress.is_wanted() {
                     changed.await;
                     continue;
-                } else if claim.node.now() < retry_at && !progress.is_trial_wanted.get() {
-                    either(changed, claim.node.clock.sleep_until(retry_at)).await;
+                } else if claim.node().now() < retry_at && !progress.is_trial_wanted.get() {
+                    either(changed, claim.node().clock.sleep_until(retry_at)).await;
                     continue;
                 }
             }
@@ -326,13 +326,14 @@ impl FencedVolume {
                     if last.replace(entry.clone()).is_some_and(|it| it.write_set != entry.write_set)
                     {
                         // A former witness can now be dropped from the holders.
-                        claim.changed.notify();
+                        claim.changed().notify();
                     }
                     backoff = Backoff::default();
                 }
                 Err(Failure::Disconnected) => continue,
                 Err(Failure::Medium | Failure::Rejected) => {
-                    retry_at = claim.node.now() + backoff.next(&mut claim.node.rng.borrow_mut());
+                    retry_at =
+                        claim.node().now() + backoff.next(&mut claim.node().rng.borrow_mut());
                 }
             }
             progress.is_refused.set(result.is_err());
@@ -362,13 +363,14 @@ impl FencedVolume {
     /// when a disk that writes through has destaged its old log.
     fn is_news(&self, claim: &Claim, last: Option<&Entry>) -> bool {
         let write_set = last.map_or(&[][..], |it| &it.write_set);
-        let (entry, fleet, progress) = (claim.entry(), claim.node.fleet.borrow(), &self.superblock);
+        let (entry, fleet, progress) =
+            (claim.entry(), claim.node().fleet.borrow(), &self.superblock);
         let is_there = |it: &Identity| {
             fleet.in_service(it.host) && fleet.up(it.host).is_some_and(|(now, _)| now == *it)
         };
         let is_gone = |it: &Identity| !entry.write_set.contains(it) && !is_there(it);
         // A member that joined since the last write may be gone again, so sizes are compared too.
-        entry.log.opened == claim.epoch
+        entry.log.opened == claim.epoch()
             && (write_set.len() != entry.write_set.len()
                 || write_set.iter().any(is_gone)
                 || (last.is_some_and(Entry::may_be_dirty) && !entry.may_be_dirty())
@@ -400,7 +402,7 @@ impl FencedVolume {
             self.fenced().await;
             self.examine_superblock(claim, self.token(claim)).await
         };
-        let share = &claim.node.share;
+        let share = &claim.node().share;
         let Finding::InOrder(found) =
             self.in_turn(claim, &share.background_reads(), examine).await?
         else {
@@ -411,7 +413,7 @@ impl FencedVolume {
         let progress = &self.superblock;
         progress.witnesses.borrow_mut().read_again(&found, &claim.entry().spec);
         let write = async {
-            let is_open = claim.entry().log.opened == claim.epoch;
+            let is_open = claim.entry().log.opened == claim.epoch();
             let result = match self.spare_witnesses(claim, &found).await {
                 Ok(()) => self.overwrite_places(claim, &found, both_slots).await,
                 Err(failure) => Err(failure),
@@ -512,7 +514,7 @@ impl FencedVolume {
             let has_list = !hidden().is_empty();
             let data = JournalSuperblock::encode_over(&entry, stamp, hidden());
             let has_old_checkpoint =
-                entry.log.opened < claim.epoch && entry.has_checkpoint_on_volume();
+                entry.log.opened < claim.epoch() && entry.has_checkpoint_on_volume();
             progress.shows_old_checkpoint.update(|before| before || has_old_checkpoint);
             let result = write(offset, data).await;
             if result.is_ok() {
@@ -562,7 +564,7 @@ impl FencedVolume {
         progress.is_trial_wanted.set(true);
         progress.changed.notify();
         let tried = progress.changed.until(|| !progress.is_trial_wanted.get());
-        claim.node.clock.within(time_limit, tried).await;
+        claim.node().clock.within(time_limit, tried).await;
         progress.is_refused.get()
     }
 
@@ -611,7 +613,7 @@ impl FencedVolume {
     }
 
     pub(super) fn has_written_opening(&self, claim: &Claim) -> bool {
-        self.superblock.written.get().is_some_and(|log| log.opened == claim.epoch)
+        self.superblock.written.get().is_some_and(|log| log.opened == claim.epoch())
     }
 
     pub(super) fn is_opening_refused(&self) -> bool {

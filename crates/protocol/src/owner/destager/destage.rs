@@ -142,13 +142,13 @@ impl Destager {
         let is_careful = self.has_failed_writes.get();
         let pass = Rc::new(Pass { image, is_careful, ..Pass::default() });
         pass.arrears.replace(std::mem::take(arrears));
-        let (mut stopped_at, mut flushed_at) = (None, owner.node.now());
+        let (mut stopped_at, mut flushed_at) = (None, owner.node().now());
         let is_ordinary = is_short && pass.image.is_none() && !self.sweeps.borrow().is_draining();
         let may_relog = (is_ordinary || !holds(Rule::RelogOnlyInShortSweeps))
             && owner.underprotected().is_empty();
         let may_aim = (is_short || may_relog) && !is_careful;
         let (mut written_to, copies) = (from, Window::new(RELOG_WINDOW_BYTES));
-        let mut last_commit = (owner.log.committed(), owner.node.now());
+        let mut last_commit = (owner.log.committed(), owner.node().now());
         while let Some(mut start) = self.next_due(owner, &pass, from, due).await {
             // Overdue writes are outside the window, so nothing else limits their number.
             self.destage_turn.caught_up().await;
@@ -166,11 +166,11 @@ impl Destager {
             // Once the guest has paused for `hold`, the next sweep would take its newer data at once. What
             // lies ahead costs fewer writes now, together with its older neighbours.
             if last_commit.0 != owner.log.committed() {
-                last_commit = (owner.log.committed(), owner.node.now());
+                last_commit = (owner.log.committed(), owner.node().now());
             } else if !is_short
                 && pass.image.is_none()
                 && !is_careful
-                && owner.node.now() - last_commit.1 > owner.node.tuning.get().hold
+                && owner.node().now() - last_commit.1 > owner.node().tuning.get().hold
             {
                 due = due.max(owner.log.committed());
             }
@@ -196,7 +196,7 @@ impl Destager {
                 self.sweeps.borrow_mut().relogs.note_writes(best.gain, 1);
                 let unread = aim(Reach { bridges: false, ..self.write_reach(&owner.claim) });
                 if best.gain > unread.gain {
-                    _read = owner.node.share.spare_reads().reserve(owner.node.now());
+                    _read = owner.node().share.spare_reads().reserve(owner.node().now());
                     may_read = _read.is_some();
                 }
 
@@ -215,16 +215,16 @@ impl Destager {
                 Some(stuck) => reach.end = stuck.start,
                 None => {}
             }
-            let stuck = owner.progress.until(|| owner.log.locks().first_stuck(&reach).is_some());
+            let stuck = owner.progress().until(|| owner.log.locks().first_stuck(&reach).is_some());
             let Some(lock) =
                 unless(stuck, owner.log.lock(owner, reach.clone(), Mode::Shared)).await
             else {
                 continue;
             };
-            let asked = owner.node.now();
+            let asked = owner.node().now();
             let permit = self.array_turn(owner).await;
-            if is_short && owner.node.now() > asked {
-                self.sweeps.borrow_mut().relogs.note_wait(owner.node.now());
+            if is_short && owner.node().now() > asked {
+                self.sweeps.borrow_mut().relogs.note_wait(owner.node().now());
             }
             if pass.is_overtaken(owner) {
                 // The checkpoint may be gone again before the writes that are under way have ended.
@@ -252,8 +252,8 @@ impl Destager {
                 done
             });
             let is_wanted = owner.volume.wants_flush(pass.unflushed.borrow().len());
-            if is_wanted || owner.node.now() - flushed_at >= FLUSH_INTERVAL {
-                flushed_at = owner.node.now();
+            if is_wanted || owner.node().now() - flushed_at >= FLUSH_INTERVAL {
+                flushed_at = owner.node().now();
                 self.spawn_in(owner, &pass, async |owner, pass| {
                     owner.destager.flush(owner, pass).await
                 });
@@ -323,8 +323,8 @@ impl Destager {
 
     /// What one write of data may cover now.
     pub fn write_reach(&self, claim: &Claim) -> Reach {
-        let tuning = claim.node.tuning.get();
-        let (share, now) = (&claim.node.share, claim.node.now());
+        let tuning = claim.node().tuning.get();
+        let (share, now) = (&claim.node().share, claim.node().now());
         let are_cheaper = share.reads_are_cheaper(now)
             || (self.sweeps.borrow().relogs.has_waited(now) && !share.are_reads_reserved(now));
         Reach {
@@ -392,9 +392,9 @@ impl Destager {
         before: Seq,
         pass: &Pass,
     ) -> Option<()> {
-        let began = owner.node.now();
+        let began = owner.node().now();
         let write = async |range, kind, data| {
-            let (payload, gathering) = (Payload { range, kind, data }, owner.node.now() - began);
+            let (payload, gathering) = (Payload { range, kind, data }, owner.node().now() - began);
             self.write_around_bad_sectors(owner, payload, before, gathering, pass).await
         };
         let parts = match plan {
@@ -441,7 +441,7 @@ impl Destager {
         let (mut next, mut later) = (Some(payload.range.clone()), Vec::new());
         while let Some(part) = next.take().or_else(|| later.pop()) {
             owner.volume.fenced().await;
-            let (asked, round) = (owner.node.now(), owner.volume.round());
+            let (asked, round) = (owner.node().now(), owner.volume.round());
             let request = payload.slice(part.clone()).to_request(pass.is_careful);
             match owner
                 .volume
@@ -450,7 +450,7 @@ impl Destager {
                 .inspect_err(|_| self.has_failed_writes.set(true))
             {
                 Ok((_, streak)) => {
-                    owner.node.share.wrote_in(owner.node.now() - asked, gathering);
+                    owner.node().share.wrote_in(owner.node().now() - asked, gathering);
                     let written = Written { range: part, before, streak, round };
                     pass.unflushed.borrow_mut().push(written);
                 }
@@ -507,7 +507,7 @@ impl Destager {
             // The copy must not follow a guest's newer write that has yet to commit.
             let may_append =
                 || owner.write_path().has_room_to_append() && !owner.log.is_being_logged(block);
-            owner.progress.until(|| may_append() || oldest_piece().is_none()).await;
+            owner.progress().until(|| may_append() || oldest_piece().is_none()).await;
             let Some(Piece { range, version }) = oldest_piece() else { return Some(()) };
             // No frame can follow an inherited one that the array has lost. Only this pass can free that.
             let is_blocked = owner.volume.journal().inherited_frame().is_some();

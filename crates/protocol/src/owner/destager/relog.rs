@@ -19,14 +19,15 @@ use crate::{Policy, Urgency};
 impl Destager {
     /// Whether a due piece should be logged again, if the best write for it would clean `gain` sectors.
     pub(super) fn should_relog(&self, owner: &Owner, piece: &Piece, gain: u64) -> bool {
-        let (now, seq, tuning) = (owner.node.now(), piece.version.seq(), owner.node.tuning.get());
+        let (now, seq, tuning) =
+            (owner.node().now(), piece.version.seq(), owner.node().tuning.get());
         let (pressure, sweeps) = (owner.write_path().pressure(), self.sweeps.borrow());
         let took = now - sweeps.ages.appended(seq).unwrap_or(now);
         let is_young = sweeps.ages.relogs(seq) < MOST_RELOGS
             && sweeps.ages.after_another_lap(now, seq) < tuning.relog_age_limit;
         (is_young || !holds(Rule::BoundRelogs))
             && tuning.relog_bytes_per_second > 0
-            && (owner.node.share.is_busy() || sweeps.relogs.has_waited(now))
+            && (owner.node().share.is_busy() || sweeps.relogs.has_waited(now))
             && self.may_relog(owner)
             && sweeps.relogs.pays(
                 gain,
@@ -41,31 +42,31 @@ impl Destager {
         owner.takes_writes()
             && entry.spec.policy == Policy::WriteBack
             && entry.migration.is_none()
-            && owner.disk.attached().is_some()
+            && owner.disk().attached().is_some()
             && path.check_write_back().is_ok()
             && path.has_room_to_append()
             && owner.log.locks().is_quiet()
             && !owner.volume.journal().is_filling()
-            && !owner.node.shard.is_link_flooded()
+            && !owner.node().shard.is_link_flooded()
     }
 
     /// How much of the unswept log its dirty data would take, in records of one block.
     fn live_part(&self, owner: &Owner) -> f64 {
         let blocks = owner.log.dirty_data_bytes() / BLOCK_BYTES;
         let log_bytes = owner.log_bytes_between(self.swept(&owner.claim), owner.log.committed());
-        (blocks * (BLOCK_BYTES + owner.node.geometry.sector_bytes)) as f64 / log_bytes as f64
+        (blocks * (BLOCK_BYTES + owner.node().geometry.sector_bytes)) as f64 / log_bytes as f64
     }
 
     /// Waits for this host's turn to log so much again.
     pub(super) async fn pace_relog(&self, claim: &Claim, bytes: u64) {
-        let (now, rate) = (claim.node.now(), claim.node.tuning.get().relog_bytes_per_second);
-        let next = claim.node.shard.common().relog_pace.lock().charge(
+        let (now, rate) = (claim.node().now(), claim.node().tuning.get().relog_bytes_per_second);
+        let next = claim.node().shard.common().relog_pace.lock().charge(
             now,
             bytes,
             rate.max(1 << 20) as f64,
         );
         if next > now {
-            claim.node.clock.sleep(next - now).await;
+            claim.node().clock.sleep(next - now).await;
         }
     }
 
@@ -83,7 +84,7 @@ impl Destager {
             // between these checks and the append.
             let is_contested =
                 |it: Piece| owner.log.is_being_logged(&it.range) && holds(Rule::RelogOnlyLatest);
-            owner.progress.until(|| !live().is_some_and(is_contested)).await;
+            owner.progress().until(|| !live().is_some_and(is_contested)).await;
             let Some(piece) = live() else { return Some(()) };
             self.may_relog(owner).then_some(())?;
             rest.start = piece.range.end;
@@ -111,7 +112,7 @@ impl Destager {
         let (mut sweeps, bytes) = (self.sweeps.borrow_mut(), (start..next()).bytes());
         sweeps.ages.note_copy(original, start);
         sweeps.relogs.note_copy(bytes);
-        owner.node.counters.borrow_mut().relogged_bytes += bytes;
+        owner.node().counters.borrow_mut().relogged_bytes += bytes;
         async { committed.await.expect("a record leaves the commit queue only by committing") }
     }
 }

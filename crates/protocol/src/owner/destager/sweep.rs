@@ -36,16 +36,16 @@ impl Destager {
     pub async fn drain_to(&self, owner: &Owner, target: Seq) {
         let (request, watermark) = (self.sweeps.borrow_mut().request_drain(), owner.watermark());
         owner.volume.reporting().want_watermark(target);
-        owner.changed.notify();
+        owner.changed().notify();
         // A session that breaks before the stamp takes the drain back.
         loop {
-            owner.changed.until(|| self.sweeps.borrow().is_drained(request)).await;
+            owner.changed().until(|| self.sweeps.borrow().is_drained(request)).await;
             owner.volume.stamp_volume(&owner.claim).await;
             if self.stamped(owner).is_drained(request) {
                 break;
             }
         }
-        owner.changed.until(|| owner.watermark() >= target).await;
+        owner.changed().until(|| owner.watermark() >= target).await;
         // With this watermark in the superblock, the volume shows by itself that it lacks nothing.
         if owner.watermark() > watermark {
             owner.volume.require_stamp(&owner.claim);
@@ -80,7 +80,7 @@ impl Destager {
                     continue;
                 }
                 PassOutcome::Pinned(_) | PassOutcome::Rejected => {
-                    owner.node.clock.sleep(RETRY_REJECTED).await
+                    owner.node().clock.sleep(RETRY_REJECTED).await
                 }
                 PassOutcome::Relogged | PassOutcome::Stopped(_) | PassOutcome::Incomplete => {}
             }
@@ -99,7 +99,7 @@ impl Destager {
         // Once space is short, the disks with the largest logs get the largest shares. Their data is the
         // densest, so an operation frees the most there.
         let usage = owner.write_path().usage();
-        let totals = owner.node.totals.get();
+        let totals = owner.node().totals.get();
         let size = usage.log_bytes as f64 * f64::from(totals.disks)
             / totals.log_bytes.max(usage.log_bytes).max(1) as f64;
         let share = match usage.pressure {
@@ -109,7 +109,7 @@ impl Destager {
         };
         // Weights are whole numbers, so the disk pays afterwards for what was rounded up.
         let exact = weight as f64 * share;
-        let permit = owner.node.share.permit(&self.destage_turn, exact.ceil() as u64).await;
+        let permit = owner.node().share.permit(&self.destage_turn, exact.ceil() as u64).await;
         self.destage_turn.charge(exact.ceil() / exact - 1.0, exact.ceil() as u64);
         permit
     }
@@ -130,7 +130,7 @@ impl Destager {
     }
 
     pub fn sweep_conditions(&self, owner: &Owner) -> Conditions {
-        let (usage, totals) = (owner.write_path().usage(), owner.node.totals.get());
+        let (usage, totals) = (owner.write_path().usage(), owner.node().totals.get());
         Conditions {
             usage,
             journal_is_filling: owner.volume.journal().is_filling(),
@@ -139,7 +139,7 @@ impl Destager {
             hosts_log_bytes: totals.log_bytes,
             hosts_unstamped_bytes: totals.unstamped_bytes.max(self.unstamped_bytes(owner)),
             passing_bytes_per_second: self.sweeps.borrow().passing_bytes_per_second(),
-            segment_bytes: owner.node.geometry.segment_bytes,
+            segment_bytes: owner.node().geometry.segment_bytes,
         }
     }
 
@@ -156,7 +156,8 @@ impl Destager {
             let (from, conditions) = (self.swept(&owner.claim), self.sweep_conditions(owner));
             let (limit, checkpoint) =
                 (self.sweep_limit(owner), image.as_ref().map(|it| it.position));
-            let sweep = sweeps.borrow_mut().start(owner.node.now(), limit, checkpoint, &conditions);
+            let sweep =
+                sweeps.borrow_mut().start(owner.node().now(), limit, checkpoint, &conditions);
             let (start, to) = match sweep {
                 Sweep::Whole => (Sector(0), limit),
                 Sweep::Short => {
@@ -172,7 +173,7 @@ impl Destager {
             let due = if draining && holds(Rule::DrainSkipsNothing) { Seq::LIMIT } else { to };
             let log_bytes = owner.log_bytes_between(from, to);
             let should_stop = || {
-                let (now, conditions) = (owner.node.now(), self.sweep_conditions(owner));
+                let (now, conditions) = (owner.node().now(), self.sweep_conditions(owner));
                 sweeps.borrow().should_stop(now, sweep, log_bytes / SECTOR_BYTES, &conditions)
             };
             let mut arrears = sweeps.borrow().arrears();
@@ -182,11 +183,11 @@ impl Destager {
                 outcome = PassOutcome::Incomplete;
             }
             if let Sweep::Short = sweep {
-                sweeps.borrow_mut().end_short_sweep(owner.node.now());
+                sweeps.borrow_mut().end_short_sweep(owner.node().now());
             }
             if let PassOutcome::Complete | PassOutcome::Relogged = outcome {
                 sweeps.borrow_mut().advance(to, log_bytes);
-                owner.changed.notify();
+                owner.changed().notify();
             }
             // Dead copies of unwritable blocks may fill the journal, and leave no room to copy the live ones.
             if let PassOutcome::Pinned(oldest) = outcome
@@ -195,7 +196,7 @@ impl Destager {
             {
                 let log_bytes = owner.log_bytes_between(self.swept(&owner.claim), oldest.min(to));
                 sweeps.borrow_mut().advance(oldest.min(to), log_bytes);
-                owner.changed.notify();
+                owner.changed().notify();
             }
             if let Sweep::Drain(drain) = sweep
                 && !matches!(outcome, PassOutcome::Complete | PassOutcome::Stopped(_))
@@ -212,18 +213,22 @@ impl Destager {
                 // Blocks that the array could not write were logged again, so the drain is not
                 // done.
                 (PassOutcome::Relogged, Sweep::Drain(_)) => {
-                    owner.node.clock.sleep(RETRY_REJECTED).await
+                    owner.node().clock.sleep(RETRY_REJECTED).await
                 }
                 (PassOutcome::Complete | PassOutcome::Relogged, _) => {}
                 (PassOutcome::Pinned(_), _) => {
                     reached = to;
-                    owner.node.clock.sleep(RETRY_REJECTED).await;
+                    owner.node().clock.sleep(RETRY_REJECTED).await;
                     sweeps.borrow_mut().hurry();
                 }
                 (PassOutcome::Stopped(_) | PassOutcome::Rejected | PassOutcome::Incomplete, _) => {
                     if !should_stop() {
                         let rejected = outcome == PassOutcome::Rejected;
-                        owner.node.clock.sleep(if rejected { RETRY_REJECTED } else { RETRY }).await;
+                        owner
+                            .node()
+                            .clock
+                            .sleep(if rejected { RETRY_REJECTED } else { RETRY })
+                            .await;
                     }
                     sweeps.borrow_mut().hurry();
                 }
@@ -239,7 +244,7 @@ impl Destager {
             self.sweeps.borrow_mut().advance(done.limit, log_bytes);
         }
         self.sweeps.borrow_mut().complete_drain(done);
-        claim.changed.notify();
+        claim.changed().notify();
     }
 
     /// Waits until the next sweep is due.
@@ -251,12 +256,12 @@ impl Destager {
             owner.image_to_sweep().is_none_or(|image| image.index.borrow().whole().is_ok())
                 && owner.written.knows_all_written()
                 && self.sweeps.borrow_mut().is_due(
-                    owner.node.now(),
-                    owner.node.tuning.get().hold,
+                    owner.node().now(),
+                    owner.node().tuning.get().hold,
                     &conditions,
                 )
         };
-        owner.changed.until(is_due).await;
+        owner.changed().until(is_due).await;
     }
 
     /// The start of a record soon after `seq`, or else as far as sweeps may go.
@@ -283,8 +288,8 @@ impl Destager {
     /// counter's writes too, which would otherwise take the array from destage.
     pub async fn permit_to_write_through(&self, owner: &Owner) -> Permit {
         let _gate = self.write_through_gate.take(1).await;
-        let (share, turn) = (&owner.node.share, &self.write_through_turn);
-        if owner.volume.join_batch(owner.node.now()) {
+        let (share, turn) = (&owner.node().share, &self.write_through_turn);
+        if owner.volume.join_batch(owner.node().now()) {
             share.permit_at_once(turn, owner.weight())
         } else {
             owner.volume.fenced().await;
@@ -292,7 +297,7 @@ impl Destager {
             let counter_writes =
                 if owner.volume.lists_write_throughs(&owner.claim) { 2.0 } else { 1.0 };
             turn.charge(counter_writes, owner.weight());
-            owner.volume.begin_batch(owner.node.now());
+            owner.volume.begin_batch(owner.node().now());
             permit
         }
     }

@@ -47,7 +47,7 @@ impl Load {
     /// Reads on to the end of the log, or else returns the position whose summary no holder gave.
     async fn read_summaries(&mut self, owner: &Owner) -> Result<(), Seq> {
         while let Some(seqs) = self.unread.first().cloned() {
-            pause(&owner.node, owner.node.tuning.get().index_load_pause).await;
+            pause(owner.node(), owner.node().tuning.get().index_load_pause).await;
             let mut rest = seqs.clone();
             match self.journaled.binary_search_by_key(&seqs.start, |it| it.seqs.start) {
                 Ok(at) => {
@@ -80,7 +80,7 @@ impl Load {
     /// Replays as much of `rest` as holders outline without a gap. Spans are cut anywhere, so a
     /// record may be in two.
     async fn read_from_holders(&mut self, owner: &Owner, rest: &mut Range<Seq>) {
-        let sectors = SPAN_SEGMENTS * owner.node.geometry.segment_bytes / SECTOR_BYTES;
+        let sectors = SPAN_SEGMENTS * owner.node().geometry.segment_bytes / SECTOR_BYTES;
         let (starts, end) = ((rest.start.0..rest.end.0).step_by(sectors as usize), rest.end);
         let spans = starts.map(Seq).map(|start| start..end.min(start + sectors));
         let fetch =
@@ -91,7 +91,7 @@ impl Load {
                 replay(&mut self.replay, rest, owner.metas(&outline)).await;
                 owner.log.index.borrow_mut().set_stalled_at(None);
                 if !rest.is_empty() {
-                    pause(&owner.node, owner.node.tuning.get().index_load_pause).await;
+                    pause(owner.node(), owner.node().tuning.get().index_load_pause).await;
                 }
             }
             if rest.start < end {
@@ -162,7 +162,7 @@ impl Log {
         let mut load = Load::new(log, journaled);
         load.read_summaries(owner).await?;
         let index = load.replay.finish(yield_now).await;
-        discard_index(&owner.node, self.index.replace(index.into()));
+        discard_index(owner.node(), self.index.replace(index.into()));
         Ok(())
     }
 
@@ -176,7 +176,7 @@ impl Log {
         log: &RangeSet<Seq>,
         journaled: &[RecordMeta],
     ) {
-        discard_index(&owner.node, self.index.take());
+        discard_index(owner.node(), self.index.take());
         let load = Load::new(log, journaled);
         owner.spawn(Urgency::GuestBulk, async |owner| owner.log.keep_loading(&owner, load).await);
     }
@@ -188,28 +188,28 @@ impl Log {
 
     /// A summary is never skipped: any sector might be dirty in the records that it lists.
     async fn keep_loading(&self, owner: &Owner, mut load: Load) {
-        let (began, mut logged) = (owner.node.now(), None);
+        let (began, mut logged) = (owner.node().now(), None);
         let disk = owner.entry().spec.name.clone();
         while let Err(position) = load.read_summaries(owner).await {
             self.index.borrow_mut().set_stalled_at(Some(position));
             if logged.replace(position) != Some(position) {
                 tracing::warn!(disk, %position, "reads wait: no holder gives the log's summary");
             }
-            owner.node.clock.sleep(RETRY).await;
+            owner.node().clock.sleep(RETRY).await;
         }
-        let (mut adopted, read_in) = (Index::default(), owner.node.now() - began);
+        let (mut adopted, read_in) = (Index::default(), owner.node().now() - began);
         while let Some(unwanted) = load.replay.unsorted() {
             for range in self.take_wanted() {
                 load.replay.sort(range.start, &mut adopted, yield_now).await;
                 self.reveal(&owner.claim, range.clone(), adopted.pieces(range));
                 yield_now().await;
             }
-            pause_between_steps(&owner.node).await;
+            pause_between_steps(owner.node()).await;
             load.replay.sort(unwanted, &mut adopted, yield_now).await;
         }
         let dirty_sectors = adopted.dirty_sectors();
         self.merge_index(&owner.claim, adopted).await;
-        let took = owner.node.now() - began;
+        let took = owner.node().now() - began;
         tracing::info!(disk, dirty_sectors, summaries = ?read_in, ?took, "loaded the index");
     }
 
@@ -232,7 +232,7 @@ impl Log {
         let replaced = loop {
             for range in self.take_wanted() {
                 self.index.borrow_mut().reveal_from_merge(range);
-                claim.changed.notify();
+                claim.changed().notify();
                 yield_now().await;
             }
             match (0..MERGE_STEPS_AT_A_TIME).find_map(merge_step) {
@@ -240,15 +240,15 @@ impl Log {
                 None => yield_now().await,
             }
         };
-        discard_index(&claim.node, replaced);
-        claim.changed.notify();
+        discard_index(claim.node(), replaced);
+        claim.changed().notify();
     }
 
     /// The index of a part of the log, however long its holders take to give their summaries.
     pub async fn replay(&self, owner: &Owner, log: &RangeSet<Seq>) -> Index {
         let mut load = Load::new(log, &[]);
         while load.read_summaries(owner).await.is_err() {
-            owner.node.clock.sleep(RETRY).await;
+            owner.node().clock.sleep(RETRY).await;
         }
         load.replay.finish(yield_now).await
     }
@@ -261,12 +261,12 @@ impl Log {
             if !is_known && !range.is_empty() {
                 index.want(range.clone());
                 if index.stalled_at().is_some() {
-                    self.writes.borrow_mut().timings.read_is_stranded(claim.node.now());
+                    self.writes.borrow_mut().timings.read_is_stranded(claim.node().now());
                 }
             }
             is_known
         };
-        claim.changed.until(is_known).await;
+        claim.changed().until(is_known).await;
     }
 
     /// The ranges that reads wait for. Each lies in one region.
@@ -282,7 +282,7 @@ impl Log {
         pieces: impl IntoIterator<Item = Piece>,
     ) {
         self.index.borrow_mut().reveal(range, pieces);
-        claim.changed.notify();
+        claim.changed().notify();
     }
 
     pub fn is_index_loaded(&self) -> bool {
@@ -290,7 +290,7 @@ impl Log {
     }
 
     pub async fn index_loaded(&self, claim: &Claim) {
-        claim.changed.until(|| self.is_index_loaded()).await;
+        claim.changed().until(|| self.is_index_loaded()).await;
     }
 
     /// The whole index, for a task that has waited for it.

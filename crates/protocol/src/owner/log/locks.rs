@@ -77,7 +77,7 @@ impl Lock {
     /// Tells others not to queue for this lock, which is an exclusive one. Call it after each failure.
     pub fn mark_stuck(&self) {
         *self.owner.log.locks.borrow_mut().stuck.entry(self.ticket).or_default() += 1;
-        self.owner.progress.notify();
+        self.owner.progress().notify();
     }
 }
 
@@ -85,7 +85,7 @@ impl Drop for Lock {
     fn drop(&mut self) {
         let mut locks = self.owner.log.locks.borrow_mut();
         if !locks.is_quiet() {
-            self.owner.progress.notify();
+            self.owner.progress().notify();
         }
         locks.stuck.remove(&self.ticket);
         locks.shared.remove(&self.ticket).or_else(|| locks.exclusive.remove(&self.ticket));
@@ -113,10 +113,10 @@ impl Log {
             let is_free =
                 || !self.locks.borrow().blocks(ticket, &range, mode) || !holds(Rule::RangeLock);
             let failing = || self.locks.borrow().failing_in(&range, patience);
-            owner.progress.until(|| is_free() || failing().is_some()).await;
+            owner.progress().until(|| is_free() || failing().is_some()).await;
             let Some(stuck) = failing().filter(|_| !is_free()) else { return lock };
             drop(lock);
-            owner.progress.until(|| !self.locks.borrow().stuck.contains_key(&stuck)).await;
+            owner.progress().until(|| !self.locks.borrow().stuck.contains_key(&stuck)).await;
             patience += 1;
         }
     }

@@ -20,14 +20,14 @@ impl Log {
 
     pub fn is_own_flash_listed(&self, claim: &Claim) -> bool {
         let writes = self.writes.borrow();
-        writes.replicas.own_flash_listed() || writes.newcomers.has(claim.node.me.host)
+        writes.replicas.own_flash_listed() || writes.newcomers.has(claim.node().me.host)
     }
 
     /// The other members of the write set, whether they count yet or not.
     pub fn listed_members(&self, claim: &Claim) -> Vec<Identity> {
         let writes = self.writes.borrow();
         let all = writes.replicas.members().chain(writes.newcomers.members());
-        all.filter(|member| *member != claim.node.me).collect()
+        all.filter(|member| *member != claim.node().me).collect()
     }
 
     /// Repair may use a newcomer at once, since it copies only what is committed.
@@ -41,7 +41,7 @@ impl Log {
     }
 
     fn start_counting(&self, owner: &Owner, member: Identity) {
-        if member == owner.node.me {
+        if member == owner.node().me {
             self.writes.borrow_mut().replicas.set_own_flash_listed(true);
         } else {
             owner.write_path().add_members(&[member]);
@@ -57,7 +57,7 @@ impl Log {
 
     pub fn stop_counting_own_flash(&self, claim: &Claim) {
         self.writes.borrow_mut().replicas.set_own_flash_listed(false);
-        self.writes.borrow_mut().newcomers.remove(claim.node.me.host);
+        self.writes.borrow_mut().newcomers.remove(claim.node().me.host);
         self.admissible.notify();
     }
 

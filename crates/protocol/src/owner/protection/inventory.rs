@@ -35,7 +35,7 @@ impl Protection {
 
     /// Looks at every holder.
     pub fn survey<T>(&self, claim: &Claim, look: impl FnOnce(&[(HostId, ReplicaState)]) -> T) -> T {
-        look(&self.replica_map.borrow().survey(|host| claim.node.standing_of(host)))
+        look(&self.replica_map.borrow().survey(|host| claim.node().standing_of(host)))
     }
 
     /// Seals a holder, and learns what it has.
@@ -108,10 +108,10 @@ impl Protection {
         let mut sources: Vec<_> = self.survey(claim, |holders| {
             let rank = |(host, state): &(HostId, ReplicaState)| {
                 let has = state.have()?.contains(&seq);
-                let prompt = claim.node.fleet.borrow().is_prompt(*host);
+                let prompt = claim.node().fleet.borrow().is_prompt(*host);
                 (has || matches!(state, ReplicaState::Partial(_))).then_some((
                     !has,
-                    *host != claim.node.me.host,
+                    *host != claim.node().me.host,
                     !prompt,
                     *host,
                 ))
@@ -125,7 +125,7 @@ impl Protection {
 
     /// The part of `log` that has too few copies on flash that counts.
     pub fn short_on_flash(&self, claim: &Claim, log: &RangeSet<Seq>) -> RangeSet<Seq> {
-        self.short_among(claim, log, |host| claim.node.counts_as_copy(host))
+        self.short_among(claim, log, |host| claim.node().counts_as_copy(host))
     }
 
     /// The part of `log` that has too few copies on the sound drives of the holders that `count`.
@@ -135,7 +135,7 @@ impl Protection {
         log: &RangeSet<Seq>,
         count: impl Fn(HostId) -> bool,
     ) -> RangeSet<Seq> {
-        let (fleet, replica_map) = (claim.node.fleet.borrow(), self.replica_map.borrow());
+        let (fleet, replica_map) = (claim.node().fleet.borrow(), self.replica_map.borrow());
         self.survey(claim, |holders| {
             let counted = holders.iter().filter(|(host, _)| count(*host));
             // Nearly always enough holders have it all, and that shows without any set being built.
@@ -169,7 +169,7 @@ impl Protection {
         log: RangeSet<Seq>,
         swept: Seq,
     ) -> (RangeSet<Seq>, Vec<HostId>) {
-        let (entry, fleet) = (claim.entry(), claim.node.fleet.borrow());
+        let (entry, fleet) = (claim.entry(), claim.node().fleet.borrow());
         let retired = |host| {
             entry.holders.iter().any(|it| it.host == host && fleet.is_retired(host, it.flash))
         };

@@ -32,7 +32,7 @@ impl Protection {
                 hosts.swap_remove(at);
             })
         });
-        claim.disk.ask_holder(host, claim.epoch, urgency, time_limit, request).await
+        claim.disk().ask_holder(host, claim.epoch(), urgency, time_limit, request).await
     }
 
     /// Log records within `seqs`, from the one at its start, from any holder that has that one.
@@ -60,10 +60,10 @@ impl Protection {
         urgency: Urgency,
         time_limit: Duration,
     ) -> Vec<Record> {
-        if host == claim.node.me.host {
+        if host == claim.node().me.host {
             return claim
-                .node
-                .read_records(claim.disk.id, seqs, urgency)
+                .node()
+                .read_records(claim.disk().id, seqs, urgency)
                 .await
                 .unwrap_or_default()
                 .0;
@@ -71,7 +71,7 @@ impl Protection {
         let start = seqs.start;
         let answer = self.ask(claim, host, urgency, time_limit, HolderRequest::Fetch(seqs)).await;
         let Some(Answer { reply: Reply::Bytes(bytes), .. }) = answer else { return Vec::new() };
-        let records = Record::parse_run(claim.disk.id, &bytes);
+        let records = Record::parse_run(claim.disk().id, &bytes);
         if records.first().is_some_and(|first| first.seqs().start == start) {
             records
         } else {

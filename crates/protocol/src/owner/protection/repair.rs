@@ -80,17 +80,18 @@ impl Protection {
         work: &RangeSet<Seq>,
         needed: bool,
     ) -> Result<(), Stall> {
-        let until = claim.node.now() + if needed { ROUND } else { OPTIONAL_ROUND };
+        let until = claim.node().now() + if needed { ROUND } else { OPTIONAL_ROUND };
         let round = Round { left: RefCell::new(work.clone()), needed, until: until.into() };
         let cut_short = async {
-            claim.node.fleet_changed.next().await;
-            round.until.set(until.min(claim.node.now() + OPTIONAL_ROUND));
+            claim.node().fleet_changed.next().await;
+            round.until.set(until.min(claim.node().now() + OPTIONAL_ROUND));
             std::future::pending::<()>().await;
         };
-        let mut targets = if needed { self.holder_hosts(claim) } else { vec![claim.node.me.host] };
+        let mut targets =
+            if needed { self.holder_hosts(claim) } else { vec![claim.node().me.host] };
         // Targets take stretches in this order, and there may be too few for all. Shuffling spreads
         // the load over the rounds.
-        claim.node.rng.borrow_mut().shuffle(&mut targets);
+        claim.node().rng.borrow_mut().shuffle(&mut targets);
         let copies =
             join_all(targets.into_iter().map(|target| self.copy_to(claim, target, &round)));
         let results = unless(cut_short, copies).await.expect("`cut_short` never returns");
@@ -104,7 +105,7 @@ impl Protection {
     async fn copy_to(&self, claim: &Claim, target: HostId, round: &Round) -> Result<(), Stall> {
         let Round { ref left, needed, ref until } = *round;
         let (mut from, mut result) = (claim.watermark(), Err(Stall::NoTarget));
-        while claim.node.now() < until.get() {
+        while claim.node().now() < until.get() {
             let next = left.borrow().overlapping(from..Seq::LIMIT).next().cloned();
             let Some(next) = next else { break };
             let Stretch { mut seqs, mut sources, keepers } =
@@ -120,7 +121,7 @@ impl Protection {
                 continue;
             }
             left.borrow_mut().remove(seqs.clone());
-            while !seqs.is_empty() && claim.node.now() < until.get() {
+            while !seqs.is_empty() && claim.node().now() < until.get() {
                 let Some(reached) =
                     self.copy_some(claim, lender, target, seqs.clone(), needed).await
                 else {
@@ -147,9 +148,10 @@ impl Protection {
         let answer = self.ask(claim, target, Urgency::Background, COPY_TIMEOUT, request).await?;
         let Reply::Copied { until, pause } = answer.reply else { return None };
         let copied = Some(seqs.start..until.min(seqs.end)).filter(|it| !it.is_empty())?;
-        claim.node.counters.borrow_mut().repaired_bytes += if needed { copied.bytes() } else { 0 };
+        claim.node().counters.borrow_mut().repaired_bytes +=
+            if needed { copied.bytes() } else { 0 };
         self.replica_map.borrow_mut().add(answer.from, answer.health, copied.clone());
-        claim.node.clock.sleep(pause.min(MAX_PAUSE)).await;
+        claim.node().clock.sleep(pause.min(MAX_PAUSE)).await;
         Some(copied.end)
     }
 
@@ -182,8 +184,8 @@ impl Protection {
     /// evacuated is avoided: it has a copy of everything that must move, and would be the
     /// bottleneck.
     fn lender(&self, claim: &Claim, sources: &[HostId]) -> Option<HostId> {
-        let (fleet, mut rng) = (claim.node.fleet.borrow(), claim.node.rng.borrow_mut());
-        let late = |host| host != claim.node.me.host && !fleet.is_prompt(host);
+        let (fleet, mut rng) = (claim.node().fleet.borrow(), claim.node().rng.borrow_mut());
+        let late = |host| host != claim.node().me.host && !fleet.is_prompt(host);
         sources
             .iter()
             .copied()
@@ -192,14 +194,14 @@ impl Protection {
 
     /// The hosts where a copy would count, and that have room for it.
     fn targets(&self, claim: &Claim, keepers: &[HostId]) -> Vec<HostId> {
-        let fleet = claim.node.fleet.borrow();
+        let fleet = claim.node().fleet.borrow();
         let adds_a_copy = |host: &HostId| {
-            let mut counted = keepers.iter().filter(|keeper| claim.node.counts_as_copy(**keeper));
-            claim.node.counts_as_copy(*host) && !counted.any(|it| fleet.same_domain(*it, *host))
+            let mut counted = keepers.iter().filter(|keeper| claim.node().counts_as_copy(**keeper));
+            claim.node().counts_as_copy(*host) && !counted.any(|it| fleet.same_domain(*it, *host))
         };
         let able: Vec<_> = (self.holder_hosts(claim).into_iter())
             .filter(adds_a_copy)
-            .filter_map(|host| Some((claim.node.standing_of(host)?.1.fullness, host)))
+            .filter_map(|host| Some((claim.node().standing_of(host)?.1.fullness, host)))
             .collect();
         let Some((emptiest, _)) = able.iter().min() else { return Vec::new() };
         let limit = too_full_beside(*emptiest);

@@ -53,11 +53,11 @@ impl Protection {
                     .await
                     .is_some()
                 {
-                    claim.node.clock.sleep(PAUSE_BETWEEN_RELEASES).await;
+                    claim.node().clock.sleep(PAUSE_BETWEEN_RELEASES).await;
                 }
                 yield_now().await;
             }
-            claim.node.clock.sleep(PAUSE_BETWEEN_LOOKS).await;
+            claim.node().clock.sleep(PAUSE_BETWEEN_LOOKS).await;
         }
     }
 
@@ -65,10 +65,12 @@ impl Protection {
     fn holders_short_of_space(&self, claim: &Claim, committed: &impl Fn() -> Seq) -> Vec<HostId> {
         let entry = claim.entry();
         let may_have_spares = entry.watermark < committed() && entry.holders.len() > claim.copies();
-        if !may_have_spares || claim.phase() != Phase::Serving || !claim.node.has_fourth_format() {
+        if !may_have_spares || claim.phase() != Phase::Serving || !claim.node().has_fourth_format()
+        {
             return Vec::new();
         }
-        let others = entry.holders.iter().map(|it| it.host).filter(|it| *it != claim.node.me.host);
+        let others =
+            entry.holders.iter().map(|it| it.host).filter(|it| *it != claim.node().me.host);
         let mut hosts: Vec<_> = others
             .filter_map(|host| Some((Reverse(self.shortage_at(claim, host)?), host)))
             .collect();
@@ -79,8 +81,9 @@ impl Protection {
     /// How full a holder is, if it is short of space. Until then its spare copies cost nothing, and
     /// spare the next evacuation some repair.
     fn shortage_at(&self, claim: &Claim, host: HostId) -> Option<Fullness> {
-        let (_, health) = claim.node.standing_of(host)?;
-        Some(health.fullness).filter(|it| *it >= Fullness::SHORT && claim.node.counts_as_copy(host))
+        let (_, health) = claim.node().standing_of(host)?;
+        Some(health.fullness)
+            .filter(|it| *it >= Fullness::SHORT && claim.node().counts_as_copy(host))
     }
 
     /// The positions at which the log needs nothing of `host`.
@@ -90,7 +93,7 @@ impl Protection {
         let stays = |other| {
             other != host
                 && entry.holders.iter().any(|it| it.host == other)
-                && (claim.node.counts_as_copy(other) || !holds(Rule::ReleaseOnlySpareCopies))
+                && (claim.node().counts_as_copy(other) || !holds(Rule::ReleaseOnlySpareCopies))
         };
         let needed = self.short_among(claim, &entry.log_until(end), stays);
         needed.gaps(&(Seq(0)..end)).collect()
@@ -105,7 +108,7 @@ impl Protection {
         stuck: &mut RangeSet<Seq>,
     ) -> Option<()> {
         self.shortage_at(claim, host)?;
-        let (spare, version) = (self.spare_at(claim, committed, host), claim.disk.version());
+        let (spare, version) = (self.spare_at(claim, committed, host), claim.disk().version());
         let held = self.replica_map.borrow().last_said(host).cloned().collect();
         let held: RangeSet<_> = spare.intersection(&held).collect();
         if held.iter().all(|seqs| covers(stuck, seqs)) {
@@ -127,7 +130,7 @@ impl Protection {
         let is_spare = offered.iter().all(|seqs| !seqs.is_empty() && covers(&spare, seqs));
         // An answer that is on its way would make them count again.
         let is_quiet = !self.questioned.borrow().contains(&host);
-        (is_spare && is_quiet && claim.disk.version() == version).then_some(())?;
+        (is_spare && is_quiet && claim.disk().version() == version).then_some(())?;
         if holds(Rule::UncountBeforeReleasing) {
             self.replica_map.borrow_mut().forget(host, &offered);
         }
@@ -139,7 +142,7 @@ impl Protection {
         }
         // Its inventory shows what it has kept, and whether the entry need still list it.
         self.replica_map.borrow_mut().ask_again(host);
-        claim.changed.notify();
+        claim.changed().notify();
         is_done.then_some(())
     }
 }

@@ -82,9 +82,9 @@ impl Reader {
     /// numbers end, so an owner that is closing caches nothing.
     pub(super) fn may_fill(&self, claim: &Claim) -> bool {
         claim.phase() == Phase::Serving
-            && claim.node.health().fullness.has_room()
-            && claim.node.index_fullness() < Fullness::SLOW
-            && claim.node.holder.store().backlog.has_room_for_fills()
+            && claim.node().health().fullness.has_room()
+            && claim.node().index_fullness() < Fullness::SLOW
+            && claim.node().holder.store().backlog.has_room_for_fills()
     }
 
     /// Caches on this host's flash the parts that were read from the array or a peer. The caller
@@ -159,15 +159,15 @@ impl Reader {
     ) -> Option<RecordMeta> {
         let seq = self.clean.numbers.borrow_mut().next(stream);
         // After a migration, the position is the source's word.
-        let meta = RecordMeta::new(seq, Kind::Data, range, claim.node.geometry.sector_bytes);
+        let meta = RecordMeta::new(seq, Kind::Data, range, claim.node().geometry.sector_bytes);
         // Once the claim has ended, the next numbers may be another host's.
         if !meta.is_sound() || claim.phase() == Phase::Ended {
             return None;
         }
         self.clean.numbers.borrow_mut().advance(stream, meta.seqs.end);
-        let (disk, epoch) = (claim.disk.id, self.clean.lineage.get());
+        let (disk, epoch) = (claim.disk().id, self.clean.lineage.get());
         let record = [Record::new(Header { disk, epoch, committed: Seq(0), meta }, data)];
-        let is_taken = claim.node.append(disk, stream, &record, then) > 0;
+        let is_taken = claim.node().append(disk, stream, &record, then) > 0;
         is_taken.then(|| record[0].meta().clone())
     }
 
@@ -178,7 +178,7 @@ impl Reader {
         let handed_over = owner.log.committed();
         owner.log.index_loaded(&owner.claim).await;
         for watermark in [Seq(0), handed_over] {
-            owner.changed.until(|| owner.watermark() >= watermark).await;
+            owner.changed().until(|| owner.watermark() >= watermark).await;
             let mut from = Sector(0);
             while let Some(pieces) = owner.log.stride(&mut from).await {
                 let cold = pieces
@@ -186,7 +186,7 @@ impl Reader {
                     .filter(|piece| self.is_worth_filling(&owner.claim, piece.version));
                 let warm = |piece: Piece| self.warm(owner, piece.range);
                 stream::iter(cold).for_each_concurrent(WARM_READS_AT_ONCE, warm).await;
-                if !owner.node.fleet.borrow().is_live(source) {
+                if !owner.node().fleet.borrow().is_live(source) {
                     break;
                 }
             }
@@ -195,7 +195,7 @@ impl Reader {
     }
 
     async fn warm(&self, owner: &Rc<Owner>, range: Range<Sector>) {
-        owner.node.clock.sleep_until(owner.node.pace_copy(range.bytes(), false)).await;
+        owner.node().clock.sleep_until(owner.node().pace_copy(range.bytes(), false)).await;
         let _lock = owner.log.lock(owner, range.clone(), Mode::Shared).await;
         let mut parts = owner.log.parts(&range);
         self.gather(owner, &mut parts, Urgency::Background).await;
@@ -206,8 +206,8 @@ impl Reader {
     /// for the walk. When index memory is short, it drops all that is clean.
     pub async fn keep_index_small(&self, owner: &Rc<Owner>) {
         owner.log.index_loaded(&owner.claim).await;
-        let evicted = || owner.node.holder.store().evicted_sectors(owner.disk.id);
-        let tight = || owner.node.index_fullness() >= Fullness::SHORT;
+        let evicted = || owner.node().holder.store().evicted_sectors(owner.disk().id);
+        let tight = || owner.node().index_fullness() >= Fullness::SHORT;
         // A disk that only reads never moves its watermark, so each shortage is worth one walk.
         let has_walked = Cell::new(false);
         loop {
@@ -221,7 +221,7 @@ impl Reader {
                 has_walked.update(|it| it && tight());
                 stale() || (tight() && (!has_walked.get() || owner.watermark() > watermark_then))
             };
-            owner.changed.until(|| self.warm_source.get().is_none() && due()).await;
+            owner.changed().until(|| self.warm_source.get().is_none() && due()).await;
             has_walked.set(tight());
 
             let mut from = Sector(0);

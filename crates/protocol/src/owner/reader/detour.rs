@@ -34,12 +34,12 @@ impl Reader {
         here: impl Future<Output = Found>,
     ) -> Found {
         let round = async {
-            let flash = &owner.node.holder.responsiveness;
+            let flash = &owner.node().holder.responsiveness;
             // Destage must not add to the links' load just because flash is busy.
             match urgency {
                 Urgency::Background => flash.stalled().await,
                 Urgency::Guest | Urgency::GuestBulk => {
-                    either(flash.slowed(), flash.late_with(owner.disk.id, pieces)).await
+                    either(flash.slowed(), flash.late_with(owner.disk().id, pieces)).await
                 }
             }
             Box::pin(self.read_round_own_flash(owner, pieces, urgency)).await
@@ -63,10 +63,10 @@ impl Reader {
             stream::iter(pieces).map(fetch).buffered(FETCHES_AT_ONCE).collect().await;
         let missing = || pieces.iter().zip(&found).filter(|it| it.1.is_none()).map(|it| it.0);
         if missing().next().is_some() {
-            let flash = &owner.node.holder.responsiveness;
+            let flash = &owner.node().holder.responsiveness;
             // The array has too few operations to stand in for a cache that is merely slow.
             if owner.volume.is_fenced() && missing().all(|it| !it.version.is_dirty()) {
-                either(flash.stalled(), flash.late_with(owner.disk.id, pieces)).await;
+                either(flash.stalled(), flash.late_with(owner.disk().id, pieces)).await;
             } else {
                 flash.stalled().await;
             }
@@ -78,10 +78,13 @@ impl Reader {
     pub(super) fn peers_with(&self, owner: &Owner, piece: &Piece, urgency: Urgency) -> Vec<HostId> {
         if !piece.version.is_dirty() && !piece.version.is_logged(owner.watermark()) {
             let source = self.warm_source.get();
-            return source.filter(|it| owner.node.standing_of(*it).is_some()).into_iter().collect();
+            return source
+                .filter(|it| owner.node().standing_of(*it).is_some())
+                .into_iter()
+                .collect();
         }
         let mut peers = owner.protection.sources(&owner.claim, piece.version.seq());
-        peers.retain(|host| *host != owner.node.me.host);
+        peers.retain(|host| *host != owner.node().me.host);
         peers.sort_by_key(|host| self.time_for_reply(&owner.claim, *host, urgency));
         peers
     }
@@ -89,11 +92,16 @@ impl Reader {
     /// How long a holder's reply may take, to judge by its recent ones.
     fn time_for_reply(&self, claim: &Claim, host: HostId, urgency: Urgency) -> Duration {
         let least = match urgency {
-            Urgency::Guest => 2 * claim.node.tuning.get().hedge_after,
+            Urgency::Guest => 2 * claim.node().tuning.get().hedge_after,
             Urgency::GuestBulk => LARGE_READ_HEDGE,
             Urgency::Background => FETCH_TIMEOUT,
         };
-        claim.node.calls.borrow().patience_for_records(host, urgency).limit(least, claim.node.now())
+        claim
+            .node()
+            .calls
+            .borrow()
+            .patience_for_records(host, urgency)
+            .limit(least, claim.node().now())
     }
 
     /// Asks each of `hosts` once those before it have failed, or have taken longer than it would. So a
@@ -120,7 +128,7 @@ impl Reader {
     /// Returns when it is time to ask the next of the `others`.
     async fn is_outdone(&self, claim: &Claim, host: HostId, others: &[HostId], urgency: Urgency) {
         if let Some(next) = others.first() {
-            let late = claim.node.clock.sleep(self.time_for_reply(claim, *next, urgency));
+            let late = claim.node().clock.sleep(self.time_for_reply(claim, *next, urgency));
             either(late, self.another_answers_but(claim, host, others)).await;
         }
     }
@@ -129,11 +137,11 @@ impl Reader {
     /// is not found to be down for as long as its earlier replies still arrive over a slow link.
     async fn another_answers_but(&self, claim: &Claim, host: HostId, others: &[HostId]) {
         let is_alive = |host: &HostId| {
-            *host == claim.node.me.host
-                || claim.node.fleet.borrow().is_proven_alive(*host, claim.node.now())
+            *host == claim.node().me.host
+                || claim.node().fleet.borrow().is_proven_alive(*host, claim.node().now())
         };
         loop {
-            claim.node.clock.sleep(FETCH_TIMEOUT / 2).await;
+            claim.node().clock.sleep(FETCH_TIMEOUT / 2).await;
             if !is_alive(&host) && others.iter().any(is_alive) {
                 return;
             }

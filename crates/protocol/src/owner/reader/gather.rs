@@ -25,22 +25,22 @@ impl Reader {
     pub async fn join_elsewhere(&self, claim: &Claim, parts: &[Part]) -> Bytes {
         let [first, .., last] = parts else { return join(parts) };
         let (bytes, parts) = ((first.range.start..last.range.end).bytes(), parts.to_vec());
-        claim.node.compute(bytes, move || join(&parts)).await
+        claim.node().compute(bytes, move || join(&parts)).await
     }
 
     /// Whether a version can be read without leaving this host.
     pub fn is_local(&self, claim: &Claim, version: Version) -> bool {
-        let stored = || claim.node.holder.store().has_record(claim.disk.id, version.seq());
-        version.is_zero() || (claim.node.flash_state().is_readable() && stored())
+        let stored = || claim.node().holder.store().has_record(claim.disk().id, version.seq());
+        version.is_zero() || (claim.node().flash_state().is_readable() && stored())
     }
 
     /// Gives data to every part that has none yet, if some flash or the journal has it.
     pub async fn gather(&self, owner: &Owner, parts: &mut [Part], urgency: Urgency) {
         let lacking = parts.iter().filter(|part| part.data.is_none());
         let pieces: Vec<_> = lacking.filter_map(Part::piece).collect();
-        let is_stray = owner.borrow_entry().strays.contains(&owner.node.me.host);
+        let is_stray = owner.borrow_entry().strays.contains(&owner.node().me.host);
         let keep = |excerpt| self.trusted_data(excerpt).map(unpinned);
-        let here = owner.disk.read_excerpts(&pieces, urgency, keep);
+        let here = owner.disk().read_excerpts(&pieces, urgency, keep);
         let mut here = self.read_here_or_round(owner, &pieces, urgency, here).await.into_iter();
         let mut elsewhere = Vec::new();
         for part in parts.iter_mut().filter(|part| part.data.is_none()) {
@@ -67,11 +67,11 @@ impl Reader {
 
     /// The data of a piece that this flash did not give.
     async fn fetch_piece(&self, owner: &Owner, piece: Piece, urgency: Urgency) -> Option<Bytes> {
-        let (seq, me) = (piece.version.seq(), owner.node.me.host);
+        let (seq, me) = (piece.version.seq(), owner.node().me.host);
         let mut hosts = self.peers_with(owner, &piece, urgency);
         if !piece.version.is_dirty() {
             let fetch = self.fetch_from_quickest(owner, &hosts, &piece, urgency);
-            return owner.node.clock.within(CLEAN_DATA_TIMEOUT, fetch).await?;
+            return owner.node().clock.within(CLEAN_DATA_TIMEOUT, fetch).await?;
         }
         hosts.extend(owner.protection.sources(&owner.claim, seq).contains(&me).then_some(me));
         if let Some(data) = self.fetch_from_quickest(owner, &hosts, &piece, urgency).await {
@@ -99,7 +99,7 @@ impl Reader {
         let Reply::Bytes(bytes) = answer.reply else { return None };
         let excerpt = Excerpt::decode(&bytes, &piece.range).ok()?;
         let Header { disk, meta, .. } = excerpt.header();
-        let is_wanted = *disk == owner.disk.id && meta.seqs.start == piece.version.seq();
+        let is_wanted = *disk == owner.disk().id && meta.seqs.start == piece.version.seq();
         self.trusted_data(is_wanted.then_some(excerpt)?).map(unpinned)
     }
 }

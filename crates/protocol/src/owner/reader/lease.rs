@@ -65,11 +65,11 @@ fn late_after(replicas: &ReplicaSet) -> Duration {
 impl Reader {
     /// What a mirror echoes in its acknowledgement of a record.
     pub fn asking(&self, claim: &Claim) -> AppendContext {
-        self.context(claim, self.lease.proof.borrow_mut().next_number(claim.node.now()))
+        self.context(claim, self.lease.proof.borrow_mut().next_number(claim.node().now()))
     }
 
     fn context(&self, claim: &Claim, number: Time) -> AppendContext {
-        AppendContext { disk: claim.disk.id, epoch: claim.epoch, at: number }
+        AppendContext { disk: claim.disk().id, epoch: claim.epoch(), at: number }
     }
 
     /// Asks for a lease that covers the present moment, and returns that. That is enough for a read
@@ -91,7 +91,7 @@ impl Reader {
         claim: &Claim,
         WriteState { replicas, commits, .. }: &WriteState,
     ) -> Step {
-        let (node, alarm, now) = (&*claim.node, &self.lease.alarm, claim.node.now());
+        let (node, alarm, now) = (&**claim.node(), &self.lease.alarm, claim.node().now());
         let (needed, late_after) = (replicas.mirrors_needed(node), late_after(replicas));
         let awaits_mirror = commits.newest().is_some_and(|it| it.acknowledged.len() < needed);
         let step = match self.lease.proof.borrow_mut().next_step(now, awaits_mirror, late_after) {
@@ -113,9 +113,9 @@ impl Reader {
 
     fn ask_members_for_lease(&self, claim: &Claim, replicas: &ReplicaSet, most: usize) {
         let asked =
-            self.context(claim, self.lease.proof.borrow_mut().next_renewal(claim.node.now()));
+            self.context(claim, self.lease.proof.borrow_mut().next_renewal(claim.node().now()));
         for member in replicas.quickest_to_grant(most) {
-            claim.node.send(member, Lane::Fast, Body::Renew { asked });
+            claim.node().send(member, Lane::Fast, Body::Renew { asked });
         }
     }
 
@@ -123,7 +123,7 @@ impl Reader {
     pub fn member_answered(&self, claim: &Claim, writes: &WriteState) {
         writes
             .replicas
-            .granted(&*claim.node)
+            .granted(&**claim.node())
             .into_iter()
             .for_each(|it| self.extend_lease(claim, it));
         self.pursue_lease(claim, writes);
@@ -133,7 +133,7 @@ impl Reader {
         if self.lease.proof.borrow_mut().prove(number) {
             let mut waiting = self.lease.waiting.borrow_mut();
             for (_, request, data) in waiting.extract_if(.., |it| self.lease.covers(it.0)) {
-                claim.node.act(Action::Answer { id: request.id, result: Ok(data) });
+                claim.node().act(Action::Answer { id: request.id, result: Ok(data) });
             }
             self.lease.renewed.notify();
         }
@@ -156,9 +156,9 @@ impl Reader {
         data: ReadData,
     ) {
         if self.has_lease_for_read(moment) {
-            claim.node.act(Action::Answer { id: request.id, result: Ok(data) });
+            claim.node().act(Action::Answer { id: request.id, result: Ok(data) });
         } else if claim.borrow_entry().attachment.is_none() {
-            claim.disk.submit(request);
+            claim.disk().submit(request);
         } else {
             self.lease.waiting.borrow_mut().push((moment, request, data));
         }
@@ -170,12 +170,12 @@ impl Reader {
             .waiting
             .take()
             .into_iter()
-            .for_each(|(_, request, _)| claim.disk.submit(request));
+            .for_each(|(_, request, _)| claim.disk().submit(request));
     }
 
     /// Whether this claim has been shown to be the newest since the host last connected to the registry.
     pub fn trusts_registry(&self, claim: &Claim) -> bool {
-        self.lease.vouched.get() == claim.node.registry_connection.get()
+        self.lease.vouched.get() == claim.node().registry_connection.get()
             || !holds(Rule::LeaseBeforeListing)
     }
 
@@ -183,12 +183,12 @@ impl Reader {
     /// that can give one may be gone by the time that they need replacing.
     pub async fn vouch_for_registry(&self, owner: &Rc<Owner>) {
         loop {
-            owner.changed.until(|| !self.trusts_registry(&owner.claim)).await;
-            let connection = owner.node.registry_connection.get();
+            owner.changed().until(|| !self.trusts_registry(&owner.claim)).await;
+            let connection = owner.node().registry_connection.get();
             let connected = self.ask_for_lease(owner);
             self.lease.renewed.until(|| self.lease.covers(connected)).await;
             self.lease.vouched.set(connection);
-            owner.changed.notify();
+            owner.changed().notify();
         }
     }
 
@@ -204,14 +204,14 @@ impl Reader {
             let time_limit = {
                 let replicas = &owner.log.writes().replicas;
                 self.ask_members_for_lease(&owner.claim, replicas, usize::MAX);
-                if replicas.is_mirrored(&*owner.node) {
+                if replicas.is_mirrored(&**owner.node()) {
                     late_after(replicas)
                 } else {
                     Duration::ZERO
                 }
             };
             let renewed = lease.renewed.until(|| lease.covers(wanted));
-            if owner.node.clock.within(time_limit, renewed).await.is_none() {
+            if owner.node().clock.within(time_limit, renewed).await.is_none() {
                 if !lease.probing.replace(true) {
                     owner.spawn(crate::Urgency::Guest, async |owner| {
                         owner.reader.probe(&owner).await
@@ -219,7 +219,7 @@ impl Reader {
                 }
                 // A probe that was already on its way is too old for the latest reads.
                 let answered = || lease.covers(wanted) || !lease.probing.get();
-                unless(owner.node.clock.sleep(RETRY), lease.renewed.until(answered)).await;
+                unless(owner.node().clock.sleep(RETRY), lease.renewed.until(answered)).await;
             }
         }
     }

@@ -172,7 +172,7 @@ impl Reader {
     ) -> Option<FetchAhead> {
         let paid_end = miss.start + operations(&miss) * OPERATION_SECTORS;
         let beyond = asked_end..paid_end.min(Sector(owner.entry().spec.size_bytes / SECTOR_BYTES));
-        let is_possible = owner.node.tuning.get().fetch_ahead
+        let is_possible = owner.node().tuning.get().fetch_ahead
             && !beyond.is_empty()
             && self.may_fill(&owner.claim)
             && !owner.volume.unfinished().overlaps(&beyond)
@@ -236,7 +236,7 @@ impl Reader {
         demand: &MissDemand,
         read: impl Fn() -> F,
     ) -> Result<Bytes, E> {
-        let (node, share) = (&owner.node, owner.node.share.misses());
+        let (node, share) = (owner.node(), owner.node().share.misses());
         let _room = self.misses.window.take(operations(range)).await;
         loop {
             owner.volume.fenced().await;
@@ -269,7 +269,7 @@ impl Reader {
         demand: &MissDemand,
         read: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {
-        let (node, share) = (&owner.node, owner.node.share.misses());
+        let (node, share) = (owner.node(), owner.node().share.misses());
         let is_beside_stamp = owner.volume.is_being_checked();
         let (sent, mut read) = (node.now(), std::pin::pin!(read));
         let result = match node.clock.within(share.overdue_after(), &mut read).await {
@@ -297,7 +297,7 @@ impl Reader {
 
     /// Reads the stamp again shortly before the last read is too old, so that the next miss need not wait.
     fn verify_volume_ahead(&self, owner: &Rc<Owner>) {
-        if let Some(soon) = owner.volume.next_check(owner.node.now()) {
+        if let Some(soon) = owner.volume.next_check(owner.node().now()) {
             owner.spawn(Urgency::Guest, async move |owner| {
                 owner.volume.verify_volume_until(&owner.claim, soon).await
             });
@@ -311,7 +311,7 @@ impl FetchAhead {
         self.unasked.iter_mut().for_each(|part| part.fill_from(self.range.start, &bytes));
         let owner = &self.owner;
         if let Some(written) = owner.reader.admit_fills(owner, &self.unasked, Stream::Scan).await {
-            owner.node.clock.within(FILL_WAIT, written).await;
+            owner.node().clock.within(FILL_WAIT, written).await;
         }
     }
 }

@@ -61,7 +61,7 @@ impl Reader {
     ) -> Result<(), GuestRequest> {
         let urgency = read_urgency(range);
         if range.sectors() > SLICE_SECTORS
-            || owner.node.holder.responsiveness.is_in_doubt()
+            || owner.node().holder.responsiveness.is_in_doubt()
             || owner.log.is_in_doubt(range)
             || owner.log.locks().has_writer(range)
         {
@@ -69,13 +69,13 @@ impl Reader {
         }
         let index = owner.log.index();
         let Ok(pieces) = index.look_up(range) else { return Err(request) };
-        let (mut batch, mut reached) = (owner.node.new_batch(), range.start);
+        let (mut batch, mut reached) = (owner.node().new_batch(), range.start);
         for piece in pieces {
             let end = piece.range.end;
             let is_at_hand = piece.range.start == reached
                 && (urgency == Urgency::Guest || batch.wanted().len() < DIRECT_PIECES)
                 && (piece.version.is_zero()
-                    || owner.node.add_to_batch(&mut batch, owner.disk.id, piece));
+                    || owner.node().add_to_batch(&mut batch, owner.disk().id, piece));
             if !is_at_hand {
                 break;
             }
@@ -83,14 +83,14 @@ impl Reader {
         }
         drop(index);
         let pieces = batch.wanted().iter().map(|wanted| &wanted.piece);
-        let room = owner.disk.read_windows.try_take(pieces, urgency);
+        let room = owner.disk().read_windows.try_take(pieces, urgency);
         let Some(room) = room.filter(|_| reached == range.end && !batch.wanted().is_empty()) else {
-            owner.node.recycle_batch(batch);
+            owner.node().recycle_batch(batch);
             return Err(request);
         };
         self.clean.stream_for(range);
-        let reader = holder::Reader::Guest(request, owner.epoch, self.ask_for_lease(owner));
-        owner.node.start_batch(batch, urgency, room, reader);
+        let reader = holder::Reader::Guest(request, owner.epoch(), self.ask_for_lease(owner));
+        owner.node().start_batch(batch, urgency, room, reader);
         Ok(())
     }
 
@@ -107,7 +107,7 @@ impl Reader {
         for (wanted, found) in batch.wanted().iter().zip(verified) {
             // What lies between the pieces that were read is zeros.
             data.push(zeros(&(reached..wanted.piece.range.start)));
-            let piece = self.trusted_data(claim.node.accept(wanted, found).ok()?)?;
+            let piece = self.trusted_data(claim.node().accept(wanted, found).ok()?)?;
             data.push(if wanted.piece.range == *range { piece } else { unpinned(piece) });
             reached = wanted.piece.range.end;
         }
@@ -123,11 +123,11 @@ impl Reader {
         range: Range<Sector>,
     ) -> Result<ReadData, GuestError> {
         let (stream, urgency) = (self.clean.stream_for(&range), read_urgency(&range));
-        let began = owner.node.now();
+        let began = owner.node().now();
         owner.log.index_knows(&owner.claim, &range).await;
         self.await_restore(&owner.claim, &range).await;
         owner.await_unfinished_writes(&range).await;
-        owner.progress.until(|| !owner.log.is_in_doubt(&range)).await;
+        owner.progress().until(|| !owner.log.is_in_doubt(&range)).await;
         let arrived = self.ask_for_lease(owner);
         let (mut data, mut any_missed) = (ReadData::default(), false);
         let mut take = |(parts, missed): Slice| {
@@ -146,7 +146,7 @@ impl Reader {
         self.await_lease(arrived).await;
         (if any_missed { &self.missed } else { &self.hits }).update(|count| count + 1);
         if any_missed {
-            self.misses.timings.borrow_mut().missed(owner.node.now(), began, self.hits.get());
+            self.misses.timings.borrow_mut().missed(owner.node().now(), began, self.hits.get());
         }
         Ok(data)
     }
@@ -223,7 +223,7 @@ impl Reader {
                 return Err(self.confirm_damage(owner).await);
             }
             owner.log.note_stranded_read(&owner.claim);
-            owner.node.clock.sleep(RETRY).await;
+            owner.node().clock.sleep(RETRY).await;
         }
     }
 

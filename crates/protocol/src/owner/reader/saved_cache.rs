@@ -107,7 +107,7 @@ impl Reader {
     /// Writes the index to flash, or as much of it as there is time for. The caller has made sure
     /// that the guest's data changes no more.
     pub async fn save_cache(&self, owner: &Owner) -> Option<SavedCache> {
-        let (node, attachment) = (&owner.node, owner.disk.attached()?);
+        let (node, attachment) = (owner.node(), owner.disk().attached()?);
         owner.log.is_index_loaded().then_some(())?;
         let (token, first) = (node.rng.borrow_mut().u64(..), self.clean.end_of_fills());
         self.clean.number_fills_from(first);
@@ -115,9 +115,9 @@ impl Reader {
         if is_whole != Some(true) {
             tracing::warn!(disk = owner.entry().spec.name, "not all of the read cache was saved");
         }
-        node.clock.within(CACHE_SYNC_LIMIT, node.close_fills(owner.disk.id)).await;
+        node.clock.within(CACHE_SYNC_LIMIT, node.close_fills(owner.disk().id)).await;
         let (lineage, pages) = (self.clean.lineage.get(), first..self.clean.end_of_fills());
-        let saved = SavedCache { token, attachment, last_epoch: owner.epoch, lineage, pages };
+        let saved = SavedCache { token, attachment, last_epoch: owner.epoch(), lineage, pages };
         Some(saved).filter(|saved| !saved.pages.is_empty())
     }
 
@@ -129,8 +129,8 @@ impl Reader {
             if page.pieces.is_empty() {
                 return true;
             }
-            while !owner.node.holder.store().backlog.has_room_for_fills() {
-                owner.node.clock.sleep(BACKLOG_PAUSE).await;
+            while !owner.node().holder.store().backlog.has_room_for_fills() {
+                owner.node().clock.sleep(BACKLOG_PAUSE).await;
             }
             let bytes = page.encode();
             let range = Sector(0)..Sector(bytes.len() as u64 / SECTOR_BYTES);
@@ -150,8 +150,8 @@ impl Reader {
         self.clean.number_fills_from(saved.pages.end);
         let restore = &self.clean.restore;
         restore.changed.replace(Some(RangeSet::new()));
-        if !owner.node.is_reading_flash() {
-            restore.reads_wait_until.set(owner.node.now() + READS_WAIT);
+        if !owner.node().is_reading_flash() {
+            restore.reads_wait_until.set(owner.node().now() + READS_WAIT);
         }
         let watermark = owner.watermark();
         owner.spawn(Urgency::GuestBulk, async move |owner| {
@@ -166,14 +166,14 @@ impl Reader {
 
     /// `watermark` is where the adopted log starts. Its records are the load's to put in the index.
     async fn restore_cache(&self, owner: &Rc<Owner>, saved: SavedCache, watermark: Seq) {
-        owner.node.flash_read_or_failed().await;
+        owner.node().flash_read_or_failed().await;
         let is_wanted = |lineage| lineage == saved.lineage || !holds(Rule::SameToken);
-        owner.node.holder.store_mut().adopt_found_fills(owner.disk.id, is_wanted);
+        owner.node().holder.store_mut().adopt_found_fills(owner.disk().id, is_wanted);
         owner.log.index_loaded(&owner.claim).await;
-        let (restore, began, mut sectors) = (&self.clean.restore, owner.node.now(), 0);
+        let (restore, began, mut sectors) = (&self.clean.restore, owner.node().now(), 0);
         let mut unread = saved.pages;
         while let Some(records) = self.next_pages(&owner.claim, &mut unread).await
-            && owner.node.index_fullness() < Fullness::SHORT
+            && owner.node().index_fullness() < Fullness::SHORT
         {
             let pages = records.iter().filter_map(Page::decode);
             let pages = pages.filter(|page| page.token == saved.token || !holds(Rule::SameToken));
@@ -191,16 +191,16 @@ impl Reader {
         }
         restore.changed.take();
         restore.advanced.notify();
-        let (disk, took) = (&owner.entry().spec.name, owner.node.now() - began);
+        let (disk, took) = (&owner.entry().spec.name, owner.node().now() - began);
         tracing::info!(disk, sectors, ?took, "restored the read cache");
     }
 
     /// The next few records of `unread` that this flash has, which it moves past them.
     async fn next_pages(&self, claim: &Claim, unread: &mut Range<Seq>) -> Option<Vec<Record>> {
-        let run = claim.node.holder.store().first_run_within(claim.disk.id, unread)?;
+        let run = claim.node().holder.store().first_run_within(claim.disk().id, unread)?;
         let (records, _) = claim
-            .node
-            .read_records(claim.disk.id, run.clone(), Urgency::GuestBulk)
+            .node()
+            .read_records(claim.disk().id, run.clone(), Urgency::GuestBulk)
             .await
             .unwrap_or_default();
         unread.start = records.last().map_or(run.end, |last| last.seqs().end);
@@ -228,10 +228,10 @@ impl Reader {
 
     /// Waits a moment for the pages of a range, so that a restart sends no rush of reads to the array.
     pub(super) async fn await_restore(&self, claim: &Claim, range: &Range<Sector>) {
-        let (restore, now) = (&self.clean.restore, claim.node.now());
+        let (restore, now) = (&self.clean.restore, claim.node().now());
         if now < restore.reads_wait_until.get() {
             let passed = restore.advanced.until(|| restore.has_passed(range));
-            claim.node.clock.within(restore.reads_wait_until.get() - now, passed).await;
+            claim.node().clock.within(restore.reads_wait_until.get() - now, passed).await;
         }
     }
 }

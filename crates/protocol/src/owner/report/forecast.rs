@@ -37,7 +37,7 @@ impl Report {
         let (log_bytes, dirty_bytes) =
             (owner.write_path().usage().log_bytes, owner.log.dirty_data_bytes());
         let (sweeps, mut forecast) = (owner.destager.sweeps(), self.forecast.borrow_mut());
-        let (at, array_writes) = (owner.node.now(), owner.volume.writes());
+        let (at, array_writes) = (owner.node().now(), owner.volume.writes());
         let (settled_bytes, sweep) = (sweeps.settled_bytes(), sweeps.running_since());
         forecast.rate.sample(Sample { at, array_writes, settled_bytes, sweep });
         let watermark_bytes = owner.watermark().0 * SECTOR_BYTES;
@@ -48,12 +48,12 @@ impl Report {
             let headers = owner.log.writes().admission.completed();
             let tally = Tally {
                 logged_bytes,
-                written_bytes: logged_bytes - (headers * owner.node.geometry.sector_bytes) as f64,
+                written_bytes: logged_bytes - (headers * owner.node().geometry.sector_bytes) as f64,
                 dirtied_bytes: (dirty_bytes + settled_bytes) as f64,
                 array_writes: array_writes as f64,
             };
             let was_sweeping = std::mem::replace(&mut forecast.was_sweeping, sweep.is_some());
-            let others_sweep = owner.node.totals.get().sweeping > u32::from(was_sweeping);
+            let others_sweep = owner.node().totals.get().sweeping > u32::from(was_sweeping);
             forecast.meter.sample(at, tally, log_bytes, sweep.is_some() || others_sweep);
         }
         if dirty_bytes > 0 && !std::mem::replace(&mut forecast.is_counting, true) {
@@ -80,7 +80,8 @@ impl Report {
         let Forecast { meter, count, .. } = &*self.forecast.borrow();
         let (dirty_bytes, size_bytes) =
             (owner.log.dirty_data_bytes(), owner.entry().spec.size_bytes);
-        let (tuning, header_bytes) = (owner.node.tuning.get(), owner.node.geometry.sector_bytes);
+        let (tuning, header_bytes) =
+            (owner.node().tuning.get(), owner.node().geometry.sector_bytes);
         Outlook {
             load: count.and_then(|it| {
                 meter.load(&it, dirty_bytes, size_bytes, owner.weight(), header_bytes)
@@ -92,14 +93,14 @@ impl Report {
             relog_age_limit_seconds: tuning.relog_age_limit.as_secs_f64(),
             hold_seconds: tuning.hold.as_secs_f64(),
             pressure: pressure.fraction(),
-            dip: owner.node.fill_rate.borrow().dip_bytes() as f64
-                / owner.node.flash_bytes().max(1) as f64,
+            dip: owner.node().fill_rate.borrow().dip_bytes() as f64
+                / owner.node().flash_bytes().max(1) as f64,
         }
     }
 
     async fn take_census(&self, owner: &Rc<Owner>) {
         debug_assert!(self.forecast.borrow().is_counting);
-        let (dirty_bytes, node) = (owner.log.dirty_data_bytes().max(1), &owner.node);
+        let (dirty_bytes, node) = (owner.log.dirty_data_bytes().max(1), owner.node());
         let reach = owner.destager.write_reach(&owner.claim);
         let bridges = reach.bridges
             || (node.tuning.get().bridge_from_array

@@ -25,8 +25,9 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(60);
 impl Claim {
     /// The key for the digests of a draft that is made now.
     fn digest_key(&self) -> Key {
-        let (node, incarnation) = (&self.node, self.node.me.incarnation.0);
-        let numbers = [self.disk.id.0, self.epoch.0, node.me.flash.0, incarnation, node.now().0];
+        let (node, incarnation) = (self.node(), self.node().me.incarnation.0);
+        let numbers =
+            [self.disk().id.0, self.epoch().0, node.me.flash.0, incarnation, node.now().0];
         Key::new(numbers)
     }
 }
@@ -100,7 +101,7 @@ impl WritePath<'_> {
 
     /// A mirror has a draft in its memory.
     pub fn draft_confirmed(&mut self, from: Identity, asked: AppendContext, id: DraftId) {
-        let member = self.state.replicas.member(from).filter(|_| asked.epoch == self.owner.epoch);
+        let member = self.state.replicas.member(from).filter(|_| asked.epoch == self.owner.epoch());
         if let Some(member) = member {
             if self.state.replicas.is_active(member) {
                 self.state.draft_window.answered_after(self.node.now() - asked.at);

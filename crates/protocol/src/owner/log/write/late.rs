@@ -67,7 +67,7 @@ impl WritePath<'_> {
             self.send_pending();
         }
         if now >= journal_due || self.is_late_to_wake() {
-            owner.changed.notify();
+            owner.changed().notify();
         }
         let dues = [hedge_due, journal_due, resend_due];
         dues.into_iter().filter(|due| *due > now).for_each(|due| owner.log.alarm.set(due));

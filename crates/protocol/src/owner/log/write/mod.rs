@@ -98,7 +98,7 @@ pub struct WritePath<'a> {
 impl Owner {
     pub fn write_path(&self) -> WritePath<'_> {
         let (entry, state) = (self.borrow_entry(), self.log.writes.borrow_mut());
-        WritePath { owner: self, node: &self.node, entry, state }
+        WritePath { owner: self, node: self.node(), entry, state }
     }
 }
 
@@ -196,7 +196,7 @@ impl WritePath<'_> {
         self.probe(|| Probe::WritingThrough(self.state.admission.id(key)));
         let (part, data) = self.state.admission.take_rest(key);
         self.state.staging.admitted(key, part.range.end);
-        let owner = self.owner.disk.claim().expect("a claim that serves is its disk's claim");
+        let owner = self.owner.disk().claim().expect("a claim that serves is its disk's claim");
         let kind = self.state.admission.kind(key);
         let payload = Payload { range: part.range.clone(), kind, data: data.unwrap_or_default() };
         owner.spawn(Urgency::Guest, |owner| owner.write_through(part, payload, priority));
@@ -210,7 +210,7 @@ impl WritePath<'_> {
     fn next_header(&self, kind: Kind, range: Range<Sector>) -> Header {
         let commits = &self.state.commits;
         let meta = RecordMeta::new(commits.next(), kind, range, self.node.geometry.sector_bytes);
-        let (disk, epoch) = (self.owner.disk.id, self.owner.epoch);
+        let (disk, epoch) = (self.owner.disk().id, self.owner.epoch());
         Header { disk, epoch, committed: commits.committed(), meta }
     }
 
@@ -262,7 +262,7 @@ impl WritePath<'_> {
         took: Duration,
     ) {
         let now = self.node.now();
-        if asked.epoch != self.owner.epoch || !self.owner.reader.has_asked(asked.at) {
+        if asked.epoch != self.owner.epoch() || !self.owner.reader.has_asked(asked.at) {
             return;
         }
         if !seqs.is_empty() {
@@ -308,9 +308,9 @@ impl WritePath<'_> {
             }
         }
         if self.state.commits.committed() > before {
-            owner.progress.notify();
+            owner.progress().notify();
             if owner.destager.sweeps().is_resting() && self.pressure() >= Fullness::SHORT {
-                owner.changed.notify();
+                owner.changed().notify();
             }
             self.admit_soon();
         }
@@ -318,7 +318,7 @@ impl WritePath<'_> {
     }
 
     fn probe(&self, probe: impl FnOnce() -> Probe) {
-        self.node.probe(self.owner.disk.id, probe);
+        self.node.probe(self.owner.disk().id, probe);
     }
 
     /// Answers the guest once the last part of its write is safe. `record` is where the log has this part.
@@ -365,14 +365,14 @@ fn send_to_mirrors(
             }
             None => Body::Append { asked, record: record.bytes().into() },
         };
-        owner.node.probe(asked.disk, || Probe::Sent { seq: record.seqs().start, to: host });
-        owner.node.send(host, Lane::Fast, body);
+        owner.node().probe(asked.disk, || Probe::Sent { seq: record.seqs().start, to: host });
+        owner.node().send(host, Lane::Fast, body);
     }
 }
 
 fn store_locally(owner: &Owner, pending: &mut Pending<Waiter>) {
-    let (record, then) = (std::slice::from_ref(&pending.record), Completion::Commit(owner.epoch));
-    if owner.node.append(owner.disk.id, Stream::Live, record, then) > 0 {
+    let (record, then) = (std::slice::from_ref(&pending.record), Completion::Commit(owner.epoch()));
+    if owner.node().append(owner.disk().id, Stream::Live, record, then) > 0 {
         pending.local = LocalCopy::Writing;
     }
 }
