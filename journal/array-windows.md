@@ -189,7 +189,7 @@ flush and a stamp, the watermark rises and holders free their space. When space 
 A sweep that can neither write a block nor log it again still frees the log before the oldest such block.
 
 A short sweep aims each write at the densest window that covers the due data (`destage/aim.rs`), and disks get their turns by the size of their logs. If that window is poorer than usual, or under half of the log is live,
-the sweep appends the data to the log again and spends no operation on it (`destage/relog.rs`, `owner/relog.rs`). The copy is an ordinary record, and the watermark passes the original only once the copy has committed.
+the sweep appends the data to the log again and spends no operation on it (`destage/relog.rs`, `owner/destager/relog.rs`). The copy is an ordinary record, and the watermark passes the original only once the copy has committed.
 Data is logged again at most three times, and never in a drain, a checkpoint or a takeover.
 
 Each shard sizes its windows at the array, one for writes and one for misses, by the latency that it sees (`share/controller.rs`). Twice a second it shrinks them for

@@ -25,7 +25,7 @@ little for the guest. The third and fourth shorten only the sort. Only the last 
 
 ## How it works
 
-`owner/index.rs` keeps the index private. A look-up of a range, and a request for the whole index, can each answer `NotLoaded`. While the
+`owner/log/index.rs` keeps the index private. A look-up of a range, and a request for the whole index, can each answer `NotLoaded`. While the
 index loads, it knows exactly the ranges that the new epoch has written, zeroed or invalidated. A read waits until its range is known,
 and fills come only from reads, so no fill needs a rule of its own. Sweeps do not start, and that holds the watermark, drains and detaches.
 
@@ -91,10 +91,10 @@ The slow loads have not made faults rarer. The same 2,703 seeds injected 56,380 
 
 This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/architecture.md) needs.
 
-The epoch opens without waiting for the index (`owner/load.rs`), so the first write's wait does not grow with the dirty data. Holders send the log's
+The epoch opens without waiting for the index (`owner/log/load.rs`), so the first write's wait does not grow with the dirty data. Holders send the log's
 **outline**, which is eight bytes a record, in spans that are asked for several at a time. The owner divides the records among regions of 4 GiB of the disk, and then sorts
 each region, first those that reads wait for. Until the load ends, the index knows only the ranges that the new epoch has written and that reads have asked for, and answers
-"not loaded" for the rest (`owner/index.rs`).
+"not loaded" for the rest (`owner/log/index.rs`).
 
 | during the load | |
 | --- | --- |

@@ -103,3 +103,66 @@ The restructured code (e94dcf5, which also has the fixes for lost data, and stil
 
 The main number is unchanged. The first three runs suggested a lower highest rate. Over all seven, the medians are 109,585 and 113,901,
 which is well within the spread of either. [Shards](shards.md) have replaced that data path.
+
+## Splitting the owner
+
+By 815112e8 `Owner` had grown to 41 fields and 434 methods in 42 files, and any of those methods could change any field. It is now made of
+nine parts, each with fields that are private to its module. [CONTRIBUTING.md](../CONTRIBUTING.md#the-owners-parts) says what each holds.
+
+| type | fields | methods | files with its methods | methods that are given the whole owner |
+| --- | ---: | ---: | ---: | ---: |
+| `Owner`, before | 41 | 434 | 42 | |
+| `Owner`, after | 10 | 103 | 18 | |
+| `Claim` | 9 | 27 | 2 | 0 |
+| `Handover` | 2 | 8 | 1 | 0 |
+| `FencedVolume` | 10 | 170 | 11 | 0 |
+| `WrittenMaps` | 3 | 14 | 1 | 0 |
+| `Protection` | 5 | 37 | 5 | 0 |
+| `Log` | 5 | 47 | 4 | 14 |
+| `Reader` | 6 | 73 | 8 | 38 |
+| `Destager` | 5 | 40 | 5 | 31 |
+| `Report` | 2 | 17 | 2 | 11 |
+
+Nine of `Owner`'s ten fields are those parts. `WritePath` has 50 more methods, before and after. The counts are of the functions in each
+type's own `impl` blocks, without those of traits. The sum has grown from 434 to 536, by constructors, accessors, named changes in place of
+open borrows, and methods that smaller types had before. The crate has about 1,400 more lines, mostly imports and longer calls.
+
+### How a part reaches the claim
+
+| option | for | against |
+| --- | --- | --- |
+| each part keeps an `Rc<Claim>` | calls stay short | one more pointer to follow on the write and read paths |
+| a borrowed view for each part, as `WritePath` is | calls stay short | a second type for each part, and views that live across an `await` |
+| **each method is given what it needs** | a signature shows what a method can touch | calls are longer: `owner.volume.attempt(&owner.claim, request)` |
+
+The first two were weighed and not tried. All parts lie within `Owner`, so no allocation or pointer was added. `Owner` dereferences to its
+claim. Otherwise some hundreds of calls such as `owner.entry()` would have grown too.
+
+A login can end the claim, and its task then goes on to its next wait, drawing a random pause on the way. Returning a verdict to the
+owner would have changed that order, and so the fingerprints. `FencedVolume` therefore calls back, through the seven methods of `VolumeUser`.
+
+Three pieces of state went to the part that uses them, and not to the one that was planned. The ledger partners are read only when
+the counter is told to a peer, so the volume has them. The counts of array writes are the volume's, and those of hits and misses are the
+reader's. `WrittenMaps` was not in the plan, which is older than incremental backups.
+
+### What is not separated
+
+- `Log`, `Reader`, `Destager` and `Report` have private state, but 94 of their methods are given the owner, and the first three call one
+  another. A write renews the lease, and a read needs the index and the replica set. None of the four can be tested alone.
+- `Log`, `Protection`, `Destager` and `FencedVolume` lend some state for reading, as a `Ref`. So callers still know its shape.
+- `FencedVolume` is large. The superblock, the stamps and the connection call one another at each login.
+- Checkpoints, resizes, write-throughs and membership are still methods of `Owner`.
+- Only `Handover` has new unit tests.
+
+### Showing that nothing changed
+
+Seeds 0 to 299 were played on both sides of each half of the work, since a change of behaviour came between the halves. Each seed had the
+same fingerprint and the same totals on both sides.
+
+| half | before | after |
+| --- | --- | --- |
+| `Claim`, `FencedVolume`, `WrittenMaps`, `Handover` and `Protection` | 8e5085d2 | 6b65c9ed |
+| `Destager`, `Reader`, `Report`, `Log`, and the last fields of `Claim` | a7c4579d | the commit that makes those fields private |
+
+The parts have 15 new assertions: for example, that a claim ends once, that the counter never falls, and that one journal frame is in flight at a
+time. They are `debug_assert`s, because a wrong one would stop a daemon, and those seeds ran with them on. Speed was not measured.

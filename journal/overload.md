@@ -87,7 +87,7 @@ This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/archite
 | a disk's fetches ahead that are not yet cached | 256 | the miss fetches only what it needs |
 
 A deadline starts when the device, the peer or the array is given the operation, and not when it joins one of these queues.
-Each shard measures how long its mirrors' answers spend on the links (`owner/send_window.rs`). A record is not sent to a standby, to the array journal
+Each shard measures how long its mirrors' answers spend on the links (`owner/log/send_window.rs`). A record is not sent to a standby, to the array journal
 or again while it may just be waiting in that queue. While the queue is longer than 50 ms, disks have only their reserves on their way.
 A disk whose next large write has waited for a minute, in its front end or here, may have four reserves, within 1 MiB more for its shard. If it is being slowed for want of space, its large writes get at least 512 KiB a second, until the flash is 88% full.
 The time limit of a request that moves data stretches to three times the slowest recent reply of its kind from that peer, late ones included, and at most to 60 s (`patience.rs`).

@@ -90,7 +90,7 @@ A drive may work in order, so for a millisecond after each small write, large re
 operation of up to 72 KiB. The next starts when that finishes, or after as long as it would take at 1 GB/s. Background operations are paced in the same way.
 
 A guest's read that a drive has had for two heartbeats, as at a sector that is slow to fail, is raced against another holder, or
-against the array if its data is clean (`owner/detour.rs`). Only the reads of those records go round the flash.
+against the array if its data is clean (`owner/reader/detour.rs`). Only the reads of those records go round the flash.
 
 A read needs a *lease* that covers its arrival: an answer from `copies - 1` members, or else from the array, to a request that was sent later.
 Requests and reads are numbered from one counter (`read/proof.rs`), so no read depends on a clock.

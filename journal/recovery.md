@@ -177,7 +177,7 @@ An etcd that has gone back in another way may be believed by every host that is 
   A torn slot shows no list, so no witnesses stand in for one while sectors are bad.
 - A witness that is in service stays among the holders, so that a full ledger does not drop the disk.
 - A restore breaks every connection to etcd. On a new one, a host reads an entry before it swaps it, and an owner changes its write set only once the present
-  members or the array have given it a lease (`owner/lease.rs`). A replaced owner gets none.
+  members or the array have given it a lease (`owner/reader/lease.rs`). A replaced owner gets none.
 
 A volume can be restored together with etcd, so a second history can still exist. To expose one, the entry keeps the last eight openings that had no word from the old owner or the superblock, or that
 the superblock refused. A takeover without the old owner also skips between 256 GiB and 32 TiB of positions, so that the other history's records are void.

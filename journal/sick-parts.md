@@ -109,8 +109,8 @@ This is how 0.6.0 behaves, in more detail than [architecture.md](../docs/archite
 | what is slow | what the owner does | where |
 | --- | --- | --- |
 | its own flash, for writes | A late record goes to the standby too, and commits on the mirror and the standby. Both get every record until the owner's flash is in time again. A disk without a standby waits for its flash. | `write/commit_queue.rs` |
-| its own flash, for reads | Each heartbeat times one read. After three that take `slow_flash` or more, or one that is still out after 200 ms, reads also ask a holder. Only in the second case do they go to the array, and does destage read from holders too. | `holder/responsiveness.rs`, `owner/detour.rs` |
-| a holder that it reads from | It asks the holder with the quickest recent replies first. It asks the next one too after three times that one's slowest recent reply, and at least 1 ms for a small read. | `owner/detour.rs` |
-| the way to all of its mirrors, as when large packets are dropped | The first late record goes to the array journal after 100 ms. Later ones go there with their hedge, until the mirrors are quicker or the journal starts to fill. | `owner/write/late.rs` |
+| its own flash, for reads | Each heartbeat times one read. After three that take `slow_flash` or more, or one that is still out after 200 ms, reads also ask a holder. Only in the second case do they go to the array, and does destage read from holders too. | `holder/responsiveness.rs`, `owner/reader/detour.rs` |
+| a holder that it reads from | It asks the holder with the quickest recent replies first. It asks the next one too after three times that one's slowest recent reply, and at least 1 ms for a small read. | `owner/reader/detour.rs` |
+| the way to all of its mirrors, as when large packets are dropped | The first late record goes to the array journal after 100 ms. Later ones go there with their hedge, until the mirrors are quicker or the journal starts to fill. | `owner/log/write/late.rs` |
 | every holder of its dirty data is cut off from it | After reads have waited for 4 s, it closes its epoch, and a holder drains the disk as caretaker. It stays if no holder could reach the whole log. If the log is on several, it asks them through etcd whether they reach one another. Otherwise all of the guest's requests wait until that ends, or until a holder answers again. | `disk/stranded.rs` |
 | it reaches neither the array nor any peer | `status` reports `host-isolated`, and `host failover` needs no `--force`. | `owner/isolation.rs` |

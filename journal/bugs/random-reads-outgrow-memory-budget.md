@@ -13,14 +13,14 @@ So each record was a run of its own.
 
 ## Fix
 
-Each stream of fills takes its numbers from a stretch of its own, of 32 MiB (`owner/fill_numbers.rs`). A migration and a clean shutdown pass on the end of the last stretch, so no number is given twice in a lineage.
+Each stream of fills takes its numbers from a stretch of its own, of 32 MiB (`owner/reader/fill_numbers.rs`). A migration and a clean shutdown pass on the end of the last stretch, so no number is given twice in a lineage.
 The pages of a saved cache begin a new stretch, so no other fill lies among them.
 
 Counting the runs in `index_bytes` would have bounded the memory too, but would have left room for a tenth of the cache.
 
 ## Test
 
-`misses_and_what_they_fetch_ahead_each_lie_in_one_run_of_a_segment` in `lab/sim/tests/misses.rs`, and the test in `owner/fill_numbers.rs`.
+`misses_and_what_they_fetch_ahead_each_lie_in_one_run_of_a_segment` in `lab/sim/tests/misses.rs`, and the test in `owner/reader/fill_numbers.rs`.
 
 ## Cost
 

@@ -50,7 +50,7 @@ about 30 MiB of them in 10 s, under 3 MiB were used. The rest crossed again as w
 | A draft was given up a second after it was sent, although a mirror keeps it from when it arrives. | It is trusted for a second from its confirmation, and waited for during four of its disk's round trips. | `drafts_that_queue_for_over_a_second…` |
 | A draft gave up its room once any mirror had confirmed it, and a new mirror got drafts whatever was still queued for it. So nothing bounded the queue to a slow mirror. | A draft keeps its room at each mirror until that one confirms it. | a unit test in `write/staging.rs` |
 | Every mirror seems slow when the owner's own link is, so each disk tried another every 1.6 s, and sent again what it had in flight. | On a flooded link, a disk commits 32 times that much between two such changes. | `disks_do_not_keep_changing_mirrors…` |
-| Records were hedged by their own lane's delay, which is a tenth of the drafts'. | While drafts queue for 50 ms or more, records may take as long. | a unit test in `owner/send_window.rs` |
+| Records were hedged by their own lane's delay, which is a tenth of the drafts'. | While drafts queue for 50 ms or more, records may take as long. | a unit test in `owner/log/send_window.rs` |
 
 In ten minutes of that flood no connection then dropped, and a peer was taken for down once. About nine tenths of the drafts were used, with three changes of mirror a second. The second defect is the likely cause of
 the drop, but a drop was too rare for that to be shown.

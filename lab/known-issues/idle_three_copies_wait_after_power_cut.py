@@ -6,7 +6,7 @@ was on all three. So asking for one more copy makes the disk less available.
 Promise: promises.md lets a disk wait after a power cut only if "it was written in the last few
 seconds before the cut".
 
-Cause: `Owner::may_go_idle` in crates/protocol/src/owner/membership.rs needs a standby, and
+Cause: `Log::may_go_idle` in crates/protocol/src/owner/log/members.rs needs a standby, and
 `Evidence::has_stayed_idle` in takeover/verdict.rs needs `copies` members, not two.
 
 Remedy: Give the disk a standby. Two members would be enough only if at most one may have old flash,
