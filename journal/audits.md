@@ -664,3 +664,29 @@ Four more had become weaker, and were restored.
 
 `debt` was vacuous whenever its steady load did not happen to fill flash, or to leave the log mostly overwritten at the right fullness. It now raises the load until flash is full,
 and after its 30 s of waiting it steers the load by the hosts' fullness until data is logged again.
+
+## The scenarios that were added for 0.6
+
+The audit neither listed nor checked what is new in 0.6. Eight scenarios were added, and `replaced-drives` now searches erased drives. The two lists of promises became one.
+
+At d56d718e, from seed 600902000, each of the nine played ten rounds, with 14.5 million requests in all. No promise broke. One round of `replaced-drives` failed in the audit itself, whose search
+met a drive that was being made to give errors. That search also synced the drive, so no power cut could have undone an erasure. It now waits until the host has died.
+
+| promise | what those rounds judged | what the check caught on real processes |
+| --- | --- | --- |
+| C27 | 265 bitmaps that did not mark everything: 92 across a move, and 87 across a restart | a bitmap with one extent dropped |
+| C28 | 42 joint checkpoints, and parts of 26 more | one command for each disk, all begun at once |
+| C29 | 55 incremental runs, 54 that were killed half-way, and 20 images restored to disks | a chain with one run left out |
+| C30 | 336 maps with holes | holes that were made 4 KiB longer |
+| F39 | 19 losses of a host just after spare copies were freed | not tried. It uses the usual checks of reads |
+| F40 | 43 starts that served while flash was read | not tried, for the same reason |
+| F41 | 36 erased drives | `--keep-data` |
+| M14 | 96 copies of a guest that had to wait | a tool in the guest's place |
+
+These faults were planted in the audit's own commands. No build with a rule turned off was tried.
+
+`replaced-drives-95122000` later broke F35: `host drive remove` had not finished after 110 s. The machine had a load of over 250 and almost no free memory. The host's other two drives were 78% and 87% full,
+and were repeatedly taken for failed because their operations were overdue. No read was wrong. The same seed passed at a lower load. That points to the starved machine, but does not prove it.
+
+`slow-starts` first slowed the FUSE drive instead of setting `flash_latency`. The daemon then began to serve after 69 s with 200 ms for each operation, and after 17 s with 50 ms.
+So a start seems to wait for about 340 operations in turn that `flash_latency` does not delay. We did not find out which they are.
