@@ -17,6 +17,13 @@ fn writes_through(trial: &Trial, disk: DiskId) -> Result<()> {
     trial.wait_for_disk(disk, "to write through", |view| view.state == "write-through").map(drop)
 }
 
+/// Cuts h1 off from its peers, once it has lost etcd. The peers lose etcd too. Otherwise one of them
+/// would rightly become caretaker within seconds, and end the write-throughs that the story needs.
+fn leave_alone(trial: &mut Trial) -> Result<()> {
+    trial.cut("etcd", PEERS)?;
+    trial.cut("h1", PEERS)
+}
+
 /// The trap: the mirror still has the old data of blocks that were then written through.
 pub fn alone_then_destroyed(trial: &mut Trial) -> Result<()> {
     let disk = trial.add_disk("h1", &[])?;
@@ -24,7 +31,7 @@ pub fn alone_then_destroyed(trial: &mut Trial) -> Result<()> {
     trial.cut("h1", &["etcd"])?;
     trial.mark(disk)?;
     trial.progress(disk)?;
-    trial.cut("h1", PEERS)?;
+    leave_alone(trial)?;
     trial.mark(disk)?;
     trial.progress(disk)?;
     trial.destroy(&["h1"])?;
@@ -61,7 +68,7 @@ pub fn alone_then_rolled_back(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;
     let old = trial.cluster.snapshot_flash("h1")?;
     trial.cut("h1", &["etcd"])?;
-    trial.cut("h1", PEERS)?;
+    leave_alone(trial)?;
     trial.progress(disk)?;
     trial.roll_back("h1", &old)?;
     trial.mend()?;
