@@ -73,10 +73,19 @@ And it forgot that a portal was silent as soon as another ending could not conne
 That fix counted a portal that was silent from the start as down, because `an_owner_paused_in_mid_destage_on_one_path_cannot_change_the_lun_after_a_takeover_on_the_other` required destage to go on beside a relay that takes connections and passes nothing on.
 But that is exactly what a group looks like while it waits for a stalled write, so the test required the loss. It now requires that the guest is served, that destage waits, and that it goes on once that path hangs up. The old owner's session is still never ended in it.
 
+### A stalled write of the counter
+
+A tester stalled a write of the counter's sector in place of a data write. The whole superblock was exempt from the wait, so the next owner raised the counter, and the stalled write then put the old one back.
+The disk stopped, saying that its volume had gone back in time. That happened after a takeover and after a link's flap, in one run each. No data was lost.
+
+The counter now waits as data does, which costs nothing, since it is written only beside a write that waits too. The test is `a_killed_owners_stalled_counter_does_not_pass_for_a_roll_back_on_lio`.
+
+The superblock's two slots are still exempt, because a takeover or a migration must write one before it serves. By the code, a stalled write of a slot can land on a newer one and stop the disk in the same way. That was not run.
+
 ### What it costs
 
 - One stalled LUN delays the destage of the other disks that its host had on that target. A write-through disk's guest waits with it.
-- A portal that takes connections and never answers, such as a proxy that has hung, holds up destage after a takeover or a restart. That lasts until it answers, refuses connections, or is taken away.
+- A portal that takes connections and never answers, such as a proxy that has hung, holds up destage after a takeover, a restart or a broken connection. That lasts until it answers, refuses connections, or is taken away.
 - A portal that takes no connection delays the first write by 2.5 s.
 
 A path that hangs under a running owner holds up nothing more than that. The owner has seen its session's pings go unanswered, which no ending causes, so it counts that portal as down until it answers.
@@ -90,6 +99,7 @@ Each needs a write that is stalled in LIO's drive when its connection closes, an
 
 The tests `still_open_…` in `iscsi_closed.rs` show the old data landing in both. No initiator can tell either from a target on which nothing is stalled: only a login that the session's own group has admitted looks for it.
 The one safe answer is to wait for that group. Then the failure of one path would stop destage, and so would a dead host's removal from the access list.
+An owner does know which of its own writes were unanswered. It could log those blocks again until that group answers, and destage the rest. That would not help a successor, and it has not been tried.
 
 The superblock and the mark are written without this wait. A stalled write of either can therefore put an older one back, until its next write. That was not run.
 

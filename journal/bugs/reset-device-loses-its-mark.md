@@ -88,6 +88,7 @@ The unit had the package's `Type`, `Restart`, `KillMode` and descriptor store, u
 - **An heir that dies as it takes over.** It has taken the will, and has yet to map the guest's memory and write its own. That takes two kills in quick succession.
   To peek at the will would need a lock between heirs, and both the old safe and the new would hold one for a moment.
 - **A relay that died with a message in hand** was a third gap, [now closed](#a-message-in-hand).
+- **A migration that begins while the daemon is dead** gets no will, since nobody takes the safe. This follows from the code, and was not run.
 - **`systemctl stop`** empties the store, and so does a daemon that starts afresh. A relay that is killed after that has no heir.
 
 ### Other ways
@@ -153,6 +154,11 @@ The test with replies to every message passed, and the hand-over, which sends ma
 With two queues, a round trip of `GET_FEATURES` during a migration took 318, 219 and 280 µs, against 109, 155 and 107 µs before. Each is the median of 2,000, run alternately, with a development build on an overloaded machine.
 
 The first gap was tried again on paper. QEMU maps the in-flight region's descriptor and keeps it, and an `io_uring` can be mapped and can hold a socket. But the next daemon would need `pidfd_getfd` on a tenant's QEMU to get it back, and so the right to trace it. That was not built.
+
+### A third reading
+
+Another model, which had written none of this, agrees about the first gap. It does not agree that the heir's gap must stay, since nobody has tried to close it.
+The heir could peek at the will under a POSIX lock on its file of receipts, and have the kernel record the sending of its own will there, as a hand-over does. That has not been built.
 
 ## Test
 

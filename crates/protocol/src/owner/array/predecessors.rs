@@ -1,8 +1,8 @@
 //! Keeping new data off a LUN until the sessions of former owners, and this host's own broken ones, have ended.
 //!
 //! The reservation refuses their writes, but a LUN that is mapped anew loses it. A write that was held up
-//! until then must find no newer data to land on. Reads and the superblock do not wait, so the disk is
-//! served meanwhile. Nobody leaves the entry's list here: `disk/sessions.rs` sees to that.
+//! until then must find no newer data to land on. Reads and the superblock's slots do not wait, so the
+//! disk is served meanwhile. Nobody leaves the entry's list here: `disk/sessions.rs` sees to that.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -14,6 +14,7 @@ use super::{Backoff, FencedVolume};
 use crate::owner::Claim;
 use crate::rules::{Rule, holds};
 use crate::task::{Signal, unless};
+use crate::volume::superblock::JournalSuperblock;
 use crate::{ArrayOp, SessionsOf, Token};
 
 /// How long a write waits for a host that gave the disk up to leave the list by itself. Ending its sessions
@@ -94,9 +95,12 @@ impl FencedVolume {
         let (ArrayOp::Write { offset, .. } | ArrayOp::Zero { offset, .. }) = request else {
             return false;
         };
+        // A held write of an older counter would land on this one, and pass for a roll-back of the volume.
+        let is_counter =
+            || JournalSuperblock::counter_sector(&claim.borrow_entry().spec).contains(offset);
         predecessors.can_have_sessions.get()
             && predecessors.ended_for.get() != Some(self.token(claim))
-            && !self.is_in_superblock(claim, *offset)
+            && (!self.is_in_superblock(claim, *offset) || is_counter())
     }
 
     /// The connection may have been replaced again by the time that this returns.

@@ -165,6 +165,12 @@ impl Fabric {
         Ok(fs::write(self.dir.path().join("hold"), "")?)
     }
 
+    /// As [`Self::hold_writes`], and holds up the next write of a counter's sector too.
+    pub fn hold_a_counter(&self) -> Result<()> {
+        self.hold_writes()?;
+        Ok(fs::write(self.dir.path().join("hold-counter"), "")?)
+    }
+
     /// Whether it has held one up.
     pub fn has_held_a_write(&self) -> bool {
         self.dir.path().join("holding").exists()
