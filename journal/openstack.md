@@ -134,3 +134,24 @@ Each copy, revert, retype or backup that waits for a drain keeps one of its back
 It refuses a further one once they have three quarters of the threads. Give `cinder-volume` a limit on open files to match.
 
 A disk's RBD image is a little larger than its volume. The driver keeps that room out of clones, backups, uploads and volumes that are made from snapshots, for which it notes the disk's size in each snapshot's `provider_location`.
+
+## The runs for 0.6.0
+
+These used a release build of 815112e8, with up to four rigs and a compiler on six cores. Each suite was started by itself with `run-suite`.
+
+| type | suite | result |
+| --- | --- | --- |
+| `vhost` | scenario | All 27 steps passed, in 28 minutes. |
+| `nbd` | scenario | Ten steps passed, and `revert` hung because of the guest's bug below. With that mended, `revert` and the 16 steps after it passed on a fresh rig. |
+| `nbd` | tempest | 76 passed, 23 were skipped and none failed, in 35 minutes. `test_encrypted_cinder_volumes_luks` passed, so its earlier failure is still unexplained. |
+| `vhost` | tempest | It did not run to its end. |
+| `lio` | scenario | 15 of 22 steps passed, in two parts on one rig. They include the reboot, the cold migration, the shelve and all three evacuations, which had never run on LVM. |
+| `tgt` | scenario | The first 8 of 22 steps passed. It was stopped in `upload_in_use`, when the machine ran short of memory. |
+
+On `lio`, `snapshot_in_use` was put after `extend_in_use`, and failed: Cinder's API refuses to make a volume of 1 GiB from a snapshot of 2 GiB. So those two steps must keep their order. The other six steps did not run.
+A first attach on `lio` took up to four minutes, most of it in the 4,000 reads of `disk add` on the emulated node. The driver doubled its timeout until the search fitted.
+
+**A new volume seemed to hold the last volume's data.** In `revert` the guest found the count 26 on a blank volume, and 26 was the last count of the volume that had just been detached. Every write then failed.
+But QEMU had passed on only one read and no write for that disk, and Tandem gave zeros for that block. So the guest was not reading the disk.
+Its script checked that `/dev/vdb` was a block device, and then ran `dd`. An unplug between the two makes `dd` create a file of that name, which hides the next disk. That fits every sign, though the guest has no shell in which to look at the file.
+The guest now writes through a descriptor that was opened for reading, which can create nothing.
