@@ -39,7 +39,8 @@ A disk's own settings are in etcd: see `tandem disk set --help`.
 
 ## Changing a setting
 
-Edit the file on each machine, and then run `tandem host reload`, or `systemctl reload tandem-host` on each. Guests notice nothing. A file
+Edit the file that you administer from, give each machine [its bundle](install.md), and run `tandem host reload`. Guests notice nothing.
+`systemctl reload tandem-host` reloads one host too, but reports errors only in its log. A file
 with an error changes nothing. The command says which changes took effect, and which wait for a restart. `tandem status` names the
 settings on which running hosts differ, and `tandem doctor` those on which a daemon differs from its file.
 ";

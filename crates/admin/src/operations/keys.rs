@@ -111,8 +111,9 @@ impl fmt::Display for Finding {
         let restart = match flaw {
             _ if *role != Role::Etcd.to_string() => "",
             Flaw::AdmitsRevokedKey | Flaw::AdmitsMonitor => {
-                ", run `tandem certs accept` there if it runs no host, and check that etcd runs with \
-                 the --client-crl-file of its etcd.env"
+                " (made by its address if its host is retired, since one made by name has a new \
+                 key), run `tandem certs accept` there if it runs no host, and check that etcd runs \
+                 with the --client-crl-file of its etcd.env"
             }
             Flaw::RefusesAdmin => {
                 ", run `tandem certs accept` there if it runs no host, and restart etcd there"
