@@ -120,6 +120,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 
 ## Hangs, crashes and guests that lose their disks
 
+- [lost-then-waiting.md](lost-then-waiting.md): A disk says `lost`, and accepting that then waits for a dead drive. **It is still open.**
 - [returning-mirror-waits-for-the-array.md](returning-mirror-waits-for-the-array.md): A mirror that returns while the array is away may not count. **It is still open.**
 - [adopted-frame-is-awaited-for-ever.md](adopted-frame-is-awaited-for-ever.md): A disk waits for ever after it has adopted a frame that the array never took.
 - [attach-succeeds-without-sockets.md](attach-succeeds-without-sockets.md): `attach` printed sockets that did not exist.
