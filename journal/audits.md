@@ -690,3 +690,38 @@ and were repeatedly taken for failed because their operations were overdue. No r
 
 `slow-starts` first slowed the FUSE drive instead of setting `flash_latency`. The daemon then began to serve after 69 s with 200 ms for each operation, and after 17 s with 50 ms.
 So a start seems to wait for about 340 operations in turn that `flash_latency` does not delay. We did not find out which they are.
+
+## The long runs before 0.6.0
+
+They ran on the programs of 815112e8, side by side on six cores of a machine whose load was 50 to 270. [testing.md](../docs/testing.md#what-has-been-run-on-this-release) has the results.
+Each scenario had its own process, so that an error could hide no later one. The fuzzers were those of 036ed639: `relay_will` made 8,968 runs, `scsi_carrier` 1,141,343 and `stored_password` 434,144.
+
+| random faults | seed | requests |
+| --- | ---: | ---: |
+| on devices, for 20 minutes | 4278919146 | 3,192,703 |
+| on files, for 10 minutes | 3277868828 | 1,517,789 |
+| on Ceph, for 10 minutes | 2110871372 | 1,564,719 |
+
+**Two scenarios raced with a caretaker.** On Ceph, `owner-alone-then-destroyed` (seed 2711373946) and `owner-alone-then-rolled-back` (seed 669459720) gave up waiting for their guests.
+Each cut h1 off from etcd and its peers, and then waited for progress. A peer rightly became caretaker after about five seconds, and a slow Ceph had not made that progress by then.
+The guest then waited for a cut that the story never healed. The first had failed in this way once before. Now the peers lose etcd too, so no caretaker can come.
+Each has passed with its seed on Ceph, and ten times on the test array. With `Supersede` turned off, the first still fails `nothing-is-acknowledged-unprotected`. No second reader has checked the change.
+
+**A slow Ceph left disks stopped.** In `etcd-deleted` (seed 2688769437), `tandem recover` could not read 28 of 52 volumes within its `CALL_TIMEOUT` of 10 s, and left those disks stopped.
+Ceph was starved: adding and attaching a disk took about 9 s. No read had been wrong, but the scenario ended there, so the disks were not read back.
+As a control, the same seed passed on quieter cores in 225 s, where the failed run had taken 751. That does not replace the failure. A recovery could try such a volume again while others still answer.
+
+**Migrations on Ceph wait longer than under 0.5.0.** These are the longest waits of the five rounds, in ms, with release daemons under an unoptimized client. The last five runs were made in turn.
+
+| build | waits |
+| --- | --- |
+| 815112e8 | 295, 181, 218, 391, 657 |
+| 0.5.0 | 123, 131, 168, 163, 172 |
+| 815112e8 | 224, 250, 238, 477, 309 |
+| 0.5.0 | 133, 148, 158, 202, 229 |
+| 815112e8 | 196, 170, 224, 258, 177 |
+| 0.5.0 | 129, 160, 145, 142, 178 |
+
+The median round of the runs in turn took 231 ms, against 158. The cause was not traced, and neither build was timed on a quiet machine.
+
+`stalled_lun_stops_all_on_fileio` ran out of its 300 s, of which its control had taken 169. On quieter cores it showed its bug in 52 s.
