@@ -1,6 +1,6 @@
 # Earlier runs: fault tests, benchmarks and scale
 
-These runs were made on 0.2.0 and on the builds around it, before [the audit](audits.md) existed. "The audit" below is [an earlier one](audit.md), by `tandem-lab chaos`.
+The first fault tests below were made on 0.2.0 and on the builds around it, before [the audit](audits.md) existed. "The audit" below is [an earlier one](audit.md), by `tandem-lab chaos`.
 They say nothing of the present code, whose results are in [testing.md](../docs/testing.md#what-has-been-run-on-this-release). The tests that they name are in [lab/README.md](../lab/README.md).
 
 ## On one machine

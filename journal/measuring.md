@@ -84,7 +84,7 @@ This section gives the method; [benchmarks.md](../docs/benchmarks.md) has the re
     tandem-lab bench-goals            # every goal of the data path, a line each
     make bench                        # every comparison, five times each; redraws docs/plots
     make bench BASELINE=v0.2.0=/path/to/old/tandem
-    tandem-lab bench-plot docs/plots/peak-nbd.csv    # draws a plot again from its figures
+    tandem-lab bench-plot docs/plots/peak-vhost.csv    # draws a plot again from its figures
 
 `make bench` measures the profile-guided build, as the packages have it. `make pgo` leaves that in `target/pgo`, with a `tandem-lab`
 beside it that measures it. `target/release` has the plain build, which is slower.

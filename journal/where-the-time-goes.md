@@ -175,3 +175,19 @@ large requests and peers' bulk for 12% and background work for 4%, and polled fo
 
 **What stands in the way** is one thread's capacity in a surge. A request costs it 10 to 15 µs, depending on what shares the machine, and [no stage has more than a tenth of that](writes-first.md#the-problem).
 Beyond that, the floor itself takes 150 to 200 µs here, and a thread that only reads the clock loses 0.3 to 1% of its time in gaps of over 30 µs.
+
+## The same over NBD
+
+These are small writes' p99 in µs under `mixed`, in runs of 5 s on two virtual machines with an AMD EPYC (family 25). The first had 815112e8, and the second 26b2ad6f.
+
+| | the first machine | the second |
+| --- | --- | --- |
+| profile-guided | 1,269, 3,206, 1,390, 3,648, 1,777, 4,777 | 562, 961, 1,124, 2,641, 2,082 |
+| a plain build | 3,016, 4,145, 4,374 | |
+| `--set shards=3` | | 1,056, 817 |
+| 0.5.0 | 2,577, 2,801, 2,376, 2,236, 1,477, 2,001 | 1,872, 1,679, 2,252 |
+
+On the first machine the three slow runs each came straight after a run of 0.5.0, so the order was suspected. On the second, a run that came first took 2,641 and one that came after 0.5.0 took 2,082, so the order does not explain it.
+
+In one traced run, the slowest 1% took 1,569 µs on average. Of that, 690 was the data thread's turn before, and 378 the front end's queue. Meanwhile the thread spent 1,360 µs on small requests and reads, and polled for 7.
+So the one shard that four cores now give is full in a surge. That would explain why a slightly slower build or machine moves the tail so much, and why three shards did better. Large writes' p99 was 19 to 21 ms with three shards, and 6 to 9 with one.
