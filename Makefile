@@ -74,7 +74,7 @@ bench: deps pgo ## Measure Tandem beside the floor and its peers, and redraw doc
 sim: binaries ## Run 100,000 simulator seeds
 	$(LAB) sim --seeds 0..100000
 
-storms: binaries ## Simulate the storms on 240 hosts, and redraw their plots; takes about an hour
+storms: binaries ## Simulate the storms on 240 hosts, and redraw their plots; takes a few hours
 	scripts/storms $(LAB)
 
 release-storm: ## Simulate rounds of maintenance on 48 and 12 hosts, as every release must; takes a quarter of an hour

@@ -705,7 +705,7 @@ Each scenario had its own process, so that an error could hide no later one. The
 **Two scenarios raced with a caretaker.** On Ceph, `owner-alone-then-destroyed` (seed 2711373946) and `owner-alone-then-rolled-back` (seed 669459720) gave up waiting for their guests.
 Each cut h1 off from etcd and its peers, and then waited for progress. A peer rightly became caretaker after about five seconds, and a slow Ceph had not made that progress by then.
 The guest then waited for a cut that the story never healed. The first had failed in this way once before. Now the peers lose etcd too, so no caretaker can come.
-Each has passed with its seed on Ceph, and ten times on the test array. With `Supersede` turned off, the first still fails `nothing-is-acknowledged-unprotected`. No second reader has checked the change.
+Each has passed with its seed on Ceph, and ten times on the test array. With `Supersede` turned off, the first still fails `nothing-is-acknowledged-unprotected`. A second reader, also a model, found them as strict as before.
 
 **A slow Ceph left disks stopped.** In `etcd-deleted` (seed 2688769437), `tandem recover` could not read 28 of 52 volumes within its `CALL_TIMEOUT` of 10 s, and left those disks stopped.
 Ceph was starved: adding and attaching a disk took about 9 s. No read had been wrong, but the scenario ended there, so the disks were not read back.
@@ -725,3 +725,23 @@ As a control, the same seed passed on quieter cores in 225 s, where the failed r
 The median round of the runs in turn took 231 ms, against 158. The cause was not traced, and neither build was timed on a quiet machine.
 
 `stalled_lun_stops_all_on_fileio` ran out of its 300 s, of which its control had taken 169. On quieter cores it showed its bug in 52 s.
+
+### The audit, seeds, storms, packages and OpenStack
+
+The audit ran with the daemon of 387b110a, from seed 212265000: 77 rounds, 29,151,920 requests, and no promise broken. One earlier round of `replaced-drives` (95122000) had left `host drive remove` unfinished after 110 s, at a load average of 250. Its cause was not proved.
+
+Seeds 920386000..920441000 ran before `Owner` was split, which kept the fingerprints of 300 seeds, and 920441000..920486000 after. [920392327](bugs/write-fails-on-a-rotten-journal.md) and [920433995](bugs/lost-then-waiting.md) failed.
+
+The storms on 240 hosts have grown. They took 16 to 20 GB each, where their script said 7, and three were killed for lack of memory at the first try. Whether the protocol or the simulator's checks take that memory was not traced.
+`debt` took 23 minutes of one core, `rack` 15 and `reprotection` 8. `maintenance` had not finished after 47. The debt also drained in 30 s, where it had taken 13.
+
+`make packages` failed at first, because `next-release.patch` was stale and `patch` put a hunk into the wrong function. It is now applied without fuzz.
+
+| OpenStack, at 815112e8 | result |
+| --- | --- |
+| the scenario over vhost-user | 27 of 27 steps |
+| the scenario over NBD | 27 of 27, in two parts. `revert` hung at first, probably because the rig's guest had made a plain file at its unplugged disk's name. |
+| tempest over NBD | 76 passed, 23 skipped |
+| tempest over vhost-user | stopped after 48 had passed and 16 were skipped |
+| the scenario on LIO | stopped after 15 of 22 steps. One failed because the steps were run out of order. |
+| the scenario on tgt | stopped after 8 of 22 |

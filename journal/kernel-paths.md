@@ -113,3 +113,8 @@ No fence returned beside the stalled write in any of them, and a stall of 10 s r
 
 On the kernel's iSCSI, before it was refused, the test of stalled writes hung in its first story, in the one run that was made. The stalled write had been let go, and LIO later dropped the taker's
 connection for not answering a ping. The cause was not found. The same story passes on FCoE.
+
+## Whether to release it
+
+It is in 0.6.0, as experimental. No stale write has landed on FCoE, and what is open is a fence that does not return, which stops a disk and loses nothing. `scsi://` must be asked for by name, so no other site is exposed to it.
+It should stay experimental until those hangs are understood and a real adapter has been tried.

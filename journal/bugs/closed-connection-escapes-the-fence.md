@@ -78,9 +78,12 @@ But that is exactly what a group looks like while it waits for a stalled write, 
 A tester stalled a write of the counter's sector in place of a data write. The whole superblock was exempt from the wait, so the next owner raised the counter, and the stalled write then put the old one back.
 The disk stopped, saying that its volume had gone back in time. That happened after a takeover and after a link's flap, in one run each. No data was lost.
 
-The counter now waits as data does, which costs nothing, since it is written only beside a write that waits too. The test is `a_killed_owners_stalled_counter_does_not_pass_for_a_roll_back_on_lio`.
+The counter now waits as data does. The test is `a_killed_owners_stalled_counter_does_not_pass_for_a_roll_back_on_lio`.
 
-The superblock's two slots are still exempt, because a takeover or a migration must write one before it serves. By the code, a stalled write of a slot can land on a newer one and stop the disk in the same way. That was not run.
+The guess was that this costs nothing, since the counter is written beside a write that waits too. A second tester showed otherwise, in two runs of two. While stamps are refused, `finish_stamp` writes the counter inside `keep_superblock`, so no superblock is written and a new mirror never counts.
+It took a slot that refuses writes, a silent portal, and the deaths of an owner and two mirrors to hold a guest's write. That is still open. `finish_stamp` could finish with `Mark::Nothing` while the counter would wait.
+
+The superblock's two slots are still exempt, because a takeover or a migration must write one before it serves. By the code, a stalled write of a slot can land on a newer one and stop the disk in the same way. One run each with a flap and a takeover did not show that, probably because the other slot kept the newer stamp.
 
 ### What it costs
 
