@@ -733,7 +733,9 @@ The audit ran with the daemon of 387b110a, from seed 212265000: 77 rounds, 29,15
 Seeds 920386000..920441000 ran before `Owner` was split, which kept the fingerprints of 300 seeds, and 920441000..920486000 after. [920392327](bugs/write-fails-on-a-rotten-journal.md) and [920433995](bugs/lost-then-waiting.md) failed.
 
 The storms on 240 hosts have grown. They took 16 to 20 GB each, where their script said 7, and three were killed for lack of memory at the first try. Whether the protocol or the simulator's checks take that memory was not traced.
-`debt` took 23 minutes of one core, `rack` 15 and `reprotection` 8. `maintenance` had not finished after 47. The debt also drained in 30 s, where it had taken 13.
+`debt` took 23 minutes of one core, `rack` 15 and `reprotection` 8. `maintenance` had not finished after 59. The debt also drained in 30 s, where it had taken 13.
+
+`make power-cuts` and `make paths` were repeated on that daemon, and passed. The first repeat of `make paths` was cut off by a runner's limit of 16 minutes, at a load average of 150, after its write-back half had waited 9.9 s. The second waited 5.3 and 7.5 s.
 
 `make packages` failed at first, because `next-release.patch` was stale and `patch` put a hunk into the wrong function. It is now applied without fuzz.
 

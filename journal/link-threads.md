@@ -157,3 +157,25 @@ slow and out of order, which is how the simulator treats them.
 
 The array client, TLS handshakes, etcd and the admin API run on other threads, which shards reach by messages
 (`crates/runtime/src/control_channel.rs`). If a shard, a link thread or the bulk thread ends, all do, and if one is stuck, the host lets its lease in etcd lapse.
+
+## What 0.6.0 lost, found just before its release
+
+The work on small writes' tail had never been compared with 0.5.0 at saturation. When it was, at b0b02e23, [four kinds of heavy work were slower](../docs/benchmarks.md#where-050-is-faster). No cause has been traced.
+Repair matters most, since data has one copy meanwhile. Guests' p99 during it was better: 213, 1,020 and 390 µs, against 1,095, 722 and 676. So repair may simply be getting too few of the shard's turns.
+
+The first guess was that one shard is too few. These are three runs each of a plain build, in turn, on four cores.
+
+| | the default | `shards=3` |
+| --- | --- | --- |
+| the highest rate, in thousands of writes a second | 103, 145, 107 | 87, 80, 82 |
+| MB/s taken from a bulk writer under `mixed` | 631, 781, 675 | 224, 346, 383 |
+
+More shards leave fewer link threads, so that rules out the setting, and not the guess. Repair was not compared.
+
+The same call as the comparison with 0.5.0 had the main number on the final daemon, in runs of 5 s.
+
+| small writes' p99, µs | b0b02e23, profile-guided | 0.5.0 | the floor |
+| --- | --- | --- | --- |
+| `peak` | 144, 147, 158 | 196, 225, 221 | 111, 121, 122 |
+| `mixed` | 153, 213, 195 | 962, 816, 270 | 138, 137, 156 |
+| `database` | 255, 178, 238 | 734, 1,945, 1,186 | 170, 201, 235 |
