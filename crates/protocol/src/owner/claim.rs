@@ -43,7 +43,7 @@ pub struct Claim {
 
 impl Claim {
     pub(super) fn new(disk: &Rc<Disk>, epoch: Epoch, entry: Rc<Entry>) -> Self {
-        debug_assert!(entry.is_claimed_by(disk.node.me, epoch));
+        assert!(entry.is_claimed_by(disk.node.me, epoch));
         Self {
             node: disk.node.clone(),
             disk: disk.clone(),
@@ -86,19 +86,19 @@ impl Claim {
 
     /// Enters the last phase. A task that is running goes on to its next wait, and no task is polled again.
     pub(super) fn end_tasks(&self) {
-        debug_assert_ne!(self.phase(), Phase::Ended, "a claim ends once");
+        assert_ne!(self.phase(), Phase::Ended, "a claim ends once");
         self.enter(Phase::Ended);
         self.node.tasks.cancel(&self.scope);
     }
 
     pub(super) fn set_holds_writes(&self, holds: bool) {
-        debug_assert_ne!(self.holds_writes.get(), holds, "one change at a time holds writes");
+        assert_ne!(self.holds_writes.get(), holds, "one change at a time holds writes");
         self.holds_writes.set(holds);
     }
 
     /// Takes a newer entry, and returns the one that it replaces.
     pub(super) fn replace_entry(&self, entry: Rc<Entry>) -> Rc<Entry> {
-        debug_assert!(entry.is_claimed_by(self.node.me, self.epoch));
+        assert!(entry.is_claimed_by(self.node.me, self.epoch));
         self.entry.replace(entry)
     }
 

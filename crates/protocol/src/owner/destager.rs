@@ -54,7 +54,7 @@ impl Destager {
     /// Call it at each heartbeat, with the end of the log.
     pub fn sample(&self, claim: &Claim, end: Seq) {
         let mut sweeps = self.sweeps.borrow_mut();
-        debug_assert!(sweeps.swept() <= end, "no sweep passes the end of the log");
+        assert!(sweeps.swept() <= end, "no sweep passes the end of the log");
         sweeps.sample(claim.node().now());
         sweeps.ages.sample(claim.node().now(), claim.watermark(), end);
     }

@@ -86,7 +86,7 @@ impl Handover {
     /// Counts a forwarded read for as long as the result lives, unless there are too many.
     pub fn admit_read(&self) -> Option<impl Sized> {
         let running = &self.forwarded_reads;
-        debug_assert!(running.get() <= FORWARDED_READS_AT_ONCE);
+        assert!(running.get() <= FORWARDED_READS_AT_ONCE);
         (running.get() < FORWARDED_READS_AT_ONCE).then(|| {
             running.update(|count| count + 1);
             OnDrop(|| running.update(|count| count - 1))

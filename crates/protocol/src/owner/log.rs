@@ -67,7 +67,7 @@ impl Log {
     /// Sets the commit point of a log that has been inherited.
     pub fn start_at(&self, committed: Seq) {
         let commits = &mut self.writes.borrow_mut().commits;
-        debug_assert!(commits.oldest().is_none(), "nothing is appended before the epoch opens");
+        assert!(commits.oldest().is_none(), "nothing is appended before the epoch opens");
         *commits = CommitQueue::new(committed);
     }
 

@@ -42,7 +42,7 @@ impl Reader {
 
     /// Goes on with the clean data of a migration's source, whose fills end at `next_fill`.
     pub fn adopt_cache(&self, source: HostId, lineage: Epoch, next_fill: Seq) {
-        debug_assert!(self.warm_source.get().is_none(), "a claim has one source");
+        assert!(self.warm_source.get().is_none(), "a claim has one source");
         self.clean.lineage.set(lineage);
         self.clean.number_fills_from(next_fill);
         self.warm_source.set(Some(source));

@@ -61,7 +61,7 @@ pub struct RunningMap {
 impl RunningMap {
     /// Marks a record that the log had before this map began.
     pub fn mark_inherited(&self, range: &Range<Sector>) {
-        debug_assert!(!self.has_inherited.get());
+        assert!(!self.has_inherited.get());
         self.tracker.borrow_mut().mark(range);
     }
 
@@ -71,7 +71,7 @@ impl RunningMap {
 
     /// All such records have been marked.
     pub fn finish_inheriting(&self) {
-        debug_assert!(!self.has_inherited.get());
+        assert!(!self.has_inherited.get());
         self.has_inherited.set(true);
     }
 }

@@ -142,7 +142,7 @@ impl FencedVolume {
             let Err(failure) =
                 self.attempt(claim, ArrayOp::Write { offset, data, durable: true }).await
             else {
-                debug_assert!(sector.counter >= counter.raised.get(), "the counter never falls");
+                assert!(sector.counter >= counter.raised.get(), "the counter never falls");
                 counter.raised.set(sector.counter);
                 counter.last_written.set(counter.writes_begun.get());
                 counter.refusal.set(None);

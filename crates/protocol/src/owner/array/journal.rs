@@ -152,7 +152,7 @@ impl FencedVolume {
                 Err(Failure::Medium | Failure::Rejected) => claim.back_off(&mut backoff).await,
             }
         }
-        debug_assert_eq!(self.journal().tail(), position, "one frame is in flight at a time");
+        assert_eq!(self.journal().tail(), position, "one frame is in flight at a time");
         self.journal.borrow_mut().push(records, frame.len() as u64);
         self.journal.borrow_mut().note_written();
     }

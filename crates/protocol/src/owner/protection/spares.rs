@@ -41,7 +41,7 @@ impl Protection {
         // The spare records of each holder that share their segments with needed ones.
         let mut stuck = BTreeMap::new();
         loop {
-            debug_assert!(self.is_freeing_spares.get());
+            assert!(self.is_freeing_spares.get());
             let hosts = self.holders_short_of_space(claim, committed);
             if hosts.is_empty() {
                 return self.is_freeing_spares.set(false);

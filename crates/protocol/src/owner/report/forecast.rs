@@ -99,7 +99,7 @@ impl Report {
     }
 
     async fn take_census(&self, owner: &Rc<Owner>) {
-        debug_assert!(self.forecast.borrow().is_counting);
+        assert!(self.forecast.borrow().is_counting);
         let (dirty_bytes, node) = (owner.log.dirty_data_bytes().max(1), owner.node());
         let reach = owner.destager.write_reach(&owner.claim);
         let bridges = reach.bridges
