@@ -65,6 +65,20 @@ fn a_buffer_may_be_as_large_as_freebsd_needs_and_a_request_may_have_many_of_thos
     assert!(guest.peek(DATA, 35 << 20) == expected);
 }
 
+/// UEFI firmware reads a kernel like this.
+#[test]
+fn one_buffer_may_be_larger_than_any_request_that_the_host_takes() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, _vmm) = Guest::boot(&host, "a");
+    let mut data = vec![0; 48 << 20];
+    fastrand::fill(&mut data);
+    guest.poke(DATA, &data);
+    assert_eq!(guest.ask(0, OUT, 1, &[(DATA, 48 << 20, 0)]), OK);
+    assert_eq!(guest.ask(0, IN, 1, &[(DATA + 512, 48 << 20, WRITABLE)]), OK);
+    assert!(guest.peek(DATA + 512, 48 << 20) == data);
+}
+
 #[test]
 fn discard_and_write_zeroes_clear_exactly_their_range() {
     let dir = tempdir().unwrap();
@@ -88,7 +102,7 @@ fn invalid_requests_fail_and_the_device_goes_on() {
     assert_eq!(guest.ask(0, OUT, DISK_BYTES / 512, &[(DATA, 512, 0)]), VIRTIO_BLK_S_IOERR);
     assert_eq!(guest.ask(0, OUT, u64::MAX, &[(DATA, 512, 0)]), VIRTIO_BLK_S_IOERR);
     assert_eq!(guest.ask(0, OUT, 0, &[(DATA, 100, 0)]), VIRTIO_BLK_S_IOERR);
-    assert_eq!(guest.ask(0, IN, 0, &[(DATA, 33 << 20, WRITABLE)]), VIRTIO_BLK_S_IOERR);
+    assert_eq!(guest.ask(0, IN, 0, &[(DATA, 48 << 20, WRITABLE); 3]), VIRTIO_BLK_S_IOERR);
     assert_eq!(guest.ask(0, 99, 0, &[]), VIRTIO_BLK_S_UNSUPP);
     assert_eq!(guest.ask(0, VIRTIO_BLK_T_GET_ID, 0, &[(DATA, 20, WRITABLE)]), OK);
     assert_eq!(guest.peek(DATA, 2), b"a\0");
