@@ -4,13 +4,14 @@
 //! daemon knows of a guest whose QEMU has yet to connect, and the ticket of one that hot-plugs a disk.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tandem_protocol::Ticket;
+use tandem_protocol::{Entry, Ticket};
+use tempfile::NamedTempFile;
 
 const EXTENSION: &str = "run";
 
@@ -38,11 +39,11 @@ impl GuestRun {
         is_restore: bool,
     ) -> io::Result<()> {
         let run = Self { guest: guest.to_owned(), ticket, disks, is_restore, boot_id: boot_id()? };
-        Self::forget(socket_dir, guest);
-        // The folder is the daemon's, so root follows no link in it.
-        let mut file = File::create_new(path(socket_dir, guest))?;
-        file.set_permissions(fs::Permissions::from_mode(0o644))?;
-        file.write_all(&serde_json::to_vec(&run)?)
+        // The folder is the daemon's, so root follows no link in it. A reader finds the old note or the new.
+        let mut file = NamedTempFile::new_in(socket_dir)?;
+        file.as_file().set_permissions(fs::Permissions::from_mode(0o644))?;
+        file.write_all(&serde_json::to_vec(&run)?)?;
+        Ok(file.persist(path(socket_dir, guest)).map(drop)?)
     }
 
     /// The guest has stopped, or will not start.
@@ -55,14 +56,29 @@ impl GuestRun {
         Some(Self::all(socket_dir).ok()?.into_iter().find(|run| run.guest == guest)?.ticket)
     }
 
-    /// The runs since this machine booted. A note that is half written is left out: its hook has yet to
-    /// ask for any disk.
+    /// Whether any run has this disk, or is being started with it.
+    pub fn any_has(socket_dir: &Path, entry: &Entry) -> io::Result<bool> {
+        let has_it =
+            |run: &Self| run.disks.contains(&entry.spec.name) || entry.tickets.has_seen(run.ticket);
+        Ok(Self::all(socket_dir)?.iter().any(has_it))
+    }
+
+    /// The runs since this machine booted. A note that cannot be read is an error, and one that is no note is left out.
     pub(crate) fn all(socket_dir: &Path) -> io::Result<Vec<Self>> {
-        let (files, boot_id) = (fs::read_dir(socket_dir)?.flatten(), boot_id()?);
-        let notes =
-            files.map(|it| it.path()).filter(|it| it.extension() == Some(EXTENSION.as_ref()));
-        let runs = notes.filter_map(|it| serde_json::from_slice::<Self>(&fs::read(it).ok()?).ok());
-        Ok(runs.filter(|run| run.boot_id == boot_id).collect())
+        let (mut runs, boot_id) = (Vec::new(), boot_id()?);
+        for file in fs::read_dir(socket_dir)? {
+            let path = file?.path();
+            if path.extension() != Some(EXTENSION.as_ref()) {
+                continue;
+            }
+            match fs::read(path) {
+                Ok(note) => runs.extend(serde_json::from_slice::<Self>(&note).ok()),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => return Err(error),
+            }
+        }
+        runs.retain(|run| run.boot_id == boot_id);
+        Ok(runs)
     }
 }
 
@@ -77,6 +93,13 @@ fn boot_id() -> io::Result<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_note_that_cannot_be_read_does_not_pass_for_none() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(path(dir.path(), "web")).unwrap();
+        assert!(GuestRun::all(dir.path()).is_err());
+    }
 
     #[test]
     fn a_run_from_before_a_reboot_does_not_count() {

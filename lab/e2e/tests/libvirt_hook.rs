@@ -197,7 +197,7 @@ fn no_way_of_taking_a_disk_lets_its_old_guest_arrive_and_each_lets_the_next() ->
         (false, &["disk detach root --force", "disk attach root --host h2"]),
         (false, &["disk migrate root --to h2", "disk attach root --host h1 --force"]),
         (true, &["host failover h1"]),
-        (true, &["disk migrate root --to h2", "disk migrate root --finish"]),
+        (true, &["disk migrate root --to h2", "disk migrate root --finish --force"]),
     ];
     for (is_dead, commands) in ways {
         let cluster = running_guest()?;
@@ -274,6 +274,19 @@ fn a_guest_that_stops_leaves_the_migration_of_another_guest_of_its_shared_disks_
     assert_disks(&cluster, "h1", Some("h2"))?;
     assert!(hook(&cluster, "h1", &END)?);
     assert_disks(&cluster, "h2", None)
+}
+
+#[test]
+fn while_the_daemon_is_down_a_guests_end_calls_off_only_its_own_migration() -> Result<()> {
+    let cluster = running_guest()?;
+    receive_on_h2(&cluster)?;
+    cluster.kill("h2")?;
+    for (guest, migrating_to) in [("forced-out", Some("h2")), ("guest", None)] {
+        let released = call(&cluster, "h2", [guest, "release"], &definition(&cluster, "h2"))?;
+        assert!(released.is_ok(), "{released:?}");
+        assert_disks(&cluster, "h1", migrating_to)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Starting a guest on this host wherever its disks are, and giving a running guest a disk.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,7 +93,7 @@ pub(super) struct Selection {
 
 /// Which guests have a disk on this host
 ///
-/// `disk migrate --to` asks this of a shared disk's host, `--finish` of the source, and the libvirt hook of a guest's host.
+/// `disk migrate --to` and `--finish` ask this of the source, and the libvirt hook of a guest's host.
 #[utoipa::path(
     get,
     path = "/v1/guests/{name}/names",
@@ -227,7 +228,10 @@ impl Daemon {
 
     pub(super) async fn guests_of(&self, entry: &Entry, right: &Attachment) -> Answer<Vec<String>> {
         let guests = self.ask(self.handle.guests_of(entry.spec.id, right.generation)).await?;
-        let guests = guests.ok_or_else(|| Problem::unavailable("it has not joined etcd"))?;
+        let mut guests = guests.ok_or_else(|| Problem::unavailable("it has not joined etcd"))?;
+        // A QEMU is listed for each of its connections.
+        let mut listed = BTreeSet::new();
+        guests.retain(|it| it.is_none_or(|qemu| listed.insert(qemu.process)));
         let names = guests.into_iter().map(|it| it.and_then(Qemu::name).unwrap_or_default());
         spawn_blocking(|| names.collect()).await.map_err(Problem::unavailable)
     }

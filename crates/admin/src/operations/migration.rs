@@ -12,15 +12,13 @@ use tokio::time::{sleep, timeout};
 
 use super::guests_disks::attached_to;
 use super::owner_routing::Step;
-use super::{Operator, POLL};
+use super::{Guests, Operator, POLL};
 use crate::Error;
-use crate::api::{CallError, Overrides, ProblemCode, Sockets, Verb};
+use crate::api::{CallError, HostClient, Overrides, ProblemCode, Sockets, Verb};
 use crate::error::Result;
 
 /// An abort is one compare-and-swap. A host that takes longer is passed over, and asked again last.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(3);
-/// A source that is silent for this long is passed over, since its guest's disk must be able to leave it.
-const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) const PREPARE_ADVICE: &str = "The guest can stay where it is, but the migration may be on record. Repeat the command, or call it off with `tandem disk migrate --abort`";
 pub(super) const FINISH_ADVICE: &str = "The disk may have moved, or may yet. Mend what `tandem status` names, and repeat `tandem disk migrate --finish`";
@@ -32,11 +30,18 @@ impl Operator {
         self.advise(PREPARE_ADVICE);
         self.note_earlier_arrivals(name, to).await?;
         let Entry { spec, attachment, .. } = self.entry(name).await?;
-        if let Some(Attachment { host, .. }) =
-            attachment.filter(|it| spec.is_shared && it.host != to)
-            && let count @ 2.. = self.guests_at(host, name).await.len()
-        {
-            return Err(Error::SeveralGuests { name: spec.name, host, count });
+        if let Some(Attachment { host, .. }) = attachment.filter(|it| it.host != to) {
+            match self.guests_at(host, name).await? {
+                // Guests keep a disk that is no longer shared, so any disk may have several.
+                Guests::Named(names) if names.len() > 1 => {
+                    return Err(Error::SeveralGuests { name: spec.name, host, count: names.len() });
+                }
+                Guests::Unknown if spec.is_shared => {
+                    return Err(Error::GuestsUncounted { name: spec.name, host });
+                }
+                // An intent takes nothing, and an unshared disk follows it only when somebody says that its guest has left.
+                Guests::Named(_) | Guests::Unknown => {}
+            }
         }
         self.export(name, to, Verb::PrepareMigration, Overrides::default()).await
     }
@@ -47,18 +52,21 @@ impl Operator {
         self.finish_migration_in(&self.entry(name).await?).await
     }
 
-    /// Fails if the source has a guest that it has not seen leave. The one at the destination may then be another,
-    /// unless the libvirt hook has checked it.
+    /// Fails unless the source says that it has seen its guests leave. The one at the destination may otherwise
+    /// be another, unless the libvirt hook has checked it.
     pub(super) async fn refuse_while_guest_stays(&self, entry: &Entry) -> Result<()> {
         let by_hand = entry.migration.filter(|it| !entry.tickets.awaits_run_under(it.generation));
-        let source = by_hand.and(attached_to(entry)).filter(|_| !entry.spec.is_shared);
-        let (Some(host), name) = (source, &entry.spec.name) else { return Ok(()) };
-        let ask = async { self.client(host).await.ok()?.staying_guests_of(name).await.ok() };
-        let guests = timeout(SOURCE_TIMEOUT, ask).await.ok().flatten().unwrap_or_default();
-        match guests.is_empty() || attached_to(&self.entry(name).await?) != Some(host) {
-            true => Ok(()),
-            false => Err(Error::GuestStays { name: name.clone(), host }),
-        }
+        let (Some(host), name) = (by_hand.and(attached_to(entry)), &entry.spec.name) else {
+            return Ok(());
+        };
+        let ask = async |client: &HostClient| client.staying_guests_of(name).await;
+        let refusal = match self.ask_for_guests(host, ask).await? {
+            Guests::Named(names) if names.is_empty() => return Ok(()),
+            Guests::Named(_) => Error::GuestStays { name: name.clone(), host },
+            Guests::Unknown => Error::SourceSilent { name: name.clone(), host },
+        };
+        // The disk may have followed its guest meanwhile.
+        if attached_to(&self.entry(name).await?) == Some(host) { Err(refusal) } else { Ok(()) }
     }
 
     /// Finishes the migration that `found` shows, and no later one.

@@ -154,7 +154,11 @@ class Disk:
         elif view["attached_to"] != host:
             return
         elif any(it.host == view["migrating_to"] for it in others):
-            self.run("migrate", finish=True)
+            with tolerating("source-silent"):
+                self.run("migrate", finish=True)
+                return
+            # The cloud says that the guest has left, which a host that is down cannot confirm.
+            self.run("migrate", finish=True, force=True)
         else:
             self._end_attachment(view)
 

@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tandem_cluster::harness::{Attachment, KillOnDrop, TIMEOUT, run_tool, wait_for};
+use tandem_cluster::harness::{Attachment, Cluster, KillOnDrop, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
 
 use crate::vm::{FrontEnd, Machine, Vm};
@@ -177,8 +177,47 @@ pub fn a_shared_disk_does_not_migrate_from_under_a_second_guest(site: &Site) -> 
     site.cluster.run(&["disk", "set", DISK, "--shared"])?;
     let boot = || site.machine("churn").boot_paused(&site.at_h1);
     let (_first, second) = (boot()?, wait_for("a second QEMU", boot)?);
-    let refusal = site.cluster.refusal(&["disk", "migrate", DISK, "--to", "h2"])?;
-    assert!(refusal.contains("2 guests on h1 share"), "{refusal}");
+    let prepare = ["disk", "migrate", DISK, "--to", "h2"];
+    site.cluster.pause("h1")?;
+    let refusal = site.cluster.refusal(&prepare)?;
+    assert!(refusal.contains("h1 does not answer, so several guests"), "{refusal}");
+    site.cluster.resume("h1")?;
+    site.cluster.wait_until_up("h1")?;
+    for setting in ["--shared", "--shared=false"] {
+        site.cluster.run(&["disk", "set", DISK, setting])?;
+        let refusal = site.cluster.refusal(&prepare)?;
+        assert!(refusal.contains("2 guests on h1 share"), "{refusal}");
+    }
     second.kill()?;
     site.cluster.migrate(DISK, "h2").map(drop)
+}
+
+#[test]
+fn a_guest_that_has_two_connections_is_one_guest_to_a_migration() -> Result<()> {
+    Site::run(FrontEnd::Nbd, |site| {
+        let mut vm = site.machine("churn").boot_paused(&site.at_h1)?;
+        let socket = site.at_h1.vhost_user.as_ref().context("there is no socket")?;
+        let server = json!({"type": "unix", "path": socket.with_extension("nbd")});
+        vm.call("blockdev-add", json!({"driver": "nbd", "node-name": "extra", "server": server}))?;
+        site.cluster.migrate(DISK, "h2").map(drop)
+    })
+}
+
+#[test]
+fn a_finish_takes_no_disk_from_the_guest_of_a_source_that_is_silent() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let (cluster, vm) = (&site.cluster, site.boot_churning()?);
+        cluster.migrate(DISK, "h2")?;
+        type Step = fn(&Cluster, &str) -> Result<()>;
+        let outages: [[Step; 2]; 2] =
+            [[Cluster::pause, Cluster::resume], [Cluster::stop, Cluster::start]];
+        for [strike, mend] in outages {
+            strike(cluster, "h1")?;
+            let refusal = cluster.refusal(&["disk", "migrate", DISK, "--finish"])?;
+            assert!(refusal.contains("h1 does not answer"), "{refusal}");
+            mend(cluster, "h1")?;
+            vm.expect_work()?;
+        }
+        Ok(())
+    })
 }
