@@ -35,9 +35,9 @@ def _wipe(r: Round, bay: str) -> None:
 
 
 def _remove(r: Round, host: str, bay: str, despite_faults: bool = False) -> bool:
-    """Returns whether it is said to be erased."""
+    """Returns whether it is said to be erased. The command is `unfinished` if a fault has kept it from that."""
     words = "host", "drive", "remove", host, r.rig.paths[bay]
-    removal = r.rig.insist("F35", *words, despite_faults=despite_faults)[1]
+    removal = r.rig.insist("F35", *words, accept=["unfinished"], despite_faults=despite_faults)[1]
     r.rig.count("drives removed")
     return bool(removal.get("erased"))
 

@@ -519,5 +519,9 @@ fn troubles_of(name: HostId, answer: &Result<HostStatus, CallError>) -> Vec<(Kin
         let until = "and serves from other hosts and the array until it has done so";
         (Kind::HostStarting, format!("{name} is reading its flash, {until}"))
     });
-    [isolated, etcd, flash.or(drive), reading].into_iter().flatten().collect()
+    let unprotected = drives.iter().find_map(|it| {
+        let why = it.why_unprotected()?;
+        Some((Kind::DriveUnprotected, format!("{name}'s drive {}: {why}", it.name())))
+    });
+    [isolated, etcd, flash.or(drive), reading, unprotected].into_iter().flatten().collect()
 }

@@ -32,7 +32,7 @@ pub mod trace;
 pub use flash::device::check_io_uring;
 pub use flash::{
     AddOptions, DriveSlot, FlashContents, FlashError, FlashKeeper, MountNote, Superblock,
-    examine_flash,
+    Unprotected, examine_flash, why_unprotected,
 };
 pub use handle::{Handle, RegistryCall, Stopped, Trace};
 pub use latency::{DiskTraffic, Latencies};

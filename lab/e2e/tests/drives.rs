@@ -247,7 +247,7 @@ fn a_drive_that_is_removed_while_it_is_slow_to_open_stays_out() -> Result<()> {
         let mut all = fs::read_dir(&threads).into_iter().flatten().flatten();
         all.any(|it| fs::read(it.path().join("comm")).is_ok_and(|name| name == b"open-flash\n"))
     })?;
-    cluster.run(&["host", "drive", "remove", "h1", path])?;
+    cluster.run(&["host", "drive", "remove", "h1", path, "--keep-data"])?;
     claim.unlock()?;
     wait_until("the end of that attempt", || outcomes() != before)?;
     ensure!(outcomes()[0] == before[0], "the host has taken the drive in");
@@ -264,7 +264,7 @@ fn a_drive_that_is_removed_just_as_it_joins_stays_out() -> Result<()> {
     wait_until("the new drive", || {
         cluster.log("h1").is_ok_and(|it| it.contains("opened a drive"))
     })?;
-    cluster.run(&["host", "drive", "remove", "h1", &added])?;
+    cluster.run(&["host", "drive", "remove", "h1", &added, "--keep-data"])?;
     let listed = drives(&cluster, "h1")?;
     ensure!(listed.iter().all(|it| it.name() != added), "{listed:?}");
     Ok(())
@@ -446,8 +446,104 @@ fn a_late_drive_is_taken_in_without_a_restart() -> Result<()> {
     cluster.start("h1")?;
     wait_for_drive(&cluster, "h1", &added, Unused)?;
     ensure!(fs::read(&added)?.iter().all(|byte| *byte == 0));
-    cluster.run(&["host", "drive", "remove", "h1", &added])?;
+    cluster.run(&["host", "drive", "remove", "h1", &added, "--keep-data"])?;
     wait_until_sound(&cluster)
+}
+
+/// Removes a drive of h1. Returns whether it is erased, if the report, the exit status and the drive agree on that.
+fn remove_and_erase(cluster: &Cluster, path: &str, flags: &[&str]) -> Result<bool> {
+    let words = [&["host", "drive", "remove", "h1", path, "--json"], flags].concat();
+    let output = cluster.command(&words).output()?;
+    let said = serde_json::from_slice::<Value>(&output.stdout)?["erased"].as_bool();
+    let said = said.with_context(|| format!("{output:?}"))?;
+    ensure!(output.status.success() == (said || !flags.is_empty()), "{output:?}");
+    ensure!(said == is_erased(path)?, "{output:?}");
+    Ok(said)
+}
+
+/// An erasure leaves the drive's id in its first 64 bytes.
+fn is_erased(path: &str) -> Result<bool> {
+    Ok(fs::read(path)?[64..].iter().all(|byte| *byte == 0))
+}
+
+#[test]
+fn a_removal_erases_neither_another_users_data_nor_calls_another_drive_erased() -> Result<()> {
+    let cluster = cluster(2, 3)?;
+    write(&cluster, 8, 1)?;
+    let (ours, theirs) = (paths(&cluster, "h1")?, &paths(&cluster, "h2")?[0]);
+    ensure!(!remove_and_erase(&cluster, &ours[0], &["--keep-data"])?);
+    // This leaves the superblock at the drive's end.
+    File::options().write(true).open(&ours[0])?.write_all_at(&mebibyte(0, 2), 0)?;
+    let before = fs::read(&ours[0])?;
+    ensure!(!remove_and_erase(&cluster, &ours[0], &[])? && fs::read(&ours[0])? == before);
+
+    ensure!(remove_and_erase(&cluster, &ours[1], &[])?);
+    // One erased drive does not pass for another.
+    fs::copy(&ours[1], &ours[0])?;
+    ensure!(cluster.refusal(&["host", "drive", "remove", "h1", &ours[0]])?.contains("not erased"));
+    File::options().write(true).open(&ours[1])?.write_all_at(b"precious", 8 * MIB)?;
+    ensure!(!remove_and_erase(&cluster, &ours[1], &[])?);
+    fs::copy(theirs, &ours[1])?;
+    ensure!(!remove_and_erase(&cluster, &ours[1], &[])?);
+    Ok(())
+}
+
+#[test]
+fn an_erased_drive_stays_out_at_any_path_until_it_is_added_again() -> Result<()> {
+    let cluster = cluster(2, 2)?;
+    let (paths, away) = (paths(&cluster, "h1")?, spare_path(&cluster, "away"));
+    wait_for_drive(&cluster, "h1", &paths[1], Working)?;
+    ensure!(remove_and_erase(&cluster, &paths[1], &[])?);
+    cluster.kill("h1")?;
+    cluster.start("h1")?;
+    ensure!(remove_and_erase(&cluster, &paths[1], &[])?);
+
+    cluster.kill("h1")?;
+    for (from, to) in [(&paths[0], &away), (&paths[1], &paths[0]), (&away, &paths[1])] {
+        fs::rename(from, to)?;
+    }
+    cluster.start("h1")?;
+    wait_for_drive(&cluster, "h1", &paths[1], Working)?;
+    wait_for_drive(&cluster, "h1", &paths[0], Unused)?;
+    write(&cluster, 4, 1)?;
+    ensure!(is_erased(&paths[0])?, "the host has taken the drive back");
+    cluster.run(&["host", "drive", "add", "h1", &paths[0]])?;
+    wait_for_drive(&cluster, "h1", &paths[0], Working).map(drop)
+}
+
+#[test]
+fn a_drive_with_large_physical_sectors_is_not_formatted_and_is_reported_if_in_use() -> Result<()> {
+    let cluster = cluster(2, 1)?;
+    let devices =
+        [LoopDevice::new(cluster.dir(), 32 * MIB)?, LoopDevice::new(cluster.dir(), 32 * MIB)?];
+    let [used, new] = devices.each_ref().map(|it| it.path().display().to_string());
+    cluster.restart_with("h1", "flash", &used)?;
+    wait_for_drive(&cluster, "h1", &used, Working)?;
+    cluster.stop("h1")?;
+
+    // No loop device has such sectors, so these programs get a view of their own of what the kernel says.
+    let size = cluster.dir().join("physical_block_size");
+    fs::write(&size, "16384\n")?;
+    let with_large_sectors = |words: &[&str]| {
+        let script = r#"for it in $1 $2; do
+            mount --bind "$0" /sys/block/${it#/dev/}/queue/physical_block_size; done; shift 2; exec "$@""#;
+        let (tandem, mut command) = (cluster.command(words), Command::new("unshare"));
+        command.args(["--mount", "sh", "-ec", script]).arg(&size).args([&used, &new]);
+        command.arg(tandem.get_program()).args(tandem.get_args());
+        command.envs(tandem.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        command
+    };
+    let doctor = with_large_sectors(&["doctor", "--host", "h1"]).output()?;
+    ensure!(!doctor.status.success() && String::from_utf8(doctor.stdout)?.contains("16384 bytes"));
+    let mut daemon = with_large_sectors(&["host", "run", "h1"]);
+    let _daemon = KillOnDrop(daemon.spawn()?);
+    wait_until("the warning", || {
+        cluster.run(&["status"]).is_ok_and(|it| it.contains("[drive-unprotected]"))
+    })?;
+    let refusal = cluster.refusal(&["host", "drive", "add", "h1", &new])?;
+    ensure!(refusal.contains("16384 bytes"), "{refusal}");
+    ensure!(fs::read(&new)?.iter().all(|byte| *byte == 0));
+    Ok(())
 }
 
 #[test]
@@ -456,12 +552,7 @@ fn a_removed_drive_is_erased_unless_its_data_is_to_be_kept_or_another_is_at_its_
     let cluster = cluster(2, 3)?;
     write(&cluster, 8, 1)?;
     let (paths, away) = (paths(&cluster, "h1")?, spare_path(&cluster, "away"));
-    let is_erased = |path: &str, flags: &[&str]| {
-        let words = [&["host", "drive", "remove", "h1", path], flags].concat();
-        let said = cluster.json::<serde_json::Value>(&words)?["erased"] == true;
-        ensure!(said == fs::read(path)?.iter().all(|byte| *byte == 0), "it said {said}");
-        Ok(said)
-    };
+    let is_erased = |path: &str, flags: &[&str]| remove_and_erase(&cluster, path, flags);
     ensure!(is_erased(&paths[0], &[])? && is_erased(&paths[0], &[])?);
     ensure!(!is_erased(&paths[1], &["--keep-data"])?);
     fs::rename(&paths[1], &away)?;
@@ -642,7 +733,7 @@ fn a_recovery_goes_on_without_a_drive_that_is_gone_and_its_host_stays() -> Resul
     let (cluster, [added, _]) = a_recovery_waits_for_a_host_that_lacks_a_drive()?;
     cluster.run(&["recover", "--yes", "--gone-drives", "h1"])?;
     check(&cluster, 2, 1)?;
-    cluster.run(&["host", "drive", "remove", "h1", &added])?;
+    cluster.run(&["host", "drive", "remove", "h1", &added, "--keep-data"])?;
     wait_until_sound(&cluster)
 }
 

@@ -40,7 +40,7 @@ pub struct DriveStatus {
     pub bytes: Option<u64>,
     /// How much of that holds records that are still needed.
     pub held_bytes: Option<u64>,
-    /// What is wrong with it.
+    /// What is wrong with it. For one that is working, that is why a power cut can harm it.
     pub detail: Option<String>,
 }
 
@@ -83,7 +83,9 @@ impl DriveStatus {
                     (DriveState::Failing, Some(why.to_string()))
                 }
                 FlashState::Working if report.is_leaving => (DriveState::Leaving, None),
-                FlashState::Working if report.is_read => (DriveState::Working, None),
+                FlashState::Working if report.is_read => {
+                    (DriveState::Working, slot.unprotected.map(|it| it.to_string()))
+                }
                 FlashState::Working
                     if report.stage.is_none() && !reports.iter().any(is_working_member) =>
                 {
@@ -106,6 +108,11 @@ impl DriveStatus {
             held_bytes: report.filter(|it| it.is_read).map(|it| it.held_bytes),
             detail,
         }
+    }
+
+    /// Why a power cut can destroy acknowledged writes on it, if it is working.
+    pub fn why_unprotected(&self) -> Option<&str> {
+        self.detail.as_deref().filter(|_| self.state == DriveState::Working)
     }
 
     /// Its path, or else its id.
@@ -237,7 +244,7 @@ pub(super) async fn remove(
 
 /// Erase a drive that has been removed from this host
 ///
-/// The answer comes when all of it has been overwritten with zeros. Hanging up does not stop that.
+/// The answer comes when all of it has been overwritten with zeros, apart from one sector that has its id. Hanging up does not stop that.
 #[utoipa::path(post, path = "/v1/drive-erasures/{id}", operation_id = "erase_drive", params(("id" = String, Path, description = "The drive.")), responses(
     (status = OK, description = "Null if it is erased, and otherwise why it is not.", body = Option<String>, content_type = "application/json"),
     (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),

@@ -82,6 +82,7 @@ impl DriveCommand {
                     id,
                     erased: not_erased_because.is_none(),
                     not_erased_because,
+                    should_be_erased: !keep_data && !force,
                 }
             }
         })

@@ -67,6 +67,9 @@ pub enum Outcome {
         id: String,
         erased: bool,
         not_erased_because: Option<String>,
+        /// No flag has asked for its data to stay.
+        #[serde(skip)]
+        should_be_erased: bool,
     },
     DriveAdded {
         name: HostId,
@@ -169,6 +172,11 @@ impl Outcome {
                     stuck.join("\n"),
                 ))
             }
+            Self::DriveRemoved { erased: false, should_be_erased: true, .. } => Some(
+                "the drive is removed, but not erased. Mend that and repeat the command, or give \
+                 --keep-data if the drive is dead, gone or somebody else's"
+                    .into(),
+            ),
             _ => None,
         }
     }

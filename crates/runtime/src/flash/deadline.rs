@@ -29,6 +29,12 @@ impl Progress {
     /// For work that has no deadline.
     pub const UNWATCHED: Self = Self(None);
 
+    /// For work whose steps the caller hears through the receiver.
+    pub fn watched() -> (Self, mpsc::Receiver<()>) {
+        let (step, steps) = mpsc::sync_channel(1);
+        (Self(Some(step)), steps)
+    }
+
     /// Starts the deadline anew. Fails if it has passed already, and the work must then stop.
     pub fn step(&self) -> io::Result<()> {
         match self.0.as_ref().map(|steps| steps.try_send(())) {
@@ -54,9 +60,9 @@ pub fn run_with_probe<T: Send + 'static>(
     mut notify: impl FnMut(NotifyState<'_>),
     work: impl FnOnce(&Progress) -> Result<T, FlashError> + Send + 'static,
 ) -> Result<T, FlashError> {
-    let (step, steps) = mpsc::sync_channel(1);
+    let (progress, steps) = Progress::watched();
     let worker = Builder::new().name("open-flash".into());
-    let worker = worker.spawn(move || work(&Progress(Some(step))))?;
+    let worker = worker.spawn(move || work(&progress))?;
     let (mut waited, mut allowed, mut prober) = (Duration::ZERO, limit, None::<JoinHandle<bool>>);
     let mut extended = Instant::now();
     while waited < allowed {

@@ -15,6 +15,7 @@ mod set;
 mod superblock;
 #[cfg(test)]
 pub mod tests;
+mod tombstone;
 mod watch;
 
 use std::collections::VecDeque;
@@ -26,6 +27,7 @@ pub use error::FlashError;
 pub use format::is_blank;
 pub use ledger::LedgerImage;
 pub use open::{FlashContents, Medium, examine_flash, ready_flash};
+pub use physical::{Unprotected, why_unprotected};
 pub use set::{AddOptions, DriveSlot, FlashKeeper, MountNote, Opener};
 pub use superblock::{SEGMENTS_OFFSET, Superblock};
 use tandem_protocol::{FlashFailed, FlashOp, OpId, SMALL_REQUEST_BYTES, Time, Urgency};

@@ -10,7 +10,9 @@ use rustix::thread::{Pid, sched_getaffinity};
 use tandem_admin::problems::{count, some_of};
 use tandem_admin::units::format_size;
 use tandem_frontend::Addresses;
-use tandem_runtime::{FlashContents, FlashSettings, MountNote, check_io_uring, examine_flash};
+use tandem_runtime::{
+    FlashContents, FlashSettings, MountNote, check_io_uring, examine_flash, why_unprotected,
+};
 
 use super::{Finding, Subject, failed, is_denied, ok, refused, warning};
 use crate::daemon::cores::{Machine, Placement, confine_to};
@@ -99,6 +101,9 @@ fn drive(subject: &Subject, settings: &FlashSettings) -> Vec<Finding> {
             "the daemon will join with it as new flash, if it still has records; look at the device's health",
         ),
     }];
+    if let Some(why) = fs::File::open(path).ok().and_then(|it| why_unprotected(&it)) {
+        findings.push(refused(format!("{shown}: {why}")));
+    }
     match fs::metadata(path) {
         Ok(found) if found.file_type().is_block_device() => {
             findings.extend(device(path, found.rdev()))

@@ -22,6 +22,7 @@ use super::{Found, OpenDrive, Opener, node_at, text_of};
 use crate::Handle;
 use crate::flash::device::Drive;
 use crate::flash::open::make_file_if_missing;
+use crate::flash::physical::Unprotected;
 use crate::flash::purpose::{Formatting, Purpose, Set};
 use crate::flash::{FlashError, Request};
 
@@ -55,6 +56,8 @@ pub struct DriveSlot {
     pub is_open: bool,
     /// Why they have not, unless its path has yet to be tried.
     pub error: Option<Arc<FlashError>>,
+    /// Why a power cut can harm it, if it is open.
+    pub unprotected: Option<Unprotected>,
 }
 
 pub(super) struct Bay {
@@ -94,6 +97,7 @@ pub(super) struct Opened {
     pub id: DriveId,
     pub path: PathBuf,
     pub node: OpenNode,
+    unprotected: Option<Unprotected>,
     /// The way to the thread that watches it, until it leaves.
     pub requests: Option<mpsc::Sender<(Request, oneshot::Sender<()>)>>,
     /// The last reference is dropped here, because closing a drive can take long.
@@ -154,7 +158,7 @@ impl Bay {
 
     /// Notes a drive that has the next index, and starts the thread that watches it.
     fn watch(&self, state: &mut State, drive: OpenDrive) -> io::Result<()> {
-        let OpenDrive { path, node, superblock, drive, watch, .. } = drive;
+        let OpenDrive { path, node, superblock, unprotected, drive, watch, .. } = drive;
         let (id, index) = (superblock.drive, DriveIndex(state.opened.len() as u8));
         self.shards.deliver(Event::DrivePath(id, text_of(&path)));
         let (requests, received) = mpsc::channel();
@@ -180,6 +184,7 @@ impl Bay {
             id,
             path,
             node,
+            unprotected,
             requests: Some(requests),
             drive: Some(drive),
             is_closed: false,
@@ -218,13 +223,20 @@ impl Bay {
             };
             let stuck = state.opened.iter().any(is_stuck).then(|| FlashError::Unfinished.into());
             let never_tried = self.set.is_none().then(|| FlashError::RunWithoutFlash.into());
-            DriveSlot { id, path, is_open: false, error: error.or(stuck).or(never_tried) }
+            DriveSlot {
+                id,
+                path,
+                is_open: false,
+                error: error.or(stuck).or(never_tried),
+                unprotected: None,
+            }
         };
         let mut slots = Vec::from_iter(state.in_use().map(|it| DriveSlot {
             id: Some(it.id),
             path: Some(it.path.clone()),
             is_open: true,
             error: None,
+            unprotected: it.unprotected,
         }));
         let missing = roster.members().filter(|it| state.in_use().all(|open| open.id != it.id));
         slots.extend(missing.map(|it| absent(Some(it.id), it.path.as_ref().map(PathBuf::from))));

@@ -32,7 +32,7 @@ use self::hung::{Attempt, HungDevices};
 use self::note::RosterNote;
 use super::device::{Drive, Poller, answers};
 use super::open::drive_at;
-use super::physical::tearable_bytes;
+use super::physical::{Unprotected, tearable_bytes, why_unprotected};
 use super::purpose::Purpose;
 use super::{FlashError, LedgerImage, Medium, Superblock, Watch, deadline, ready_flash};
 use crate::{FlashSettings, Settings};
@@ -60,6 +60,7 @@ pub struct OpenDrive {
     node: Option<(u64, u64)>,
     superblock: Superblock,
     config: DriveConfig,
+    unprotected: Option<Unprotected>,
     /// `None` if none of it can be read.
     ledger: Option<DriveLedger>,
     drive: Arc<Drive>,
@@ -132,8 +133,10 @@ impl Opener {
                 tracing::warn!(%error, "cannot note which file system the flash is on");
             }
             let (watch, superblock) = (Watch::new(&medium, &settings.path)?, medium.superblock);
-            let config = config_of(&medium);
-            if config.physical_bytes > superblock.geometry.sector_bytes {
+            let (config, unprotected) = (config_of(&medium), why_unprotected(&medium.file));
+            if let Some(why) = unprotected {
+                tracing::warn!(path = %settings.path.display(), "{why}");
+            } else if config.physical_bytes > superblock.geometry.sector_bytes {
                 tracing::warn!(
                     path = %settings.path.display(),
                     config.physical_bytes,
@@ -156,7 +159,7 @@ impl Opener {
                 )
             });
             let (node, path) = (node_at(&settings.path), settings.path);
-            Ok(OpenDrive { path, node, superblock, config, ledger, drive: drive.into(), watch })
+            Ok(OpenDrive { path, node, superblock, config, unprotected, ledger, drive: drive.into(), watch })
         })
         .inspect_err(|error| {
             if matches!(error, FlashError::Hung(_)) {
