@@ -21,7 +21,7 @@ The daemon told a guest from a tool only by the command line of the process that
 ## Fix
 
 QEMU's NBD client always asks for a metadata context, and its vhost-user device always sends `SET_VRING_ERR`. Both come before any request, and pass through a proxy.
-A connection that does so is a guest of its own, unless its process is a recognised QEMU or one of six known tools (`frontends/hidden_guests.rs`).
+A connection that does so is a guest of its own, unless its process is a recognised QEMU or one of six known tools (now in [the gate](../one-gate.md)).
 Beside another guest it is closed over vhost-user. Over NBD it gets a read-only export, so that a backup through a tunnel still works.
 A VMM that the relay hands over after a restart keeps its place, unless its program is a known tool.
 
@@ -59,7 +59,7 @@ The cost is that a vhost-user tool of the user's own is no longer served beside 
 ## One writing process
 
 A guest behind a proxy that speaks NBD itself still passed for a tool, and wrote beside the disk's guest. No way of recognising it can be complete, so the rule no longer rests on that.
-Unless the disk is shared, one process has the right to write (`frontends/writers.rs`). A guest takes it when it connects, and anything else with its first write. The `.offer` file lists who has used it.
+Unless the disk is shared, one process has the right to write (now in [the gate](../one-gate.md)). A guest takes it when it connects, and anything else with its first write. The `.offer` file lists who has used it.
 Recognition stays, since it tells apart two guests behind one process, and refuses a second guest before that has booted.
 
 | option | why not |

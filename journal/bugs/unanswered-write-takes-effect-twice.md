@@ -78,8 +78,7 @@ Others cannot wait for it either, because QEMU's NBD client stays away until its
 The same holds for a guest that migrates away from a dead daemon, since the destination has no record of it, and for a VMM outside the daemon's PID namespace, whose exit the daemon could not see.
 A checkpoint that a caretaker makes while the daemon is down may have the first try of a write, for the same reason.
 
-So may a read that a migration's destination forwards (`a_forwarded_read_does_not_wait…` in `lab/sim/tests/checkpoints.rs`). Its reader is usually the awaited guest itself, whose source never resumes, so that wait would hang it.
-A write at the destination ends the source's attachment. So the write can come back only if one tool reads there while another writes at the source.
+A read that a migration's destination forwards [now waits too](forwarded-read-shows-a-first-try.md).
 
 A guest that is paused, or resets or unplugs its device, while its daemon is down is still awaited. Others' reads then wait until the device runs again, its QEMU exits, or the disk is attached anew.
 

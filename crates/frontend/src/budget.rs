@@ -154,7 +154,7 @@ pub struct DiskBudget(Rc<DiskAccount>);
 
 impl DiskBudget {
     pub fn open_connection(&self) -> Budget {
-        let (held, writes, closed, are_reads_paused, are_writes_paused) = Default::default();
+        let (held, writes, closed, are_reads_paused) = Default::default();
         self.0.connections.update(|count| count + 1);
         Budget(Rc::new(Account {
             disk: Rc::clone(&self.0),
@@ -162,7 +162,6 @@ impl DiskBudget {
             writes,
             closed,
             are_reads_paused,
-            are_writes_paused,
         }))
     }
 }
@@ -174,7 +173,6 @@ struct Account {
     writes: Cell<u64>,
     closed: Cell<bool>,
     are_reads_paused: Cell<bool>,
-    are_writes_paused: Cell<bool>,
 }
 
 impl Account {
@@ -215,23 +213,22 @@ impl Budget {
 
     /// Whether a request may go to the host now. The last one in may overfill the window.
     pub fn is_window_open(&self, class: Class) -> bool {
-        let Account { disk, are_reads_paused, are_writes_paused, .. } = &*self.0;
-        let is_paused = if class.writes() { are_writes_paused } else { are_reads_paused };
-        // A client that reconnects sends its unanswered writes again, and then newer ones. The
-        // originals must not land on top of those, nor change a block that it has already read.
-        disk.orphan_writes.get() == 0
+        let Account { disk, are_reads_paused, .. } = &*self.0;
+        !self.has_orphan_writes()
             && disk.window.get(class) < class.window_bytes()
-            && !is_paused.get()
+            && (class.writes() || !are_reads_paused.get())
+    }
+
+    /// Whether a connection that has gone has left writes under way. A client that reconnects sends its unanswered
+    /// writes again, and then newer ones. The originals must not land on top of those, nor change a block that it
+    /// has already read.
+    pub fn has_orphan_writes(&self) -> bool {
+        self.0.disk.orphan_writes.get() > 0
     }
 
     /// Closes the window to this connection's reads, or opens it again.
     pub fn pause_reads(&self, are_paused: bool) {
         self.0.are_reads_paused.set(are_paused);
-    }
-
-    /// Likewise for its writes.
-    pub fn pause_writes(&self, are_paused: bool) {
-        self.0.are_writes_paused.set(are_paused);
     }
 
     /// Whether every request has been answered, and the answer delivered.

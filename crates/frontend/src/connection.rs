@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::unix::net::UnixStream;
 
 use slab::Slab;
-use tandem_protocol::{Export, GuestError, GuestId, GuestOp, GuestRequest, ReadData};
+use tandem_protocol::{Export, GuestError, GuestId, GuestOp, GuestRequest, ReadData, Time};
 
 use crate::CopyJob;
 use crate::budget::{Budget, Permit};
@@ -65,6 +65,17 @@ pub enum RingState {
     Running,
 }
 
+/// What a client's way of setting its connection up has shown, whichever process has made that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Manner {
+    #[default]
+    Plain,
+    /// It has set a vhost-user ring up.
+    Vmm,
+    /// It has asked for NBD's block status, or has offered an eventfd for a ring's errors.
+    Qemu,
+}
+
 /// One client of one disk. `poll` and `flush` return whether they got anywhere.
 pub trait Connection {
     /// Its socket has an event.
@@ -114,6 +125,10 @@ pub trait Connection {
     /// number through all its parts, and no number is used twice.
     fn repeatable_writes(&self, _range: &Range<u64>) -> Vec<u64> {
         Vec::new()
+    }
+    /// As [`Clients::oldest_long_write`](tandem_protocol::Clients::oldest_long_write).
+    fn oldest_long_write(&self) -> Option<Time> {
+        None
     }
     /// The client's own socket, once, if an earlier daemon's relay has handed that over.
     fn take_handed_over(&mut self) -> Option<UnixStream> {
@@ -189,14 +204,12 @@ pub struct Intake<'a> {
     pub jobs: &'a mut Vec<CopyJob>,
     /// Other threads would run an urgent job at once.
     pub has_helpers: bool,
-    /// The connection's [`RingState`] has changed in this turn, or its client was handed over.
+    /// The connection's [`RingState`] or its oldest long write has changed in this turn, or its client was handed over.
     pub has_device_changed: bool,
     /// What [`Connection::watch_rings`] gives may have changed in this turn.
     pub may_have_other_rings: bool,
-    /// The client is setting the connection up as QEMU does, whichever process has made it.
-    pub speaks_like_qemu: bool,
-    /// The client is setting a vhost-user ring up, as any VMM does.
-    pub sets_a_ring_up: bool,
+    /// What the client has shown in this turn, which comes before any request.
+    pub manner: Manner,
 }
 
 impl Intake<'_> {

@@ -18,6 +18,7 @@ pub mod libvirt;
 mod listener;
 pub mod nbd;
 mod offer_log;
+mod party;
 mod process;
 mod qemu;
 mod store;

@@ -109,7 +109,19 @@ impl Process {
         }
     }
 
-    /// A descriptor that becomes readable when the process exits, unless it has already.
+    /// False only if it is known to have no descriptor of the socket with this inode.
+    pub fn may_have_socket(self, inode: u64) -> bool {
+        let name = format!("socket:[{inode}]");
+        let may_be_it = |file: io::Result<fs::DirEntry>| match fs::read_link(file?.path()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            target => target.map(|it| it.as_os_str() == name.as_str()),
+        };
+        let search = |mut files: fs::ReadDir| files.any(|it| may_be_it(it).unwrap_or(true));
+        !self.is_dying() && fs::read_dir(format!("/proc/{}/fd", self.pid)).map_or(true, search)
+    }
+
+    /// A descriptor that becomes readable when the process exits. `None` proves nothing: the process may have
+    /// exited, or the daemon may be short of descriptors.
     pub fn watch(self) -> Option<OwnedFd> {
         let pidfd = pidfd_open(Pid::from_raw(self.pid)?, PidfdFlags::empty()).ok()?;
         // If `/proc` hides the process that has the pid now, it may well be the same.

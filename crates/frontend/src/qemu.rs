@@ -1,6 +1,6 @@
 //! Telling a QEMU that runs a guest from other clients, by its command line.
 
-use std::{fmt, fs};
+use std::{fmt, fs, io};
 
 use crc_fast::{CrcAlgorithm, checksum};
 use serde::{Deserialize, Serialize};
@@ -32,17 +32,20 @@ pub(crate) enum Program {
 }
 
 impl Program {
-    /// It waits as [`Qemu::recognise`] does.
-    pub fn of(process: Process) -> Self {
-        let command_line = fs::read(format!("/proc/{}/cmdline", process.pid)).unwrap_or_default();
-        match Qemu::from_command_line(process, &command_line) {
+    /// It waits as [`Qemu::recognise`] does. A process that has exited is [`Self::Unknown`].
+    pub fn of(process: Process) -> io::Result<Self> {
+        let command_line = match fs::read(format!("/proc/{}/cmdline", process.pid)) {
+            Err(_) if process.is_dying() => Vec::new(),
+            read => read?,
+        };
+        Ok(match Qemu::from_command_line(process, &command_line) {
             Some(qemu) => Self::Qemu(qemu),
             None if is_tool(&command_line) => Self::Tool,
             None if command_line.split(|&byte| byte == 0).any(|it| it == b"vhost-relay") => {
                 Self::Relay
             }
             None => Self::Unknown,
-        }
+        })
     }
 
     pub fn qemu(self) -> Option<Qemu> {
@@ -70,7 +73,12 @@ impl Qemu {
     /// `None` for any other program, and for a process that the daemon cannot see. It waits for as
     /// long as the process holds its memory-map lock, so a data thread must not call it.
     pub fn recognise(process: Process) -> Option<Self> {
-        Program::of(process).qemu()
+        Program::of(process).ok()?.qemu()
+    }
+
+    /// Stands for a guest of which nothing is known but the process that has connected.
+    pub(crate) fn stand_in(process: Process) -> Self {
+        Self { process, is_incoming: false, is_libvirts: false, has_booted: false }
     }
 
     /// Every QEMU whose `-name` is `guest`. It can wait as [`Self::recognise`] does.
@@ -101,7 +109,8 @@ impl Qemu {
 
     /// Describes it to the host. `boot_id` tells it from a process of an earlier boot.
     pub fn describe(self, boot_id: &str) -> ConnectedQemu {
-        let name = format!("{boot_id} {} {}", self.process.pid, self.process.started.0);
+        let Process { pid, started, inode } = self.process;
+        let name = format!("{boot_id} {pid} {}", if pid == 0 { inode } else { started.0 });
         let id = QemuId(checksum(CrcAlgorithm::Crc64Nvme, name.as_bytes()));
         ConnectedQemu { id, is_incoming: self.is_incoming }
     }

@@ -49,6 +49,14 @@ pub enum Rule {
     ShutOutStaleCopy,
     /// Once one disk has followed a guest that libvirt has migrated, its others take no write at the source, and follow too.
     DisksLeaveTogether,
+    /// A source that has restarted finds out from the entries which disks have followed a guest.
+    RecallHandovers,
+    /// Until it has, a migrating guest's writes wait there.
+    AwaitFormerHandovers,
+    /// A source keeps a disk that a second guest of its own still uses.
+    StrandNoGuest,
+    /// A read at a migration's destination shows nothing of a write that a restart of the source could repeat.
+    ForwardNoFirstTry,
     /// A source ends a migration that libvirt has given up, without waiting for the copy to ask for the disk.
     WatchMigratingGuest,
     /// A record commits only with all its copies, or in the journal.

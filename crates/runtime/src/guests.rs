@@ -104,6 +104,11 @@ impl Guests {
         while let Some(clients) = self.frontends.next_client_count() {
             take(clock::now(), Event::Clients(clients));
         }
+        while let Some(export) = self.frontends.next_unrecorded() {
+            if !self.unexported.contains_key(&(export.disk, false)) {
+                self.export(export);
+            }
+        }
         while let Some((disk, run, state)) = self.frontends.next_guest_state() {
             take(clock::now(), Event::GuestState { disk, run, state });
         }

@@ -437,14 +437,6 @@ fn a_checkpoint_is_renewed_without_waiting_for_such_a_guest() -> Verdict {
     world.require(OWNER, checkpoint(false)).map(drop)
 }
 
-/// The reader may be that very guest, and no other process can write over its first try: see `journal/bugs/unanswered-write-takes-effect-twice.md`.
-#[test]
-fn a_forwarded_read_does_not_wait_for_such_a_guest() -> Verdict {
-    let mut world = with_a_write_to_repeat()?;
-    world.require(Node(1), Command::PrepareMigration(DISK))?;
-    world.read(Node(1), DISK, 0..8)
-}
-
 #[test]
 fn a_checkpoint_is_given_out_only_once_each_write_that_it_has_a_part_of_is_answered() -> Verdict {
     let mut layout = Layout::plain(3);

@@ -1,11 +1,12 @@
-//! Clients that have lost their connection through no wish of theirs, and still live.
+//! Clients that have lost their connection through no wish of theirs, and may still live.
 //!
 //! QEMU's NBD client reconnects only at its next request, so an idle guest has no connection after
 //! the daemon has restarted. A VMM has none for a second after its relay has died. Each keeps its
-//! place until it connects again or its process exits.
+//! place until it is back, or until its process has ended and no earlier relay has its socket.
 //!
 //! An NBD client that the daemon cannot see, as from a container, counts until it connects again.
-//! Before Linux 6.9 nothing shows that it has, so there it counts until the attachment ends.
+//! Before Linux 6.9 nothing shows that it has, so there it counts until the attachment ends. It keeps
+//! no place, since nothing would end that.
 
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::rc::Rc;
@@ -14,25 +15,43 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
 use crate::listener::Protocol;
-use crate::offer_log::Attendance;
+use crate::offer_log::{Attendance, Attendee};
+use crate::party::{Holder, Party, Presence};
 use crate::process::{Process, has_exited};
-use crate::qemu::Qemu;
 
 pub(super) struct Absentee {
-    pub process: Process,
-    pub protocol: Protocol,
-    pub qemu: Option<Qemu>,
-    /// Its rings may hold writes that have begun, and that will be done again when it returns.
-    pub may_repeat_writes: bool,
-    /// It keeps the [right to write](super::writers). An unseen one does not, since nothing would end that.
-    pub has_written: bool,
-    exit: Option<OwnedFd>,
+    pub was: Attendee,
+    /// For its own process and its relay's. One that cannot be watched is looked at whenever that matters.
+    exits: [Option<OwnedFd>; 2],
+}
+
+impl Absentee {
+    fn is_unseen(&self) -> bool {
+        self.was.protocol == Protocol::Nbd && self.was.process.is_some_and(|it| !it.is_seen())
+    }
+
+    fn has_exited(&self) -> bool {
+        let own = self.was.process.filter(|it| it.is_seen());
+        self.exits[0].as_ref().map_or_else(|| own.is_none_or(Process::is_dying), has_exited)
+    }
+
+    /// A relay lets go of a socket just before the daemon hears of it, so a hand-over that is under way may be this one.
+    fn presence(&self, is_handing_over: bool) -> Presence {
+        match self.was.presence() {
+            Presence::Gone if is_handing_over && self.was.transit.is_some() => Presence::InTransit,
+            presence => presence,
+        }
+    }
+
+    pub fn holder(&self, is_handing_over: bool) -> Option<Holder> {
+        Some(Holder { party: self.was.place?, presence: self.presence(is_handing_over) })
+    }
 }
 
 pub(super) struct Absentees {
     absent: Vec<Absentee>,
     registry: Rc<Registry>,
-    /// The exit of each absentee that the daemon can see causes an event with this.
+    /// The exit of each process that is watched causes an event with this.
     token: Token,
 }
 
@@ -43,56 +62,29 @@ impl Absentees {
 
     /// Adds those clients of an earlier run that may still live.
     pub fn inherit(mut self, disk: &str, earlier: &Attendance) -> Self {
-        for &process in &earlier.nbd_clients {
-            if process.is_seen() {
-                let has_written = earlier.writers.contains(&process);
-                self.add(process, Protocol::Nbd, earlier.qemu(process), false, has_written);
-                continue;
-            }
+        earlier.attendees().for_each(|it| self.add(it));
+        if self.iter().any(Absentee::is_unseen) {
             tracing::warn!(
                 disk,
                 "an NBD client of the last run is out of this daemon's sight, so it counts as connected until it returns; if it has gone, `disk detach` needs --force"
             );
-            let (protocol, may_repeat_writes) = (Protocol::Nbd, false);
-            self.absent.push(Absentee {
-                process,
-                protocol,
-                qemu: None,
-                may_repeat_writes,
-                has_written: false,
-                exit: None,
-            });
         }
-        for &process in &earlier.vhost_clients {
-            let may_repeat_writes = earlier.may_repeat_writes.contains(&process);
-            let (qemu, has_written) = (earlier.qemu(process), earlier.writers.contains(&process));
-            self.add(process, Protocol::VhostUser, qemu, may_repeat_writes, has_written);
-        }
+        self.forget_exited(false);
         self
     }
 
-    /// Does nothing if the process has exited, or the daemon cannot see it.
-    pub fn add(
-        &mut self,
-        process: Process,
-        protocol: Protocol,
-        qemu: Option<Qemu>,
-        may_repeat_writes: bool,
-        has_written: bool,
-    ) {
-        let Some(exit) = process.watch() else { return };
-        let source = &mut SourceFd(&exit.as_raw_fd());
-        if self.registry.register(source, self.token, Interest::READABLE).is_ok() {
-            let exit = Some(exit);
-            self.absent.push(Absentee {
-                process,
-                protocol,
-                qemu,
-                may_repeat_writes,
-                has_written,
-                exit,
-            });
+    pub fn add(&mut self, was: Attendee) {
+        let watch = |process: Option<Process>| {
+            let exit = process?.watch()?;
+            let source = &mut SourceFd(&exit.as_raw_fd());
+            self.registry.register(source, self.token, Interest::READABLE).ok().map(|()| exit)
+        };
+        let exits = [was.process, was.transit.map(|it| it.relay)].map(watch);
+        let mut absentee = Absentee { was, exits };
+        if absentee.is_unseen() {
+            absentee.was.place = None;
         }
+        self.absent.push(absentee);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Absentee> + Clone {
@@ -101,27 +93,65 @@ impl Absentees {
 
     /// How many of them are NBD clients. Only those stay away for long.
     pub fn count_nbd(&self) -> usize {
-        self.iter().filter(|it| it.protocol == Protocol::Nbd).count()
+        self.iter().filter(|it| it.was.protocol == Protocol::Nbd).count()
     }
 
     /// How many of them will be back. A tool that uses vhost-user may never reconnect.
     pub fn count_expected(&self) -> usize {
-        self.iter().filter(|it| it.protocol == Protocol::Nbd || it.qemu.is_some()).count()
+        let will_return = |it: &Attendee| {
+            it.protocol == Protocol::Nbd || it.qemu().is_some() || it.transit.is_some()
+        };
+        self.iter().filter(|it| will_return(&it.was)).count()
     }
 
     pub fn includes(&self, process: Process) -> bool {
-        self.iter().any(|it| it.process.returns_as(process))
+        self.iter().any(|it| it.was.process.is_some_and(|it| it.returns_as(process)))
     }
 
-    /// Takes a process off the list, and returns what the list had of it.
-    pub fn take(&mut self, process: Process, protocol: Protocol) -> Vec<Absentee> {
-        let is_it = |it: &mut Absentee| it.protocol == protocol && it.process.returns_as(process);
-        self.absent.extract_if(.., is_it).collect()
+    /// Takes those off the list that a connection is known to replace: by its very socket, or by a process
+    /// that connects only for itself.
+    pub fn take(
+        &mut self,
+        process: Option<Process>,
+        protocol: Protocol,
+        socket: Option<u64>,
+    ) -> Vec<Attendee> {
+        let is_it = |Absentee { was, .. }: &mut Absentee| {
+            let is_own = was.process.zip(process).is_some_and(|(it, now)| it.returns_as(now));
+            was.transit.is_some_and(|it| Some(it.socket) == socket)
+                || is_own
+                    && was.protocol == protocol
+                    && !matches!(was.place, Some(Party::Behind(_)))
+        };
+        self.absent.extract_if(.., is_it).map(|it| it.was).collect()
+    }
+
+    /// Takes off the list a guest whose place `guest` returns to.
+    pub fn take_place(
+        &mut self,
+        guest: Party,
+        protocol: Protocol,
+        is_handing_over: bool,
+    ) -> Option<Attendee> {
+        let is_it = |it: &Absentee| {
+            (guest.is_guest() && it.was.protocol == protocol)
+                && it.holder(is_handing_over).is_some_and(|it| it.includes(guest))
+        };
+        Some(self.absent.remove(self.absent.iter().position(is_it)?).was)
+    }
+
+    /// Forgets the holders that have been killed, so that none of them gets its place back.
+    pub fn strike_off_gone(&mut self, is_handing_over: bool) {
+        let has_gone = |it: Holder| it.presence == Presence::Gone;
+        self.absent.retain(|it| !it.holder(is_handing_over).is_some_and(has_gone));
     }
 
     /// Returns whether there were any.
-    pub fn forget_exited(&mut self) -> bool {
-        self.absent.extract_if(.., |it| it.exit.as_ref().is_some_and(has_exited)).count() > 0
+    pub fn forget_exited(&mut self, is_handing_over: bool) -> bool {
+        let is_over = |it: &mut Absentee| {
+            !it.is_unseen() && it.has_exited() && it.presence(is_handing_over) == Presence::Gone
+        };
+        self.absent.extract_if(.., is_over).count() > 0
     }
 
     pub fn clear(&mut self) {

@@ -1,31 +1,46 @@
 //! Which processes use a disk's latest attachment, whether they are connected or expected back.
 
-use mio::net::UnixStream;
-use tandem_log::DiskId;
-use tandem_protocol::{Clients, Generation};
+use std::collections::BTreeMap;
 
-use super::hidden_guests::Behind;
+use tandem_log::DiskId;
+use tandem_protocol::{Clients, Generation, Staying};
+
 use super::{Client, Frontends};
-use crate::connection::{Hangup, RingState};
+use crate::connection::RingState;
 use crate::departure;
-use crate::listener::Protocol;
-use crate::offer_log::Attendance;
-use crate::process::{self, Process};
-use crate::qemu::{Program, Qemu};
+use crate::offer_log::{Attendee, Transit};
+use crate::party::{Party, Presence};
+use crate::process::Process;
+use crate::qemu::Qemu;
 
 impl Client {
-    fn may_repeat_writes(&self) -> bool {
-        self.is_awaited || self.connection.ring_state() != RingState::Stopped
-    }
-
-    /// Whether it was the client that ended the connection. Its relay's death looks the same, except
-    /// on the client's own socket.
-    fn has_left(&self, hangup: &Hangup) -> bool {
-        match &self.relayed {
-            Some(vmm) => process::has_hung_up(&**vmm),
-            None => matches!(hangup, Hangup::Left),
+    /// `relay` is this daemon's.
+    pub(super) fn attendee(&self, relay: Option<Process>) -> Attendee {
+        let is_known = self.qemu().is_some_and(|it| it.process.is_seen());
+        let relay = relay.filter(|_| self.place.is_some() && !is_known);
+        let transit = relay.and_then(|relay| Some(Transit { relay, socket: self.socket_inode()? }));
+        Attendee {
+            process: self.process,
+            protocol: self.protocol,
+            place: self.place,
+            may_repeat_writes: self.is_awaited
+                || self.connection.ring_state() != RingState::Stopped,
+            can_migrate_guest: self.connection.can_migrate_guest(),
+            transit,
         }
     }
+
+    pub(super) fn socket_inode(&self) -> Option<u64> {
+        Some(rustix::fs::fstat(&**self.relayed.as_ref()?).ok()?.st_ino)
+    }
+}
+
+/// The QEMU of a guest that can migrate. If that is hidden, its client stands in for it, or else its socket.
+fn migrant(attendee: Attendee) -> Option<Qemu> {
+    let party = attendee.place.filter(|it| it.is_guest())?;
+    let by_socket = |inode| Process { pid: 0, started: Default::default(), inode };
+    let process = party.process().unwrap_or(by_socket(attendee.transit.map_or(0, |it| it.socket)));
+    party.qemu().or(attendee.can_migrate_guest.then(|| Qemu::stand_in(process)))
 }
 
 impl Frontends {
@@ -34,11 +49,11 @@ impl Frontends {
     pub fn next_client_count(&mut self) -> Option<Clients> {
         loop {
             let disk = self.recount.pop_first()?;
-            let Some(offer) = self.offers.get(&disk) else { continue };
-            let (export, attendance) = (&offer.export, self.attendance(disk));
-            if let Err(error) = self.directory.lock().log.set_attendance(export, attendance) {
-                tracing::debug!(disk = export.name, %error, "cannot note the disk's clients");
+            if !self.offers.contains_key(&disk) {
+                continue;
             }
+            self.record_attendance(disk);
+            let offer = &self.offers[&disk];
             if self.present_clients(disk).next().is_some() {
                 departure::forget_sending(&self.directory.lock().path, disk);
             }
@@ -46,21 +61,57 @@ impl Frontends {
             // An absent VMM is not added to that, since a relay may have connected to hand it over.
             let count = count.max(offer.absentees.count_expected());
             let awaited_pid = self.awaited(disk, None).map(|it| it.pid).min();
+            let long_writes =
+                self.present_clients(disk).filter_map(|it| it.connection.oldest_long_write());
             let describe = |it: Qemu| it.describe(self.directory.lock().log.boot_id());
             let qemu = self.sole_qemu(disk).map(describe);
             let other = || self.any_guest(disk).map(describe);
             return Some(Clients {
                 disk,
-                generation: export.generation,
+                generation: offer.export.generation,
                 count,
                 awaited_pid,
+                oldest_long_write: long_writes.min(),
                 qemu,
                 guest: qemu.or_else(other).map(|it| it.id),
                 has_guest_booted: self.sole_qemu(disk).is_some_and(|it| it.has_booted),
                 has_guest_left: self.has_guest_left(disk),
+                staying: match self.staying_guests(disk)[..] {
+                    [] => Staying::None,
+                    [guest] => Staying::One(describe(guest).id),
+                    _ => Staying::Several,
+                },
                 ran_throughout: self.ran_throughout(disk),
             });
         }
+    }
+
+    /// Notes a disk's clients for the next daemon.
+    pub(super) fn record_attendance(&mut self, disk: DiskId) {
+        let attendance = self.attendees(disk).into_iter().collect();
+        let export = &self.offers[&disk].export;
+        let stored = self.directory.lock().log.set_attendance(export, attendance);
+        match stored {
+            Ok(()) => self.note_recorded(disk),
+            Err(_) => drop(self.unrecorded.insert(disk)),
+        }
+    }
+
+    pub(super) fn note_recorded(&mut self, disk: DiskId) {
+        for key in self.offers[&disk].clients.clone() {
+            let client = self.client(key).expect("an offer lists only clients");
+            client.is_on_record = true;
+            let is_waiting = !client.at_gate.is_empty();
+            self.stirred |= is_waiting;
+        }
+        self.review_gate(disk);
+    }
+
+    /// The clients of a disk's latest attachment, connected or not.
+    fn attendees(&self, disk: DiskId) -> Vec<Attendee> {
+        let relay = self.directory.lock().relay.as_ref().and_then(|it| it.process());
+        let absent = self.offers[&disk].absentees.iter().map(|it| it.was);
+        self.present_clients(disk).map(|it| it.attendee(relay)).chain(absent).collect()
     }
 
     /// The one QEMU that has a disk's latest attachment. An older one can only be dying.
@@ -71,27 +122,40 @@ impl Frontends {
         qemus.max_by_key(|it| it.process.started)
     }
 
-    /// Any guest of an unshared disk that can migrate. If its QEMU is hidden, its client stands in for that.
+    /// Any guest of an unshared disk that can migrate.
     pub(super) fn any_guest(&self, disk: DiskId) -> Option<Qemu> {
-        let mut hidden = self
-            .present_clients(disk)
-            .filter(|it| it.hidden_guest().is_some() && it.connection.can_migrate_guest());
-        let stand_in =
-            |process| Qemu { process, is_incoming: false, is_libvirts: false, has_booted: false };
-        let guest =
-            self.qemus(disk).next().or_else(|| hidden.find_map(|it| it.process).map(stand_in));
-        guest.filter(|_| !self.offers[&disk].export.is_shared)
+        let hidden = || self.attendees(disk).into_iter().find_map(migrant);
+        self.qemus(disk).next().or_else(hidden).filter(|_| !self.offers[&disk].export.is_shared)
     }
 
-    /// Whether the guest of a disk's latest attachment has stopped its device for a migration.
+    /// The guests that can migrate, and have neither gone nor stopped a device for a migration.
+    fn staying_guests(&self, disk: DiskId) -> Vec<Qemu> {
+        let relay = self.directory.lock().relay.as_ref().and_then(|it| it.process());
+        let connected = self.present_clients(disk).filter(|it| it.place.is_some());
+        let connected = connected
+            .map(|it| (it.attendee(relay), it.connection.has_guest_left() || it.has_gone()));
+        let absent = self.offers[&disk].absentees.iter().map(|it| {
+            let presence = it.holder(self.is_handing_over(disk)).map(|it| it.presence);
+            (it.was, presence == Some(Presence::Gone))
+        });
+        let mut guests = BTreeMap::new();
+        for (number, (attendee, has_left)) in connected.chain(absent).enumerate() {
+            let own_number = matches!(attendee.place, Some(Party::Behind(_))).then_some(number);
+            if let Some(guest) = migrant(attendee) {
+                *guests.entry((guest, own_number)).or_insert(true) &= has_left;
+            }
+        }
+        guests.into_iter().filter(|(_, has_left)| !has_left).map(|((guest, _), _)| guest).collect()
+    }
+
+    /// Whether a guest of a disk's latest attachment has stopped its device for a migration.
     fn has_guest_left(&self, disk: DiskId) -> bool {
         self.present_clients(disk).any(|it| it.connection.has_guest_left())
     }
 
-    /// Whether a disk is known to have no guest that can migrate, or only one that has been seen to leave.
+    /// Whether a disk is known to have no guest that can migrate, but for those that have been seen to leave.
     pub fn is_free_to_leave(&self, disk: DiskId) -> bool {
-        self.offers.contains_key(&disk)
-            && (self.any_guest(disk).is_none() || self.has_guest_left(disk))
+        self.offers.contains_key(&disk) && self.staying_guests(disk).is_empty()
     }
 
     /// The attachments of a disk, ended or not, whose QEMU still runs on this host. One that gets only
@@ -99,7 +163,7 @@ impl Frontends {
     pub fn attachments_with_qemu(&self, disk: DiskId) -> Vec<Generation> {
         let mut found = Vec::from_iter(self.directory.lock().log.with_live_qemu(disk));
         if self.offers.contains_key(&disk) {
-            let has_qemu = |it: &&Client| it.qemu.is_some_and(|qemu| !qemu.process.is_dying());
+            let has_qemu = |it: &&Client| it.qemu().is_some_and(|qemu| !qemu.process.is_dying());
             found.extend(self.clients(disk).filter(has_qemu).map(Client::generation));
         }
         found
@@ -110,22 +174,22 @@ impl Frontends {
         match self.offers.get(&disk).filter(|it| it.export.generation == generation) {
             Some(offer) => self.present_clients(disk).count() + offer.absentees.iter().count() > 0,
             // This run has yet to offer it.
-            None => self.directory.lock().log.may_have_client(disk, generation),
+            None => !self.directory.lock().log.possible_clients(disk, generation).is_empty(),
         }
     }
 
     /// The guests that have an attachment or an intent, connected or expected back. A hidden one is `None`.
     pub fn guests_of(&self, disk: DiskId, generation: Generation) -> Vec<Option<Qemu>> {
-        let (qemus, hidden) = match self.offers.get(&disk) {
-            Some(offer) if offer.export.generation == generation => {
-                let hidden = self.present_clients(disk).filter_map(Client::hidden_guest);
-                (self.qemus(disk).collect(), hidden.count())
-            }
+        let attendees = match self.offers.get(&disk) {
+            Some(offer) if offer.export.generation == generation => self.attendees(disk),
             // This run has yet to offer it.
-            _ => (self.directory.lock().log.last_qemus(disk, generation), 0),
+            _ => self.directory.lock().log.possible_clients(disk, generation),
         };
-        let live = qemus.into_iter().filter(|it| !it.process.is_dying());
-        live.map(Some).chain(vec![None; hidden]).collect()
+        let mut guests = Vec::from_iter(attendees.iter().filter_map(|it| it.place));
+        guests.retain(|it| it.is_guest() && !it.qemu().is_some_and(|it| it.process.is_dying()));
+        guests.sort_unstable();
+        guests.dedup_by(|one, other| one == other && !matches!(one, Party::Behind(_)));
+        guests.into_iter().map(Party::qemu).collect()
     }
 
     /// The connections of a disk's latest attachment.
@@ -136,151 +200,19 @@ impl Frontends {
 
     /// The QEMUs that have a disk's latest attachment. One may be listed more than once.
     pub(super) fn qemus(&self, disk: DiskId) -> impl Iterator<Item = Qemu> {
-        let absent = self.offers[&disk].absentees.iter().filter_map(|it| it.qemu);
-        self.present_clients(disk).filter_map(|it| it.qemu).chain(absent)
+        let absent = self.offers[&disk].absentees.iter().filter_map(|it| it.was.qemu());
+        self.present_clients(disk).filter_map(|it| it.place?.qemu()).chain(absent)
     }
 
     /// The vhost-user clients that have yet to repeat the writes that they had in flight, as
     /// they concern `guest` or a tool. A guest does not wait for an absent tool, which may never reconnect.
     fn awaited(&self, disk: DiskId, guest: Option<Qemu>) -> impl Iterator<Item = Process> {
-        let absent = self.offers[&disk].absentees.iter();
-        let absent =
-            absent.filter(move |it| it.may_repeat_writes && (it.qemu.is_some() || guest.is_none()));
+        let absent = self.offers[&disk].absentees.iter().map(|it| it.was);
+        let absent = absent
+            .filter(move |it| it.may_repeat_writes && (it.qemu().is_some() || guest.is_none()));
         let resuming = self.present_clients(disk).filter(|it| it.is_awaited);
-        resuming.filter_map(|it| it.process).chain(absent.map(|it| it.process))
-    }
-
-    fn attendance(&self, disk: DiskId) -> Attendance {
-        let mut attendance = Attendance::default();
-        for client in self.present_clients(disk) {
-            if let Some(process) = client.process {
-                attendance.add(process, client.protocol, client.qemu, client.may_repeat_writes());
-                attendance.writers.extend(client.has_written.then_some(process));
-            }
-        }
-        for absentee in self.offers[&disk].absentees.iter() {
-            attendance.add(
-                absentee.process,
-                absentee.protocol,
-                absentee.qemu,
-                absentee.may_repeat_writes,
-            );
-            attendance.writers.extend(absentee.has_written.then_some(absentee.process));
-        }
-        attendance
-    }
-
-    /// The QEMU that a process is, if that is known without reading its command line.
-    pub(super) fn known_qemu(
-        &self,
-        disk: DiskId,
-        process: Process,
-        protocol: Protocol,
-    ) -> Option<Qemu> {
-        match process.is_seen() {
-            true => self.qemus(disk).find(|it| it.process == process),
-            // Tools seldom speak vhost-user, and one that is refused there can use NBD.
-            false => (protocol == Protocol::VhostUser).then_some(Qemu {
-                process,
-                is_incoming: false,
-                is_libvirts: false,
-                has_booted: false,
-            }),
-        }
-    }
-
-    pub(super) fn begin_to_recognise(
-        &mut self,
-        disk: DiskId,
-        process: Process,
-    ) -> std::io::Result<()> {
-        self.recogniser.begin((disk, process), move || Program::of(process))
-    }
-
-    /// Takes note of what a process which may be connected already has turned out to be.
-    pub(super) fn client_recognised(&mut self, disk: DiskId, process: Process, program: Program) {
-        let keys = self.offers.get(&disk).map(|it| it.clients.clone());
-        for key in keys.into_iter().flatten() {
-            if let Some(client) = self.client(key).filter(|it| it.process == Some(process)) {
-                if program != Program::Relay {
-                    client.session.budget.pause_writes(false);
-                }
-                if program != Program::Unknown {
-                    client.behind = Behind::of(program);
-                    self.identify(key, Some(process), program.qemu());
-                }
-            }
-        }
-    }
-
-    /// Takes note of the process that is behind a connection.
-    pub(super) fn identify(&mut self, key: usize, process: Option<Process>, qemu: Option<Qemu>) {
-        let client = self.client(key).expect("only a client is identified");
-        let (disk, generation, protocol) =
-            (client.session.export.disk, client.generation(), client.protocol);
-        let offer = self.offers.get_mut(&disk).expect("a client has an offer");
-        let returning = process.filter(|_| generation == offer.export.generation);
-        let absences = returning.map(|it| offer.absentees.take(it, protocol)).unwrap_or_default();
-        let client = self.client(key).expect("only a client is identified");
-        let is_awaited = absences.iter().any(|it| it.may_repeat_writes)
-            || client.is_awaited && client.process == process;
-        client.has_written |= absences.iter().any(|it| it.has_written);
-        (client.process, client.qemu) = (process, qemu);
-        client.is_awaited = is_awaited && client.connection.ring_state() != RingState::Running;
-        self.clients_changed(disk);
-    }
-
-    /// Follows a vhost-user connection's turn in which its rings have started or stopped, or an
-    /// earlier daemon's relay has handed its VMM over.
-    pub(super) fn device_changed(&mut self, key: usize) {
-        let Some(client) = self.client(key) else { return };
-        client.is_awaited &= client.connection.ring_state() != RingState::Running;
-        let disk = client.session.export.disk;
-        match (client.connection.take_handed_over(), &mut client.relayed) {
-            (Some(vmm), Some(relayed)) => {
-                let process = process::client_behind(&vmm);
-                *relayed = relayed.closer().guard(UnixStream::from_std(vmm));
-                // Its set-up is long past, so it keeps a guest's place unless its program is known.
-                client.behind = Behind::HandedOver;
-                let is_idle = client.connection.was_handed_over_idle();
-                let qemu = process.and_then(|it| self.known_qemu(disk, it, Protocol::VhostUser));
-                let mut is_stranger = process.is_some() && qemu.is_none();
-                if let (Some(stranger), None) = (process, qemu)
-                    && let Err(error) = self.begin_to_recognise(disk, stranger)
-                {
-                    tracing::warn!(pid = stranger.pid, %error, "a VMM cannot be recognised");
-                    is_stranger = false;
-                }
-                self.identify(key, process, qemu);
-                let client = self.client(key).expect("it was just identified");
-                // A tool must not write in the guest's place that it has for now.
-                client.session.budget.pause_writes(is_stranger && !client.has_written);
-                if is_idle {
-                    client.is_awaited = false;
-                    self.clients_changed(disk);
-                }
-            }
-            _ => self.clients_changed(disk),
-        }
-    }
-
-    /// Takes note that a connection has ended. A VMM that did not end it keeps its place.
-    pub(super) fn client_gone(&mut self, client: &Client, hangup: &Hangup) {
-        let (disk, protocol) = (client.session.export.disk, client.protocol);
-        let is_back = |process| {
-            self.present_clients(disk).any(|it| (it.process, it.protocol) == (process, protocol))
-        };
-        if protocol == Protocol::VhostUser
-            && client.generation() == self.offers[&disk].export.generation
-            && !client.has_left(hangup)
-            && let Some(process) = client.process.filter(|_| !is_back(client.process))
-        {
-            let offer = self.offers.get_mut(&disk).expect("a client has an offer");
-            let Client { qemu, has_written, .. } = *client;
-            offer.absentees.add(process, protocol, qemu, client.may_repeat_writes(), has_written);
-        }
-        self.held_reads.forget_writes_of(client.session.key);
-        self.clients_changed(disk);
+        let stand_in = |it: Attendee| it.process.or(it.transit.map(|it| it.relay));
+        resuming.filter_map(|it| it.process).chain(absent.filter_map(stand_in))
     }
 
     /// Reads wait while a process other than their own is awaited. They could otherwise see the first
@@ -290,9 +222,10 @@ impl Frontends {
         for client in self.clients(disk) {
             let is_another = |it| Some(it) != client.process;
             let must_wait =
-                client.generation() == latest && self.awaited(disk, client.qemu).any(is_another);
+                client.generation() == latest && self.awaited(disk, client.qemu()).any(is_another);
             client.session.budget.pause_reads(must_wait);
         }
+        self.review_gate(disk);
         self.release_reads();
         self.recount.insert(disk);
         self.stirred = true;

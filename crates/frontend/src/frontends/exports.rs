@@ -111,6 +111,9 @@ impl Frontends {
                 this.open(dir, export).and_then(|()| this.listen(dir, export.disk, Scope::Fixed));
             dir.store.discard_inherited(export.disk);
             this.update_clients(export);
+            if noted.is_ok() {
+                this.note_recorded(export.disk);
+            }
             this.clients_changed(export.disk);
             this.close_expired(dir, Instant::now());
             listening.and(noted)
@@ -129,6 +132,13 @@ impl Frontends {
             && offer.listeners.iter().any(is_deleted);
         self.patrol = Patrol { last: Some(disk), has_missed_file: misses_file && !has_missed_file };
         (misses_file && has_missed_file).then(|| offer.export.clone())
+    }
+
+    /// An attachment whose clients could not be recorded. Their first writes wait until it is exported again.
+    pub fn next_unrecorded(&mut self) -> Option<Export> {
+        let is_open = |it: &&Offer| !it.ended.contains_key(&it.export.generation);
+        let mut disks = std::iter::from_fn(|| self.unrecorded.pop_first());
+        disks.find_map(|it| self.offers.get(&it).filter(is_open)).map(|it| it.export.clone())
     }
 
     /// NBD cannot tell a client of a new size, but one that has learnt it otherwise may use it.

@@ -1,277 +1,228 @@
-//! The one place that decides whether a connecting process is admitted, and under which attachment.
+//! The gate between connections and the host. It is the same for a new connection and for one that an
+//! earlier daemon's relay hands over.
+//!
+//! A request waits here until the daemon knows whose it is, and until the writes of every client that has
+//! gone are over. A write also needs a [place](crate::party), which must be on record for the next daemon.
+//! A connection that has passed for good costs one test of a flag in each turn.
 
-use std::{fmt, io};
+use std::collections::BTreeSet;
+use std::{io, mem};
 
-use mio::net::UnixStream;
 use tandem_log::DiskId;
-use tandem_protocol::{Generation, QemuId};
+use tandem_protocol::{GuestError, GuestOp, GuestRequest};
 
-use super::Frontends;
-use crate::connection::Hangup;
-use crate::listener::Scope;
-use crate::offer_log::Standing;
-use crate::process::{self, Process};
-use crate::qemu::Qemu;
+use super::refusal::Refusal;
+use super::{Client, Frontends};
+use crate::connection::{Access, Hangup, Manner};
+use crate::listener::Protocol;
+use crate::party::{Company, Holder, Party, Presence, obstacle};
+use crate::qemu::Program;
 
-/// One that has a disk, or wants it.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Guest {
-    Known(Qemu),
-    /// A [hidden](super::hidden_guests) one, with the process that has connected for it.
-    Behind(Option<Process>),
-    /// That of an unknown program which uses vhost-user.
-    InVmm(Process),
-    /// Any other program that [writes](super::writers). It may well serve a guest.
-    Tool(Option<Process>),
+fn writes(request: &GuestRequest) -> bool {
+    matches!(request.op, GuestOp::Write { .. } | GuestOp::Zero { .. })
 }
 
-impl Guest {
-    fn process(self) -> Option<Process> {
-        match self {
-            Self::Known(Qemu { process, .. }) | Self::InVmm(process) => Some(process),
-            Self::Behind(process) | Self::Tool(process) => process,
+impl Client {
+    /// Whether the daemon knows whom the connection serves.
+    fn is_identified(&self) -> bool {
+        self.program.is_some() && !self.is_handing_over() && !self.is_evicted
+    }
+
+    /// Whether an earlier daemon's relay is setting its device up, and has yet to say whose that is.
+    pub(super) fn is_handing_over(&self) -> bool {
+        self.program == Some(Program::Relay) && self.protocol == Protocol::VhostUser
+    }
+
+    /// The guest that its program, or else its manner, shows it to serve.
+    fn apparent_guest(&self) -> Option<Party> {
+        match (self.program?, self.manner) {
+            (Program::Qemu(qemu), _) => Some(Party::Known(qemu)),
+            (Program::Unknown, Manner::Qemu) => Some(Party::Behind(self.process)),
+            (Program::Unknown, Manner::Vmm) => {
+                Some(self.process.map_or(Party::Behind(None), Party::InVmm))
+            }
+            _ => None,
         }
     }
 
-    /// Whether both have certainly connected from one process.
-    pub fn shares_process(self, other: Self) -> bool {
-        self.process().zip(other.process()).is_some_and(|(one, other)| one.returns_as(other))
+    /// A killed QEMU closes its sockets last, which takes seconds for a large guest.
+    pub(super) fn has_gone(&self) -> bool {
+        self.has_hung_up() || self.qemu().is_some_and(|it| it.process.is_dying())
     }
-
-    /// Whether it may write although `guest` has the disk. A relay's hand-over does not say of which kind a hidden guest is.
-    fn is_part_of(self, guest: Self) -> bool {
-        match (self, guest) {
-            (Self::Tool(_), _) => self.shares_process(guest),
-            (Self::InVmm(vmm), Self::InVmm(it) | Self::Behind(Some(it))) => vmm == it,
-            _ => false,
-        }
-    }
-}
-
-impl fmt::Display for Guest {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Known(qemu) => qemu.fmt(f),
-            Self::Behind(Some(it)) if it.is_seen() => write!(f, "a QEMU behind process {}", it.pid),
-            Self::InVmm(it) => write!(f, "the vhost-user client in process {}", it.pid),
-            Self::Behind(_) => f.write_str("a QEMU that the daemon cannot see in /proc"),
-            Self::Tool(Some(it)) if it.is_seen() => write!(f, "the writer in process {}", it.pid),
-            Self::Tool(_) => f.write_str("a writer that the daemon cannot see in /proc"),
-        }
-    }
-}
-
-/// Why a process is hung up on, or a tool's write fails. A QEMU that is starting then exits, and a running one tries again.
-#[derive(Debug, thiserror::Error)]
-pub(super) enum Refusal {
-    #[error(transparent)]
-    Unidentified(#[from] io::Error),
-    #[error(
-        "process {0} started before the attachment is known to have been offered here, so it may not use the fixed address; \
-         restart it, or give it the address that `disk attach` prints"
-    )]
-    UnprovenAge(i32),
-    #[error(
-        "{newcomer} was refused, because {holder} has the disk; stop that one first. \
-         If both are meant to share the disk, run `tandem disk set {name} --shared`"
-    )]
-    InUse { name: String, newcomer: Guest, holder: Guest },
-    #[error(
-        "{newcomer} was refused, because {holder} has the disk, and has yet to reconnect after a restart; stop that one first. \
-         If it has closed or unplugged the disk, run `tandem disk detach {name} --force` and attach the disk again"
-    )]
-    Reserved { name: String, newcomer: Guest, holder: Guest },
-    #[error(
-        "incoming QEMU process {0} was refused, because a guest that was forced out may still run, and this could be it. \
-         Give the guest's printed address to `tandem disk migrate --to HOST --from ADDRESS`, or for saved memory run `tandem disk attach --resume`"
-    )]
-    UncheckedGuest(i32),
-    #[error(
-        "incoming QEMU process {0} was refused, because the disk is not migrating here, and saved memory may no longer match it. \
-         If nothing has written to the disk since the save, run `tandem disk attach --resume`. For a hot-plug, run `tandem disk attach --guest`"
-    )]
-    UncheckedMemory(i32),
-}
-
-/// Why a running guest may not hot-plug a disk at its fixed address.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum NotAdmitted {
-    #[error("the attachment has ended meanwhile: repeat the command")]
-    NotOffered,
-    #[error(
-        "{0} had the disk when it was taken away, so its guest's memory is out of date: restart that guest"
-    )]
-    Stale(Qemu),
-    #[error("{0} has the disk: unplug it there first")]
-    InUse(Qemu),
-    #[error("the daemon cannot note it beside the disk's sockets: {0}")]
-    NotNoted(#[from] io::Error),
-}
-
-/// A connection that may come in.
-pub(super) struct Admitted {
-    /// What it is stamped with. Under any but the latest attachment it gets only errors.
-    pub generation: Generation,
-    /// `None` if it has gone already.
-    pub process: Option<Process>,
 }
 
 impl Frontends {
-    /// Judges the process that has connected `socket` to one of a disk's addresses, and has been
-    /// recognised as `qemu` or as a tool.
-    ///
-    /// A VMM that a relay hands over after a restart is not judged again. The process that connects
-    /// is then the relay, and the address is the attachment's own.
-    pub(super) fn judge(
+    /// Takes a connection's new requests, which are those from `first` on, and gives back all that may pass.
+    #[cold]
+    pub(super) fn pass_gate(
         &mut self,
-        socket: &UnixStream,
-        disk: DiskId,
-        scope: Scope,
-        qemu: Option<Qemu>,
-    ) -> Result<Admitted, Refusal> {
-        let (generation, process) = match scope {
-            Scope::Attachment(address) => {
-                (self.offers[&disk].export.stamp_at(address), process::client_behind(socket))
+        key: usize,
+        requests: &mut Vec<GuestRequest>,
+        first: usize,
+        has_device_changed: bool,
+    ) {
+        let client = self.client(key).expect("only a client has requests");
+        if client.generation().is_checkpoint() {
+            return;
+        }
+        client.at_gate.extend(requests.drain(first..));
+        if client.is_evicted && client.connection.is_established() {
+            return self.hang_up(key, &Hangup::Left);
+        }
+        if has_device_changed {
+            self.device_changed(key);
+        }
+        self.seat_guest(key);
+        if self.client(key).is_some_and(|it| it.is_identified() && !it.at_gate.is_empty()) {
+            self.seat_tool(key);
+        }
+        let Some(client) = self.client(key).filter(|it| !it.at_gate.is_empty()) else { return };
+        let (disk, process) = (client.session.export.disk, client.process);
+        // No event need have come yet for a writer that has exited since this one was admitted.
+        self.evict_holders(disk, |it| it.process != process && it.has_hung_up());
+
+        let is_current = self.is_current(key);
+        let client = self.client(key).expect("it has not given way to itself");
+        let is_open = client.is_identified() && !client.session.budget.has_orphan_writes();
+        let changes_disk = |it: &GuestRequest| writes(it) || matches!(it.op, GuestOp::Arrive);
+        let is_unrecorded = is_current && client.place.is_some() && !client.is_on_record;
+        let mut waiting = mem::take(&mut client.at_gate);
+        requests
+            .extend(waiting.extract_if(.., |it| is_open && !(is_unrecorded && changes_disk(it))));
+        // Those that wait must not keep the disk's other clients out of its window.
+        waiting.iter().for_each(|it| self.unanswered[it.id.0 as usize].permit.leave_window());
+        for passed in &requests[first..] {
+            self.unanswered[passed.id.0 as usize].permit.enter_window();
+        }
+        self.client(key).expect("it is still there").at_gate = waiting;
+    }
+
+    /// Gives a place to a connection that has shown itself to be a guest's, or turns that guest away.
+    pub(super) fn seat_guest(&mut self, key: usize) {
+        let is_current = self.is_current(key);
+        let Some(client) = self.client(key).filter(|it| is_current && it.is_identified()) else {
+            return;
+        };
+        let is_new = |_: &Party| !client.place.is_some_and(Party::is_guest);
+        let Some(guest) = client.apparent_guest().filter(is_new) else { return };
+        let (disk, protocol) = (client.session.export.disk, client.protocol);
+        match self.judge_party(disk, guest, Some(key)) {
+            Ok(()) => self.give_place(key, guest),
+            // It may be a backup. A QEMU that wants to write gives up on a read-only export.
+            Err(refusal) if protocol == Protocol::Nbd => {
+                let client = self.client(key).expect("a refusal closes nothing");
+                (client.session.access, client.program) = (Access::ReadOnly, Some(Program::Tool));
+                self.complain_of_writer(disk, &refusal);
             }
-            Scope::Fixed => {
-                let process = process::behind(socket)?;
-                (self.stamp_by_age(disk, process)?, Some(process))
-            }
-        };
-        if generation == self.offers[&disk].export.generation
-            && let Some(qemu) = qemu.filter(|_| process.is_some())
-        {
-            self.judge_qemu(disk, scope, qemu)?;
+            Err(refusal) => self.turn_away(key, refusal),
         }
-        Ok(Admitted { generation, process })
     }
 
-    /// Judges a QEMU that would be served under the disk's latest attachment.
-    fn judge_qemu(&mut self, disk: DiskId, scope: Scope, qemu: Qemu) -> Result<(), Refusal> {
-        let Qemu { process, is_incoming, is_libvirts, .. } = qemu;
-        let name = &self.offers[&disk].export.name;
-        tracing::debug!(
-            disk = name,
-            pid = process.pid,
-            is_incoming,
-            ?scope,
-            "a QEMU has connected"
-        );
-        // One that has its place already is reconnecting.
-        if self.qemus(disk).any(|it| it.process.returns_as(process)) {
-            return Ok(());
+    /// Gives a place to a connection that has a write and no place, or fails its writes.
+    fn seat_tool(&mut self, key: usize) {
+        let is_current = self.is_current(key);
+        let client = self.client(key).expect("only a client writes");
+        // The host fails the writes of any other attachment.
+        if !is_current || client.place.is_some() || !client.at_gate.iter().any(writes) {
+            return;
         }
-        let export = &self.offers[&disk].export;
-        // One that is older than the attachment, or was named with `--guest`, has its guest already, and is
-        // hot-plugging the disk.
-        let is_new = {
-            let log = &self.directory.lock().log;
-            log.standing(export, process.started) == Standing::Younger
-                && !log.has_admitted(export, process)
+        let (disk, tool) = (client.session.export.disk, Party::Tool(client.process));
+        let Err(refusal) = self.judge_party(disk, tool, Some(key)) else {
+            return self.give_place(key, tool);
         };
-        if export.refuses_incoming && is_incoming && is_new {
-            return Err(Refusal::UncheckedGuest(process.pid));
+        self.complain_of_writer(disk, &refusal);
+        self.refusals.insert(disk, refusal.to_string());
+        let at_gate = &mut self.client(key).expect("a refusal closes nothing").at_gate;
+        for refused in Vec::from_iter(at_gate.extract_if(.., |it| writes(it))) {
+            self.answer(refused.id, Err(GuestError::ReadOnly));
         }
-        if export.refuses_restores && is_incoming && is_new && !is_libvirts {
-            return Err(Refusal::UncheckedMemory(process.pid));
-        }
-        self.require_sole_guest(disk, Guest::Known(qemu))?;
-        // It has `-incoming` for life, and may plug the disk in again.
-        if is_incoming
-            && is_new
-            && let Err(error) = self.directory.lock().log.admit(&self.offers[&disk].export, process)
-        {
-            tracing::debug!(pid = process.pid, %error, "cannot note an incoming QEMU");
-        }
-        Ok(())
     }
 
-    /// Refuses a guest or a writer while another has the attachment, unless the disk is shared.
-    pub(super) fn require_sole_guest(
-        &mut self,
-        disk: DiskId,
-        newcomer: Guest,
-    ) -> Result<(), Refusal> {
-        let export = &self.offers[&disk].export;
-        if export.is_shared {
-            return Ok(());
-        }
-        let hidden = self
-            .present_clients(disk)
-            .filter_map(|it| it.hidden_guest().filter(|_| !it.has_hung_up()));
-        if let Some(holder) = { hidden }.find(|it| !newcomer.is_part_of(*it)) {
-            return Err(Refusal::InUse { name: export.name.clone(), newcomer, holder });
-        }
-        let is_rival = |it: &Qemu| {
-            let is_itself =
-                matches!(newcomer, Guest::Tool(_)) && newcomer.shares_process(Guest::Known(*it));
-            !is_itself && !it.process.is_dying()
-        };
-        if let Some(qemu) = self.qemus(disk).find(is_rival) {
-            let (name, holder) = (export.name.clone(), Guest::Known(qemu));
-            return Err(match self.present_clients(disk).any(|it| it.qemu == Some(qemu)) {
-                true => Refusal::InUse { name, newcomer, holder },
-                false => Refusal::Reserved { name, newcomer, holder },
-            });
-        }
-        self.require_sole_writer(disk, newcomer)?;
-        // What is left in the rings and sockets of those that have gone must not be served now. A killed
-        // QEMU closes its sockets last.
-        let gone = self.present_clients(disk).filter(|it| match it.qemu {
-            Some(qemu) => qemu.process.is_dying(),
-            None => (it.has_written || it.hidden_guest().is_some()) && it.has_hung_up(),
-        });
-        for key in Vec::from_iter(gone.map(|it| it.session.key)) {
-            self.evict(key, &Hangup::Left);
-        }
-        Ok(())
-    }
-
-    /// Lets one running QEMU use a disk's fixed address, although it is older than the attachment.
-    pub fn admit_guest(
+    /// Whether `newcomer` may have a place at a disk's latest attachment. Its connection is `own`, if it has one yet.
+    pub(super) fn judge_party(
         &self,
         disk: DiskId,
-        generation: Generation,
-        qemu: Qemu,
-    ) -> Result<QemuId, NotAdmitted> {
-        let offer = self.offers.get(&disk).filter(|it| it.export.generation == generation);
-        let export = &offer.ok_or(NotAdmitted::NotOffered)?.export;
-        let stale = self.clients(disk).filter(|it| it.generation() != generation);
-        let is_stale = stale.filter_map(|it| it.process).any(|it| it.returns_as(qemu.process));
-        let other = self.qemus(disk).find(|it| !it.process.returns_as(qemu.process));
-        if let Some(other) = other.filter(|it| !export.is_shared && !it.process.is_dying()) {
-            return Err(NotAdmitted::InUse(other));
-        }
-        let log = &mut self.directory.lock().log;
-        if is_stale || log.has_lost_disk(export, qemu.process) {
-            return Err(NotAdmitted::Stale(qemu));
-        }
-        log.admit(export, qemu.process)?;
-        Ok(qemu.describe(log.boot_id()).id)
+        newcomer: Party,
+        own: Option<usize>,
+    ) -> Result<(), Refusal> {
+        let export = &self.offers[&disk].export;
+        let holders = self.holders(disk, own);
+        let (name, company) = (export.name.clone(), Company::of(export));
+        let Some(Holder { party: holder, presence }) = obstacle(newcomer, &holders, company) else {
+            return Ok(());
+        };
+        Err(match presence {
+            _ if company == Company::Tools => Refusal::Migrating { name, newcomer, holder },
+            Presence::Connected => Refusal::InUse { name, newcomer, holder },
+            _ => Refusal::Reserved { name, newcomer, holder },
+        })
     }
 
-    /// The generation that a process gets at the fixed address.
-    fn stamp_by_age(&mut self, disk: DiskId, process: Process) -> Result<Generation, Refusal> {
-        let offer = self.offers.get_mut(&disk).expect("a listener has an offer");
-        if self.directory.lock().log.has_admitted(&offer.export, process) {
-            return Ok(offer.export.generation);
+    fn holders(&self, disk: DiskId, except: Option<usize>) -> Vec<Holder> {
+        let others = self.present_clients(disk).filter(|it| Some(it.session.key) != except);
+        let connected = others.filter_map(|it| {
+            let party = it.place?;
+            let presence = if it.has_gone() { Presence::Gone } else { Presence::Connected };
+            Some(Holder { party, presence })
+        });
+        let absentees = self.offers[&disk].absentees.iter();
+        connected.chain(absentees.filter_map(|it| it.holder(self.is_handing_over(disk)))).collect()
+    }
+
+    /// Seats a party that [`Self::judge_party`] has let in, and strikes off those that it has passed.
+    pub(super) fn give_place(&mut self, key: usize, party: Party) {
+        let client = self.client(key).expect("only a client has a place");
+        let (disk, protocol) = (client.session.export.disk, client.protocol);
+        let is_handing_over = self.is_handing_over(disk);
+        let absentees = &mut self.offers.get_mut(&disk).expect("a client has an offer").absentees;
+        let own = absentees.take_place(party, protocol, is_handing_over);
+        absentees.strike_off_gone(is_handing_over);
+        let client = self.client(key).expect("only a client has a place");
+        client.welcome_back(own.as_slice());
+        (client.place, client.is_on_record) = (Some(party), false);
+        self.evict_holders(disk, |it| it.session.key != key && it.has_gone());
+        self.record_attendance(disk);
+        self.clients_changed(disk);
+    }
+
+    /// What is left in their rings and sockets is never served, and what they have under way holds up
+    /// every request of the attachment.
+    pub(super) fn evict_holders(&mut self, disk: DiskId, is_meant: impl Fn(&Client) -> bool) {
+        let holders = self.present_clients(disk).filter(|it| it.place.is_some() && is_meant(it));
+        for key in Vec::from_iter(holders.map(|it| it.session.key)) {
+            self.evict(key, &Hangup::Left);
         }
-        let standing = self.directory.lock().log.standing(&offer.export, process.started);
-        match standing {
-            Standing::Younger => Ok(offer.export.generation),
-            Standing::Stale => {
-                if offer.complaints.worth_logging() {
-                    tracing::warn!(
-                        disk = offer.export.name,
-                        pid = process.pid,
-                        "a process that is older than the attachment gets only errors at the fixed address; stop it"
-                    );
-                }
-                Ok(Generation::NONE)
-            }
-            // It may be the rightful guest, who must get no error. Turned away, it only waits.
-            Standing::Unproven => Err(Refusal::UnprovenAge(process.pid)),
+    }
+
+    /// Works out which of a disk's connections need not stop at the gate.
+    pub(super) fn review_gate(&mut self, disk: DiskId) {
+        let latest = self.offers[&disk].export.generation;
+        let holders = self.present_clients(disk).filter(|it| it.place.is_some());
+        let is_alone = BTreeSet::from_iter(holders.map(|it| it.process)).len() <= 1;
+        for key in self.offers[&disk].clients.clone() {
+            let client = self.client(key).expect("an offer lists only clients");
+            let has_passed = is_alone && client.place.is_some() && client.is_on_record;
+            client.skips_gate =
+                client.is_identified() && (has_passed || client.generation() != latest);
         }
+    }
+
+    pub(super) fn turn_away(&mut self, key: usize, refusal: Refusal) {
+        let disk = self.client(key).expect("only a client is refused").session.export.disk;
+        self.refusals.insert(disk, refusal.to_string());
+        self.evict(key, &Hangup::Io(io::Error::other(refusal)));
+    }
+
+    fn complain_of_writer(&mut self, disk: DiskId, refusal: &Refusal) {
+        let offer = self.offers.get_mut(&disk).expect("a client has an offer");
+        if offer.complaints.worth_logging() {
+            tracing::warn!(disk = offer.export.name, %refusal, "a client may only read");
+        }
+    }
+
+    /// Whether a connection belongs to its disk's latest attachment.
+    fn is_current(&mut self, key: usize) -> bool {
+        let stamp = self.client(key).map(|it| (it.session.export.disk, it.generation()));
+        stamp.is_some_and(|(disk, generation)| self.offers[&disk].export.generation == generation)
     }
 }

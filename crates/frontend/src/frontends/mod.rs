@@ -9,11 +9,12 @@ mod exports;
 mod gate;
 mod guest_state;
 mod held_reads;
-mod hidden_guests;
+mod identity;
 mod lobby;
 mod lookout;
+mod refusal;
 mod run_queue;
-mod writers;
+mod stamps;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsRawFd;
@@ -24,9 +25,7 @@ use std::{io, mem};
 use checkpoints::CheckpointOffer;
 use errands::Errands;
 use exports::{Listener, Offer, Patrol};
-pub use gate::NotAdmitted;
 use held_reads::HeldReads;
-use hidden_guests::Behind;
 use lobby::Lobby;
 use lookout::Lookout;
 use mio::net::UnixStream;
@@ -34,15 +33,17 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use run_queue::RunQueue;
 use slab::Slab;
+pub use stamps::NotAdmitted;
 use tandem_log::DiskId;
 use tandem_protocol::{Generation, GuestError, GuestId, GuestRequest, ReadData, Time};
 
 use crate::CopyJob;
 use crate::budget::HostBudget;
 use crate::closer::Guarded;
-use crate::connection::{Connection, Hangup, Intake, Session, Unanswered};
+use crate::connection::{Connection, Hangup, Intake, Manner, Session, Unanswered};
 use crate::directory::SocketDirectory;
 use crate::listener::Protocol;
+use crate::party::Party;
 use crate::process::{self, Process};
 use crate::qemu::{Program, Qemu};
 
@@ -69,10 +70,12 @@ pub struct Frontends {
     recount: BTreeSet<DiskId>,
     /// The disks that a client has left with requests unanswered, if the host has yet to be told.
     deserted: BTreeSet<DiskId>,
+    /// The disks whose clients could not be recorded, if the caller has yet to be told.
+    unrecorded: BTreeSet<DiskId>,
     /// Why each disk last refused a process, if the host has yet to be told.
     refusals: BTreeMap<DiskId, String>,
     lobby: Lobby,
-    recogniser: Errands<(DiskId, Process), Program>,
+    recogniser: Errands<(DiskId, Process), io::Result<Program>>,
     departures: Errands<(DiskId, tandem_protocol::Generation), bool>,
     questions: Errands<(DiskId, tandem_protocol::Question), guest_state::Answer>,
     endpoints: Slab<Role>,
@@ -89,6 +92,7 @@ pub struct Frontends {
     stirred: bool,
 }
 
+#[expect(clippy::large_enum_variant, reason = "a box would cost every request a cache miss")]
 enum Role {
     Listener(Listener),
     Client(Client),
@@ -100,8 +104,16 @@ struct Client {
     session: Session,
     /// Who is behind it, if that can be known.
     process: Option<Process>,
-    qemu: Option<Qemu>,
-    behind: Behind,
+    /// What that process is. It is `None` while the daemon finds out.
+    program: Option<Program>,
+    manner: Manner,
+    /// As whom it may write.
+    place: Option<Party>,
+    /// The next daemon would know of that place.
+    is_on_record: bool,
+    /// Its requests that wait at the [`gate`].
+    at_gate: Vec<GuestRequest>,
+    skips_gate: bool,
     /// It has come back, and has yet to repeat the writes that it had in flight.
     is_awaited: bool,
     /// A vhost-user client's own socket, which the relay serves. With this copy, the relay's is not
@@ -109,25 +121,29 @@ struct Client {
     relayed: Option<Guarded<UnixStream>>,
     /// It has given way to another connection, and the relay has yet to hang up.
     is_evicted: bool,
-    /// It has the [right to write](writers), and has used it. So has one that replaces such a connection.
-    has_written: bool,
 }
 
 impl Client {
     fn new(protocol: Protocol, connection: Box<dyn Connection>, session: Session) -> Self {
-        let (process, qemu, behind, is_awaited, relayed, is_evicted) = Default::default();
         Self {
             protocol,
             connection,
+            skips_gate: session.export.generation.is_checkpoint(),
             session,
-            process,
-            qemu,
-            behind,
-            is_awaited,
-            relayed,
-            is_evicted,
-            has_written: false,
+            process: None,
+            program: None,
+            manner: Manner::Plain,
+            place: None,
+            is_on_record: false,
+            at_gate: Vec::new(),
+            is_awaited: false,
+            relayed: None,
+            is_evicted: false,
         }
+    }
+
+    fn qemu(&self) -> Option<Qemu> {
+        self.program?.qemu()
     }
 
     /// Whether the client has closed its socket, even if the event or the relay has yet to say so.
@@ -172,6 +188,7 @@ impl Frontends {
             checkpoints: BTreeMap::new(),
             recount: BTreeSet::new(),
             deserted: BTreeSet::new(),
+            unrecorded: BTreeSet::new(),
             refusals: BTreeMap::new(),
             endpoints: Slab::new(),
             to_poll: RunQueue::default(),
@@ -223,10 +240,9 @@ impl Frontends {
         let stirred_before = mem::take(&mut self.stirred);
         if mem::take(&mut self.directory_changed) {
             self.expire(Instant::now());
-            let offers = self.offers.iter_mut();
-            let exits =
-                offers.filter_map(|(disk, it)| it.absentees.forget_exited().then_some(*disk));
-            Vec::from_iter(exits).into_iter().for_each(|disk| self.clients_changed(disk));
+            Vec::from_iter(self.offers.keys().copied())
+                .into_iter()
+                .for_each(|it| self.forget_exited(it));
             self.admit_from_lobby();
         }
         self.lookout.look(|key| self.to_poll.push(key));
@@ -254,9 +270,9 @@ impl Frontends {
             self.stirred |= self.accept(key);
             return;
         };
-        let (first, has_written) = (requests.len(), client.has_written);
+        let first = requests.len();
         let (unanswered, jobs) = (&mut self.unanswered, &mut self.jobs);
-        let (has_device_changed, may_have_other_rings, speaks_like_qemu) = Default::default();
+        let (has_device_changed, may_have_other_rings, manner) = Default::default();
         let mut intake = Intake {
             unanswered,
             requests,
@@ -264,28 +280,20 @@ impl Frontends {
             has_helpers: self.has_helpers,
             has_device_changed,
             may_have_other_rings,
-            speaks_like_qemu,
-            sets_a_ring_up: false,
+            manner,
         };
         let outcome = client.connection.poll(&client.session, &mut intake);
         if intake.may_have_other_rings {
             self.lookout.watch(key, client.connection.watch_rings());
             self.to_poll.push(key);
         }
-        let Intake { has_device_changed, speaks_like_qemu, sets_a_ring_up, .. } = intake;
-        if has_device_changed {
-            self.device_changed(key);
-        }
-        if !has_written {
-            self.judge_writes(key, requests, first);
+        let Intake { has_device_changed, manner, .. } = intake;
+        client.manner = client.manner.max(manner);
+        let has_news = has_device_changed || manner != Manner::Plain;
+        if !client.skips_gate || has_news || !client.at_gate.is_empty() {
+            self.pass_gate(key, requests, first, has_device_changed);
         }
         self.conclude(key, outcome);
-        if speaks_like_qemu || sets_a_ring_up {
-            self.judge_hidden_guest(
-                key,
-                if speaks_like_qemu { Behind::Guest } else { Behind::OwnGuest },
-            );
-        }
         // A write whose next part cannot be copied ends without an answer.
         self.review_held_reads(key);
     }
@@ -389,9 +397,10 @@ impl Frontends {
 
     /// Queues a client for the turns that it needs.
     fn schedule(&mut self, key: usize) {
-        let Some(needs) = self.client(key).map(|client| client.connection.needs()) else { return };
+        let Some(client) = self.client(key) else { return };
+        let (needs, is_at_gate) = (client.connection.needs(), !client.at_gate.is_empty());
         let queues = [
-            (needs.poll, &mut self.to_poll),
+            (needs.poll || is_at_gate, &mut self.to_poll),
             (needs.flush, &mut self.to_flush),
             (needs.step, &mut self.to_step),
         ];
@@ -403,8 +412,15 @@ impl Frontends {
     }
 
     fn hang_up(&mut self, key: usize, hangup: &Hangup) {
+        // The gate may have closed it earlier in its turn.
+        if self.client(key).is_none() {
+            return;
+        }
         let Role::Client(mut client) = self.remove(key) else { return };
         client.connection.dismiss();
+        for GuestRequest { id, .. } in client.at_gate.drain(..) {
+            self.unanswered.remove(id.0 as usize);
+        }
         if !client.session.budget.is_unused() {
             self.deserted.insert(client.session.export.disk);
         }

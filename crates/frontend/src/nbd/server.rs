@@ -26,7 +26,7 @@ use super::reply::{Asker, Reply};
 use super::{Command, Errno, Handshake, Request, Step};
 use crate::budget::{Class, Permit};
 use crate::closer::Guarded;
-use crate::connection::{Connection, Hangup, Intake, Needs, Session, TURN_REQUESTS};
+use crate::connection::{Connection, Hangup, Intake, Manner, Needs, Session, TURN_REQUESTS};
 
 /// A turn stops reading after this much, which is about what a client's socket holds by default.
 const TURN_INPUT_BYTES: usize = 192 << 10;
@@ -288,8 +288,9 @@ impl Connection for Server {
             }
         }
         // An option's answer ends the turn, so this is known before the client is told of the export.
-        intake.speaks_like_qemu =
-            matches!(&self.expect, Expect::Option(it) if it.wants_block_status());
+        if matches!(&self.expect, Expect::Option(it) if it.wants_block_status()) {
+            intake.manner = Manner::Qemu;
+        }
         Ok(self.submit(session, intake) || progressed)
     }
 

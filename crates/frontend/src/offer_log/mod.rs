@@ -6,27 +6,31 @@
 //! a process out. A reboot loses them all, and would keep out every guest that starts before the
 //! daemon. So each also has a [copy](copies) in a directory that lasts.
 
+mod attendance;
 mod copies;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tandem_log::DiskId;
 use tandem_protocol::{Export, Generation};
 
+pub use self::attendance::{Attendance, Attendee, Transit};
 use self::copies::Copies;
 use crate::address::attachment_stem;
-use crate::listener::Protocol;
+use crate::party::Presence;
 use crate::process::{Origin, Process, Tick, pid_namespace};
 use crate::qemu::Qemu;
 
 const EXTENSION: &str = "offer";
 /// A file has the disk's id, which QEMU's user must not read.
 const FILE_MODE: u32 = 0o600;
+/// A write of one page is never cut short by a kill.
+const PAGE_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Record {
@@ -54,50 +58,9 @@ struct Record {
     /// Only its copy was left. That proves nothing about later offers, whose copies may be missing.
     #[serde(skip)]
     is_restored: bool,
-}
-
-/// The processes that use an attachment.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Attendance {
-    pub nbd_clients: BTreeSet<Process>,
-    pub vhost_clients: BTreeSet<Process>,
-    /// The vhost-user clients whose rings may hold writes that have begun.
-    pub may_repeat_writes: BTreeSet<Process>,
-    /// The clients that have the right to write, and have used it.
-    pub writers: BTreeSet<Process>,
-    /// The clients that run guests.
-    qemus: BTreeSet<Qemu>,
-}
-
-impl Attendance {
-    pub fn add(
-        &mut self,
-        process: Process,
-        protocol: Protocol,
-        qemu: Option<Qemu>,
-        may_repeat_writes: bool,
-    ) {
-        match protocol {
-            Protocol::Nbd => self.nbd_clients.insert(process),
-            Protocol::VhostUser => self.vhost_clients.insert(process),
-        };
-        self.may_repeat_writes.extend(may_repeat_writes.then_some(process));
-        self.qemus.extend(qemu);
-    }
-
-    /// `None` for a tool.
-    pub fn qemu(&self, process: Process) -> Option<Qemu> {
-        self.qemus.iter().copied().find(|it| it.process == process)
-    }
-
-    /// What holds of them for a daemon that has other pids or another clock.
-    fn unseen(&self) -> Self {
-        Self {
-            nbd_clients: self.nbd_clients.iter().map(|it| it.unseen()).collect(),
-            ..Self::default()
-        }
-    }
+    /// Its file is older than it is.
+    #[serde(skip)]
+    is_unstored: bool,
 }
 
 /// How a process's start relates to an attachment's first offer.
@@ -157,6 +120,7 @@ impl OfferLog {
                 lists_qemus: true,
                 pid_namespace: pid_namespace(),
                 is_restored: false,
+                is_unstored: true,
             });
         record.export.clone_from(export);
         record.is_restored = false;
@@ -164,7 +128,7 @@ impl OfferLog {
         if let Some(copies) = &self.copies {
             copies.write(&path, record.text_of_copy()?);
         }
-        replace(&path, &serde_json::to_vec(record)?).map(drop)
+        record.store(&path)
     }
 
     /// The clients that were last noted for an attachment, which need not be the latest.
@@ -173,17 +137,19 @@ impl OfferLog {
         record.map(|it| it.attendance.clone()).unwrap_or_default()
     }
 
-    /// The record's copy follows only the QEMUs, so that a tool's visit costs no sync.
+    /// The record's copy follows only the guests, so that a tool's visit costs no sync.
     pub fn set_attendance(&mut self, export: &Export, now: Attendance) -> io::Result<()> {
         let path = self.path(export);
         let record = self.records.get_mut(&(export.disk, export.generation));
-        let Some(record) = record.filter(|it| it.attendance != now) else { return Ok(()) };
-        let has_other_qemus = record.attendance.qemus != now.qemus;
+        let Some(record) = record.filter(|it| it.attendance != now || it.is_unstored) else {
+            return Ok(());
+        };
+        let has_other_guests = record.attendance.of_guests() != now.of_guests();
         record.attendance = now;
-        if let Some(copies) = self.copies.as_ref().filter(|_| has_other_qemus) {
+        if let Some(copies) = self.copies.as_ref().filter(|_| has_other_guests) {
             copies.write(&path, record.text_of_copy()?);
         }
-        replace(&path, &serde_json::to_vec(record)?).map(drop)
+        record.store(&path)
     }
 
     /// Lets `process` use the fixed address under an attachment that has been noted. Unless the disk is
@@ -207,20 +173,12 @@ impl OfferLog {
         earlier.flat_map(|it| &it.attendance.qemus).any(|it| it.process.returns_as(process))
     }
 
-    /// Whether a client that was last noted for an attachment may still run.
-    pub fn may_have_client(&self, disk: DiskId, generation: Generation) -> bool {
-        self.records.get(&(disk, generation)).is_some_and(|Record { attendance, .. }| {
-            let mut clients = attendance.nbd_clients.iter().chain(&attendance.vhost_clients);
-            clients.any(|it| !it.is_seen() || it.watch().is_some())
-        })
-    }
-
-    /// The QEMUs that were last noted for an attachment.
-    pub fn last_qemus(&self, disk: DiskId, generation: Generation) -> BTreeSet<Qemu> {
-        self.records
-            .get(&(disk, generation))
-            .map(|it| it.attendance.qemus.clone())
-            .unwrap_or_default()
+    /// The clients that were last noted for an attachment, and are not known to have gone.
+    pub fn possible_clients(&self, disk: DiskId, generation: Generation) -> Vec<Attendee> {
+        let record = self.records.get(&(disk, generation));
+        let is_unseen = |it: &Attendee| it.process.is_some_and(|it| !it.is_seen());
+        let attendees = record.into_iter().flat_map(|it| it.attendance.attendees());
+        attendees.filter(|it| is_unseen(it) || it.presence() != Presence::Gone).collect()
     }
 
     /// Names this boot of the machine.
@@ -303,15 +261,25 @@ fn replace(path: &Path, text: &[u8]) -> io::Result<File> {
 }
 
 impl Record {
-    /// Of the clients it has only the QEMUs, which must not be forgotten if the directory is emptied under them.
+    /// Overwrites its file in place if it can, so that a full file system does not hide a new client from the
+    /// next daemon.
+    fn store(&mut self, path: &Path) -> io::Result<()> {
+        self.is_unstored = true;
+        let mut text = serde_json::to_vec(self)?;
+        text.resize(text.len().max(PAGE_BYTES), b' ');
+        let is_one_page = |it: &fs::Metadata| it.is_file() && it.len() == PAGE_BYTES as u64;
+        if text.len() == PAGE_BYTES && fs::symlink_metadata(path).is_ok_and(|it| is_one_page(&it)) {
+            File::options().write(true).open(path)?.write_all_at(&text, 0)?;
+        } else {
+            replace(path, &text)?;
+        }
+        self.is_unstored = false;
+        Ok(())
+    }
+
+    /// Of the clients it has only the guests, which must not be forgotten if the directory is emptied under them.
     fn text_of_copy(&self) -> io::Result<Vec<u8>> {
-        let mut copy = self.clone();
-        let is_qemu = |it: &Process| self.attendance.qemu(*it).is_some();
-        copy.attendance.nbd_clients.retain(is_qemu);
-        copy.attendance.vhost_clients.retain(is_qemu);
-        copy.attendance.may_repeat_writes.clear();
-        copy.attendance.writers.clear();
-        Ok(serde_json::to_vec(&copy)?)
+        Ok(serde_json::to_vec(&Self { attendance: self.attendance.of_guests(), ..self.clone() })?)
     }
 
     /// Whether this is an earlier attachment of the same disk, or one of a disk that had its name.
@@ -342,8 +310,7 @@ impl Record {
     /// Completes a record of 0.3.0's. This runs before any data thread does.
     fn find_qemus(&mut self) {
         if !std::mem::replace(&mut self.lists_qemus, true) {
-            let clients = self.attendance.nbd_clients.iter().copied();
-            self.attendance.qemus = clients.filter_map(Qemu::recognise).collect();
+            self.attendance.find_qemus();
         }
     }
 }
@@ -426,13 +393,15 @@ mod tests {
             log.keep_copies_in(copies.path()).map(|()| log).unwrap()
         };
         let process = Process::with_pid(std::process::id() as i32).unwrap();
-        let (mut log, mut attendance) = (start(before.path()), Attendance::default());
-        attendance.add(
-            process,
-            Protocol::Nbd,
-            Some(Qemu { process, is_incoming: false, is_libvirts: false, has_booted: false }),
-            false,
-        );
+        let mut log = start(before.path());
+        let attendance = Attendance::from_iter([Attendee {
+            process: Some(process),
+            protocol: crate::listener::Protocol::Nbd,
+            place: Some(crate::party::Party::Known(Qemu::stand_in(process))),
+            may_repeat_writes: false,
+            can_migrate_guest: true,
+            transit: None,
+        }]);
         log.note(&export(1, 1), Tick(1)).unwrap();
         log.set_attendance(&export(1, 1), attendance).unwrap();
         log.copies.take().unwrap().finish();

@@ -16,7 +16,7 @@ use super::outstanding::Rings;
 use super::reaper::Reaper;
 use super::ring::{Kick, Kicks, Ring};
 use super::uptime::Uptime;
-use crate::connection::Complaints;
+use crate::connection::{Complaints, Manner};
 
 /// Where a ring's parts are in the VMM's address space.
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,10 +61,8 @@ pub struct Device {
     pub uptime: Uptime,
     /// The VMM has agreed on the log of changed pages, which it needs to migrate a running guest.
     pub can_log: bool,
-    /// The VMM has just offered an eventfd for a ring's errors, as QEMU does when it creates a device.
-    pub was_offered_error_event: bool,
-    /// The VMM has just given a ring its size, which comes before any request.
-    pub was_given_a_ring: bool,
+    /// What the last message has shown of the VMM.
+    pub manner: Manner,
     /// It has been sent `RESET_OWNER`.
     pub was_reset: bool,
     /// Its rings have started, but only a request will prove that the guest runs.
@@ -92,8 +90,7 @@ impl Device {
             has_left: false,
             uptime: Uptime::default(),
             can_log: false,
-            was_offered_error_event: false,
-            was_given_a_ring: false,
+            manner: Manner::Plain,
             was_reset: false,
             awaits_guest: false,
             broken: false,

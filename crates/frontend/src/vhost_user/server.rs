@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::net::UnixStream;
 
-use tandem_protocol::{Export, GuestError, GuestOp, ReadData};
+use tandem_protocol::{Export, GuestError, GuestOp, ReadData, Time};
 
 use super::control::Control;
 use super::device::Device;
@@ -24,6 +24,7 @@ pub struct Server {
     /// Requests may have completed since the guest was last considered for an interrupt.
     unannounced: bool,
     ring_state: RingState,
+    long_write: Option<Time>,
 }
 
 impl Server {
@@ -42,6 +43,7 @@ impl Server {
             traffic: Traffic::default(),
             unannounced: false,
             ring_state: RingState::Stopped,
+            long_write: None,
         })
     }
 
@@ -74,8 +76,7 @@ impl Connection for Server {
         let is_empty = traffic.is_drained() && !traffic.has_waiting();
         let had_message = control.poll(device, is_empty)?;
         intake.may_have_other_rings = had_message;
-        intake.speaks_like_qemu = std::mem::take(&mut device.was_offered_error_event);
-        intake.sets_a_ring_up = std::mem::take(&mut device.was_given_a_ring);
+        intake.manner = std::mem::take(&mut device.manner);
         let mut progressed = had_message;
         if device.arrived
             && let Some(permit) = session.budget.admit(Class::SmallRead, 0)
@@ -103,8 +104,11 @@ impl Connection for Server {
         if had_message || self.ring_state == RingState::Resuming {
             intake.has_device_changed =
                 self.review_ring_state() || self.control.handed_over.is_some();
-            progressed |= intake.has_device_changed;
         }
+        let long_write = self.traffic.oldest_long_write();
+        intake.has_device_changed |=
+            std::mem::replace(&mut self.long_write, long_write) != long_write;
+        progressed |= intake.has_device_changed;
         self.check_memory().map(|()| progressed)
     }
 
@@ -123,6 +127,7 @@ impl Connection for Server {
         let Self { control, device, traffic, .. } = self;
         let poll = !control.is_idle()
             || device.arrived
+            || self.long_write.is_some()
             || self.ring_state == RingState::Resuming
             || traffic.has_waiting()
             || traffic.has_transfers()
@@ -172,6 +177,10 @@ impl Connection for Server {
 
     fn repeatable_writes(&self, range: &Range<u64>) -> Vec<u64> {
         self.traffic.begun_writes(range)
+    }
+
+    fn oldest_long_write(&self) -> Option<Time> {
+        self.long_write
     }
 
     fn take_handed_over(&mut self) -> Option<UnixStream> {

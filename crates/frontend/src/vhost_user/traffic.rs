@@ -43,6 +43,8 @@ pub struct Traffic {
     taken: u64,
     /// Those that have left their rings, and have not been answered. It is stale while the device is empty.
     writes: Ranges,
+    /// The writes that the host gets in several parts, by their numbers, and when each was first seen.
+    long_writes: Vec<(u64, Time)>,
     /// While the device resumes: `taken` when its rings had given up all that they had inherited.
     inherited_below: Option<u64>,
 }
@@ -132,6 +134,16 @@ impl Traffic {
         }
         let overlaps = |it: &Request| it.command.written().is_some_and(|it| overlap(&it, range));
         self.begun().filter(|it| overlaps(it)).map(|it| it.number).collect()
+    }
+
+    /// When the oldest unfinished write was first seen, of those that the host gets in several parts.
+    pub fn oldest_long_write(&mut self) -> Option<Time> {
+        if self.long_writes.is_empty() {
+            return None;
+        }
+        let begun = Vec::from_iter(self.begun().map(|it| it.number));
+        self.long_writes.retain(|(number, _)| begun.contains(number));
+        self.long_writes.iter().map(|(_, seen)| *seen).min()
     }
 
     /// Whether every write that was in the rings as they started has finished. Ask after each turn
@@ -231,6 +243,9 @@ impl Traffic {
             Command::Finish(status) => return device.complete(request, status).map(|()| 0),
             Command::Write { offset, len } => {
                 if permit.class() == Class::LargeWrite {
+                    if request.command.written() != Some(offset..offset + len) {
+                        self.long_writes.push((request.number, permit.seen));
+                    }
                     self.transfers.begin_write(request, permit, offset, &device.memory);
                     return Ok(0);
                 }

@@ -99,6 +99,23 @@ fn a_read_waits_for_the_last_part_of_a_write_that_the_host_takes_in_parts() {
     assert_eq!((next_offset(), next_offset(), guest.completed(0)), (0, 512, 1));
 }
 
+#[test]
+fn the_host_hears_of_a_write_that_it_takes_in_parts_until_the_last_has_been_answered() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, _vmm) = Guest::boot(&host, "a");
+    let report = || host.with(|it| it.frontends.next_client_count().map(|it| it.oldest_long_write));
+    host.stall(Some("a"));
+    guest.submit(0, 10, OUT, 0, &[(DATA, 1 << 20, 0); 33]);
+    wait_until("the first part is in", || host.waiting() == 1);
+    assert!(report().unwrap().is_some());
+    answer_last(&host, 0);
+    wait_until("the second part is in", || host.waiting() == 1);
+    assert_eq!(report(), None);
+    answer_last(&host, 0);
+    wait_until("its end is reported", || report() == Some(None));
+}
+
 /// Another process, which sends a read of the guest's data, and then a write elsewhere.
 fn read_and_write(host: &MemoryHost) -> Child {
     let mut tool = Command::new("qemu-io");
@@ -209,7 +226,10 @@ fn a_guest_does_not_wait_for_a_tool_that_may_never_reconnect() {
     drop((host, vmm));
     wait_until("the relay has gone", || relays_in(dir.path()) == 0);
 
+    // It has kept its place, so a guest gets in only on a shared disk.
     let host = MemoryHost::start(dir.path());
+    assert!(!crate::writers::connected("qemu", &host).can("read"));
+    host.export_disk(Export { is_shared: true, ..export("a", 1) });
     let mut guest = Command::new("qemu-io");
     guest.arg0("qemu-kvm").args(["-f", "raw", "-c", "read 0 512", &host.addresses("a").nbd_uri]);
     let mut guest = guest.stdout(Stdio::null()).spawn().unwrap();

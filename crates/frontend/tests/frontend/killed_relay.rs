@@ -20,22 +20,35 @@ use crate::raw_vhost::*;
 const IS_RELAY: &str = "TANDEM_TEST_IS_RELAY";
 const KILLS: usize = 40;
 
-/// The relays of a daemon, each of which runs the calling test again.
+/// In a relay that [`relay_command`] has started, this does not return.
+pub fn serve_if_relay() {
+    if env::var_os(IS_RELAY).is_some() {
+        std::process::exit(Relay::serve(io::stdin()).is_err().into());
+    }
+}
+
+/// It runs the calling test again, and has the argument by which a daemon knows a relay.
+pub fn relay_command() -> impl Fn() -> Command + Send + 'static {
+    let test = thread::current().name().unwrap().to_owned();
+    move || {
+        let mut command = Command::new(env::current_exe().unwrap());
+        command.args(["--exact", &test, "vhost-relay"]).env(IS_RELAY, "").stdout(Stdio::null());
+        command
+    }
+}
+
+/// The relays of a daemon.
 #[derive(Clone, Default)]
 struct Relays(Arc<Mutex<Vec<Child>>>);
 
 impl Relays {
     /// In a relay, this does not return.
     fn start() -> (Self, TempDir, SocketDirectory) {
-        if env::var_os(IS_RELAY).is_some() {
-            std::process::exit(Relay::serve(io::stdin()).is_err().into());
-        }
-        let (relays, test) = (Self::default(), thread::current().name().unwrap().to_owned());
+        serve_if_relay();
+        let (relays, command) = (Self::default(), relay_command());
         let started = relays.clone();
         let relay = Relay::start(move |socket| {
-            let mut command = Command::new(env::current_exe()?);
-            command.args(["--exact", &test]).env(IS_RELAY, "").stdin(socket).stdout(Stdio::null());
-            command.spawn().map(|child| started.0.lock().push(child))
+            command().stdin(socket).spawn().map(|child| started.0.lock().push(child))
         });
         let dir = tempdir().unwrap();
         let directory =

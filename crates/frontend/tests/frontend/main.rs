@@ -3,6 +3,7 @@
 
 mod company;
 mod descriptors;
+mod gate;
 mod guest_memory;
 mod hostile_vmm;
 mod killed_relay;

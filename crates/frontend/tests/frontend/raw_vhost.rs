@@ -54,7 +54,10 @@ pub fn negotiate(host: &MemoryHost, name: &str) -> Frontend {
 }
 
 pub fn negotiate_at(addresses: &Addresses) -> Frontend {
-    let mut vmm = Frontend::connect(&addresses.vhost_user, QUEUES as u64).unwrap();
+    negotiate_on(Frontend::connect(&addresses.vhost_user, QUEUES as u64).unwrap())
+}
+
+pub fn negotiate_on(mut vmm: Frontend) -> Frontend {
     vmm.get_features().unwrap();
     let protocol = vmm.get_protocol_features().unwrap();
     vmm.set_protocol_features(protocol).unwrap();

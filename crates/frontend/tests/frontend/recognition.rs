@@ -9,13 +9,13 @@ use tempfile::tempdir;
 use crate::memory_host::MemoryHost;
 use crate::raw_nbd::RawNbd;
 
-fn run(command: &mut Command) {
+pub fn run(command: &mut Command) {
     assert!(command.status().unwrap().success(), "{command:?}");
 }
 
 /// For this thread, and the threads and processes that it starts.
 #[allow(unsafe_code)]
-fn make_mounts_private() {
+pub fn make_mounts_private() {
     // SAFETY: the call takes no pointer, and leaves the table of descriptors shared.
     assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNS) }, 0, "this test needs root");
     run(Command::new("mount").args(["--make-rprivate", "/"]));

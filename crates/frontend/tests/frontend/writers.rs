@@ -9,15 +9,15 @@ use crate::raw_nbd::{RawNbd, TRIM, WRITE_ZEROES};
 use crate::raw_vhost::{self, DATA};
 use crate::returning::{Guest, restart};
 
-const NOT_PERMITTED: u32 = 1;
+pub const NOT_PERMITTED: u32 = 1;
 
-fn connected(program: &str, host: &MemoryHost) -> Guest {
+pub fn connected(program: &str, host: &MemoryHost) -> Guest {
     let mut process = Guest::named(program);
     process.connect(&host.addresses("a"));
     process
 }
 
-fn refusal(host: &MemoryHost) -> String {
+pub fn refusal(host: &MemoryHost) -> String {
     host.with(|state| state.frontends.next_refusal()).unwrap().1
 }
 

@@ -9,7 +9,7 @@ use tandem_log::DiskId;
 use super::Disk;
 use crate::limits::CLIENTS_RETURN_WITHIN;
 use crate::node::{Node, Stage};
-use crate::{Action, Clients, DiskReport, Entry, Generation, QemuId, Time};
+use crate::{Action, Clients, DiskReport, Entry, Generation, QemuId, Staying, Time};
 
 /// How long a disk's report mentions a process that was turned away.
 const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(600);
@@ -46,7 +46,8 @@ impl Disk {
     pub fn count_clients(self: &Rc<Self>, clients: Clients) {
         let was_closed = self.ticket_gate.is_closed();
         let before = self.clients.reported.replace(Some(clients));
-        if before.and_then(|it| it.awaited_pid) != clients.awaited_pid {
+        let unfinished = |it: Clients| (it.awaited_pid, it.oldest_long_write);
+        if before.map_or((None, None), unfinished) != unfinished(clients) {
             self.changed.notify();
         }
         let Clients { guest, has_guest_left, .. } = clients;
@@ -87,6 +88,12 @@ impl Disk {
         self.changed.until(|| awaited().is_none()).await;
     }
 
+    /// Waits until each write that comes in several requests has ended, if it was seen by the time `at`.
+    pub async fn long_writes_ended(&self, at: Time) {
+        let oldest = || self.clients_at(self.attached()?.generation)?.oldest_long_write;
+        self.changed.until(|| oldest().is_none_or(|it| it > at)).await;
+    }
+
     /// Waits until a count of zero means that there are no clients.
     pub(super) async fn let_clients_return(&self) {
         self.node.clock.sleep_until(self.clients.back_by.get()).await;
@@ -124,6 +131,12 @@ impl Disk {
             && self.node.now() >= self.clients.back_by.get()
     }
 
+    /// The guests of this host's attachment that have not been seen to leave.
+    pub fn staying_guests(&self) -> Staying {
+        let clients = self.attached().and_then(|right| self.clients_at(right.generation));
+        clients.map_or(Staying::None, |it| it.staying)
+    }
+
     /// The QEMU that has this host's attachment.
     pub fn qemu(&self) -> Option<QemuId> {
         self.attached().and_then(|right| self.clients_at(right.generation)?.qemu).map(|it| it.id)
@@ -141,6 +154,7 @@ pub async fn settle_former_export(node: Rc<Node>, id: DiskId, generation: Genera
     let disk = Disk::follow(&node, id);
     let _watched = disk.in_use();
     let _ = disk.refresh().await;
+    crate::migration::recall_handover(&disk).await;
     let has_reached = |entry: Rc<Entry>| {
         let mut rights = entry.attachment.iter().chain(&entry.migration);
         let is_reissued = rights.any(|it| it.generation == generation && it.host != node.me.host);

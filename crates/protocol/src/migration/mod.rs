@@ -17,5 +17,5 @@ mod witnesses;
 
 pub use self::destination::{forward, receive, seize};
 pub use self::source::{HandedOver, serve};
-pub use self::switch_over::SwitchOver;
+pub use self::switch_over::{SwitchOver, recall_handover};
 pub use self::witnesses::Witnesses;

@@ -17,8 +17,8 @@ use crate::message::{Changes, Closed, Patch, Reply, SourceRequest, Step};
 use crate::node::Node;
 use crate::owner::{Owner, OwnerIndex, discard_index};
 use crate::rules::{Rule, holds};
-use crate::task::unless;
-use crate::{Attachment, MAX_ARRAY_BYTES, Time, Urgency};
+use crate::task::{either, unless};
+use crate::{Attachment, GuestError, MAX_ARRAY_BYTES, ReadData, Time, Urgency};
 
 /// The index of the last epoch that this host handed over, for as long as its successor copies it.
 #[derive(Default)]
@@ -68,13 +68,13 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
                 return None;
             }
             let _running = owner.handover.admit_read()?;
-            Some(
-                unless(owner.ended(), owner.reader.read(&owner, range))
-                    .await?
-                    .map_or(Reply::Damaged, |data| Reply::Bytes(data.into_bytes())),
-            )
+            let read = unless(owner.ended(), read_for_destination(&owner, from, range)).await?;
+            Some(read.map_or(Reply::Damaged, |data| Reply::Bytes(data.into_bytes())))
         }
         SourceRequest::HandOverTo { after, run } => {
+            if !disk.switch_over.has_claimant(from) {
+                disk.changed.notify();
+            }
             disk.switch_over.note_claimant(from, Some(run));
             intended().await?;
             send_changes(disk, after, true).await
@@ -87,6 +87,25 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
             send_changes(disk, after, hand_over).await
         }
     }
+}
+
+/// A restart has a vhost-user guest repeat its unanswered writes, so no reader may see their first tries. A guest
+/// that has arrived has taken those writes along, and will never repeat them here.
+async fn read_for_destination(
+    owner: &Rc<Owner>,
+    intent: Attachment,
+    range: Range<Sector>,
+) -> Result<ReadData, GuestError> {
+    let (disk, hides_first_tries) = (owner.disk(), holds(Rule::ForwardNoFirstTry));
+    if hides_first_tries {
+        let has_arrived = disk.changed.until(|| disk.switch_over.has_claimant(intent));
+        either(disk.writes_repeated(), has_arrived).await;
+    }
+    let data = owner.reader.read(owner, range.clone()).await?;
+    if hides_first_tries {
+        owner.begun_writes_answered(range).await;
+    }
+    Ok(data)
 }
 
 async fn send_changes(disk: &Rc<Disk>, after: Option<Step>, hand_over: bool) -> Option<Reply> {

@@ -50,6 +50,9 @@ pub struct Witnesses {
     guests: BTreeMap<DiskId, (QemuId, Presence)>,
     /// By the run's ticket. A disk keeps only those of the last run that it has heard of.
     facts: BTreeSet<(u64, Fact, DiskId)>,
+    /// The disks that the daemon may have handed over before it restarted, each with the run that may have it.
+    /// That is `None` until the disk's entry has been read.
+    unaccounted: BTreeMap<DiskId, Option<Ticket>>,
 }
 
 impl Witnesses {
@@ -74,6 +77,19 @@ impl Witnesses {
         self.guests.remove(&disk);
     }
 
+    /// Before the daemon restarted, `disk` may have followed `run`, or any run if that is `None`.
+    pub fn suspect_handover(&mut self, disk: DiskId, run: Option<Ticket>) {
+        self.unaccounted.insert(disk, run);
+    }
+
+    /// It has turned out which run `disk` had followed, if any.
+    pub(super) fn account_for(&mut self, disk: DiskId, followed: Option<Ticket>) {
+        self.unaccounted.remove(&disk);
+        if let Some(run) = followed.filter(|_| holds(Rule::RecallHandovers)) {
+            self.note(disk, run, Fact::HandedOver);
+        }
+    }
+
     /// `run` asks for `disk`, whose device may have stopped during this migration. A stop after the first
     /// request is for some later migration, and says nothing of `run`.
     pub(super) fn judge(&mut self, disk: DiskId, run: Ticket, has_stopped: bool) -> Finding {
@@ -94,7 +110,7 @@ impl Witnesses {
 
     /// A write has reached `disk`. Returns whether it may be served.
     pub(super) fn note_write(&mut self, disk: DiskId, run: Ticket, is_guests: bool) -> bool {
-        if self.has_handed_over(run) {
+        if self.may_have_handed_over(run) {
             return false;
         }
         if self.has(run, Fact::Asked) && holds(Rule::ShutOutStaleCopy) {
@@ -109,7 +125,7 @@ impl Witnesses {
     /// libvirt has answered a question that was put after `run` had asked for `disk`.
     pub fn note_state(&mut self, disk: DiskId, run: Ticket, state: GuestState) {
         // A late answer about an earlier run must not displace the facts of the present one.
-        if self.facts.contains(&(run.0, Fact::Asked, disk)) && !self.has_handed_over(run) {
+        if self.facts.contains(&(run.0, Fact::Asked, disk)) && !self.may_have_handed_over(run) {
             let is_running = state == GuestState::Running;
             self.note(disk, run, if is_running { Fact::Resumed } else { Fact::Stopped });
         }
@@ -117,7 +133,7 @@ impl Witnesses {
 
     /// The guest has run since libvirt gave up the migration to `run`. Returns whether that shuts `run` out.
     pub(super) fn note_stay(&mut self, disk: DiskId, run: Ticket) -> bool {
-        let is_in_time = !self.has_handed_over(run);
+        let is_in_time = !self.may_have_handed_over(run);
         if is_in_time {
             self.note(disk, run, Fact::Resumed);
         }
@@ -129,8 +145,14 @@ impl Witnesses {
         self.facts.remove(&(run.0, Fact::HandedOver, disk));
     }
 
-    /// Whether any disk has followed `run`.
-    pub(super) fn has_handed_over(&self, run: Ticket) -> bool {
+    /// False only if no disk has followed `run`, before a restart or since.
+    pub(super) fn may_have_handed_over(&self, run: Ticket) -> bool {
+        let is_suspected = self.unaccounted.values().any(|it| it.is_none_or(|it| it == run));
+        self.has_handed_over(run) || is_suspected && holds(Rule::AwaitFormerHandovers)
+    }
+
+    /// Whether any disk is known to have followed `run`.
+    fn has_handed_over(&self, run: Ticket) -> bool {
         self.has(run, Fact::HandedOver) && holds(Rule::DisksLeaveTogether)
     }
 

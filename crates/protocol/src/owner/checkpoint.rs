@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_channel::oneshot;
+use tandem_log::record::SECTOR_LIMIT;
 use tandem_log::{Sector, Seq};
 
 use super::fetch::{Part, parts_in};
@@ -121,6 +122,18 @@ impl Owner {
         });
     }
 
+    /// Ends once each write over `range` that has begun by this call has been answered.
+    pub fn begun_writes_answered(&self, range: Range<Sector>) -> impl Future<Output = ()> {
+        let begun = Vec::from_iter(self.log.writes().admission.begun(&range));
+        let now = self.node().now();
+        async move {
+            let is_unanswered =
+                || self.log.writes().admission.begun(&range).any(|it| begun.contains(&it));
+            self.progress().until(|| !is_unanswered()).await;
+            self.disk().long_writes_ended(now).await;
+        }
+    }
+
     /// Returns the checkpoint that is held, and makes one at the commit point if there is none.
     pub async fn checkpoint(self: &Rc<Self>, order: Order) -> Result<Checkpoint, Refusal> {
         let Order { seconds, job, begun_by, disks, .. } = order;
@@ -155,7 +168,7 @@ impl Owner {
             },
         };
         // A restart has a guest repeat all of an unanswered write, so nobody may learn of a part of one.
-        let begun = Vec::from_iter(self.log.writes().admission.begun());
+        let are_answered = self.begun_writes_answered(Sector(0)..SECTOR_LIMIT);
         let image = self.image();
         let is_stored = || self.entry().checkpoint.is_some_and(|it| it.id == id);
         self.changed().until(|| is_stored() || self.image().is_none_or(|it| it.id != id)).await;
@@ -168,12 +181,7 @@ impl Owner {
             checkpoint.into_iter().for_each(|it| it.seconds_left = it.seconds_left.max(seconds));
         })
         .await?;
-        let are_answered = || !self.log.writes().admission.begun().any(|it| begun.contains(&it));
-        unless(
-            self.changed().until(|| self.held(id).is_err()),
-            self.progress().until(are_answered),
-        )
-        .await;
+        unless(self.changed().until(|| self.held(id).is_err()), are_answered).await;
         // A claim that ended now would leave the next backup without a map.
         self.node().clock.within(MAP_PATIENCE, self.written.first_map_written(&self.claim)).await;
         self.held(id)

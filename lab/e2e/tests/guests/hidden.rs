@@ -155,17 +155,20 @@ fn a_write_that_is_in_a_ring_at_a_restart_is_judged_by_its_own_process() -> Resu
         assert!(write_across_a_restart(&mut vmm)?, "the writer lost its right");
         drop(vmm);
 
-        // Only a disk that was shared can have a VMM that has yet to write, and also a writer.
-        site.cluster.run(&["disk", "set", DISK, "--shared"])?;
-        let mut vmm = connect()?;
+        // This one sets its ring up only while no daemon runs, and by then a tool has the place.
+        let late = Client::prepare(&socket.display().to_string().parse()?, TIMEOUT)?;
         let mut tool = Command::new("qemu-io");
         tool.args(["-f", "raw", &site.at_h1.nbd]).stdin(Stdio::piped()).stdout(Stdio::null());
         let mut tool = KillOnDrop(tool.spawn()?);
         tool.stdin.as_mut().context("it is piped")?.write_all(b"write -P 3 0 512\n")?;
-        wait_until("the tool's write", || vmm.read(0, 512).is_ok_and(|it| it == [3; 512]))?;
-        site.cluster.run(&["disk", "set", DISK, "--shared=false"])?;
-        assert!(!write_across_a_restart(&mut vmm)?, "it wrote beside the tool");
-        assert_eq!(vmm.read(0, 512)?, [3; 512]);
+        let read = || Client::connect(&site.at_h1.nbd, TIMEOUT)?.read(0, 512);
+        wait_until("the tool's write", || read().is_ok_and(|it| it == [3; 512]))?;
+        site.cluster.kill("h1")?;
+        let mut vmm = late.start()?;
+        vmm.submit(0, Request::Write { offset: 0, data: &[2; 512], fua: false })?;
+        site.cluster.start("h1")?;
+        site.wait_for_note(&format!("was refused, because the writer in process {}", tool.id()))?;
+        assert_eq!(read()?, [3; 512]);
         Ok(())
     })
 }

@@ -10,7 +10,7 @@ use tandem_log::digest::Key;
 use tandem_log::{DiskId, SECTOR_BYTES, WriteData};
 use tandem_protocol::{
     Clients, ConnectedQemu, Context, Event, Export, Generation, GuestError, GuestId, GuestOp,
-    GuestRequest, GuestState, Question, Ticket, Time,
+    GuestRequest, GuestState, Question, Staying, Ticket, Time,
 };
 use tracing::debug;
 
@@ -118,6 +118,22 @@ impl Guests {
                 vm.errors_left = 0;
             }
         }
+    }
+}
+
+fn no_clients(like: Connection) -> Clients {
+    Clients {
+        disk: like.disk,
+        generation: like.stamp,
+        count: 0,
+        qemu: None,
+        guest: None,
+        has_guest_booted: false,
+        has_guest_left: false,
+        staying: Staying::None,
+        ran_throughout: None,
+        awaited_pid: None,
+        oldest_long_write: None,
     }
 }
 
@@ -246,33 +262,37 @@ impl World {
             has_guest_left && self.guests.restarted.get(&device).is_none_or(|it| it < at)
         });
         let clients = Clients {
-            disk: like.disk,
-            generation: like.stamp,
             count,
             qemu,
             guest: qemu.map(|it| it.id),
             has_guest_booted: qemu.is_some_and(|it| !it.is_incoming),
             has_guest_left,
+            staying: qemu
+                .filter(|_| !has_guest_left)
+                .map_or(Staying::None, |it| Staying::One(it.id)),
             ran_throughout: noted.map(|it| it.0),
-            awaited_pid: None,
+            ..no_clients(like)
         };
-        self.agenda.after(Duration::ZERO, Step::Deliver(like.process, Event::Clients(clients)));
+        self.deliver_clients(like, clients);
+    }
+
+    /// Tells a host of a shared disk's guests.
+    pub fn report_sharers(&mut self, like: Connection, staying: Staying) {
+        self.deliver_clients(like, Clients { staying, ..no_clients(like) });
+    }
+
+    /// Says whether a write is unfinished that is too long for one request.
+    pub fn report_long_write(&mut self, like: Connection, is_unfinished: bool) {
+        let oldest_long_write = is_unfinished.then(Time::default);
+        self.deliver_clients(like, Clients { oldest_long_write, ..no_clients(like) });
     }
 
     /// Says which process, if any, has yet to repeat the writes that it had in flight at a restart.
     pub fn await_repeats(&mut self, like: Connection, awaited_pid: Option<i32>) {
-        let (disk, generation) = (like.disk, like.stamp);
-        let clients = Clients {
-            disk,
-            generation,
-            count: 0,
-            qemu: None,
-            guest: None,
-            has_guest_booted: false,
-            has_guest_left: false,
-            ran_throughout: None,
-            awaited_pid,
-        };
+        self.deliver_clients(like, Clients { awaited_pid, ..no_clients(like) });
+    }
+
+    fn deliver_clients(&mut self, like: Connection, clients: Clients) {
         self.agenda.after(Duration::ZERO, Step::Deliver(like.process, Event::Clients(clients)));
     }
 

@@ -146,6 +146,14 @@ needed! {
         ShutOutStaleCopy, the_source_writes_while_libvirts_answer_is_on_its_way => OneOwner;
     a_guests_disks_are_split_between_its_two_copies:
         DisksLeaveTogether, the_source_resumes_after_one_disk_has_left => OneOwner;
+    a_restart_forgets_that_one_of_a_guests_disks_has_left:
+        RecallHandovers, the_source_restarts_after_one_disk_has_left => OneOwner;
+    a_restarted_source_takes_a_write_before_it_knows_of_the_other_disk:
+        AwaitFormerHandovers, the_source_restarts_as_one_disk_leaves => OneOwner;
+    a_migration_takes_a_shared_disk_from_a_second_guest:
+        StrandNoGuest, one_of_two_guests_migrates => OneOwner;
+    a_reader_at_the_destination_sees_the_first_try_of_a_write:
+        ForwardNoFirstTry, a_tool_reads_at_the_destination_during_a_write => LatestRead;
     a_stale_copy_that_never_asked_takes_the_disk_of_a_dead_source:
         WatchMigratingGuest, the_source_runs_on_and_dies_before_its_copy_asks => OneOwner;
     a_stale_copy_takes_the_disk_of_a_dead_source:

@@ -2,10 +2,10 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::{
-    Command, ConnectedQemu, GuestId, GuestState, LastRun, QemuId, Resumption, Ticket,
+    Command, ConnectedQemu, GuestId, GuestState, LastRun, QemuId, Resumption, Staying, Ticket,
 };
 use tandem_sim::{
-    Ask, DiskLayout, Fault, Layout, Node, Promise, TIMEOUT, Verdict, Violation, World, ms, secs,
+    Ask, DiskLayout, Fault, Layout, Node, Promise, TIMEOUT, Verdict, Violation, World, ms, secs, us,
 };
 
 const DISKS: [DiskId; 2] = [DiskId(1), DiskId(2)];
@@ -76,6 +76,122 @@ pub fn the_source_resumes_after_one_disk_has_left(seed: u64) -> Verdict {
 #[test]
 fn every_disk_follows_a_guest_that_libvirt_has_sent_away_while_its_qemu_stays() -> Verdict {
     (0..4).try_for_each(the_source_resumes_after_one_disk_has_left)
+}
+
+/// The source's copy writes to the second disk as soon as its daemon offers that again.
+fn resume_at_a_restarted_source(
+    mut world: World,
+    meanwhile: impl FnOnce(&mut World) -> Verdict,
+) -> Verdict {
+    world.set_guest_state(GuestState::Running, ms(50));
+    world.lift(Fault::Down(HOME));
+    assert!(world.run_until(TIMEOUT, |it| Ok(it.connect(HOME, DISKS[1]).is_some()))?);
+    let qemu = ConnectedQemu { id: QemuId(1), is_incoming: false };
+    world.report_qemu(world.connect(HOME, DISKS[1]).expect("it is exported"), Some(qemu));
+    let write = begin_write(&mut world, HOME, DISKS[1]);
+    meanwhile(&mut world)?;
+    let has_written = world.succeeds(write, secs(30))?;
+    let has_left = world.entry(DISKS[0]).attachment.is_some_and(|it| it.host == AWAY.id());
+    forbid(has_written && has_left, "each copy of a guest has one of its disks")?;
+    if has_left { world.write(AWAY, DISKS[1], 0..8) } else { Ok(()) }
+}
+
+pub fn the_source_restarts_after_one_disk_has_left(seed: u64) -> Verdict {
+    let mut world = migrating(seed)?;
+    world.set_guest_state(GuestState::SentAway, ms(50));
+    world.write(AWAY, DISKS[0], 0..8)?;
+    world.inject(Fault::Down(HOME));
+    resume_at_a_restarted_source(world, |_| Ok(()))
+}
+
+/// The destination's swap lands late, while the first disk's volume keeps the source from opening it again.
+pub fn the_source_restarts_as_one_disk_leaves(seed: u64) -> Verdict {
+    let mut world = migrating(seed)?;
+    world.set_guest_state(GuestState::SentAway, ms(50));
+    world.inject(Fault::RegistryStalls(AWAY));
+    begin_write(&mut world, AWAY, DISKS[0]);
+    world.run_for(ms(1200))?;
+    world.inject(Fault::Down(HOME));
+    resume_at_a_restarted_source(world, |world| {
+        world.run_for(us(seed % 64 * 100))?;
+        world.lift(Fault::RegistryStalls(AWAY));
+        Ok(())
+    })
+}
+
+#[test]
+fn a_guests_disks_stay_together_through_a_restart_of_their_source() -> Verdict {
+    (0..4).try_for_each(the_source_restarts_after_one_disk_has_left)?;
+    (0..64).try_for_each(the_source_restarts_as_one_disk_leaves)
+}
+
+/// Either both guests are there as the migration begins, or the second boots once the first has left.
+pub fn one_of_two_guests_migrates(seed: u64) -> Verdict {
+    let mut world = World::new(Layout::plain(3), seed);
+    world.attach(HOME, DISKS[0])?;
+    let here = world.connect(HOME, DISKS[0]).expect("it is exported");
+    world.report_sharers(here, [Staying::Several, Staying::One(QemuId(1))][seed as usize % 2]);
+    world.require(AWAY, Command::PrepareMigration(DISKS[0]))?;
+    world.report_sharers(here, Staying::One(QemuId(2)));
+    let write = begin_write(&mut world, AWAY, DISKS[0]);
+    forbid(world.succeeds(write, secs(30))?, "a guest that stayed has lost its disk")?;
+    world.write(HOME, DISKS[0], 8..16)?;
+    world.report_sharers(here, Staying::None);
+    assert!(world.succeeds(write, TIMEOUT)?);
+    Ok(())
+}
+
+#[test]
+fn a_shared_disk_follows_one_guest_only_once_the_other_has_gone() -> Verdict {
+    (0..4).try_for_each(one_of_two_guests_migrates)
+}
+
+/// The write is one that a restarted source awaits, one between two of its requests, or a large one that is under way.
+pub fn a_tool_reads_at_the_destination_during_a_write(seed: u64) -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.hosts[HOME.0].tuning.large_write_window_bytes = 1;
+    let mut world = World::new(layout, seed);
+    world.attach(HOME, DISKS[0])?;
+    world.require(AWAY, Command::PrepareMigration(DISKS[0]))?;
+    let [here, there] = [HOME, AWAY].map(|it| world.connect(it, DISKS[0]).expect("it is exported"));
+    let is_early = if seed % 3 < 2 {
+        match seed % 3 {
+            0 => world.await_repeats(here, Some(7)),
+            _ => world.report_long_write(here, true),
+        }
+        let read = world.ask(there, Ask::Read(0..8));
+        let is_early = world.succeeds(read, secs(30))?;
+        world.await_repeats(here, None);
+        assert!(world.succeeds(read, TIMEOUT)?);
+        is_early
+    } else {
+        let write = world.ask(here, Ask::Write(0..2048));
+        while world.disk_report(DISKS[0])?.and_then(|it| it.figures?.dirty_bytes) == Some(0) {
+            world.run_for(us(10))?;
+        }
+        world.read(AWAY, DISKS[0], 0..8)?;
+        world.answer(write).is_none()
+    };
+    let detail = "a read has shown a write that may be repeated".into();
+    if is_early { Err(Violation { promise: Promise::LatestRead, detail }) } else { Ok(()) }
+}
+
+#[test]
+fn a_forwarded_read_waits_for_the_writes_that_a_restart_would_repeat() -> Verdict {
+    (0..8).try_for_each(a_tool_reads_at_the_destination_during_a_write)
+}
+
+/// It has taken those writes along, and its source never resumes.
+#[test]
+fn a_forwarded_read_does_not_wait_for_a_guest_that_has_arrived() -> Verdict {
+    let mut world = migrating(1)?;
+    world.await_repeats(world.connect(HOME, DISKS[0]).expect("it is exported"), Some(7));
+    let there = world.connect(AWAY, DISKS[0]).expect("it is exported");
+    let read = world.ask(there, Ask::Read(0..8));
+    world.ask(there, Ask::Arrive);
+    assert!(world.succeeds(read, TIMEOUT)?);
+    assert_eq!(world.entry(DISKS[0]).attachment.map(|it| it.host), Some(HOME.id()));
+    Ok(())
 }
 
 pub fn the_source_writes_while_libvirts_answer_is_on_its_way(seed: u64) -> Verdict {

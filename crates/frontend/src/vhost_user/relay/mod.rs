@@ -47,6 +47,7 @@ pub(super) use self::message::{HAND_OVER, announce_size, dismiss, take_hand_over
 use self::will::Estate;
 use crate::closer::Interruptions;
 use crate::connection::Complaints;
+use crate::process::Process;
 use crate::store::SocketStore;
 
 /// Four times the daemon's own limit, which does not count those that wait to be closed.
@@ -76,6 +77,7 @@ pub struct Relay {
     /// each page of it, and so do all of that thread's disks.
     pub allows_files: bool,
     keeper: Arc<Keeper>,
+    process: Arc<Mutex<Option<Process>>>,
 }
 
 impl Relay {
@@ -85,8 +87,12 @@ impl Relay {
     /// Runs `command`, which must call [`Relay::serve`] on its standard input.
     pub fn spawn(mut command: impl FnMut() -> Command + Send + 'static) -> io::Result<Self> {
         let mut running: Option<Child> = None;
-        Self::start(move |socket| {
-            if let Some(mut dead) = running.replace(command().stdin(socket).spawn()?) {
+        let process = Arc::<Mutex<Option<Process>>>::default();
+        let latest = Arc::clone(&process);
+        let relay = Self::start(move |socket| {
+            let child = command().stdin(socket).spawn()?;
+            *latest.lock() = Process::with_pid(child.id().cast_signed());
+            if let Some(mut dead) = running.replace(child) {
                 // It may take seconds to unmap its guests' memory.
                 let _ = thread::Builder::new().name("reaper".into()).spawn(move || {
                     let status = dead.wait().ok();
@@ -94,14 +100,21 @@ impl Relay {
                 });
             }
             Ok(())
-        })
+        })?;
+        Ok(Self { process, ..relay })
     }
 
     /// `launch` must have its argument passed to [`Relay::serve`]. It is called again if that ends.
     pub fn start(
         launch: impl FnMut(OwnedFd) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
-        Ok(Self { keeper: Keeper::start(Box::new(launch))?, allows_files: false })
+        let keeper = Keeper::start(Box::new(launch))?;
+        Ok(Self { keeper, allows_files: false, process: Arc::default() })
+    }
+
+    /// Its process, if it has one of its own.
+    pub(crate) fn process(&self) -> Option<Process> {
+        *self.process.lock()
     }
 
     /// Has systemd keep this relay's wills, and carries out those that it has kept from earlier ones.

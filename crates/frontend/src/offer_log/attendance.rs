@@ -1,0 +1,129 @@
+//! What a daemon records of an attachment's clients, for the next daemon.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::listener::Protocol;
+use crate::party::{Party, Presence};
+use crate::process::Process;
+use crate::qemu::Qemu;
+
+/// One client, connected or expected back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Attendee {
+    /// The process that connected, unless it had exited by the time that the daemon looked.
+    pub process: Option<Process>,
+    pub protocol: Protocol,
+    pub place: Option<Party>,
+    /// Its rings may hold writes that have begun, and that will be done again when it returns.
+    pub may_repeat_writes: bool,
+    /// False if its set-up has shown that it cannot migrate a running guest.
+    pub can_migrate_guest: bool,
+    /// Only for a holder whose process need not be its VMM's.
+    pub transit: Option<Transit>,
+}
+
+/// How a vhost-user connection gets from one daemon to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Transit {
+    pub relay: Process,
+    /// The inode of the relay's end of the VMM's socket.
+    pub socket: u64,
+}
+
+impl Attendee {
+    pub fn qemu(&self) -> Option<Qemu> {
+        self.place?.qemu()
+    }
+
+    pub fn is_guest(&self) -> bool {
+        self.place.is_some_and(Party::is_guest)
+    }
+
+    /// Where it is, if it has no connection to this daemon.
+    pub fn presence(&self) -> Presence {
+        if self.transit.is_some_and(|it| it.relay.may_have_socket(it.socket)) {
+            Presence::InTransit
+        } else if self.process.is_some_and(|it| it.is_seen() && !it.is_dying()) {
+            Presence::Expected
+        } else {
+            Presence::Gone
+        }
+    }
+}
+
+/// The clients of an attachment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Attendance {
+    nbd_clients: BTreeSet<Process>,
+    vhost_clients: BTreeSet<Process>,
+    /// The vhost-user clients whose rings may hold writes that have begun.
+    may_repeat_writes: BTreeSet<Process>,
+    /// The clients that have a place.
+    writers: BTreeSet<Process>,
+    /// The clients that are known to run guests.
+    pub(super) qemus: BTreeSet<Qemu>,
+    /// The holders of which those lists do not say enough. 0.6.0 reads only the lists.
+    hidden: BTreeSet<Attendee>,
+}
+
+impl FromIterator<Attendee> for Attendance {
+    fn from_iter<T: IntoIterator<Item = Attendee>>(attendees: T) -> Self {
+        let mut all = Self::default();
+        for it in attendees {
+            match it.protocol {
+                Protocol::Nbd => all.nbd_clients.extend(it.process),
+                Protocol::VhostUser => all.vhost_clients.extend(it.process),
+            }
+            all.may_repeat_writes.extend(it.process.filter(|_| it.may_repeat_writes));
+            all.writers.extend(it.process.filter(|_| it.place.is_some()));
+            all.qemus.extend(it.qemu());
+            let is_hidden = it.transit.is_some() || it.is_guest() && it.qemu().is_none();
+            all.hidden.extend(is_hidden.then_some(it));
+        }
+        all
+    }
+}
+
+impl Attendance {
+    pub fn attendees(&self) -> impl Iterator<Item = Attendee> {
+        let nbd = self.nbd_clients.iter().map(|it| (*it, Protocol::Nbd));
+        let listed = nbd.chain(self.vhost_clients.iter().map(|it| (*it, Protocol::VhostUser)));
+        let is_plain = |&(process, protocol): &(Process, Protocol)| {
+            !self.hidden.iter().any(|it| (it.process, it.protocol) == (Some(process), protocol))
+        };
+        let plain = listed.filter(is_plain).map(|(process, protocol)| {
+            let qemu = self.qemus.iter().find(|it| it.process == process);
+            let tool = self.writers.contains(&process).then_some(Party::Tool(Some(process)));
+            Attendee {
+                process: Some(process),
+                protocol,
+                place: qemu.copied().map(Party::Known).or(tool),
+                may_repeat_writes: protocol == Protocol::VhostUser
+                    && self.may_repeat_writes.contains(&process),
+                can_migrate_guest: true,
+                transit: None,
+            }
+        });
+        plain.chain(self.hidden.iter().copied())
+    }
+
+    /// Only what changes when a guest comes or goes.
+    pub(super) fn of_guests(&self) -> Self {
+        let guests = self.attendees().filter(Attendee::is_guest);
+        guests.map(|it| Attendee { may_repeat_writes: false, ..it }).collect()
+    }
+
+    /// What holds of them for a daemon that has other pids or another clock.
+    pub(super) fn unseen(&self) -> Self {
+        let nbd_clients = self.nbd_clients.iter().map(|it| it.unseen()).collect();
+        Self { nbd_clients, ..Self::default() }
+    }
+
+    /// Completes a record of 0.3.0's, which did not say which clients are QEMUs. It waits for each of them.
+    pub(super) fn find_qemus(&mut self) {
+        self.qemus = self.nbd_clients.iter().copied().filter_map(Qemu::recognise).collect();
+    }
+}
