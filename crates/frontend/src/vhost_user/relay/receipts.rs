@@ -84,6 +84,8 @@ impl Receipts {
         // process writes to it.
         let entry = unsafe { &mut *self.memory.as_ptr().cast::<mmsghdr>().add(call as usize) };
         (entry.msg_hdr.msg_iov, entry.msg_hdr.msg_iovlen) = (&raw mut data, 1);
+        // An earlier call's buffer has been freed.
+        (entry.msg_hdr.msg_control, entry.msg_hdr.msg_controllen) = (std::ptr::null_mut(), 0);
         if !files.is_empty() {
             entry.msg_hdr.msg_control = control.as_mut_ptr().cast();
             entry.msg_hdr.msg_controllen = control_bytes as _;
