@@ -57,6 +57,8 @@ pub enum Rule {
     StrandNoGuest,
     /// A read at a migration's destination shows nothing of a write that a restart of the source could repeat.
     ForwardNoFirstTry,
+    /// A disk that writes through takes members if the log that it still has lacks a copy.
+    RecruitForRepair,
     /// A source ends a migration that libvirt has given up, without waiting for the copy to ask for the disk.
     WatchMigratingGuest,
     /// A record commits only with all its copies, or in the journal.

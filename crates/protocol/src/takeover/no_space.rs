@@ -20,7 +20,7 @@ const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
 fn there_is_room(owner: &Owner) -> bool {
     let (node, entry) = (owner.node(), owner.entry());
     let here = usize::from(node.health().fullness.has_room());
-    here + node.recruits(&entry, &[], &[]).len() >= entry.spec.copies
+    here + node.recruits(&entry).len() >= entry.spec.copies
 }
 
 /// The journal takes the tail only once the superblock has the entry. Returns whether it has. If the array

@@ -21,6 +21,7 @@ mod short_rollbacks;
 mod spare_copies;
 mod stories;
 mod switch_overs;
+mod through_repairs;
 mod tickets;
 mod timed_lease;
 mod torn_snapshots;
@@ -47,6 +48,7 @@ use stories::*;
 use switch_overs::*;
 use tandem_protocol::rules::{Rule, waive};
 use tandem_sim::{Promise, Verdict};
+use through_repairs::*;
 use tickets::*;
 use torn_snapshots::*;
 use unfinished_writes::*;
@@ -154,6 +156,8 @@ needed! {
         StrandNoGuest, one_of_two_guests_migrates => OneOwner;
     a_reader_at_the_destination_sees_the_first_try_of_a_write:
         ForwardNoFirstTry, a_tool_reads_at_the_destination_during_a_write => LatestRead;
+    the_old_log_of_a_disk_that_writes_through_is_never_repaired:
+        RecruitForRepair, a_dirty_disk_writes_through_and_loses_two_hosts_in_turn => LatestRead;
     a_stale_copy_that_never_asked_takes_the_disk_of_a_dead_source:
         WatchMigratingGuest, the_source_runs_on_and_dies_before_its_copy_asks => OneOwner;
     a_stale_copy_takes_the_disk_of_a_dead_source:
