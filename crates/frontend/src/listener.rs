@@ -78,6 +78,7 @@ pub fn bind(socket_dir: &Path, path: &Path) -> io::Result<UnixListener> {
         fs::remove_file(path).or_else(|error| tolerate(error, ErrorKind::NotFound))?;
         let socket = UnixListener::bind(path)?;
         fs::set_permissions(path, Permissions::from_mode(SOCKET_MODE))?;
+        crate::socket_acl::pass_on(socket_dir, path, SOCKET_MODE)?;
         Ok(socket)
     };
     attempt().map_err(|error| explain(error, "cannot listen at", path))

@@ -71,6 +71,11 @@ impl Process {
         Some(Self { pid, started, inode: 0 })
     }
 
+    /// Its parent's pid.
+    pub(crate) fn parent(self) -> Option<i32> {
+        stat_field(&fs::read(format!("/proc/{}/stat", self.pid)).ok()?, 4)?.try_into().ok()
+    }
+
     /// All that holds of it for a daemon that has other pids or another clock.
     pub fn unseen(self) -> Self {
         Self { pid: 0, started: Tick(0), ..self }

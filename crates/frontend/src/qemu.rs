@@ -87,9 +87,12 @@ impl Qemu {
             let process = Process::with_pid(file.file_name().to_str()?.parse().ok()?)?;
             let command_line = fs::read(file.path().join("cmdline")).ok()?;
             let is_it = guest_name(&command_line)? == guest && !process.is_dying();
-            Self::from_command_line(process, &command_line).filter(|_| is_it)
+            let qemu = Self::from_command_line(process, &command_line).filter(|_| is_it)?;
+            Some((qemu, process.parent(), command_line))
         };
-        fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(find).collect()
+        without_helpers(&Vec::from_iter(
+            fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(find),
+        ))
     }
 
     /// Its `-name`. It can wait as [`Self::recognise`] does.
@@ -135,6 +138,18 @@ impl Qemu {
         let has_booted = !is_incoming && !is_other_vmm;
         is_qemu.then_some(Self { process, is_incoming, is_libvirts, has_booted })
     }
+}
+
+/// Takes processes that look like QEMUs, each with its parent and its command line. A child with its parent's command
+/// line is a helper, such as that of `async-teardown`. A parent with another is a wrapper that has not called `exec`.
+fn without_helpers(found: &[(Qemu, Option<i32>, Vec<u8>)]) -> Vec<Qemu> {
+    let real = found.iter().filter(|(qemu, parent, line)| {
+        !found.iter().any(|(other, others_parent, others_line)| match line == others_line {
+            true => *parent == Some(other.process.pid),
+            false => *others_parent == Some(qemu.process.pid),
+        })
+    });
+    real.map(|(qemu, ..)| *qemu).collect()
 }
 
 /// Nothing can write through a `qemu-nbd` that is read-only, whomever it serves.
@@ -223,6 +238,16 @@ mod tests {
         assert_eq!(name("web").as_deref(), Some("web"));
         assert_eq!(name("guest=a,,b c,debug-threads=on").as_deref(), Some("a,b c"));
         assert_eq!(guest_name(b"kvm\0-S\0"), None);
+    }
+
+    #[test]
+    fn neither_a_qemus_wrapper_nor_its_helper_is_a_second_qemu() {
+        let found = [(2, 1, "sh\0-machine"), (3, 2, "kvm"), (4, 3, "kvm"), (5, 1, "kvm")];
+        let found = found.map(|(pid, parent, line)| {
+            let process = Process { pid, started: Tick(1), inode: 0 };
+            (Qemu::from_command_line(process, line.as_bytes()).unwrap(), Some(parent), line.into())
+        });
+        assert_eq!(Vec::from_iter(without_helpers(&found).iter().map(|it| it.process.pid)), [3, 5]);
     }
 
     #[test]
