@@ -53,7 +53,8 @@ impl GuestRun {
 
     /// The ticket of the guest's present run.
     pub fn ticket_of(socket_dir: &Path, guest: &str) -> Option<Ticket> {
-        Some(Self::all(socket_dir).ok()?.into_iter().find(|run| run.guest == guest)?.ticket)
+        let run: Self = serde_json::from_slice(&fs::read(path(socket_dir, guest)).ok()?).ok()?;
+        (run.boot_id == boot_id().ok()?).then_some(run.ticket)
     }
 
     /// Whether any run has this disk, or is being started with it.

@@ -3,11 +3,14 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use tandem_admin::operations::{AddRisks, NewDisk};
+use tandem_admin::operations::{AddRisks, Guests, NewDisk};
 use tandem_admin::{Error, Operator};
+use tandem_frontend::{Addresses, socket_acl};
 use tandem_protocol::{Policy, VolumeId};
 
 use super::definition::{Disk, Source};
+use super::next_boot::{self, Plan};
+use super::qemu::Credentials;
 use super::record::Record;
 use super::switch::{Guest, Stage};
 use super::{Report, Subject, overlay, release, rewrite, virsh};
@@ -60,7 +63,7 @@ pub fn run(guest: &Guest, subject: &Subject, options: &Options, report: &mut Rep
         let Some(Some((record, is_new))) = report.require(planned) else { continue };
         if is_new {
             let checks = [
-                overlay::check_place(&record.overlay, options.trust_overlay_dir),
+                overlay::check_place(&guest.name, &record.overlay, options.trust_overlay_dir),
                 check_overlay_is_free(guest, &record),
                 check_volume(guest, &record, options, &mut volumes),
             ];
@@ -90,7 +93,22 @@ fn check_host(guest: &Guest) -> Result<()> {
         "{HOOK} is missing, so the guest could not be started again: install Tandem's package, and restart libvirtd"
     );
     check_admin(&guest.global.load_config()?)?;
-    look(guest.global, async |it| it.await_host(guest.here).await)
+    look(guest.global, async |it| it.await_host(guest.here).await)?;
+    if guest.is_live {
+        Credentials::of(&guest.name)?.is_older_than_its_group(&guest.socket_dir)?;
+    }
+    Ok(())
+}
+
+/// Gives the running guest what it would have had, if Tandem had been installed before it started.
+fn catch_up_with_install(guest: &Guest) -> Result<()> {
+    let (qemu, folder) = (Credentials::of(&guest.name)?, &guest.socket_dir);
+    if qemu.is_older_than_its_group(folder)? {
+        socket_acl::let_in(folder, qemu.user.as_raw()).with_context(|| {
+            format!("cannot open {} to the guest's QEMU, which lacks its group: migrate or restart the guest", folder.display())
+        })?;
+    }
+    guest.ensure_ticket()
 }
 
 fn new_disk(record: &Record) -> NewDisk {
@@ -125,9 +143,10 @@ fn plan(guest: &Guest, disk: &Disk, options: &Options) -> Result<Option<(Record,
 }
 
 fn check_overlay_is_free(guest: &Guest, Record { overlay, .. }: &Record) -> Result<()> {
-    overlay::check_unused(overlay)?;
+    overlay::check_unused(&guest.name, overlay)?;
     ensure!(
-        !overlay.exists() || guest.saved()?.records.iter().any(|it| it.overlay == *overlay),
+        !overlay::exists(&guest.name, overlay)?
+            || guest.saved()?.records.iter().any(|it| it.overlay == *overlay),
         "{} exists, and may have another guest's writes: move it away",
         overlay.display()
     );
@@ -195,7 +214,8 @@ fn new_record(guest: &Guest, disk: &Disk, volume: &str, options: &Options) -> Re
 fn foretell(guest: &Guest, record: &Record) -> Result<String> {
     let Record { name, size_bytes, overlay, target, .. } = record;
     let (overlay, socket) = (overlay.display(), guest.addresses(record).vhost_user);
-    let later = next_boot(rewrite::with_vhost_user(&guest.saved()?, target, &socket).map(drop));
+    let later =
+        describe_next_boot(rewrite::vhost_user_disk(&guest.saved()?, target, &socket).map(drop));
     Ok(match guest.stage(record)? {
         Stage::OnTandem => format!("is the Tandem disk {name} already. {later}"),
         _ => format!(
@@ -204,14 +224,17 @@ fn foretell(guest: &Guest, record: &Record) -> Result<String> {
     })
 }
 
-fn next_boot(on_vhost_user: Result<()>) -> String {
+fn describe_next_boot(on_vhost_user: Result<()>) -> String {
     match on_vhost_user {
-        Ok(()) => "From the guest's next boot it is on vhost-user".into(),
+        Ok(()) => "Once the guest has been shut down, it boots on vhost-user".into(),
         Err(why) => format!("It stays on NBD, because {why:#}"),
     }
 }
 
 fn adopt(guest: &Guest, record: &Record, options: &Options, report: &mut Report) -> Result<String> {
+    if guest.is_live && guest.stage(record)? != Stage::OnTandem {
+        catch_up_with_install(guest)?;
+    }
     if guest.stage(record)? == Stage::OnVolume {
         guest.note_copy(record, false)?;
         guest.switch(|| guest.add_overlay(record))?;
@@ -227,7 +250,14 @@ fn adopt(guest: &Guest, record: &Record, options: &Options, report: &mut Report)
         )?;
     }
     guest.note_copy(record, false)?;
-    let later = next_boot(save_with_vhost_user(guest, record));
+    let runs_on_nbd =
+        guest.is_live && matches!(guest.present()?.disk(&record.target)?.source, Source::Nbd(_));
+    if runs_on_nbd {
+        mend_earlier_adoption(guest, record)?;
+    }
+    let later = describe_next_boot(use_vhost_user(guest, record, runs_on_nbd));
+    // A guest that has started meanwhile may have had the earlier definition.
+    guest.present()?;
     Ok(format!("is the Tandem disk {}. {later}", record.name))
 }
 
@@ -262,13 +292,42 @@ fn move_to_tandem(guest: &Guest, record: &Record) -> Result<()> {
     guest.switch(|| guest.pivot(record, Stage::OnTandem))
 }
 
-fn save_with_vhost_user(guest: &Guest, record: &Record) -> Result<()> {
-    let socket = guest.addresses(record).vhost_user;
-    let rewritten = || rewrite::with_vhost_user(&guest.saved()?, &record.target, &socket);
-    if let (_, Some(serial)) = rewritten()? {
+/// Release 0.6.0 put the saved definition on vhost-user at once, and left a guest that had no ticket without one.
+fn mend_earlier_adoption(guest: &Guest, record: &Record) -> Result<()> {
+    let (saved, name) = (guest.saved()?, &record.name);
+    if matches!(saved.disk(&record.target)?.source, Source::VhostUser(_)) {
+        guest.save(&rewrite::with_source(&saved, record, &guest.nbd_source(record), false)?)?;
+    }
+    let may_get_ticket = guest
+        .entry(record)?
+        .is_some_and(|it| !it.needs_ticket() && !it.spec.is_shared && it.migration.is_none());
+    // A guest that has lost the disk must not be let in again.
+    let ask = async |it: &Operator| it.guests_at(guest.here, name).await;
+    if may_get_ticket
+        && look_within(guest.global, CHANGE_LIMIT, ask)? == Guests::Named(vec![guest.name.clone()])
+    {
+        guest.ensure_ticket()?;
+        act(guest.global, CHANGE_LIMIT, async |it| {
+            it.admit_guest(name, guest.here, &guest.name).await
+        })?;
+    }
+    Ok(())
+}
+
+/// Puts the saved definition on vhost-user, or [plans that](next_boot) for a guest that `runs_on_nbd`.
+fn use_vhost_user(guest: &Guest, record: &Record, runs_on_nbd: bool) -> Result<()> {
+    let (Addresses { nbd_socket, vhost_user, .. }, target) =
+        (guest.addresses(record), &record.target);
+    let (element, serial) = rewrite::vhost_user_disk(&guest.saved()?, target, &vhost_user)?;
+    if let Some(serial) = &serial {
         // QEMU shows a guest no more of it either.
         let serial = String::from_iter(serial.chars().take(tandem_protocol::SERIAL_BYTES));
         act(guest.global, CHANGE_LIMIT, async |it| it.set_serial(&record.name, &serial).await)?;
     }
-    guest.save(&rewritten()?.0)
+    guest.save(&rewrite::with_shared_memory(&guest.saved()?)?)?;
+    if !runs_on_nbd {
+        guest.save(&rewrite::with_disk(&guest.saved()?, target, &element)?)?;
+    }
+    let plan = Plan { target: target.clone(), nbd_socket, vhost_user, serial };
+    next_boot::set(guest, target, runs_on_nbd.then_some(plan))
 }

@@ -8,7 +8,9 @@
 
 mod adopt;
 mod definition;
+mod next_boot;
 mod overlay;
+mod qemu;
 mod record;
 mod release;
 mod rewrite;
@@ -21,6 +23,7 @@ use serde::Serialize;
 use tandem_log::HostId;
 
 use self::definition::{Definition, Source};
+pub use self::next_boot::follow_stop;
 use self::switch::Guest;
 use crate::global::Global;
 
@@ -147,5 +150,5 @@ pub fn check_startable(xml: &str) -> Result<()> {
             definition.name
         );
     }
-    Ok(())
+    next_boot::check_last_places(&definition)
 }

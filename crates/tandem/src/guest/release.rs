@@ -3,14 +3,15 @@
 //! The Tandem disk is always removed before QEMU writes to the volume. Otherwise destage could land on newer data.
 
 use anyhow::{Context, Result, bail, ensure};
+use tandem_admin::Operator;
 use tandem_admin::commands::MOVE_LIMIT;
 use tandem_protocol::{Entry, Policy};
 
 use super::definition::Source;
 use super::record::Record;
 use super::switch::{Guest, Stage};
-use super::{Report, Subject, overlay, rewrite};
-use crate::operate::{CHANGE_LIMIT, act, check_admin};
+use super::{Report, Subject, next_boot, overlay, rewrite};
+use crate::operate::{CHANGE_LIMIT, act, check_admin, look_within};
 
 pub fn run(guest: &Guest, subject: &Subject, report: &mut Report) -> Result<()> {
     if guest.is_live && !report.dry_run {
@@ -51,9 +52,9 @@ pub fn end_pause(guest: &Guest) -> Result<()> {
     if guest.settle()? {
         return Ok(());
     }
-    let records = guest.saved()?.records;
+    let (present, records) = (guest.present()?, guest.saved()?.records);
     let mut unfinished =
-        records.iter().filter(|it| guest.stage(it).ok() == Some(Stage::OverTandem));
+        records.iter().filter(|it| guest.stage_in(&present, it).ok() == Some(Stage::OverTandem));
     unfinished.try_for_each(|it| release(guest, it).context(it.target.clone()))
 }
 
@@ -71,13 +72,19 @@ fn check(guest: &Guest, record: &Record) -> Result<()> {
             matches!(guest.present()?.disk(&record.target)?.source, Source::Nbd(_)),
             "QEMU cannot move a vhost-user disk while it runs: shut the guest down, and run this again"
         );
+        let entry = entry.filter(|it| it.attachment.is_some()).with_context(|| {
+            format!("{name} has been taken from the guest: shut the guest down, and run this again")
+        })?;
+        // Once the disk is detached, the guest has no way back, and stays paused until the disk has been removed.
         ensure!(
-            entry.is_some_and(|it| it.attachment.is_some()),
-            "{name} has been taken from the guest: shut the guest down, and run this again"
+            entry.held_checkpoint().is_none(),
+            "{name} has a checkpoint: wait for its backup, or run `tandem disk checkpoint --release`"
         );
+        look_within(guest.global, CHANGE_LIMIT, async |it| it.check_every_portal(&entry).await)
+            .context("the disk could not be removed, which needs each portal of its LUN")?;
         // The guest writes nothing to this overlay.
-        overlay::check_place(&record.overlay, true)?;
-        overlay::check_unused(&record.overlay)?;
+        overlay::check_place(&guest.name, &record.overlay, true)?;
+        overlay::check_unused(&guest.name, &record.overlay)?;
     }
     Ok(())
 }
@@ -99,7 +106,16 @@ pub fn check_entry(guest: &Guest, record: &Record) -> Result<Option<Entry>> {
 fn release(guest: &Guest, record: &Record) -> Result<()> {
     // The disk may have grown, and its entry will be gone before the size is last needed.
     let entry = guest.entry(record)?;
-    let size_bytes = entry.as_ref().map_or(record.size_bytes, |it| it.spec.size_bytes);
+    let size_bytes = match &entry {
+        Some(entry) => entry.spec.size_bytes,
+        // Under a release's overlay, it is that release which has removed the disk, and has noted its size.
+        None if guest.stage(record)? == Stage::OverTandem => record.size_bytes,
+        None => {
+            let login = record.login()?;
+            let ask = async |it: &Operator| it.size_of_removed_disks(&login).await;
+            look_within(guest.global, CHANGE_LIMIT, ask)?.max(record.size_bytes)
+        }
+    };
     let record = &Record { size_bytes, ..record.clone() };
     guest.set_record(&record.target, Some(record))?;
     match (guest.stage(record)?, guest.is_live) {
@@ -119,6 +135,7 @@ fn release(guest: &Guest, record: &Record) -> Result<()> {
         })?,
     }
     save_with_volume(guest, record, false)?;
+    next_boot::set(guest, &record.target, None)?;
     guest.set_record(&record.target, None)
 }
 
@@ -129,6 +146,7 @@ fn leave_tandem(guest: &Guest, record: &Record, policy: Policy) -> Result<()> {
     act(guest.global, MOVE_LIMIT, async |it| {
         it.admit_guest(name, guest.here, &guest.name).await?;
         it.drain(name).await?;
+        it.end_sessions_of_other_hosts(name, guest.here).await?;
         it.set_protection(name, None, Some(Policy::WriteThrough)).await?;
         it.drain(name).await
     })?;

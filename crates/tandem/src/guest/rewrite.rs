@@ -136,9 +136,19 @@ pub fn with_disk(saved: &Definition, target: &str, element: &str) -> Result<Stri
     Ok(xml)
 }
 
-/// `saved` with the disk on vhost-user, and the serial number that Tandem must then give it. The error says
+/// `saved` with the memory that vhost-user needs, unless it has settings of its own for that.
+pub fn with_shared_memory(saved: &Definition) -> Result<String> {
+    let (whole, mut xml) = (Document::parse(&saved.xml)?, saved.xml.clone());
+    if child(whole.root_element(), "memoryBacking").is_none() {
+        let devices = child(whole.root_element(), "devices").context("the guest has no devices")?;
+        xml.insert_str(devices.range().start, SHARED_MEMORY);
+    }
+    Ok(xml)
+}
+
+/// The disk's element on vhost-user, and the serial number that Tandem must then give it. The error says
 /// what the guest would lose by that.
-pub fn with_vhost_user(
+pub fn vhost_user_disk(
     saved: &Definition,
     target: &str,
     socket: &Path,
@@ -175,12 +185,7 @@ pub fn with_vhost_user(
         escape_path(socket),
         children(disk, |it| OF_PLACE.contains(&it)),
     );
-    let mut xml = with_disk(saved, target, &element)?;
-    if !has_backing {
-        let devices = child(root, "devices").context("the guest has no devices")?;
-        xml.insert_str(devices.range().start, SHARED_MEMORY);
-    }
-    Ok((xml, child(disk, "serial").and_then(|it| it.text()).map(str::to_owned)))
+    Ok((element, child(disk, "serial").and_then(|it| it.text()).map(str::to_owned)))
 }
 
 #[cfg(test)]
@@ -193,7 +198,9 @@ mod tests {
         <serial>one</serial><boot order='1'/></disk></devices></domain>";
 
     fn on_vhost_user(xml: &str) -> Result<(String, Option<String>)> {
-        with_vhost_user(&Definition::parse(xml.into())?, "vda", Path::new("/run/<&'>.vhost"))
+        let saved = Definition::parse(with_shared_memory(&Definition::parse(xml.into())?)?)?;
+        let (element, serial) = vhost_user_disk(&saved, "vda", Path::new("/run/<&'>.vhost"))?;
+        Ok((with_disk(&saved, "vda", &element)?, serial))
     }
 
     #[test]

@@ -3,11 +3,13 @@
 //! libvirt changes QEMU first and the saved definition afterwards, and does not make that durable. So the guest
 //! is paused for each switch. Both places have the same data until it runs again.
 
-use std::fs::{self, File};
+use std::collections::BTreeSet;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use tandem_admin::guest_run::GuestRun;
 use tandem_frontend::Addresses;
 use tandem_log::HostId;
 use tandem_protocol::Entry;
@@ -19,8 +21,9 @@ use super::virsh::Virsh;
 use super::{overlay, rewrite};
 use crate::global::Global;
 use crate::host::machine_name;
+use crate::libvirt::domain::Domain;
 use crate::libvirt::note::DEFINITIONS;
-use crate::libvirt::sockets;
+use crate::libvirt::{identities, sockets, ticket};
 use crate::operate::{CHANGE_LIMIT, look_within};
 
 pub const POLL: Duration = Duration::from_millis(50);
@@ -91,6 +94,25 @@ impl<'a> Guest<'a> {
     /// Stores `record`, and with it whether the hook must keep the guest from starting on its overlay.
     pub fn note_copy(&self, record: &Record, has_begun_copy: bool) -> Result<()> {
         self.set_record(&record.target, Some(&Record { has_begun_copy, ..record.clone() }))
+    }
+
+    /// Does for a running guest what the hook does at a boot, if it did not. A disk takes its ticket from the note
+    /// of the run, and admits saved memory by the ticket in the definition.
+    pub fn ensure_ticket(&self) -> Result<()> {
+        let domain = Domain::parse(&self.present()?.xml)?;
+        let noted = GuestRun::ticket_of(&self.socket_dir, &self.name);
+        let ticket = noted.or(domain.ticket).unwrap_or_else(ticket::new);
+        if domain.ticket.is_none() && domain.identities.is_none() {
+            self.virsh.set_metadata("--live", identities::ELEMENT, Some(""))?;
+        }
+        if domain.ticket != Some(ticket) {
+            self.virsh.set_metadata("--live", ticket::ELEMENT, Some(&ticket.to_string()))?;
+        }
+        if noted.is_none() {
+            GuestRun::note(&self.socket_dir, &self.name, ticket, BTreeSet::new(), false)
+                .with_context(|| format!("cannot write to {}", self.socket_dir.display()))?;
+        }
+        Ok(())
     }
 
     pub fn addresses(&self, record: &Record) -> Addresses {
@@ -190,7 +212,7 @@ impl<'a> Guest<'a> {
             let stages = [&live, &saved].map(|it| self.stage_in(it, record));
             let [Ok(stage), Ok(saved_stage)] = stages else { continue };
             // Every switch makes an overlay, or leaves one behind.
-            if !record.overlay.try_exists()? {
+            if !overlay::exists(&self.name, &record.overlay)? {
                 continue;
             }
             if saved_stage != stage {
@@ -198,10 +220,10 @@ impl<'a> Guest<'a> {
                 self.save(&rewrite::with_disk(&self.saved()?, &record.target, element)?)?;
             }
             if matches!(stage, Stage::OnVolume | Stage::OnTandem) {
-                overlay::check_unused(&record.overlay)?;
+                overlay::check_unused(&self.name, &record.overlay)?;
                 spent.push(&record.overlay);
             } else {
-                record.overlay.ancestors().take(2).try_for_each(sync)?;
+                overlay::sync(&self.name, &record.overlay)?;
             }
             may_run &= stage != Stage::OverTandem;
         }
@@ -212,7 +234,7 @@ impl<'a> Guest<'a> {
             }
             self.virsh.set_metadata("--live", PAUSED, None)?;
         }
-        spent.into_iter().try_for_each(fs::remove_file).context("cannot delete an overlay")?;
+        spent.into_iter().try_for_each(|it| overlay::delete(&self.name, it))?;
         Ok(may_run)
     }
 
@@ -276,7 +298,7 @@ impl<'a> Guest<'a> {
     }
 }
 
-fn sync(path: &Path) -> Result<()> {
+pub fn sync(path: &Path) -> Result<()> {
     let synced = File::open(path).and_then(|it| it.sync_all());
     synced.with_context(|| format!("cannot sync {}", path.display()))
 }

@@ -27,10 +27,7 @@ impl Virsh {
              run `virsh define` first"
         );
         let uuid = field(&info, "UUID")?.to_owned();
-        let path = format!("/run/tandem-guest-{uuid}.lock");
-        let lock =
-            File::create(&path).with_context(|| format!("cannot make {path}: run this as root"))?;
-        let start = Instant::now();
+        let (lock, start) = (open_lock(&uuid)?, Instant::now());
         while lock.try_lock().is_err() {
             ensure!(
                 start.elapsed() < patience,
@@ -93,6 +90,12 @@ impl Virsh {
         }
         Ok(())
     }
+}
+
+/// The file whose lock is held by whatever changes the guest's disks.
+pub fn open_lock(uuid: &str) -> Result<File> {
+    let path = format!("/run/tandem-guest-{uuid}.lock");
+    File::create(&path).with_context(|| format!("cannot make {path}: run this as root"))
 }
 
 pub fn check_nbd_reconnects() -> Result<()> {

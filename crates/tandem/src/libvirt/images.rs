@@ -4,7 +4,7 @@
 //! the file before it calls the hook, and leaves it to a helper if the page cache is to be bypassed.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use tandem_protocol::Ticket;
@@ -19,14 +19,19 @@ pub fn is_being_read(file: &Path) -> bool {
     descriptors().any(|descriptor| fs::read_link(descriptor).is_ok_and(|it| it == file))
 }
 
-/// Whether libvirt has any image of that run open.
-pub fn is_reading_run(ticket: Ticket) -> bool {
-    descriptors().any(|it| is_of_run(&it, ticket))
+/// Whether libvirt may have an image of that run open. Root cannot read one on an export that squashes it.
+pub fn may_be_reading_run(ticket: Ticket) -> bool {
+    descriptors().any(|it| is_of_run(&it, ticket).unwrap_or(true))
 }
 
-/// Whether `file` is known to be an image of the run with this ticket.
-pub fn is_of_run(file: &Path, ticket: Ticket) -> bool {
-    file.is_file() && definition_in(file).is_ok_and(|it| it.contains(&ticket.to_string()))
+/// Whether `file` is an image of the run with this ticket.
+pub fn is_of_run(file: &Path, ticket: Ticket) -> io::Result<bool> {
+    let read =
+        || Ok(fs::metadata(file)?.is_file() && definition_in(file)?.contains(&ticket.to_string()));
+    read().or_else(|error: io::Error| match error.kind() {
+        ErrorKind::NotFound | ErrorKind::UnexpectedEof => Ok(false),
+        _ => Err(error),
+    })
 }
 
 fn definition_in(file: &Path) -> io::Result<String> {
@@ -45,4 +50,13 @@ fn descriptors() -> impl Iterator<Item = PathBuf> {
         ["libvirtd", "virtqemud", "libvirt_iohelpe"].contains(&name.trim())
     };
     list("/proc".into()).filter(is_libvirt).flat_map(move |it| list(it.join("fd")))
+}
+
+#[test]
+fn an_image_that_cannot_be_read_is_not_known_to_be_of_another_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let is_of_run = |name| is_of_run(&dir.path().join(name), Ticket(1)).ok();
+    fs::write(dir.path().join("short"), "text").unwrap();
+    std::os::unix::fs::symlink("loop", dir.path().join("loop")).unwrap();
+    assert_eq!(["none", "short", "loop"].map(is_of_run), [Some(false), Some(false), None]);
 }

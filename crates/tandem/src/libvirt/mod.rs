@@ -9,15 +9,15 @@ mod disks;
 pub mod domain;
 mod ending;
 mod forced;
-mod identities;
+pub mod identities;
 mod images;
 mod metadata;
 pub mod note;
 mod nova;
 mod origin;
-mod snapshots;
+pub mod snapshots;
 pub mod sockets;
-mod ticket;
+pub mod ticket;
 mod unplugged;
 
 use std::collections::BTreeSet;
@@ -62,17 +62,29 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     if !operations.contains(&args.operation.as_str()) {
         return Ok(());
     }
+    // libvirt 11.3 deletes a managed save if `restore` fails, and reports success. So `prepare` checks in its place.
+    let has_save = autostart::would_be_resumed(&args.guest);
+    if args.operation == "restore" && has_save {
+        return Ok(());
+    }
     let xml = xml?;
     let domain = Domain::parse(&xml).context("cannot read the guest's XML")?;
-    if args.operation == "prepare" {
-        crate::guest::check_startable(&xml)?;
+    let is_unchecked_restore = args.operation == "prepare"
+        && has_save
+        && snapshots::may_be_restoring(&args.guest, domain.ticket);
+    match args.operation.as_str() {
+        "prepare" => crate::guest::check_startable(&xml)?,
+        // The disks must be released all the same.
+        "release" => crate::guest::follow_stop(&xml, Ending::of(&args.guest) == Ending::Stopped)
+            .unwrap_or_else(|error| eprintln!("tandem: {error:#}")),
+        _ => {}
     }
     // A guest that has nothing to do with Tandem starts even where Tandem is not set up.
     let follow_without_disks = || {
         prepare_for_hot_plug(global, &args, &domain).ok();
         origin::forget(&args.operation, &xml, &domain)
     };
-    if domain.disks.is_empty() || !global.config.exists() {
+    if domain.disks.is_empty() || matches!(global.config.try_exists(), Ok(false)) {
         return follow_without_disks();
     }
     let host = args.host.map_or_else(machine_name, Ok)?;
@@ -98,7 +110,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             }
         }
     }
-    let volumes = nova::follow(global, host, socket_dir, &domain, &args.operation);
+    let operation = if is_unchecked_restore { "restore" } else { &args.operation };
+    let volumes = nova::follow(global, host, socket_dir, &domain, operation);
     if disks.is_empty() && printed.is_empty() {
         return volumes.and(follow_without_disks());
     }
@@ -138,6 +151,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         GuestRun::forget(socket_dir, guest);
     }
     let last = domain.ticket.filter(|ticket| !snapshots::may_be_snapshot(guest, *ticket));
+    let check_restore = || {
+        follow(Moment::Restoring { last })?;
+        followed.gather(Purpose::Restore, None)
+    };
     match (args.operation.as_str(), Note::take(socket_dir, guest)) {
         // Nothing may follow this, so it changes nothing that would have to be undone.
         ("migrate", _) => {
@@ -151,14 +168,11 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             }
             match restore.note() {
                 // Without the note, a restore that gave up would be followed by a boot.
-                Err(error)
-                    if autostart::is_wanted(guest) && !autostart::would_be_resumed(guest) =>
-                {
+                Err(error) if autostart::is_wanted(guest) => {
                     Err(error).context(cannot_note(socket_dir))
                 }
                 // libvirt tells the `prepare` that follows nothing that it would not tell a boot's.
-                _ => follow(Moment::Restoring { last })
-                    .and_then(|_| followed.gather(Purpose::Restore, None))
+                _ => check_restore()
                     .and_then(|()| {
                         let note = Note::Restoring { last: domain.ticket };
                         note.leave_if_none(socket_dir, guest)
@@ -180,13 +194,16 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         ("prepare", note) => {
             let ticket = ticket::new();
             let prepared = followed.await_daemon().and_then(|()| {
-                if last.is_none()
+                if is_unchecked_restore {
+                    check_restore()?;
+                } else if last.is_none()
                     && domain.ticket.is_some_and(|it| snapshots::is_listed_as_internal(guest, it))
                 {
                     follow(Moment::Restoring { last })
                         .context("the definition is that of a snapshot of memory")?;
                 }
-                note_run(ticket, note == Some(Note::Restoring { last: domain.ticket }))?;
+                let is_announced = note == Some(Note::Restoring { last: domain.ticket });
+                note_run(ticket, is_announced || is_unchecked_restore)?;
                 followed.gather(Purpose::Boot, Some(ticket))?;
                 let entries = follow(Moment::Booting)?;
                 leave(Note::Prepared { ticket, last, from: domain.host, is_arrival: false })?;

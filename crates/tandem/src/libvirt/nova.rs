@@ -51,7 +51,7 @@ pub fn follow(
         _ if volumes.is_empty() => return Ok(()),
         "restore" => Moment::Restoring,
         // A boot needs nothing of the hook, and so no etcd.
-        "started" if Qemu::all_named(guest).iter().any(|it| it.is_incoming) => {
+        "started" if !has_booted(guest) => {
             Moment::Started(GuestRun::ticket_of(socket_dir, guest).unwrap_or_else(ticket::new))
         }
         "release" => match Ending::of(guest) {
@@ -114,4 +114,10 @@ pub fn follow(
         follow(Moment::Admitted(ticket)).ok();
     }
     Ok(())
+}
+
+/// A QEMU that cannot be found may be an incoming one.
+fn has_booted(guest: &str) -> bool {
+    let found = Qemu::all_named(guest);
+    !found.is_empty() && found.iter().all(|it| !it.is_incoming)
 }

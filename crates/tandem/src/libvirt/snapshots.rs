@@ -13,7 +13,7 @@ use roxmltree::Document;
 use tandem_protocol::{Entry, Ticket};
 
 use super::autostart::managed_save;
-use super::images::{is_being_read, is_of_run, is_reading_run};
+use super::images::{is_being_read, is_of_run, may_be_reading_run};
 
 /// Where libvirt describes each guest's snapshots.
 const SNAPSHOTS: &str = "/var/lib/libvirt/qemu/snapshot";
@@ -27,9 +27,9 @@ pub fn may_be_snapshot(guest: &str, ticket: Ticket) -> bool {
     match is_listed(guest, ticket) {
         true => !is_managed_save(guest),
         false => {
-            is_of_run(&managed_save(guest), ticket)
+            is_of_run(&managed_save(guest), ticket).unwrap_or(true)
                 && !is_managed_save(guest)
-                && is_reading_run(ticket)
+                && may_be_reading_run(ticket)
         }
     }
 }
@@ -37,14 +37,25 @@ pub fn may_be_snapshot(guest: &str, ticket: Ticket) -> bool {
 /// Whether the run with this ticket has ended in a save that this host may restore.
 pub fn is_known_save(guest: &str, ticket: Ticket, entry: &Entry) -> bool {
     !entry.tickets.is_unsaved(ticket)
-        || is_of_run(&managed_save(guest), ticket)
+        || is_of_run(&managed_save(guest), ticket).unwrap_or(false)
         || is_managed_save(guest)
 }
 
 /// A report admits every image of the run on every host. So there is none if a snapshot is known, and none of a
 /// managed save, which its host can tell from other images.
 pub fn may_report_save(guest: &str, ticket: Ticket) -> bool {
-    !is_listed(guest, ticket) && !is_of_run(&managed_save(guest), ticket)
+    !is_listed(guest, ticket) && !is_of_run(&managed_save(guest), ticket).unwrap_or(true)
+}
+
+/// Whether libvirt may be giving saved memory to a guest whose definition has `ticket`.
+pub fn may_be_restoring(guest: &str, ticket: Option<Ticket>) -> bool {
+    is_managed_save(guest) || ticket.is_some_and(may_be_reading_run)
+}
+
+/// Whether this host's libvirt may list any snapshot of the guest.
+pub fn may_have_any(guest: &str) -> bool {
+    let files = fs::read_dir(Path::new(SNAPSHOTS).join(guest));
+    files.map_or_else(|it| it.kind() != ErrorKind::NotFound, |mut it| it.next().is_some())
 }
 
 /// Whether the memory that libvirt is restoring is the guest's managed save.
