@@ -1,20 +1,22 @@
 //! `tandem guest adopt` and `release`, on a real guest whose disk is on tgt, Ceph or Fibre Channel.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use tandem_cluster::harness::{Ceph, Cluster, Fabric, San, run_tool, wait_for};
+use tandem_cluster::harness::{Cable, CableFault, Ceph, Cluster, Fabric, San, run_tool, wait_for};
 use tempfile::TempDir;
 
 use crate::image::Image;
 use crate::kernel_lun::{KernelLun, SOCKET};
-use crate::libvirt::{Libvirtd, NBD_EXAMPLE, empty_cluster, write_domain};
+use crate::libvirt::{Libvirtd, NBD_EXAMPLE, Stack, empty_cluster, write_domain};
 use crate::vm::{STEPS_PER_SWEEP, progress_in};
 
 const DISK_BYTES: u64 = 32 << 20;
 const SECRET: &str = "00000000-0000-4000-8000-000000000001";
+const OVERLAYS: &str = "/run/overlays";
 const WITHOUT_ABORT: &str = "--allow-preempt-without-abort";
 
 enum Array {
@@ -93,11 +95,22 @@ impl Scene {
     }
 
     fn without_room(array: Array, job: &str) -> Result<Self> {
+        let scene = Self::defined(array, job, "")?;
+        scene.virsh("start GUEST")?;
+        scene.h1.expect_work().map(|()| scene)
+    }
+
+    /// The guest is off. `features` are added to those of its definition.
+    fn defined(array: Array, job: &str, features: &str) -> Result<Self> {
         let (cluster, kind) = match &array {
             Array::Kernel(lun) => (lun.cluster()?, "block"),
             _ => (empty_cluster()?, "network"),
         };
-        let h1 = Libvirtd::start_backported(&cluster, "h1")?;
+        let h1 = match &array {
+            Array::San(_) => Stack::Backported.start(&cluster, "h1")?,
+            // Their configuration and devices are root's.
+            _ => Libvirtd::start_backported(&cluster, "h1", "root")?,
+        };
         array.give_secret_to(&h1)?;
         let disk = format!(
             "<devices><disk type='{kind}' device='disk'>
@@ -106,24 +119,25 @@ impl Scene {
             array.source()?.0
         );
         let (start, _) = NBD_EXAMPLE.split_once("<qemu:commandline>").context("no arguments")?;
-        let image =
-            Image { qemu: "/usr/bin/qemu-system-x86_64".into(), ..Image::build(cluster.dir())? };
+        let start = start.replace("</features>", &format!("{features}</features>"));
+        let image = Stack::Backported.image(&cluster)?;
         let domain = write_domain(&image, &(start.replace("<devices>", &disk) + "</domain>"))?;
         let folder = cluster.dir().file_name().context("it has no name")?;
         let name = folder.to_string_lossy().into_owned();
         let xml = fs::read_to_string(&domain)?.replace("job=churn", &format!("job={job}"));
         fs::write(&domain, xml.replace(">example<", &format!(">{name}<")))?;
         h1.virsh(&format!("define {domain}"))?;
-        h1.virsh(&format!("start {name}"))?;
-        h1.expect_work()?;
-        // The cluster's own folder is in memory.
-        Ok(Self {
-            name,
-            h1,
-            cluster,
-            array,
-            overlays: TempDir::new_in(env!("CARGO_TARGET_TMPDIR"))?,
-        })
+        // The cluster's own folder is in memory, and QEMU's user may be unable to reach the checkout.
+        let overlays = TempDir::new_in(env!("CARGO_TARGET_TMPDIR"))?;
+        let scene = Self { name, h1, cluster, array, overlays };
+        scene.share_overlays_with(&scene.h1).map(|()| scene)
+    }
+
+    fn share_overlays_with(&self, host: &Libvirtd) -> Result<()> {
+        let folder = self.overlays.path().display();
+        let line =
+            format!("chmod 711 {folder} && mkdir {OVERLAYS} && mount --bind {folder} {OVERLAYS}");
+        host.shell(&line).map(drop)
     }
 
     /// `GUEST` stands for the guest's name.
@@ -156,7 +170,7 @@ impl Scene {
     fn command(&self, verb: &str) -> Command {
         let mut command = self.bare(verb);
         if verb == "adopt" {
-            command.args(["--trust-overlay-dir", "--overlay-dir"]).arg(self.overlays.path());
+            command.args(["--trust-overlay-dir", "--overlay-dir", OVERLAYS]);
             match &self.array {
                 Array::San(_) => command.arg(WITHOUT_ABORT),
                 Array::Ceph(ceph) => command.arg("--ceph-conf").arg(ceph.conf()),
@@ -299,10 +313,11 @@ fn a_guest_on_fibre_channel_is_not_released_to_a_device_that_is_another_lun() ->
 #[test]
 fn an_adopted_guest_migrates_and_is_released_only_where_qemu_can_open_its_lun() -> Result<()> {
     let scene = Scene::new(lun()?, "churn")?;
-    let h2 = Libvirtd::start_backported(&scene.cluster, "h2")?;
+    let h2 = Stack::Backported.start(&scene.cluster, "h2")?;
     scene.finish("adopt")?;
     scene.h1.migrate_guest(&scene.name, "--live --persistent", &h2)?;
     expect_refusal(&mut scene.command("release"), "attached to h2")?;
+    scene.share_overlays_with(&h2)?;
     let mut release = h2.tandem(&["guest", "release", &scene.name]);
     expect_refusal(&mut release, "the guest stays on Tandem")?;
     h2.expect_work()?;
@@ -311,17 +326,143 @@ fn an_adopted_guest_migrates_and_is_released_only_where_qemu_can_open_its_lun() 
     h2.expect_work()
 }
 
+/// Its QEMU lacks the sockets' group, and has a second process.
 #[test]
-fn a_guest_that_is_older_than_the_hook_is_adopted_and_migrates() -> Result<()> {
-    let scene = Scene::without_room(lun()?, "count")?;
-    scene.virsh("destroy GUEST")?;
-    scene.h1.virsh_unheard("prepare", &format!("start {}", scene.name))?;
+fn a_guest_that_is_older_than_the_install_is_adopted_saved_and_migrated() -> Result<()> {
+    let scene = Scene::defined(lun()?, "count", "<async-teardown enabled='yes'/>")?;
+    scene.h1.shell("sed -i 's/^tandem:.*/tandem:x:64999:/' /etc/group")?;
+    scene.h1.virsh_without_hook(&format!("start {}", scene.name))?;
     scene.h1.expect_work()?;
     scene.make_room()?;
-    let h2 = Libvirtd::start_backported(&scene.cluster, "h2")?;
+    expect_refusal(scene.command("adopt").arg("--dry-run"), "usermod")?;
+    scene.h1.shell("sed -i 's/^tandem:.*/&libvirt-qemu/' /etc/group")?;
+    scene.finish("adopt")?;
+    scene.cluster.stop("h1")?;
+    scene.cluster.start("h1")?;
+    scene.h1.expect_work()?;
+
+    scene.virsh("managedsave GUEST")?;
+    scene.virsh("start GUEST")?;
+    ensure!(scene.virsh("domstate GUEST --reason")?.contains("restored"));
+    scene.h1.expect_work()?;
+    ensure!(!scene.virsh("dumpxml GUEST --inactive")?.contains("vhostuser"));
+    let h2 = Stack::Backported.start(&scene.cluster, "h2")?;
+    scene.h1.migrate_guest(&scene.name, "--live --persistent", &h2)?;
+    h2.expect_work()
+}
+
+#[test]
+fn a_guest_that_is_older_than_the_hook_is_adopted_and_migrates() -> Result<()> {
+    let scene = Scene::defined(lun()?, "count", "")?;
+    scene.h1.virsh_without_hook(&format!("start {}", scene.name))?;
+    scene.h1.expect_work()?;
+    scene.make_room()?;
+    let h2 = Stack::Backported.start(&scene.cluster, "h2")?;
     scene.finish("adopt")?;
     scene.h1.migrate_guest(&scene.name, "--live --persistent", &h2)?;
     h2.expect_work()
+}
+
+const SNAPSHOT: &str =
+    "snapshot-create-as GUEST --disk-only --no-metadata --diskspec vda,file=/run/top";
+
+#[test]
+fn an_adopted_guest_boots_with_what_it_has_written_to_a_snapshot_or_a_copy() -> Result<()> {
+    let scene = Scene::new(lun()?, "count")?;
+    scene.finish("adopt")?;
+    scene.virsh(SNAPSHOT)?;
+    scene.h1.expect_work()?;
+    scene.power_cycle(|| Ok(()))?;
+    scene.virsh("blockcommit GUEST vda --active --pivot")?;
+    scene.virsh("blockcopy GUEST vda /run/copy --format raw --transient-job --pivot")?;
+    scene.h1.expect_work()?;
+    scene.power_cycle(|| Ok(()))
+}
+
+#[test]
+fn a_definition_that_went_to_vhost_user_under_its_running_guest_is_mended_or_not_started()
+-> Result<()> {
+    let scene = Scene::new(lun()?, "count")?;
+    scene.finish("adopt")?;
+    let saved = scene.virsh("dumpxml GUEST --inactive")?;
+    let (before, _) = saved.split_once("<disk ").context("no disk")?;
+    let (_, after) = saved.split_once("</disk>").context("no disk")?;
+    let (file, disk) = (scene.cluster.dir().join("diverged.xml"), scene.disk());
+    let diverged = format!(
+        "{before}<disk type='vhostuser' snapshot='no'><driver name='qemu' type='raw'/>
+           <source type='unix' path='/run/tandem/{disk}.vhost'/><target dev='vda' bus='virtio'/></disk>{after}"
+    );
+    fs::write(&file, diverged)?;
+    let diverge = || scene.virsh(&format!("define {}", file.display()));
+    diverge()?;
+    scene.finish("adopt")?;
+    ensure!(!scene.virsh("dumpxml GUEST --inactive")?.contains("vhostuser"));
+
+    diverge()?;
+    scene.virsh(SNAPSHOT)?;
+    scene.h1.expect_work()?;
+    scene.power_cycle(|| {
+        let refusal =
+            || scene.virsh("start GUEST").err().context("it started without its snapshot");
+        refusal()?;
+        let refusal = refusal()?.to_string();
+        let advice = refusal.split('`').find(|it| it.starts_with("virsh "));
+        scene.h1.shell(advice.with_context(|| refusal.clone())?).map(drop)
+    })
+}
+
+#[test]
+fn a_disk_that_has_grown_and_been_removed_by_hand_is_released_whole() -> Result<()> {
+    let scene = Scene::new(image()?, "count")?;
+    scene.finish("adopt")?;
+    scene.virsh("destroy GUEST")?;
+    scene.cluster.run(&["disk", "resize", &scene.disk(), "--size", "64M"])?;
+    scene.cluster.force_detach(&scene.disk())?;
+    scene.cluster.run(&["disk", "remove", &scene.disk()])?;
+    scene.finish("release")?;
+    let saved = scene.virsh("dumpxml GUEST --inactive")?;
+    ensure!(saved.contains(&format!("size='{}'", 64 << 20)), "{saved}");
+    Ok(())
+}
+
+#[test]
+fn a_release_that_could_not_remove_its_disk_is_refused_before_any_pause() -> Result<()> {
+    let scene = Scene::new(lun()?, "count")?;
+    let (Array::San(san), disk) = (&scene.array, &scene.disk()) else { unreachable!() };
+    scene.finish("adopt")?;
+    scene.cluster.run(&["disk", "checkpoint", disk, "--job", "a"])?;
+    expect_refusal(scene.command("release").arg("--dry-run"), "has a checkpoint")?;
+    scene.cluster.run(&["disk", "checkpoint", disk, "--job", "a", "--release"])?;
+
+    let second = Cable::new(san.portal())?;
+    scene.cluster.run(&["disk", "set", disk, "--portal", &second.address().to_string()])?;
+    scene.cluster.stop("h1")?;
+    scene.cluster.start("h1")?;
+    scene.h1.expect_work()?;
+    second.fail(CableFault::Closed)?;
+    expect_refusal(&mut scene.command("release"), "each portal")?;
+    scene.expect_adopted(true)?;
+    scene.h1.expect_work()
+}
+
+/// The commands lack root's way past a file's mode, as they do on NFS with `root_squash`.
+#[test]
+fn a_guest_is_adopted_and_released_by_way_of_a_folder_that_only_its_qemu_can_use() -> Result<()> {
+    let scene = Scene::new(lun()?, "count")?;
+    scene.h1.shell(&format!("chmod 700 {OVERLAYS}"))?;
+    expect_refusal(scene.command("adopt").arg("--dry-run"), "QEMU cannot enter")?;
+    scene.h1.shell(&format!("chown libvirt-qemu {OVERLAYS} && chmod 711 {OVERLAYS}"))?;
+    for verb in ["adopt", "release"] {
+        let usual = scene.command(verb);
+        let mut args = Vec::from_iter(usual.get_args());
+        let program = args.iter().position(|it| *it == "guest").context("no command")? - 1;
+        let squash = ["setpriv", "--bounding-set=-dac_override,-dac_read_search,-fowner"];
+        args.splice(program..program, squash.map(OsStr::new));
+        let mut squashed = Command::new(usual.get_program());
+        run_tool(squashed.args(args).env("LIBISCSI_CHAP_PASSWORD", San::PASSWORD))?;
+        scene.expect_adopted(verb == "adopt")?;
+    }
+    scene.h1.expect_work()
 }
 
 #[test]
@@ -336,7 +477,13 @@ fn a_guest_that_stops_in_its_adoption_finds_its_data_and_later_boots_on_vhost_us
     })?;
     scene.finish("adopt")?;
     scene.h1.expect_work()?;
-    scene.power_cycle(|| Ok(()))?;
+    scene.power_cycle(|| {
+        wait_for("the definition to be on vhost-user", || {
+            let saved = scene.virsh("dumpxml GUEST --inactive")?;
+            ensure!(saved.contains("type='vhostuser'") && !saved.contains("next-boot"), "{saved}");
+            Ok(())
+        })
+    })?;
     ensure!(scene.cluster.run(&["disk", "show", &scene.disk()])?.contains("root-1"));
     expect_refusal(&mut scene.command("release"), "cannot move a vhost-user disk")?;
     scene.power_cycle(|| scene.finish("release"))
@@ -354,7 +501,7 @@ fn an_adoption_that_cannot_be_safe_is_refused_and_leaves_the_guest_as_it_was() -
     expect_refusal(adopt().env_remove("LIBISCSI_CHAP_PASSWORD"), "needs the CHAP password")?;
     expect_refusal(adopt().args(["--disk", "vdb"]), "has no disk vdb")?;
     let mut plain = scene.bare("adopt");
-    expect_refusal(plain.arg("--overlay-dir").arg(scene.overlays.path()), "outlive this host")?;
+    expect_refusal(plain.args(["--overlay-dir", OVERLAYS]), "outlive this host")?;
     expect_refusal(plain.arg("--trust-overlay-dir"), WITHOUT_ABORT)?;
     ensure!(run_tool(adopt().arg("--dry-run"))?.contains("would become the Tandem disk"));
     ensure!(saved()? == before);

@@ -1,6 +1,7 @@
 //! The packaged hook and example domain, under a real libvirtd on each host.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -22,25 +23,75 @@ pub struct Libvirtd {
     root: PathBuf,
 }
 
+/// What runs a host's guests.
+#[derive(Clone, Copy)]
+pub enum Stack {
+    /// The system's libvirt, with QEMU as root.
+    System,
+    /// A newer libvirt and QEMU, as sites run them: QEMU is `libvirt-qemu`, and libvirt gives it its files.
+    Backported,
+}
+
+impl Stack {
+    pub fn start(self, cluster: &Cluster, host: &str) -> Result<Libvirtd> {
+        match self {
+            Self::System => Libvirtd::start(cluster, host),
+            Self::Backported => Libvirtd::start_backported(cluster, host, "libvirt-qemu"),
+        }
+    }
+
+    /// An image that this stack's QEMU can read, wherever the checkout is.
+    pub fn image(self, cluster: &Cluster) -> Result<Image> {
+        let image = Image::build(cluster.dir())?;
+        let Self::Backported = self else { return Ok(image) };
+        let kernel = image.dir.join("kernel");
+        fs::copy(&image.kernel, &kernel)?;
+        fs::set_permissions(&image.dir, fs::Permissions::from_mode(0o755))?;
+        Ok(Image { qemu: "/usr/bin/qemu-system-x86_64".into(), kernel, ..image })
+    }
+}
+
+/// Makes two tests of each function that takes a [`Stack`].
+macro_rules! on_each_stack {
+    ($($test:ident,)*) => {$(
+        mod $test {
+            #[test]
+            fn on_the_systems_libvirt() -> anyhow::Result<()> {
+                super::$test(crate::libvirt::Stack::System)
+            }
+
+            #[test]
+            fn on_backported_libvirt() -> anyhow::Result<()> {
+                super::$test(crate::libvirt::Stack::Backported)
+            }
+        }
+    )*};
+}
+pub(crate) use on_each_stack;
+
 impl Libvirtd {
     pub fn start(cluster: &Cluster, host: &str) -> Result<Self> {
-        Self::start_with(cluster, host, None)
+        Self::start_with(cluster, host, &[])
     }
 
     /// A libvirt that can make NBD reconnect. Its machine has a QEMU with iSCSI and RBD in `/usr/bin`.
-    pub fn start_backported(cluster: &Cluster, host: &str) -> Result<Self> {
+    pub fn start_backported(cluster: &Cluster, host: &str, qemu_user: &str) -> Result<Self> {
         let fetch = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fetch-guest-tools");
         let tools = run_tool(Command::new(fetch).arg("--libvirt"))?;
-        Self::start_with(cluster, host, Some(format!("{}/libvirt-backports", tools.trim())))
+        Self::start_with(
+            cluster,
+            host,
+            &[&format!("{}/libvirt-backports", tools.trim()), qemu_user],
+        )
     }
 
-    fn start_with(cluster: &Cluster, host: &str, packages: Option<String>) -> Result<Self> {
+    fn start_with(cluster: &Cluster, host: &str, options: &[&str]) -> Result<Self> {
         let root = cluster.dir().join(host);
         let namespaces = "--pdeathsig KILL unshare --mount --uts --pid --mount-proc --kill-child";
         let mut command = Command::new("setpriv");
         command.args(namespaces.split(' '));
         command.args([concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/run-libvirtd"), host]);
-        command.arg(&root).arg(cluster.dir()).arg(TANDEM).args(packages).stdin(Stdio::null());
+        command.arg(&root).arg(cluster.dir()).arg(TANDEM).args(options).stdin(Stdio::null());
         let mut libvirtd = Self { process: KillOnDrop(command.spawn()?), root };
         wait_for("libvirtd to answer", || match libvirtd.process.try_wait()? {
             Some(status) => Ok(Err(anyhow::anyhow!("libvirtd ended: {status}"))),
@@ -95,6 +146,11 @@ impl Libvirtd {
         run_tool(Command::new("nsenter").args(["--mount", "--target", &pid, "sh", "-c", line]))
     }
 
+    /// Runs a line of virsh as if Tandem were not installed.
+    pub fn virsh_without_hook(&self, line: &str) -> Result<String> {
+        self.virsh_unheard("$2", line)
+    }
+
     /// Adds a hook that runs this line of shell, or replaces the one of that name.
     pub fn add_hook(&self, name: &str, line: &str) -> Result<()> {
         let hook = self.path_of(&format!("/etc/libvirt/hooks/qemu.d/{name}"));
@@ -139,7 +195,7 @@ impl Libvirtd {
 
     /// What the last guest here has printed.
     pub fn console(&self) -> Result<String> {
-        Ok(fs::read_to_string(self.root.join("run/console"))?)
+        Ok(String::from_utf8_lossy(&fs::read(self.root.join("run/console"))?).into_owned())
     }
 
     /// Waits until the guest has done and verified more I/O here.
@@ -395,6 +451,41 @@ fn autostarts_once_etcd_is_back(cluster: Cluster) -> Result<()> {
     cluster.start("etcd")?;
     wait_for("the guest to start", || {
         ensure!(h1.virsh("domstate example")?.contains("running"));
+        Ok(())
+    })?;
+    h1.expect_work()
+}
+
+on_each_stack! {
+    a_managed_save_outlasts_a_start_that_gives_up_or_whose_hook_is_broken,
+}
+
+fn a_managed_save_outlasts_a_start_that_gives_up_or_whose_hook_is_broken(
+    stack: Stack,
+) -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let domain = write_domain(&stack.image(&cluster)?, VHOST_USER_EXAMPLE)?;
+    let h1 = stack.start(&cluster, "h1")?;
+    h1.virsh(&format!("define {domain}"))?;
+    h1.virsh("start example")?;
+    h1.expect_work()?;
+    h1.virsh("managedsave example")?;
+    let expect_failure = |why: &str| {
+        let refusal = h1.virsh("start example").err().context("it was said to have started")?;
+        ensure!(refusal.to_string().contains(why), "{refusal}");
+        ensure!(h1.path_of("/var/lib/libvirt/qemu/save/example.save").exists(), "the save is gone");
+        Ok(())
+    };
+    fs::write(h1.path_of("/etc/default/tandem"), "TANDEM_HOST=/\n")?;
+    expect_failure("--host")?;
+    fs::remove_file(h1.path_of("/etc/default/tandem"))?;
+
+    h1.virsh("autostart example")?;
+    cluster.kill("etcd")?;
+    expect_failure("will be started")?;
+    cluster.start("etcd")?;
+    wait_for("the guest to be restored", || {
+        ensure!(h1.virsh("domstate example --reason")?.contains("running (restored)"));
         Ok(())
     })?;
     h1.expect_work()

@@ -21,6 +21,7 @@ mod stale;
 mod switch_overs;
 mod tickets;
 mod trim;
+mod uefi;
 mod vm;
 
 use std::process::Command;

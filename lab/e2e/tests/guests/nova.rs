@@ -63,6 +63,25 @@ fn boot_server(cluster: &Cluster, h1: &Libvirtd) -> Result<Attachment> {
 }
 
 #[test]
+fn a_suspended_server_keeps_its_memory_when_a_newer_libvirt_is_refused_its_volume() -> Result<()> {
+    let (cluster, stack) = (cluster_with_disk()?, Stack::Backported);
+    let (h1, address) = (stack.start(&cluster, "h1")?, cluster.attach(DISK, "h1")?);
+    let socket = address.vhost_user.as_ref().and_then(|it| it.file_name()).context("no socket")?;
+    let example = with_metadata(VHOST_USER_EXAMPLE)
+        .replace(&format!("{DISK}.vhost"), &socket.to_string_lossy());
+    h1.virsh(&format!("define {}", write_domain(&stack.image(&cluster)?, &example)?))?;
+    h1.virsh("start example")?;
+    h1.expect_work()?;
+    h1.virsh("managedsave example")?;
+    Client::connect(&address.nbd, TIMEOUT)?.write(100 << 20, &[1; 512])?;
+    expect_refusal(h1.virsh("start example"))?;
+    cluster.run(&["disk", "attach", DISK, "--host", "h1", "--resume"])?;
+    h1.virsh("start example")?;
+    ensure!(h1.virsh("domstate example --reason")?.contains("restored"));
+    Ok(())
+}
+
+#[test]
 fn a_suspend_that_was_not_reported_is_resumed_only_if_the_operator_vouches() -> Result<()> {
     for has_had_ticket in [false, true] {
         let cluster = cluster_with_disk()?;

@@ -10,6 +10,18 @@ use tandem_guest::Client;
 use crate::image::Image;
 use crate::libvirt::*;
 
+on_each_stack! {
+    a_guest_that_a_migration_left_behind_is_restored_only_if_the_operator_vouches,
+    saved_memory_follows_its_disk_but_outlasts_neither_its_restore_nor_a_tools_write,
+    a_snapshot_of_memory_does_not_pass_for_a_later_save_nor_hinder_a_managed_one,
+    a_snapshot_of_memory_does_not_pass_for_the_managed_save_of_its_run,
+    an_unlisted_snapshot_of_memory_does_not_pass_for_the_managed_save_of_its_run,
+    a_managed_save_admits_no_snapshot_of_its_run_on_any_host_and_can_itself_be_moved,
+    a_guest_that_was_saved_without_a_ticket_is_restored_only_if_the_operator_vouches,
+    saved_memory_is_not_restored_on_another_disk_of_the_same_name,
+    an_old_managed_save_does_not_admit_a_snapshot_of_memory,
+}
+
 /// Two hosts, and a guest that is defined on the first.
 struct Scene {
     h1: Libvirtd,
@@ -19,9 +31,13 @@ struct Scene {
 
 impl Scene {
     fn new(example: &str) -> Result<Self> {
+        Self::on(Stack::System, example)
+    }
+
+    fn on(stack: Stack, example: &str) -> Result<Self> {
         let cluster = cluster_with_disk()?;
-        let domain = write_domain(&Image::build(cluster.dir())?, example)?;
-        let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+        let domain = write_domain(&stack.image(&cluster)?, example)?;
+        let (h1, h2) = (stack.start(&cluster, "h1")?, stack.start(&cluster, "h2")?);
         h1.virsh(&format!("define {domain}"))?;
         Ok(Self { h1, h2, cluster })
     }
@@ -72,9 +88,10 @@ fn a_guest_that_was_forced_out_has_no_ticket_and_its_heir_has() -> Result<()> {
     expect_settled_at(cluster, "h2")
 }
 
-#[test]
-fn a_guest_that_a_migration_left_behind_is_restored_only_if_the_operator_vouches() -> Result<()> {
-    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+fn a_guest_that_a_migration_left_behind_is_restored_only_if_the_operator_vouches(
+    stack: Stack,
+) -> Result<()> {
+    let scene = Scene::on(stack, VHOST_USER_EXAMPLE)?;
     scene.h1.virsh("start example --paused")?;
     write_at(&scene.move_disk("h2")?)?;
     scene.h1.virsh("managedsave example")?;
@@ -113,11 +130,11 @@ fn an_arrival_whose_metadata_another_hook_has_dropped_does_not_pass_for_a_boot()
     expect_refusal(scene.h1.migrate_to(&scene.h2))
 }
 
-#[test]
-fn saved_memory_follows_its_disk_but_outlasts_neither_its_restore_nor_a_tools_write() -> Result<()>
-{
+fn saved_memory_follows_its_disk_but_outlasts_neither_its_restore_nor_a_tools_write(
+    stack: Stack,
+) -> Result<()> {
     for example in [VHOST_USER_EXAMPLE, NBD_EXAMPLE] {
-        let scene = Scene::new(example)?;
+        let scene = Scene::on(stack, example)?;
         let Scene { h1, h2, cluster } = &scene;
         let dir = cluster.dir().display();
         let address = cluster.attach(DISK, "h1")?;
@@ -200,9 +217,10 @@ fn a_guest_that_was_stopped_does_not_go_back_to_a_snapshot_of_its_memory() -> Re
     expect_refusal(scene.h1.virsh(&go_back))
 }
 
-#[test]
-fn a_snapshot_of_memory_does_not_pass_for_a_later_save_nor_hinder_a_managed_one() -> Result<()> {
-    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+fn a_snapshot_of_memory_does_not_pass_for_a_later_save_nor_hinder_a_managed_one(
+    stack: Stack,
+) -> Result<()> {
+    let scene = Scene::on(stack, VHOST_USER_EXAMPLE)?;
     scene.h1.virsh("start example")?;
     scene.h1.expect_work()?;
     snapshot_memory(&scene, "first", "")?;
@@ -224,9 +242,8 @@ fn a_snapshot_of_memory_does_not_pass_for_a_later_save_nor_hinder_a_managed_one(
     scene.h1.expect_work()
 }
 
-#[test]
-fn a_snapshot_of_memory_does_not_pass_for_the_managed_save_of_its_run() -> Result<()> {
-    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+fn a_snapshot_of_memory_does_not_pass_for_the_managed_save_of_its_run(stack: Stack) -> Result<()> {
+    let scene = Scene::on(stack, VHOST_USER_EXAMPLE)?;
     scene.h1.virsh("start example")?;
     scene.h1.expect_work()?;
     let go_back = snapshot_memory(&scene, "listed", "")?;
@@ -238,9 +255,10 @@ fn a_snapshot_of_memory_does_not_pass_for_the_managed_save_of_its_run() -> Resul
     scene.h1.expect_work()
 }
 
-#[test]
-fn an_unlisted_snapshot_of_memory_does_not_pass_for_the_managed_save_of_its_run() -> Result<()> {
-    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+fn an_unlisted_snapshot_of_memory_does_not_pass_for_the_managed_save_of_its_run(
+    stack: Stack,
+) -> Result<()> {
+    let scene = Scene::on(stack, VHOST_USER_EXAMPLE)?;
     scene.h1.virsh("start example")?;
     scene.h1.expect_work()?;
     let go_back = snapshot_memory(&scene, "unlisted", "--no-metadata")?;
@@ -251,10 +269,10 @@ fn an_unlisted_snapshot_of_memory_does_not_pass_for_the_managed_save_of_its_run(
     scene.h1.expect_work()
 }
 
-#[test]
-fn a_managed_save_admits_no_snapshot_of_its_run_on_any_host_and_can_itself_be_moved() -> Result<()>
-{
-    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+fn a_managed_save_admits_no_snapshot_of_its_run_on_any_host_and_can_itself_be_moved(
+    stack: Stack,
+) -> Result<()> {
+    let scene = Scene::on(stack, VHOST_USER_EXAMPLE)?;
     let Scene { h1, h2, cluster } = &scene;
     let (stored, save) =
         (cluster.dir().join("stored.xml"), "/var/lib/libvirt/qemu/save/example.save");
@@ -275,10 +293,10 @@ fn a_managed_save_admits_no_snapshot_of_its_run_on_any_host_and_can_itself_be_mo
 }
 
 /// The disk gets no ticket while it is shared.
-#[test]
-fn a_guest_that_was_saved_without_a_ticket_is_restored_only_if_the_operator_vouches() -> Result<()>
-{
-    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+fn a_guest_that_was_saved_without_a_ticket_is_restored_only_if_the_operator_vouches(
+    stack: Stack,
+) -> Result<()> {
+    let Scene { h1, cluster, .. } = &Scene::on(stack, VHOST_USER_EXAMPLE)?;
     cluster.run(&["disk", "set", DISK, "--shared"])?;
     h1.virsh("start example")?;
     h1.expect_work()?;
@@ -288,15 +306,16 @@ fn a_guest_that_was_saved_without_a_ticket_is_restored_only_if_the_operator_vouc
     write_at(&address)?;
     expect_refusal(h1.virsh("start example"))?;
     // The daemon checks too.
-    expect_refusal(h1.virsh_unheard("restore", "start example"))?;
+    h1.shell("mv /var/lib/libvirt/qemu/save/example.save /run/saved")?;
+    expect_refusal(h1.virsh_unheard("restore", "restore /run/saved"))?;
+    h1.shell("mv /run/saved /var/lib/libvirt/qemu/save/example.save")?;
     cluster.run(&["disk", "attach", DISK, "--host", "h1", "--resume"])?;
     h1.virsh("start example")?;
     expect_restores_until_a_write(h1, &address)
 }
 
-#[test]
-fn saved_memory_is_not_restored_on_another_disk_of_the_same_name() -> Result<()> {
-    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+fn saved_memory_is_not_restored_on_another_disk_of_the_same_name(stack: Stack) -> Result<()> {
+    let Scene { h1, cluster, .. } = &Scene::on(stack, VHOST_USER_EXAMPLE)?;
     h1.virsh("start example")?;
     h1.expect_work()?;
     h1.virsh("managedsave example --paused")?;
@@ -703,9 +722,8 @@ fn a_snapshot_of_memory_is_not_restored_after_a_run_whose_end_no_hook_saw() -> R
     expect_refusal(scene.h2.virsh(&go_back))
 }
 
-#[test]
-fn an_old_managed_save_does_not_admit_a_snapshot_of_memory() -> Result<()> {
-    let scene = Scene::new(VHOST_USER_EXAMPLE)?;
+fn an_old_managed_save_does_not_admit_a_snapshot_of_memory(stack: Stack) -> Result<()> {
+    let scene = Scene::on(stack, VHOST_USER_EXAMPLE)?;
     scene.h1.virsh("start example --paused")?;
     wait_for("its ticket", || {
         scene.h1.virsh("metadata example urn:tandem:libvirt:ticket:1 --live")
