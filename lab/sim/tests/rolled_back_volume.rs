@@ -461,9 +461,9 @@ fn no_checkpoint_is_put_on_a_volume_that_has_gone_back() -> Verdict {
 
 #[test]
 fn a_release_does_not_vouch_for_a_volume_that_has_gone_back() -> Verdict {
-    for is_put_right in [false, true] {
+    for (to_array, is_put_right) in [(true, false), (true, true), (false, false), (false, true)] {
         let mut world = idle_and_ahead_of_snapshot()?;
-        world.require(OWNER, checkpoint(true))?;
+        world.require(OWNER, checkpoint(to_array))?;
         if is_put_right {
             roll_back(&mut world)?;
             world.lift(ROLLED_BACK);
@@ -478,14 +478,14 @@ fn a_release_does_not_vouch_for_a_volume_that_has_gone_back() -> Verdict {
 }
 
 #[test]
-fn a_checkpoint_that_is_only_exported_outlasts_a_rollback_and_is_released_without_the_array()
--> Verdict {
+fn a_release_waits_until_the_array_has_shown_its_stamp() -> Verdict {
     let mut world = idle_and_ahead_of_snapshot()?;
     world.require(OWNER, checkpoint(false))?;
-    roll_back(&mut world)?;
-    world.lift(ROLLED_BACK);
-    world.write(OWNER, DISK, 0..8)?;
     world.inject(Fault::ArrayDown);
+    world.command(OWNER, RELEASE);
+    world.run_for(secs(60))?;
+    assert!(world.entry(DISK).held_checkpoint().is_some());
+    world.lift(Fault::ArrayDown);
     world.require(OWNER, RELEASE)
 }
 

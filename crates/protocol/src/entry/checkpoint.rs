@@ -98,7 +98,7 @@ pub enum Breakage {
     Expired,
     #[error("a loss of data, or a restore of the volume, was accepted")]
     Loss,
-    #[error("the volume went back in time while it was to be the image")]
+    #[error("the volume went back in time")]
     Rollback,
     #[error("etcd was recovered")]
     Recovery,

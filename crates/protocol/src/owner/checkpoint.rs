@@ -242,11 +242,12 @@ impl Owner {
         self.held(checkpoint.id).map(drop)
     }
 
-    /// Lets a checkpoint go, unless another has taken its place.
+    /// Lets a checkpoint go, unless another has taken its place. A release says that all which was copied
+    /// from the export or the volume is right, so it reads the stamp after the last of those reads.
     pub async fn release_checkpoint(&self, id: Option<Generation>) -> Result<(), Refusal> {
-        let is_on_array = || self.entry().held_checkpoint().is_some_and(|it| it.on_array);
-        if is_on_array() {
-            unless(self.changed().until(|| !is_on_array()), self.volume.verify_volume(&self.claim))
+        let is_held = || id.is_some_and(|id| self.entry().holds_checkpoint(id));
+        if is_held() {
+            unless(self.changed().until(|| !is_held()), self.volume.verify_volume(&self.claim))
                 .await;
         }
         self.change_entry(|entry| {

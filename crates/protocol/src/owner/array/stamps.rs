@@ -187,9 +187,8 @@ impl FencedVolume {
             self.record_counter(claim, entry);
             entry.rolled_back_to = self.rolled_back_to();
             entry.forget_written(Gap::Rollback);
-            if entry.checkpoint.is_some_and(|it| it.on_array) {
-                entry.break_checkpoint(Breakage::Rollback);
-            }
+            // Its export may have served old blocks since the stamp was last read.
+            entry.break_checkpoint(Breakage::Rollback);
             Ok(())
         });
         let _ = recorded.await;
