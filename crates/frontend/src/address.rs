@@ -123,6 +123,12 @@ pub fn is_checkpoint_socket(file_name: &str) -> bool {
     stem.contains('@') && stem.ends_with(CHECKPOINT_SUFFIX)
 }
 
+/// The id of the checkpoint whose export has this URI, in hexadecimal.
+pub fn checkpoint_id_in(uri: &str) -> Option<&str> {
+    let stem = uri.strip_suffix(".nbd")?.strip_suffix(CHECKPOINT_SUFFIX)?;
+    stem.get(stem.len().checked_sub(16)?..)
+}
+
 /// The name itself, if it makes a good file name.
 pub(crate) fn stem(name: &str) -> String {
     let plain = name.bytes().all(is_unreserved) && !name.starts_with('~');

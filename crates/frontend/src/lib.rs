@@ -25,7 +25,9 @@ pub mod socket_acl;
 mod store;
 mod vhost_user;
 
-pub use address::{Addresses, disk_tag, is_address_of, is_checkpoint_socket, shortcut, shortcuts};
+pub use address::{
+    Addresses, checkpoint_id_in, disk_tag, is_address_of, is_checkpoint_socket, shortcut, shortcuts,
+};
 pub use directory::SocketDirectory;
 pub use frontends::{Frontends, NotAdmitted};
 pub use job::CopyJob;

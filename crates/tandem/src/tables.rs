@@ -174,7 +174,7 @@ pub fn disk(disk: &DiskView) -> String {
 }
 
 /// What a checkpoint's export marks.
-pub fn changed(Changed { context, bytes, everything_because }: &Changed) -> String {
+pub fn changed(Changed { context, bytes, everything_because, .. }: &Changed) -> String {
     let why = everything_because.iter().map(|why| format!(", which is all of it, because {why}"));
     format!("{context} marks {}{}", format_size(*bytes), why.collect::<String>())
 }

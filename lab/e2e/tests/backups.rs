@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::mpsc;
 use std::time::Instant;
 use std::{fs, io, thread};
 
@@ -41,7 +42,7 @@ fn scattered_writes_to_a_terabyte_are_mapped_exactly_after_their_owners_death() 
     let (cluster, rng) = (cluster()?, &mut fastrand::Rng::with_seed(2));
     cluster.create_disk("vm", "1T")?;
     let mut disk = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
-    checkpoint(&cluster, &["--job", "a"])?;
+    let (first, _) = checkpoint(&cluster, &["--job", "a"])?;
     cluster.run(&["disk", "checkpoint", "vm", "--job", "a", "--release"])?;
     let written = BTreeSet::from_iter((0..1000).map(|_| rng.u64(..(1 << 40) / CHUNK)));
     for (count, chunk) in written.iter().enumerate() {
@@ -55,7 +56,9 @@ fn scattered_writes_to_a_terabyte_are_mapped_exactly_after_their_owners_death() 
 
     let (uri, changed) = checkpoint(&cluster, &["--job", "b", "--since", "a"])?;
     let (context, bytes) = ("qemu:dirty-bitmap:a", written.len() as u64 * CHUNK);
-    assert_eq!(changed, json!({"context": context, "bytes": bytes, "everything_because": null}));
+    let id = first.strip_suffix("-checkpoint.nbd").and_then(|it| it.get(it.len() - 16..));
+    let expected = json!({"context": context, "bytes": bytes, "everything_because": null, "since_checkpoints": [id]});
+    assert_eq!(changed, expected);
     assert_eq!(chunks(&uri, context, 1)?, written);
     assert_eq!(chunks(&uri, "base:allocation", 0)?, written);
 
@@ -107,6 +110,19 @@ fn back_up(cluster: &Cluster, words: &[&str]) -> Result<Value> {
 
 fn image(report: &Value) -> Result<PathBuf> {
     Ok(report["image"].as_str().context("no image")?.into())
+}
+
+/// The folders of finished and unfinished runs, the oldest first.
+fn runs(folder: &Path) -> Result<Vec<PathBuf>> {
+    let paths = fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect::<Result<BTreeSet<_>>>()?;
+    Ok(paths.into_iter().filter(|it| !it.ends_with(".lock")).collect())
+}
+
+/// The error of a run that must fail.
+fn failure(command: &mut Command) -> Result<Value> {
+    let output = command.output()?;
+    ensure!(!output.status.success(), "it has succeeded");
+    Ok(serde_json::from_slice::<Value>(&output.stdout)?["error"].take())
 }
 
 fn contents(image: &Path) -> Result<Vec<u8>> {
@@ -233,8 +249,7 @@ fn a_run_that_is_killed_at_any_moment_costs_the_next_nothing() -> Result<()> {
         ensure!(contents(&image(&report[disk.name])?)? == disk.model);
         ensure!(cluster.json::<Value>(&["disk", "show", disk.name])?["checkpoint"].is_null());
     }
-    for run in fs::read_dir(cluster.dir().join("backups"))? {
-        let path = run?.path();
+    for path in runs(&cluster.dir().join("backups"))? {
         ensure!(path.extension().is_none() && fs::read_dir(&path)?.count() == 2, "{path:?}");
     }
     Ok(())
@@ -244,11 +259,7 @@ fn a_run_that_is_killed_at_any_moment_costs_the_next_nothing() -> Result<()> {
 fn a_backup_is_full_if_its_chain_has_lost_an_image_and_leaves_another_jobs_checkpoint() -> Result<()>
 {
     let cluster = cluster()?;
-    let code = |name| -> Result<Value> {
-        let mut refusal: Value =
-            serde_json::from_slice(&backup(&cluster, &[name])?.output()?.stdout)?;
-        Ok(refusal["error"]["code"].take())
-    };
+    let code = |name| anyhow::Ok(failure(&mut backup(&cluster, &[name])?)?["code"].take());
     assert_eq!(code("absent")?, "no-such-disk");
     let disk = Disk::full(&cluster, "vm", 4)?;
     let first = image(&back_up(&cluster, &["vm"])?["vm"])?;
@@ -260,7 +271,7 @@ fn a_backup_is_full_if_its_chain_has_lost_an_image_and_leaves_another_jobs_check
 
     checkpoint(&cluster, &["--job", "other"])?;
     assert_eq!(code("vm")?, "checkpoint-of-other-job");
-    assert_eq!(fs::read_dir(cluster.dir().join("backups"))?.count(), 4);
+    assert_eq!(runs(&cluster.dir().join("backups"))?.len(), 4);
     cluster.run(&["disk", "checkpoint", "vm", "--job", "other", "--release"]).map(drop)
 }
 
@@ -316,11 +327,13 @@ fn nothing_from_a_full_run_on_needs_an_earlier_folder() -> Result<()> {
     let refusal = String::from_utf8(backup(&cluster, &["b"])?.output()?.stdout)?;
     assert!(refusal.contains("give each guest a folder of its own"), "{refusal}");
 
-    let other_run = fs::File::open(cluster.dir().join("backups"))?;
-    other_run.lock()?;
-    let refusal = String::from_utf8(backup(&cluster, &["a"])?.output()?.stdout)?;
-    assert!(refusal.contains("another run is using it"), "{refusal}");
-    drop(other_run);
+    // Release 0.6.0 locks the folder. Of another machine's run, NFS shows only the file's lock.
+    for locked in ["backups", "backups/.lock"] {
+        let other_run = fs::File::open(cluster.dir().join(locked))?;
+        other_run.lock()?;
+        let refusal = String::from_utf8(backup(&cluster, &["a"])?.output()?.stdout)?;
+        assert!(refusal.contains("another run is using it"), "{refusal}");
+    }
 
     let report = back_up(&cluster, &["a", "b"])?;
     fs::remove_dir_all(first.parent().context("no folder")?)?;
@@ -341,11 +354,9 @@ fn other_users_cannot_read_a_backup() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_finished_copy_waits_for_hosts_that_do_not_answer_its_release() -> Result<()> {
-    let cluster = cluster()?;
-    let disk = Disk::full(&cluster, "vm", 1)?;
-    let mut command = backup(&cluster, &["vm"])?;
+/// Has a run reach only h1, and through a gate. That asks `admits` about each call, with whether the run
+/// has begun to copy `vm`.
+fn gate(cluster: &Cluster, mut admits: impl FnMut(bool) -> bool + Send + 'static) -> Result<()> {
     let (path, gate) =
         (cluster.dir().join("backup-user/tandem.toml"), TcpListener::bind("127.0.0.1:0")?);
     let mut config = Config::load(&path)?;
@@ -354,14 +365,13 @@ fn a_finished_copy_waits_for_hosts_that_do_not_answer_its_release() -> Result<()
     let address = std::mem::replace(&mut host.admin, gate.local_addr()?.to_string());
     fs::write(&path, toml::to_string(&config)?)?;
 
-    // The gate drops the first three calls that follow the copy.
-    let (folder, mut calls_to_drop) = (cluster.dir().join("backups"), 0..3);
+    let folder = cluster.dir().join("backups");
     thread::spawn(move || -> Result<()> {
         for caller in gate.incoming() {
-            let (caller, run) = (caller?, fs::read_dir(&folder)?.next().context("no run")??);
-            if fs::metadata(run.path().join("vm.qcow2"))?.len() > 0
-                && calls_to_drop.next().is_some()
-            {
+            let (caller, run) =
+                (caller?, runs(&folder)?.pop().filter(|it| it.extension().is_some()));
+            let image = run.and_then(|it| fs::metadata(it.join("vm.qcow2")).ok());
+            if !admits(image.is_some_and(|it| it.len() > 0)) {
                 continue;
             }
             let host = TcpStream::connect(&address)?;
@@ -373,8 +383,204 @@ fn a_finished_copy_waits_for_hosts_that_do_not_answer_its_release() -> Result<()
         }
         Ok(())
     });
+    Ok(())
+}
+
+#[test]
+fn a_run_waits_for_hosts_that_do_not_answer_before_its_copy_and_after_it() -> Result<()> {
+    let cluster = cluster()?;
+    let disk = Disk::full(&cluster, "vm", 1)?;
+    let (mut command, mut calls_to_drop) = (backup(&cluster, &["vm"])?, [0..3, 0..3]);
+    gate(&cluster, move |has_copied| calls_to_drop[usize::from(has_copied)].next().is_none())?;
     let report: Value = serde_json::from_str(&run_tool(&mut command)?)?;
     ensure!(contents(&image(&report["disks"]["vm"])?)? == disk.model);
     ensure!(cluster.json::<Value>(&["disk", "show", "vm"])?["checkpoint"].is_null());
+    Ok(())
+}
+
+/// Holds a run of `vm` between its copy and its release, calls `meanwhile` with its job, and returns its error.
+fn failure_after_copy(
+    cluster: &Cluster,
+    meanwhile: impl FnOnce(&str) -> Result<()>,
+) -> Result<Value> {
+    let ((copied, has_copied), (go_on, may_go_on)) = (mpsc::channel(), mpsc::channel::<()>());
+    let mut command = backup(cluster, &["vm"])?;
+    // Once either channel is closed, every call passes at once.
+    gate(cluster, move |is_late| {
+        !is_late || copied.send(()).is_err() || may_go_on.recv().is_err()
+    })?;
+    let run = thread::spawn(move || failure(&mut command));
+    has_copied.recv_timeout(TIMEOUT)?;
+    let shown: Value = cluster.json(&["disk", "show", "vm"])?;
+    meanwhile(shown["checkpoint"]["job"].as_str().context("no job")?)?;
+    drop(go_on);
+    run.join().expect("it does not panic")
+}
+
+/// Leaves `job` with a checkpoint that the disk takes for its first, and that has more writes.
+fn replace_checkpoint(cluster: &Cluster, disk: &mut Disk, job: &str) -> Result<()> {
+    cluster.run(&["disk", "checkpoint", "vm", "--job", job, "--release"])?;
+    cluster.force_detach("vm")?;
+    disk.uri = cluster.attach("vm", "h1")?.nbd;
+    disk.work(&mut fastrand::Rng::with_seed(4))?;
+    checkpoint(cluster, &["--job", job, "--since", job]).map(drop)
+}
+
+#[test]
+fn an_image_is_never_taken_for_a_later_checkpoint_of_the_same_job() -> Result<()> {
+    let cluster = cluster()?;
+    let mut disk = Disk::full(&cluster, "vm", 12)?;
+    let first = image(&back_up(&cluster, &["vm"])?["vm"])?;
+    let job = first.iter().nth_back(1).and_then(|it| it.to_str()).context("no job")?;
+    replace_checkpoint(&cluster, &mut disk, job)?;
+    cluster.run(&["disk", "checkpoint", "vm", "--job", job, "--release"])?;
+    let report = &back_up(&cluster, &["vm"])?["vm"];
+    assert!(contents(&image(report)?)? == disk.model, "{report}");
+
+    let error = failure_after_copy(&cluster, |job| replace_checkpoint(&cluster, &mut disk, job))?;
+    assert_eq!(error["code"], "checkpoint-released");
+    assert_eq!(runs(&cluster.dir().join("backups"))?.len(), 2);
+    Ok(())
+}
+
+#[test]
+fn a_run_fails_if_the_volume_has_gone_back_while_it_was_copied() -> Result<()> {
+    let cluster = cluster()?;
+    let mut disk = Disk::full(&cluster, "vm", 12)?;
+    let snapshot = fs::read(cluster.array_path("vm"))?;
+    disk.work(&mut fastrand::Rng::with_seed(5))?;
+    cluster.drain("vm")?;
+    let error = failure_after_copy(&cluster, |_| {
+        let volume = fs::File::options().write(true).open(cluster.array_path("vm"))?;
+        Ok(volume.write_all_at(&snapshot, 0)?)
+    })?;
+    assert!(error["message"].as_str().is_some_and(|it| it.contains("back in time")), "{error}");
+    Ok(())
+}
+
+#[test]
+fn a_backup_is_full_if_data_that_it_would_rest_on_is_damaged() -> Result<()> {
+    let (cluster, rng) = (cluster()?, &mut fastrand::Rng::with_seed(6));
+    let mut disk = Disk::full(&cluster, "vm", 40)?;
+    let mut full = image(&back_up(&cluster, &["vm"])?["vm"])?;
+    for damage in [vec![b'?'; 512], vec![0; 4 * MIB]] {
+        disk.work(rng)?;
+        let report = &back_up(&cluster, &["vm"])?["vm"];
+        assert_eq!(report["full"], false);
+        // These bytes of the first image are still the disk's.
+        let (file, bytes) = (fs::File::options().write(true).open(&full)?, fs::read(&full)?);
+        let is_in_use =
+            |it: &[u8]| it[..8] != [0; 8] && disk.model.chunks(CHUNK as usize).any(|own| own == it);
+        let cluster_at = bytes.chunks(CHUNK as usize).position(is_in_use).context("none is")?;
+        file.write_all_at(&damage, cluster_at as u64 * CHUNK)?;
+        assert!(contents(&image(report)?)? != disk.model);
+
+        let report = &back_up(&cluster, &["vm"])?["vm"];
+        full = image(report)?;
+        assert!(report["full"] == true && contents(&full)? == disk.model, "{report}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_chain_goes_on_from_an_image_without_a_digest_and_from_one_that_was_rebased() -> Result<()> {
+    let (cluster, rng) = (cluster()?, &mut fastrand::Rng::with_seed(7));
+    let mut disk = Disk::full(&cluster, "vm", 12)?;
+    // A converted image has no record in its header, as those of release 0.6.0 have none.
+    let (first, plain) = (image(&back_up(&cluster, &["vm"])?["vm"])?, cluster.dir().join("plain"));
+    run_tool(Command::new("qemu-img").args(["convert", "-O", "qcow2"]).args([&first, &plain]))?;
+    fs::rename(plain, &first)?;
+    for night in 0..4 {
+        disk.work(rng)?;
+        let report = &back_up(&cluster, &["vm"])?["vm"];
+        assert!(report["full"] == false && contents(&image(report)?)? == disk.model, "{report}");
+        if night == 1 {
+            run_tool(
+                Command::new("qemu-img")
+                    .args(["rebase", "-f", "qcow2", "-b", ""])
+                    .arg(image(report)?),
+            )?;
+            fs::remove_file(&first)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_run_on_a_machine_that_lacks_the_disk_changes_nothing() -> Result<()> {
+    let cluster = cluster()?;
+    Disk::full(&cluster, "vm", 1)?;
+    let running = cluster.dir().join("backups/backup-20270110T020000-5c1e0b7a.partial");
+    fs::create_dir_all(&running)?;
+    let (mut command, path) =
+        (backup(&cluster, &["vm"])?, cluster.dir().join("backup-user/tandem.toml"));
+    let mut config = Config::load(&path)?;
+    config.hosts.values_mut().for_each(|it| it.socket_dir = cluster.dir().join("no-sockets"));
+    fs::write(&path, toml::to_string(&config)?)?;
+    let error = failure(&mut command)?;
+    assert!(error["message"].as_str().is_some_and(|it| it.contains("attached to h1")), "{error}");
+    assert!(running.exists());
+    Ok(())
+}
+
+/// A `PATH` on which `qemu-img` runs this line of shell first.
+fn path_with_qemu_img(cluster: &Cluster, line: &str) -> Result<String> {
+    let (folder, path) = (cluster.dir().join("bin"), std::env::var("PATH")?);
+    fs::create_dir(&folder)?;
+    // Another process writes it. A child that this one forked meanwhile would have it open, and so keep it from running.
+    let script = format!("#!/bin/sh\n{line}\nPATH='{path}' exec qemu-img \"$@\"");
+    let write = ["-c", r#"printf '%s\n' "$0" >qemu-img && chmod +x qemu-img"#, &script];
+    run_tool(Command::new("sh").args(write).current_dir(&folder))?;
+    Ok(format!("{}:{path}", folder.display()))
+}
+
+#[test]
+fn a_chain_is_checked_before_the_checkpoint_is_made() -> Result<()> {
+    let cluster = cluster()?;
+    Disk::full(&cluster, "vm", 1)?;
+    back_up(&cluster, &["vm"])?;
+    let (config, shown) = (cluster.config_path(), cluster.dir().join("shown"));
+    let tandem = env!("CARGO_BIN_EXE_e2e-tandem");
+    let show = format!(
+        r#"[ "$1" != check ] || {tandem} --config {config:?} disk show vm --json >{shown:?}"#
+    );
+    run_tool(backup(&cluster, &["vm"])?.env("PATH", path_with_qemu_img(&cluster, &show)?))?;
+    let shown: Value = serde_json::from_slice(&fs::read(shown)?)?;
+    assert!(shown["name"] == "vm" && shown["checkpoint"].is_null(), "{shown}");
+    Ok(())
+}
+
+#[test]
+fn a_large_group_is_copied_a_few_disks_at_a_time() -> Result<()> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("256M").up()?;
+    for number in 0..24 {
+        Disk::full(&cluster, format!("d{number}").leak(), 1)?;
+    }
+    // Each copy counts those that are beginning with it.
+    let path = path_with_qemu_img(
+        &cluster,
+        r#"[ "$1" != create ] || { touch "$5.begun"; ls "${5%/*}" | grep -c begun >>"$0.counts"; sleep 1; rm "$5.begun"; }"#,
+    )?;
+    run_tool(backup(&cluster, &["--group", "guest"])?.env("PATH", path))?;
+    let counts = fs::read_to_string(cluster.dir().join("bin/qemu-img.counts"))?;
+    let counts = counts.lines().map(str::parse).collect::<Result<Vec<u32>, _>>()?;
+    assert!(counts.len() == 24 && counts.iter().all(|it| *it <= 8), "{counts:?}");
+    Ok(())
+}
+
+#[test]
+fn a_failed_run_does_not_stop_the_next() -> Result<()> {
+    let cluster = cluster()?;
+    let disk = Disk::full(&cluster, "vm", 1)?;
+    let show = || anyhow::Ok(cluster.json::<Value>(&["disk", "show", "vm"])?["checkpoint"].take());
+    // On a full file system, `qemu-img create` deletes the file that it was given.
+    let path = path_with_qemu_img(&cluster, r#"[ "$1" != create ] || { rm "$5"; exit 1; }"#)?;
+    failure(backup(&cluster, &["vm"])?.env("PATH", path))?;
+    assert!(show()?.is_null());
+
+    // Somebody has deleted the folder of a dead run, whose checkpoint has expired.
+    checkpoint(&cluster, &["--job", "backup-20270110T020000-5c1e0b7a", "--keep-for", "2s"])?;
+    wait_for("its end", || show()?["broken"].as_str().map(drop).context("it is held"))?;
+    ensure!(contents(&image(&back_up(&cluster, &["vm"])?["vm"])?)? == disk.model);
     Ok(())
 }

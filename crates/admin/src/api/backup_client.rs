@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::client::{CallError, HostClient};
 use super::operation_table::Failure;
-use super::{Problem, ProblemCode, new_caller};
+use super::{BackupFacts, Problem, ProblemCode, new_caller};
 use crate::commands::CheckpointExport;
 use crate::error::Result;
 use crate::{Config, Error};
@@ -57,6 +57,11 @@ impl BackupClient {
         self.ask(async |host| host.names_in_group(group).await).await
     }
 
+    /// Where a disk is, and whose checkpoint it has. A host of release 0.6.0 cannot say.
+    pub async fn look_up(&self, name: &str) -> Result<Option<BackupFacts>> {
+        self.ask(async |host| host.backup_facts(name).await).await
+    }
+
     /// Makes checkpoints of one instant, or renews those that `job` has. They are not compared with `since`
     /// until an upgrade from 0.5.0 is committed.
     pub async fn checkpoint(
@@ -87,17 +92,19 @@ impl BackupClient {
         })
     }
 
-    /// Returns once none of these disks has a checkpoint of `job`, whatever had become of that.
+    /// Fails unless the last checkpoint of each disk is `job`'s, and has held until its release.
     pub async fn release(&self, names: &BTreeSet<String>, job: JobName) -> Result<()> {
-        for name in names {
-            let command =
-                json!({"command": "disk checkpoint", "name": [name], "job": job, "release": true});
-            match self.run::<IgnoredAny>(command, &[name.clone()].into()).await {
-                Err(error) if !NOTHING_LEFT.contains(&error.code()) => return Err(error),
-                _ => {}
-            }
+        let command =
+            json!({"command": "disk checkpoint", "name": names, "job": job, "release": true});
+        self.run::<IgnoredAny>(command, names).await.map(drop)
+    }
+
+    /// Returns once the disk has no checkpoint of `job`, whatever had become of that.
+    pub async fn clean_up(&self, name: &str, job: JobName) -> Result<()> {
+        match self.release(&[name.to_owned()].into(), job).await {
+            Err(error) if NOTHING_LEFT.contains(&error.code()) => Ok(()),
+            outcome => outcome,
         }
-        Ok(())
     }
 
     async fn run<T: DeserializeOwned>(

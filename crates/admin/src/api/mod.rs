@@ -3,6 +3,7 @@
 
 mod access;
 mod backup_client;
+mod backups;
 pub(crate) mod callers;
 mod client;
 mod disk_size;
@@ -35,6 +36,7 @@ use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
 pub use backup_client::BackupClient;
+pub use backups::BackupFacts;
 pub use client::{CallError, HostClient};
 pub(crate) use drives::check_drive_path;
 pub use drives::{DriveRemoval, DriveState, DriveStatus, NewDrive};

@@ -19,6 +19,11 @@ impl Problem {
         self.reason.as_deref() == Some((&Refusal::ChangedMeanwhile).into())
     }
 
+    /// Whether the host lacks the route that was asked for, as one of an earlier release may.
+    pub(super) fn is_unknown_route(&self) -> bool {
+        self.code == ProblemCode::BadRequest && self.message.starts_with("404 ")
+    }
+
     pub(super) fn unavailable(message: impl ToString) -> Self {
         Self::new(ProblemCode::Unavailable, message)
     }

@@ -194,6 +194,13 @@ impl Entry {
         self.written.as_ref()?.comparison
     }
 
+    /// The earlier checkpoints since which the last one's export marks every write, unless it marks everything.
+    pub fn compared_checkpoints(&self) -> Option<Vec<Generation>> {
+        let Comparison { since, .. } = self.comparison().filter(|it| it.marked.is_ok())?;
+        let maps = self.maps_since(since).ok()?;
+        Some(maps.split_last()?.1.iter().map(|it| it.checkpoint).collect())
+    }
+
     /// Refuses to compare the last checkpoint with another job than the one that it was made with.
     pub(crate) fn check_since(&self, since: Option<JobName>) -> Result<(), Refusal> {
         let fixed = self.comparison().map(|it| it.since);

@@ -1,6 +1,5 @@
 //! Whether a new image may rest on an earlier one.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -8,35 +7,48 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use super::copy::run;
+use super::digest::Digest;
+use super::image::{self, CLUSTER_BYTES, Record};
 
-/// qcow2's unit of allocation.
-pub const CLUSTER_BYTES: usize = 64 << 10;
 /// QEMU joins the relative paths of a chain without resolving them. Each image adds 35 bytes, and a
 /// path may have 4,096, so this leaves 900 for the folder's own path.
 const MOST_IMAGES: usize = 90;
-/// The exit status of `qemu-img check` for an image that wastes space and is otherwise sound.
-const ONLY_LEAKS: i32 = 3;
 
 #[derive(Deserialize)]
 struct Link {
     filename: PathBuf,
 }
 
+/// An image that a new one may rest on.
+pub struct Verified {
+    /// The id of its checkpoint, unless release 0.6.0 wrote it.
+    pub checkpoint: Option<String>,
+    pub digest: Digest,
+}
+
 /// Fails, with the reason for a full backup, unless the chain that ends in `image` is whole and has room for one more.
-pub fn check_base(image: &Path) -> Result<(), String> {
+pub fn check_base(image: &Path) -> Result<Verified, String> {
     let unusable = |why| format!("the last image cannot be used ({why:#})");
     let links = links_of(image).map_err(unusable)?;
     if links.len() >= MOST_IMAGES {
         return Err(format!("the chain has {MOST_IMAGES} images, and QEMU cannot open many more"));
     }
-    links.iter().try_for_each(|it| check_whole(&it.filename)).map_err(unusable)
+    links.iter().try_for_each(|it| check_whole(&it.filename)).map_err(unusable)?;
+    check_data(image).map_err(unusable)
 }
 
-/// Ends a finished image with a whole cluster. `qemu-img check` does not notice a cut within the last one.
-pub fn pad(image: &Path) -> Result<()> {
-    let file = File::options().write(true).open(image)?;
-    file.set_len(file.metadata()?.len().next_multiple_of(CLUSTER_BYTES as u64))?;
-    Ok(file.sync_all()?)
+fn check_data(path: &Path) -> Result<Verified> {
+    let chain = image::open_to_read(path)?;
+    let Some(Record { checkpoint, mut digest }) = image::record_of(path)? else {
+        let digest = Digest::of(&chain, std::iter::once(0..chain.size_bytes()?))?;
+        return Ok(Verified { checkpoint: None, digest });
+    };
+    let path = path.display();
+    ensure!(
+        digest.verify(&chain)?,
+        "the data in {path}, or in an image that it rests on, is damaged"
+    );
+    Ok(Verified { checkpoint: Some(checkpoint), digest })
 }
 
 fn qemu_img(verb: &str, image: &Path) -> Command {
@@ -53,8 +65,8 @@ fn links_of(image: &Path) -> Result<Vec<Link>> {
 fn check_whole(image: &Path) -> Result<()> {
     let image = image.canonicalize().with_context(|| image.display().to_string())?;
     let is_padded = image.metadata()?.len().is_multiple_of(CLUSTER_BYTES as u64);
-    let is_sound =
-        matches!(qemu_img("check", &image).output()?.status.code(), Some(0 | ONLY_LEAKS));
+    // A finished image has no leaked clusters either, unless it has lost the tables that led to them.
+    let is_sound = qemu_img("check", &image).output()?.status.success();
     ensure!(is_padded && is_sound, "{} is damaged or cut short", image.display());
     Ok(())
 }

@@ -1,7 +1,6 @@
 //! Copying a checkpoint's export into a qcow2 image.
 
 use std::ops::Range;
-use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -11,7 +10,8 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use tandem_nbd::{STATE_DIRTY, STATE_ZERO};
 
-use super::chain::{self, CLUSTER_BYTES};
+use super::digest::Digest;
+use super::image::{self, CLUSTER_BYTES, Record, cluster_runs, is_zeros};
 use super::libnbd::{self, Connection};
 
 /// An export reads no more at once, and takes twice as many connections.
@@ -21,6 +21,8 @@ const READ_BYTES: u64 = 512 << 10;
 /// One disk's part of a backup.
 pub struct Copy {
     pub uri: String,
+    /// The id of the checkpoint that is exported there.
+    pub checkpoint: String,
     pub size_bytes: u64,
     pub image: PathBuf,
     /// Without one, the image is a full one.
@@ -35,6 +37,17 @@ pub struct Base {
     pub path: PathBuf,
     /// The export's context that marks what differs from it.
     pub context: String,
+    pub digest: Digest,
+}
+
+/// An image that has its data, and lacks its record.
+pub struct Copied {
+    copy: Copy,
+    pub read_bytes: u64,
+    /// Of what was read.
+    digest: Digest,
+    /// Where it differs from its base.
+    changed: Vec<Range<u64>>,
 }
 
 /// Fails unless the tools that a copy needs are installed.
@@ -61,25 +74,42 @@ pub fn run(command: &mut Command) -> Result<Vec<u8>> {
     Ok(output.stdout)
 }
 
+impl Copied {
+    /// Returns once the image is durable. It does not need the checkpoint.
+    pub fn finish(self) -> Result<()> {
+        let Self { copy: Copy { image, base, checkpoint, .. }, mut digest, changed, .. } = self;
+        if let Some(Base { path, digest: mut whole, .. }) = base {
+            let replaced = image::open_to_read(&image.with_file_name(path))
+                .and_then(|base| Digest::of(&base, changed));
+            whole.subtract(&replaced.context("cannot read the last image")?);
+            whole.add(&digest);
+            digest = whole;
+        }
+        image::finish(&image, &Record { checkpoint, digest }).context("cannot write its image")
+    }
+}
+
 impl Copy {
-    /// Returns how many bytes were read, once the image is durable.
-    pub fn run(&self) -> Result<u64> {
-        let (holes, size_bytes) =
-            (Connection::to(&self.uri, Some("base:allocation"))?, self.size_bytes);
-        let image = &self.create(size_bytes)?;
+    pub fn run(self) -> Result<Copied> {
+        let holes = Connection::to(&self.uri, Some("base:allocation"))?;
+        let (this, image) = (&self, &self.create(self.size_bytes)?);
         let (queue, reads) = mpsc::sync_channel(4 * READERS);
         // The queue closes when the last reader has failed, and the others fail with the first.
         let reads = Arc::new(Mutex::new(reads));
-        let read_bytes = thread::scope(|scope| {
-            let start = |reads: Arc<_>| scope.spawn(move || self.read_from(&reads, image));
+        let (mut read_bytes, mut digest) = (0, Digest::default());
+        let changed = thread::scope(|scope| {
+            let start = |reads: Arc<_>| scope.spawn(move || this.read_from(&reads, image));
             let readers = Vec::from_iter(std::iter::repeat_n(reads, READERS).map(start));
-            let planned = self.plan(&holes, size_bytes, image, queue);
-            let ends = readers.into_iter().map(|it| it.join().expect("no reader panics"));
-            let read_bytes = ends.sum::<Result<u64>>()?;
-            planned.map(|()| read_bytes)
+            let planned = this.plan(&holes, image, queue);
+            for reader in readers {
+                let (bytes, part) = reader.join().expect("no reader panics")?;
+                read_bytes += bytes;
+                digest.add(&part);
+            }
+            planned
         })?;
-        image.flush().and_then(|()| chain::pad(&self.image)).context("cannot write its image")?;
-        Ok(read_bytes)
+        image.flush().context("cannot write its image")?;
+        Ok(Copied { copy: self, read_bytes, digest, changed })
     }
 
     fn create(&self, size_bytes: u64) -> Result<Connection> {
@@ -89,61 +119,64 @@ impl Copy {
             create.args(["-F", "qcow2", "-b"]).arg(&base.path);
         }
         run(create.arg(&self.image).arg(size_bytes.to_string()))?;
-        let image = self.image.as_os_str().as_bytes();
-        // A server whose caller is killed before it has connected would wait for ever.
-        let words = "setpriv --pdeathsig KILL qemu-nbd --format=qcow2 --discard=unmap".split(' ');
-        Connection::to_program(&Vec::from_iter(words.map(str::as_bytes).chain([image])))
+        image::open_to_write(&self.image)
     }
 
-    /// Queues what must be read, and zeroes the holes that the base may have data in.
+    /// Queues what must be read, in whole clusters, and zeroes the holes that the base may have data in.
+    /// Returns where the image differs from its base.
     fn plan(
         &self,
         holes: &Connection,
-        size_bytes: u64,
         image: &Connection,
         queue: mpsc::SyncSender<Range<u64>>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Range<u64>>> {
         let read = |Range { start, end }: Range<u64>| {
             let starts = (start..end).step_by(READ_BYTES as usize);
             Ok(starts.into_iter().try_for_each(|at| queue.send(at..end.min(at + READ_BYTES)))?)
         };
+        let (has_data, is_dirty) = (|it| it & STATE_ZERO == 0, |it| it & STATE_DIRTY != 0);
         let copy = |range| {
-            holes.extents(range, |extent, flags| match flags & STATE_ZERO {
-                0 => read(extent),
-                _ => {
-                    self.done_bytes.fetch_add(extent.end - extent.start, Relaxed);
-                    self.zero(image, extent)
+            cluster_runs(holes, range, has_data, |run, has_data| match has_data {
+                true => read(run),
+                false => {
+                    self.done_bytes.fetch_add(run.end - run.start, Relaxed);
+                    self.zero(image, run)
                 }
             })
         };
-        let Some(base) = &self.base else { return copy(0..size_bytes) };
+        let (all, mut changed) = (0..self.size_bytes, Vec::new());
+        let Some(base) = &self.base else { return copy(all).map(|()| changed) };
         let changes = Connection::to(&self.uri, Some(&base.context))?;
-        changes.extents(0..size_bytes, |extent, flags| match flags & STATE_DIRTY {
-            0 => Ok(()),
+        cluster_runs(&changes, all, is_dirty, |run, is_dirty| {
+            if !is_dirty {
+                return Ok(());
+            }
+            changed.push(run.clone());
             // Asking for holes would take longer than the reads, which do not wait for one another.
-            _ if extent.end - extent.start < READERS as u64 * READ_BYTES => read(extent),
-            _ => copy(extent),
-        })
+            if run.end - run.start < READERS as u64 * READ_BYTES { read(run) } else { copy(run) }
+        })?;
+        Ok(changed)
     }
 
     fn zero(&self, image: &Connection, range: Range<u64>) -> Result<()> {
-        if self.base.is_some() && !range.is_empty() { image.zero(range) } else { Ok(()) }
+        if self.base.is_some() { image.zero(range) } else { Ok(()) }
     }
 
+    /// Returns how many bytes it has read, and their digest.
     fn read_from(
         &self,
         reads: &Mutex<mpsc::Receiver<Range<u64>>>,
         image: &Connection,
-    ) -> Result<u64> {
-        let (export, mut buffer, mut read_bytes) =
-            (Connection::to(&self.uri, None)?, Vec::new(), 0);
+    ) -> Result<(u64, Digest)> {
+        let (export, mut buffer) = (Connection::to(&self.uri, None)?, Vec::new());
+        let (mut read_bytes, mut digest) = (0, Digest::default());
         let next = || reads.lock().expect("no reader panics").recv().ok();
         while let Some(Range { start: mut at, end }) = next() {
             buffer.resize((end - at) as usize, 0);
             export.read(at, &mut buffer).context(
                 "cannot read its checkpoint, which may have broken: see `tandem disk show`",
             )?;
-            let is_zeros = |cluster: &[u8]| *cluster == [0; CLUSTER_BYTES][..cluster.len()];
+            digest.add_data(at, &buffer);
             let kinds = Vec::from_iter(buffer.chunks(CLUSTER_BYTES).map(is_zeros));
             let mut rest = &buffer[..];
             for run in kinds.chunk_by(bool::eq) {
@@ -159,6 +192,6 @@ impl Copy {
             read_bytes += buffer.len() as u64;
             self.done_bytes.fetch_add(buffer.len() as u64, Relaxed);
         }
-        Ok(read_bytes)
+        Ok((read_bytes, digest))
     }
 }

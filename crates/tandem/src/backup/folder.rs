@@ -3,15 +3,16 @@
 //! ```text
 //! backup-20270110T020000-5c1e0b7a/db.qcow2     finished
 //! backup-20270111T020000-e07d44b1.partial/     under way if the folder is locked, and otherwise dead
+//! .lock
 //! ```
 //!
 //! One rename finishes a run, so a guest's images appear together. Runs take turns, their names sort in their
 //! order, and an image rests only on the run just before its own. So nothing from a full run on needs an earlier one.
 
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -20,9 +21,16 @@ use tandem_protocol::JobName;
 const PREFIX: &str = "backup-";
 const PARTIAL: &str = ".partial";
 const IMAGE: &str = ".qcow2";
+/// An unfinished run has an empty file for each disk that may have its checkpoint. The image will not do for
+/// that, because `qemu-img` deletes a file that it has failed to format.
+const CHECKPOINT: &str = ".checkpoint";
+const LOCK: &str = ".lock";
 
 pub struct Folder {
     path: PathBuf,
+    /// Release 0.6.0 locks only this, which other machines do not see.
+    directory: File,
+    /// NFS passes the lock of a regular file on to its server, if the file is open for writing.
     lock: File,
 }
 
@@ -34,13 +42,23 @@ pub struct Run {
 
 impl Folder {
     pub fn open(path: &Path) -> io::Result<Self> {
+        let absolute = std::path::absolute(path)?;
+        let new = Vec::from_iter(absolute.ancestors().take_while(|it| !it.exists()));
         fs::create_dir_all(path)?;
-        Ok(Self { path: path.canonicalize()?, lock: File::open(path)? })
+        new.iter().filter_map(|it| it.parent()).try_for_each(|it| File::open(it)?.sync_all())?;
+        let lock = File::options()
+            .append(true)
+            .create(true)
+            .custom_flags(libc::O_NOFOLLOW)
+            .open(path.join(LOCK))?;
+        // Users of one group may take turns, whatever the umask is. Only the file's owner can do this.
+        let _ = lock.set_permissions(Permissions::from_mode(0o660));
+        Ok(Self { path: path.canonicalize()?, directory: File::open(path)?, lock })
     }
 
     /// Returns whether this process now has the folder to itself, which the other methods need.
     pub fn try_lock(&self) -> io::Result<bool> {
-        match self.lock.try_lock() {
+        match self.directory.try_lock().and_then(|()| self.lock.try_lock()) {
             Ok(()) => Ok(true),
             Err(TryLockError::WouldBlock) => Ok(false),
             Err(TryLockError::Error(error)) => Err(error),
@@ -68,37 +86,46 @@ impl Folder {
         Ok(self.jobs("")?.pop())
     }
 
-    /// Begins a run, with an empty file for each disk that may get a checkpoint. Also returns the dead runs.
-    pub fn begin(&self, disks: &BTreeSet<String>) -> io::Result<(Run, Vec<Run>)> {
-        let last = self.last_run()?;
-        if let Some(last) = last.map(String::from) {
-            let others = names_in(&self.path.join(&last), IMAGE)?;
-            // Whoever deletes this guest's old runs would take the other's backups with them.
-            if !others.is_empty() && others.is_disjoint(disks) {
-                let others = Vec::from_iter(others).join(", ");
-                return Err(io::Error::other(format!(
-                    "its last run, {last}, is of other disks ({others}): give each guest a folder of its own"
-                )));
-            }
+    /// The disks of the last finished run. It fails if none of `disks` is among them.
+    pub fn last_disks(&self, disks: &BTreeSet<String>) -> io::Result<BTreeSet<String>> {
+        let Some(last) = self.last_run()?.map(String::from) else { return Ok(BTreeSet::new()) };
+        let others = names_in(&self.path.join(&last), IMAGE)?;
+        // Whoever deletes this guest's old runs would take the other's backups with them.
+        if !others.is_empty() && others.is_disjoint(disks) {
+            let others = Vec::from_iter(others).join(", ");
+            return Err(io::Error::other(format!(
+                "its last run, {last}, is of other disks ({others}): give each guest a folder of its own"
+            )));
         }
-        let dead = self.jobs(PARTIAL)?.into_iter().map(|job| self.partial(job)).collect();
-        let run = self.partial(job_after(last, SystemTime::now()));
+        Ok(others)
+    }
+
+    pub fn dead_runs(&self) -> io::Result<Vec<Run>> {
+        Ok(self.jobs(PARTIAL)?.into_iter().map(|job| self.partial(job)).collect())
+    }
+
+    /// Begins a run, which may make checkpoints of these disks.
+    pub fn begin(&self, disks: &BTreeSet<String>) -> io::Result<Run> {
+        let run = self.partial(job_after(self.last_run()?, SystemTime::now()));
         // An image is all of a guest's data. `qemu-img` keeps the mode of a file that exists.
         DirBuilder::new().mode(0o750).create(&run.path)?;
         let create = |path| File::options().write(true).create_new(true).mode(0o640).open(path);
-        disks.iter().try_for_each(|disk| create(run.image(disk)).map(drop))?;
+        let mut files = disks.iter().flat_map(|disk| [run.checkpoint_note(disk), run.image(disk)]);
+        files.try_for_each(|path| create(path).map(drop))?;
         File::open(&run.path)?.sync_all()?;
-        self.lock.sync_all().map(|()| (run, dead))
+        self.directory.sync_all().map(|()| run)
     }
 
     fn partial(&self, job: JobName) -> Run {
         Run { job, path: self.path.join(String::from(job) + PARTIAL) }
     }
 
-    /// The images must be durable already.
+    /// The images must be durable already, and the checkpoints released.
     pub fn finish(&self, run: &Run) -> io::Result<()> {
+        run.disks()?.iter().try_for_each(|disk| fs::remove_file(run.checkpoint_note(disk)))?;
+        File::open(&run.path)?.sync_all()?;
         fs::rename(&run.path, self.path.join(String::from(run.job)))?;
-        self.lock.sync_all()
+        self.directory.sync_all()
     }
 }
 
@@ -107,14 +134,25 @@ impl Run {
         self.path.join(format!("{disk}{IMAGE}"))
     }
 
+    fn checkpoint_note(&self, disk: &str) -> PathBuf {
+        self.path.join(format!("{disk}{CHECKPOINT}"))
+    }
+
+    /// A run of release 0.6.0 has only images.
     pub fn disks(&self) -> io::Result<BTreeSet<String>> {
-        names_in(&self.path, IMAGE)
+        Ok(&names_in(&self.path, CHECKPOINT)? | &names_in(&self.path, IMAGE)?)
     }
 
     /// Its checkpoints must have been released, since nothing else remembers them.
     pub fn discard(&self) -> io::Result<()> {
         fs::remove_dir_all(&self.path)
     }
+}
+
+/// Whether `tandem backup` has made up this name, for any folder.
+pub fn is_runs_name(job: JobName) -> bool {
+    let name = String::from(job);
+    name.starts_with(PREFIX) && name.len() == 31 && time_of(job).is_some()
 }
 
 /// A new name, which sorts after `last` even within one second, or if the clock is behind another host's.

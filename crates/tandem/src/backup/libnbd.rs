@@ -66,16 +66,37 @@ impl Connection {
 
     /// Connects to an export, which must offer `context` if one is given.
     pub fn to(uri: &str, context: Option<&str>) -> Result<Self> {
-        let (it, uri, context) =
-            (Self::new()?, CString::new(uri)?, context.map(CString::new).transpose()?);
-        // SAFETY: the handle is live, and the strings outlive the calls.
+        let uri = CString::new(uri)?;
+        // SAFETY: the handle is live, and the string outlives the call.
+        Self::connect(context, |handle| {
+            check(unsafe {
+                call!(nbd_connect_uri(handle => Handle, uri.as_ptr() => *const c_char) -> c_int)
+            })
+        })
+    }
+
+    /// Starts a server, which ends with this connection, and must offer `context` if one is given.
+    pub fn to_program(words: &[&[u8]], context: Option<&str>) -> Result<Self> {
+        let words = words.iter().map(|it| CString::new(*it)).collect::<Result<Vec<_>, _>>()?;
+        let list = Vec::from_iter(words.iter().map(|it| it.as_ptr()).chain([null()]));
+        // SAFETY: the handle is live, and the list ends with a null.
+        Self::connect(context, |handle| {
+            check(unsafe {
+                call!(nbd_connect_systemd_socket_activation(handle => Handle, list.as_ptr() => *const *const c_char) -> c_int)
+            })
+        })
+    }
+
+    fn connect(context: Option<&str>, dial: impl FnOnce(Handle) -> Result<c_int>) -> Result<Self> {
+        let (it, context) = (Self::new()?, context.map(CString::new).transpose()?);
+        // SAFETY: the handle is live, and the string outlives the calls.
         unsafe {
             if let Some(name) = &context {
                 check(
                     call!(nbd_add_meta_context(it.0 => Handle, name.as_ptr() => *const c_char) -> c_int),
                 )?;
             }
-            check(call!(nbd_connect_uri(it.0 => Handle, uri.as_ptr() => *const c_char) -> c_int))?;
+            dial(it.0)?;
             if let Some(name) = &context {
                 let has = check(
                     call!(nbd_can_meta_context(it.0 => Handle, name.as_ptr() => *const c_char) -> c_int),
@@ -83,18 +104,6 @@ impl Connection {
                 ensure!(has == 1, "the export does not offer {name:?}");
             }
         }
-        Ok(it)
-    }
-
-    /// Starts a server, which ends with this connection.
-    pub fn to_program(words: &[&[u8]]) -> Result<Self> {
-        let words = words.iter().map(|it| CString::new(*it)).collect::<Result<Vec<_>, _>>()?;
-        let (it, list) =
-            (Self::new()?, Vec::from_iter(words.iter().map(|it| it.as_ptr()).chain([null()])));
-        // SAFETY: the handle is live, and the list ends with a null.
-        check(unsafe {
-            call!(nbd_connect_systemd_socket_activation(it.0 => Handle, list.as_ptr() => *const *const c_char) -> c_int)
-        })?;
         Ok(it)
     }
 
@@ -115,10 +124,15 @@ impl Connection {
         check(unsafe { call!(nbd_pwrite(self.0 => Handle, data.as_ptr() => *const u8, data.len() => usize, offset => u64, 0 => u32) -> c_int) }).map(drop)
     }
 
-    /// Zeroes a range that one [extent](Self::extents) covers.
     pub fn zero(&self, range: Range<u64>) -> Result<()> {
-        // SAFETY: the handle is live.
-        check(unsafe { call!(nbd_zero(self.0 => Handle, range.end - range.start => u64, range.start => u64, 0 => u32) -> c_int) }).map(drop)
+        for at in range.clone().step_by(LONGEST_REQUEST_BYTES as usize) {
+            let len = LONGEST_REQUEST_BYTES.min(range.end - at);
+            // SAFETY: the handle is live.
+            check(unsafe {
+                call!(nbd_zero(self.0 => Handle, len => u64, at => u64, 0 => u32) -> c_int)
+            })?;
+        }
+        Ok(())
     }
 
     pub fn flush(&self) -> Result<()> {

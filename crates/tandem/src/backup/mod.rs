@@ -1,8 +1,11 @@
 //! `tandem backup`: a chain of qcow2 images for a disk, or for a guest's disks together.
 
 mod chain;
+mod checkpoints;
 mod copy;
+mod digest;
 mod folder;
+mod image;
 mod libnbd;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,35 +16,33 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use tandem_admin::api::BackupClient;
 use tandem_admin::commands::{CheckpointExport, MOVE_LIMIT};
 use tandem_admin::operations::Progress;
 use tandem_admin::units::format_size;
-use tandem_protocol::JobName;
+use tandem_protocol::{Gap, JobName};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::copy::{Base, Copy};
+use self::chain::Verified;
+use self::checkpoints::{Checkpoints, id_of};
+use self::copy::{Base, Copied, Copy};
 use self::folder::{Folder, Run};
 use crate::global::Global;
 use crate::operate::{block_on, draw};
 use crate::tables::align;
 
-/// A run that is killed keeps its disks from being destaged for this long at most.
-const KEEP_FOR: Duration = Duration::from_secs(15 * 60);
-const RENEW_EVERY: Duration = Duration::from_secs(2 * 60);
+/// Each takes 16 threads and 20 descriptors.
+const DISKS_AT_ONCE: usize = 8;
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 const RETRY_EVERY: Duration = Duration::from_millis(500);
 /// A run that has just been killed may still have the folder's lock.
 const TURN_LIMIT: Duration = Duration::from_secs(5);
 /// How long a run that has failed tries to release its checkpoints. The next run would do that too.
 const CLEAN_UP_LIMIT: Duration = Duration::from_secs(10);
-/// The codes of failures that end once etcd or a host is back.
-const OUTAGES: [&str; 6] =
-    ["silent", "unavailable", "etcd-unavailable", "timed-out", "not-owner", "no-such-operation"];
 const ADVICE: &str = "The earlier backups are as they were, so run it again";
 
 #[derive(clap::Args)]
@@ -69,6 +70,8 @@ fn parse_name(text: &str) -> Result<String, &'static str> {
 #[derive(Serialize)]
 struct Report {
     disks: BTreeMap<String, Image>,
+    /// The disks of the last run that this one lacks.
+    left_out: BTreeSet<String>,
 }
 
 #[derive(Serialize)]
@@ -80,45 +83,58 @@ struct Image {
 }
 
 pub fn run(global: &Global, args: Args) -> Result<()> {
-    let client = BackupClient::new(global.load_config()?)?;
+    let progress = watch::Sender::default();
+    let checkpoints = Checkpoints::new(global.load_config()?, progress.clone())?;
     copy::check_tools()?;
     let folder =
         Folder::open(&args.to).with_context(|| format!("cannot use {}", args.to.display()))?;
-    let backup = Backup { client, folder, progress: watch::Sender::default() };
-    let report = block_on(backup.run(global, args))??;
+    let backup = Backup { args, checkpoints, folder, progress };
+    let report = block_on(backup.run(global))??;
     global.print(&report, |report| {
-        align(report.disks.iter().map(|(name, it)| {
+        let images = align(report.disks.iter().map(|(name, it)| {
             let kind = it
                 .full_because
                 .as_ref()
                 .map_or("incremental".into(), |why| format!("full, because {why}"));
             [name.clone(), it.image.display().to_string(), format_size(it.copied_bytes), kind]
-        }))
+        }));
+        let left_out = report.left_out.iter();
+        let left_out =
+            left_out.map(|it| format!("\n{it} was in the last run, and is not in this one."));
+        images.trim_end().to_owned() + &String::from_iter(left_out)
     })
 }
 
 struct Backup {
-    client: BackupClient,
+    args: Args,
+    checkpoints: Checkpoints,
     folder: Folder,
     progress: watch::Sender<Progress>,
 }
 
+/// For each disk, what its new image can rest on, or else why it must be a full one.
+type Bases = BTreeMap<String, Result<Verified, String>>;
+
 impl Backup {
-    async fn run(&self, global: &Global, args: Args) -> Result<Report> {
+    async fn run(&self, global: &Global) -> Result<Report> {
         let mut own = None;
         let work = async {
-            let disks = match &args.group {
-                Some(group) => self.client.names_in_group(group).await?,
-                None => BTreeSet::from_iter(args.name),
-            };
-            let unusable = || format!("cannot use {}", args.to.display());
+            let unusable = || format!("cannot use {}", self.args.to.display());
+            let disks = self.disks().await?;
+            // The same job may run on every host, and only one has the guest.
+            self.checkpoints.check_attached_here(&disks).await?;
             self.lock_folder().await.with_context(unusable)?;
-            let (run, dead) = self.folder.begin(&disks).with_context(unusable)?;
-            let run = own.insert(run);
-            for run in &dead {
-                self.discard(run).await?;
+            let last_disks = self.folder.last_disks(&disks).with_context(unusable)?;
+            // First, since a dead run may have filled the folder.
+            for run in self.folder.dead_runs().with_context(unusable)? {
+                self.discard(&run).await?;
             }
-            self.back_up(run, &disks, args.full).await
+            let last = self.folder.last_run().with_context(unusable)?;
+            let bases = self.check_bases(last, disks).await?;
+            let disks = BTreeSet::from_iter(bases.keys().cloned());
+            let run = own.insert(self.folder.begin(&disks).with_context(unusable)?);
+            let images = self.back_up(run, last, bases).await?;
+            Ok(Report { disks: images, left_out: &last_disks - &disks })
         };
         let limit = global.timeout.unwrap_or(MOVE_LIMIT);
         let (mut interrupt, mut terminate) =
@@ -138,12 +154,11 @@ impl Backup {
         result
     }
 
-    fn note(&self, waiting: &str, remaining_bytes: Option<u64>) {
-        self.progress.send_replace(Progress {
-            waiting: waiting.into(),
-            remaining_bytes,
-            remaining_seconds: None,
-        });
+    async fn disks(&self) -> Result<BTreeSet<String>> {
+        match &self.args.group {
+            Some(group) => self.checkpoints.names_in_group(group).await,
+            None => Ok(self.args.name.iter().cloned().collect()),
+        }
     }
 
     async fn lock_folder(&self) -> Result<()> {
@@ -156,106 +171,124 @@ impl Backup {
     }
 
     async fn discard(&self, run: &Run) -> Result<()> {
-        self.note("releasing the checkpoints of a run that did not finish", None);
-        self.client.release(&run.disks()?, run.job).await?;
+        self.checkpoints.clean_up(&run.disks()?, run.job).await?;
         Ok(run.discard()?)
+    }
+
+    /// This can take hours, so it comes before the checkpoint, and the guest may have other disks by its end.
+    async fn check_bases(
+        &self,
+        last: Option<JobName>,
+        mut disks: BTreeSet<String>,
+    ) -> Result<Bases> {
+        let mut bases = Bases::new();
+        while !bases.keys().eq(&disks) {
+            note(&self.progress, "checking the earlier images", None);
+            bases.retain(|name, _| disks.contains(name));
+            let wants_full = self.args.full;
+            let new = disks.into_iter().filter(|name| !bases.contains_key(name));
+            let images =
+                new.map(|name| (name.clone(), last.map(|it| self.folder.image(it, &name))));
+            let check = move |image: Option<PathBuf>| {
+                Ok(match image.filter(|it| it.exists()) {
+                    _ if wants_full => Err("--full was given".into()),
+                    None => {
+                        Err("the last run in the folder, if any, has no image of this disk".into())
+                    }
+                    Some(image) => chain::check_base(&image),
+                })
+            };
+            bases.extend(for_each_disk(images.collect(), check).await?);
+            disks = self.disks().await?;
+        }
+        Ok(bases)
     }
 
     async fn back_up(
         &self,
         run: &Run,
-        disks: &BTreeSet<String>,
-        wants_full: bool,
-    ) -> Result<Report> {
-        self.note("making a checkpoint", None);
-        let last = self.folder.last_run()?;
+        last: Option<JobName>,
+        bases: Bases,
+    ) -> Result<BTreeMap<String, Image>> {
         // Even a first run names an earlier job, so that the disk keeps its map for the next.
-        let since = last.unwrap_or(run.job);
-        let exports = self.client.checkpoint(disks, run.job, Some(since), KEEP_FOR).await?;
+        let (disks, since) = (bases.keys().cloned().collect(), last.unwrap_or(run.job));
+        let exports = self.checkpoints.make(&disks, run.job, since).await?;
+        let uris = exports.iter().map(|(name, it)| (name.clone(), it.nbd.clone()));
+        let sizes = for_each_disk(uris.collect(), |uri| copy::size_of(&uri)).await?;
 
         let (done_bytes, mut total_bytes) = (Arc::new(AtomicU64::new(0)), 0);
-        let mut copies = Vec::new();
-        for (name, export) in exports {
-            let base = if wants_full {
-                Err("--full was given".into())
-            } else {
-                self.base(last, &name, &export)
-            };
-            let size_bytes = copy::size_of(&export.nbd).context(name.clone())?;
+        let (mut copies, mut images) = (BTreeMap::new(), BTreeMap::new());
+        for (name, verified) in bases {
+            let (export, size_bytes) = (&exports[&name], sizes[&name]);
+            let base =
+                verified.and_then(|it| base(it, Folder::relative_image(since, &name), export));
             total_bytes +=
                 export.changed.as_ref().filter(|_| base.is_ok()).map_or(size_bytes, |it| it.bytes);
-            let (full_because, image) =
-                (base.as_ref().err().cloned(), self.folder.image(run.job, &name));
+            let (image, full_because) =
+                (self.folder.image(run.job, &name), base.as_ref().err().cloned());
+            images.insert(
+                name.clone(),
+                Image { image, copied_bytes: 0, full: base.is_err(), full_because },
+            );
             let copy = Copy {
-                uri: export.nbd,
+                uri: export.nbd.clone(),
+                checkpoint: id_of(export)?.into(),
                 size_bytes,
                 image: run.image(&name),
                 base: base.ok(),
                 done_bytes: done_bytes.clone(),
             };
-            copies.push(async move {
-                let copied = tokio::task::spawn_blocking(move || copy.run()).await?;
-                let copied_bytes = copied.context(name.clone())?;
-                anyhow::Ok((
-                    name,
-                    Image { image, copied_bytes, full: full_because.is_some(), full_because },
-                ))
-            });
+            copies.insert(name, copy);
         }
-        let images = tokio::select! {
-            images = try_join_all(copies) => images?,
-            never = self.renew(disks, run.job) => match never {},
+        let copied = tokio::select! {
+            copied = for_each_disk(copies, Copy::run) => copied?,
+            never = self.checkpoints.keep(&exports, run.job) => match never {},
             never = self.report(&done_bytes, total_bytes) => match never {},
         };
-        self.release_after_copy(disks, run.job).await?;
+        self.checkpoints.release_held(&exports, run.job).await?;
+        images.iter_mut().for_each(|(name, it)| it.copied_bytes = copied[name].read_bytes);
+        note(&self.progress, "finishing the images", None);
+        for_each_disk(copied, Copied::finish).await?;
         self.folder.finish(run)?;
-        Ok(Report { disks: images.into_iter().collect() })
-    }
-
-    /// Outwaits an outage, since a failure here would cost the whole copy.
-    async fn release_after_copy(&self, disks: &BTreeSet<String>, job: JobName) -> Result<()> {
-        self.note("releasing the checkpoint", None);
-        loop {
-            match self.client.release(disks, job).await {
-                Err(error) if OUTAGES.contains(&error.code()) => {
-                    self.note(&format!("releasing the checkpoint ({error})"), None);
-                    sleep(RETRY_EVERY).await;
-                }
-                result => return Ok(result?),
-            }
-        }
-    }
-
-    /// What a disk's new image can rest on, or else why it must be a full one.
-    fn base(
-        &self,
-        last: Option<JobName>,
-        disk: &str,
-        export: &CheckpointExport,
-    ) -> Result<Base, String> {
-        let job = last.filter(|job| self.folder.image(*job, disk).exists());
-        let job = job.ok_or("the last run in the folder, if any, has no image of this disk")?;
-        let changed = export
-            .changed
-            .as_ref()
-            .ok_or_else(|| tandem_protocol::Gap::OlderRelease.to_string())?;
-        changed.everything_because.clone().map_or(Ok(()), Err)?;
-        chain::check_base(&self.folder.image(job, disk))?;
-        Ok(Base { path: Folder::relative_image(job, disk), context: changed.context.clone() })
-    }
-
-    /// A checkpoint that cannot be kept fails the copy, so no error here matters.
-    async fn renew(&self, disks: &BTreeSet<String>, job: JobName) -> Infallible {
-        loop {
-            sleep(RENEW_EVERY).await;
-            let _ = timeout(RENEW_EVERY, self.client.checkpoint(disks, job, None, KEEP_FOR)).await;
-        }
+        Ok(images)
     }
 
     async fn report(&self, done_bytes: &AtomicU64, total_bytes: u64) -> Infallible {
         loop {
-            self.note("copying", Some(total_bytes.saturating_sub(done_bytes.load(Relaxed))));
+            let left = total_bytes.saturating_sub(done_bytes.load(Relaxed));
+            note(&self.progress, "copying", Some(left));
             sleep(REPORT_EVERY).await;
         }
     }
+}
+
+/// Fails, with the reason for a full backup, unless `export` marks all that differs from the image at `path`.
+fn base(image: Verified, path: PathBuf, export: &CheckpointExport) -> Result<Base, String> {
+    let changed = export.changed.as_ref().ok_or_else(|| Gap::OlderRelease.to_string())?;
+    changed.everything_because.clone().map_or(Ok(()), Err)?;
+    // A host finds the earlier checkpoint by its job's name, which a later checkpoint can have too.
+    if let Some((id, covered)) = image.checkpoint.zip(changed.since_checkpoints.as_ref())
+        && !covered.contains(&id)
+    {
+        return Err("the disk does not remember the checkpoint of the last image".into());
+    }
+    Ok(Base { path, context: changed.context.clone(), digest: image.digest })
+}
+
+/// Does work that blocks, for a few disks at a time.
+async fn for_each_disk<I: Send + 'static, O: Send + 'static>(
+    inputs: BTreeMap<String, I>,
+    work: impl Fn(I) -> Result<O> + Clone + Send + 'static,
+) -> Result<BTreeMap<String, O>> {
+    let start = async |(name, input): (String, I)| {
+        let work = work.clone();
+        let output = spawn_blocking(move || work(input)).await?.context(name.clone())?;
+        Ok((name, output))
+    };
+    stream::iter(inputs).map(start).buffer_unordered(DISKS_AT_ONCE).try_collect().await
+}
+
+fn note(progress: &watch::Sender<Progress>, waiting: &str, remaining_bytes: Option<u64>) {
+    let waiting = waiting.into();
+    progress.send_replace(Progress { waiting, remaining_bytes, remaining_seconds: None });
 }

@@ -1,0 +1,125 @@
+//! One qcow2 image: serving it, and the record that a finished one has in its header.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::digest::Digest;
+use super::libnbd::Connection;
+
+/// qcow2's unit of allocation. The header has the first to itself.
+pub const CLUSTER_BYTES: usize = 64 << 10;
+/// The type of the header extension that has the [`Record`]. QEMU keeps an extension that it does not know.
+const RECORD_TYPE: [u8; 4] = *b"TDB1";
+/// Where a header of version 3 has the offset of its backing file's name, and its own length.
+const BACKING_OFFSET_AT: usize = 8;
+const LENGTH_AT: usize = 100;
+
+/// What a finished image says of itself. Those of release 0.6.0 have none.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// The id of the checkpoint that it is a copy of.
+    pub checkpoint: String,
+    pub digest: Digest,
+}
+
+pub fn open_to_write(image: &Path) -> Result<Connection> {
+    serve(image, "--discard=unmap", None)
+}
+
+/// The connection has the data of the image's whole chain, and tells where that has zeros.
+pub fn open_to_read(image: &Path) -> Result<Connection> {
+    serve(image, "--read-only", Some("base:allocation"))
+}
+
+fn serve(image: &Path, option: &str, context: Option<&str>) -> Result<Connection> {
+    // A server whose caller is killed before it has connected would wait for ever.
+    let words = "setpriv --pdeathsig KILL qemu-nbd --format=qcow2".split(' ').chain([option]);
+    let words = words.map(OsStr::new).chain([image.as_os_str()]).map(OsStr::as_bytes);
+    Connection::to_program(&Vec::from_iter(words), context)
+}
+
+pub fn is_zeros(cluster: &[u8]) -> bool {
+    *cluster == [0; CLUSTER_BYTES][..cluster.len()]
+}
+
+/// Cuts a range that begins at a cluster into runs of clusters, and tells `each` whether every cluster of
+/// the run has an extent whose flags are wanted, or none has.
+pub fn cluster_runs(
+    export: &Connection,
+    range: Range<u64>,
+    is_wanted: impl Fn(u32) -> bool,
+    mut each: impl FnMut(Range<u64>, bool) -> Result<()>,
+) -> Result<()> {
+    let (cluster, mut done) = (CLUSTER_BYTES as u64, range.start);
+    let mut pass = |end: u64, is_wanted| match end > done {
+        true => each(std::mem::replace(&mut done, end)..end, is_wanted),
+        false => Ok(()),
+    };
+    export.extents(range.clone(), |extent, flags| {
+        if is_wanted(flags) {
+            pass(extent.start / cluster * cluster, false)?;
+            pass(extent.end.next_multiple_of(cluster).min(range.end), true)?;
+        }
+        Ok(())
+    })?;
+    pass(range.end, false)
+}
+
+/// Gives an image that nothing has open its record, and makes it durable. It then ends with a whole cluster,
+/// because `qemu-img check` does not notice a cut within the last one.
+pub fn finish(image: &Path, record: &Record) -> Result<()> {
+    let file = File::options().read(true).write(true).open(image)?;
+    file.set_len(file.metadata()?.len().next_multiple_of(CLUSTER_BYTES as u64))?;
+    file.write_all_at(&with_record(header_of(&file)?, record)?, 0)?;
+    Ok(file.sync_all()?)
+}
+
+pub fn record_of(image: &Path) -> Result<Option<Record>> {
+    record_in(&header_of(&File::open(image)?)?).context("its header is damaged")
+}
+
+fn header_of(file: &File) -> Result<Vec<u8>> {
+    let mut header = vec![0; CLUSTER_BYTES];
+    file.read_exact_at(&mut header, 0)?;
+    Ok(header)
+}
+
+fn number_at(bytes: &[u8], at: usize) -> Option<usize> {
+    Some(u32::from_be_bytes(*bytes.get(at..)?.first_chunk()?) as usize)
+}
+
+/// The record is the first extension, so its type is in the sector that no readable image can have lost.
+fn with_record(mut header: Vec<u8>, record: &Record) -> Result<Vec<u8>> {
+    let text = serde_json::to_vec(record)?;
+    let mut extension = [&RECORD_TYPE[..], &(text.len() as u32).to_be_bytes(), &text].concat();
+    extension.resize(extension.len().next_multiple_of(8), 0);
+    let at = number_at(&header, LENGTH_AT).filter(|it| (LENGTH_AT + 4..512).contains(it));
+    let at = at.context("qemu-img has made a header of an unknown form")?;
+    let backing = header[BACKING_OFFSET_AT..].first_chunk_mut().expect("it is a cluster");
+    if *backing != [0; 8] {
+        *backing = (u64::from_be_bytes(*backing) + extension.len() as u64).to_be_bytes();
+    }
+    header.splice(at..at, extension);
+    ensure!(is_zeros(&header.split_off(CLUSTER_BYTES)), "its header is full");
+    Ok(header)
+}
+
+/// Returns `None` if the extensions cannot be read. The record is no longer the first once QEMU has rewritten them.
+fn record_in(header: &[u8]) -> Option<Option<Record>> {
+    let mut rest = header.get(number_at(header, LENGTH_AT)?..)?;
+    while number_at(rest, 0)? != 0 {
+        let len = number_at(rest, 4)?;
+        if rest.starts_with(&RECORD_TYPE) {
+            return serde_json::from_slice(rest.get(8..8 + len)?).ok().map(Some);
+        }
+        rest = rest.get(8 + len.next_multiple_of(8)..)?;
+    }
+    Some(None)
+}
