@@ -4,7 +4,7 @@ A tester of backups put a volume back to a snapshot during a run. Tandem stopped
 
 There were two causes. A roll-back broke only a checkpoint that was on the array, on [the belief](idle-owner-vouches-for-old-volume.md) that no read is answered from the wrong volume. And a run took `released-broken` for success, with the code that cleans up after dead runs.
 
-Now a roll-back breaks any checkpoint, and every release of a held one reads the stamp first, after the copy's last read. A run accepts only a release that succeeds.
+Now a roll-back breaks any checkpoint, and the release of one that may have been copied reads the stamp first, after the copy's last read. One whose export was never read still needs no array. A run accepts only a release that succeeds.
 
 The cost is one read of the superblock, and that a release waits while the array is away. No guest waits for that, since a checkpoint breaks when space is short.
 

@@ -464,6 +464,9 @@ fn a_release_does_not_vouch_for_a_volume_that_has_gone_back() -> Verdict {
     for (to_array, is_put_right) in [(true, false), (true, true), (false, false), (false, true)] {
         let mut world = idle_and_ahead_of_snapshot()?;
         world.require(OWNER, checkpoint(to_array))?;
+        if !to_array {
+            world.back_up(OWNER, DISK)?;
+        }
         if is_put_right {
             roll_back(&mut world)?;
             world.lift(ROLLED_BACK);
@@ -481,6 +484,7 @@ fn a_release_does_not_vouch_for_a_volume_that_has_gone_back() -> Verdict {
 fn a_release_waits_until_the_array_has_shown_its_stamp() -> Verdict {
     let mut world = idle_and_ahead_of_snapshot()?;
     world.require(OWNER, checkpoint(false))?;
+    world.back_up(OWNER, DISK)?;
     world.inject(Fault::ArrayDown);
     world.command(OWNER, RELEASE);
     world.run_for(secs(60))?;

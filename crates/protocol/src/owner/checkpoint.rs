@@ -69,6 +69,8 @@ pub struct Image {
     renewals: Cell<u64>,
     /// A step of the countdown is on its way into the entry.
     is_counting_down: Cell<bool>,
+    /// Its export may have served something, under this claim or an earlier one.
+    may_have_been_read: Cell<bool>,
     pub(super) reads: Window,
     /// Its own, so that a backup does not make its guest count as a disk that misses often.
     demand: MissDemand,
@@ -105,6 +107,7 @@ impl Owner {
             in_the_way: Cell::default(),
             renewals: Cell::default(),
             is_counting_down: Cell::default(),
+            may_have_been_read: Cell::new(order.is_none()),
             reads: Window::new(READS_AT_ONCE),
             demand: MissDemand::default(),
             difference: OnceCell::new(),
@@ -245,10 +248,14 @@ impl Owner {
     /// Lets a checkpoint go, unless another has taken its place. A release says that all which was copied
     /// from the export or the volume is right, so it reads the stamp after the last of those reads.
     pub async fn release_checkpoint(&self, id: Option<Generation>) -> Result<(), Refusal> {
-        let is_held = || id.is_some_and(|id| self.entry().holds_checkpoint(id));
-        if is_held() {
-            unless(self.changed().until(|| !is_held()), self.volume.verify_volume(&self.claim))
-                .await;
+        let held = || self.entry().held_checkpoint().filter(|it| Some(it.id) == id);
+        let is_unread = self.image().is_some_and(|it| !it.may_have_been_read.get());
+        if held().is_some_and(|it| it.on_array || !is_unread) {
+            unless(
+                self.changed().until(|| held().is_none()),
+                self.volume.verify_volume(&self.claim),
+            )
+            .await;
         }
         self.change_entry(|entry| {
             let checkpoint = entry.checkpoint.as_mut().filter(|it| Some(it.id) == id);
@@ -434,6 +441,7 @@ impl Owner {
     ) -> Result<Bytes, GuestError> {
         let is_held = || self.held(id).is_ok();
         let image = self.image().filter(|_| is_held()).ok_or(GuestError::Moved)?;
+        image.may_have_been_read.set(true);
         // This looks at the checkpoint whenever the read has got further, and so after its last step.
         let ended = self.changed().until(|| !is_held() && holds(Rule::CheckAfterReadingImage));
         let read = async {
