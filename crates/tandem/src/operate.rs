@@ -5,6 +5,7 @@ use std::ffi::OsString;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
+use tandem_admin::api::BackupClient;
 pub use tandem_admin::commands::CHANGE_LIMIT;
 use tandem_admin::commands::LOOK_LIMIT;
 use tandem_admin::operations::Progress;
@@ -13,7 +14,7 @@ use tandem_admin::{Config, Error, Operator};
 use tandem_log::HostId;
 use tandem_tls::Role;
 use tokio::sync::watch;
-use tokio::time::{interval, sleep};
+use tokio::time::{interval, sleep, timeout};
 
 use crate::global::Global;
 
@@ -81,6 +82,24 @@ pub fn act_as_host<T>(
 ) -> anyhow::Result<T> {
     let operator = Operator::with_role(Role::Host(host), global.load_config()?)?;
     Ok(block_on(wait_for(global, &operator, default_limit, operation))??)
+}
+
+/// Runs an operation with the backups' key. The host that carries it out puts it on record.
+pub fn act_with_backups_key<T>(
+    global: &Global,
+    default_limit: Duration,
+    operation: impl AsyncFnOnce(&BackupClient) -> Result<T, Error>,
+) -> anyhow::Result<T> {
+    let client = BackupClient::new(global.load_config()?)?;
+    let after = global.timeout.unwrap_or(default_limit);
+    let outcome = block_on(async { timeout(after, operation(&client)).await })?;
+    let advice =
+        "What was started goes on. Repeat the command, with --existing if it makes a checkpoint";
+    Ok(outcome.map_err(|_| Error::TimedOut {
+        after,
+        waiting: "no host has finished it".into(),
+        advice,
+    })??)
 }
 
 async fn wait_for<T>(

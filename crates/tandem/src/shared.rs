@@ -2,22 +2,29 @@
 
 use std::collections::BTreeMap;
 
-use tandem_admin::api::Sockets;
-use tandem_admin::commands::{Command, DiskSettings, Kind, Outcome};
+use tandem_admin::api::{BackupClient, Sockets};
+use tandem_admin::commands::{Command, DiskCommand, DiskSettings, Kind, Outcome};
 use tandem_admin::operations::{Failover, HostReload, MovedDisk};
 use tandem_admin::problems::some_of;
 use tandem_admin::units::format_size;
 use tandem_log::HostId;
 
 use crate::global::Global;
-use crate::operate::{act, look_within};
+use crate::operate::{act, act_with_backups_key, look_within};
 use crate::tables::{self, align, known};
 use crate::{certs, trace};
 
 pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
     let limit = command.time_limit();
-    let outcome = match command.kind() {
-        Kind::Looks => look_within(global, limit, async |it| command.run(it).await),
+    let outcome = match command {
+        Command::Disk(DiskCommand::Checkpoint(it))
+            if BackupClient::is_needed(&global.load_config()?) =>
+        {
+            act_with_backups_key(global, limit, async |client| it.run_through(client).await)
+        }
+        _ if command.kind() == Kind::Looks => {
+            look_within(global, limit, async |it| command.run(it).await)
+        }
         _ => act(global, limit, async |it| command.run(it).await),
     }?;
     match &outcome {

@@ -15,6 +15,7 @@ use super::operation_table::Failure;
 use super::{BackupFacts, Problem, ProblemCode, new_caller};
 use crate::commands::CheckpointExport;
 use crate::error::Result;
+use crate::operations::CheckpointTerms;
 use crate::{Config, Error};
 
 const PAUSE: Duration = Duration::from_millis(200);
@@ -35,10 +36,14 @@ pub(super) struct OperationAnswer {
 }
 
 impl BackupClient {
+    /// Whether the backups' key is the only one on this machine that can make checkpoints.
+    pub fn is_needed(config: &Config) -> bool {
+        has_key(config, Role::Backup) && !has_key(config, Role::Admin)
+    }
+
     /// Uses the backups' key, or the admin's on a machine without that.
     pub fn new(config: Config) -> Result<Self> {
-        let has_key = |role: &Role| !config.tls || PemPaths::new(&config.certs, *role).key.exists();
-        let role = [Role::Backup, Role::Admin].into_iter().find(has_key);
+        let role = [Role::Backup, Role::Admin].into_iter().find(|it| has_key(&config, *it));
         let credentials =
             config.credentials(role.ok_or_else(|| Error::NoBackupKey(config.certs.clone()))?)?;
         let client = |(host, it): (&_, &crate::config::HostSection)| HostClient {
@@ -71,29 +76,39 @@ impl BackupClient {
         since: Option<JobName>,
         keep_for: Duration,
     ) -> Result<BTreeMap<String, CheckpointExport>> {
+        let terms = CheckpointTerms { job, since, keep_for, to_array: false, existing: true };
+        match self.checkpoint_on(names, terms).await {
+            Err(error) if error.code() == Error::ChangesNotTracked.code() => {
+                self.checkpoint_on(names, CheckpointTerms { since: None, ..terms }).await
+            }
+            made => made,
+        }
+    }
+
+    /// Makes checkpoints as `tandem disk checkpoint` does.
+    pub(crate) async fn checkpoint_on(
+        &self,
+        names: &BTreeSet<String>,
+        CheckpointTerms { job, since, keep_for, to_array, existing }: CheckpointTerms,
+    ) -> Result<BTreeMap<String, CheckpointExport>> {
         #[derive(Deserialize)]
         #[serde(untagged)]
         enum Made {
             One(CheckpointExport),
             Several { disks: BTreeMap<String, CheckpointExport> },
         }
-        let make = |since: Option<JobName>| {
-            let keep_for = format!("{}s", keep_for.as_secs());
-            let command = json!({"command": "disk checkpoint", "name": names, "job": job, "since": since, "keep_for": keep_for, "existing": true});
-            self.run(command, names)
-        };
-        let made = match make(since).await {
-            Err(error) if error.code() == Error::ChangesNotTracked.code() => make(None).await,
-            made => made,
-        };
-        Ok(match made? {
+        let command = json!({
+            "command": "disk checkpoint", "name": names, "job": job, "since": since,
+            "keep_for": format!("{}s", keep_for.as_secs().max(1)), "to_array": to_array, "existing": existing,
+        });
+        Ok(match self.run(command, names).await? {
             Made::One(export) => names.iter().cloned().zip([export]).collect(),
             Made::Several { disks } => disks,
         })
     }
 
     /// Fails unless the last checkpoint of each disk is `job`'s, and has held until its release.
-    pub async fn release(&self, names: &BTreeSet<String>, job: JobName) -> Result<()> {
+    pub async fn release(&self, names: &BTreeSet<String>, job: Option<JobName>) -> Result<()> {
         let command =
             json!({"command": "disk checkpoint", "name": names, "job": job, "release": true});
         self.run::<IgnoredAny>(command, names).await.map(drop)
@@ -101,7 +116,7 @@ impl BackupClient {
 
     /// Returns once the disk has no checkpoint of `job`, whatever had become of that.
     pub async fn clean_up(&self, name: &str, job: JobName) -> Result<()> {
-        match self.release(&[name.to_owned()].into(), job).await {
+        match self.release(&[name.to_owned()].into(), Some(job)).await {
             Err(error) if NOTHING_LEFT.contains(&error.code()) => Ok(()),
             outcome => outcome,
         }
@@ -146,6 +161,10 @@ impl BackupClient {
         Err(first_failure
             .unwrap_or_else(|| Error::Silent("the config lists no host to ask".into())))
     }
+}
+
+fn has_key(config: &Config, role: Role) -> bool {
+    !config.tls || PemPaths::new(&config.certs, role).key.exists()
 }
 
 type Called<T> = std::result::Result<T, CallError>;

@@ -8,7 +8,7 @@ use tandem_protocol::{JobName, Refusal};
 
 use super::Outcome;
 use super::outcome::CheckpointExport;
-use crate::api::CHECKPOINT_LIFETIME;
+use crate::api::{BackupClient, CHECKPOINT_LIFETIME};
 use crate::error::Result;
 use crate::operations::CheckpointTerms;
 use crate::units::parse_duration;
@@ -53,29 +53,49 @@ fn parse_job(text: &str) -> std::result::Result<JobName, &'static str> {
 
 impl Checkpoints {
     pub(super) async fn run(self, operator: &Operator) -> Result<Outcome> {
-        let Self { name, group, to_array, existing, release, keep_for, job, since } = self;
-        let is_plain = name.len() == 1;
-        let names = match group {
-            Some(group) => operator.names_in_group(&group).await?,
-            None => BTreeSet::from_iter(name),
+        let names = match &self.group {
+            Some(group) => operator.names_in_group(group).await?,
+            None => self.name.iter().cloned().collect(),
         };
-        if release {
+        if self.release {
             // Every one is released, even if some had broken.
-            let releases = names.iter().map(|name| operator.release_checkpoint(name, job));
+            let releases = names.iter().map(|name| operator.release_checkpoint(name, self.job));
             join_all(Vec::from_iter(releases)).await.into_iter().collect::<Result<()>>()?;
-            let state =
-                if names.len() == 1 { "has no checkpoint now" } else { "have no checkpoints now" };
-            return Ok(Outcome::done(Vec::from_iter(names).join(", "), state));
+            return Ok(released(names));
         }
+        Ok(self.made(operator.checkpoint_all(&names, self.terms()?).await?))
+    }
+
+    /// Has a host carry it out, for a caller whose key does not reach etcd.
+    pub async fn run_through(self, client: &BackupClient) -> Result<Outcome> {
+        let names = match &self.group {
+            Some(group) => client.names_in_group(group).await?,
+            None => self.name.iter().cloned().collect(),
+        };
+        if self.release {
+            return client.release(&names, self.job).await.map(|()| released(names));
+        }
+        Ok(self.made(client.checkpoint_on(&names, self.terms()?).await?))
+    }
+
+    fn terms(&self) -> Result<CheckpointTerms> {
+        let Self { to_array, existing, keep_for, job, since, .. } = *self;
         let job = job.ok_or(Error::Unusable(Refusal::JobNeeded))?;
         let keep_for = keep_for.unwrap_or(CHECKPOINT_LIFETIME);
-        let terms = CheckpointTerms { job, since, keep_for, to_array, existing };
-        let mut disks = operator.checkpoint_all(&names, terms).await?;
-        Ok(match is_plain {
-            true => Outcome::Checkpoint(disks.pop_first().expect("the disk has an export").1),
-            false => Outcome::Checkpoints { disks },
-        })
+        Ok(CheckpointTerms { job, since, keep_for, to_array, existing })
     }
+
+    fn made(&self, mut disks: BTreeMap<String, CheckpointExport>) -> Outcome {
+        match self.name.len() {
+            1 => Outcome::Checkpoint(disks.pop_first().expect("the disk has an export").1),
+            _ => Outcome::Checkpoints { disks },
+        }
+    }
+}
+
+fn released(names: BTreeSet<String>) -> Outcome {
+    let state = if names.len() == 1 { "has no checkpoint now" } else { "have no checkpoints now" };
+    Outcome::done(Vec::from_iter(names).join(", "), state)
 }
 
 impl Operator {

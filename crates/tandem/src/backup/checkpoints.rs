@@ -151,7 +151,9 @@ impl Checkpoints {
                 bail!(Error::Unusable(Refusal::CheckpointReleased));
             }
         }
-        Ok(self.outwait(what, MOVE_LIMIT, async || self.client.release(&disks, job).await).await?)
+        Ok(self
+            .outwait(what, MOVE_LIMIT, async || self.client.release(&disks, Some(job)).await)
+            .await?)
     }
 
     /// Returns once none of these disks has a checkpoint of `job`, whatever had become of that.
