@@ -1,10 +1,12 @@
 //! Finding a group's disks, and replacing their entries all at once.
 
+use std::collections::BTreeSet;
+
 use etcd_client::{Txn, TxnOp};
-use tandem_protocol::DiskSpec;
+use tandem_protocol::{DiskSpec, Revision};
 
 use crate::disks::unchanged;
-use crate::keys::{disk_of, encode};
+use crate::keys::{decode, disk_of, encode};
 use crate::scan::NOW;
 use crate::{Disk, Registry, Result};
 
@@ -29,13 +31,45 @@ impl Registry {
         Ok(members)
     }
 
+    /// The shared disks that a group's guest was last given. They are in no one guest's group.
+    pub async fn shared_disks(&self, group: &str) -> Result<BTreeSet<String>> {
+        Ok(self.read_shared_disks(group).await?.0)
+    }
+
+    async fn read_shared_disks(&self, group: &str) -> Result<(BTreeSet<String>, Revision)> {
+        let found = self.read(self.keys().shared_disks(group), None).await?.take_kvs().pop();
+        let Some(pair) = found else { return Ok(Default::default()) };
+        Ok((decode(&pair)?, Revision(pair.mod_revision().cast_unsigned())))
+    }
+
+    /// Changes that list. It writes nothing if the list stays the same.
+    pub async fn change_shared_disks(
+        &self,
+        group: &str,
+        change: impl Fn(&BTreeSet<String>) -> BTreeSet<String>,
+    ) -> Result<()> {
+        let key = self.keys().shared_disks(group);
+        loop {
+            let (old, revision) = self.read_shared_disks(group).await?;
+            let write = match change(&old) {
+                new if new == old => return Ok(()),
+                new if new.is_empty() => TxnOp::delete(&*key, None),
+                new => TxnOp::put(&*key, encode(&new), None),
+            };
+            let swap = Txn::new().when([unchanged(&key, revision)]).and_then([write]);
+            if self.transact(swap).await?.succeeded() {
+                return Ok(());
+            }
+        }
+    }
+
     /// Stores entries that have [moved](tandem_protocol::Entry::move_with_group), if each is still at
     /// its revision. Otherwise it stores none, and returns false.
     pub async fn move_together(&self, moved: &[Disk]) -> Result<bool> {
         let (mut conditions, mut writes) = (Vec::from_iter(self.is_own_cluster()), Vec::new());
         let registration = self.registration().clone();
         conditions.extend(registration.map(|it| it.is_latest(self)));
-        let eras = std::collections::BTreeSet::from_iter(moved.iter().map(|it| it.entry.era));
+        let eras = BTreeSet::from_iter(moved.iter().map(|it| it.entry.era));
         conditions.extend(eras.into_iter().map(|era| self.is_open_in(era)));
         for Disk { entry, revision } in moved {
             let key = self.keys().disk(entry.spec.id);

@@ -1,6 +1,7 @@
 //! Incremental backups on real processes.
 
 use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -12,7 +13,7 @@ use std::{fs, io, thread};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tandem_admin::Config;
-use tandem_cluster::harness::{Cluster, TIMEOUT, run_tool, wait_for};
+use tandem_cluster::harness::{Cluster, KillOnDrop, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
 
 const MIB: usize = 1 << 20;
@@ -89,8 +90,8 @@ fn an_unknown_job_marks_everything_and_the_command_says_so() -> Result<()> {
     Ok(())
 }
 
-/// `tandem backup` as a machine would run it that has only the backups' key.
-fn backup(cluster: &Cluster, words: &[&str]) -> Result<Command> {
+/// `tandem` as a machine would run it that has only the backups' key.
+fn as_backup_user(cluster: &Cluster) -> Result<Command> {
     let (config, own) = (Config::load(&cluster.config_path())?, cluster.dir().join("backup-user"));
     fs::create_dir_all(&own)?;
     for name in ["ca.crt", "backup.crt", "backup.key"] {
@@ -98,7 +99,13 @@ fn backup(cluster: &Cluster, words: &[&str]) -> Result<Command> {
     }
     fs::write(own.join("tandem.toml"), toml::to_string(&Config { certs: own.clone(), ..config })?)?;
     let mut command = Command::new(env!("CARGO_BIN_EXE_e2e-tandem"));
-    command.env("TANDEM_CONFIG", own.join("tandem.toml")).args(["backup", "--json", "--to"]);
+    command.env("TANDEM_CONFIG", own.join("tandem.toml")).arg("--json");
+    Ok(command)
+}
+
+fn backup(cluster: &Cluster, words: &[&str]) -> Result<Command> {
+    let mut command = as_backup_user(cluster)?;
+    command.args(["backup", "--to"]);
     command.arg(cluster.dir().join("backups")).args(words);
     Ok(command)
 }
@@ -582,5 +589,78 @@ fn a_failed_run_does_not_stop_the_next() -> Result<()> {
     checkpoint(&cluster, &["--job", "backup-20270110T020000-5c1e0b7a", "--keep-for", "2s"])?;
     wait_for("its end", || show()?["broken"].as_str().map(drop).context("it is held"))?;
     ensure!(contents(&image(&back_up(&cluster, &["vm"])?["vm"])?)? == disk.model);
+    Ok(())
+}
+
+#[test]
+fn a_groups_backup_has_every_disk_that_its_qemu_has_open_and_names_any_that_has_left() -> Result<()>
+{
+    let cluster = cluster()?;
+    let disks = [Disk::full(&cluster, "root", 1)?, Disk::full(&cluster, "plugged", 1)?];
+    cluster.run(&["disk", "set", "plugged", "--group", ""])?;
+    let fetch = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fetch-guest-tools");
+    let tools = run_tool(&mut Command::new(fetch))?;
+    let mut qemu = Command::new(Path::new(tools.trim()).join("bin/qemu-system-x86_64"));
+    qemu.args(
+        "-name guest=guest -machine none -S -nodefaults -display none -qmp stdio -drive".split(' '),
+    );
+    qemu.arg(format!("if=none,format=raw,file={}", disks[1].uri));
+    let mut qemu = KillOnDrop(qemu.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
+    // It answers a command only once it has opened its disks.
+    qemu.0.stdin.as_mut().context("no pipe")?.write_all(br#"{"execute": "qmp_capabilities"}"#)?;
+    let mut answers = BufReader::new(qemu.0.stdout.as_mut().context("no pipe")?).lines();
+    ensure!(answers.nth(1).context("QEMU has exited")??.contains("return"));
+
+    let report = back_up(&cluster, &["--group", "guest"])?;
+    for disk in &disks {
+        ensure!(contents(&image(&report[disk.name])?)? == disk.model);
+    }
+    drop(qemu);
+    wait_for("QEMU's exit to be seen", || cluster.run(&["disk", "detach", "plugged"]))?;
+    let report: Value =
+        serde_json::from_str(&run_tool(&mut backup(&cluster, &["--group", "guest"])?)?)?;
+    assert_eq!(report["left_out"], json!(["plugged"]));
+    Ok(())
+}
+
+#[test]
+fn guests_that_share_a_disk_take_turns_to_back_it_up() -> Result<()> {
+    let cluster = cluster()?;
+    let shared = Disk::full(&cluster, "common", 8)?;
+    cluster.run(&["disk", "set", "common", "--shared"])?;
+    let mut runs = Vec::new();
+    for name in ["a", "b", "c"] {
+        Disk::full(&cluster, name, 1)?;
+        let mut run = as_backup_user(&cluster)?;
+        run.args(["backup", name, "common", "--to"])
+            .arg(cluster.dir().join(format!("backups-of-{name}")));
+        runs.push(run);
+    }
+    let runs =
+        Vec::from_iter(runs.into_iter().map(|mut it| thread::spawn(move || run_tool(&mut it))));
+    for run in runs {
+        let report: Value = serde_json::from_str(&run.join().expect("it does not panic")?)?;
+        ensure!(contents(&image(&report["disks"]["common"])?)? == shared.model);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_backups_key_makes_and_releases_checkpoints_by_command() -> Result<()> {
+    let cluster = cluster()?;
+    Disk::full(&cluster, "vm", 1)?;
+    let command = |words: &str| {
+        let mut command = as_backup_user(&cluster)?;
+        command.args(["disk", "checkpoint", "--job", "a"]).args(words.split(' '));
+        anyhow::Ok(command)
+    };
+    let made = |words| anyhow::Ok(serde_json::from_str::<Value>(&run_tool(&mut command(words)?)?)?);
+    let export = made("vm --keep-for 1h --since earlier")?;
+    assert_eq!(failure(&mut command("vm")?)?["code"], "checkpoint-exists");
+    assert_eq!(made("--group guest --existing --to-array --keep-for 1m")?["disks"]["vm"], export);
+    let shown = &cluster.json::<Value>(&["disk", "show", "vm"])?["checkpoint"];
+    assert!(shown["on_array"] == true && shown["seconds_left"].as_u64() <= Some(3600), "{shown}");
+    assert_eq!(made("vm --release")?["name"], "vm");
+    assert!(cluster.json::<Value>(&["disk", "show", "vm"])?["checkpoint"].is_null());
     Ok(())
 }

@@ -46,6 +46,15 @@ fn hook_with(cluster: &Cluster, host: &str, calls: &[&str], more: &str) -> Resul
            <disk type='file'><source file='/var/lib/install.iso'/></disk>
          </devices></domain>"
     );
+    hook_with_definition(cluster, host, calls, &domain)
+}
+
+fn hook_with_definition(
+    cluster: &Cluster,
+    host: &str,
+    calls: &[&str],
+    domain: &str,
+) -> Result<bool> {
     // It has no key but the host's.
     let config = cluster.unpack_bundle(host)?;
     for call in calls {
@@ -502,6 +511,33 @@ fn the_packaged_script_takes_its_settings_as_systemd_does() -> Result<()> {
         let output = hook.output()?;
         assert!(output.status.success(), "{output:?}");
         assert_eq!(String::from_utf8(output.stdout)?, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_checkpoint_of_a_guests_group_covers_its_printed_and_shared_disks_even_while_it_is_off()
+-> Result<()> {
+    let cluster = running_guest()?;
+    assert!(hook(&cluster, "h1", &END)?);
+    cluster.create_disk("common", "16M")?;
+    cluster.run(&["disk", "set", "common", "--shared"])?;
+    let fixed = |name| cluster.dir().join(format!("sockets/h1/{name}.vhost"));
+    let printed = cluster.attach("data", "h1")?.vhost_user.expect("it has one");
+    for (sockets, expected) in [
+        (vec![fixed("root"), printed.clone(), fixed("common")], vec!["common", "data", "root"]),
+        (vec![fixed("root"), printed], vec!["data", "root"]),
+    ] {
+        let disk = |it| format!("<disk type='vhostuser'><source type='unix' path={it:?}/></disk>");
+        let disks = String::from_iter(sockets.into_iter().map(disk));
+        let domain = format!("<domain><name>guest</name><devices>{disks}</devices></domain>");
+        assert!(hook_with_definition(&cluster, "h1", &[&BOOT[..], &END].concat(), &domain)?);
+        assert_eq!(cluster.json::<Value>(&["disk", "show", "data"])?["group"], "guest");
+
+        let checkpoint = ["disk", "checkpoint", "--group", "guest", "--job", "a"];
+        let made: Value = cluster.json(&checkpoint)?;
+        assert_eq!(Vec::from_iter(made["disks"].as_object().expect("it is one").keys()), expected);
+        cluster.run(&[&checkpoint[..], &["--release"]].concat())?;
     }
     Ok(())
 }

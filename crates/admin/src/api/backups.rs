@@ -6,10 +6,12 @@ use axum::Json;
 use axum::extract::{Path, State};
 use serde::{Deserialize, Serialize};
 use tandem_log::HostId;
+use tandem_registry::Disk;
 use utoipa::ToSchema;
 
 use super::routes::{ASK_AGAIN, Answer};
 use super::{Daemon, Problem};
+use crate::operations::group_of_guest;
 
 /// Where a disk is, and whose checkpoint it has.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -49,4 +51,38 @@ pub(super) async fn of_disk(
         checkpoint_job: checkpoint.map(|it| it.job.map(String::from).unwrap_or_default()),
         checkpoint_broken: checkpoint.is_some_and(|it| it.broken.is_some()),
     }))
+}
+
+/// The disks that a group's guest has open on this host
+///
+/// A backup of the group covers them, even if they are not in the group.
+#[utoipa::path(
+    get,
+    path = "/v1/backups/guests/{group}",
+    operation_id = "disks_of_guest",
+    params(("group" = String, Path, description = "The group, which is named after the guest.")),
+    responses(
+        (status = OK, description = "Their names.", body = Vec<String>),
+        (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+    ),
+)]
+pub(super) async fn of_guest(
+    State(daemon): State<Arc<Daemon>>,
+    Path(group): Path<String>,
+) -> Answer<Json<Vec<String>>> {
+    let (registry, host, mut names) = (daemon.registry.clone(), daemon.host, Vec::new());
+    let disks = daemon.registry_thread.spawn(async move { registry.scan(&[host]).await }).await;
+    for Disk { entry, .. } in disks.map_err(Problem::unavailable)?.map_err(Problem::unavailable)? {
+        let mut rights = entry.attachment.iter().chain(&entry.migration);
+        if let Some(right) = rights.find(|it| it.host == host)
+            && daemon
+                .guests_of(&entry, right)
+                .await?
+                .iter()
+                .any(|it| !it.is_empty() && group_of_guest(it) == group)
+        {
+            names.push(entry.spec.name);
+        }
+    }
+    Ok(Json(names))
 }

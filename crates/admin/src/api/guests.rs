@@ -10,6 +10,7 @@ use axum::{Extension, Json};
 use serde_json::{Value, json};
 use tandem_frontend::Qemu;
 use tandem_protocol::{Attachment, Command, Entry, Refusal, Resumption, Ticket};
+use tandem_registry::MOST_DISKS_IN_GROUP;
 use tandem_tls::Role;
 use tokio::task::spawn_blocking;
 
@@ -20,11 +21,17 @@ use super::routes::{ASK_AGAIN, Answer};
 use super::takeovers::Unmoved;
 use super::{Daemon, Problem, ProblemCode};
 use crate::guest_run::GuestRun;
-use crate::operations::{Purpose, Start};
+use crate::operations::{Purpose, Start, group_of_guest};
 use crate::{Error, Operator};
 
 /// After this long the hook is told what the wait is for, and asks again.
 const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Default, serde::Deserialize)]
+#[serde(default)]
+pub(super) struct Addresses {
+    printed: String,
+}
 
 /// Bring a starting guest's disks to this host, and make them its group
 ///
@@ -33,6 +40,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 #[utoipa::path(
     post,
     path = "/v1/starts",
+    params(("printed" = Option<String>, Query, description = "The file names of the guest's printed addresses, with slashes between them.")),
     request_body(content = Object, description = "The guest and its disks."),
     responses(
         (status = OK, description = "No other host has any of the disks.", body = Object),
@@ -45,12 +53,14 @@ pub(super) async fn start(
     State(daemon): State<Arc<Daemon>>,
     Extension(errands): Extension<Errands>,
     Extension(caller): Extension<Role>,
+    Query(Addresses { printed }): Query<Addresses>,
     body: Bytes,
 ) -> Answer<Json<Value>> {
     if matches!(caller, Role::Host(host) if host != daemon.host) {
         return Err(forbidden());
     }
-    let start: Start = from_json(&body)?;
+    let printed = printed.split_terminator('/').map(String::from).collect();
+    let start = Start { printed, ..from_json(&body)? };
     errands.run(caller, async move |it: &Operator| daemon.start_guest(it, &start).await).await??;
     Ok(Json(json!({})))
 }
@@ -178,8 +188,7 @@ impl Daemon {
                 operator.within(PATIENCE, operator.plan_start(self.host, as_planned)).await?;
             let mut is_used_here = false;
             for name in &start.disks {
-                is_used_here |= self.user_of(name, start.ticket).await?.is_some()
-                    && !self.entry_of(name).await?.spec.is_shared;
+                is_used_here |= self.is_anothers(name, start).await?;
             }
             if start.purpose == Purpose::Restore {
                 return Ok(());
@@ -200,7 +209,23 @@ impl Daemon {
                 return Ok(());
             }
         }
-        Ok(operator.within(PATIENCE, operator.form_group(start)).await?)
+        let mut disks = start.disks.clone();
+        for address in &start.printed {
+            let name = operator.within(PATIENCE, operator.disk_at_address(address, self.host));
+            let Some(name) = name.await? else { continue };
+            let may_join = start.purpose == Purpose::Arrival
+                || self.entry_of(&name).await?.spec.group == Some(group_of_guest(&start.guest))
+                || !self.is_anothers(&name, start).await?;
+            if may_join && disks.len() < MOST_DISKS_IN_GROUP {
+                disks.insert(name);
+            }
+        }
+        Ok(operator.within(PATIENCE, operator.form_group(&start.guest, &disks)).await?)
+    }
+
+    async fn is_anothers(&self, name: &str, start: &Start) -> Answer<bool> {
+        Ok(self.user_of(name, start.ticket).await?.is_some()
+            && !self.entry_of(name).await?.spec.is_shared)
     }
 
     pub(super) async fn user_of(

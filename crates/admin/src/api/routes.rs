@@ -127,6 +127,7 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(super::versions::of_host))
         .routes(routes!(super::versions::group))
         .routes(routes!(super::backups::of_disk))
+        .routes(routes!(super::backups::of_guest))
         .routes(routes!(operations::begin, operations::list))
         .routes(routes!(operations::begin_as, operations::follow, operations::cancel))
 }

@@ -46,6 +46,8 @@ pub(super) async fn of_disks(
 }
 
 /// The names of a group's disks, for a command that must list them
+///
+/// It includes the other disks that the group's guest has, such as shared ones.
 #[utoipa::path(
     get,
     path = "/v1/groups/{name}",

@@ -1,11 +1,13 @@
 //! Checkpoints of several disks at one instant.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use tandem_log::HostId;
 use tandem_protocol::{Caller, Entry, Refusal};
 use tandem_registry::Disk;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::attachment::ask_the_owner;
 use super::{CheckpointTerms, Operator, POLL};
@@ -13,12 +15,46 @@ use crate::Error;
 use crate::api::{Overrides, Sockets, Verb, new_caller};
 use crate::error::Result;
 
+/// After this long without an answer, the group is read again, since it may have failed over.
+const GUESTS_DISKS_LIMIT: Duration = Duration::from_secs(8);
+
 impl Operator {
-    /// The names of a group's disks. It fails if there is none.
+    /// The disks that a checkpoint of a group covers: its own, and any other that its guest has. It fails if
+    /// there is none.
     pub async fn names_in_group(&self, group: &str) -> Result<BTreeSet<String>> {
-        let names =
-            BTreeSet::from_iter(self.group(group).await?.into_iter().map(|it| it.spec.name));
-        if names.is_empty() { Err(Error::NoSuchGroup(group.to_owned())) } else { Ok(names) }
+        loop {
+            let mut disks = self.group(group).await?;
+            let homes = hosts_of(&disks);
+            for name in self.with_retries(|| self.registry.shared_disks(group)).await? {
+                // While the guest is off, the disk can go to another host, or to one guest alone.
+                let is_still_its = |it: &Entry| {
+                    let hosts = hosts_of(std::slice::from_ref(it));
+                    (it.spec.is_shared || it.spec.group.is_none())
+                        && (homes.is_empty() || !hosts.is_disjoint(&homes))
+                };
+                disks.extend(self.find(&name).await?.map(|it| it.entry).filter(is_still_its));
+            }
+            if disks.is_empty() {
+                return Err(Error::NoSuchGroup(group.to_owned()));
+            }
+            // No hook hears of a hot-plugged disk.
+            let attached = disks.iter().filter_map(|it| Some(it.attachment?.host));
+            let mut clients = Vec::new();
+            for host in BTreeSet::from_iter(attached) {
+                clients.push(self.client(host).await?);
+            }
+            let asking =
+                try_join_all(Vec::from_iter(clients.iter().map(|it| it.disks_of_guest(group))));
+            match timeout(GUESTS_DISKS_LIMIT, asking).await {
+                Ok(Ok(open)) => {
+                    let open = open.into_iter().flatten().flatten();
+                    return Ok(disks.into_iter().map(|it| it.spec.name).chain(open).collect());
+                }
+                Ok(Err(error)) => self.note(error),
+                Err(_) => self.note("the guest's host has not said which disks the guest has"),
+            }
+            sleep(POLL).await;
+        }
     }
 
     /// [`Self::checkpoint`] for several disks, whose images are of one instant. The URIs are in their order.
@@ -126,6 +162,12 @@ impl Operator {
         };
         Ok(self.route(name, route, ask).await?.expect("only a host's answer ends it"))
     }
+}
+
+/// The hosts that these disks are attached to, or are migrating to.
+fn hosts_of(disks: &[Entry]) -> BTreeSet<HostId> {
+    let rights = disks.iter().flat_map(|it| it.attachment.iter().chain(&it.migration));
+    rights.map(|it| it.host).collect()
 }
 
 fn has_checkpoint_of(entry: &Entry, caller: Caller) -> bool {

@@ -30,17 +30,17 @@ pub struct Record {
 }
 
 pub fn open_to_write(image: &Path) -> Result<Connection> {
-    serve(image, "--discard=unmap", None)
+    serve(image, "--format=qcow2 --discard=unmap", None)
 }
 
 /// The connection has the data of the image's whole chain, and tells where that has zeros.
 pub fn open_to_read(image: &Path) -> Result<Connection> {
-    serve(image, "--read-only", Some("base:allocation"))
+    serve(image, "--read-only -f qcow2", Some("base:allocation"))
 }
 
-fn serve(image: &Path, option: &str, context: Option<&str>) -> Result<Connection> {
+fn serve(image: &Path, options: &str, context: Option<&str>) -> Result<Connection> {
     // A server whose caller is killed before it has connected would wait for ever.
-    let words = "setpriv --pdeathsig KILL qemu-nbd --format=qcow2".split(' ').chain([option]);
+    let words = "setpriv --pdeathsig KILL qemu-nbd".split(' ').chain(options.split(' '));
     let words = words.map(OsStr::new).chain([image.as_os_str()]).map(OsStr::as_bytes);
     Connection::to_program(&Vec::from_iter(words), context)
 }
