@@ -67,8 +67,8 @@ impl Connection {
     /// Connects to an export, which must offer `context` if one is given.
     pub fn to(uri: &str, context: Option<&str>) -> Result<Self> {
         let uri = CString::new(uri)?;
-        // SAFETY: the handle is live, and the string outlives the call.
         Self::connect(context, |handle| {
+            // SAFETY: the handle is live, and the string outlives the call.
             check(unsafe {
                 call!(nbd_connect_uri(handle => Handle, uri.as_ptr() => *const c_char) -> c_int)
             })
@@ -79,8 +79,8 @@ impl Connection {
     pub fn to_program(words: &[&[u8]], context: Option<&str>) -> Result<Self> {
         let words = words.iter().map(|it| CString::new(*it)).collect::<Result<Vec<_>, _>>()?;
         let list = Vec::from_iter(words.iter().map(|it| it.as_ptr()).chain([null()]));
-        // SAFETY: the handle is live, and the list ends with a null.
         Self::connect(context, |handle| {
+            // SAFETY: the handle is live, and the list ends with a null.
             check(unsafe {
                 call!(nbd_connect_systemd_socket_activation(handle => Handle, list.as_ptr() => *const *const c_char) -> c_int)
             })
