@@ -7,12 +7,10 @@ import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import TypeVar
 
 from .api import Api, Deadline, Json, TandemError
 
 LOG = logging.getLogger(__name__)
-T = TypeVar("T")
 
 JOB_PREFIX = "cinder-"
 # A host that cannot read etcd in this time is passed over.
@@ -154,8 +152,10 @@ class Disk:
         elif view["attached_to"] != host:
             return
         elif any(it.host == view["migrating_to"] for it in others):
-            with tolerating("source-silent"):
-                self.run("migrate", finish=True)
+            # Tandem waits for a silent source for as long as that keeps its lease in etcd.
+            with tolerating("source-silent", "timed-out"):
+                seconds = max(1, int(self.deadline.seconds_left / 2))
+                self.run("migrate", finish=True, timeout=seconds)
                 return
             # The cloud says that the guest has left, which a host that is down cannot confirm.
             self.run("migrate", finish=True, force=True)
@@ -172,38 +172,31 @@ class Disk:
             return
         self.run("detach", no_wait=True, force=True)
 
-    def copy(
-        self,
-        make: Callable[[], T],
-        undo: Callable[[], object],
-        on_capture: Callable[[], None] = lambda: None,
-    ) -> T:
-        """Calls `make` while the volume is an image of the disk at one instant.
+    @contextlib.contextmanager
+    def holding_still(self, on_capture: Callable[[], None]) -> Iterator[Callable[[], None]]:
+        """Makes the volume an image of the disk at one instant, for a copy.
 
-        If the volume may have changed meanwhile, this calls `undo` and fails. For a disk in use,
-        `on_capture` is called as soon as that instant has passed, which is before the drain.
+        Call the function that this gives once the volume has been read, and before anybody can use
+        the copy. It fails if the volume may have changed. For a disk in use, `on_capture` is called
+        as soon as the instant has passed, which is before the drain.
         """
+
+        def release() -> None:
+            self.run("checkpoint", job=job, release=True)
+
         with self.copying():
             view, job = self._capture()
+            if not job:
+                yield lambda: self._check_unused_since(view)
+                return
             try:
-                if job:
-                    on_capture()
-                    self._put_on_array(job)
-                result = make()
+                on_capture()
+                self._put_on_array(job)
+                yield release
             except Exception:
-                if job:
-                    with contextlib.suppress(TandemError):
-                        self.run("checkpoint", job=job, release=True)
+                with contextlib.suppress(TandemError):
+                    release()
                 raise
-            try:
-                if job:
-                    self.run("checkpoint", job=job, release=True)
-                else:
-                    self._check_unused_since(view)
-            except TandemError:
-                undo()
-                raise
-            return result
 
     def _capture(self) -> tuple[Json | None, str | None]:
         """Returns the disk once it is at rest, or else with the job of a new checkpoint."""
@@ -277,19 +270,24 @@ class Disk:
             why = f"a server is using disk {self.name}: detach the volume first"
             raise TandemError("in-use", why)
 
-    def remove(self, is_in_use: Callable[[], bool]) -> None:
-        """Drains and forgets the disk, if there is one. That leaves a plain volume."""
+    def remove(self, is_in_use: Callable[[], bool], then: Callable[[Json | None], None]) -> None:
+        """Drains and forgets the disk, if there is one. That leaves a plain volume.
+
+        `then` is given the disk as it was at the end, and runs before any attach or extend can.
+        """
         with self.copying():
             while True:
                 with self.attaching():
                     self.check_not_in_use(is_in_use())
                     view = self.show()
                     if not view:
+                        then(None)
                         return
                     if view["attached_to"]:
                         self._end_attachment(view)
                     elif view["state"] == "detached":
                         self.run("remove")
+                        then(view)
                         return
                 if (view := self._await_drain()) and view["attached_to"]:
                     why = f"disk {self.name} was attached while it drained: detach the volume first"

@@ -1,5 +1,6 @@
 """A Cinder driver for the test array's files, and the calls that Nova and Cinder make of a driver."""
 
+import io
 import os
 import uuid
 
@@ -62,7 +63,8 @@ class Files(driver.VolumeDriver):
         self.copy(src_vref, volume.id)
 
     def copy_volume_to_image(self, context, volume, image_service, image_meta):
-        self.copy(volume, image_meta["id"])
+        self.meanwhile()
+        image_service.update(context, image_meta["id"], {}, io.BytesIO(self.first_block(volume)))
 
     def revert_to_snapshot(self, context, volume, snapshot):
         with self.path(volume).open("r+b") as file:
@@ -98,6 +100,20 @@ class Driver(Cached, Files):
 
     def _make_room_for_tandem(self, volume, new_size):
         Files.extend_volume(self, volume, new_size)
+
+
+class Glance:
+    """An image is usable as soon as it has all of its bytes, and cannot be deleted."""
+
+    def __init__(self, images, size=BLOCK):
+        self.images, self.size = images, size
+
+    def update(self, context, image_id, meta, data, **_):
+        received = b""
+        while chunk := data.read(1000):
+            received += chunk
+            if len(received) == self.size:
+                self.images[image_id] = received
 
 
 class Guest:

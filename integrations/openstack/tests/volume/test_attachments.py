@@ -30,6 +30,28 @@ def test_a_live_migration_moves_the_disk(cloud, guest_writes):
     assert not source.write(b"c") and destination.has(b"b")
 
 
+def test_a_live_migration_ends_although_its_source_has_died(cloud, cluster):
+    volume, source = cloud.dirty_volume()
+    destination = Guest(cloud.attach(volume, "h2"))
+    cluster.kill("h1")
+    cloud.detach(volume, source.attachment)
+    assert destination.has(b"a") and destination.write(b"b")
+
+
+def test_a_live_migration_ends_although_its_source_keeps_its_lease_in_silence(cloud, monkeypatch):
+    def wait_in_vain(api, command, deadline, run=Api.run, **fields):
+        if fields.get("finish") and not fields.get("force"):
+            assert fields["timeout"] < deadline.seconds_left
+            raise TandemError("timed-out", "h1 has not said which guests have the disk")
+        return run(api, command, deadline, **fields)
+
+    volume, source = cloud.dirty_volume()
+    cloud.attach(volume, "h2")
+    monkeypatch.setattr(Api, "run", wait_in_vain)
+    cloud.detach(volume, source.attachment)
+    assert cloud.place(volume) == ("h2", None)
+
+
 def test_a_cancelled_migration_leaves_the_disk_at_its_source(cloud):
     volume, source = cloud.dirty_volume()
     destination = Guest(cloud.attach(volume, "h2"))
@@ -191,6 +213,30 @@ def test_a_guest_that_uses_the_array_directly_migrates_without_tandem(cloud):
     cloud.attach(volume, None)
     assert cloud.attach(volume, "h2").connection_info["driver_volume_type"] == "local"
     assert not cloud.disk(volume)
+
+
+def test_a_multiattach_volume_is_left_to_the_array(cloud):
+    volume, guest = cloud.dirty_volume()
+    cloud.detach(volume, guest.attachment)
+    volume.multiattach = True
+    for host in "h1", "h2":
+        cloud.server = str(uuid.uuid4())
+        assert cloud.attach(volume, host).connection_info["driver_volume_type"] == "local"
+    assert cloud.driver.first_block(volume) == b"a" * BLOCK and not cloud.disk(volume)
+
+
+@pytest.mark.parametrize("host", ["h1", "h2"])
+def test_a_multiattach_volume_that_is_a_disk_already_serves_only_its_server(cloud, host):
+    volume, source = cloud.dirty_volume()
+    volume.multiattach = True
+    first, cloud.server = cloud.server, str(uuid.uuid4())
+    with pytest.raises(exception.InvalidVolume, match="then attach it to both"):
+        cloud.attach(volume, host)
+    assert cloud.place(volume) == ("h1", None) and source.write(b"b")
+    for it in set(cloud.attachments(volume)) - {source.attachment.id}:
+        volume.finish_detach(it)
+    cloud.server = first
+    assert Guest(cloud.attach(volume, "h2")).has(b"b")
 
 
 def test_an_encrypted_volume_is_refused_over_vhost_user(cloud):

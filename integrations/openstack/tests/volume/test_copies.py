@@ -1,8 +1,6 @@
-from types import SimpleNamespace
-
 import pytest
 from cinder import exception, objects
-from file_cloud import BLOCK, Files, Guest
+from file_cloud import BLOCK, Files, Glance, Guest
 
 from tandem_openstack import CAPTURED
 from tandem_openstack.api import TandemError
@@ -18,7 +16,7 @@ def clone(cloud, volume):
 
 
 def upload(cloud, volume):
-    glance = SimpleNamespace(delete=lambda _, image: cloud.driver.copies.pop(image))
+    glance = Glance(cloud.driver.copies)
     cloud.driver.copy_volume_to_image(cloud.context, volume, glance, {"id": "image"})
 
 
@@ -67,14 +65,15 @@ def test_a_snapshot_after_a_detach_waits_for_the_drain(cloud, cluster, monkeypat
     assert copies(cloud) == [b"a" * BLOCK]
 
 
+@pytest.mark.parametrize("copy", [snapshot, upload])
 @pytest.mark.parametrize("was_a_disk", [False, True])
-def test_a_copy_of_an_idle_volume_is_deleted_if_a_guest_came_and_went(cloud, was_a_disk):
+def test_a_copy_of_an_idle_volume_is_deleted_if_a_guest_came_and_went(cloud, copy, was_a_disk):
     volume = cloud.volume()
     cloud.driver.meanwhile = lambda: cloud.detach(volume, cloud.attach(volume, "h1"))
     if was_a_disk:
         cloud.driver.meanwhile()
     with pytest.raises(TandemError, match="was attached while"):
-        cloud.snapshot(volume)
+        copy(cloud, volume)
     assert not copies(cloud)
 
 
@@ -152,6 +151,14 @@ def test_a_volume_in_use_grows_over_vhost_user(cloud):
     cloud.driver.extend_volume(volume, 2)
     guest = Guest(guest.attachment)
     assert guest.has(b"a") and guest.write(b"b", 2 * cached.GIB - BLOCK)
+
+
+def test_an_extend_never_shrinks_a_volume_that_is_larger_than_cinder_knows(cloud):
+    volume = cloud.volume()
+    Files.extend_volume(cloud.driver, volume, 3)
+    with pytest.raises(TandemError, match="extend the volume to 3 GiB"):
+        cloud.driver.extend_volume(volume, 2)
+    assert cloud.driver.path(volume).stat().st_size > 3 * cached.GIB
 
 
 def test_over_nbd_only_a_detached_volume_grows(make_cloud):

@@ -46,6 +46,20 @@ def test_an_attach_fails_a_migration_and_loses_no_write(cloud, move, guest_stays
     assert guest.has(b"b") and guest.write(b"c")
 
 
+def test_an_attach_fails_a_migration_although_a_backup_has_removed_its_disk(cloud):
+    def attach_and_back_up():
+        guest = Guest(cloud.attach(volume, "h1"))
+        assert guest.write(b"b")
+        cloud.detach(volume, guest.attachment)
+        cloud.driver.initialize_connection(volume, {"host": "backup"})
+
+    volume, cloud.driver.meanwhile = cloud.volume(), attach_and_back_up
+    with pytest.raises(TandemError, match="attached during its migration"):
+        by_cinders_own_copy(cloud, volume)
+    cloud.driver.meanwhile = lambda: None
+    by_cinders_own_copy(cloud, volume)
+
+
 @each_way
 def test_the_old_back_end_refuses_an_attach_once_a_migration_cannot_fail(cloud, move):
     volume = cloud.volume()
@@ -56,6 +70,8 @@ def test_the_old_back_end_refuses_an_attach_once_a_migration_cannot_fail(cloud, 
         volume.save()
         with pytest.raises(exception.InvalidVolume, match="another back end"):
             cloud.attach(as_it_was, "h1")
+        with pytest.raises(exception.InvalidVolume, match="another back end"):
+            cloud.driver.extend_volume(as_it_was, 2)
 
 
 @pytest.mark.parametrize("was_renamed", [True, False])
@@ -72,21 +88,23 @@ def test_deleting_a_migrated_volumes_old_copy_discards_only_that_copys_disk(
     assert guest.has(b"a") if was_renamed else not cloud.disk(old_copy)
 
 
-def test_cinder_may_not_copy_part_of_a_volume_that_is_larger_than_it_knows(cloud):
+@each_way
+def test_cinder_may_not_copy_part_of_a_volume_that_is_larger_than_it_knows(cloud, move):
     volume = cloud.volume()
     Files.extend_volume(cloud.driver, volume, 2)
     with pytest.raises(TandemError, match="first extend the volume"):
-        by_cinders_own_copy(cloud, volume)
+        move(cloud, volume)
     volume.size = 2
-    by_cinders_own_copy(cloud, volume)
+    move(cloud, volume)
 
 
-def test_an_extend_fails_a_migration_that_copies_the_old_size(cloud):
+@pytest.mark.parametrize("move", [to_another_pool, by_cinders_own_copy])
+def test_an_extend_fails_a_migration_that_copies_the_old_size(cloud, move):
     volume = cloud.volume()
     cloud.driver.meanwhile = lambda: cloud.driver.extend_volume(volume, 2)
     with pytest.raises(TandemError, match="has grown to 2 GiB"):
-        by_cinders_own_copy(cloud, volume)
-    assert volume.migration_status != "completing"
+        move(cloud, volume)
+    assert volume.migration_status != "completing" and cloud.driver.path(volume).exists()
 
 
 def reimage(cloud, volume):
@@ -168,6 +186,23 @@ def test_a_late_reimage_fails_only_if_a_guest_has_come_since_its_request(cloud, 
     else:
         cloud.driver.copy_image_to_volume(request, volume, None, b"i")
     assert Guest(cloud.attach(volume, "h1")).has(b"b" if connects else b"i")
+
+
+def test_a_late_reimage_does_not_undo_an_extend(cloud):
+    volume = cloud.volume()
+    cloud.driver.extend_volume(volume, 2)
+    db.volume_update(cloud.context, volume.id, {"size": 2})
+    with pytest.raises(exception.InvalidVolume, match="extended after this request"):
+        reimage(cloud, volume)
+
+
+def test_a_reimage_from_a_snapshot_may_not_leave_old_data_past_the_size_that_cinder_knows(cloud):
+    volume = cloud.volume()
+    snapshot = cloud.snapshot(volume)
+    cloud.driver.extend_volume(volume, 2)
+    make = cloud.driver._create_temp_volume_from_snapshot
+    with pytest.raises(TandemError, match="has grown to 2 GiB"):
+        make(cloud.context, volume, snapshot, status="in-use")
 
 
 def test_a_reimage_waits_for_no_drain(cloud, monkeypatch):

@@ -23,6 +23,7 @@ from . import records
 from .locks import lock
 from .records import is_awaited, users_of
 from .threads import Threads
+from .uploads import ConfirmedUploads
 
 GIB = 1 << 30
 # A virtio disk's serial number has 20 bytes, so tenants look for that much of the volume's id.
@@ -63,6 +64,11 @@ OPTIONS = [
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 
 
+def attached_during_migration(volume: Volume) -> TandemError:
+    why = f"volume {volume.id} was attached during its migration, and stays where it is"
+    return TandemError("attached-again", why)
+
+
 class Cached(driver.BaseVD):
     """Put this before the array's own driver among a class's bases.
 
@@ -80,6 +86,8 @@ class Cached(driver.BaseVD):
         self._tandem_threads = Threads()
         # The ids of the volumes that the array's driver is migrating.
         self._tandem_moving: set[str] = set()
+        # For each volume that Cinder is copying to another back end, its attachments until then.
+        self._tandem_earlier_connections: dict[str, set[str]] = {}
         # The locks of each reimage from a snapshot, by the id of its temporary volume.
         self._tandem_reimages: dict[str, contextlib.ExitStack] = {}
 
@@ -94,13 +102,19 @@ class Cached(driver.BaseVD):
     def _make_room_for_tandem(self, volume: Volume, new_size: int) -> None:
         """Grows a disk's volume before `disk resize`, on an array where Tandem cannot."""
 
+    def _take_back_tandems_room(self, volume: Volume, removed: Json | None) -> None:
+        """Shrinks a plain volume on such an array. `removed` is its disk, if that has just gone."""
+
     def _tandem_disk(self, volume: Volume, *, in_a_hurry: bool = False) -> Disk:
         seconds = self.configuration.tandem_attach_timeout if in_a_hurry else math.inf
         return Disk(self._tandem_api, lock, records.disk_name(volume), Deadline(seconds))
 
     def _leave_tandem(self, volume: Volume, *, in_a_hurry: bool = False) -> None:
         with contextlib.nullcontext() if in_a_hurry else self._tandem_threads.for_a_copy():
-            self._tandem_disk(volume, in_a_hurry=in_a_hurry).remove(lambda: bool(users_of(volume)))
+            self._tandem_disk(volume, in_a_hurry=in_a_hurry).remove(
+                lambda: bool(users_of(volume)),
+                functools.partial(self._take_back_tandems_room, volume),
+            )
 
     def check_for_setup_error(self) -> None:
         hosts = self.configuration.tandem_hosts
@@ -127,13 +141,21 @@ class Cached(driver.BaseVD):
             records.delete_failed_destination(volume)
             raise
 
+    def _is_for_tandem(self, volume: Volume, connector: Json) -> bool:
+        """Whether this connection gets a disk. Any other gets the array's own volume."""
+        types = {records.connection_type(it) for it in records.attachments_of(volume)} - {None}
+        # A guest keeps its kind of connection when it migrates. A volume can have `multiattach`
+        # from before its back end had this driver, and only the array can serve several hosts.
+        is_fit = types == {CONNECTION_TYPE} if types else not volume.multiattach
+        return is_fit and bool(connector.get(HOST_KEY))
+
     def _connect_with_or_without_tandem(self, volume: Volume, connector: Json) -> Any:
-        host = connector.get(HOST_KEY)
-        types = {records.connection_type(it) for it in records.attachments_of(volume)}
-        # A guest that already uses the array directly goes on doing so when it migrates.
-        if not host or types - {None, CONNECTION_TYPE}:
+        if not self._is_for_tandem(volume, connector):
             self._leave_tandem(volume, in_a_hurry=is_awaited(volume))
+            if volume.status == "backing-up":
+                self._check_size_past_tandem(volume, volume.size)
             return super().initialize_connection(volume, connector)
+        host = connector[HOST_KEY]
         if volume.encryption_key_id and self._tandem_front_end == VHOST_USER:
             raise exception.InvalidVolume(reason="QEMU cannot decrypt a vhost-user disk: use NBD")
         addresses = self._connect_to_tandem(volume, host, connector)
@@ -147,15 +169,16 @@ class Cached(driver.BaseVD):
         disk = self._tandem_disk(volume, in_a_hurry=True)
         with disk.reimaging(), disk.attaching():
             users = users_of(volume)
+            if users and records.has_several_servers(volume):
+                why = "a server has it through Tandem: detach it there, and then attach it to both"
+                raise exception.InvalidVolume(reason=why)
             # Nova deletes the old attachment before it connects the new, except in a live migration.
             if any(it.host != host for it in users):
                 return disk.begin_migration(host, users)
             if users:
                 return disk.run("attach", host=host)
             if not disk.show():
-                if records.has_moved(volume):
-                    why = "it is moving to another back end: attach it once its migration has ended"
-                    raise exception.InvalidVolume(reason=why)
+                records.check_has_not_moved(volume)
                 disk.run("add", **self._prepare_for_tandem(volume))
             qos = self._qos_for_tandem(volume)
             settings: Json = {limit: qos.get(spec, 0) for spec, limit in LIMITS.items()}
@@ -181,6 +204,24 @@ class Cached(driver.BaseVD):
                 ending = records.attachment_with(volume, connector)
                 disk.disconnect(host, [it for it in users_of(volume) if it.id != ending])
 
+    @contextlib.contextmanager
+    def _held_still_by_tandem(
+        self, volume: Volume, size: int, on_capture: Callable[[], None] = lambda: None
+    ) -> Iterator[Callable[[], None]]:
+        """Lets the array make a copy that Cinder lists with `size` GiB. See `Disk.holding_still`.
+
+        An extend does not wait for this, since Cinder cannot evacuate a volume that is `extending`.
+        """
+
+        def confirm() -> None:
+            self._check_size_past_tandem(volume, size)
+            confirm_instant()
+
+        with self._tandem_threads.for_a_copy():
+            self._check_size_past_tandem(volume, size)
+            with self._tandem_disk(volume).holding_still(on_capture) as confirm_instant:
+                yield confirm
+
     def _copy_through_tandem(
         self,
         volume: Volume,
@@ -189,31 +230,26 @@ class Cached(driver.BaseVD):
         undo: Callable[[], object],
         on_capture: Callable[[], None] = lambda: None,
     ) -> Any:
-        """Has the array make a copy that Cinder lists with `size` GiB. See `Disk.copy`.
-
-        An extend does not wait for this, since Cinder cannot evacuate a volume that is `extending`.
-        """
-
-        def make_unless_grown() -> Any:
+        """For a snapshot or a clone, which Cinder lets nobody use until the driver has returned."""
+        with self._held_still_by_tandem(volume, size, on_capture) as confirm:
             result = make()
             try:
-                self._check_size_past_tandem(volume, size)
+                confirm()
             except Exception:
                 undo()
                 raise
             return result
 
-        with self._tandem_threads.for_a_copy():
-            self._check_size_past_tandem(volume, size)
-            return self._tandem_disk(volume).copy(make_unless_grown, undo, on_capture)
-
     def _check_size_past_tandem(self, volume: Volume, size: int) -> None:
-        """A guest can write to all of a volume, but Cinder copies only the size that it lists."""
+        """A guest can write to all of a volume, but Cinder keeps only the size that it lists.
+
+        That is too small if the request is older than an extend, or a crash has interrupted one.
+        """
         if (real := self._size_past_tandem(volume)) > size:
             raise TandemError(
                 "wrong-size",
-                f"volume {volume.id} has grown to {real} GiB, and its copy was to have {size}: "
-                f"ask again, but first extend the volume if Cinder lists it with less than {real}",
+                f"volume {volume.id} has grown to {real} GiB, and this request is for {size}: "
+                f"ask again, but first extend the volume to {real} GiB if Cinder lists it with less",
             )
 
     def create_snapshot(self, snapshot: Snapshot) -> Any:
@@ -240,12 +276,9 @@ class Cached(driver.BaseVD):
     def copy_volume_to_image(
         self, context: Any, volume: Volume, image_service: Any, image_meta: Json
     ) -> None:
-        self._copy_through_tandem(
-            volume,
-            volume.size,
-            make=lambda: self._upload_past_tandem(context, volume, image_service, image_meta),
-            undo=lambda: image_service.delete(context, image_meta["id"]),
-        )
+        with self._held_still_by_tandem(volume, volume.size) as confirm:
+            glance = ConfirmedUploads(image_service, confirm)
+            self._upload_past_tandem(context, volume, glance, image_meta)
 
     def _upload_past_tandem(
         self, context: Any, volume: Volume, image_service: Any, image_meta: Json
@@ -266,14 +299,23 @@ class Cached(driver.BaseVD):
 
     def extend_volume(self, volume: Volume, new_size: int) -> None:
         disk = self._tandem_disk(volume)
-        if not disk.show():
+        with disk.attaching():
+            if not disk.show():
+                self._extend_past_tandem(volume, int(new_size))
+                return
+            if self._tandem_front_end == NBD and users_of(volume):
+                why = "QEMU cannot grow an NBD disk: detach the volume first"
+                raise exception.InvalidVolume(reason=why)
+            self._make_room_for_tandem(volume, new_size)
+            disk.run("resize", size=int(new_size) * GIB)
+
+    def _extend_past_tandem(self, volume: Volume, new_size: int) -> None:
+        """The array's driver sets the size that it is given, even if the volume has more."""
+        records.check_has_not_moved(volume)
+        self._take_back_tandems_room(volume, None)
+        self._check_size_past_tandem(volume, new_size)
+        if self._size_past_tandem(volume) < new_size:
             super().extend_volume(volume, new_size)
-            return
-        if self._tandem_front_end == NBD and users_of(volume):
-            why = "QEMU cannot grow an NBD disk: detach the volume first"
-            raise exception.InvalidVolume(reason=why)
-        self._make_room_for_tandem(volume, new_size)
-        disk.run("resize", size=int(new_size) * GIB)
 
     def revert_to_snapshot(self, context: Any, volume: Volume, snapshot: Snapshot) -> None:
         self._leave_tandem(volume)
@@ -299,6 +341,7 @@ class Cached(driver.BaseVD):
                 )
             with disk.copying(), disk.attaching():
                 disk.check_not_in_use(bool(users_of(volume)))
+                records.check_was_not_extended(volume)  # It would be made anew with its old size.
                 yield
 
     def _create_temp_volume_from_snapshot(
@@ -310,6 +353,8 @@ class Cached(driver.BaseVD):
             is_reimage = kwargs.get("status") == "in-use"
             if is_reimage:
                 locks.enter_context(self._reimaging_past_tandem(context, volume))
+                # Old data would stay past the end of Cinder's copy.
+                self._check_size_past_tandem(volume, volume.size)
             source = super()._create_temp_volume_from_snapshot(context, volume, *args, **kwargs)
             if is_reimage:
                 self._tandem_reimages[source.id] = locks.pop_all()
@@ -331,8 +376,14 @@ class Cached(driver.BaseVD):
         disk = self._tandem_disk(volume)
         with disk.attaching():
             if disk.show():
-                why = f"volume {volume.id} was attached during its migration, and stays where it is"
-                raise TandemError("attached-again", why)
+                raise attached_during_migration(volume)
+            yield
+
+    @contextlib.contextmanager
+    def _unless_changed_past_tandem(self, volume: Volume) -> Iterator[None]:
+        """Guards the step that gives up the old copy of a volume. An extend fails that too."""
+        with self._unless_back_in_tandem(volume):
+            self._check_size_past_tandem(volume, volume.size)
             yield
 
     def migrate_volume(self, context: Any, volume: Volume, host: Json) -> Any:
@@ -340,6 +391,7 @@ class Cached(driver.BaseVD):
             return False, None  # The array would move it without its dirty data, so Nova copies it.
         with self._tandem_disk(volume).copying():
             self._leave_tandem(volume)
+            self._check_size_past_tandem(volume, volume.size)
             self._tandem_moving.add(volume.id)
             try:
                 has_moved, changes = super().migrate_volume(context, volume, host)
@@ -353,16 +405,19 @@ class Cached(driver.BaseVD):
     def before_volume_copy(
         self, context: Any, src_vol: Volume, dest_vol: Volume, remote: str | None = None
     ) -> None:
-        self._check_size_past_tandem(src_vol, src_vol.size)
         self._leave_tandem(src_vol)
+        self._check_size_past_tandem(src_vol, src_vol.size)
+        self._tandem_earlier_connections[src_vol.id] = records.connection_ids(src_vol)
         super().before_volume_copy(context, src_vol, dest_vol, remote)
 
     def after_volume_copy(
         self, context: Any, src_vol: Volume, dest_vol: Volume, remote: str | None = None
     ) -> None:
         super().after_volume_copy(context, src_vol, dest_vol, remote)
-        with self._unless_back_in_tandem(src_vol):
-            self._check_size_past_tandem(src_vol, src_vol.size)
+        with self._unless_changed_past_tandem(src_vol):
+            # No lock is held during Cinder's copy, so a backup may have removed a guest's disk.
+            if records.connection_ids(src_vol) - self._tandem_earlier_connections.pop(src_vol.id):
+                raise attached_during_migration(src_vol)
             records.note_move(src_vol)
 
     def update_migrated_volume(
@@ -384,7 +439,7 @@ class Cached(driver.BaseVD):
         if locks := self._tandem_reimages.pop(volume.id, None):
             locks.close()
         if volume.id in self._tandem_moving:  # The array's driver has copied it to another pool.
-            with self._unless_back_in_tandem(volume):
+            with self._unless_changed_past_tandem(volume):
                 return super().delete_volume(volume)
         if not self._tandem_disk(volume).discard():
             return super().delete_volume(volume)

@@ -20,7 +20,7 @@ from cinder.volume.targets import lio, tgt
 
 from .. import HOST_KEY
 from ..api import Json, TandemError
-from .cached import Cached
+from .cached import GIB, Cached
 from .records import is_awaited
 
 # The journal and the fence take 65 MiB, and LVM's usual extent has 4.
@@ -75,21 +75,31 @@ class Driver(Cached, lvm.LVMVolumeDriver):
             raise TandemError("config", "Tandem needs thin volumes: set lvm_type to thin")
 
     def _prepare_for_tandem(self, volume: Volume) -> Json:
-        self._make_room_for_tandem(volume, volume.size)
+        size = self._size_without_tandems_room(volume)
+        self._make_room_for_tandem(volume, size)
         lun = self.target_driver._get_iscsi_properties(volume, multipath=True)
         portal, *further = lun["target_portals"]
         login = f"{lun['auth_username']}%{lun['auth_password']}"
         return {
             "volume": f"iscsi://{login}@{portal}/{lun['target_iqn']}/{lun['target_lun']}",
             "portal": further,
-            "size": f"{volume.size}G",
+            "size": f"{size}G",
             **self.target_driver.prepare_for_tandem(volume, lun["target_iqn"]),
         }
 
     def _size_past_tandem(self, volume: Volume) -> int:
         """This leaves out a disk's room, which takes a whole GiB if the extents are that large."""
-        size = float(self.vg.get_volume(volume.name)["size"])
+        size = self._size_with_tandems_room(volume)
         return math.ceil(size) - 1 if self._tandem_disk(volume).show() else int(size)
+
+    def _size_with_tandems_room(self, volume: Volume) -> float:
+        return float(self.vg.get_volume(volume.name)["size"])
+
+    def _size_without_tandems_room(self, volume: Volume) -> int:
+        """For a volume that has no disk. Cinder's record may be too small, so only a fraction of a
+        GiB can be a left-over room. It is data too if Cinder has rounded up a volume that it adopted.
+        """
+        return max(int(self._size_with_tandems_room(volume)), int(volume.size))
 
     def _make_room_for_tandem(self, volume: Volume, new_size: int) -> None:
         if not self._has_tandems_room(volume, new_size):
@@ -97,7 +107,7 @@ class Driver(Cached, lvm.LVMVolumeDriver):
         self.target_driver.extend_target(volume)
 
     def _has_tandems_room(self, volume: Volume, size: int) -> bool:
-        return float(self.vg.get_volume(volume.name)["size"]) > size
+        return self._size_with_tandems_room(volume) > size
 
     def _erase_tandems_room(self, volume: Volume, size: int) -> None:
         """Zeroes the journal that a disk of `size` GiB has left, and cuts off what is too much."""
@@ -105,25 +115,27 @@ class Driver(Cached, lvm.LVMVolumeDriver):
             where = [f"of={self.local_path(volume)}", f"seek={size * 1024}", f"count={ROOM_MIB}"]
             how = ["bs=1M", "oflag=direct", "conv=fsync"]
             self._execute("dd", "if=/dev/zero", *where, *how, run_as_root=True)
-        if self._has_tandems_room(volume, volume.size):
-            how = ["--force", "--size", f"{volume.size}g"]
+        size = max(size, volume.size)  # A copy may be larger than its source.
+        if self._has_tandems_room(volume, size):
+            how = ["--force", "--size", f"{size}g"]
             if self.vg.get_lvm_version(utils.get_root_helper()) >= LVM_THAT_READS_CONTENTS:
                 how += ["--fs", "ignore"]
             self._execute("lvreduce", *how, f"{self.vg.vg_name}/{volume.name}", run_as_root=True)
 
-    def _leave_tandem(self, volume: Volume, *, in_a_hurry: bool = False) -> None:
-        super()._leave_tandem(volume, in_a_hurry=in_a_hurry)
-        disk = self._tandem_disk(volume, in_a_hurry=in_a_hurry)
-        with disk.attaching():
-            if self._has_tandems_room(volume, volume.size) and not disk.show():
-                super().remove_export(contexts.get_admin_context(), volume)
-                self._erase_tandems_room(volume, volume.size)
+    def _take_back_tandems_room(self, volume: Volume, removed: Json | None) -> None:
+        if removed:
+            size = max(removed["size"] // GIB, volume.size)
+        else:
+            size = self._size_without_tandems_room(volume)
+        if self._has_tandems_room(volume, size):
+            super().remove_export(contexts.get_admin_context(), volume)
+            self._erase_tandems_room(volume, size)
 
     def validate_connector(self, connector: Json) -> Any:
         return HOST_KEY in connector or super().validate_connector(connector)
 
     def create_export(self, context: Any, volume: Volume, connector: Json, vg: Any = None) -> Any:
-        if HOST_KEY not in connector:
+        if not self._is_for_tandem(volume, connector):
             self._leave_tandem(volume, in_a_hurry=is_awaited(volume))
         return super().create_export(context, volume, connector, vg)
 
@@ -137,7 +149,7 @@ class Driver(Cached, lvm.LVMVolumeDriver):
     def _delete_volume(self, volume: Any, is_snapshot: bool = False) -> None:
         """The LVM driver ends a migration with this, and not with `delete_volume`."""
         is_moving = volume["id"] in self._tandem_moving
-        with self._unless_back_in_tandem(volume) if is_moving else contextlib.nullcontext():
+        with self._unless_changed_past_tandem(volume) if is_moving else contextlib.nullcontext():
             super()._delete_volume(volume, is_snapshot)
 
     def copy_image_to_volume(self, context: Any, volume: Volume, *args: Any, **kwargs: Any) -> None:

@@ -30,14 +30,21 @@ def disk_name(volume: Volume) -> str:
     return str(volume.name_id)
 
 
-def has_moved(volume: Volume) -> bool:
-    """Whether a migration has made another copy of the volume the real one since it was read."""
+def check_has_not_moved(volume: Volume) -> None:
+    """Fails if a migration has made another copy of the volume the real one since it was read."""
     now = Volume.get_by_id(contexts.get_admin_context(), volume.id)
-    return bool(now.host != volume.host) or now.migration_status == "completing"
+    if now.host != volume.host or now.migration_status == "completing":
+        why = "it is moving to another back end: ask again once its migration has ended"
+        raise exception.InvalidVolume(reason=why)
+
+
+def check_was_not_extended(volume: Volume) -> None:
+    if Volume.get_by_id(contexts.get_admin_context(), volume.id).size > volume.size:
+        raise exception.InvalidVolume(reason="it was extended after this request: ask again")
 
 
 def note_move(volume: Volume) -> None:
-    """Makes `has_moved` true at once. Cinder records the new place only after the driver returns."""
+    """Makes `check_has_not_moved` fail at once. Cinder records the new place only later."""
     volume.migration_status = "completing"
     volume.save()
 
@@ -61,18 +68,33 @@ def users_of(volume: Volume) -> list[Attachment]:
     ]
 
 
+def _connections_ever(volume: Volume) -> list[Any]:
+    """Every attachment with which a server has connected. Cinder keeps the rows of deleted ones."""
+    everything = contexts.get_admin_context(read_deleted="yes")
+    rows = db.volume_attachment_get_all(everything, filters={"volume_id": volume.id})
+    return [it for it in rows if it.instance_uuid and it.attach_time]
+
+
+def connection_ids(volume: Volume) -> set[str]:
+    return {it.id for it in _connections_ever(volume)}
+
+
 def was_attached_since(volume: Volume, request_time: datetime) -> bool:
     """Whether a server has connected since the request that carries this copy of the record.
 
     Every attach changes the volume's status. So does a mere reservation, which only the times can
-    tell from it. Cinder keeps the rows of deleted attachments.
+    tell from it.
     """
     if Volume.get_by_id(contexts.get_admin_context(), volume.id).status == volume.status:
         return False
-    everything = contexts.get_admin_context(read_deleted="yes")
-    rows = db.volume_attachment_get_all(everything, filters={"volume_id": volume.id})
     since = timeutils.normalize_time(request_time)
-    return any(it.instance_uuid and it.attach_time and it.attach_time >= since for it in rows)
+    return any(it.attach_time >= since for it in _connections_ever(volume))
+
+
+def has_several_servers(volume: Volume) -> bool:
+    """The attachment that is being connected counts too, since Cinder has stored it already."""
+    servers = {it.instance_uuid for it in attachments_of(volume)}
+    return bool(volume.multiattach) and len(servers) > 1
 
 
 def make_unique(connector: Json) -> None:
