@@ -88,6 +88,14 @@ fn is_own_volume(newest: &Entry, VolumeFacts { fence, superblock, .. }: &VolumeF
     if fence.epoch > newest.epoch && *fence >= Token::giving_back(fence.epoch) {
         return false;
     }
+    // A stamp shows that the superblock was written. Only a resize or a later user of the volume takes that away.
+    if newest.stamp != crate::Stamp::default()
+        && superblock.has_nothing_of(newest.spec.id)
+        && fence.epoch > newest.epoch
+        && !newest.may_be_outgrown_at(*fence)
+    {
+        return false;
+    }
     let was_opened = newest.log.opened > Epoch(0);
     let last_use = if was_opened { newest.log.opened } else { newest.epoch };
     match superblock.entries().max_by_key(|entry| entry.log.opened) {

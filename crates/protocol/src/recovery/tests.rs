@@ -733,6 +733,17 @@ mod removals {
     }
 
     #[test]
+    fn a_volume_that_another_has_fenced_and_whose_superblock_is_overwritten_is_never_fenced() {
+        let unused = JournalSuperblock::first(&Entry::new(attached_entry().spec)).1;
+        for entry in [Entry { stamp: unused.stamp, ..attached_entry() }, unused] {
+            let mut scene = Scene::new(&[(1, &entry)]).fence(5);
+            scene.volume(DISK).superblock = JournalSuperblock::blank();
+            assert_eq!(scene.verdict(), stopped(Unproved::VolumeDisowned));
+            assert_eq!(scene.plan().fences, []);
+        }
+    }
+
+    #[test]
     fn a_volume_with_a_later_disks_superblock_is_that_disks() {
         let mut scene = Scene::new(&[(1, &attached_entry())]).fence(2);
         scene.volume(DISK).superblock = JournalSuperblock::holding(moved(&namesake(), 3, 4));
