@@ -5,7 +5,7 @@ LAB := target/release/tandem-lab
 PGO := target/pgo
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build pgo check test known-issues demo lint openapi reference fixtures deb upgrades packages sim storms release-storm full-size chaos audit power-cuts flood alerts migrations adoptions pacemaker openstack paths fibre-channel ceph checkpoints restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build pgo check test known-issues demo lint openapi reference fixtures deb upgrades packages sim sweep storms release-storm full-size chaos audit power-cuts flood alerts migrations adoptions pacemaker openstack paths fibre-channel ceph checkpoints restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -73,6 +73,9 @@ bench: deps pgo ## Measure Tandem beside the floor and its peers, and redraw doc
 
 sim: binaries ## Run 100,000 simulator seeds
 	$(LAB) sim --seeds 0..100000
+
+sweep: ## Run the simulator's tests under 100 shifts of their seeds
+	@scripts/sweep-seeds 1 100
 
 storms: binaries ## Simulate the storms on 240 hosts, and redraw their plots; takes a few hours
 	scripts/storms $(LAB)

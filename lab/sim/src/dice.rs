@@ -1,6 +1,7 @@
 //! The shapes of chance that the simulator uses.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -18,6 +19,21 @@ pub const fn ms(n: u64) -> Duration {
 /// Seconds.
 pub const fn secs(n: u64) -> Duration {
     Duration::from_secs(n)
+}
+
+/// The draws that a seed stands for. Each value of `TANDEM_SEED_SHIFT` gives every seed other draws, and 0 is the default.
+///
+/// # Panics
+///
+/// If that variable is set to anything but a number.
+pub fn seeded(seed: u64) -> Rng {
+    static SHIFT: LazyLock<u32> = LazyLock::new(|| {
+        let Some(text) = std::env::var_os("TANDEM_SEED_SHIFT") else { return 0 };
+        let shift = text.to_str().and_then(|it| it.parse().ok());
+        shift.expect("TANDEM_SEED_SHIFT must be a whole number below 2^32")
+    });
+    // Stories count their seeds up from 0, so two shifts share none.
+    Rng::with_seed(seed.wrapping_add(u64::from(*SHIFT) << 32))
 }
 
 /// Draws that use only integers, so that a seed means the same on every machine.

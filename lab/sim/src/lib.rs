@@ -18,7 +18,7 @@ mod world;
 
 pub use batch::{Batch, Failure};
 pub use command::{Args, Output, run};
-pub use dice::{ms, secs, us};
+pub use dice::{ms, secs, seeded, us};
 pub use layout::{DiskLayout, HostLayout, Layout, Node, Speeds, Weather};
 pub use promises::{Promise, Verdict, Violation};
 pub use random::play;

@@ -6,7 +6,7 @@ use fastrand::Rng;
 use tandem_log::DiskId;
 use tandem_protocol::{Breakage, Command, DiskState, GuestError, JobName, Policy, Refusal};
 use tandem_sim::{
-    Ask, Fault, JOB, Layout, Node, TIMEOUT, Verdict, Weather, Workload, World, ms, secs, us,
+    Ask, Fault, JOB, Layout, Node, TIMEOUT, Verdict, Weather, Workload, World, ms, secs, seeded, us,
 };
 
 const DISK: DiskId = DiskId(1);
@@ -125,7 +125,7 @@ fn it_delays_no_write_of_a_guest_that_is_ten_times_faster_than_the_array() -> Ve
     let mut world = World::new(layout, 1);
     world.attach(OWNER, DISK)?;
     world.run_for(secs(1))?;
-    let (guest, mut rng) = (world.connect(OWNER, DISK).expect("it is attached"), Rng::with_seed(1));
+    let (guest, mut rng) = (world.connect(OWNER, DISK).expect("it is attached"), seeded(1));
     let mut order = None;
     for count in 0..10_000 {
         let write = world.ask(guest, Steady(ms(1)).next(DISK, 128 << 10, &mut rng).0);
@@ -304,7 +304,7 @@ fn a_sweep_that_a_brief_checkpoint_has_cut_short_moves_no_watermark() -> Verdict
         let mut layout = Layout::plain(3);
         layout.hosts.iter_mut().for_each(|host| host.tuning.hold = ms(1));
         (layout.speeds.array_ops_per_second, layout.disks[0].spec.size_bytes) = (200, 32 << 20);
-        let (mut world, mut rng) = (World::new(layout, seed), Rng::with_seed(seed));
+        let (mut world, mut rng) = (World::new(layout, seed), seeded(seed));
         world.attach(OWNER, DISK)?;
         world.set_weather(Weather { late_array: 4, ..Weather::default() });
         for round in 0..8 {

@@ -55,7 +55,7 @@ impl Agenda {
     pub fn new(seed: u64, speeds: Speeds) -> Self {
         Self {
             now: Time(0),
-            rng: Rng::with_seed(seed),
+            rng: crate::seeded(seed),
             speeds,
             weather: Weather::default(),
             faults: BTreeMap::new(),

@@ -5,7 +5,7 @@ use std::thread::Builder;
 
 use tandem_protocol::units::format_forecast;
 use tandem_protocol::{Cause, Command, HostReport, Slowdown, Tuning, better_operation_bytes};
-use tandem_sim::{Verdict, ms};
+use tandem_sim::{Verdict, ms, seeded};
 
 use crate::host::{Habit, Host, OWNER, layout};
 
@@ -51,7 +51,7 @@ fn larger_host(disk_mib: u64, rates: &[f64], array_ops_per_second: u64) -> Verdi
 
 /// A load that nobody chose. The array takes from a twentieth to two thirds of the writes.
 fn drawn_host(seed: u64) -> Verdict<Host> {
-    let mut random = fastrand::Rng::with_seed(seed);
+    let mut random = seeded(seed);
     let mut between = |low: f64, high: f64| low * (high / low).powf(random.f64());
     let flash_mib = between(128.0, 256.0);
     let habits: Vec<_> = (0..between(1.0, 5.0) as i32)

@@ -5,7 +5,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use tandem_log::SECTOR_BYTES;
 use tandem_protocol::{GuestId, HostReport, Time};
-use tandem_sim::{Ask, Connection, DiskLayout, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_sim::{
+    Ask, Connection, DiskLayout, Layout, Node, TIMEOUT, Verdict, World, ms, secs, seeded,
+};
 
 pub const OWNER: Node = Node(0);
 const DEPTH: usize = 16;
@@ -77,7 +79,7 @@ impl Host {
             guests.push(Guest { habit, connection, due: 0.0, in_flight: Vec::new() });
         }
         world.run_for(secs(1))?;
-        Ok(Self { world, skew: 1.0, guests, rng: Rng::with_seed(seed) })
+        Ok(Self { world, skew: 1.0, guests, rng: seeded(seed) })
     }
 
     /// The host's report, with the forecasts that an operator sees.

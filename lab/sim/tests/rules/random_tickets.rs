@@ -1,7 +1,7 @@
 //! Random lives of a disk's guests, in which exactly the guest whose memory matches the disk may resume.
 
 use tandem_protocol::{Command, ConnectedQemu, QemuId, Resumption, Ticket};
-use tandem_sim::{Fault, Layout, Node, Verdict, World, ms, secs};
+use tandem_sim::{Fault, Layout, Node, Verdict, World, ms, secs, seeded};
 
 use crate::tickets::{DISK, begin_run};
 
@@ -114,7 +114,7 @@ fn only_and_always_the_rightful_guest_resumes_through_moves_crashes_and_recoveri
         let mut world = World::new(Layout::plain(3), seed);
         world.attach(Node(0), DISK)?;
         world.snapshot_registry();
-        let dice = fastrand::Rng::with_seed(seed);
+        let dice = seeded(seed);
         let mut life = Life { world, dice, home: Node(0), qemu: None, rightful: None, runs: 0 };
         life.boot_or_restore(false)?;
         (0..40).try_for_each(|_| life.step())?;

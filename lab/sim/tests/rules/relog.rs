@@ -5,7 +5,9 @@ use std::ops::Range;
 use fastrand::Rng;
 use tandem_log::DiskId;
 use tandem_protocol::{Command, Tuning};
-use tandem_sim::{Ask, DiskLayout, Fault, JOB, Layout, Node, Verdict, Weather, World, ms, secs};
+use tandem_sim::{
+    Ask, DiskLayout, Fault, JOB, Layout, Node, Verdict, Weather, World, ms, secs, seeded,
+};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -29,7 +31,7 @@ impl Scene {
         let mut world = World::new(layout, seed);
         world.attach(OWNER, DISK)?;
         world.run_for(secs(1))?;
-        Ok(Self { world, rng: Rng::with_seed(seed) })
+        Ok(Self { world, rng: seeded(seed) })
     }
 
     /// From here on only short sweeps run, and one dirty block has no neighbours.
