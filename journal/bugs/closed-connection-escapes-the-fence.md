@@ -1,7 +1,7 @@
 # A closed connection's write escapes the fence on LIO
 
-It lost acknowledged data on `iscsi://`, and 0.5.0 has it. It is fixed wherever the owner can log in to the closed connection's portal group.
-[Where it cannot](#still-open), LIO gives an initiator no way to tell.
+It lost acknowledged data on `iscsi://`, and 0.5.0 has it. This page tells the first fix, which 0.6.0 has, and which went on without proof in several cases.
+[Waiting for proof](../waiting-for-old-sessions.md) has replaced that fix's rules, and says what is still open.
 
 ## The story
 
@@ -49,7 +49,7 @@ A command that waited for every older write would need no names and no portals. 
 
 ## The fix
 
-There is one rule, in `iscsi/ending/lio.rs`. Before a token's first data write on LIO, every name that may have a closed connection is logged in at every portal that is not down. A portal that takes connections and answers no login is not down.
+There was one rule. Before a token's first data write on LIO, every name that may have a closed connection is logged in at every portal that is not down. A portal that takes connections and answers no login is not down.
 Reads and writes to flash do not wait.
 
 | case | what closes it | test in `iscsi_closed.rs` |
@@ -93,14 +93,14 @@ The superblock's two slots are still exempt, because a takeover or a migration m
 
 A path that hangs under a running owner holds up nothing more than that. The owner has seen its session's pings go unanswered, which no ending causes, so it counts that portal as down until it answers.
 
-## Still open
+## What 0.6.0 left open
 
 Each needs a write that is stalled in LIO's drive when its connection closes, and that is still stalled after the next fence and the next write of that block.
 
 - **No portal of that connection's group can be reached.** A target with all its portals in one group does not have this case. Two silenced groups pass for such a one. One has had its queue of 256 connections filled with waiting logins before this host first came. The other is behind a path that hung under this owner, and was silenced by another login before the owner saw it answer again. Neither was run.
 - **LIO no longer admits the old owner's name there**, because its access list or its password was changed after it had logged in.
 
-The tests `still_open_…` in `iscsi_closed.rs` show the old data landing in both. No initiator can tell either from a target on which nothing is stalled: only a login that the session's own group has admitted looks for it.
+Two tests showed the old data landing in both. No initiator can tell either from a target on which nothing is stalled: only a login that the session's own group has admitted looks for it.
 The one safe answer is to wait for that group. Then the failure of one path would stop destage, and so would a dead host's removal from the access list.
 An owner does know which of its own writes were unanswered. It could log those blocks again until that group answers, and destage the rest. That would not help a successor, and it has not been tried.
 

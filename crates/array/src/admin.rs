@@ -213,7 +213,15 @@ impl ArrayAdmin {
         let epoch = if entry.log.opened == Epoch(0) { Epoch(0) } else { entry.epoch };
         let driver = self.of(volume)?;
         let Some(lun) = driver.paths() else { return Ok(()) };
-        lun.check_paths(known.portals(), epoch).await
+        lun.check_paths(known.portals(), epoch).await?;
+        lun.check_groups(known.portals()).await
+    }
+
+    /// Refuses a new disk's LUN if it is on LIO, and its portals are in several portal groups. It changes nothing.
+    pub async fn check_portal_groups(&self, volume: &Volume) -> Result<(), AdminError> {
+        let driver = self.of(volume)?;
+        let Some(lun) = driver.paths() else { return Ok(()) };
+        lun.check_groups(&[]).await
     }
 
     /// Reads what a disk of `disk_bytes` on an adopted volume would overwrite, and returns what is

@@ -159,6 +159,9 @@ pub(crate) trait Portals: Sync {
     /// Checks that each portal that is not `known` leads to the volume, and is under the fence of a
     /// disk that has reached `epoch`.
     async fn check_paths(&self, known: &[String], epoch: Epoch) -> Result<(), AdminError>;
+
+    /// Checks that no portal that is not `known` makes the volume's writes depend on more paths than one.
+    async fn check_groups(&self, known: &[String]) -> Result<(), AdminError>;
 }
 
 /// A volume that Tandem sizes, and whose journal takes none of its own space.

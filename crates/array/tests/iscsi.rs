@@ -556,7 +556,7 @@ fn a_login_follows_redirections_but_not_for_ever() {
 
 #[test]
 fn a_portal_that_is_down_silent_or_on_standby_is_passed_over() {
-    let san = San::lio(LUN_BYTES).unwrap();
+    let san = San::lio_with_three_groups(LUN_BYTES).unwrap();
     let cable = Cable::new(san.portal()).unwrap();
     let (first, last) = (san.uri_at(san.standby_portal()), san.second_portal());
     let volume = add_and_write(&san, &format!("{first}?portal={}&portal={last}", cable.address()));

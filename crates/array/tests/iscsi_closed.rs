@@ -1,4 +1,6 @@
 //! A write that is in LIO's drive when its connection closes. The fence passes over it.
+//!
+//! These tests see what the client says of old sessions. `lab/e2e/tests/arrays/closed_connections.rs` sends the writes that wait for that.
 #![allow(clippy::unwrap_used)]
 
 mod common;
@@ -6,7 +8,7 @@ mod common;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
-use common::{Host, block_on, is_broken, token, write};
+use common::{Host, block_on, despite_silence, is_broken, token, write};
 use tandem_array::{ArrayAdmin, ClientOptions, initiator_name};
 use tandem_cluster::harness::{Cable, CableFault, Fabric, wait_for, wait_until};
 use tandem_protocol::{ArrayOp, JOURNAL_BYTES, SessionsOf, Token, Volume};
@@ -80,7 +82,7 @@ impl Target {
     }
 
     /// Checks that the ending lasts as long as the stall, and spares the owner's present session.
-    fn check_that_new_data_waits(&self, owner: &mut Host, token: Token, whose: &SessionsOf) {
+    fn check_that_the_ending_waits(&self, owner: &mut Host, token: Token, whose: &SessionsOf) {
         // The first try silences a portal, and the second finds it silent.
         for _ in 0..2 {
             let why = owner.end_sessions(whose.clone()).unwrap_err().to_string();
@@ -92,45 +94,37 @@ impl Target {
         assert_eq!(self.first_byte(), 1, "the stalled write has landed by now");
         self.overwrite(owner, token);
     }
-
-    fn check_that_old_data_lands_on_new(&self) {
-        let mut new = self.host("new", token(2, 0));
-        new.must_end_sessions(predecessor());
-        self.overwrite(&mut new, token(2, 0));
-        self.fabric.release_writes().unwrap();
-        wait_until("the stalled write", || self.first_byte() == 1).unwrap();
-    }
 }
 
 fn predecessor() -> SessionsOf {
     SessionsOf::Predecessor { host: "old".parse().unwrap(), initiator: initiator_name().into() }
 }
 
-fn new_data_waits_for_a_killed_owners_write(target: &Target, next_owner: &str) {
+fn the_ending_waits_for_a_killed_owners_write(target: &Target, next_owner: &str) {
     target.kill_a_stalled_owner();
     let mut owner = target.host(next_owner, token(2, 0));
-    target.check_that_new_data_waits(&mut owner, token(2, 0), &predecessor());
+    target.check_that_the_ending_waits(&mut owner, token(2, 0), &predecessor());
 }
 
 #[test]
-fn new_data_waits_for_a_stalled_write_of_a_closed_connection_on_lio() {
-    new_data_waits_for_a_killed_owners_write(&Target::with_two_groups(), "new");
+fn the_ending_waits_for_a_stalled_write_of_a_closed_connection_on_lio() {
+    the_ending_waits_for_a_killed_owners_write(&Target::with_two_groups(), "new");
 }
 
 #[test]
-fn new_data_waits_for_a_stalled_write_of_the_owners_earlier_run_on_lio() {
-    new_data_waits_for_a_killed_owners_write(&Target::with_two_groups(), "old");
+fn the_ending_waits_for_a_stalled_write_of_the_owners_earlier_run_on_lio() {
+    the_ending_waits_for_a_killed_owners_write(&Target::with_two_groups(), "old");
 }
 
 #[test]
-fn new_data_waits_on_lio_although_the_disk_has_no_identity_on_record() {
+fn the_ending_waits_on_lio_although_the_disk_has_no_identity_on_record() {
     let mut target = Target::with_two_groups();
     target.volume.identity = None;
-    new_data_waits_for_a_killed_owners_write(&target, "new");
+    the_ending_waits_for_a_killed_owners_write(&target, "new");
 }
 
 /// The owner goes on under its second name, so its own login ends nothing.
-fn new_data_waits_for_the_owners_broken_session(target: &Target, portal_comes_back: bool) {
+fn the_ending_waits_for_the_owners_broken_session(target: &Target, portal_comes_back: bool) {
     let mut owner = target.stalled_owner();
     target.cable.fail(CableFault::Closed).unwrap();
     target.fabric.wait_for_a_closing_connection().unwrap();
@@ -140,17 +134,17 @@ fn new_data_waits_for_the_owners_broken_session(target: &Target, portal_comes_ba
     }
     owner.release(OLD);
     owner.fence(token(1, 2));
-    target.check_that_new_data_waits(&mut owner, token(1, 2), &SessionsOf::EarlierTokens);
+    target.check_that_the_ending_waits(&mut owner, token(1, 2), &SessionsOf::EarlierTokens);
 }
 
 #[test]
-fn new_data_waits_for_a_stalled_write_of_the_owners_broken_session_on_lio() {
-    new_data_waits_for_the_owners_broken_session(&Target::with_two_groups(), true);
+fn the_ending_waits_for_a_stalled_write_of_the_owners_broken_session_on_lio() {
+    the_ending_waits_for_the_owners_broken_session(&Target::with_two_groups(), true);
 }
 
 #[test]
-fn new_data_waits_on_lio_although_the_broken_sessions_portal_is_down_if_its_group_has_another() {
-    new_data_waits_for_the_owners_broken_session(&Target::with_one_group(), false);
+fn the_ending_waits_on_lio_although_the_broken_sessions_portal_is_down_if_its_group_has_another() {
+    the_ending_waits_for_the_owners_broken_session(&Target::with_one_group(), false);
 }
 
 /// A login under its first name at the other portal would end the session that it uses.
@@ -165,30 +159,27 @@ fn a_restarted_owner_spares_its_new_session_if_lios_portals_are_in_one_group() {
 
 /// The second taker's disk could as well be another of the dead host's.
 #[test]
-fn new_data_waits_for_a_portal_of_lio_that_another_taker_has_silenced() {
+fn the_ending_waits_for_a_portal_of_lio_that_another_taker_has_silenced() {
     let target = Target::with_two_groups();
     target.kill_a_stalled_owner();
     target.host("first", token(2, 0)).end_sessions(predecessor()).unwrap_err();
     let mut second = target.host("second", token(3, 0));
-    target.check_that_new_data_waits(&mut second, token(3, 0), &predecessor());
-}
-
-/// Only a login to its own group can tell that a session is still there. See
-/// journal/bugs/closed-connection-escapes-the-fence.md.
-#[test]
-fn still_open_a_stalled_write_lands_on_new_data_if_its_whole_portal_group_is_down_on_lio() {
-    let target = Target::with_two_groups();
-    target.kill_a_stalled_owner();
-    target.cable.fail(CableFault::Closed).unwrap();
-    target.check_that_old_data_lands_on_new();
+    target.check_that_the_ending_waits(&mut second, token(3, 0), &predecessor());
 }
 
 /// LIO looks for the session that a login replaces only after it has admitted that login.
 #[test]
-fn still_open_a_stalled_write_lands_on_new_data_if_lio_no_longer_admits_its_host() {
-    let target = Target::with_two_groups();
-    target.kill_a_stalled_owner();
-    let group = format!("/sys/kernel/config/target/iscsi/{}/tpgt_2", Fabric::TARGET);
-    target.fabric.run(&format!("echo 1 >{group}/attrib/authentication")).unwrap();
-    target.check_that_old_data_lands_on_new();
+fn a_second_name_that_lio_no_longer_admits_has_not_ended() {
+    let target = Target::with_one_group();
+    let (group, name) = (Fabric::portal_group(1), initiator_name());
+    target.fabric.admit_only(1, &[name, &format!("{name}.second")]).unwrap();
+    let mut new = target.host("new", token(2, 0));
+    let second = format!("{group}/acls/{name}.second");
+    target.fabric.run(&format!("rm {second}/lun_0/disk && rmdir {second}/lun_0 {second}")).unwrap();
+
+    let all = SessionsOf::Host { host: "old".parse().unwrap(), initiator: name.into() };
+    for whose in [predecessor(), all] {
+        let why = despite_silence(|| new.end_sessions(whose.clone())).unwrap_err().to_string();
+        assert!(why.contains(&format!("admits {name}.second")), "{why}");
+    }
 }

@@ -189,7 +189,7 @@ fn a_host_whose_writes_were_all_answered_needs_no_login_to_leave() {
 
 #[test]
 fn every_portal_is_tried_although_one_is_silent_and_the_reservation_stays() {
-    let san = San::lio(LUN_BYTES).unwrap();
+    let san = San::lio_with_three_groups(LUN_BYTES).unwrap();
     let (volume, silent) = (adopt(&san), Valve::new(san.portal()).unwrap());
     let mut old = host("old", &through(&volume, &san, san.second_portal()));
     old.fence(token(1, 0));
@@ -296,61 +296,70 @@ fn a_predecessor_whose_name_the_target_refuses_holds_up_no_write() {
     assert!(new.end_sessions(all).is_err(), "that host must stay listed");
 }
 
-fn a_predecessor_whose_logins_get_no_answer_holds_up_no_write(san: &San) {
-    let (mut new, doors) = taker_behind_doors(san, &adopt(san));
-    for reaction in [Reaction::HangUp, Reaction::Ignore] {
+#[test]
+fn a_name_that_tgt_hangs_up_on_counts_as_refused_and_one_that_it_ignores_does_not() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let (mut new, doors) = taker_behind_doors(&san, &adopt(&san));
+    for (reaction, may_write) in [(Reaction::Ignore, false), (Reaction::HangUp, true)] {
         doors.iter().for_each(|door| door.react_to(b"InitiatorName=iqn.other", reaction));
-        new.end_sessions(predecessor("iqn.other")).unwrap();
-        new.run(token(2, 0), write(0, 2, 512)).unwrap();
+        assert_eq!(new.end_sessions(predecessor("iqn.other")).is_ok(), may_write);
     }
 }
 
 #[test]
-fn a_predecessor_whose_logins_get_no_answer_holds_up_no_write_on_tgt() {
-    a_predecessor_whose_logins_get_no_answer_holds_up_no_write(&San::tgt(LUN_BYTES).unwrap());
-}
-
-#[test]
-fn a_predecessor_whose_logins_get_no_answer_holds_up_no_write_on_lio() {
-    a_predecessor_whose_logins_get_no_answer_holds_up_no_write(&San::lio(LUN_BYTES).unwrap());
-}
-
-/// LIO is silent like this while it ends a session that has a stalled command.
-#[test]
-fn a_portal_that_answers_no_login_on_lio_holds_up_writes_and_spares_the_other() {
+fn a_name_that_gets_no_login_on_lio_holds_up_writes_until_it_gets_one() {
     let san = San::lio(LUN_BYTES).unwrap();
     let (mut new, doors) = taker_behind_doors(&san, &adopt(&san));
-    doors[0].react_to(b"InitiatorName=", Reaction::Ignore);
-    let before = doors[1].admitted();
-    let why = new.end_sessions(predecessor(initiator_name())).unwrap_err().to_string();
-    assert!(why.contains(&doors[0].address().to_string()), "{why}");
-    assert_eq!(doors[1].admitted(), before);
-
-    // A portal that has gone down since then holds up nothing.
-    doors[0].shut();
-    new.must_end_sessions(predecessor(initiator_name()));
-    assert!(doors[1].admitted() > before);
+    for reaction in [Reaction::HangUp, Reaction::Ignore] {
+        doors.iter().for_each(|door| door.react_to(b"InitiatorName=iqn.other", reaction));
+        new.end_sessions(predecessor("iqn.other")).unwrap_err();
+    }
+    doors.iter().for_each(Door::open);
+    new.must_end_sessions(predecessor("iqn.other"));
 }
 
-/// The logins that wait at such a portal fill its queue of connections in the end.
-#[test]
-fn a_silent_portal_of_lio_holds_up_writes_although_it_has_stopped_taking_connections() {
-    let san = San::lio(LUN_BYTES).unwrap();
-    let (mut volume, cable) = (adopt(&san), Cable::new(san.second_portal()).unwrap());
+/// A host that has fenced through the first of two portals, of which the second is behind a cable that is closed.
+fn taker_beside_a_cable(san: &San) -> (Host, Cable) {
+    let (mut volume, cable) = (adopt(san), Cable::new(san.second_portal()).unwrap());
     volume.uri += &format!("&portal={}", cable.address());
+    cable.fail(CableFault::Closed).unwrap();
     let mut new = host("new", &volume);
     new.fence(token(2, 0));
-    cable.fail(CableFault::Silent).unwrap();
-    let has_met_it = |why: String| why.contains(&format!("through {}", cable.address()));
-    let mut end = || new.end_sessions(predecessor(initiator_name())).unwrap_err().to_string();
-    wait_until("the silent portal's turn", || has_met_it(end())).unwrap();
+    (new, cable)
+}
 
-    cable.fail(CableFault::Cut).unwrap();
-    new.end_sessions(sessions_of("other")).unwrap_err();
-    let why = new.end_sessions(predecessor(initiator_name())).unwrap_err().to_string();
-    assert!(has_met_it(why));
+#[test]
+fn a_portal_that_was_never_seen_holds_up_no_write_if_lio_has_one_group() {
+    let san = San::lio(LUN_BYTES).unwrap();
+    let (mut new, cable) = taker_beside_a_cable(&san);
+    cable.fail(CableFault::Silent).unwrap();
+    new.end_sessions(sessions_of("old")).unwrap_err();
+    new.must_end_sessions(predecessor("iqn.other"));
+}
+
+#[test]
+fn a_portal_group_of_lio_holds_up_writes_however_its_path_has_failed() {
+    let san = San::lio_with_three_groups(LUN_BYTES).unwrap();
+    let (mut new, cable) = taker_beside_a_cable(&san);
+    for fault in [CableFault::Closed, CableFault::Silent, CableFault::Cut] {
+        cable.fail(fault).unwrap();
+        let why = new.end_sessions(predecessor(initiator_name())).unwrap_err().to_string();
+        assert!(why.contains(&format!("through {}", cable.address())), "{why}");
+    }
     cable.mend();
     new.must_end_sessions(predecessor(initiator_name()));
+}
+
+#[test]
+fn an_ending_for_a_luns_earlier_disk_does_not_count_for_its_next_in_the_same_epoch() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let (mut new, doors) = taker_behind_doors(&san, &adopt(&san));
+    new.must_end_sessions(predecessor(initiator_name()));
+    new.release(token(2, 0));
+    new.disk = DiskId(2);
+    new.fence(token(2, 1));
+    doors.iter().for_each(Door::shut);
+    new.end_sessions(predecessor(initiator_name())).unwrap_err();
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::sync::{Arc, Mutex, mpsc};
@@ -10,7 +10,7 @@ use std::thread;
 
 use anyhow::Result;
 use rustix::fs::{SeekFrom, seek};
-use tandem_cluster::harness::{Cluster, Door, San, TIMEOUT, Valve, run_tool, wait_for, wait_until};
+use tandem_cluster::harness::{Cluster, San, TIMEOUT, Valve, run_tool, wait_for, wait_until};
 use tandem_guest::{Client, Stamp};
 use tandem_protocol::DiskSpec;
 
@@ -133,10 +133,11 @@ fn pause_in_mid_destage_and_take_over(has_second_path: bool) -> Result<()> {
     let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("128M");
     let (san, cluster) = (San::lio(LUN_BYTES)?, builder.set("hold", "1h").up()?);
     let valve = Valve::new(san.portal())?;
-    let door = Door::new(valve.address())?;
     let second_path = ["--portal", &san.second_portal().to_string()];
-    cluster
-        .run(&add(&san.uri_at(door.address()), if has_second_path { &second_path } else { &[] }))?;
+    cluster.run(&add(
+        &san.uri_at(valve.address()),
+        if has_second_path { &second_path } else { &[] },
+    ))?;
     let mut stale = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     write_image(&mut stale, 1)?;
     // Only destage sends this much, so the valve shuts on its writes, and keeps them on their way for
@@ -154,15 +155,6 @@ fn pause_in_mid_destage_and_take_over(has_second_path: bool) -> Result<()> {
     assert!(reads_as(&mut guest, 1)?);
     write_image(&mut guest, 2)?;
     drop(guest);
-    if has_second_path {
-        // LIO is as silent as this valve while it ends a session that has a stalled write. So destage waits until
-        // the path is down for new connections. The old owner's session is never ended.
-        let mut drain = cluster.command(&["disk", "drain", "vm"]).spawn()?;
-        let waits = |status: serde_json::Value| status.to_string().contains("end of h1's sessions");
-        wait_until("destage to wait", || cluster.status().is_ok_and(waits))?;
-        drain.kill().and_then(|()| drain.wait())?;
-        door.shut();
-    }
     cluster.detach("vm")?;
     assert!(lun_holds(&san, 2)?);
     let before = fs::read(san.lun_path())?;
@@ -583,27 +575,44 @@ fn an_add_that_is_refused_for_another_disks_lun_tries_no_unmap_there() -> Result
 }
 
 /// A portal whose first connection to pass the sector of an unmap's trial passes nothing more, until the
-/// sender is dropped.
-fn portal_that_hangs_in_a_trial(target: SocketAddr) -> Result<(SocketAddr, mpsc::Sender<()>)> {
+/// sender is dropped. If it `keeps_session`, it hangs up meanwhile on each login that would end that session.
+fn portal_that_hangs_in_a_trial(
+    target: SocketAddr,
+    keeps_session: bool,
+) -> Result<(SocketAddr, mpsc::Sender<()>)> {
     let (hold, held) = mpsc::channel();
-    let held = Arc::new(Mutex::new(Some(held)));
+    let (held, kept_isid) = (Arc::new(Mutex::new(Some(held))), Arc::new(Mutex::new(None)));
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let address = listener.local_addr()?;
     let relay = move |mut initiator: TcpStream| -> io::Result<()> {
         let mut target = TcpStream::connect(target)?;
         initiator.set_nodelay(true).and(target.set_nodelay(true))?;
         let (mut answers, mut back) = (target.try_clone()?, initiator.try_clone()?);
-        thread::spawn(move || io::copy(&mut answers, &mut back));
-        let mut pdu = vec![0; 48];
+        thread::spawn(move || {
+            let _ = io::copy(&mut answers, &mut back);
+            back.shutdown(Shutdown::Both)
+        });
+        let kept_isid = || kept_isid.lock().expect("nothing panics under this lock");
+        let (mut pdu, mut isid) = (vec![0; 48], None);
         while !pdu[48..].starts_with(TRIAL) {
             initiator.read_exact(&mut pdu[..48])?;
+            if isid.is_none() {
+                isid = Some(pdu[8..14].to_vec());
+                if *kept_isid() == isid {
+                    return target.shutdown(Shutdown::Both);
+                }
+            }
             let data_bytes = u32::from_be_bytes([0, pdu[5], pdu[6], pdu[7]]) as usize;
             pdu.resize(48 + data_bytes.next_multiple_of(4), 0);
             initiator.read_exact(&mut pdu[48..])?;
             target.write_all(&pdu)?;
         }
         let held = held.lock().expect("nothing panics under this lock").take();
-        held.into_iter().flatten().for_each(drop);
+        if let Some(held) = held {
+            *kept_isid() = isid.filter(|_| keeps_session);
+            held.into_iter().for_each(drop);
+            kept_isid().take();
+        }
         io::copy(&mut initiator, &mut target).map(drop)
     };
     thread::spawn(move || {
@@ -627,7 +636,7 @@ fn wait_for_the_trials_sector(san: &San) -> Result<()> {
 #[test]
 fn a_trials_unmap_that_is_held_up_erases_nothing_once_the_disk_has_grown() -> Result<()> {
     let (san, cluster) = (San::tgt(2 * LUN_BYTES)?, cluster()?);
-    let (portal, hold) = portal_that_hangs_in_a_trial(san.portal())?;
+    let (portal, hold) = portal_that_hangs_in_a_trial(san.portal(), true)?;
     let mut adding = cluster.command(&add(&san.uri_at(portal), &[WITHOUT_ABORT])).spawn()?;
     wait_for_the_trials_sector(&san)?;
     cluster.attach("vm", "h1")?;
@@ -635,6 +644,7 @@ fn a_trials_unmap_that_is_held_up_erases_nothing_once_the_disk_has_grown() -> Re
     let data = vec![7; PIECE_BYTES];
     Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(79 << 20, &data)?;
     cluster.drain("vm")?;
+    assert!(cluster.log("h1")?.contains("may have sessions"), "the held session has ended");
     drop(hold);
     adding.wait()?;
     assert!(fs::read(san.lun_path())?[79 << 20..].starts_with(&data));
@@ -645,7 +655,7 @@ fn a_trials_unmap_that_is_held_up_erases_nothing_once_the_disk_has_grown() -> Re
 #[test]
 fn an_add_that_is_cut_off_in_its_trial_leaves_no_sector_in_a_larger_disk() -> Result<()> {
     let (san, cluster) = (San::tgt(2 * LUN_BYTES)?, cluster()?);
-    let (portal, _hold) = portal_that_hangs_in_a_trial(san.portal())?;
+    let (portal, _hold) = portal_that_hangs_in_a_trial(san.portal(), false)?;
     let (uri, hanging) = (san.uri(), san.uri_at(portal));
     let mut small = cluster.command(&add(&hanging, &[WITHOUT_ABORT])).spawn()?;
     wait_for_the_trials_sector(&san)?;

@@ -124,3 +124,21 @@ fn a_write_just_after_a_migration_ends_no_session() -> Verdict {
     assert_eq!((former(&world), world.session_endings()), (vec![], 0));
     Ok(())
 }
+
+#[test]
+fn an_owner_that_cannot_end_its_earlier_runs_sessions_writes_after_a_vouch_for_each_run() -> Verdict
+{
+    let mut world = attached(8)?;
+    world.lose_a_portal_group(DISK);
+    for _ in 0..2 {
+        world.inject(Fault::Down(OLD));
+        world.lift(Fault::Down(OLD));
+        world.run_for(secs(30))?;
+        let connection = world.connect(OLD, DISK).expect("the owner exports the disk");
+        let write = world.ask(connection, Ask::Write(0..8));
+        assert!(!world.succeeds(write, secs(10))?);
+        world.edit_entry(DISK, |entry| assert!(entry.vouch_for_sessions_of(OLD.id())));
+        assert!(world.succeeds(write, secs(10))?);
+    }
+    Ok(())
+}

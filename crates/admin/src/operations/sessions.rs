@@ -19,8 +19,9 @@ const UNKNOWN: &str =
     "nothing records which they are, so count every session that is not a running host's as one";
 
 impl Operator {
-    /// Takes the operator's word that the target has no session of `host` to this disk's LUN. For the
-    /// disk's owner, that counts only for portals that have been taken away.
+    /// Takes the operator's word that the target has no session of `host` to this disk's LUN. For the disk's
+    /// owner, that is said of its old sessions: those at portals that have been taken away, and those that its
+    /// writes wait for.
     pub async fn vouch(&self, name: &str, host: HostId) -> Result<()> {
         let spec = self.disk(name).await?.entry.spec;
         let commands = [spec.adding_command(), spec.volume.removing_command()];
@@ -29,18 +30,15 @@ impl Operator {
         }
         loop {
             let Disk { mut entry, revision } = self.disk(name).await?;
-            let listed: Vec<_> =
-                entry.logins.iter().filter(|it| it.host == host).cloned().collect();
-            if listed.is_empty() {
+            if entry.logins.iter().all(|it| it.host != host) {
                 return Ok(());
             }
             if let Some(reason) = entry.why_stopped() {
                 return Err(Error::Stopped { name: name.into(), reason });
             }
-            if !listed.iter().any(|it| entry.is_former(it)) {
+            if !entry.vouch_for_sessions_of(host) {
                 return Err(Error::StillOwner { name: name.into(), host });
             }
-            listed.iter().for_each(|login| entry.unlist_login(login));
             let swap = self.with_retries(|| self.registry.compare_and_swap(revision, &entry));
             if swap.await?.is_ok() {
                 return Ok(());

@@ -1,17 +1,18 @@
 //! What a host's earlier tokens have left behind at one LUN.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Instant;
 
-use tandem_log::Epoch;
-use tandem_protocol::{SessionsOf, VolumeId};
+use tandem_log::{DiskId, Epoch};
+use tandem_protocol::SessionsOf;
 use tokio::sync::watch;
 
-use super::names::SessionName;
+use super::ending::OldSession;
+use super::kind::Kind;
 use super::pair::Side;
-use super::session::{Nexus, SessionState};
+use super::session::SessionState;
 use super::uri::Lun;
 use crate::scsi::Fault;
 
@@ -22,21 +23,20 @@ pub(super) type Request = (SessionsOf, Option<String>);
 pub(super) struct History {
     /// The side that the last token used, or tried first.
     pub side: Cell<Option<Side>>,
-    /// What the LUN gave as its identity at the last fence, if the disk has none on record.
-    pub identity: RefCell<Option<VolumeId>>,
+    /// What the target said of itself at the last fence.
+    pub kind: Cell<Option<Kind>>,
     latest_caller: Cell<u64>,
     /// For each portal. Each caller that may use it has a receiver.
     callers: RefCell<HashMap<String, watch::Sender<()>>>,
     /// The sessions that it has used, until they are seen to have been closed.
     sessions: RefCell<Vec<Rc<SessionState>>>,
-    /// When each nexus was last closed with a change of this LUN unanswered.
-    cut_short: RefCell<HashMap<Nexus, Instant>>,
-    /// The portals at which its last session stopped answering pings.
-    hung: RefCell<HashSet<String>>,
+    /// The sessions that were closed with a change of this LUN unanswered. They stay if the LUN gets another disk.
+    cut_short: RefCell<Vec<OldSession>>,
     /// Since the last fence, a session has been closed with a command that may be in the LUN's drive.
     has_lost_commands: Cell<bool>,
-    epoch: Cell<Epoch>,
-    fence: RefCell<Option<(Instant, Nexus)>>,
+    /// Whose tokens use it now. Each disk counts its epochs afresh.
+    epoch: Cell<Option<(DiskId, Epoch)>>,
+    fence: RefCell<Option<(Instant, Rc<SessionState>)>>,
     /// The endings that have not succeeded yet in that epoch, and when each was first asked for.
     requests: RefCell<Vec<(Request, Instant)>>,
 }
@@ -57,7 +57,6 @@ impl History {
 
     pub(super) fn note_use(&self, session: &Rc<SessionState>, lun: &Lun) {
         self.note_closed_sessions(lun);
-        self.hung.borrow_mut().remove(&session.nexus.portal);
         let mut sessions = self.sessions.borrow_mut();
         if !sessions.iter().any(|it| Rc::ptr_eq(it, session)) {
             sessions.push(session.clone());
@@ -69,25 +68,21 @@ impl History {
             let Some(&closed_at) = session.ended_at.get() else { return true };
             let owed = session.traffic.borrow().owed(lun.number);
             self.has_lost_commands.update(|has| has || owed.drive);
-            if session.has_hung.get() {
-                self.hung.borrow_mut().insert(session.nexus.portal.clone());
-            }
             if owed.change {
+                let (nexus, own) = (session.nexus.clone(), Some(session.clone()));
                 let mut cut_short = self.cut_short.borrow_mut();
-                let last = cut_short.entry(session.nexus.clone()).or_insert(closed_at);
-                *last = closed_at.max(*last);
+                cut_short.retain(|it| !it.is_ended_with(session, closed_at));
+                cut_short.push(OldSession { nexus, since: closed_at, own });
             }
             false
         });
     }
 
-    pub(super) fn hung_portals(&self) -> Vec<String> {
-        self.hung.borrow().iter().cloned().collect()
-    }
-
-    /// The LUN with its identity, which shows what kind of target has it.
+    /// The LUN with what its last fence has shown of the target.
     pub(super) fn identified(&self, lun: &Lun) -> Lun {
-        Lun { identity: lun.identity.clone().or(self.identity.borrow().clone()), ..lun.clone() }
+        let mut lun = lun.clone();
+        lun.address.kind = self.kind.get().unwrap_or(lun.kind);
+        lun
     }
 
     /// Whether a command of an earlier token may be held up in the LUN's drive.
@@ -98,13 +93,14 @@ impl History {
     }
 
     /// When this epoch first fenced the LUN, and through which session it last did.
-    pub(super) fn fence(&self) -> Option<(Instant, Nexus)> {
+    pub(super) fn fence(&self) -> Option<(Instant, Rc<SessionState>)> {
         self.fence.borrow().clone()
     }
 
-    pub(super) fn note_fence(&self, side: Side, nexus: &Nexus) {
+    pub(super) fn note_fence(&self, side: Side, session: &Rc<SessionState>) {
+        session.may_keep_socket.update(|may| may || self.kind.get().is_some_and(Kind::is_lio));
         let first_at = self.fence.take().map_or_else(Instant::now, |(at, _)| at);
-        self.fence.replace(Some((first_at, nexus.clone())));
+        self.fence.replace(Some((first_at, session.clone())));
         self.side.set(Some(side));
         self.has_lost_commands.set(false);
     }
@@ -119,45 +115,57 @@ impl History {
     }
 
     /// Closes each session at these portals that has a change of the LUN unanswered. Returns those and
-    /// all earlier such sessions, each with the time after which a login ends it at the target.
-    pub(super) fn close_unanswered(&self, lun: &Lun, portals: &[String]) -> Vec<(Nexus, Instant)> {
+    /// all earlier such sessions.
+    pub(super) fn close_unanswered(&self, lun: &Lun, portals: &[String]) -> Vec<OldSession> {
         for session in self.unanswered(lun, portals) {
             session.end(Fault::Lost(format!("its session had a write to {lun} unanswered")));
         }
         self.note_closed_sessions(lun);
         let cut_short = self.cut_short.borrow().clone();
-        cut_short.into_iter().filter(|(nexus, _)| portals.contains(&nexus.portal)).collect()
+        cut_short.into_iter().filter(|it| portals.contains(&it.nexus.portal)).collect()
     }
 
-    /// Closes each session but `present` that has a change of the LUN unanswered. Returns the names of those and of all
-    /// earlier such sessions, each with when it was closed.
+    /// Closes each session but `present` that has a change of the LUN unanswered, even at a portal that the LUN has
+    /// lost. Returns those and all earlier such sessions.
     ///
     /// One that answers a ping has delivered that change, and was still open at the fence, which has therefore stopped
     /// it. Such a session is spared if other LUNs use it, and on LIO, where a login can silence a portal.
     pub(super) async fn close_replaced(
         &self,
         lun: &Lun,
-        present: &Nexus,
-    ) -> Vec<(SessionName, Instant)> {
-        for session in self.unanswered(lun, &lun.portals) {
+        present: &Rc<SessionState>,
+    ) -> Vec<OldSession> {
+        let mut sessions = self.sessions.borrow().clone();
+        sessions.retain(|it| it.traffic.borrow().owed(lun.number).change);
+        for session in sessions.iter().filter(|it| !Rc::ptr_eq(it, present)) {
             let may_spare =
-                lun.is_on_lio() || session.traffic.borrow().serves_others_than(lun.number);
-            if session.nexus != *present && !(may_spare && session.has_delivered_all().await) {
+                lun.kind.is_lio() || session.traffic.borrow().serves_others_than(lun.number);
+            if !(may_spare && session.has_delivered_all().await) {
                 session.end(Fault::Lost(format!("its session had a write to {lun} unanswered")));
             }
         }
         self.note_closed_sessions(lun);
-        self.cut_short.borrow().iter().map(|(nexus, at)| (nexus.name.clone(), *at)).collect()
+        self.cut_short.borrow().clone()
     }
 
-    /// Notes that the target has ended a session that was closed at this time.
-    pub(super) fn note_ended(&self, (nexus, closed_at): &(Nexus, Instant)) {
-        self.cut_short.borrow_mut().retain(|it, last| it != nexus || *last > *closed_at);
+    /// Notes that the target no longer has a session that was cut short.
+    pub(super) fn note_ended(&self, ended: &OldSession) {
+        ended.own.iter().for_each(|it| it.close_socket());
+        let is_same = |it: &OldSession| it.nexus == ended.nexus && it.since == ended.since;
+        self.cut_short.borrow_mut().retain(|it| !is_same(it));
     }
 
-    /// Another host may have had the disk before a new epoch, so no earlier ending counts for that.
-    pub(super) fn note_epoch(&self, epoch: Epoch) {
-        if self.epoch.replace(epoch) != epoch {
+    /// Takes the operator's word that the target has none of the sessions from before the last fence.
+    pub(super) fn note_vouch(&self) {
+        let Some((_, present)) = self.fence() else { return };
+        let is_present = |it: &OldSession| it.own.iter().any(|it| Rc::ptr_eq(it, &present));
+        let cut_short = self.cut_short.borrow().clone();
+        cut_short.iter().filter(|it| !is_present(it)).for_each(|it| self.note_ended(it));
+    }
+
+    /// Another host may have had the LUN before a new epoch or a new disk, so no earlier ending counts for that.
+    pub(super) fn note_epoch(&self, disk: DiskId, epoch: Epoch) {
+        if self.epoch.replace(Some((disk, epoch))) != Some((disk, epoch)) {
             self.requests.take();
             self.fence.take();
         }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
-use tandem_log::HostId;
+use tandem_log::{DiskId, HostId};
 use tandem_protocol::{SessionsOf, Token};
 use tokio::time::{sleep, timeout};
 
@@ -42,9 +42,9 @@ impl OwnSessions {
         self.luns.entry(lun.to_string()).or_default().clone()
     }
 
-    pub(super) fn caller(&mut self, lun: &Lun, token: Token) -> Caller {
+    pub(super) fn caller(&mut self, lun: &Lun, disk: DiskId, token: Token) -> Caller {
         let history = self.history(lun);
-        history.note_epoch(token.epoch);
+        history.note_epoch(disk, token.epoch);
         Caller::of_host(self.pair(lun), history, lun, token.number())
     }
 
@@ -79,41 +79,35 @@ impl OwnSessions {
     ) -> impl Future<Output = Result<(), Fault>> + use<> {
         let (own, started_at) = (self.host, self.started_at);
         let (history, endings) = (self.history(&lun), self.endings.clone());
+        let lun = history.identified(&lun);
+        // This must come before any later fence, whose earlier sessions the operator has not seen.
+        if whose == SessionsOf::Vouched {
+            history.note_vouch();
+        }
         async move {
+            let not_fenced = || Fault::Lost("this host has not fenced it".into());
             let portals = ending::portals(&lun, lost_portal.as_deref());
             let of_earlier_runs = match &whose {
                 SessionsOf::ThisRun => Vec::new(),
                 SessionsOf::Host { host, initiator } if Some(*host) == own => {
                     ending::all_of(*host, initiator, &lun, &portals, started_at)
                 }
-                SessionsOf::Predecessor { .. } | SessionsOf::EarlierTokens => {
-                    let not_fenced = || Fault::Lost("this host has not fenced it".into());
+                SessionsOf::Predecessor { host, initiator } => {
                     let (fenced_at, present) = history.fence().ok_or_else(not_fenced)?;
-                    let names_of = |host, initiator, since| {
-                        let names = names::of_host(host, initiator, &lun).concat();
-                        names.into_iter().map(|name| (name, since)).collect::<Vec<_>>()
-                    };
-                    let lun = history.identified(&lun);
-                    let (names, are_own, hung) = match &whose {
-                        SessionsOf::Predecessor { host, initiator } => {
-                            let is_own = Some(*host) == own;
-                            let since = if is_own { started_at } else { fenced_at };
-                            (names_of(*host, initiator, since), is_own, Vec::new())
-                        }
-                        _ => (
-                            history.close_replaced(&lun, &present).await,
-                            true,
-                            history.hung_portals(),
-                        ),
-                    };
-                    if lun.is_on_lio() {
-                        return endings
-                            .end_at_every_portal(&lun, &names, &present.portal, &hung)
-                            .await;
-                    }
-                    let names = if are_own { endings.not_reused(&lun, names) } else { names };
-                    return endings.end_at_one_portal(&lun, &names, &present.portal).await;
+                    let since = if Some(*host) == own { started_at } else { fenced_at };
+                    let sessions = ending::all_of(*host, initiator, &lun, &portals, since);
+                    return endings
+                        .end_before_writing(&lun, &sessions, &present.nexus.portal)
+                        .await;
                 }
+                SessionsOf::EarlierTokens => {
+                    let (_, present) = history.fence().ok_or_else(not_fenced)?;
+                    let sessions = history.close_replaced(&lun, &present).await;
+                    return endings
+                        .end_before_writing(&lun, &sessions, &present.nexus.portal)
+                        .await;
+                }
+                SessionsOf::Vouched => return Ok(()),
                 // A repeat leaves out what has worked. That host may be alive, and have other LUNs.
                 SessionsOf::Host { host, initiator } => {
                     let request = (whose.clone(), lost_portal);

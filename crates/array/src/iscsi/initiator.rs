@@ -3,12 +3,13 @@
 use std::cell::Cell;
 
 use super::caller::Caller;
+use super::kind::Kind;
 use super::session::Session;
 use super::uri::{Lun, Target};
 use crate::lun::Taker;
 use crate::lun::look::{Look, Taken, held_by_session, unless_fenced};
+use crate::scsi::Fault;
 use crate::scsi::reservation::{self, Key, Registrar, Reservations};
-use crate::scsi::{Fault, identity};
 
 /// How often the two sessions take turns. The holder's name can change while takers race.
 const MAX_TURNS: usize = 12;
@@ -16,8 +17,8 @@ const MAX_TURNS: usize = 12;
 /// Takes the reservation for `key`.
 pub(super) async fn take(look: Look<Target>, lun: &Lun, key: Key) -> Result<Taken<Session>, Fault> {
     let Look { route: (caller, mut side), mut channel, mark, .. } = look;
-    if caller.is_host() && lun.identity.is_none() {
-        caller.history.identity.replace(identity::read_if_any(&channel).await?);
+    if caller.is_host() {
+        caller.history.kind.set(Some(Kind::read(&channel, lun.identity.as_ref()).await?));
     }
     let (settled, displaced) = (Cell::new(mark), Cell::new(None));
     // The channel on the other side, and whether the key is registered through each.
@@ -41,7 +42,7 @@ pub(super) async fn take(look: Look<Target>, lun: &Lun, key: Key) -> Result<Take
                 Err(fault) => return Err(fault),
                 Ok(()) => {
                     channel.session.fences.borrow_mut().insert(lun.number, key);
-                    caller.history.note_fence(side, &channel.session.state.nexus);
+                    caller.history.note_fence(side, &channel.session.state);
                     // That one holds nothing, and the key stays registered through the holder.
                     if let Some(channel) = &spare.filter(|_| registered[side.other() as usize]) {
                         let _ = Registrar { channel, abort: false }.register(Key::NONE).await;
@@ -71,5 +72,5 @@ pub(super) async fn take(look: Look<Target>, lun: &Lun, key: Key) -> Result<Take
 fn could_block(caller: &Caller, lun: &Lun) -> bool {
     lun.abort
         && caller.has_neighbours()
-        && (caller.history.identified(lun).is_on_lio() || caller.history.may_have_stalled(lun))
+        && (caller.history.identified(lun).kind.is_lio() || caller.history.may_have_stalled(lun))
 }

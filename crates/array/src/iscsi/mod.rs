@@ -11,6 +11,7 @@ mod ending;
 mod history;
 mod host;
 mod initiator;
+mod kind;
 mod library;
 mod names;
 mod pair;
@@ -119,6 +120,10 @@ impl Portals for Lun {
     async fn check_paths(&self, known: &[String], epoch: Epoch) -> Result<(), AdminError> {
         path::check_paths(self.clone(), known.to_vec(), epoch).await
     }
+
+    async fn check_groups(&self, known: &[String]) -> Result<(), AdminError> {
+        path::check_groups(self.clone(), known.to_vec()).await
+    }
 }
 
 impl Connect for OnHost<'_, Lun, OwnSessions> {
@@ -127,7 +132,12 @@ impl Connect for OnHost<'_, Lun, OwnSessions> {
     }
 
     fn session(&mut self, disk: DiskOnVolume, token: Token) -> Rc<dyn Session> {
-        self.volume.session(self.shared.caller(&self.volume, token), disk, token, self.host)
+        self.volume.session(
+            self.shared.caller(&self.volume, disk.id, token),
+            disk,
+            token,
+            self.host,
+        )
     }
 
     fn end_sessions(

@@ -12,6 +12,7 @@ use tandem_log::Epoch;
 use tokio::time::{sleep, timeout};
 
 use super::channel::Channel;
+use super::kind::Kind;
 use super::names::{self, SessionName};
 use super::session::{Nexus, Session};
 use super::uri::{Lun, Target};
@@ -102,6 +103,46 @@ pub(super) async fn check_paths(
     .await
 }
 
+/// On LIO, refuses a portal that is not `known` and would bring a further portal group. A failure of either group's
+/// paths would then hold up the disk's writes.
+///
+/// A known portal that is down may be gone for good, and its disk's data needs some path. So any group is accepted then.
+pub(super) async fn check_groups(lun: Lun, known: Vec<String>) -> Result<(), AdminError> {
+    let (old, new): (Vec<_>, Vec<_>) =
+        lun.portals.iter().cloned().partition(|it| known.contains(it) || *it == lun.portals[0]);
+    if new.is_empty() {
+        return Ok(());
+    }
+    on_own_thread(lun, async move |lun| {
+        let [name, ..] = names::of_command();
+        let group_of = async |it| log_in(&name, lun, it).await.map(|it| it.state.portal_group());
+        if Kind::read(&Target::login(lun).await?, lun.identity.as_ref()).await?
+            != (Kind::Lio { has_one_group: false })
+        {
+            return Ok(());
+        }
+        let mut groups = Vec::new();
+        for portal in &old {
+            match group_of(portal).await {
+                Err(Fault::Lost(_)) if known.contains(portal) => return Ok(()),
+                group => groups.push(group?),
+            }
+        }
+        for portal in &new {
+            if !groups.contains(&group_of(portal).await?) {
+                return Err(Fault::Unusable(format!(
+                    "{portal} is in another portal group than {}, so on LIO a failure of either \
+                     would hold up writes to the LUN: put all of the target's portals in one group, \
+                     or leave {portal} out",
+                    old[0]
+                )));
+            }
+        }
+        Ok(())
+    })
+    .await
+}
+
 /// Checks that each portal leads to the LUN, and to the same reservation, and returns its holder.
 /// Portals that are `known` have been checked before, and may be down.
 pub(super) async fn check_all(lun: &Lun, known: &[String]) -> Result<Option<Key>, Fault> {
@@ -126,7 +167,7 @@ pub(super) async fn check_all(lun: &Lun, known: &[String]) -> Result<Option<Key>
 
 async fn log_in(name: &SessionName, lun: &Lun, portal: &str) -> Result<Rc<Session>, Fault> {
     let nexus = Nexus { name: name.clone(), portal: portal.to_owned() };
-    Session::log_in(&nexus, lun, lun.portals.len() > 1).await
+    Ok(Session::log_in(&nexus, lun, lun.portals.len() > 1).await?)
 }
 
 /// A portal that answered has the most to say.

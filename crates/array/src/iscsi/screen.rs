@@ -19,7 +19,9 @@ use std::task::Poll;
 use std::time::Instant;
 
 use crc_fast::CrcAlgorithm::Crc32Iscsi;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, copy_buf};
+use tokio::io::{
+    AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, copy, copy_buf, sink,
+};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{interval, timeout};
 
@@ -52,6 +54,8 @@ pub(super) struct Terms {
     granted: AtomicU32,
     /// Its TargetPortalGroupTag. A login replaces sessions only within that group.
     pub portal_group: OnceLock<u16>,
+    /// It has closed or reset the connection.
+    pub has_hung_up: AtomicBool,
 }
 
 impl Terms {
@@ -82,6 +86,11 @@ impl Screen {
         ))
     }
 
+    /// Another descriptor of the connection, which keeps that open after the screen has gone.
+    pub(super) fn copy_socket(&self) -> io::Result<OwnedFd> {
+        self.target.as_fd().try_clone_to_owned()
+    }
+
     /// Ends before it sends anything more, if this process has been paused. Otherwise `watch` wakes it in time.
     pub(super) async fn run(self) -> Result<Infallible, Fault> {
         let mut ran_at = self.connected_at;
@@ -97,7 +106,7 @@ impl Screen {
 
     /// If the target closes the connection, libiscsi learns that after the last of its answers.
     async fn relay(mut self) -> Result<Infallible, Fault> {
-        let socket = self.target.as_fd().try_clone_to_owned()?;
+        let socket = self.copy_socket()?;
         let (mut from_target, mut to_target) = self.target.split();
         let (from_library, mut to_library) = self.library.split();
         let commands = async {
@@ -112,7 +121,14 @@ impl Screen {
         let answers = async {
             let mut answers = Answers { terms: self.terms, ..Answers::default() };
             let mut buffer = Vec::with_capacity(BUFFER_BYTES);
-            while from_target.read_buf(&mut buffer).await? > 0 {
+            loop {
+                let read = from_target.read_buf(&mut buffer).await;
+                let is_reset = |it: &io::Error| it.kind() == io::ErrorKind::ConnectionReset;
+                let has_hung_up = read.as_ref().map_or_else(is_reset, |len| *len == 0);
+                answers.terms.has_hung_up.store(has_hung_up, Relaxed);
+                if read? == 0 {
+                    break;
+                }
                 answers.check(&mut buffer)?;
                 to_library.write_all(&buffer).await?;
                 buffer.clear();
@@ -142,6 +158,15 @@ async fn withdraw_chap(
     header[5..8].copy_from_slice(&(text.len() as u32).to_be_bytes()[1..]);
     text.resize(text.len().next_multiple_of(4), 0);
     Ok(target.write_all(&[&header[..], &text].concat()).await?)
+}
+
+/// Returns once the target has closed the connection, or it has broken. It sends nothing, and discards what arrives.
+pub(super) async fn outlast_connection(socket: OwnedFd) -> Result<(), Fault> {
+    let (mut stream, mut sink) = (TcpStream::from_std(socket.try_clone()?.into())?, sink());
+    tokio::select! {
+        read = copy(&mut stream, &mut sink) => Ok(read.map(drop)?),
+        Err(fault) = watch(&socket) => Err(fault),
+    }
 }
 
 async fn watch(socket: &OwnedFd) -> Result<Infallible, Fault> {

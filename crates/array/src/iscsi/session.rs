@@ -3,22 +3,25 @@
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::net::lookup_host;
-use tokio::sync::{Notify, SetOnce, oneshot};
+use tokio::sync::{Notify, SetOnce, oneshot, watch};
 use tokio::task;
 use tokio::time::{interval, sleep, timeout};
 
 use super::context::Context;
+use super::ending::Socket;
 use super::names::SessionName;
-use super::screen::{Screen, Terms};
+use super::screen::{self, Screen, Terms};
 use super::uri::Lun;
 use crate::liveness;
 use crate::lun::Link;
@@ -41,7 +44,55 @@ pub(super) struct Nexus {
     pub portal: String,
 }
 
-/// Dropping it closes the connection. Its registrations stay on the LUNs.
+impl Nexus {
+    /// The same name at another portal.
+    pub(super) fn at(&self, portal: &str) -> Self {
+        Self { name: self.name.clone(), portal: portal.to_owned() }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct LoginFailure {
+    pub cause: Cause,
+    pub fault: Fault,
+}
+
+/// How a login has failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Cause {
+    /// The target does not admit the name, or not with this password.
+    Refused,
+    /// The portal took the connection, and then closed it or gave another error.
+    TurnedAway,
+    /// The portal took the connection, and has not answered.
+    Silent,
+    /// The portal has neither taken the connection nor refused it. Its queue may be full.
+    NoHandshake,
+    /// Anything else, such as a connection that is refused.
+    Other,
+}
+
+impl From<Fault> for LoginFailure {
+    fn from(fault: Fault) -> Self {
+        Self { cause: Cause::Other, fault }
+    }
+}
+
+impl From<io::Error> for LoginFailure {
+    fn from(error: io::Error) -> Self {
+        let is_unanswered = error.kind() == io::ErrorKind::TimedOut;
+        let cause = if is_unanswered { Cause::NoHandshake } else { Cause::Other };
+        Self { cause, fault: error.into() }
+    }
+}
+
+impl From<LoginFailure> for Fault {
+    fn from(failure: LoginFailure) -> Self {
+        failure.fault
+    }
+}
+
+/// Dropping it ends the session. Its registrations stay on the LUNs.
 pub(crate) struct Session {
     pub(super) state: Rc<SessionState>,
     /// For each LUN, the last key whose fence has succeeded on this session.
@@ -67,8 +118,11 @@ pub(super) struct SessionState {
     /// The first check since the target last sent anything.
     silent_since: Cell<Option<Instant>>,
     is_logged_in: Cell<bool>,
-    /// The target has left a ping unanswered for too long.
-    pub has_hung: Cell<bool>,
+    /// It was ended while the target's answer was overdue.
+    was_silent: Cell<bool>,
+    /// If it ends with a change unanswered, its socket stays open until the target closes that.
+    pub may_keep_socket: Cell<bool>,
+    socket: watch::Sender<Socket>,
 }
 
 impl Session {
@@ -78,15 +132,15 @@ impl Session {
         nexus: &Nexus,
         lun: &Lun,
         has_other_paths: bool,
-    ) -> Result<Rc<Self>, Fault> {
+    ) -> Result<Rc<Self>, LoginFailure> {
         let mut address = nexus.portal.clone();
         for redirections in 0..=MAX_REDIRECTIONS {
             match Self::log_in_at(&address, nexus, lun, has_other_paths || redirections > 0).await {
-                Err(Fault::Redirected(next)) => address = next,
+                Err(LoginFailure { fault: Fault::Redirected(next), .. }) => address = next,
                 logged_in => return logged_in.map(Rc::new),
             }
         }
-        Err(Fault::Lost("it keeps redirecting the login".into()))
+        Err(Fault::Lost("it keeps redirecting the login".into()).into())
     }
 
     async fn log_in_at(
@@ -94,18 +148,19 @@ impl Session {
         nexus: &Nexus,
         lun: &Lun,
         has_other_paths: bool,
-    ) -> Result<Self, Fault> {
+    ) -> Result<Self, LoginFailure> {
         let (began_at, mut context) = (Instant::now(), Context::new(&nexus.name, lun)?);
         let address = lookup_host(address).await?.next();
         let address = address.ok_or_else(|| Fault::Lost("its name has no address".into()))?;
         let socket = context.connect(address)?;
         liveness::keep_alive(socket.as_fd())?;
         let (mut screen, socket) = Screen::on(socket).await?;
+        let connection = screen.copy_socket()?;
         screen.has_no_user = lun.chap.is_none();
         context.replace_socket(socket.as_fd())?;
         #[allow(unsafe_code)]
         // SAFETY: an `OwnedFd` stays open, and the same, until it is dropped.
-        let socket = unsafe { AsyncFd::register(socket) }.map_err(std::io::Error::from)?;
+        let socket = unsafe { AsyncFd::register(socket) }.map_err(io::Error::from)?;
 
         let state = Rc::new(SessionState {
             nexus: nexus.clone(),
@@ -119,7 +174,9 @@ impl Session {
             has_other_paths: has_other_paths.into(),
             silent_since: Cell::default(),
             is_logged_in: Cell::default(),
-            has_hung: Cell::default(),
+            was_silent: Cell::default(),
+            may_keep_socket: Cell::default(),
+            socket: watch::Sender::new(Socket::Open),
         });
         let session = Self { state: state.clone(), fences: RefCell::default() };
         task::spawn_local(async move {
@@ -131,21 +188,20 @@ impl Session {
                     state.end(fault);
                 }
             }
-        });
-        session.finish_step().await?;
-        session.state.with(Context::login)?;
-        match session.finish_step().await {
-            // libiscsi tells a refusal from a broken connection only in its text.
-            Err(Fault::Lost(reason)) if reason.contains("Status:") => {
-                let is_barred = BARRED.iter().any(|status| reason.ends_with(status));
-                let why = format!(
-                    "{reason}. Check the target's name and the CHAP password, and that it admits {}",
-                    nexus.name.initiator
-                );
-                return Err(if is_barred { Fault::NotAdmitted(why) } else { Fault::Unusable(why) });
+            if state.may_keep_socket.get() && state.traffic.borrow().owes_a_change() {
+                tokio::select! {
+                    _ = screen::outlast_connection(connection) => {}
+                    () = state.socket_is_gone() => {}
+                }
             }
-            logged_in => logged_in?,
-        }
+            state.close_socket();
+        });
+        let log_in = async {
+            session.finish_step().await?;
+            session.state.with(Context::login)?;
+            session.finish_step().await
+        };
+        log_in.await.map_err(|fault| session.state.explain(fault))?;
         session.state.is_logged_in.set(true);
         Ok(session)
     }
@@ -210,12 +266,58 @@ impl SessionState {
         self.terms.portal_group.get().copied()
     }
 
-    /// Closes the connection, and ends every channel. Returns the first reason given.
+    /// Says how a login has failed that had its connection.
+    fn explain(&self, fault: Fault) -> LoginFailure {
+        let (cause, fault) = match fault {
+            // libiscsi tells a refusal from a broken connection only in its text.
+            Fault::Lost(reason) if reason.contains("Status:") => {
+                let why = format!(
+                    "{reason}. Check the target's name and the CHAP password, and that it admits {}",
+                    self.nexus.name.initiator
+                );
+                match BARRED.iter().any(|status| reason.ends_with(status)) {
+                    true => (Cause::Refused, Fault::NotAdmitted(why)),
+                    false => (Cause::TurnedAway, Fault::Unusable(why)),
+                }
+            }
+            _ if self.has_been_hung_up_on() => (Cause::TurnedAway, fault),
+            _ if self.was_silent.get() => (Cause::Silent, fault),
+            _ => (Cause::Other, fault),
+        };
+        LoginFailure { cause, fault }
+    }
+
+    /// Whether the target has closed or reset the connection.
+    pub(super) fn has_been_hung_up_on(&self) -> bool {
+        self.terms.has_hung_up.load(Relaxed)
+    }
+
+    pub(super) fn socket(&self) -> Socket {
+        *self.socket.borrow()
+    }
+
+    /// Notes what has been found out about the path of a socket that is still open.
+    pub(super) fn note_socket(&self, found: Socket) {
+        if self.socket() == Socket::Open {
+            self.socket.send_replace(found);
+        }
+    }
+
+    /// Closes the socket that a session has kept after its end.
+    pub(super) fn close_socket(&self) {
+        self.socket.send_replace(Socket::Gone);
+    }
+
+    pub(super) async fn socket_is_gone(&self) {
+        let _ = self.socket.subscribe().wait_for(|it| *it == Socket::Gone).await;
+    }
+
+    /// Ends every channel, and closes the connection unless its socket is kept. Returns the first reason given.
     pub(super) fn end(&self, fault: Fault) -> Fault {
         if let Err(earlier) = self.with(|_| Ok(())) {
             return earlier;
         }
-        self.has_hung.update(|has| has || self.overdue_silence().is_some());
+        self.was_silent.set(self.overdue_silence().is_some());
         drop((self.context.replace(Err(fault.clone())), self.step.take()));
         self.traffic.borrow_mut().end_all(&fault);
         let _ = self.ended_at.set(Instant::now());
@@ -311,9 +413,7 @@ impl SessionState {
             }
             self.ping().ok()?.await.ok()?.ok()
         };
-        let pong = timeout(self.patience(), pong).await;
-        self.has_hung.update(|has| has || pong.is_err());
-        pong.is_ok_and(|it| it.is_some())
+        timeout(self.patience(), pong).await.is_ok_and(|it| it.is_some())
     }
 
     fn patience(&self) -> Duration {

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use tandem_protocol::VolumeId;
 
 use super::address::MAX_LUN;
+use super::kind::Kind;
 use crate::types::{BadUri, has_port};
 
 const DEFAULT_PORT: u16 = 3260;
@@ -27,6 +28,8 @@ pub(crate) struct Target {
     pub(super) portals: Vec<String>,
     pub(super) target: String,
     pub(super) number: u16,
+    /// It is not in the URI. It follows from the LUN's identity, until a fence has asked the target.
+    pub(super) kind: Kind,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -59,11 +62,6 @@ impl fmt::Debug for Chap {
 }
 
 impl Lun {
-    /// The identity of each of LIO's LUNs starts with NAA type 6, and its company's number.
-    pub(super) fn is_on_lio(&self) -> bool {
-        self.identity.as_ref().is_some_and(|it| it.0.starts_with("naa.6001405"))
-    }
-
     /// Parses what follows `iscsi://`. A password may hold any character.
     pub(crate) fn parse(text: &str, identity: Option<VolumeId>) -> Result<Self, BadUri> {
         let (chap, text) = match text.rsplit_once('@') {
@@ -79,6 +77,7 @@ impl Lun {
         }
         let address = Target {
             chap,
+            kind: Kind::of_identity(identity.as_ref()),
             portals: Vec::new(),
             target: target.to_owned(),
             number: number

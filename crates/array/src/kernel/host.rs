@@ -89,7 +89,9 @@ impl OwnPaths {
         async move {
             match whose {
                 // The fence has waited for their writes in the target, and its reservation outlasts a restart.
-                SessionsOf::Predecessor { .. } | SessionsOf::EarlierTokens => Ok(()),
+                SessionsOf::Predecessor { .. }
+                | SessionsOf::EarlierTokens
+                | SessionsOf::Vouched => Ok(()),
                 SessionsOf::Host { host, initiator } if Some(host) != own => {
                     let in_use = tokens.session.borrow().upgrade().map(|it| it.address.clone());
                     end_for_another(&lun, host, &initiator, in_use).await

@@ -189,6 +189,11 @@ impl Traffic {
         Owed { change: all().any(|it| it.owed.change), drive: all().any(|it| it.owed.drive) }
     }
 
+    /// Whether any LUN has a change unanswered.
+    pub(crate) fn owes_a_change(&self) -> bool {
+        self.unanswered.values().any(|it| it.owed.change)
+    }
+
     pub(crate) fn enqueue(
         &mut self,
         id: ChannelId,

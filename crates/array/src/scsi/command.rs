@@ -318,6 +318,17 @@ impl Command {
         Self { cdb, transfer: Transfer::In(len as usize) }
     }
 
+    /// INQUIRY for the standard data, which names the vendor.
+    pub(crate) fn standard_inquiry() -> Self {
+        Self { cdb: vec![0x12, 0, 0, 0, 36, 0], transfer: Transfer::In(36) }
+    }
+
+    pub(crate) fn report_target_port_groups() -> Self {
+        let len = 4096u32;
+        let cdb = [&[0xa3, 0x0a][..], &[0; 4], &len.to_be_bytes(), &[0; 2]].concat();
+        Self { cdb, transfer: Transfer::In(len as usize) }
+    }
+
     /// INQUIRY for the Block Limits page.
     pub(crate) fn block_limits() -> Self {
         Self { cdb: vec![0x12, 1, 0xb0, 0, 64, 0], transfer: Transfer::In(64) }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tandem_array::{ArrayAdmin, ArrayClient, ClientOptions, VolumeUri};
 use tandem_cluster::harness::{Valve, wait_for};
-use tandem_log::Epoch;
+use tandem_log::{DiskId, Epoch};
 use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, OpId, SessionsOf, Token, Volume};
 use tandem_test_array::{Server, ServerConfig};
 use tandem_tls::{Authority, Credentials, Role};
@@ -116,6 +116,7 @@ impl<T: Relayed> Array for T {
 pub struct Host {
     client: ArrayClient,
     volume: Arc<Volume>,
+    pub disk: DiskId,
     /// It matters only to an RBD image.
     pub disk_bytes: u64,
     /// So does this.
@@ -138,6 +139,7 @@ impl Host {
         Self {
             client: client.unwrap(),
             volume,
+            disk: DiskId::default(),
             disk_bytes: 0,
             may_make_room: false,
             completions,
@@ -158,9 +160,9 @@ impl Host {
             OpId(self.submitted),
             self.volume.clone(),
             DiskOnVolume {
+                id: self.disk,
                 size_bytes: self.disk_bytes,
                 may_make_room: self.may_make_room,
-                ..Default::default()
             },
             token,
             request,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{Epoch, HostId};
 
 use super::{DiskSpec, Entry, Identity, Incarnation};
-use crate::Volume;
+use crate::{Token, Volume};
 
 /// One host's use of a LUN under one initiator name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,14 @@ impl Login {
     pub(crate) fn is_only_of(&self, run: Identity) -> bool {
         (self.host, self.run) == (run.host, Some(run.incarnation))
     }
+}
+
+/// The last time that an owner's writes had to wait for old sessions of its own host, which it could not end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionWait {
+    /// The token whose writes waited. The operator's word counts for no later one, which has other sessions before it.
+    token: Token,
+    is_vouched_for: bool,
 }
 
 /// The list. It has at most one [`Login`] for each host, initiator name and lost portal.
@@ -160,6 +168,33 @@ impl Entry {
         }
     }
 
+    /// Notes that the writes under `token` wait for old sessions of the owner's own host.
+    pub(crate) fn note_session_wait(&mut self, token: Token) {
+        let is_later = |it: SessionWait| {
+            it.token.epoch != token.epoch || it.token.connection < token.connection
+        };
+        if self.epoch == token.epoch && self.session_wait.is_none_or(is_later) {
+            self.session_wait = Some(SessionWait { token, is_vouched_for: false });
+        }
+    }
+
+    /// Whether the operator has ended the wait of the writes under `token`.
+    pub(crate) fn is_vouched_for(&self, token: Token) -> bool {
+        self.session_wait == Some(SessionWait { token, is_vouched_for: true })
+    }
+
+    /// Takes the operator's word that the target has no session of `host`, apart from those that it uses as the
+    /// disk's owner. Returns false if it is the owner, and nothing waits for that word.
+    pub fn vouch_for_sessions_of(&mut self, host: HostId) -> bool {
+        let listed: Vec<_> = self.logins.iter().filter(|it| it.host == host).cloned().collect();
+        let has_effect = listed.is_empty() || listed.iter().any(|it| self.is_former(it));
+        listed.iter().for_each(|login| self.unlist_login(login));
+        let is_its =
+            |it: &&mut SessionWait| it.token.epoch == self.epoch && self.taker == Some(host);
+        let wait = self.session_wait.as_mut().filter(is_its);
+        wait.map(|it| it.is_vouched_for = true).is_some() || has_effect
+    }
+
     /// Takes the logins of another version that a recovery has found. If this version comes from that
     /// one, those that it lacks have ended.
     pub(crate) fn keep_logins(&mut self, other: &Self) {
@@ -230,6 +265,25 @@ mod tests {
         assert_eq!(former(&entry), [("a", Some("iqn.a"))]);
         entry.unlist_login(&entry.logins.0[0].clone());
         assert_eq!(former(&entry), []);
+    }
+
+    #[test]
+    fn a_vouch_for_the_owner_counts_only_for_the_token_that_waits() {
+        let (mut entry, a) = (on_a_lun(), run("a", 1));
+        take_over(&mut entry, a, Some("iqn.a"));
+        let before = entry.clone();
+        let [first, second] = [1, 2].map(|connection| Token { epoch: entry.epoch, connection });
+        assert!(!entry.vouch_for_sessions_of(a.host), "nothing waits");
+        entry.note_session_wait(first);
+        assert!(entry.vouch_for_sessions_of(run("b", 1).host) && !entry.is_vouched_for(first));
+        assert!(entry.vouch_for_sessions_of(a.host));
+        entry.note_session_wait(first);
+        assert!(entry.is_vouched_for(first) && !entry.is_vouched_for(second));
+        entry.note_session_wait(second);
+        assert!(!entry.is_vouched_for(second) && entry.has_same_log(&before));
+        assert_eq!(entry.logins, before.logins);
+        take_over(&mut entry, a, Some("iqn.a"));
+        assert!(!entry.vouch_for_sessions_of(a.host), "that was an earlier epoch's wait");
     }
 
     #[test]

@@ -2,10 +2,14 @@
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
+use tandem_array::{ArrayAdmin, VolumeUri, initiator_name};
 use tandem_cluster::harness::{Cable, CableFault, Cluster, Fabric, TIMEOUT, wait_until};
 use tandem_guest::{Client, Request};
 
-/// The disk `vm` on h1, which has only the second of two portal groups until a write has stalled.
+const ONE_GROUP: [u8; 2] = [1, 1];
+const TWO_GROUPS: [u8; 2] = [1, 2];
+
+/// The disk `vm` on h1, which has only the second of two portals until a write has stalled.
 struct Site {
     cluster: Cluster,
     fabric: Fabric,
@@ -13,28 +17,40 @@ struct Site {
 }
 
 impl Site {
-    fn new(policy: &str) -> Result<Self> {
-        let (fabric, portals) = Fabric::with_portals([1, 2], 96 << 20)?;
+    /// `prepare` may change the target before the disk is added.
+    fn new(
+        groups: [u8; 2],
+        policy: &str,
+        prepare: impl FnOnce(&Fabric) -> Result<()>,
+    ) -> Result<Self> {
+        let (fabric, portals) = Fabric::with_portals(groups, 96 << 20)?;
+        prepare(&fabric)?;
         let cables = [Cable::new(portals[0])?, Cable::new(portals[1])?];
         let cluster = crate::cluster().flash_size("64M").set("hold", "1h").up()?;
         let uri = format!("iscsi://{}/{}/0", cables[0].address(), Fabric::TARGET);
-        let portal = cables[1].address().to_string();
-        let add = ["disk", "add", "vm", "--size", "16M", "--policy", policy];
-        cluster.run(&[&add[..], &["--volume", &uri, "--portal", &portal]].concat())?;
+        let add = ["disk", "add", "vm", "--size", "16M", "--policy", policy, "--volume", &uri];
+        cluster.run(&add)?;
+        // 0.6.0 took portals of several groups, which `disk add` now refuses.
+        let stored: VolumeUri = cluster.entry("vm")?.spec.volume.uri.parse()?;
+        let both = stored.with_portals(&[cables[1].address().to_string()])?.to_stored();
+        cluster.edit_entry("vm", |entry| entry.spec.volume.uri = both)?;
         cables[0].fail(CableFault::Closed)?;
         Ok(Self { cluster, fabric, cables })
     }
 
     fn with_a_stalled_destage() -> Result<Self> {
-        let site = Self::new("write-back")?;
-        site.fabric.hold_writes()?;
-        let mut guest = site.connect("h1")?;
+        Self::new(TWO_GROUPS, "write-back", |_| Ok(()))?.stall_a_destage()
+    }
+
+    fn stall_a_destage(self) -> Result<Self> {
+        self.fabric.hold_writes()?;
+        let mut guest = self.connect("h1")?;
         guest.write(0, &[1; 512])?;
-        let mut drain = site.cluster.command(&["disk", "drain", "vm"]).spawn()?;
-        wait_until("destage", || site.fabric.has_held_a_write())?;
+        let mut drain = self.cluster.command(&["disk", "drain", "vm"]).spawn()?;
+        wait_until("destage", || self.fabric.has_held_a_write())?;
         drain.kill().and_then(|()| drain.wait())?;
         guest.write(0, &[2; 512])?;
-        Ok(site)
+        Ok(self)
     }
 
     fn connect(&self, host: &str) -> Result<Client> {
@@ -56,15 +72,21 @@ impl Site {
     }
 
     /// The next fence comes only once LIO has begun to close the connection, and goes through the first portal.
-    fn close_the_connection(&self, close: impl FnOnce() -> Result<()>) -> Result<()> {
+    fn lose_the_path(&self, close: impl FnOnce() -> Result<()>) -> Result<()> {
         self.cables[1].fail(CableFault::Closed)?;
         close()?;
         self.fabric.wait_for_a_closing_connection()?;
-        self.cables.iter().for_each(Cable::mend);
+        self.cables[0].mend();
         Ok(())
     }
 
-    fn check_that_the_guests_write_is_kept(&self, host: &str) -> Result<()> {
+    /// The same, and the second portal comes back.
+    fn close_the_connection(&self, close: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.lose_the_path(close).map(|()| self.cables[1].mend())
+    }
+
+    /// Checks that the guest is served, and that a drain does not put its data under the stalled write.
+    fn check_that_destage_waits(&self, host: &str) -> Result<()> {
         let mut guest = self.connect(host)?;
         ensure!(guest.read(0, 512)? == [2; 512]);
         let mut drain = self.cluster.command(&["disk", "drain", "vm"]).spawn()?;
@@ -74,12 +96,30 @@ impl Site {
         drain.kill().and_then(|()| drain.wait())?;
         guest.write(512, &[3; 512])?;
         ensure!(guest.read(0, 1024)? == [[2; 512], [3; 512]].concat());
+        Ok(())
+    }
 
+    /// Lets the stalled write land, which it must do before any newer data. The disk then drains after `mend`.
+    fn check_that_it_drains_after(&self, mend: impl FnOnce() -> Result<()>) -> Result<()> {
+        ensure!(self.first_byte()? == 0, "the stalled write will land on this");
         self.fabric.release_writes()?;
+        wait_until("the stalled write", || self.first_byte().is_ok_and(|it| it != 0))?;
+        mend()?;
         self.cluster.drain("vm")?;
         let lun = std::fs::read(self.fabric.lun_path())?;
         ensure!(lun[..1024] == [[2; 512], [3; 512]].concat());
         Ok(())
+    }
+
+    fn check_that_the_guests_write_is_kept(&self, host: &str) -> Result<()> {
+        self.check_that_destage_waits(host)?;
+        self.check_that_it_drains_after(|| Ok(()))
+    }
+
+    /// An owner takes a vouch for itself only once it has recorded its wait.
+    fn vouch_for_h1(&self) -> Result<()> {
+        let vouch = ["disk", "vouch", "vm", "--host", "h1"];
+        wait_until("the vouch", || self.cluster.run(&vouch).is_ok())
     }
 }
 
@@ -106,8 +146,113 @@ fn a_stalled_destage_does_not_land_on_newer_data_after_its_link_flaps_on_lio() -
 }
 
 #[test]
+fn destage_waits_for_a_dead_owners_portal_group_to_come_back_on_lio() -> Result<()> {
+    let site = Site::with_a_stalled_destage()?;
+    site.lose_the_path(|| site.cluster.kill("h1"))?;
+    site.check_that_destage_waits("h2")?;
+    site.check_that_it_drains_after(|| {
+        site.cables[1].mend();
+        Ok(())
+    })
+}
+
+#[test]
+fn a_dead_path_beside_a_dead_owner_needs_no_operator_if_lio_has_one_group() -> Result<()> {
+    let site = Site::new(ONE_GROUP, "write-back", |_| Ok(()))?.stall_a_destage()?;
+    site.lose_the_path(|| site.cluster.kill("h1"))?;
+    site.check_that_the_guests_write_is_kept("h2")
+}
+
+#[test]
+fn destage_waits_for_a_vouch_if_lio_no_longer_admits_the_dead_owner() -> Result<()> {
+    let site = Site::with_a_stalled_destage()?;
+    let refuse = format!("echo 1 >{}/attrib/authentication", Fabric::portal_group(2));
+    site.close_the_connection(|| site.cluster.kill("h1").and(site.fabric.run(&refuse).map(drop)))?;
+    site.check_that_destage_waits("h2")?;
+    site.check_that_it_drains_after(|| site.vouch_for_h1())
+}
+
+#[test]
+fn lio_is_recognised_under_another_company_id() -> Result<()> {
+    let change_company = |fabric: &Fabric| {
+        let links = [1, 2].map(|it| Fabric::portal_group(it) + "/lun/lun_0/disk").join(" ");
+        let change = "echo 0x123456 >$DEVICE/wwn/company_id";
+        let map = format!("for link in {links}; do ln -s $DEVICE $link; done");
+        fabric.run(&format!("rm {links} && {change} && {map}")).map(drop)
+    };
+    let site = Site::new(TWO_GROUPS, "write-back", change_company)?.stall_a_destage()?;
+    let identity = site.cluster.entry("vm")?.spec.volume.identity;
+    ensure!(identity.is_some_and(|it| it.0.starts_with("naa.6123456")));
+    site.close_the_connection(|| site.cluster.kill("h1"))?;
+    site.check_that_the_guests_write_is_kept("h2")
+}
+
+/// The portal never comes back, so only the operator can end the wait.
+fn destage_waits_for_a_portal_that_is_taken_away(
+    owner: &str,
+    close: impl FnOnce(&Cluster) -> Result<()>,
+) -> Result<()> {
+    let site = Site::with_a_stalled_destage()?;
+    site.lose_the_path(|| close(&site.cluster))?;
+    site.connect(owner)?;
+    site.cluster.run(&["disk", "set", "vm", "--portal", &site.cables[0].address().to_string()])?;
+    site.check_that_destage_waits(owner)?;
+    site.check_that_it_drains_after(|| site.vouch_for_h1())
+}
+
+#[test]
+fn destage_waits_for_the_owners_session_at_a_portal_that_is_taken_away_on_lio() -> Result<()> {
+    destage_waits_for_a_portal_that_is_taken_away("h1", |_| Ok(()))
+}
+
+#[test]
+fn destage_waits_for_a_dead_owners_session_at_a_portal_that_is_taken_away_on_lio() -> Result<()> {
+    destage_waits_for_a_portal_that_is_taken_away("h2", |cluster| cluster.kill("h1"))
+}
+
+#[test]
+fn a_restarted_owner_whose_portal_group_is_gone_for_good_drains_after_a_vouch_on_lio() -> Result<()>
+{
+    let site = Site::with_a_stalled_destage()?;
+    site.lose_the_path(|| site.cluster.kill("h1"))?;
+    site.cluster.start("h1")?;
+    site.check_that_destage_waits("h1")?;
+    site.check_that_it_drains_after(|| site.vouch_for_h1())
+}
+
+/// The ending is the one that the taker of another of h1's disks makes. It leaves h1's pings unanswered.
+#[test]
+fn destage_waits_while_another_host_ends_the_owners_stalled_session_on_lio() -> Result<()> {
+    let site = Site::with_a_stalled_destage()?;
+    let (volume, portal) = (site.cluster.entry("vm")?.spec.volume, site.cables[1].address());
+    let (admin, portal) = (ArrayAdmin::new(Default::default()), portal.to_string());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let ending = admin.end_sessions(&volume, "h1".parse()?, initiator_name(), Some(&portal));
+    ensure!(runtime.block_on(ending).is_err(), "it waits for the stalled write");
+    site.fabric.wait_for_a_closing_connection()?;
+    site.cables[0].mend();
+    site.check_that_the_guests_write_is_kept("h1")
+}
+
+/// A login skips a session that LIO is closing by itself, as it does when an access list's window changes.
+#[test]
+fn destage_waits_for_a_stalled_session_that_lio_itself_is_closing() -> Result<()> {
+    let names = [initiator_name(), &format!("{}.second", initiator_name())];
+    let site = Site::new(ONE_GROUP, "write-back", |fabric| fabric.admit_only(1, &names))?;
+    let site = site.stall_a_destage()?;
+    let lists = Fabric::portal_group(1) + "/acls/*";
+    site.fabric.run(&format!("for list in {lists}; do (echo 256 >$list/cmdsn_depth &); done"))?;
+    site.fabric.wait_for_a_closing_connection()?;
+    site.cables[0].mend();
+    site.check_that_destage_waits("h1")?;
+    let says_why = |status: Value| status.to_string().contains("still holds a connection");
+    wait_until("the wait for the socket", || site.cluster.status().is_ok_and(says_why))?;
+    site.check_that_it_drains_after(|| Ok(()))
+}
+
+#[test]
 fn a_killed_owners_stalled_counter_does_not_pass_for_a_roll_back_on_lio() -> Result<()> {
-    let site = Site::new("write-through")?;
+    let site = Site::new(TWO_GROUPS, "write-through", |_| Ok(()))?;
     let mut guest = site.connect("h1")?;
     guest.write(8192, &[7; 512])?;
     site.fabric.hold_a_counter()?;

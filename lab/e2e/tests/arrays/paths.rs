@@ -111,6 +111,23 @@ fn a_portal_that_is_added_while_a_login_hangs_is_used_at_once() -> Result<()> {
     load.stop().map(drop)
 }
 
+#[test]
+fn a_portal_of_another_group_is_refused_on_lio_unless_the_disk_has_lost_its_path() -> Result<()> {
+    let san = San::lio_with_three_groups(100 << 20)?;
+    let (cluster, first) = (crate::cluster().flash_size("64M").up()?, Cable::new(san.portal())?);
+    let uri = san.uri_at(first.address());
+    let [same, other] = [san.portal(), san.second_portal()].map(|it| it.to_string());
+    let add = |portal| ["disk", "add", "vm", "--size", "16M", "--volume", &uri, "--portal", portal];
+    let set = ["disk", "set", "vm", "--portal", &other];
+    assert!(cluster.refusal(&add(&other))?.contains("another portal group"));
+    cluster.run(&add(&same))?;
+    cluster.attach("vm", "h1")?;
+    cluster.drain("vm")?;
+    assert!(cluster.refusal(&set)?.contains("another portal group"));
+    first.fail(Closed)?;
+    cluster.run(&set).map(drop)
+}
+
 /// A new password is given by repeating `disk add`, which must name the portals that the disk has now.
 #[test]
 fn a_disk_shows_the_portals_that_a_repeated_add_must_name() -> Result<()> {

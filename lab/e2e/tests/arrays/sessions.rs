@@ -475,7 +475,7 @@ fn the_trial_of_a_luns_fence_sends_no_data_that_could_be_held() -> Result<()> {
 
 #[test]
 fn a_lun_stays_reserved_while_its_disk_is_added_again_without_one_of_its_portals() -> Result<()> {
-    let san = San::lio(LUN_BYTES)?;
+    let san = San::lio_with_three_groups(LUN_BYTES)?;
     let valve = Valve::new(san.second_portal())?;
     let cluster = cluster_with_a_disk(&san.uri_at(valve.address()), &[])?;
     hold_destage(&cluster, &valve)?;
@@ -521,7 +521,7 @@ fn recover_elsewhere(san: &San) -> Result<Cluster> {
 #[test]
 fn a_recovered_disks_lun_is_not_given_back_while_a_portal_that_was_left_out_holds_writes()
 -> Result<()> {
-    let san = San::lio(LUN_BYTES)?;
+    let san = San::lio_with_three_groups(LUN_BYTES)?;
     let valve = Valve::new(san.second_portal())?;
     let cluster = cluster_with_a_disk(&san.uri_at(valve.address()), &[])?;
     hold_destage(&cluster, &valve)?;

@@ -1,10 +1,13 @@
 //! Keeping new data off a LUN until the sessions of former owners, and this host's own broken ones, have ended.
 //!
-//! The reservation refuses their writes, but a LUN that is mapped anew loses it. A write that was held up
-//! until then must find no newer data to land on. Reads and the superblock's slots do not wait, so the
-//! disk is served meanwhile. Nobody leaves the entry's list here: `disk/sessions.rs` sees to that.
+//! The reservation refuses their writes, but a LUN that is mapped anew loses it, and LIO's fence misses a stalled
+//! write whose connection has closed. Such a write must find no newer data to land on. Reads and the superblock's slots
+//! do not wait, so the disk is served meanwhile. Nobody leaves the entry's list here: `disk/sessions.rs` sees to that.
+//!
+//! The array's client judges whether a session has ended. If it never can, `disk vouch` ends the wait.
 
 use std::cell::{Cell, RefCell};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -15,7 +18,7 @@ use crate::owner::Claim;
 use crate::rules::{Rule, holds};
 use crate::task::{Signal, unless};
 use crate::volume::superblock::JournalSuperblock;
-use crate::{ArrayOp, SessionsOf, Token};
+use crate::{ArrayError, ArrayOp, Entry, Identity, SessionsOf, Token, Urgency};
 
 /// How long a write waits for a host that gave the disk up to leave the list by itself. Ending its sessions
 /// makes its other LUNs fence again.
@@ -33,10 +36,24 @@ pub(super) struct Predecessors {
     failure: RefCell<Option<String>>,
 }
 
-/// The hosts whose sessions must end, with their initiators.
+/// The hosts whose sessions must end.
 pub struct FormerOwners {
-    named: Vec<(HostId, String)>,
+    named: Vec<HostId>,
     silent: Option<HostId>,
+}
+
+/// Which of a host's sessions a write waits for.
+#[derive(Clone, Copy)]
+enum Awaited {
+    /// Those that the entry lists, apart from this run's.
+    Listed(HostId),
+    EarlierTokens,
+}
+
+/// The sessions that `me` did not make and can end, each with its lost portal.
+fn listed(entry: &Entry, me: Identity) -> impl Iterator<Item = (HostId, String, Option<String>)> {
+    let earlier = entry.logins.iter().filter(move |it| !it.is_only_of(me));
+    earlier.filter_map(|it| Some((it.host, it.initiator.clone()?, it.lost_portal.clone())))
 }
 
 impl Predecessors {
@@ -57,9 +74,7 @@ impl FencedVolume {
         {
             return None;
         }
-        let earlier = entry.logins.iter().filter(|it| !it.is_only_of(me));
-        let mut named: Vec<_> =
-            earlier.filter_map(|it| Some((it.host, it.initiator.clone()?))).collect();
+        let mut named: Vec<_> = listed(&entry, me).map(|(host, ..)| host).collect();
         named.sort();
         named.dedup();
         // The host whose epoch a takeover closes is presumed to be silent.
@@ -77,12 +92,12 @@ impl FencedVolume {
         let (predecessors, me) = (&self.connection.predecessors, claim.node().me);
         loop {
             predecessors.changed.until(|| predecessors.hold_up_a_write.get()).await;
-            join_all(named.drain(..).map(|(host, initiator)| {
+            join_all(named.drain(..).map(|host| {
                 let grace = Some(GRACE).filter(|_| Some(host) != silent && host != me.host);
-                self.outlast_sessions_of(claim, host, initiator, grace)
+                self.outlast_sessions_of(claim, host, grace)
             }))
             .await;
-            let token = self.end_before_writing(claim, me.host, SessionsOf::EarlierTokens).await;
+            let token = self.end_before_writing(claim, Awaited::EarlierTokens).await;
             predecessors.ended_for.set(Some(token));
             predecessors.failure.take();
             predecessors.hold_up_a_write.set(false);
@@ -115,13 +130,7 @@ impl FencedVolume {
         changed.until(is_over).await;
     }
 
-    async fn outlast_sessions_of(
-        &self,
-        claim: &Claim,
-        host: HostId,
-        initiator: String,
-        grace: Option<Duration>,
-    ) {
+    async fn outlast_sessions_of(&self, claim: &Claim, host: HostId, grace: Option<Duration>) {
         let is_unlisted = || {
             claim.disk().entry().is_some_and(|entry| entry.logins.iter().all(|it| it.host != host))
         };
@@ -132,29 +141,77 @@ impl FencedVolume {
             if let Some(grace) = grace {
                 claim.node().clock.sleep(grace).await;
             }
-            self.end_before_writing(claim, host, SessionsOf::Predecessor { host, initiator }).await
+            self.end_before_writing(claim, Awaited::Listed(host)).await
         };
         unless(claim.disk().changed.until(is_unlisted), end).await;
     }
 
     /// Returns the token whose fence preceded the ending. It needs no word from the registry, which may be away.
-    async fn end_before_writing(&self, claim: &Claim, host: HostId, whose: SessionsOf) -> Token {
-        let mut backoff = Backoff::default();
+    async fn end_before_writing(&self, claim: &Claim, awaited: Awaited) -> Token {
+        let (mut backoff, own_host) = (Backoff::default(), claim.node().me.host);
+        let host = if let Awaited::Listed(host) = awaited { host } else { own_host };
+        let mut noted = None;
         loop {
             // An owner that has been replaced would end the sessions of its successor.
-            if host != claim.node().me.host {
+            if host != own_host {
                 self.retry(claim, ArrayOp::Probe).await;
             }
             self.fenced().await;
-            let (token, volume) = (self.token(claim), self.connection.volume.borrow().clone());
-            let Err(why) = claim.node().end_sessions(volume, whose.clone(), None).await else {
-                return token;
+            let token = self.token(claim);
+            let ended = match host == own_host && claim.entry().is_vouched_for(token) {
+                true => end_sessions(claim, [(SessionsOf::Vouched, None)]).await,
+                false => end_sessions(claim, awaited.endings(claim)).await,
             };
-            let what = format!("writes to the array wait for the end of {host}'s sessions: {why}");
+            let Err(why) = ended else { return token };
+            if host == own_host && noted.replace(token) != Some(token) {
+                offer_vouch(claim, token);
+            }
+            let name = &claim.entry().spec.name;
+            let what = format!(
+                "writes to the array wait for the end of {host}'s sessions: {why}. If that cannot be mended, and \
+                 the target has no stalled write and no old session of {host}, run `tandem disk vouch {name} --host {host}`"
+            );
             if self.connection.predecessors.failure.replace(Some(what.clone())).is_none() {
-                tracing::warn!(disk = claim.entry().spec.name, "{what}");
+                tracing::warn!(disk = name, "{what}");
             }
             claim.back_off(&mut backoff).await;
         }
     }
+}
+
+impl Awaited {
+    /// It asks the entry at each try, since a portal that is taken away meanwhile keeps its sessions.
+    fn endings(self, claim: &Claim) -> Vec<(SessionsOf, Option<String>)> {
+        let Self::Listed(wanted) = self else { return vec![(SessionsOf::EarlierTokens, None)] };
+        let entry = claim.entry();
+        let logins = listed(&entry, claim.node().me).filter(|(host, ..)| *host == wanted);
+        logins
+            .map(|(host, initiator, at)| (SessionsOf::Predecessor { host, initiator }, at))
+            .collect()
+    }
+}
+
+/// The entry's portals and its lost ones must be of one version, or a portal could be in neither.
+async fn end_sessions(
+    claim: &Claim,
+    endings: impl IntoIterator<Item = (SessionsOf, Option<String>)>,
+) -> Result<(), ArrayError> {
+    let volume = Arc::new(claim.entry().spec.volume.clone());
+    for (whose, lost_portal) in endings {
+        claim.node().end_sessions(volume.clone(), whose, lost_portal).await?;
+    }
+    Ok(())
+}
+
+/// An owner never leaves the entry's list, so the operator needs something else to vouch for.
+fn offer_vouch(claim: &Claim, token: Token) {
+    let disk = claim.disk().clone();
+    claim.run(Urgency::Background, async move {
+        let note = |entry: &mut Entry| {
+            entry.note_session_wait(token);
+            Ok(())
+        };
+        // It fails only if the disk has been stopped or removed, which ends this claim.
+        let _ = disk.update(note).await;
+    });
 }

@@ -64,6 +64,22 @@ impl Fabric {
         Ok((fabric, portals))
     }
 
+    /// The guest's folder with the settings of a portal group.
+    pub fn portal_group(group: u8) -> String {
+        format!("/sys/kernel/config/target/iscsi/{}/tpgt_{group}", Self::TARGET)
+    }
+
+    /// Gives each of these initiators an access list in a portal group, which then admits no other.
+    pub fn admit_only(&self, group: u8, initiators: &[&str]) -> Result<()> {
+        let group = Self::portal_group(group);
+        for list in initiators.iter().map(|name| format!("{group}/acls/{name}")) {
+            self.run(&format!(
+                "mkdir -p {list}/lun_0 && ln -s {group}/lun/lun_0 {list}/lun_0/disk"
+            ))?;
+        }
+        self.run(&format!("echo 0 >{group}/attrib/generate_node_acls")).map(drop)
+    }
+
     fn boot(hosts: usize, lun_bytes: u64, programs: &[(&str, &str)]) -> Result<Self> {
         let dir = super::scratch()?;
         File::create(dir.path().join("lun.raw"))?.set_len(lun_bytes)?;

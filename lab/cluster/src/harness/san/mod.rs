@@ -19,6 +19,8 @@ pub struct San {
     dir: TempDir,
     script: PathBuf,
     portals: [SocketAddr; 3],
+    /// On LIO, the portal group of each portal.
+    groups: &'static str,
     number: u16,
     password: String,
     process: Option<Child>,
@@ -33,22 +35,27 @@ impl San {
         Self::tgt_numbered(1, lun_bytes)
     }
 
-    /// Linux's own target, in a QEMU guest.
+    /// Linux's own target, in a QEMU guest. Its portals are in one portal group.
     pub fn lio(lun_bytes: u64) -> Result<Self> {
         Self::lio_numbered(1, lun_bytes)
     }
 
+    /// [`Self::lio`], with a portal group for each portal. `disk add` takes only one of them.
+    pub fn lio_with_three_groups(lun_bytes: u64) -> Result<Self> {
+        Self::start("serve-lio", "1,2,3", 1, lun_bytes)
+    }
+
     /// [`Self::tgt`], with another number for the LUN.
     pub fn tgt_numbered(number: u16, lun_bytes: u64) -> Result<Self> {
-        Self::start("serve-tgt", number, lun_bytes)
+        Self::start("serve-tgt", "", number, lun_bytes)
     }
 
     /// [`Self::lio`], with another number for the LUN.
     pub fn lio_numbered(number: u16, lun_bytes: u64) -> Result<Self> {
-        Self::start("serve-lio", number, lun_bytes)
+        Self::start("serve-lio", "1,1,1", number, lun_bytes)
     }
 
-    fn start(script: &str, number: u16, lun_bytes: u64) -> Result<Self> {
+    fn start(script: &str, groups: &'static str, number: u16, lun_bytes: u64) -> Result<Self> {
         let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/harness/san").join(script);
         // Addresses of its own, so that nothing takes their ports before it listens.
         let portal = || {
@@ -57,7 +64,7 @@ impl San {
         };
         let portals = [portal()?, portal()?, portal()?];
         let (dir, password) = (super::scratch()?, Self::PASSWORD.to_owned());
-        let mut san = Self { dir, script, portals, number, password, process: None };
+        let mut san = Self { dir, script, portals, groups, number, password, process: None };
         if let Some(logs) = super::test_logs::new_folder()? {
             std::os::unix::fs::symlink(logs.join("target.log"), san.dir.path().join("log"))?;
         }
@@ -160,7 +167,7 @@ impl San {
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL"]).arg(&self.script).current_dir(self.dir.path());
         command.args([TARGET, &self.number.to_string(), USER, &self.password]);
-        command.args(self.portals.map(|portal| portal.to_string()));
+        command.args(self.portals.map(|portal| portal.to_string())).env("LIO_GROUPS", self.groups);
         command.stdin(Stdio::null()).stderr(log.try_clone()?).stdout(log);
         let process = self.process.insert(command.spawn().context("cannot run setpriv")?);
 
@@ -177,12 +184,12 @@ impl San {
         self.portals[0]
     }
 
-    /// On LIO, another target port that leads to the LUN.
+    /// On LIO, another portal that leads to the LUN.
     pub fn second_portal(&self) -> SocketAddr {
         self.portals[1]
     }
 
-    /// On LIO, a target port that ALUA has on standby.
+    /// On [`Self::lio_with_three_groups`], a target port that ALUA has on standby.
     pub fn standby_portal(&self) -> SocketAddr {
         self.portals[2]
     }

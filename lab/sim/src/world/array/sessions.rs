@@ -24,7 +24,9 @@ impl Array {
         // A host spares its own present session.
         let (node, only, below) = match whose {
             SessionsOf::ThisRun => (by.node, Some(by), None),
-            SessionsOf::EarlierTokens => (by.node, Some(by), Some(self.volume(disk).fence)),
+            SessionsOf::EarlierTokens | SessionsOf::Vouched => {
+                (by.node, Some(by), Some(self.volume(disk).fence))
+            }
             SessionsOf::Predecessor { host, .. } if *host == by.node.id() => {
                 (by.node, None, Some(self.volume(disk).fence))
             }
@@ -39,8 +41,10 @@ impl Array {
         let logs_in = only.is_none_or(|run| {
             self.in_flight.values().any(|it| is_theirs(it) && it.by == run && it.is_write())
         });
-        let is_cut_off = Self::is_unreachable(by.node, disk, agenda)
-            || agenda.suffers(Fault::ArrayStalls(by.node));
+        let is_cut_off = *whose != SessionsOf::Vouched
+            && (Self::is_unreachable(by.node, disk, agenda)
+                || agenda.suffers(Fault::ArrayStalls(by.node))
+                || self.volume(disk).has_lost_a_portal_group);
         let result = if logs_in && is_cut_off {
             Err(ArrayError::Broken("the login failed".into()))
         } else {
@@ -67,6 +71,11 @@ impl World {
     pub fn map_anew(&mut self, disk: DiskId) {
         info!("operator: maps the LUN of d{} anew", disk.0);
         self.array.volume(disk).is_unreserved = true;
+    }
+
+    /// From now on no login ends a session of the LUN, although its owners can fence it.
+    pub fn lose_a_portal_group(&mut self, disk: DiskId) {
+        self.array.volume(disk).has_lost_a_portal_group = true;
     }
 
     /// Makes a disk's fence a Write Exclusive reservation, which refuses no host's reads.
