@@ -29,6 +29,8 @@ On a real OpenStack, over vhost-user, the tester's steps pass. So does a migrati
 
 Four more of Nova's internal functions are wrapped, and each boot reads the server's mappings once more. A migration that 0.4.0's Cinder driver began is not recognised.
 
-## What is left
+## Before the next boot
 
-Only a boot mends the attachments. A detach before that deletes the destination's, and leaves the source's: `test_a_detach_leaves_no_attachment` in `test_boots.py`. A cold migration and an evacuation have no test.
+At first only a boot mended the attachments. A detach, a cold migration or an evacuation deleted the destination's, and left the source's.
+The Nova driver now deletes the source's too, once Nova's own step has succeeded. A boot's repair would not do there, since it may change the address under a running guest.
+That wraps two more of Nova's functions, and an evacuation asks Cinder for each volume's attachments. It is tested in `test_boots.py`, and has not run on a real OpenStack.

@@ -18,6 +18,7 @@ The first try kept the logical volume. The rig's `rebuild` step then found the o
 
 A reimage still waits for a copy of that volume that is waiting for its drain, and a rebuild then fails as before.
 `test_still_open_a_reimage_waits_for_no_copys_drain` shows the wait, with Cinder's locks and a real cluster, but without Nova.
+The reimage could fail that copy instead. It would then discard the very data that the tenant had asked to have copied first, so the wait stays.
 
 ## Test
 

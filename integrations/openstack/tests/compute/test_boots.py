@@ -1,4 +1,4 @@
-"""A boot at the source of a live migration that Nova has forgotten. Cinder is a stand-in."""
+"""What follows a live migration that Nova has forgotten. Cinder is a stand-in."""
 
 import json
 from unittest import mock
@@ -103,33 +103,50 @@ def test_a_host_that_the_server_has_left_takes_nothing(service, lost):
     assert api.hosts[api.mapping.attachment_id] == "h2"
 
 
-@pytest.mark.parametrize(
-    "has_booted",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                reason="journal/bugs/reboot-uses-the-destinations-address.md",
-                raises=pytest.fail.Exception,
-                strict=True,
-            ),
-        ),
-    ],
-)
-def test_a_detach_leaves_no_attachment(service, has_booted, monkeypatch):
-    """Still open before the next boot: Nova deletes only the attachment that it has stored."""
+def detach(service, server_host="h1"):
+    """Gives the hosts of the attachments that are left."""
     api = service.volume_api
+    api.get = mock.Mock(return_value={"shared_targets": False})
+    api.attachment_delete = lambda _, name: api.hosts.pop(name)
+    server = mock.Mock(uuid=SERVER, host=server_host)
+    with mock.patch.object(manager.compute_utils, "notify_about_volume_attach_detach"):
+        manager.ComputeManager._detach_volume(service, mock.Mock(), api.mapping, server, False)
+    return api.hosts
+
+
+@pytest.fixture
+def unplug(monkeypatch):
+    monkeypatch.setattr(cfg.CONF, "host", "h1")
+    monkeypatch.setattr(block_device.DriverVolumeBlockDevice, "driver_detach", mock.Mock())
+    return block_device.DriverVolumeBlockDevice.driver_detach
+
+
+@pytest.mark.parametrize("has_booted", [True, False])
+def test_a_detach_leaves_no_attachment(service, has_booted, unplug):
     if has_booted:
         with pytest.raises(NovaGoesOn):
             call(service, "_power_on")
-    api.get = mock.Mock(return_value={"shared_targets": False})
+    assert not detach(service) and unplug.called
+
+
+def test_a_guest_that_refuses_a_detach_keeps_its_attachment(service, unplug):
+    unplug.side_effect = exception.DeviceDetachFailed(device="vdb", reason="it is busy")
+    with pytest.raises(exception.DeviceDetachFailed):
+        detach(service)
+    assert "source" in service.volume_api.hosts
+
+
+@pytest.mark.parametrize("new_host", ["h2", "h3"])
+def test_an_evacuation_leaves_no_old_attachment(service, new_host):
+    cfg.CONF.set_override("host", new_host, "tandem")
+    service.host = new_host
+    assert not detach(service)
+
+
+def test_a_cold_migration_leaves_only_its_reservation(service):
+    api, server = service.volume_api, mock.Mock(uuid=SERVER, host="h1")
+    api.attachment_create = lambda *_: {"id": "reserved"}
     api.attachment_delete = lambda _, name: api.hosts.pop(name)
-    api.mapping.tag, before = None, len(api.hosts)
-    monkeypatch.setattr(manager.compute_utils, "notify_about_volume_attach_detach", mock.Mock())
-    server = mock.Mock(uuid=SERVER, host=cfg.CONF.host)
-    monkeypatch.setattr(block_device.DriverVolumeBlockDevice, "driver_detach", mock.Mock())
-    manager.ComputeManager._detach_volume(service, mock.Mock(), api.mapping, server, False)
-    assert len(api.hosts) < before
-    if api.hosts:
-        pytest.fail(f"the volume is still attached: {api.hosts}")
+    disconnect = manager.ComputeManager._terminate_volume_connections
+    disconnect(service, mock.Mock(), server, [api.mapping])
+    assert (api.hosts, api.mapping.attachment_id) == ({}, "reserved")

@@ -143,6 +143,15 @@ def test_an_evacuation_keeps_the_data_although_the_first_host_to_ask_is_the_dead
     assert Guest(cloud.attach(volume, "h2")).has(b"a")
 
 
+def test_an_evacuation_keeps_the_data_after_a_migration_that_nova_forgot(cloud, cluster):
+    volume, source = cloud.dirty_volume()
+    destination = cloud.attach(volume, "h2")
+    cluster.kill("h1")
+    for attachment in destination, source.attachment:
+        cloud.detach(volume, attachment)
+    assert Guest(cloud.attach(volume, "h3")).has(b"a")
+
+
 @pytest.mark.parametrize("host", ["h1", "h2"])
 def test_a_guest_that_cinder_has_forgotten_loses_the_disk_to_the_next(cloud, host):
     volume, old = cloud.dirty_volume()

@@ -4,6 +4,9 @@ Nova stores the destination's attachment before it migrates, and only the memory
 `nova-compute` has the one to go back to. Tandem's addresses hold on one host only.
 """
 
+import contextlib
+import logging
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 from nova import exception, objects
@@ -13,10 +16,48 @@ from nova.volume import cinder
 from .. import HOST_KEY
 from ..api import Json
 
+LOG = logging.getLogger(__name__)
+
+
+def _host_of(connection_info: Json | None) -> str | None:
+    """Other drivers' connections name no host, and nor do those that 0.4.0 made."""
+    host: str | None = (connection_info or {}).get("data", {}).get(HOST_KEY)
+    return host
+
 
 def _is_elsewhere(connection_info: Json | None, here: str) -> bool:
-    """Other drivers' connections name no host, and nor do those that 0.4.0 made."""
-    return bool((connection_info or {}).get("data", {}).get(HOST_KEY, here) != here)
+    return _host_of(connection_info) not in (None, here)
+
+
+def _connections(service: Any, context: Any, instance: Any, volume: str) -> dict[str, Json]:
+    """By attachment. Nova's own calls give one for each server, or only the caller's project's."""
+    listed = cinder.cinderclient(context).volumes.get(volume).attachments
+    ids = [it["attachment_id"] for it in listed if it["server_id"] == instance.uuid]
+    return {it: service.volume_api.attachment_get(context, it)["connection_info"] for it in ids}
+
+
+@contextlib.contextmanager
+def ending_forgotten(
+    service: Any, context: Any, instance: Any, mappings: Sequence[Any]
+) -> Iterator[None]:
+    """Wraps a step that deletes the stored attachments, and then deletes the source's as well.
+
+    Those must stay until the step has succeeded, since a guest may refuse to give up its disk.
+    """
+    forgotten: list[str] = []
+    for device in block_device.convert_all_volumes(*mappings):
+        host = _host_of(device["connection_info"])
+        # An evacuation runs on another host than the server's, and so always has to look.
+        if host and (host != service.driver.tandem_host or instance.host != service.host):
+            connections = _connections(service, context, instance, device.volume_id)
+            forgotten += [it for it in connections if _is_elsewhere(connections[it], host)]
+    yield
+    for it in forgotten:
+        try:
+            service.volume_api.attachment_delete(context, it)
+        except Exception:
+            # Nova has yet to store its next attachment, and would otherwise forget the volume.
+            LOG.exception("cannot delete attachment %s of server %s", it, instance.uuid)
 
 
 def bring_back(service: Any, context: Any, instance: Any) -> None:
@@ -29,11 +70,10 @@ def bring_back(service: Any, context: Any, instance: Any) -> None:
 
 def _reattach(service: Any, context: Any, instance: Any, device: Any) -> None:
     api, volume = service.volume_api, device.volume_id
-    # Nova's own calls give one attachment for each server, or only those of the caller's project.
-    listed = cinder.cinderclient(context).volumes.get(volume).attachments
-    ids = [it["attachment_id"] for it in listed if it["server_id"] == instance.uuid]
-    connections = {it: api.attachment_get(context, it)["connection_info"] for it in ids}
-    own = [it for it in ids if not _is_elsewhere(connections[it], service.driver.tandem_host)]
+    connections = _connections(service, context, instance, volume)
+    own = [
+        it for it in connections if not _is_elsewhere(connections[it], service.driver.tandem_host)
+    ]
     # A request can reach this host late, when the server has been evacuated.
     if not own or objects.Instance.get_by_uuid(context, instance.uuid).host != service.host:
         why = f"volume {volume} is attached on another host: cold-migrate its server"
@@ -42,7 +82,7 @@ def _reattach(service: Any, context: Any, instance: Any, device: Any) -> None:
     # Nova forgets a volume whose stored attachment is gone, so that one must exist at every step.
     device["attachment_id"] = own[0]
     device.save()
-    for it in ids:
+    for it in connections:
         if it not in own:
             api.attachment_delete(context, it)
     # This gives the old address if the disk never left, so a guest that runs here keeps it.

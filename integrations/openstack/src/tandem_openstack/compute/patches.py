@@ -17,6 +17,8 @@ LOG = logging.getLogger(__name__)
 _stock_destination_xml = migration.get_updated_guest_xml
 _stock_parse_disk = config.LibvirtConfigGuestDisk.parse_dom
 _stock_boot_with_host = manager.ComputeManager._resume_guests_state
+_stock_detach = manager.ComputeManager._detach_volume
+_stock_disconnect = manager.ComputeManager._terminate_volume_connections
 
 
 def _destination_xml(
@@ -64,12 +66,26 @@ def _boot_with_host(self: Any, context: Any, instance: Any, net_info: Any) -> No
         _stock_boot_with_host(self, context, instance, net_info)
 
 
+def _detach(self: Any, context: Any, bdm: Any, instance: Any, *args: Any, **kwargs: Any) -> None:
+    """An evacuation and a rebuild call this too."""
+    with attachments.ending_forgotten(self, context, instance, [bdm]):
+        _stock_detach(self, context, bdm, instance, *args, **kwargs)
+
+
+def _disconnect(self: Any, context: Any, instance: Any, bdms: Any) -> None:
+    """A cold migration and a shelve call this once the guest is off."""
+    with attachments.ending_forgotten(self, context, instance, bdms):
+        _stock_disconnect(self, context, instance, bdms)
+
+
 def apply() -> None:
     driver.VOLUME_DRIVERS[CONNECTION_TYPE] = f"{disks.__name__}.Volumes"
     migration.get_updated_guest_xml = _destination_xml
     config.LibvirtConfigGuestDisk.parse_dom = _parse_disk
     manager.ComputeManager._wait_for_snapshots_completion = _wait_before_thawing
     manager.ComputeManager._resume_guests_state = _boot_with_host
+    manager.ComputeManager._detach_volume = _detach
+    manager.ComputeManager._terminate_volume_connections = _disconnect
     # Each other way to boot a server where it is calls one of these before it reads its volumes.
     for name in ("_reboot_instance", "_power_on", "_get_rescue_image"):
         stock = getattr(manager.ComputeManager, name)
