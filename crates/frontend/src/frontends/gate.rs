@@ -179,7 +179,7 @@ impl Frontends {
         absentees.strike_off_gone(is_handing_over);
         let client = self.client(key).expect("only a client has a place");
         client.welcome_back(own.as_slice());
-        (client.place, client.is_on_record) = (Some(party), false);
+        client.is_on_record &= client.place.replace(party).is_some();
         self.evict_holders(disk, |it| it.session.key != key && it.has_gone());
         self.record_attendance(disk);
         self.clients_changed(disk);

@@ -19,7 +19,7 @@ impl Client {
         let is_resuming = self.connection.ring_state() != RingState::Running;
         self.is_awaited |= is_resuming && absences.iter().any(|it| it.may_repeat_writes);
         if let Some(place) = absences.iter().find_map(|it| it.place) {
-            self.place = Some(place);
+            (self.place, self.is_on_record) = (Some(place), true);
         }
     }
 
@@ -168,7 +168,9 @@ impl Frontends {
             && !is_back(client.process)
         {
             let offer = self.offers.get_mut(&disk).expect("a client has an offer");
-            offer.absentees.add(client.attendee(None));
+            // Every absentee's place is on record. One that was not has never been used.
+            let place = client.place.filter(|_| client.is_on_record);
+            offer.absentees.add(Attendee { place, ..client.attendee(None) });
         }
         self.held_reads.forget_writes_of(client.session.key);
         self.forget_exited(disk);

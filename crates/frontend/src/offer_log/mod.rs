@@ -267,7 +267,7 @@ impl Record {
         self.is_unstored = true;
         let mut text = serde_json::to_vec(self)?;
         text.resize(text.len().max(PAGE_BYTES), b' ');
-        let is_one_page = |it: &fs::Metadata| it.is_file() && it.len() == PAGE_BYTES as u64;
+        let is_one_page = |it: &fs::Metadata| it.is_file() && it.len() <= PAGE_BYTES as u64;
         if text.len() == PAGE_BYTES && fs::symlink_metadata(path).is_ok_and(|it| is_one_page(&it)) {
             File::options().write(true).open(path)?.write_all_at(&text, 0)?;
         } else {

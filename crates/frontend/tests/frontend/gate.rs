@@ -350,3 +350,15 @@ fn a_new_writer_waits_until_its_place_is_on_record() {
     host.export("a", 1);
     assert_eq!((tool.reply(), tool.read(0, 512)), (0, vec![1; 512]));
 }
+
+#[test]
+fn a_guest_that_is_on_record_goes_on_after_a_restart_although_nothing_can_be_recorded() {
+    let dir = Mounted::new();
+    let host = MemoryHost::start(dir.path());
+    let mut guest = connected("qemu", &host);
+    let host = restart(host, dir.path(), export("a", 1));
+    dir.mount("remount,ro");
+    let _reader = RawNbd::open(&host, "a");
+    guest.say("aio_write -P 7 0 512");
+    wait_until("it has written", || RawNbd::open(&host, "a").read(0, 512) == [7; 512]);
+}

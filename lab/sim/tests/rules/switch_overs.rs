@@ -126,12 +126,18 @@ fn a_guests_disks_stay_together_through_a_restart_of_their_source() -> Verdict {
 }
 
 /// Either both guests are there as the migration begins, or the second boots once the first has left.
+/// The source may restart in between.
 pub fn one_of_two_guests_migrates(seed: u64) -> Verdict {
     let mut world = World::new(Layout::plain(3), seed);
     world.attach(HOME, DISKS[0])?;
     let here = world.connect(HOME, DISKS[0]).expect("it is exported");
     world.report_sharers(here, [Staying::Several, Staying::One(QemuId(1))][seed as usize % 2]);
     world.require(AWAY, Command::PrepareMigration(DISKS[0]))?;
+    if seed % 4 >= 2 {
+        world.inject_for(Fault::Down(HOME), ms(10));
+        world.run_for(secs(2))?;
+    }
+    let here = world.connect(HOME, DISKS[0]).expect("it is exported");
     world.report_sharers(here, Staying::One(QemuId(2)));
     let write = begin_write(&mut world, AWAY, DISKS[0]);
     forbid(world.succeeds(write, secs(30))?, "a guest that stayed has lost its disk")?;
