@@ -97,7 +97,12 @@ enum Command {
 fn run(Cli { global, command }: Cli) -> anyhow::Result<u8> {
     match command {
         Command::Status(args) => return status::run(&global, &args),
-        Command::Disk(command) => shared::run(&global, commands::Command::Disk(command)),
+        Command::Disk(command) => {
+            if let commands::DiskCommand::Attach { host, guest: Some(domain), .. } = &command {
+                guest::prepare_for_hot_plug(&global, *host, domain)?;
+            }
+            shared::run(&global, commands::Command::Disk(command))
+        }
         Command::Host(command) => host::run(&global, command),
         Command::Guest(command) => guest::run(&global, command),
         Command::Backup(args) => backup::run(&global, args),

@@ -101,7 +101,7 @@ fn check_host(guest: &Guest) -> Result<()> {
 }
 
 /// Gives the running guest what it would have had, if Tandem had been installed before it started.
-fn catch_up_with_install(guest: &Guest) -> Result<()> {
+pub fn catch_up_with_install(guest: &Guest) -> Result<()> {
     let (qemu, folder) = (Credentials::of(&guest.name)?, &guest.socket_dir);
     if qemu.is_older_than_its_group(folder)? {
         socket_acl::let_in(folder, qemu.user.as_raw()).with_context(|| {

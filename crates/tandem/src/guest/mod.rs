@@ -18,14 +18,18 @@ mod stand_in;
 mod switch;
 mod virsh;
 
+use std::path::Path;
+
 use anyhow::{Result, ensure};
 use serde::Serialize;
+use tandem_admin::guest_run::GuestRun;
 use tandem_log::HostId;
 
 use self::definition::{Definition, Source};
 pub use self::next_boot::follow_stop;
 use self::switch::Guest;
 use crate::global::Global;
+use crate::operate::check_admin;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -129,6 +133,7 @@ fn report_on(
     work: impl FnOnce(&Guest, &mut Report) -> Result<()>,
 ) -> Result<()> {
     let guest = Guest::open(global, &subject.domain, subject.host)?;
+    guest.virsh.check_persistent(&guest.name)?;
     let present = guest.present()?;
     subject.targets.iter().try_for_each(|target| present.disk(target).map(drop))?;
     let mut report = Report { dry_run: subject.dry_run, ..Report::default() };
@@ -136,6 +141,19 @@ fn report_on(
     work(&guest, &mut report)?;
     ensure!(report.missing.is_empty(), "no disk was changed:\n- {}", report.missing.join("\n- "));
     global.print(&report, Report::describe)
+}
+
+/// For `disk attach --guest`. Only root on its own host can give a guest what it lacks for being older than the hook.
+pub fn prepare_for_hot_plug(global: &Global, host: HostId, domain: &str) -> Result<()> {
+    let config = global.load_config()?;
+    let is_within_reach = rustix::process::geteuid().is_root()
+        && Path::new(&format!("/run/libvirt/qemu/{domain}.pid")).try_exists()?;
+    let lacks_note = |it: &Path| GuestRun::ticket_of(it, domain).is_none();
+    if is_within_reach && config.hosts.get(&host).is_some_and(|it| lacks_note(&it.socket_dir)) {
+        check_admin(&config)?;
+        adopt::catch_up_with_install(&Guest::open(global, domain, Some(host))?)?;
+    }
+    Ok(())
 }
 
 /// For the hook. A guest that crashed during the copy has lost its unflushed writes from the overlay. Tandem may

@@ -21,11 +21,6 @@ pub struct Virsh {
 impl Virsh {
     pub fn lock(domain: &str, patience: Duration) -> Result<Self> {
         let info = run(&["dominfo", "--domain", domain], Stdio::null())?;
-        ensure!(
-            field(&info, "Persistent")? == "yes",
-            "{domain} has no saved definition, so whatever starts it next would name its old disks: \
-             run `virsh define` first"
-        );
         let uuid = field(&info, "UUID")?.to_owned();
         let (lock, start) = (open_lock(&uuid)?, Instant::now());
         while lock.try_lock().is_err() {
@@ -73,6 +68,15 @@ impl Virsh {
 
     pub fn is_paused(&self) -> Result<bool> {
         Ok(self.call("domstate", &[])?.trim() == "paused")
+    }
+
+    pub fn check_persistent(&self, domain: &str) -> Result<()> {
+        ensure!(
+            field(&self.call("dominfo", &[])?, "Persistent")? == "yes",
+            "{domain} has no saved definition, so whatever starts it next would name its old disks: \
+             run `virsh define` first"
+        );
+        Ok(())
     }
 
     /// Each of these has a definition of its own, which would go on naming the disks' old places.

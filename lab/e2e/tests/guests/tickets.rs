@@ -547,6 +547,23 @@ fn a_restored_guest_hot_plugs_a_disk_that_was_forced_from_a_dead_host() -> Resul
 }
 
 #[test]
+fn a_guest_that_is_older_than_the_hook_is_restored_with_a_disk_that_it_has_hot_plugged()
+-> Result<()> {
+    // The daemon sees the QEMUs of every test.
+    let guest = &format!("elder-{}", std::process::id());
+    let (before, _) = VHOST_USER_EXAMPLE.split_once("<disk ").context("no disk")?;
+    let (_, after) = VHOST_USER_EXAMPLE.split_once("</disk>").context("no disk")?;
+    let example = [before, after].concat().replace(">example<", &format!(">{guest}<"));
+    let Scene { h1, cluster, .. } = &Scene::new(&example)?;
+    cluster.create_disk("data", "16M")?;
+    h1.virsh_without_hook(&format!("start {guest} --paused"))?;
+    run_tool(&mut h1.tandem(&["disk", "attach", "data", "--host", "h1", "--guest", guest]))?;
+    h1.virsh(&format!("attach-device {guest} {}", data_device(cluster)?))?;
+    h1.virsh(&format!("managedsave {guest}"))?;
+    h1.virsh(&format!("start {guest}")).map(drop)
+}
+
+#[test]
 fn a_disk_that_its_guest_has_unplugged_is_free_for_a_guest_on_another_host() -> Result<()> {
     let scene = Scene::new(VHOST_USER_EXAMPLE)?;
     let Scene { h1, h2, cluster } = &scene;
