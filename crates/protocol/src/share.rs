@@ -24,7 +24,7 @@ pub use self::misses::{MissDemand, MissShare};
 use self::spare_reads::SpareReads;
 use crate::Time;
 use crate::fullness::Fullness;
-use crate::task::Signal;
+use crate::task::{OnDrop, Signal};
 
 const WRITES: Aim = Aim {
     tolerance: 1.15,
@@ -57,6 +57,8 @@ struct State {
     /// When the array last answered.
     time_of_day: Cell<Time>,
     in_flight: Cell<u32>,
+    /// How many writes are at the array without a permit, and the time of day at which one last ended.
+    bypassing: Cell<(u32, Time)>,
     need: Cell<Fullness>,
     write_latency: Smoothed,
     read_latency: Smoothed,
@@ -224,6 +226,7 @@ impl ArrayShare {
             controller: Controller::new(aim).into(),
             time_of_day: Cell::default(),
             in_flight: Cell::default(),
+            bypassing: Cell::default(),
             need: Cell::default(),
             write_latency: Smoothed::default(),
             read_latency: Smoothed::default(),
@@ -282,6 +285,13 @@ impl ArrayShare {
         Permit { slot: Some(Slot(Some(state.clone()))), state, turn: turn.clone(), weight }
     }
 
+    /// Notes a write that goes to the array without a permit, for as long as the result lives.
+    pub fn bypass(&self) -> impl Sized {
+        let State { bypassing, time_of_day, .. } = &*self.0;
+        bypassing.update(|(count, ended)| (count + 1, ended));
+        OnDrop(|| bypassing.update(|(count, _)| (count - 1, time_of_day.get())))
+    }
+
     /// Adjusts the window from the latency of a write. Call it while the write's permit is still held.
     /// It had been for `gathering` when the write was sent.
     pub fn wrote_in(&self, latency: Duration, gathering: Duration) {
@@ -300,8 +310,10 @@ impl ArrayShare {
         let seconds = latency.as_secs_f64().max(1e-9);
         let permits_each = (1.0 + gathering.as_secs_f64() / seconds).min(MOST_PERMITS_EACH);
         let queued = permits_each * (1.0 + 7.0 * state.need.get().fraction()) / state.shards as f64;
-        let demand =
-            Demand { queued, least_window: 1.0, gathering, is_waiting: state.is_waited_for() };
+        let (bypassing, ended) = state.bypassing.get();
+        let was_bypassed = bypassing > 0 || ended + latency > state.time_of_day.get();
+        let is_waiting = state.is_waited_for();
+        let demand = Demand { queued, least_window: 1.0, gathering, is_waiting, was_bypassed };
         state.controller.borrow_mut().took(state.time_of_day.get(), latency, demand);
         state.grant();
     }

@@ -205,6 +205,8 @@ fn so_does_one_beside_dirty_data() -> Verdict {
 fn so_does_one_that_was_waiting_for_destage_as_the_array_went() -> Verdict {
     for (ask, sectors) in [(Ask::Write as fn(_) -> _, 8), (Ask::Zero, 100)] {
         let mut world = scene(0)?;
+        // The mirror stays in the write set. One that has been dropped counts again only through the array.
+        world.inject(Fault::RegistryCut(OWNER));
         world.inject_for(Fault::ArrayDown, secs(2));
         world.inject(Fault::Isolated(OWNER));
         let before = world.totals().array_write_ops;

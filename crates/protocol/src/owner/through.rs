@@ -219,6 +219,7 @@ impl Owner {
 
     async fn write_timed(&self, write: ArrayOp, priority: Priority) -> Result<(), Failure> {
         let asked = self.node().now();
+        let _bypass = (priority == Priority::AheadOfDestage).then(|| self.node().share.bypass());
         self.volume.attempt(&self.claim, write).await?;
         if priority == Priority::BesideDestage {
             self.node().share.wrote_in(self.node().now() - asked, Duration::ZERO);

@@ -25,6 +25,8 @@ const REGROWTH_STEP: f64 = 0.5;
 /// A trial's request replaces the baseline if it is off by this many deviations, and by this part of the
 /// baseline. Others only nudge it.
 const DEVIATIONS_OF_A_CHANGE: f64 = 3.0;
+/// So does the second of two in a row that are slower by this part of that margin.
+const PART_OF_A_REPEATED_CHANGE: f64 = 2.0 / 3.0;
 const LEAST_CHANGE: f64 = 0.02;
 /// A closed window sends one request in a trial, which may be a quick one among its like. So once a trial has
 /// shown that the array is slower, the baseline is the mean of this many requests, unless they show a queue.
@@ -60,6 +62,8 @@ pub struct Demand {
     pub gathering: Duration,
     /// Requests wait for the window. One that is not being used has not been tested, and must not grow.
     pub is_waiting: bool,
+    /// This shard had requests at the array that go past the window, and whose queue no trial empties.
+    pub was_bypassed: bool,
 }
 
 /// What is known of the array's latency, in seconds.
@@ -79,6 +83,8 @@ struct Latency {
     deviation: f64,
     /// While the baseline is being learnt again after a rise: how many requests it is the mean of.
     since_rise: Option<f64>,
+    /// The last request in a trial was slow, and too little so to replace the baseline by itself.
+    was_slow: bool,
 }
 
 impl Latency {
@@ -107,11 +113,15 @@ impl Latency {
         let error = self.last - self.unqueued;
         let margin = (DEVIATIONS_OF_A_CHANGE * self.deviation).max(LEAST_CHANGE * self.unqueued);
         self.relief += (self.usual - self.last - self.relief) / 8.0;
-        if error > margin {
+        let is_slow = error > PART_OF_A_REPEATED_CHANGE * margin;
+        let has_risen = error > margin || (is_slow && self.was_slow);
+        self.was_slow = is_slow && !has_risen;
+        if has_risen {
             (self.relief, self.since_rise) = (0.0, Some(1.0));
         }
         // A baseline that is a little too low closes the window, so one request's time is rounded up.
-        self.unqueued += if error.abs() > margin { error + self.deviation } else { error / 8.0 };
+        self.unqueued +=
+            if has_risen || error < -margin { error + self.deviation } else { error / 8.0 };
     }
 
     /// Whether there is no sign of a queue. The window may then be far too small.
@@ -193,7 +203,9 @@ impl Controller {
         latency.add(seconds, self.window(), self.aim);
         let mut trial = self.current_trial(now, &latency, demand);
         if trial.drained <= sent && sent + CLOCK_SKEW < trial.end {
-            latency.found_no_queue();
+            if !demand.was_bypassed || latency.last < latency.unqueued {
+                latency.found_no_queue();
+            }
             // That is long enough for every host to send a request.
             let enough = Duration::from_secs_f64(2.0 * latency.unqueued) + CLOCK_SKEW;
             trial.end = trial.end.min(trial.drained + enough);

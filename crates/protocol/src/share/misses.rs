@@ -73,7 +73,13 @@ impl MissDemand {
 
 pub(super) const fn demand(is_waiting: bool, is_link_flooded: bool) -> Demand {
     let least_window = if is_link_flooded { LEAST_WINDOW_IN_A_FLOOD } else { LEAST_WINDOW };
-    Demand { queued: FAIRNESS_STEP, least_window, gathering: Duration::ZERO, is_waiting }
+    Demand {
+        queued: FAIRNESS_STEP,
+        least_window,
+        gathering: Duration::ZERO,
+        is_waiting,
+        was_bypassed: false,
+    }
 }
 
 /// In a window of less than one, the only permit rests for this long between reads. A disk could miss

@@ -10,7 +10,13 @@ const READER: (&Aim, Demand) = (&misses::READS, misses::demand(true, false));
 /// One of the three shards of a host that is full.
 const WRITER: (&Aim, Demand) = (
     &WRITES,
-    Demand { queued: 8.0 / 3.0, least_window: 1.0, gathering: Duration::ZERO, is_waiting: true },
+    Demand {
+        queued: 8.0 / 3.0,
+        least_window: 1.0,
+        gathering: Duration::ZERO,
+        is_waiting: true,
+        was_bypassed: false,
+    },
 );
 
 struct Fleet {
@@ -148,6 +154,16 @@ fn one_quick_request_in_a_trial_does_not_become_the_baseline_of_an_array_that_ha
     latency.found_no_queue();
     add_many(&mut latency, 0.016, 20);
     assert!((0.0155..0.0165).contains(&latency.unqueued), "{}", latency.unqueued);
+}
+
+#[test]
+fn two_trials_with_a_quick_request_each_show_that_the_array_has_slowed() {
+    let mut latency =
+        Latency { unqueued: 0.008, deviation: 0.002, last: 0.0135, ..Latency::default() };
+    latency.found_no_queue();
+    assert_eq!(latency.since_rise, None);
+    latency.found_no_queue();
+    assert_eq!(latency.since_rise, Some(1.0));
 }
 
 #[test]
