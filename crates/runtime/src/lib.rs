@@ -31,8 +31,8 @@ pub mod trace;
 
 pub use flash::device::check_io_uring;
 pub use flash::{
-    AddOptions, DriveSlot, FlashContents, FlashError, FlashKeeper, MountNote, Superblock,
-    Unprotected, examine_flash, why_unprotected,
+    AddOptions, DriveSlot, EXTEND_START_BY_MICROS, EXTEND_START_EVERY, FlashContents, FlashError,
+    FlashKeeper, MountNote, Superblock, Unprotected, examine_flash, why_unprotected,
 };
 pub use handle::{Handle, RegistryCall, Stopped, Trace};
 pub use latency::{DiskTraffic, Latencies};

@@ -685,6 +685,37 @@ fn a_drive_that_comes_back_as_another_device_is_taken_back_without_a_restart() -
 }
 
 #[test]
+fn a_restart_leaves_a_drive_alone_while_a_write_hangs_on_the_device_that_it_was() -> Result<()> {
+    let cluster = cluster(3, 1)?;
+    let path = &paths(&cluster, "h1")?[0];
+    cluster.stop("h1")?;
+    let start = || cluster.start("h1");
+    let old_device = FaultyFile::interpose_device(Path::new(path), FileMode::Working, start)?;
+    write(&cluster, 1, 1)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    old_device.set(FileMode::WritesHung);
+    guest.write(8 * MIB, &[7; 4096])?;
+    wait_for_drive(&cluster, "h1", path, Failing)?;
+    ensure!(old_device.hung_operations() > 0);
+    cluster.kill("h1")?;
+
+    // The path now leads to the file under that device, which nothing has claimed.
+    cluster.start("h1")?;
+    let log = cluster.log("h1")?;
+    ensure!(log.contains("its last write to it has not finished"), "{log}");
+    check(&cluster, 1, 1)?;
+    cluster.kill("h1")?;
+    old_device.set(FileMode::Working);
+    wait_until("the old writes to end", || {
+        let locks = fs::read_dir(cluster.dir().join("state/h1/locks")).into_iter().flatten();
+        locks.flatten().all(|it| File::open(it.path()).is_ok_and(|it| it.try_lock().is_ok()))
+    })?;
+    cluster.start("h1")?;
+    wait_for_drive(&cluster, "h1", path, Working)?;
+    check(&cluster, 1, 1)
+}
+
+#[test]
 fn an_older_copy_does_not_take_the_place_of_a_drive_that_has_failed() -> Result<()> {
     let cluster = cluster(2, 1)?;
     let path = &paths(&cluster, "h1")?[0];

@@ -483,6 +483,23 @@ fn a_guest_carries_on_when_hung_flash_has_a_full_queue() -> Result<()> {
 }
 
 #[test]
+fn systemd_is_asked_for_more_time_while_the_flash_is_read() -> Result<()> {
+    /// Only the reading of all segments asks for the start of the second.
+    const SECOND_SEGMENT: u64 = (64 + 128) << 10;
+    let (cluster, _guest) = dirty_cluster()?;
+    cluster.kill("h1")?;
+    let (path, mut h1) = (cluster.flash_path("h1")?, None);
+    let device = FaultyFile::interpose(&path, FileMode::SectorHung(SECOND_SEGMENT), || {
+        h1.insert(Supervised::start_h1(&cluster)?)
+            .wait_for("STATUS=waiting for etcd, and reading the flash")
+    })?;
+    let h1 = h1.as_ref().context("h1 did not start")?;
+    h1.wait_for("EXTEND_TIMEOUT_USEC=600000000")?;
+    device.set(FileMode::Working);
+    h1.wait_for("READY=1")
+}
+
+#[test]
 fn flash_that_hangs_brings_no_restart() -> Result<()> {
     let (cluster, _guest) = dirty_cluster()?;
     let hung = hung_flash(&cluster)?;

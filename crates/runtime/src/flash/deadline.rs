@@ -18,9 +18,10 @@ const TICK: Duration = Duration::from_millis(100);
 /// tries a bad sector twice for one read, and a drive may retry each time for many seconds.
 const MOST_LIMITS_FOR_A_STEP: u32 = 4;
 
-/// While the work moves, systemd is asked this often to wait that much longer for the start.
-const EXTEND_START_EVERY: Duration = Duration::from_secs(1);
-const EXTEND_START_BY_MICROS: u32 = 600_000_000;
+/// While the work moves, systemd is asked this often to wait longer for the start.
+pub const EXTEND_START_EVERY: Duration = Duration::from_secs(1);
+/// How much longer that is.
+pub const EXTEND_START_BY_MICROS: u32 = 600_000_000;
 
 /// Lets slow work show that it is moving. Formatting may take minutes, but none of its steps does.
 pub struct Progress(Option<mpsc::SyncSender<()>>);

@@ -3,7 +3,8 @@
 //! A host judges each segment by its marks as it starts (the protocol's `holder/marks.rs`). That says
 //! nothing while it runs, nor before the flash is first written to. So the daemon also samples short
 //! *stretches* of segments all over the flash. Whatever a host writes at a segment's ends has a magic,
-//! so a stretch with no magic at any of its ends has been overwritten by somebody else.
+//! and it writes one end only while the other is whole. So a stretch with no magic at any of its ends
+//! has been overwritten by somebody else, and not torn by a power cut.
 //!
 //! Release 0.3.0 marked only the stretches.
 
@@ -146,6 +147,24 @@ mod tests {
 
         fn reap(&mut self) -> Option<Completion> {
             self.bad.reap().or_else(|| self.good.reap())
+        }
+    }
+
+    /// A host writes one end of a segment only while the other is whole, so this is the worst power cut.
+    #[test]
+    fn flash_keeps_its_id_however_one_end_of_every_segment_is_torn() {
+        let noise = Vec::from_iter((0..4096).map(|it: u32| (it * 251 % 255 + 1) as u8));
+        for (tear, torn_ends) in
+            [noise, vec![0; 4096]].iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)])
+        {
+            let scratch = Scratch::new();
+            let superblock = scratch.open().unwrap().superblock;
+            let Geometry { segments, segment_bytes, .. } = superblock.geometry;
+            for segment in 0..u64::from(segments) {
+                let end = [0, 1, segment % 2][torn_ends] * (segment_bytes - 4096);
+                scratch.overwrite(SEGMENTS_OFFSET + segment * segment_bytes + end, tear);
+            }
+            assert_eq!(scratch.open().unwrap().superblock, superblock);
         }
     }
 

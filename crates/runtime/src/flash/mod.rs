@@ -22,6 +22,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use deadline::{EXTEND_START_BY_MICROS, EXTEND_START_EVERY};
 pub use drives::{Drives, MakeDevice};
 pub use error::FlashError;
 pub use format::is_blank;

@@ -526,9 +526,9 @@ impl Rig {
                     MemoryFile::new(file, SIZE).unwrap(),
                     Box::new(|work| work()),
                 )),
-                "threads" => {
-                    Box::new(Threads::new(file.into(), &FailedSyncs::default(), &bell).unwrap())
-                }
+                "threads" => Box::new(
+                    Threads::new(file.into(), &None, &FailedSyncs::default(), &bell).unwrap(),
+                ),
                 _ => {
                     let syncs = if kind == "ring" { Syncs::Own } else { Syncs::Shared };
                     let failed = FailedSyncs::default();
@@ -697,8 +697,15 @@ fn a_write_that_syncs_itself_fails_if_one_fails_on_another_ring_meanwhile() {
     {
         return skip("io_uring");
     }
-    let drive =
-        Drive::File { file, sector_bytes: 512, syncs: Syncs::Own, failed, room: None, cache: None };
+    let drive = Drive::File {
+        file,
+        sector_bytes: 512,
+        syncs: Syncs::Own,
+        failed,
+        room: None,
+        cache: None,
+        lock: None,
+    };
     let (mut one, mut other) = (Rig::on(&drive), Rig::on(&drive));
     let write = |offset| FlashOp::Write { offset, data: vec![7; 512].into() };
     one.flash.enqueue(OpId(0), Urgency::Guest, write(0));
@@ -726,7 +733,7 @@ fn without_io_uring_a_sync_that_fails_fails_the_writes_under_way_too() {
     let bell = Doorbell::new(poll.registry(), Token(0)).unwrap();
     // It takes every write, and refuses every sync.
     let file = File::options().write(true).open("/dev/null").unwrap();
-    let device = Box::new(Threads::new(file.into(), &failed, &bell).unwrap());
+    let device = Box::new(Threads::new(file.into(), &None, &failed, &bell).unwrap());
     let flash = Flash::new(device, Duration::ZERO);
     let mut rig = Rig { flash, poll, bell, scratch: Scratch::new() };
     let under_way = failed.count();

@@ -89,6 +89,9 @@ pub trait Device {
     }
 }
 
+/// A locked file that must stay open for as long as a write to a drive may land.
+pub type WriteLock = Option<Arc<File>>;
+
 /// Opened flash, from which each data thread makes a [`Device`] of its own.
 #[derive(Clone)]
 pub enum Drive {
@@ -108,6 +111,7 @@ pub enum Drive {
         room: Option<Arc<QueueRoom>>,
         /// `None` if its writes need no flush.
         cache: Option<SharedCache>,
+        lock: WriteLock,
     },
 }
 
@@ -137,7 +141,15 @@ impl Drive {
     fn direct(file: File, sector_bytes: u64, syncs: Syncs) -> Self {
         let (room, failed) = (QueueRoom::of(&file), FailedSyncs::default());
         let cache = (!shared_sync::needs_no_flushes(&file)).then(SharedCache::default);
-        Self::File { file: Arc::new(file), sector_bytes, syncs, failed, room, cache }
+        Self::File { file: Arc::new(file), sector_bytes, syncs, failed, room, cache, lock: None }
+    }
+
+    /// Has each of its devices keep a lock. A write to memory cannot outlast its process.
+    pub fn keeping(mut self, kept: WriteLock) -> Self {
+        if let Self::File { lock, .. } = &mut self {
+            *lock = kept;
+        }
+        self
     }
 
     /// Reaches `medium`, which must be a file in memory, as if it were a drive. The first such
@@ -182,7 +194,7 @@ impl Drive {
             Self::StandIn { file, sector_bytes, poller } => {
                 Box::new(poller.ring(file.clone(), *sector_bytes, registry, token)?)
             }
-            Self::File { file, sector_bytes, syncs, failed, room, cache } => {
+            Self::File { file, sector_bytes, syncs, failed, room, cache, lock } => {
                 let device: Box<dyn Device> = match Ring::new(
                     file.clone(),
                     *sector_bytes,
@@ -191,10 +203,10 @@ impl Drive {
                     registry,
                     token,
                 ) {
-                    Ok(ring) => Box::new(ring.within(room.clone())),
+                    Ok(ring) => Box::new(ring.within(room.clone()).keeping(lock)?),
                     Err(error) => {
                         tracing::warn!(%error, "no io_uring: flash will be slower");
-                        Box::new(Threads::new(file.clone(), failed, bell)?)
+                        Box::new(Threads::new(file.clone(), lock, failed, bell)?)
                     }
                 };
                 match cache {

@@ -21,7 +21,7 @@ use super::buffer::{Buffer, DIRECT_ALIGN, whole};
 use super::queue_room::QueueRoom;
 use super::shared_sync::{FailedSyncs, Failures, SharedSync};
 use super::wake::WakeSource;
-use super::{Completion, Device, MAX_IN_FLIGHT, Ticket};
+use super::{Completion, Device, MAX_IN_FLIGHT, Ticket, WriteLock};
 use crate::StandIn;
 
 /// Writes that must be copied reuse their buffers up to this size, which a full batch has.
@@ -169,6 +169,15 @@ impl Ring {
         token: Token,
     ) -> io::Result<Self> {
         Self::with(set_up()?, file, sector_bytes, syncs, failed, registry, token)
+    }
+
+    /// The kernel closes a ring's registered files only after its last operation, even if the process
+    /// has exited by then.
+    pub fn keeping(self, lock: &WriteLock) -> io::Result<Self> {
+        if let Some(file) = lock {
+            self.ring.submitter().register_files(&[file.as_raw_fd()])?;
+        }
+        Ok(self)
     }
 
     fn with(

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tandem_protocol::FlashOp;
 
 use super::buffer::{Buffer, DIRECT_ALIGN};
-use super::{Completion, Device, FailedSyncs, Ticket};
+use super::{Completion, Device, FailedSyncs, Ticket, WriteLock};
 use crate::doorbell::{self, Doorbell};
 use crate::flash::Class;
 
@@ -25,10 +25,15 @@ pub struct Threads {
 }
 
 impl Threads {
-    pub fn new(file: Arc<File>, failed: &FailedSyncs, bell: &Arc<Doorbell>) -> io::Result<Self> {
+    pub fn new(
+        file: Arc<File>,
+        lock: &WriteLock,
+        failed: &FailedSyncs,
+        bell: &Arc<Doorbell>,
+    ) -> io::Result<Self> {
         let (report, finished) = bell.channel();
-        let guest = spawn_pool(GUEST_THREADS, &file, failed, &report)?;
-        let background = spawn_pool(BACKGROUND_THREADS, &file, failed, &report)?;
+        let guest = spawn_pool(GUEST_THREADS, &file, lock, failed, &report)?;
+        let background = spawn_pool(BACKGROUND_THREADS, &file, lock, failed, &report)?;
         Ok(Self { guest, background, finished })
     }
 }
@@ -50,6 +55,7 @@ impl Device for Threads {
 fn spawn_pool(
     threads: usize,
     file: &Arc<File>,
+    lock: &WriteLock,
     failed: &FailedSyncs,
     report: &doorbell::Sender<Completion>,
 ) -> io::Result<Jobs> {
@@ -57,9 +63,10 @@ fn spawn_pool(
     let queue = Arc::new(Mutex::new(queue));
     for _ in 0..threads {
         let (file, queue, report) = (file.clone(), queue.clone(), report.clone());
-        let failed = failed.clone();
+        let (failed, lock) = (failed.clone(), lock.clone());
         let next = move || queue.lock().ok()?.recv().ok();
         std::thread::Builder::new().name("flash".into()).spawn(move || {
+            let _until_the_thread_ends = lock;
             while let Some((ticket, request)) = next() {
                 report.send((ticket, transfer(&file, &failed, request)));
             }

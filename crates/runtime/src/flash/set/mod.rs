@@ -8,6 +8,7 @@ mod bay;
 mod erase;
 mod hung;
 mod keeper;
+mod locks;
 mod mounts;
 mod note;
 mod reopen;
@@ -29,6 +30,7 @@ use tandem_log::{DriveId, FlashId, HostId};
 use tandem_protocol::{DriveConfig, DriveLedger};
 
 use self::hung::{Attempt, HungDevices};
+use self::locks::DriveLocks;
 use self::note::RosterNote;
 use super::device::{Drive, Poller, answers};
 use super::open::drive_at;
@@ -49,6 +51,7 @@ pub struct Opener {
     configured: Vec<FlashSettings>,
     note: RosterNote,
     mounts: MountNote,
+    locks: DriveLocks,
     hung: HungDevices,
     /// One thread plays all of a host's stand-ins.
     poller: Arc<OnceLock<Arc<Poller>>>,
@@ -75,6 +78,7 @@ impl Opener {
             configured: settings.flash.clone(),
             note,
             mounts: MountNote::new(settings.state_dir.as_deref()),
+            locks: DriveLocks::new(settings.state_dir.as_deref()),
             poller: Arc::default(),
             hung: HungDevices::default(),
         }
@@ -82,8 +86,20 @@ impl Opener {
 
     /// The id of the flash that a new start would find there.
     pub fn ready_flash(&self, settings: &FlashSettings) -> Option<FlashId> {
-        self.mounts.refuse_if_unmounted(&settings.path).ok()?;
-        ready_flash(self.host, settings)
+        self.refuse_if_unmounted(&settings.path).ok()?;
+        let flash = ready_flash(self.host, settings)?;
+        self.locks.try_take(drive_at(&settings.path)?).ok().map(|_| flash)
+    }
+
+    /// A drive of the last run's set proves by itself that its file system is mounted.
+    fn refuse_if_unmounted(&self, path: &Path) -> Result<(), FlashError> {
+        let is_noted = |id| self.note.read().is_ok_and(|it| it.is_some_and(|it| it.has(id)));
+        match self.mounts.refuse_if_unmounted(path) {
+            Err(FlashError::UnreadableMountNote(_)) if drive_at(path).is_some_and(is_noted) => {
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     fn configured_paths(&self) -> impl Iterator<Item = &Path> {
@@ -109,7 +125,7 @@ impl Opener {
         purpose: Purpose,
         dismissed: Vec<DriveId>,
     ) -> Result<OpenDrive, FlashError> {
-        let (Self { host, poller, hung, mounts, .. }, settings) = (self.clone(), settings.clone());
+        let (opener, settings) = (self.clone(), settings.clone());
         let path = settings.path.clone();
         let attempt = Attempt::default();
         let (probing, working) = (attempt.clone(), attempt.clone());
@@ -119,18 +135,26 @@ impl Opener {
         };
         let notify = |state: sd_notify::NotifyState<'_>| drop(sd_notify::notify(&[state]));
         deadline::run_with_probe(OPEN_STEP_LIMIT, probe, notify, move |progress| {
+            let Self { host, poller, hung, mounts, locks, .. } = &opener;
             if node_at(&settings.path).is_some_and(|it| hung.has(*working.get_or_init(|| it))) {
                 return Err(FlashError::Unfinished);
             }
-            mounts.refuse_if_unmounted(&settings.path)?;
+            opener.refuse_if_unmounted(&settings.path)?;
             if !dismissed.is_empty()
                 && drive_at(&settings.path).is_some_and(|it| dismissed.contains(&it))
             {
                 return Err(FlashError::Removed);
             }
-            let medium = Medium::open(host, &settings, purpose, progress)?;
+            // Under a new id, nothing would tie the drive to the writes that it was given under its old one.
+            if matches!(purpose, Purpose::Found | Purpose::Join(..))
+                && let Some(id) = drive_at(&settings.path)
+            {
+                locks.await_idle(id, progress)?;
+            }
+            let medium = Medium::open(*host, &settings, purpose, progress)?;
+            let lock = locks.take(medium.superblock.drive, progress)?;
             if let Err(error) = mounts.record(&settings.path) {
-                tracing::warn!(%error, "cannot note which file system the flash is on");
+                tracing::warn!(%error, "cannot note in mounts.json which file system the flash is on");
             }
             let (watch, superblock) = (Watch::new(&medium, &settings.path)?, medium.superblock);
             let (config, unprotected) = (config_of(&medium), why_unprotected(&medium.file));
@@ -144,8 +168,8 @@ impl Opener {
                 );
             }
             let drive = match settings.stand_in {
-                Some(stand_in) => Drive::stand_in(medium, stand_in, &poller)?,
-                None => Drive::new(medium)?,
+                Some(stand_in) => Drive::stand_in(medium, stand_in, poller)?,
+                None => Drive::new(medium)?.keeping(lock),
             };
             let read = |offset, len| drive.read_now(offset, len);
             let LedgerImage { bytes, bad_sectors, .. } =

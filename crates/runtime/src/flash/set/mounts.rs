@@ -2,7 +2,7 @@
 //! mount point.
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
@@ -49,7 +49,10 @@ impl MountNote {
     /// Fails unless the path leads to the file system that the flash should be on.
     pub fn refuse_if_unmounted(&self, flash: &Path) -> Result<(), FlashError> {
         let Some(file) = &self.file else { return Ok(()) };
-        let mount = read(file).unwrap_or_default().remove(flash);
+        if fs::metadata(flash).is_ok_and(|it| it.file_type().is_block_device()) {
+            return Ok(());
+        }
+        let mount = read(file).map_err(FlashError::UnreadableMountNote)?.remove(flash);
         let Some(mount) = mount.filter(|it| !it.has(file) && may_lead_to(flash, &it.point)) else {
             return Ok(());
         };
@@ -62,7 +65,8 @@ impl MountNote {
         (has_its_root && is_mounted).then_some(()).ok_or(FlashError::NotMounted(mount.point))
     }
 
-    /// Call it before the flash takes a record. A device needs no note.
+    /// Call it before the flash takes a record. A device needs no note. A note that cannot be read is
+    /// left as it is, since it may have been all that guarded another path.
     pub fn record(&self, flash: &Path) -> io::Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
         let real = flash.canonicalize()?;
@@ -72,7 +76,7 @@ impl MountNote {
         let (root_inode, file_system) = (fs::metadata(point)?.ino(), file_system_at(point));
         let mount = Mount { point: point.into(), root_inode, file_system };
         let _alone = self.writing.lock().expect("a panic ends the daemon");
-        let mut mounts = read(file).unwrap_or_default();
+        let mut mounts = read(file)?;
         if mounts.insert(flash.into(), mount.clone()) == Some(mount) {
             return Ok(());
         }

@@ -39,6 +39,11 @@ impl Noted {
         self.dismissed.iter().chain(self.roster.entries())
     }
 
+    /// Whether a drive is of the set that the host last ran with.
+    pub fn has(&self, drive: DriveId) -> bool {
+        drive.0 == self.flash.0 || self.roster.get(drive).is_some()
+    }
+
     /// Whether the host has had a drive at this path.
     pub fn knows(&self, path: &Path) -> bool {
         self.drives().any(|it| it.path == Some(text_of(path)))

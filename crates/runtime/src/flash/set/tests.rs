@@ -20,6 +20,7 @@ fn opener(paths: &[&Path]) -> Opener {
         configured,
         note: RosterNote::new(None),
         mounts: MountNote::default(),
+        locks: DriveLocks::default(),
         hung: HungDevices::default(),
         poller: Arc::default(),
     }
@@ -349,4 +350,38 @@ fn a_file_system_that_cannot_be_told_from_another_of_its_kind_proves_no_deletion
     let outcome = std::panic::catch_unwind(|| start(state.path(), &flash));
     assert!(shell("umount --lazy $1", [state.path(), point.path()]));
     assert_eq!(outcome.ok(), Some((false, false)));
+}
+
+#[test]
+fn a_mount_note_that_cannot_be_read_lets_only_the_last_runs_drive_pass() {
+    let ([real, earlier], state) = ([(); 2].map(|()| Scratch::new()), tempfile::tempdir().unwrap());
+    let (flash, away) = (path(&real), state.path().join("away"));
+    let members = || members_with_note(state.path(), &[flash]).len();
+    earlier.open().unwrap();
+    assert_eq!(members(), 1);
+    let note = state.path().join("mounts.json");
+    fs::write(&note, "{").unwrap();
+
+    fs::copy(flash, &away).unwrap();
+    fs::write(flash, "").unwrap();
+    assert!(members() == 0 && is_empty(flash));
+    fs::copy(path(&earlier), flash).unwrap();
+    assert_eq!(members(), 0);
+    fs::copy(&away, flash).unwrap();
+    assert_eq!(members(), 1);
+    assert_eq!(fs::read(&note).unwrap(), b"{");
+}
+
+#[test]
+fn a_drive_is_neither_used_nor_given_a_new_id_while_another_run_has_its_lock() {
+    let (scratch, state) = (Scratch::new(), tempfile::tempdir().unwrap());
+    let superblock = scratch.open().unwrap().superblock;
+    let opener = Opener { locks: DriveLocks::new(Some(state.path())), ..opener(&[path(&scratch)]) };
+    let earlier = DriveLocks::new(Some(state.path())).try_take(superblock.drive).unwrap();
+    for purpose in [Purpose::Keep, Purpose::Found] {
+        assert!(matches!(opener.open(&scratch.settings, purpose), Err(FlashError::StillClaimed)));
+    }
+    assert_eq!(opener.ready_flash(&scratch.settings), None);
+    drop(earlier);
+    assert_eq!(opener.open(&scratch.settings, Purpose::Keep).unwrap().superblock, superblock);
 }
