@@ -161,6 +161,13 @@ impl ReplicaMap {
         &self.0[&host].suspect
     }
 
+    /// The part of what a listed holder has that counts as copies.
+    pub fn without_suspect(&self, host: HostId, have: &RangeSet<Seq>) -> RangeSet<Seq> {
+        let mut have = have.clone();
+        self.suspect_at(host).iter().for_each(|seqs| have.remove(seqs.clone()));
+        have
+    }
+
     pub fn trim(&mut self, watermark: Seq) {
         if watermark > Seq(0) {
             self.0.values_mut().for_each(|holding| holding.have.remove(Seq(0)..watermark));

@@ -2,7 +2,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::{Command, DiskState};
-use tandem_sim::{DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_sim::{DiskLayout, DriveFault, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const NEW_DISK: DiskId = DiskId(2);
@@ -52,6 +52,78 @@ fn guests_are_served_meanwhile_and_the_old_log_is_not_copied() -> Verdict {
         world.read_back(OWNER, DISK)?;
         world.require(OWNER, Command::Drain(DISK))?;
         world.check_drain()?;
+    }
+    Ok(())
+}
+
+/// The owner restarts. It soon has the drive with its records again, and another is slow to read.
+fn world_with_an_unread_drive() -> Verdict<(World, usize)> {
+    let mut world = dirty_world(4, 3)?;
+    let used = world.record_bays(OWNER, DISK);
+    let bay = (0..3).find(|bay| !used.contains(bay)).expect("the log is within one stripe");
+    world.speeds_mut().flash_depth = 4;
+    world.inject(Fault::Drive(DriveFault::IsSlow, OWNER, bay));
+    world.inject_for(Fault::Down(OWNER), ms(1));
+    world.run_for(secs(2))?;
+    world.read(OWNER, DISK, 0..8)?;
+    Ok((world, bay))
+}
+
+fn underprotected_bytes(world: &mut World) -> Verdict<Option<u64>> {
+    Ok(world.disk_report(DISK)?.and_then(|it| it.figures).map(|it| it.underprotected_bytes))
+}
+
+#[test]
+fn a_mirrors_loss_is_repaired_from_the_drives_that_have_been_read() -> Verdict {
+    let (mut world, _) = world_with_an_unread_drive()?;
+    let peers = (1..4).map(Node);
+    let mirror = peers.max_by_key(|it| world.record_offsets(*it, DISK).len()).expect("a peer");
+    world.inject(Fault::ArrayDown);
+    world.inject(Fault::Destroyed(mirror));
+    world.run_for(secs(10))?;
+    assert!(is_reading(&mut world, OWNER)?);
+    assert_eq!(underprotected_bytes(&mut world)?, Some(0));
+    Ok(())
+}
+
+#[test]
+fn repair_waits_for_a_minute_at_most_and_not_at_all_for_new_flash() -> Verdict {
+    for (fault, wait) in [(Fault::Down as fn(_) -> _, secs(70)), (Fault::Wiped, secs(10))] {
+        let mut world = dirty_world(4, 1)?;
+        world.speeds_mut().flash_depth = 2;
+        world.inject(Fault::FlashIsSlow(OWNER));
+        world.inject_for(fault(OWNER), ms(1));
+        world.run_for(wait)?;
+        assert!(is_reading(&mut world, OWNER)?);
+        assert_eq!(underprotected_bytes(&mut world)?, Some(0));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_forced_removal_does_not_wait_until_its_drive_has_been_read() -> Verdict {
+    let (mut world, bay) = world_with_an_unread_drive()?;
+    let (drive, began) = (world.drive_id(OWNER, bay), world.now());
+    world.require(OWNER, Command::RemoveDrive { drive, force: true })?;
+    assert!(world.now() - began < secs(10));
+    assert!(!is_reading(&mut world, OWNER)?);
+    world.read_back(OWNER, DISK)
+}
+
+/// Its newest frames may be on that drive, so the next owner cannot rule out that etcd has gone back.
+#[test]
+fn an_owner_that_is_reading_its_flash_is_heard_only_if_it_has_all_of_its_ledger() -> Verdict {
+    for lacks_a_drive in [false, true] {
+        let mut world = dirty_world(3, 2)?;
+        let epoch = world.entry(DISK).epoch;
+        restart_slowly(&mut world, OWNER);
+        if lacks_a_drive {
+            world.inject(Fault::Drive(DriveFault::IsAbsent, OWNER, 1));
+        }
+        world.write(OWNER, DISK, 0..8)?;
+        assert!(is_reading(&mut world, OWNER)?);
+        let may_have_forked = world.entry(DISK).possible_forks.iter().any(|it| it.0 > epoch);
+        assert_eq!(may_have_forked, lacks_a_drive);
     }
     Ok(())
 }

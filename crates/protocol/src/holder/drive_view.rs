@@ -74,6 +74,8 @@ pub struct DriveView {
     pub is_starting: bool,
     /// Some member is missing or has yet to be read, and earlier runs may have stored anything there.
     pub has_unread: bool,
+    /// Some member's ledger has not been read, and may have the newest frames.
+    pub has_unread_ledger: bool,
     /// Some drive was given up, with whatever earlier runs stored there.
     pub has_given_up: bool,
 }

@@ -197,6 +197,8 @@ impl FlashStatus {
             is_starting: !starting.is_empty(),
             has_unread: at(DriveStage::Member)
                 .any(|id| read.iter().all(|it| status(it).config.id != id)),
+            has_unread_ledger: at(DriveStage::Member)
+                .any(|id| !self.drives.iter().any(|it| it.config.id == id && it.is_ledger_read)),
             has_given_up: at(DriveStage::GivenUp).next().is_some(),
         };
         (best.unwrap_or(FlashState::Failed(FlashFailure::NotOpened)), view)

@@ -34,7 +34,10 @@ impl Protection {
             questioned: RefCell::default(),
             is_freeing_spares: Cell::default(),
             exposed: Cell::default(),
-            was_holder: entry.holders.iter().any(|it| it.host == me),
+            was_holder: entry
+                .holders
+                .iter()
+                .any(|it| (it.host, it.flash) == (me, claim.node().me.flash)),
         }
     }
 
@@ -79,7 +82,7 @@ impl Protection {
         self.exposed.set(false);
     }
 
-    /// Whether the entry listed this host as a holder when the claim began.
+    /// Whether the entry listed this host, with the flash that it has now, as a holder when the claim began.
     pub fn was_holder(&self) -> bool {
         self.was_holder
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rangemap::RangeSet;
-use tandem_log::Seq;
+use tandem_log::{Seq, Span};
 
 use super::{Owner, Phase};
 use crate::fullness::Fullness;
@@ -14,21 +14,26 @@ use crate::task::either;
 use crate::{Breakage, Urgency};
 
 const BACK_OFF: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(2);
+/// How long repair waits for the copies on this host's unread drives. A start reads 30 TB in about 50 s.
+const UNREAD_DRIVE_GRACE: Duration = Duration::from_secs(60);
 
 impl Owner {
     pub(super) async fn keep_protected(self: Rc<Self>) {
         let (mut pause, mut logged, inherited) =
             (BACK_OFF.start, None, Seq(0)..self.log.committed());
+        let patient_until = self.node().now() + UNREAD_DRIVE_GRACE;
         loop {
             self.protection.update_inventories(&self.claim).await;
 
             let mut short = self.underprotected();
-            // The missing copies are most likely on the drives that are being read.
-            if self.protection.was_holder()
+            // This host's copies of the inherited log are most likely on the drives that are being read.
+            let awaits_reading = self.protection.was_holder()
                 && self.node().is_reading_flash()
-                && !inherited.is_empty()
-            {
-                short.remove(inherited.clone());
+                && self.node().now() < patient_until;
+            if awaits_reading {
+                let unread = self.protection.left_to_unread_drives(&self.claim, &short);
+                let old = unread.iter().filter_map(|seqs| seqs.overlap(&inherited));
+                old.for_each(|seqs| short.remove(seqs));
             }
             let (work, needed) =
                 if short.is_empty() { (self.away(), false) } else { (short, true) };
@@ -36,7 +41,12 @@ impl Owner {
                 self.protection.note_protected();
                 logged = None;
                 self.step_down_if_evacuating();
-                either(self.changed().next(), self.node().fleet_changed.next()).await;
+                let news = either(self.changed().next(), self.node().fleet_changed.next());
+                if awaits_reading {
+                    either(news, self.node().clock.sleep_until(patient_until)).await;
+                } else {
+                    news.await;
+                }
                 continue;
             }
             let result = self.protection.copy(&self.claim, &work, needed).await;

@@ -42,11 +42,7 @@ impl Protection {
     pub async fn take_inventory(&self, claim: &Claim, host: HostId) -> Option<SealReply> {
         let mut sealed = self.inventory_page(claim, host, Seq(0)).await?;
         if !sealed.health.flash.is_readable() {
-            return Some(SealReply {
-                inventory: Inventory::default(),
-                caveats: Caveats::default(),
-                ..sealed
-            });
+            return Some(SealReply { inventory: Inventory::default(), ..sealed });
         }
         while let Some(position) = sealed.inventory.continues_at {
             let SealReply { from, health, inventory, caveats } =
@@ -128,6 +124,28 @@ impl Protection {
         self.short_among(claim, log, |host| claim.node().counts_as_copy(host))
     }
 
+    /// The part of `short` that needs no repair if this host's unread drives have it, or that can have none.
+    pub fn left_to_unread_drives(&self, claim: &Claim, short: &RangeSet<Seq>) -> RangeSet<Seq> {
+        let (node, mut unseen) = (claim.node(), short.clone());
+        let (fleet, replica_map) = (node.fleet.borrow(), self.replica_map.borrow());
+        self.survey(claim, |holders| {
+            let (mut in_reach, mut copies) = (RangeSet::new(), Vec::new());
+            for (host, have) in holders.iter().filter_map(|(host, it)| Some((*host, it.have()?))) {
+                in_reach.extend(have.iter().cloned());
+                if host == node.me.host {
+                    have.iter().for_each(|seqs| unseen.remove(seqs.clone()));
+                } else if node.counts_as_copy(host) {
+                    copies.push((host, replica_map.without_suspect(host, have)));
+                }
+            }
+            let copies = copies.into_iter().chain([(node.me.host, unseen.clone())]);
+            let same_domain = |one, other| fleet.same_domain(one, other);
+            let still_short = short_of_copies(&unseen, claim.copies(), copies, same_domain);
+            still_short.intersection(&in_reach).for_each(|seqs| unseen.remove(seqs));
+        });
+        unseen
+    }
+
     /// The part of `log` that has too few copies on the sound drives of the holders that `count`.
     pub(super) fn short_among(
         &self,
@@ -154,9 +172,7 @@ impl Protection {
                 return RangeSet::new();
             }
             let copies = counted.filter_map(|(host, state)| {
-                let mut have = state.have()?.clone();
-                replica_map.suspect_at(*host).iter().for_each(|seqs| have.remove(seqs.clone()));
-                Some((*host, have))
+                Some((*host, replica_map.without_suspect(*host, state.have()?)))
             });
             short_of_copies(log, claim.copies(), copies, |one, other| fleet.same_domain(one, other))
         })
