@@ -70,6 +70,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [several-drives.md](several-drives.md): what several drives in a host mean to a holder, to owners and to a takeover; the index's budget; bounded holders.
 - [drive-roster.md](drive-roster.md): how a host knows which drives it has, why a missing one leaves by itself, and what may be formatted.
 - [skip-map.md](skip-map.md): a start that reads only the segments that may be needed.
+- [labels-first.md](labels-first.md): never writing both ends of a segment at once, without making a guest wait for a label.
 - [damaged-flash.md](damaged-flash.md): whose a damaged segment is, when scattered damage counts against a device, and testing bad segments.
 - [index-load.md](index-load.md): loading the index of 100 million records after a crash.
 - [resize.md](resize.md): moving the array journal when a disk grows, and why a change is a new epoch.

@@ -216,9 +216,19 @@ pub enum NoSummary {
 }
 
 impl Summary {
-    /// The summary of an empty segment, which is also the label of an open one.
+    /// The summary of an empty segment.
     pub fn new(disk: DiskId) -> Self {
         Self { disk, committed: Seq(0), runs: Vec::new(), packed: Vec::new() }
+    }
+
+    /// The label of an open segment. It may say that every record there ends by a commit point.
+    pub fn label(disk: DiskId, committed_until: Option<Seq>) -> Self {
+        Self { committed: committed_until.unwrap_or_default(), ..Self::new(disk) }
+    }
+
+    /// The commit point by which a label says that every record in its segment ends.
+    pub fn committed_until(&self) -> Option<Seq> {
+        Some(self.committed).filter(|it| self.is_label() && *it > Seq(0))
     }
 
     /// Whether this says only whose the segment is.

@@ -69,11 +69,19 @@ pub enum Rule {
     DraftMatchesRecord,
     /// Flash that holds a record still needed is never rewritten.
     KeepNeededRecords,
-    /// Writes to a segment count as durable in order, because recovery identifies a segment by its
-    /// first record.
+    /// A holder follows a watermark that a recovery has put back, and stores the records above it again.
+    WatermarkGoesBack,
+    /// Writes to a segment count as durable in order, because a start identifies a segment by its
+    /// first record and its label.
     SegmentOrder,
     /// No write touches a physical sector that holds an earlier write's records or ledger frame.
     FreshPhysicalSector,
+    /// No record goes to a segment before its label is durable.
+    LabelFirst,
+    /// The label of a segment for old records says so, and a bad sector there casts no doubt on the log's end.
+    LabelOldRecords,
+    /// A segment whose first sector has no magic at a start is tested before its next use.
+    MendTornHead,
     /// An open segment in which nothing is needed gets its label again before its next record.
     LabelAgain,
     /// A segment that could not be read at a start is not taken for an empty one.
@@ -193,8 +201,6 @@ pub enum Rule {
     LedgerBeforeReleasing,
     /// Released records are not kept as a cache, where they would pass for a later repair's copy.
     UnmapReleased,
-    /// A released segment is marked as unused before its next use, so that no start believes its old summary.
-    MarkReleased,
     /// Array writes lock their range.
     RangeLock,
     /// An owner fences its own failed connection before it writes again.

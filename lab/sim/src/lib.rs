@@ -27,5 +27,5 @@ pub use storm::{Plan, Report, Storm};
 pub use totals::Totals;
 pub use trace::traced;
 pub use world::{
-    Afterlife, Ask, Connection, Defect, DriveFault, Fault, Processors, Trap, Workload, World,
+    Afterlife, Ask, Connection, Defect, DriveFault, Fault, Processors, Tear, Trap, Workload, World,
 };

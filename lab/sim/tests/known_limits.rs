@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tandem_log::{DiskId, Geometry};
 use tandem_protocol::{Command, DiskState};
-use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Tear, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -45,14 +45,35 @@ fn still_open_without_a_mirror_overwrites_wait_for_a_full_journal_during_a_long_
         (0..BLOCKS).try_for_each(|at| world.write(OWNER, DISK, block(at)))?;
         world.inject(Fault::Destroyed(Node(1)));
         world.run_for(secs(5))?;
-        let waits = (1..=360).map(|at| time(&mut world, Ask::Write(block(BLOCKS - at))));
-        let mut last = waits.collect::<Verdict<Vec<_>>>()?.split_off(300);
-        last.sort();
-        Ok(last[last.len() / 2])
+        // The journal fills somewhere between the 300th write and the 400th.
+        let waits = (1..=450).map(|at| time(&mut world, Ask::Write(block(BLOCKS - at))));
+        let median = |some: &mut [Duration]| *some.select_nth_unstable(some.len() / 2).1;
+        Ok(waits
+            .collect::<Verdict<Vec<_>>>()?
+            .chunks_mut(30)
+            .map(median)
+            .max()
+            .expect("there are 15"))
     };
     let (with_room, when_full) = (typical_wait(64 << 20)?, typical_wait(1 << 20)?);
-    // They are about 0.75 s, spent in the array's queue, and 1.05 s.
+    // At their longest they are about 0.85 s, spent in the array's queue, and 5 s.
     assert!(when_full > with_room + ms(150), "the bug is fixed: {when_full:?}, {with_room:?}");
+    Ok(())
+}
+
+/// The write was never acknowledged, but flash on which it was, and then rotted, would look the same.
+#[test]
+fn still_open_a_write_that_a_power_cut_leaves_unreadable_on_both_hosts_stops_its_disk() -> Verdict {
+    let mut world = scene(Layout::plain(2))?;
+    let hosts = [OWNER, Node(1)];
+    world.tear_sectors_into(&[Tear::Unreadable]);
+    world.allow_loss();
+    hosts.into_iter().for_each(|node| world.inject_for(Fault::FlashIsSlow(node), ms(10)));
+    world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(0..8));
+    world.run_for(ms(5))?;
+    hosts.into_iter().for_each(|node| world.inject_for(Fault::Down(node), ms(1)));
+    world.run_for(secs(5))?;
+    assert_eq!(world.state(DISK)?, Some(DiskState::Lost), "the bug is fixed");
     Ok(())
 }
 

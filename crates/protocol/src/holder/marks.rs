@@ -2,7 +2,8 @@
 //!
 //! Formatting puts a *mark* in both ends of every segment, and whatever a host writes there later
 //! says whose the segment is. So a segment with zeros at both ends has been erased, and may have held
-//! any disk's newest records. The same goes for one that is noise from end to end.
+//! any disk's newest records. The same goes for one that is noise from end to end. A power cut cannot
+//! do that, because a host writes one end only while the other is whole.
 //!
 //! Flash from 0.3.0, and flash that has just been given a new id, has zeros in many unused segments.
 //! Those are marked here while the host runs. Only starts after that take zeros for an erasure.
@@ -77,7 +78,7 @@ impl Node {
         Ok(true)
     }
 
-    fn label_offset(&self) -> u64 {
+    pub(super) fn label_offset(&self) -> u64 {
         self.geometry.segment_bytes - self.geometry.sector_bytes
     }
 
@@ -105,15 +106,19 @@ impl Node {
         head || tail
     }
 
-    /// Makes a segment that has records pass for unused. The summary goes first, since without the
+    /// Makes a segment that has records pass for unused, so that no start holds them again. The
+    /// summary goes first, since without the
     /// first record it would be a sign of damage.
     pub(super) async fn mark_unused(&self, id: SegmentId) -> bool {
         self.write_mark(id, self.label_offset()).await && self.write_mark(id, 0).await
     }
 
+    pub(super) fn mark_sector(&self) -> Bytes {
+        UNUSED_MARK.repeat((self.geometry.sector_bytes / SECTOR_BYTES) as usize).into()
+    }
+
     async fn write_mark(&self, id: SegmentId, end: u64) -> bool {
-        let sectors = (self.geometry.sector_bytes / SECTOR_BYTES) as usize;
-        let (offset, data) = (self.flash_offset(id, end), UNUSED_MARK.repeat(sectors).into());
+        let (offset, data) = (self.flash_offset(id, end), self.mark_sector());
         self.flash(id.drive(), Urgency::Background, FlashOp::Write { offset, data }).await.is_ok()
     }
 

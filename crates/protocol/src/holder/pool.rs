@@ -71,6 +71,10 @@ impl SegmentPool {
         self.doubted.insert(id);
     }
 
+    pub fn is_doubted(&self, id: SegmentId) -> bool {
+        self.doubted.contains(&id)
+    }
+
     /// Whether a segment is doubted. If so, the caller must see to its test.
     pub fn take_doubt(&mut self, id: SegmentId) -> bool {
         self.doubted.remove(&id)

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tandem_log::{DiskId, SECTOR_BYTES, Seq};
 
+use super::append::Stream;
 use super::cache::{Cache, Class};
 use super::drive_view::DriveSet;
 use super::drives::SharedDrive;
@@ -89,7 +90,8 @@ impl Store {
     pub fn cached_bytes(&self) -> u64 {
         let caches = self.view.readable.iter().map(|drive| self.cache(drive));
         let segments: usize = caches.map(|cache| cache.len() - cache.count(Class::Spare)).sum();
-        segments as u64 * self.geometry.segment_bytes
+        let labelled: usize = self.extents.values().map(|it| it.labelled.len()).sum();
+        (segments - labelled) as u64 * self.geometry.segment_bytes
     }
 
     /// Flash that takes no records says that it is full, which keeps everyone's writes away from it.
@@ -106,15 +108,15 @@ impl Store {
     pub(super) fn segment_for(
         &mut self,
         (disk, first): (DiskId, Seq),
-        class: Class,
+        stream: Stream,
         slow: DriveSet,
     ) -> Option<(SegmentId, Option<Seq>)> {
         let Some((drive, end)) = self.stripe_at(disk, first) else {
-            return Some((self.next_segment(disk, class, slow)?, None));
+            return Some((self.next_segment(disk, stream, slow)?, None));
         };
         let keeps_up = !slow.has(drive) && self.backlog.log_bytes(drive) < STRIPE_BACKLOG_BYTES;
-        let on_stripe = keeps_up.then(|| self.recycle(drive, disk, class)).flatten();
-        Some((on_stripe.or_else(|| self.next_segment(disk, class, slow))?, Some(end)))
+        let on_stripe = keeps_up.then(|| self.segment_on(drive, disk, stream)).flatten();
+        Some((on_stripe.or_else(|| self.next_segment(disk, stream, slow))?, Some(end)))
     }
 
     /// The drive for a position of a log, and where that stripe ends.
@@ -129,14 +131,14 @@ impl Store {
     }
 
     /// Gives `disk` a clean segment on the next drive that has one. A `slow` drive comes last.
-    fn next_segment(&mut self, disk: DiskId, class: Class, slow: DriveSet) -> Option<SegmentId> {
+    fn next_segment(&mut self, disk: DiskId, stream: Stream, slow: DriveSet) -> Option<SegmentId> {
         let mut untried = self.view.writable;
         loop {
             let drive = untried.iter().min_by_key(|drive| {
                 let backlog = self.backlog.log_bytes(*drive) / BACKLOG_STEP_BYTES;
                 (slow.has(*drive), backlog, self.space(*drive).wait)
             })?;
-            if let Some(id) = self.recycle(drive, disk, class) {
+            if let Some(id) = self.segment_on(drive, disk, stream) {
                 let waited = self.space(drive).wait;
                 self.spaces.iter_mut().for_each(|it| it.wait = it.wait.saturating_sub(waited));
                 self.space(drive).wait = self.space(drive).full_wait;
@@ -144,6 +146,16 @@ impl Store {
             }
             untried.set(drive, false);
         }
+    }
+
+    /// New writes get the segment that was labelled for them, unless it has been reused or doubted since.
+    fn segment_on(&mut self, drive: DriveIndex, disk: DiskId, stream: Stream) -> Option<SegmentId> {
+        let is_it = |id: &mut SegmentId| stream == Stream::Live && id.drive() == drive;
+        let labelled = self.extents(disk).labelled.extract_if(.., is_it).next();
+        let class = if stream == Stream::Scan { Class::Scan } else { Class::Probation };
+        labelled
+            .filter(|id| !self.shard.drive(drive).pool.lock().is_doubted(*id))
+            .or_else(|| self.recycle(drive, disk, class))
     }
 
     /// Empties a drive's segment that is least worth keeping, and leaves it first in line for reuse.
@@ -154,7 +166,12 @@ impl Store {
     }
 
     /// Empties a drive's segment that is least worth keeping, and gives it to `disk` as clean.
-    fn recycle(&mut self, drive: DriveIndex, disk: DiskId, class: Class) -> Option<SegmentId> {
+    pub(super) fn recycle(
+        &mut self,
+        drive: DriveIndex,
+        disk: DiskId,
+        class: Class,
+    ) -> Option<SegmentId> {
         loop {
             self.pool_is_stale = true;
             let id = self.take_least_useful(drive)?;
@@ -194,7 +211,9 @@ impl Store {
             drop(pool);
             let id = self.evict(drive).expect("a shard that can name a cost can evict");
             self.clear(id);
-            self.shard.drive(drive).pool.lock().give(id);
+            if !self.quarantine_if_doubted(id) {
+                self.shard.drive(drive).pool.lock().give(id);
+            }
         }
         self.pool_is_stale = true;
     }
@@ -228,6 +247,19 @@ mod tests {
     }
 
     #[test]
+    fn a_doubted_segment_is_not_given_to_other_shards() {
+        let (shard, drive) = (Shard::split(2).into_iter().next().unwrap(), DriveIndex(0));
+        let mut store = Store::new(Geometry::new(512, 128 << 10, 64), shard.into());
+        store.add_drive(64);
+        store.shard.drive(drive).pool.lock().fill(Vec::new(), 64);
+        store.shard.drive(drive).pool.lock().doubt(SegmentId(1));
+        store.offer(SegmentId(1), Class::Spare);
+        store.refill_pool(drive);
+        assert_eq!(store.shard.drive(drive).pool.lock().take(), None);
+        assert_eq!(store.space(drive).quarantine.any(), Some(SegmentId(1)));
+    }
+
+    #[test]
     fn drives_take_turns_in_proportion_to_their_sizes_and_a_slow_one_makes_none_up() {
         let mut store = Store::new(Geometry::new(512, 128 << 10, 100), Shard::only().into());
         for (drive, segments) in (0..).map(DriveIndex).zip([100, 100, 200]) {
@@ -238,7 +270,7 @@ mod tests {
         let mut turns = |count, slow: &[DriveIndex]| {
             let (mut turns, slow) = ([0; 3], slow.iter().copied().collect());
             for _ in 0..count {
-                let id = store.next_segment(DiskId(1), Class::Probation, slow).unwrap();
+                let id = store.next_segment(DiskId(1), Stream::Live, slow).unwrap();
                 turns[usize::from(id.drive().0)] += 1;
             }
             turns

@@ -82,7 +82,7 @@ impl Node {
         store.clear(id);
         let node = self.clone();
         self.spawn(Urgency::Background, async move {
-            let is_blank = !holds(Rule::MarkReleased) || node.mark_unused(id).await;
+            let is_blank = node.mark_unused(id).await;
             let mut store = node.holder.store.borrow_mut();
             if is_blank {
                 store.offer(id, Class::Spare)

@@ -136,6 +136,8 @@ pub(super) struct DiskExtents {
     /// The segments still needed, by their ends.
     pub held: Held<(Seq, SegmentId)>,
     pub open: [Option<SegmentId>; Stream::COUNT],
+    /// Empty segments that have its label, for its next new writes. A drive has at most one.
+    pub labelled: Vec<SegmentId>,
     /// How many segments take no more records, and have yet to get their summaries.
     pub closing_segments: usize,
     pub found_fills: Vec<FoundFills>,
@@ -185,6 +187,12 @@ impl Store {
 
     /// A record that is on two drives is then found on whichever of them is better now.
     pub(super) fn set_view(&mut self, view: DriveView) {
+        // A drive that fails may drop a label from its cache.
+        if !self.view.writable.without(view.writable).is_empty() {
+            for extents in self.extents.values_mut() {
+                extents.labelled.retain(|id| view.writable.has(id.drive()));
+            }
+        }
         if std::mem::replace(&mut self.view, view) != view && self.spaces.len() > 1 {
             let shadowed = self.extents.values().flat_map(|it| it.shadowed.iter().copied());
             shadowed.collect::<Vec<_>>().into_iter().for_each(|id| self.map_intact(id));
@@ -328,6 +336,23 @@ impl Store {
         }
     }
 
+    /// Takes back a release, as a restart would. A recovery can bring back a disk that was removed, or an
+    /// earlier watermark, and this host would otherwise pass for having all that lies below the later one.
+    pub fn need_from(&mut self, disk: DiskId, watermark: Seq) {
+        let extents = self.extents.get_mut(&disk).filter(|it| it.watermark > watermark);
+        let Some(extents) = extents.filter(|_| holds(Rule::WatermarkGoesBack)) else { return };
+        extents.watermark = watermark;
+        let log = watermark..Seq::FIRST_FILL;
+        let mapped = extents.runs.overlapping(&log).map(|(_, at)| at.segment);
+        let open = extents.open.iter().flatten().copied();
+        for id in BTreeSet::from_iter(mapped.chain(open).chain(extents.shadowed.iter().copied())) {
+            let end = self.segment(id).end;
+            if end > watermark {
+                self.hold(id, end);
+            }
+        }
+    }
+
     /// Frees what a late recovery has found below a watermark that was already known.
     pub(super) fn release_again(&mut self, disk: DiskId) {
         let DiskExtents { watermark, keeps_as_cache, .. } = *self.extents(disk);
@@ -338,7 +363,7 @@ impl Store {
     pub(super) fn clear(&mut self, id: SegmentId) {
         let Some(old) = self.segments.take(id) else { return };
         if let Some(extents) = self.extents.get_mut(&old.disk) {
-            extents.open.iter_mut().filter(|open| **open == Some(id)).for_each(|open| *open = None);
+            extents.forget_writer(id);
             extents.shadowed.remove(&id);
             for run in &old.runs {
                 extents.evicted_sectors += extents.unmap(&run.seqs, id);
@@ -407,6 +432,12 @@ impl Segment {
 }
 
 impl DiskExtents {
+    /// No more of the disk's records go to this segment.
+    pub fn forget_writer(&mut self, id: SegmentId) {
+        self.open.iter_mut().filter(|open| **open == Some(id)).for_each(|open| *open = None);
+        self.labelled.retain(|labelled| *labelled != id);
+    }
+
     /// The new copy hides any other, except one on a better drive.
     fn map(&mut self, seqs: Range<Seq>, location: Location, view: &DriveView) {
         if self.runs.try_extend(&seqs, location) {

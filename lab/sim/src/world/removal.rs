@@ -41,4 +41,10 @@ impl World {
             self.command(*node, Command::NoteRemoval(disk));
         }
     }
+
+    /// Puts the tombstone of a disk into the registry, and leaves its volume as a copy from before would be.
+    pub fn remove_entry(&mut self, disk: DiskId, told: &[Node]) {
+        self.registry.put(self.entry(disk).tombstone(), &mut self.agenda);
+        told.iter().for_each(|node| _ = self.command(*node, Command::NoteRemoval(disk)));
+    }
 }

@@ -3,7 +3,8 @@
 use tandem_log::DiskId;
 use tandem_protocol::{Command, DiskState, FORMATS, GuestError};
 use tandem_sim::{
-    Ask, Defect, DiskLayout, Fault, Layout, Node, Promise, Verdict, Violation, World, ms, secs,
+    Ask, Defect, DiskLayout, Fault, Layout, Node, Promise, Verdict, Violation, Weather, World, ms,
+    secs,
 };
 
 const DISK: DiskId = DiskId(1);
@@ -29,6 +30,21 @@ pub fn clean_flash_is_erased(seed: u64) -> Verdict {
     world.write(OWNER, DISK, 0..8)?;
     world.inject_for(Fault::Down(OWNER), ms(1));
     world.inject_for(Fault::Wiped(MIRROR), ms(1));
+    world.read_back(OWNER, DISK)
+}
+
+/// The same, but the flash finishes the record and the segment's new label in any order.
+pub fn power_fails_on_slow_flash_that_was_erased(seed: u64) -> Verdict {
+    let mut world = scene(Layout::plain(2), seed)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.inject(Fault::FlashErased(OWNER));
+    world.run_for(secs(12))?;
+    world.set_weather(Weather { late_flash: 3, ..Weather::default() });
+    world.write(OWNER, DISK, 0..8)?;
+    world.inject_for(Fault::Down(OWNER), ms(1));
+    world.inject_for(Fault::Wiped(MIRROR), ms(1));
+    world.set_weather(Weather::default());
     world.read_back(OWNER, DISK)
 }
 

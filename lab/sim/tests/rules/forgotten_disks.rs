@@ -3,7 +3,9 @@
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::{JournalSuperblock, Options};
 use tandem_protocol::{Command, Policy};
-use tandem_sim::{Ask, Fault, Layout, Node, Promise, Verdict, Violation, World, ms, secs};
+use tandem_sim::{
+    Ask, DiskLayout, Fault, Layout, Node, Promise, Verdict, Violation, World, ms, secs,
+};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -111,4 +113,32 @@ pub fn a_snapshot_from_before_the_disk_was_forgotten_is_restored(seed: u64) -> V
     assert!(was_noticed, "a recovery must see this without being told of the restore");
     world.attach(OWNER, DISK)?;
     world.read_back(OWNER, DISK)
+}
+
+/// Every ledger has let the disk's tombstone go, and a recovery then rebuilds the disk from an older registry.
+pub fn a_removed_disk_is_revived(seed: u64) -> Verdict {
+    let (mut layout, hosts) = (Layout::plain(2), [OWNER, Node(1)]);
+    layout.disks.extend((2..=60).map(|number| DiskLayout::new(number, 64 << 10)));
+    layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 24);
+    let mut world = World::new(layout, seed);
+    let use_once = |world: &mut World, disk| {
+        world.attach(OWNER, disk)?;
+        world.write(OWNER, disk, 0..8)?;
+        world.require(OWNER, Command::Detach { disk, force: true })?;
+        world.run_for(secs(2))
+    };
+    use_once(&mut world, DISK)?;
+    world.snapshot_registry();
+    world.remove_entry(DISK, &hosts);
+    world.run_for(secs(2))?;
+    (2..=60).try_for_each(|number| use_once(&mut world, DiskId(number)))?;
+    world.inject_for(Fault::RegistryRestored, ms(1));
+    world.run_for(secs(1))?;
+    world.recover(true)?;
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(2))?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.attach(Node(1), DISK)?;
+    world.read_back(Node(1), DISK)
 }

@@ -24,6 +24,7 @@ mod switch_overs;
 mod through_repairs;
 mod tickets;
 mod timed_lease;
+mod torn_sectors;
 mod torn_snapshots;
 mod unfinished_writes;
 mod unwritable_blocks;
@@ -50,6 +51,7 @@ use tandem_protocol::rules::{Rule, waive};
 use tandem_sim::{Promise, Verdict};
 use through_repairs::*;
 use tickets::*;
+use torn_sectors::*;
 use torn_snapshots::*;
 use unfinished_writes::*;
 use unwritable_blocks::*;
@@ -184,9 +186,14 @@ needed! {
     an_uncommitted_write_is_seen_and_unseen: ShowOnlyCommitted, random_run => LatestRead;
     a_damaged_draft_passes_for_a_copy: DraftMatchesRecord, a_draft_is_damaged => Protection;
     rewritten_flash_loses_writes: KeepNeededRecords, random_run => Protection;
-    a_torn_first_record_hides_the_rest: SegmentOrder, power_fails_on_slow_flash => LatestRead;
+    a_record_counts_before_a_start_would_find_it:
+        SegmentOrder, power_fails_on_slow_flash_that_was_erased => LatestRead;
+    a_revived_disks_mirror_stores_nothing: WatermarkGoesBack, a_removed_disk_is_revived => Protection;
     a_torn_write_destroys_its_neighbour:
         FreshPhysicalSector, power_fails_on_large_physical_sectors => LatestRead;
+    a_power_cut_takes_both_ends_of_a_segment: LabelFirst, power_fails_under_load => Drain;
+    a_second_power_cut_takes_the_other_end: MendTornHead, power_fails_twice => Drain;
+    a_torn_repair_stops_an_idle_disk: LabelOldRecords, power_fails_during_a_repair => Drain;
     an_erased_segment_hides_its_next_record: LabelAgain, clean_flash_is_erased => LatestRead;
     unreadable_flash_passes_for_empty_flash:
         UnreadIsNotEmpty, the_last_copy_is_unreadable_at_a_start => LatestRead;
@@ -271,8 +278,6 @@ needed! {
     a_spare_copy_is_freed_for_a_holder_that_etcd_forgets:
         LedgerBeforeReleasing, a_holder_is_asked_to_release_for_one_that_it_does_not_know => Drain;
     a_spare_copy_that_was_freed_passes_for_a_repair: UnmapReleased, released_records_are_needed_again => Protection;
-    a_spare_copy_that_was_overwritten_is_found_at_a_start:
-        MarkReleased, power_fails_as_a_released_segment_is_used_again => Drain;
     unlocked_array_writes_put_old_over_new: RangeLock, random_run => OneOwner;
     a_failed_request_lands_on_newer_data: FenceOwnConnection, random_run => OneOwner;
     an_unfenced_owner_destages_old_over_new: ArrayEnforcesFence, random_run => OneOwner;

@@ -148,8 +148,13 @@ pub fn a_dead_hosts_answer_arrives_late(seed: u64) -> Verdict {
     world.read_back(OWNER, DISK)
 }
 
+#[test]
+fn a_torn_first_record_does_not_hide_the_rest() -> Verdict {
+    (0..50).try_for_each(power_fails_on_slow_flash)
+}
+
 /// Each mirror finishes the first writes of a segment in its own order, and then loses power.
-pub fn power_fails_on_slow_flash(seed: u64) -> Verdict {
+fn power_fails_on_slow_flash(seed: u64) -> Verdict {
     let Scene { mut world, mirror, third } = scene(seed, 1)?;
     world.inject(Fault::ArrayCut(OWNER));
     world.set_weather(Weather { late_flash: 2, ..Weather::default() });
