@@ -585,6 +585,16 @@ fn a_failed_run_does_not_stop_the_next() -> Result<()> {
     failure(backup(&cluster, &["vm"])?.env("PATH", path))?;
     assert!(show()?.is_null());
 
+    // A dead run had a disk that has left the guest since, and whose host is down.
+    cluster.create_disk("other", "1M")?;
+    cluster.attach("other", "h2")?;
+    let dead = "backup-20270109T020000-5c1e0b7a";
+    cluster.run(&["disk", "checkpoint", "other", "--job", dead])?;
+    let partial = cluster.dir().join(format!("backups/{dead}.partial"));
+    fs::create_dir(&partial).and_then(|()| fs::write(partial.join("other.qcow2"), ""))?;
+    cluster.kill("h2")?;
+    back_up(&cluster, &["vm"])?;
+
     // Somebody has deleted the folder of a dead run, whose checkpoint has expired.
     checkpoint(&cluster, &["--job", "backup-20270110T020000-5c1e0b7a", "--keep-for", "2s"])?;
     wait_for("its end", || show()?["broken"].as_str().map(drop).context("it is held"))?;

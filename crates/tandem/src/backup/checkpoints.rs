@@ -151,9 +151,12 @@ impl Checkpoints {
                 bail!(Error::Unusable(Refusal::CheckpointReleased));
             }
         }
-        Ok(self
-            .outwait(what, MOVE_LIMIT, async || self.client.release(&disks, Some(job)).await)
-            .await?)
+        // One at a time, since a repeat could find another job's checkpoint on a disk that was released.
+        for name in disks {
+            let release = async || self.client.release(&[name.clone()].into(), Some(job)).await;
+            self.outwait(what, MOVE_LIMIT, release).await.context(name.clone())?;
+        }
+        Ok(())
     }
 
     /// Returns once none of these disks has a checkpoint of `job`, whatever had become of that.

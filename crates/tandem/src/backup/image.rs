@@ -7,19 +7,15 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use super::digest::Digest;
+use super::header::{extension_in, with_extension};
 use super::libnbd::Connection;
 
 /// qcow2's unit of allocation. The header has the first to itself.
 pub const CLUSTER_BYTES: usize = 64 << 10;
-/// The type of the header extension that has the [`Record`]. QEMU keeps an extension that it does not know.
-const RECORD_TYPE: [u8; 4] = *b"TDB1";
-/// Where a header of version 3 has the offset of its backing file's name, and its own length.
-const BACKING_OFFSET_AT: usize = 8;
-const LENGTH_AT: usize = 100;
 
 /// What a finished image says of itself. Those of release 0.6.0 have none.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -77,49 +73,18 @@ pub fn cluster_runs(
 pub fn finish(image: &Path, record: &Record) -> Result<()> {
     let file = File::options().read(true).write(true).open(image)?;
     file.set_len(file.metadata()?.len().next_multiple_of(CLUSTER_BYTES as u64))?;
-    file.write_all_at(&with_record(header_of(&file)?, record)?, 0)?;
+    let header = with_extension(header_of(&file)?, &serde_json::to_vec(record)?);
+    file.write_all_at(&header.context("qemu-img has made a header of an unknown form")?, 0)?;
     Ok(file.sync_all()?)
 }
 
 pub fn record_of(image: &Path) -> Result<Option<Record>> {
-    record_in(&header_of(&File::open(image)?)?).context("its header is damaged")
+    let (header, damaged) = (header_of(&File::open(image)?)?, "its header is damaged");
+    extension_in(&header).context(damaged)?.map(serde_json::from_slice).transpose().context(damaged)
 }
 
 fn header_of(file: &File) -> Result<Vec<u8>> {
     let mut header = vec![0; CLUSTER_BYTES];
     file.read_exact_at(&mut header, 0)?;
     Ok(header)
-}
-
-fn number_at(bytes: &[u8], at: usize) -> Option<usize> {
-    Some(u32::from_be_bytes(*bytes.get(at..)?.first_chunk()?) as usize)
-}
-
-/// The record is the first extension, so its type is in the sector that no readable image can have lost.
-fn with_record(mut header: Vec<u8>, record: &Record) -> Result<Vec<u8>> {
-    let text = serde_json::to_vec(record)?;
-    let mut extension = [&RECORD_TYPE[..], &(text.len() as u32).to_be_bytes(), &text].concat();
-    extension.resize(extension.len().next_multiple_of(8), 0);
-    let at = number_at(&header, LENGTH_AT).filter(|it| (LENGTH_AT + 4..512).contains(it));
-    let at = at.context("qemu-img has made a header of an unknown form")?;
-    let backing = header[BACKING_OFFSET_AT..].first_chunk_mut().expect("it is a cluster");
-    if *backing != [0; 8] {
-        *backing = (u64::from_be_bytes(*backing) + extension.len() as u64).to_be_bytes();
-    }
-    header.splice(at..at, extension);
-    ensure!(is_zeros(&header.split_off(CLUSTER_BYTES)), "its header is full");
-    Ok(header)
-}
-
-/// Returns `None` if the extensions cannot be read. The record is no longer the first once QEMU has rewritten them.
-fn record_in(header: &[u8]) -> Option<Option<Record>> {
-    let mut rest = header.get(number_at(header, LENGTH_AT)?..)?;
-    while number_at(rest, 0)? != 0 {
-        let len = number_at(rest, 4)?;
-        if rest.starts_with(&RECORD_TYPE) {
-            return serde_json::from_slice(rest.get(8..8 + len)?).ok().map(Some);
-        }
-        rest = rest.get(8 + len.next_multiple_of(8)..)?;
-    }
-    Some(None)
 }

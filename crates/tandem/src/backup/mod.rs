@@ -5,6 +5,7 @@ mod checkpoints;
 mod copy;
 mod digest;
 mod folder;
+mod header;
 mod image;
 mod libnbd;
 
@@ -127,7 +128,7 @@ impl Backup {
             let last_disks = self.folder.last_disks(&disks).with_context(unusable)?;
             // First, since a dead run may have filled the folder.
             for run in self.folder.dead_runs().with_context(unusable)? {
-                self.discard(&run).await?;
+                self.discard(&run, &disks).await?;
             }
             let last = self.folder.last_run().with_context(unusable)?;
             let bases = self.check_bases(last, disks).await?;
@@ -149,7 +150,7 @@ impl Backup {
             never = draw(self.progress.subscribe()), if !global.json => match never {},
         };
         if let (Err(_), Some(run)) = (&result, &own) {
-            let _ = timeout(CLEAN_UP_LIMIT, self.discard(run)).await;
+            let _ = timeout(CLEAN_UP_LIMIT, async { self.discard(run, &run.disks()?).await }).await;
         }
         result
     }
@@ -170,8 +171,15 @@ impl Backup {
         Ok(())
     }
 
-    async fn discard(&self, run: &Run) -> Result<()> {
-        self.checkpoints.clean_up(&run.disks()?, run.job).await?;
+    /// Fails unless the run has no checkpoint of the `needed` disks now. A disk that has left the guest may be
+    /// stopped, and must not stop the guest's backups. Its checkpoint expires, and its next run releases that.
+    async fn discard(&self, run: &Run, needed: &BTreeSet<String>) -> Result<()> {
+        let disks = run.disks()?;
+        self.checkpoints.clean_up(&(&disks & needed), run.job).await?;
+        for other in &disks - needed {
+            let _ =
+                timeout(CLEAN_UP_LIMIT, self.checkpoints.clean_up(&[other].into(), run.job)).await;
+        }
         Ok(run.discard()?)
     }
 
