@@ -110,6 +110,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [serving-while-reading.md](serving-while-reading.md): a restart that does not wait for its flash to be read.
 - [stripes.md](stripes.md): choosing a log's drive alike on every host, and the odds of a loss.
 - [incremental-backups.md](incremental-backups.md): a map of changed chunks that survives every change of owner.
+- [backup-digests.md](backup-digests.md): finding damage in a chain of backups, and what that costs each run.
 - [recovery.md](recovery.md): noticing that etcd has lost data, and rebuilding it from the hosts and the array.
 - [recovery-doubts.md](recovery-doubts.md): one simulated procedure for `tandem recover`, doubts that outlast it, and eras that do not repeat.
 - [halting.md](halting.md): which evidence may halt the cluster: stray members, old and foreign flash, and other releases.

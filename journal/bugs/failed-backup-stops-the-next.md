@@ -1,6 +1,6 @@
-# Five ways in which backups failed night after night
+# Six ways in which backups failed night after night
 
-A tester of backups found the first four, and reading the code the last.
+A tester of backups found the first four, and reading the code the last two.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
@@ -9,5 +9,6 @@ A tester of backups found the first four, and reading the code the last.
 | 44 of 300 runs that began together were refused. | A run asked each host once. | It asks again for five minutes. So a run with a wrong key now takes that long to fail, unless it has a `--timeout`. |
 | A group of 64 disks ran out of descriptors. | All were copied at once. | Eight are. |
 | Deleting a `.partial` folder by hand left a checkpoint that nothing released. | That folder was its only record. | A run releases any run's broken checkpoint that is in its way. The other run fails in any case. |
+| A dead run had a disk that has since left the guest, and whose host is down. | A run had to release all of a dead run's checkpoints. | It tries for ten seconds, if it does not need that disk. |
 
 The tests are `a_failed_run_does_not_stop_the_next`, `a_run_waits_for_hosts_that_do_not_answer_before_its_copy_and_after_it`, `a_chain_is_checked_before_the_checkpoint_is_made` and `a_large_group_is_copied_a_few_disks_at_a_time` in `lab/e2e/tests/backups.rs`.
