@@ -130,17 +130,6 @@ fn a_login_on_a_full_pool_is_given_no_flatten() {
 }
 
 #[test]
-fn a_login_on_a_full_pool_is_given_no_migration() {
-    let ceph = Ceph::start().unwrap();
-    let file = ceph.conf().with_file_name("source");
-    std::fs::write(file, vec![PARENTS_BYTE; DISK_BYTES as usize]).unwrap();
-    for step in ["import source source", "snap create source@s", "migration prepare source vm"] {
-        ceph.run(&format!("rbd {step}")).unwrap();
-    }
-    is_copied_by_no_login_from_a_full_pool(&ceph, &add(&ceph, "vm"), "rbd migration execute vm");
-}
-
-#[test]
 fn a_full_pool_fails_no_append_to_an_images_journal() {
     let ceph = Ceph::start().unwrap();
     let features = "--image-feature exclusive-lock,journaling";

@@ -13,7 +13,7 @@ use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
 use tokio::sync::oneshot;
 
-use super::client::{Client, Image};
+use super::client::{Client, Image, PoolName};
 use super::fault::{Fault, unless_missing};
 use super::library::{self, Callback, Handle, Librbd};
 
@@ -148,6 +148,29 @@ impl Client {
         );
         Ok(unless_missing(read.await)?
             .map(|(len, text)| String::from_utf8_lossy(&text[..len]).into_owned()))
+    }
+
+    /// Calls a method of Ceph's class `rbd` that only reads, on an image's header in this pool or another.
+    pub(super) async fn ask_header(
+        &self,
+        pool: Option<&PoolName>,
+        header: &CStr,
+        method: &CStr,
+        input: Bytes,
+    ) -> Result<Vec<u8>, Fault> {
+        const MOST_BYTES: usize = 16 << 10;
+        let (pool, len) = (pool.map_or(Ok(self.pool), |it| self.other_pool(it))?, input.len());
+        let (header, class, method) = (header.as_ptr(), c"rbd".as_ptr(), method.as_ptr());
+        // SAFETY: the handle is live, it copies the names, and the buffers have those sizes.
+        let start = |done, into, from| unsafe {
+            (self.api.rados_aio_exec)(
+                pool, header, done, class, method, from, len, into, MOST_BYTES,
+            )
+        };
+        let what = (Completion::Object, "read the header of the image or of a parent");
+        let (len, mut answer) = run(self, what, (MOST_BYTES, input), start).await?;
+        answer.truncate(len);
+        Ok(answer)
     }
 
     /// What has never been written reads as zeros.

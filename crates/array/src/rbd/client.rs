@@ -3,6 +3,7 @@
 //! These calls block. [`aio`](super::aio) has the ones that do not.
 #![allow(unsafe_code)]
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::ptr::{null, null_mut};
@@ -11,11 +12,12 @@ use std::sync::{Arc, Mutex, mpsc};
 use rustix::io::Errno;
 
 use super::fault::{Fault, unless_missing};
-use super::full::{FullPools, WhenFull, copies_objects};
+use super::full::{FullPools, WhenFull};
 use super::groups::Visits;
 use super::library::{self, Handle, Librbd, Setting, Snapshot, Watcher};
-use super::trial;
+use super::lineage::Lineage;
 use super::uri::RbdImage;
+use super::{lock, trial};
 
 /// What the client runs with, whatever its configuration says.
 const SETTINGS: [(&CStr, &CStr); 9] = [
@@ -42,6 +44,9 @@ const IMAGE_SETTINGS: [(&CStr, &CStr); 4] = [
     (c"rbd_non_blocking_aio", c"true"),
 ];
 
+/// A pool's id, and a namespace in it.
+pub(super) type PoolName = (i64, CString);
+
 /// A connection to one pool. The blocklist bans a whole client, with all of its images.
 pub(super) struct Client {
     pub api: &'static Librbd,
@@ -50,6 +55,8 @@ pub(super) struct Client {
     pub pool: Handle,
     /// The same pool. When it is full, it holds back every change through this, in order.
     waiting_pool: Handle,
+    /// The pools of its images' parents.
+    other_pools: Mutex<HashMap<PoolName, Handle>>,
     /// Each request has a copy until it ends. librados does not wait for those before it frees the pool.
     pub in_use: Option<mpsc::Sender<Infallible>>,
     unused: Mutex<mpsc::Receiver<Infallible>>,
@@ -64,8 +71,12 @@ pub(super) struct Image {
     pub client: Arc<Client>,
     pub handle: Handle,
     pub when_full: WhenFull,
-    /// It cannot take the lock, so no other program can have it write.
+    /// It never takes the lock, so no other program can have it write.
     pub is_read_only: bool,
+    /// It was opened for writing while in `rbd migration`, and so is only read.
+    pub was_migrating: bool,
+    /// What its parents were like, if it was opened for writing.
+    pub lineage: Lineage,
 }
 
 // SAFETY: any number of threads may use librados's handles at once.
@@ -120,6 +131,7 @@ impl Client {
             cluster: null_mut(),
             pool: null_mut(),
             waiting_pool: null_mut(),
+            other_pools: Mutex::default(),
             in_use,
             unused,
             prolonging,
@@ -152,6 +164,25 @@ impl Client {
             (api.rados_set_pool_full_try)(this.pool);
         }
         Ok(Arc::new(this))
+    }
+
+    /// A handle that lasts as long as the client. Only its first use may block.
+    pub(super) fn other_pool(&self, name @ (id, namespace): &PoolName) -> Result<Handle, Fault> {
+        if let Some(handle) = lock(&self.other_pools).get(name) {
+            return Ok(*handle);
+        }
+        let mut new = null_mut();
+        // SAFETY: the cluster's handle is live, and the name is copied. Nothing has used a handle that is destroyed here.
+        unsafe {
+            let code = (self.api.rados_ioctx_create2)(self.cluster, *id, &mut new);
+            Fault::check("open the parent's pool", code)?;
+            (self.api.rados_ioctx_set_namespace)(new, namespace.as_ptr());
+            let kept = *lock(&self.other_pools).entry(name.clone()).or_insert(new);
+            if kept != new {
+                (self.api.rados_ioctx_destroy)(new);
+            }
+            Ok(kept)
+        }
     }
 
     /// What tells this pool from every other, of any cluster.
@@ -317,14 +348,15 @@ impl Client {
                 return Ok(all);
             }
             let (mut name, mut value, mut len) = (null(), null(), 0);
-            while (api.rados_getxattrs_next)(iterator, &mut name, &mut value, &mut len) == 0
-                && !name.is_null()
-            {
-                all.push(to_string(name));
-            }
+            let code = loop {
+                match (api.rados_getxattrs_next)(iterator, &mut name, &mut value, &mut len) {
+                    0 if !name.is_null() => all.push(to_string(name)),
+                    code => break code,
+                }
+            };
             (api.rados_getxattrs_end)(iterator);
+            Fault::check("read an object's attributes", code).map(|_| all)
         }
-        Ok(all)
     }
 
     /// Opening an image for writing writes nothing to it, and takes no lock.
@@ -338,15 +370,25 @@ impl Client {
             return read_only(WhenFull::Fails);
         }
         let mut image = self.open_with(self.api.rbd_open, name, WhenFull::Fails)?;
+        // librbd aborts its process at a write to such an image, or at an `rbd migration execute` that it is handed,
+        // once a snapshot has been deleted. This handle's watch keeps `rbd migration abort` from deleting the image.
+        if image.is_migrating()? {
+            (image.when_full, image.is_read_only) = (WhenFull::IsNotSent, true);
+            image.was_migrating = true;
+            return Ok(image);
+        }
         image.when_full = WhenFull::choose(&image)?;
-        match image.when_full {
+        let lineage = Lineage::of(&image)?;
+        let mut reopened = match image.when_full {
             WhenFull::Waits => {
                 drop(image);
-                self.open_with(self.api.rbd_open, name, WhenFull::Waits)
+                self.open_with(self.api.rbd_open, name, WhenFull::Waits)?
             }
-            WhenFull::IsNotSent if copies_objects(&image)? => read_only(WhenFull::IsNotSent),
-            WhenFull::IsNotSent | WhenFull::Fails => Ok(image),
-        }
+            WhenFull::IsNotSent if image.has_parent()? => read_only(WhenFull::IsNotSent)?,
+            WhenFull::IsNotSent | WhenFull::Fails => return Ok(image),
+        };
+        reopened.lineage = lineage;
+        Ok(reopened)
     }
 
     pub(super) fn open_with(
@@ -361,7 +403,7 @@ impl Client {
         Fault::check("open the image", unsafe {
             open(pool, c_string(name).as_ptr(), &mut handle, null())
         })?;
-        Ok(Image { client: self.clone(), handle, when_full, is_read_only: false })
+        Ok(Image::new(self.clone(), handle, when_full))
     }
 }
 
@@ -371,7 +413,8 @@ impl Drop for Client {
         let _ = self.unused.get_mut().map(|requests| requests.recv());
         // SAFETY: no request is left. Each image keeps its client alive, so none is open.
         unsafe {
-            for pool in [self.pool, self.waiting_pool].into_iter().filter(|it| !it.is_null()) {
+            let others = std::mem::take(&mut *lock(&self.other_pools)).into_values();
+            for pool in others.chain([self.pool, self.waiting_pool]).filter(|it| !it.is_null()) {
                 (self.api.rados_ioctx_destroy)(pool);
             }
             if !self.cluster.is_null() {
@@ -382,6 +425,11 @@ impl Drop for Client {
 }
 
 impl Image {
+    pub(super) fn new(client: Arc<Client>, handle: Handle, when_full: WhenFull) -> Self {
+        let (is_read_only, was_migrating, lineage) = Default::default();
+        Self { client, handle, when_full, is_read_only, was_migrating, lineage }
+    }
+
     /// It is unique in the pool, and outlasts a change of name.
     pub(super) fn id(&self) -> Result<String, Fault> {
         // SAFETY: the handle is live, and the buffer has that size.
@@ -398,47 +446,34 @@ impl Image {
         Ok(size)
     }
 
-    /// The parts of a range that it or its parent has data for. It asks the OSDs, since an object map may be stale.
-    pub(super) fn allocated(
-        &self,
-        offset: u64,
-        len: u64,
-    ) -> Result<Vec<std::ops::Range<u64>>, Fault> {
-        type Found = std::sync::Mutex<Vec<std::ops::Range<u64>>>;
-        unsafe extern "C" fn note(offset: u64, len: usize, _: c_int, found: *mut c_void) -> c_int {
-            // SAFETY: this is the list below, which outlives the call.
-            let found = unsafe { &*found.cast::<Found>() };
-            found.lock().map_or(-1, |mut it| {
-                it.push(offset..offset + len as u64);
-                0
-            })
-        }
-        let (found, iterate) = (Found::default(), self.client.api.rbd_diff_iterate2);
-        let list = (&raw const found).cast_mut().cast();
-        // SAFETY: the handle is live, and every callback has ended when this returns.
-        let code = unsafe { iterate(self.handle, std::ptr::null(), offset, len, 1, 0, note, list) };
-        Fault::check("list the image's objects", code)?;
-        Ok(found.into_inner().expect("no callback panics"))
-    }
-
     /// Whether librbd keeps a journal of it, as for rbd-mirror.
     pub(super) fn is_journaled(&self) -> Result<bool, Fault> {
         self.has_feature(library::FEATURE_JOURNALING)
     }
 
-    /// Whether `rbd migration` has yet to bring all of its data from its source.
+    /// Why this handle sends no write.
+    pub(super) fn why_unsent(&self) -> Fault {
+        if self.was_migrating { Fault::Migrating } else { Fault::PoolFull }
+    }
+
+    /// Whether it is the destination of an `rbd migration` that has not been committed.
     pub(super) fn is_migrating(&self) -> Result<bool, Fault> {
         self.has_feature(library::FEATURE_MIGRATING)
     }
 
     /// Whether it is a clone that has not been flattened.
     pub(super) fn has_parent(&self) -> Result<bool, Fault> {
+        Ok(self.shared_bytes()? > 0)
+    }
+
+    /// How many of its first bytes it reads from its parent, where it has no object of its own.
+    pub(super) fn shared_bytes(&self) -> Result<u64, Fault> {
         let mut shared_bytes = 0;
         // SAFETY: the handle is live.
         Fault::check("look for the image's parent", unsafe {
             (self.client.api.rbd_get_overlap)(self.handle, &mut shared_bytes)
         })?;
-        Ok(shared_bytes > 0)
+        Ok(shared_bytes)
     }
 
     /// The id of its pool, and that of its data pool if it has one.

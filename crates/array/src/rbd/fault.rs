@@ -37,6 +37,14 @@ pub(super) enum Fault {
     /// Nothing has been sent.
     #[error("its pool is out of space")]
     PoolFull,
+    /// Nothing has been sent.
+    #[error(
+        "it is in `rbd migration`, during which a write can make librbd abort its process: run `rbd migration execute` and `rbd migration commit` first"
+    )]
+    Migrating,
+    /// No write has been sent.
+    #[error("one of its parents has been flattened or migrated, so it must be opened again")]
+    ParentChanged,
     /// With that client's address.
     #[error(
         "the client {0} has its exclusive lock, as for `rbd snap rollback` or `rbd flatten`: the disk waits until that has finished. A client that has died counts for 30 s"
@@ -70,6 +78,11 @@ impl Fault {
         *self == Self::PoolFull || self.is(Errno::NOSPC) || self.is(Errno::DQUOT)
     }
 
+    /// Whether a write was never started, and so cannot land.
+    pub(super) fn is_unsent(&self) -> bool {
+        matches!(self, Self::PoolFull | Self::Migrating | Self::ParentChanged)
+    }
+
     pub(super) fn is_denial(&self) -> bool {
         self.is(Errno::ACCESS) || self.is(Errno::PERM)
     }
@@ -80,6 +93,7 @@ impl Fault {
             Self::Fenced => ArrayError::Fenced,
             Self::TokenUsed => ArrayError::TokenUsed,
             _ if self.is_no_space() => ArrayError::NoSpace,
+            Self::Migrating => ArrayError::Rejected(format!("cannot write to {image}: {self}")),
             Self::WrongImage { expected, found } => {
                 ArrayError::WrongVolume { expected: expected.clone(), found: found.clone() }
             }

@@ -3,8 +3,8 @@
 //! A client can ask a full pool to fail each request that needs space, where it would otherwise hold every change
 //! back. But librbd makes several requests of one write to a clone or a journaled image, and counts on their order.
 //! If the first fails and the next finds room, the clone loses its parent's data, or the journal gets a gap.
-//! So librbd never writes to such an image in that way. It also does any flatten or migration that another program
-//! asks of the lock's holder, so an image that copies objects is never opened for writing in that way.
+//! So librbd never writes to such an image in that way. It also does any flatten that another program
+//! asks of the lock's holder, so a clone is never opened for writing in that way.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -33,14 +33,14 @@ pub(super) enum WhenFull {
     /// Ceph holds it back until there is room, as it does trims and the closing of the image.
     Waits,
     /// It should wait, but no image can be opened like that once its pool is full. So no write is sent,
-    /// and the image must be opened again when there is room.
+    /// and the image must be opened again when there is room. An image in `rbd migration` is always treated so.
     IsNotSent,
 }
 
 impl WhenFull {
     /// Blocks.
     pub(super) fn choose(image: &Image) -> Result<Self, Fault> {
-        if !image.is_journaled()? && !copies_objects(image)? {
+        if !image.is_journaled()? && !image.has_parent()? {
             return Ok(Self::Fails);
         }
         let is_full = image.client.is_any_full(&image.pool_ids(), Duration::ZERO)?;
@@ -48,19 +48,14 @@ impl WhenFull {
     }
 }
 
-/// Whether a first write to an object copies it from a parent, or from a migration's source.
-pub(super) fn copies_objects(image: &Image) -> Result<bool, Fault> {
-    Ok(image.has_parent()? || image.is_migrating()?)
-}
-
 /// Whether it can give up its client on a full pool, and log in again.
 pub(super) fn may_change_client(image: &Image) -> Result<bool, Fault> {
-    Ok(!image.is_journaled()? && !image.is_migrating()?)
+    Ok(!image.is_journaled()?)
 }
 
 /// Blocks. Whoever takes a journaled image's lock replays its journal, and repeats that until every write succeeds.
 pub(super) fn check_replay(image: &Image) -> Result<(), Fault> {
-    if image.is_read_only && image.is_journaled()? { Err(Fault::PoolFull) } else { Ok(()) }
+    if image.is_read_only && image.is_journaled()? { Err(image.why_unsent()) } else { Ok(()) }
 }
 
 /// When a client last asked the monitors, and the pools that were full or at their quota.
@@ -108,7 +103,7 @@ impl Writer {
         let image = &open.connection.image;
         match image.when_full {
             WhenFull::Fails => start(image).await,
-            WhenFull::IsNotSent => Err(Fault::PoolFull),
+            WhenFull::IsNotSent => Err(image.why_unsent()),
             WhenFull::Waits if self.holds_back(|_| true)? => Err(Fault::PoolFull),
             WhenFull::Waits => {
                 let mut change = start(image);

@@ -46,6 +46,25 @@ pub(super) struct Snapshot {
     pub name: *mut c_char,
 }
 
+/// `rbd_linked_image_spec_t`.
+#[repr(C)]
+pub(super) struct ParentImage {
+    pub pool_id: i64,
+    pub pool_name: *mut c_char,
+    pub namespace: *mut c_char,
+    pub id: *mut c_char,
+    pub name: *mut c_char,
+    pub is_in_trash: bool,
+}
+
+/// `rbd_snap_spec_t`.
+#[repr(C)]
+pub(super) struct ParentSnapshot {
+    pub id: u64,
+    pub kind: c_int,
+    pub name: *mut c_char,
+}
+
 /// `rados_object_list_item`: three lengths and three strings, of which we read none.
 pub(super) type Listed = [usize; 6];
 
@@ -96,16 +115,22 @@ library! {
     rados_aio_get_return_value(Handle) -> c_int;
     rados_aio_release(Handle);
     rados_aio_getxattr(Handle, *const c_char, Handle, *const c_char, *mut u8, usize) -> c_int;
+    rados_aio_exec(Handle, *const c_char, Handle, *const c_char, *const c_char, *const u8, usize, *mut u8, usize) -> c_int;
     rados_aio_read(Handle, *const c_char, Handle, *mut u8, usize, u64) -> c_int;
     rados_aio_write(Handle, *const c_char, Handle, *const u8, usize, u64) -> c_int;
     rbd_open(Handle, *const c_char, *mut Handle, *const c_char) -> c_int;
     rbd_open_by_id(Handle, *const c_char, *mut Handle, *const c_char) -> c_int;
     rbd_open_read_only(Handle, *const c_char, *mut Handle, *const c_char) -> c_int;
+    rbd_open_by_id_read_only(Handle, *const c_char, *mut Handle, *const c_char) -> c_int;
+    rbd_snap_set_by_id(Handle, u64) -> c_int;
     rbd_close(Handle) -> c_int;
     rbd_get_id(Handle, *mut c_char, usize) -> c_int;
     rbd_get_data_pool_id(Handle) -> i64;
     rbd_get_features(Handle, *mut u64) -> c_int;
     rbd_get_overlap(Handle, *mut u64) -> c_int;
+    rbd_get_parent(Handle, *mut ParentImage, *mut ParentSnapshot) -> c_int;
+    rbd_linked_image_spec_cleanup(*mut ParentImage);
+    rbd_snap_spec_cleanup(*mut ParentSnapshot);
     rbd_diff_iterate2(Handle, *const c_char, u64, u64, u8, u8, Difference, *mut c_void) -> c_int;
     rbd_get_size(Handle, *mut u64) -> c_int;
     rbd_config_image_list(Handle, *mut Setting, *mut c_int) -> c_int;
@@ -146,6 +171,13 @@ mod tests {
             ("offsetof(rbd_config_option_t, name)", offset_of!(Setting, name)),
             ("offsetof(rbd_config_option_t, value)", offset_of!(Setting, value)),
             ("sizeof(rados_object_list_item)", size_of::<Listed>()),
+            ("sizeof(rbd_linked_image_spec_t)", size_of::<ParentImage>()),
+            (
+                "offsetof(rbd_linked_image_spec_t, pool_namespace)",
+                offset_of!(ParentImage, namespace),
+            ),
+            ("offsetof(rbd_linked_image_spec_t, image_id)", offset_of!(ParentImage, id)),
+            ("sizeof(rbd_snap_spec_t)", size_of::<ParentSnapshot>()),
             ("sizeof(rbd_snap_info_t)", size_of::<Snapshot>()),
             ("offsetof(rbd_snap_info_t, size)", offset_of!(Snapshot, size_bytes)),
             ("sizeof(rbd_image_watcher_t)", size_of::<Watcher>()),

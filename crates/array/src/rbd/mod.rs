@@ -13,7 +13,9 @@ mod full;
 mod groups;
 mod image_lock;
 mod library;
+mod lineage;
 mod open_image;
+mod parents;
 mod probe;
 mod removal;
 mod samples;
@@ -174,7 +176,7 @@ impl RbdImage {
 /// What a host's sessions on Ceph share.
 #[derive(Default)]
 pub(crate) struct Ceph {
-    /// The second are for images that are journaled or migrating.
+    /// The second are for images that are journaled.
     clients: [Clients; 2],
     standbys: Standbys,
 }

@@ -53,6 +53,7 @@ pub(super) fn adopt(
 ) -> Result<Adopted, Fault> {
     let connection = Connection::open(uri, false)?;
     connection.image.check_settings()?;
+    connection.image.check_not_migrating()?;
     check_users(&connection)?;
     let fence_epoch = token_of(&connection)?.epoch;
     let (winner, loser) = (Client::connect(uri)?, connection.objects.client.address()?);
@@ -120,7 +121,7 @@ pub(super) fn check_size(uri: &RbdImage, disk_bytes: u64, may_restore: bool) -> 
         return Err(Fault::Unusable("another image has just taken its name".into()));
     }
     if image.when_full == WhenFull::IsNotSent {
-        return Err(Fault::PoolFull);
+        return Err(image.why_unsent());
     }
     let connection = Connection { image, objects, identity };
     image_lock::take(&connection)?;

@@ -56,7 +56,7 @@ pub(crate) struct Tenure {
     confirmed_at: Cell<Instant>,
     looking: Mutex<()>,
     writer: Writer,
-    /// Its pool was full at the login, so it lacks the image's lock, or sends no writes.
+    /// At the login its pool was full or it was in `rbd migration`, so it lacks the image's lock, or sends no writes.
     waits_for_room: bool,
 }
 
@@ -169,6 +169,7 @@ impl Tenure {
                 if in_image > 0 {
                     self.writer.check_read(offset..offset + len)?;
                     read = image.read(offset, in_image).await?;
+                    image.lineage.check(&image.client).await?;
                 }
                 let is_superblock = in_journal.start >= SUPERBLOCK_START;
                 read.extend(objects.read_journal(in_journal).await?);
@@ -181,8 +182,9 @@ impl Tenure {
             }
             ArrayOp::Holes { offset, len } => {
                 self.writer.check_read(offset..offset + len)?;
-                let data =
-                    self.open.on_own_thread(move |it| it.connection.image.allocated(offset, len));
+                let data = self
+                    .open
+                    .on_own_thread(move |it| it.connection.image.allocated(offset..offset + len));
                 read = HoleMap::encode(offset..offset + len, data.await?).into();
             }
             ArrayOp::Write { offset, mut data, durable } => {
@@ -276,7 +278,11 @@ impl Tenure {
         start: impl FnOnce(&Image) -> Change,
     ) -> Result<(), Fault> {
         let hidden = if is_durable { edit.bytes.clone() } else { 0..0 };
-        let sent = self.writer.send(&self.open, hidden, start);
+        let image = &self.open.connection.image;
+        let sent = async {
+            image.lineage.check(&image.client).await?;
+            self.writer.send(&self.open, hidden, start).await
+        };
         let is_in_disk = edit.bytes.start < self.journal_offset;
         self.samples.around(&self.open, (edit, is_in_disk), sent).await
     }
@@ -284,7 +290,7 @@ impl Tenure {
     /// A call that a full pool held back would hold up the image's reads.
     async fn grow(&self, size_bytes: u64) -> Result<(), Fault> {
         match self.open.connection.image.when_full {
-            WhenFull::IsNotSent => Err(Fault::PoolFull),
+            WhenFull::IsNotSent => Err(self.open.connection.image.why_unsent()),
             WhenFull::Waits if self.open.is_pool_full(ASK_EVERY).await? => Err(Fault::PoolFull),
             _ => self.open.call(move |image| image.grow(size_bytes)).await,
         }
@@ -335,11 +341,12 @@ impl Tenure {
         let was_owed = self.is_stamp_owed.take();
         let Err(fault) = self.raise(stamp, self.journal_offset).await else { return Ok(()) };
         self.is_stamp_owed.update(|is_owed| is_owed || was_owed);
-        if was_owed || !fault.is_no_space() || self.is_rolled_back(Some(*stamp)).await? {
+        let can_do_without = !was_owed && (fault.is_no_space() || fault.is_unsent());
+        if !can_do_without || self.is_rolled_back(Some(*stamp)).await? {
             return Err(fault);
         }
         // The refused write may still land.
-        self.open.status.unsettled.fetch_add((fault != Fault::PoolFull).into(), SeqCst);
+        self.open.status.unsettled.fetch_add((!fault.is_unsent()).into(), SeqCst);
         Ok(())
     }
 
@@ -368,7 +375,7 @@ impl Tenure {
         self.confirm_if_older(TRUSTED_FOR).await?;
         self.open.status.unsettled.fetch_add(1, SeqCst);
         let result = write.await;
-        if matches!(result, Ok(()) | Err(Fault::PoolFull)) {
+        if result.as_ref().err().is_none_or(Fault::is_unsent) {
             self.open.status.unsettled.fetch_sub(1, SeqCst);
         }
         result
@@ -378,7 +385,9 @@ impl Tenure {
     /// otherwise stay without its lock, or unable to take a write.
     pub(super) async fn until_outdated(&self) {
         let room = async {
-            while self.open.is_pool_full(ASK_EVERY).await != Ok(false) {
+            while self.open.call(Image::is_migrating).await != Ok(false)
+                || self.open.is_pool_full(ASK_EVERY).await != Ok(false)
+            {
                 sleep(LOOK_EVERY).await;
             }
         };
@@ -388,8 +397,17 @@ impl Tenure {
         };
         tokio::select! {
             () = self.sit_out_full_pools(), if self.open.connection.image.when_full == WhenFull::Waits => {}
+            () = self.until_parents_change() => {}
             () = room, if self.waits_for_room => {}
             () = self.open.status.seat.until_banned(look) => {}
+        }
+    }
+
+    /// Another program can have an idle login flatten its image, which reads through the parents.
+    async fn until_parents_change(&self) {
+        let Image { lineage, client, .. } = &self.open.connection.image;
+        while !lineage.has_new_links(client).await {
+            sleep(LOOK_EVERY).await;
         }
     }
 

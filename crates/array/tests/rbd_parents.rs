@@ -1,0 +1,213 @@
+//! Images that read through another: clones, and images in `rbd migration`.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::os::unix::fs::FileExt;
+
+use common::images::{DISK_BYTES, add, host_on};
+use common::{Host, block_on, token, write};
+use tandem_array::{ArrayAdmin, ClientOptions};
+use tandem_cluster::harness::Ceph;
+use tandem_protocol::{ArrayError, ArrayOp, HoleMap, JOURNAL_BYTES, Token, Volume};
+
+const MIB: u64 = 1 << 20;
+/// The file has sevens in this MiB, and zeros elsewhere.
+const DATA_AT: u64 = 5 * MIB;
+
+fn rbd(ceph: &Ceph, steps: &[&str]) {
+    steps.iter().for_each(|step| drop(ceph.run(&format!("rbd {step}")).unwrap()));
+}
+
+/// Makes the file `source`, and returns the step that begins to import it as an image.
+fn write_source(ceph: &Ceph, image: &str) -> String {
+    let path = ceph.conf().with_file_name("source");
+    let file = std::fs::File::create(&path).unwrap();
+    file.set_len(DISK_BYTES).and_then(|()| file.write_all_at(&[7; 1 << 20], DATA_AT)).unwrap();
+    let spec = format!(r#"{{"type":"raw","stream":{{"type":"file","file_path":{path:?}}}}}"#);
+    format!("migration prepare --import-only --source-spec {spec} {image}")
+}
+
+/// A volume as a release that refused nothing has added it.
+fn unchecked(ceph: &Ceph, name: &str) -> Volume {
+    Volume { uri: ceph.uri(name), identity: None, journal_bytes: JOURNAL_BYTES }
+}
+
+fn is_refused(ceph: &Ceph, name: &str) -> bool {
+    let admin = ArrayAdmin::new(ClientOptions::default());
+    let adopted = block_on(admin.adopt(&unchecked(ceph, name), DISK_BYTES, false));
+    adopted
+        .err()
+        .inspect(|it| assert!(it.to_string().contains("migration commit"), "{it}"))
+        .is_some()
+}
+
+fn is_hole(host: &mut Host, own: Token, offset: u64) -> Result<bool, ArrayError> {
+    let answer = host.run(own, ArrayOp::Holes { offset: 0, len: DISK_BYTES })?;
+    Ok(HoleMap::decode(0..DISK_BYTES, &answer).holes().any(|it| it.contains(&offset)))
+}
+
+#[test]
+fn a_clone_has_holes_only_where_every_parent_is_seen_to_have_them() {
+    let ceph = Ceph::start().unwrap();
+    write_source(&ceph, "");
+    ceph.run("ceph osd pool create golden-data 4").unwrap();
+    let allow = |pools: &[&str]| {
+        let osd = Vec::from_iter(pools.iter().map(|it| format!("profile rbd pool={it}")));
+        let mut command = std::process::Command::new("ceph");
+        command.arg("-c").arg(ceph.conf()).args(["auth", "caps", "client.tandem"]);
+        let status = command.args(["mon", "profile rbd", "osd", &osd.join(", ")]).status();
+        assert!(status.unwrap().success());
+    };
+    allow(&["rbd", "golden-data"]);
+    rbd(&ceph, &["pool init golden-data", "import --data-pool golden-data source golden"]);
+    // The parents are read as their snapshots have them, even from the trash.
+    for (parent, child) in [("golden", "middle"), ("middle", "vm")] {
+        clone(&ceph, parent, child);
+    }
+    rbd(&ceph, &["resize --allow-shrink --size 1M golden", "snap rm golden@s", "trash mv golden"]);
+    let volume = add(&ceph, "vm");
+    let ((mut host, _), own) = (host_on(&volume), token(1, 0));
+    host.fence(own);
+    host.run(own, write(13 * MIB, 1, 512)).unwrap();
+    for (offset, expected) in [(0, true), (DATA_AT, false), (9 * MIB, true), (13 * MIB, false)] {
+        assert_eq!(is_hole(&mut host, own, offset), Ok(expected), "at {offset}");
+    }
+    drop(host);
+
+    allow(&["rbd"]);
+    let ((mut host, _), own) = (host_on(&volume), token(2, 0));
+    host.fence(own);
+    assert_ne!(is_hole(&mut host, own, DATA_AT), Ok(true));
+}
+
+#[test]
+fn no_disk_is_added_on_a_migrating_image_or_on_its_clones_until_the_commit() {
+    let ceph = Ceph::start().unwrap();
+    rbd(&ceph, &[&write_source(&ceph, "imported"), "import source old"]);
+    for (parent, child) in [("imported", "child"), ("child", "grandchild"), ("old", "follower")] {
+        clone(&ceph, parent, child);
+    }
+    rbd(&ceph, &["migration prepare old moved"]);
+    let all = ["imported", "child", "grandchild", "moved", "follower"];
+    assert_eq!(all.map(|it| is_refused(&ceph, it)), [true; 5]);
+
+    // A clone that is a disk already goes on, since nothing that it asks of its parent makes librbd abort.
+    for name in ["grandchild", "follower"] {
+        let ((mut host, _), own) = (host_on(&unchecked(&ceph, name)), token(1, 0));
+        host.fence(own);
+        host.run(own, write(DATA_AT, 1, 512)).unwrap();
+        assert_ne!(is_hole(&mut host, own, DATA_AT + MIB / 2), Ok(true));
+        assert!(host.read(own, DATA_AT, 1024) == [[1; 512], [7; 512]].concat());
+    }
+    for name in ["imported", "moved"] {
+        rbd(
+            &ceph,
+            &[&format!("migration execute {name}"), &format!("migration commit --force {name}")],
+        );
+    }
+    assert_eq!(["imported", "child", "moved"].map(|it| is_refused(&ceph, it)), [false; 3]);
+}
+
+/// Logs in to the migrating image `vm`, and checks that it can be read, and that only its journal takes writes.
+fn is_only_read(ceph: &Ceph, host: &mut Host, own: Token) {
+    host.fence(own);
+    assert_eq!(ceph.lock_holder("vm").unwrap(), None);
+    let trim = ArrayOp::Zero { offset: DATA_AT, len: MIB, unmap: true, durable: false };
+    for request in [write(DATA_AT, 1, 512), trim] {
+        let refusal = host.run(own, request);
+        assert!(matches!(&refusal, Err(ArrayError::Rejected(it)) if it.contains("rbd migration")));
+    }
+    host.run(own, write(DISK_BYTES, 1, 512)).unwrap();
+    assert!(*host.read(own, DATA_AT, 512) == [7; 512]);
+    assert_eq!(is_hole(host, own, DATA_AT), Ok(false));
+}
+
+#[test]
+fn a_disk_on_an_imported_image_is_read_and_is_written_again_after_the_commit() {
+    let ceph = Ceph::start().unwrap();
+    rbd(&ceph, &[&write_source(&ceph, "vm"), "snap create vm@s"]);
+    let (mut host, mut outdated) = host_on(&unchecked(&ceph, "vm"));
+    let [first, second] = [0, 1].map(|connection| token(1, connection));
+    is_only_read(&ceph, &mut host, first);
+    assert!(ceph.run("rbd migration abort vm").is_err());
+    rbd(&ceph, &["migration execute vm"]);
+    assert!(*host.read(first, DATA_AT, 512) == [7; 512] && !outdated.has(first));
+
+    rbd(&ceph, &["migration commit vm"]);
+    outdated.wait_for(first);
+    host.release(first);
+    host.fence(second);
+    host.run(second, write(DATA_AT, 1, 512)).unwrap();
+    assert!(host.read(second, DATA_AT, 1024) == [[1; 512], [7; 512]].concat());
+}
+
+#[test]
+fn a_migrating_image_whose_snapshot_was_deleted_is_still_read() {
+    let ceph = Ceph::start().unwrap();
+    write_source(&ceph, "");
+    rbd(
+        &ceph,
+        &["import source old", "snap create old@s", "migration prepare old vm", "snap rm vm@s"],
+    );
+    is_only_read(&ceph, &mut host_on(&unchecked(&ceph, "vm")).0, token(1, 0));
+}
+
+/// A login to `vm` is open while `steps` change its parents. It must never read or copy anything but their data.
+fn outlives(ceph: &Ceph, steps: &[&str]) {
+    let (mut host, mut outdated) = host_on(&unchecked(ceph, "vm"));
+    let [first, second] = [0, 1].map(|connection| token(1, connection));
+    host.fence(first);
+    host.read(first, 0, 512);
+    rbd(ceph, steps);
+    for request in [ArrayOp::Read { offset: DATA_AT, len: 512 }, write(DATA_AT, 1, 512)] {
+        assert!(matches!(host.run(first, request), Err(ArrayError::Broken(_))));
+    }
+    outdated.wait_for(first);
+    host.release(first);
+    host.fence(second);
+    host.run(second, write(DATA_AT, 1, 512)).unwrap();
+    assert!(host.read(second, DATA_AT, 1024) == [[1; 512], [7; 512]].concat());
+}
+
+fn clone(ceph: &Ceph, parent: &str, child: &str) {
+    let clone = format!("clone --rbd-default-clone-format 2 {parent}@s {child}");
+    rbd(ceph, &[&format!("snap create {parent}@s"), &clone]);
+}
+
+#[test]
+fn a_login_ends_when_its_parent_is_flattened_and_the_snapshot_behind_that_is_deleted() {
+    let ceph = Ceph::start().unwrap();
+    write_source(&ceph, "");
+    rbd(&ceph, &["import source golden"]);
+    clone(&ceph, "golden", "middle");
+    clone(&ceph, "middle", "vm");
+    outlives(&ceph, &["flatten middle", "snap rm golden@s"]);
+}
+
+#[test]
+fn a_login_ends_when_its_parents_migration_begins_or_ends() {
+    for has_begun in [true, false] {
+        let ceph = Ceph::start().unwrap();
+        write_source(&ceph, "");
+        rbd(&ceph, &["import source old"]);
+        clone(&ceph, "old", "vm");
+        let steps =
+            ["migration prepare old new", "migration execute new", "migration commit --force new"];
+        let (before, meanwhile) = steps.split_at(has_begun.into());
+        rbd(&ceph, before);
+        outlives(&ceph, meanwhile);
+    }
+}
+
+#[test]
+fn a_login_outlasts_the_flatten_of_its_own_image() {
+    let ceph = Ceph::start().unwrap();
+    write_source(&ceph, "");
+    rbd(&ceph, &["import source golden"]);
+    clone(&ceph, "golden", "vm");
+    let ((mut host, _), own) = (host_on(&add(&ceph, "vm")), token(1, 0));
+    host.fence(own);
+    rbd(&ceph, &["flatten vm", "snap rm golden@s", "rm golden"]);
+    assert!(*host.read(own, DATA_AT, 512) == [7; 512]);
+}
