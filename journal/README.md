@@ -85,6 +85,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [array-layers.md](array-layers.md): how the array crate is layered, so that SCSI is written once for two transports.
 - [one-daemon-a-name.md](one-daemon-a-name.md): refusing a second daemon under a host's name, without slowing a restart.
 - [stuck-daemon.md](stuck-daemon.md): telling a stuck thread from a slow device or a pause, and starting without flash.
+- [crashing-disks.md](crashing-disks.md): keeping one disk from crashing host after host, at no cost to ordinary deaths.
 - [keys.md](keys.md): revoking a host's key, why etcd's own permissions would not do, and how a retired host comes back.
 - [passwords-on-flash.md](passwords-on-flash.md): why only the password is encrypted, under a key in the state directory, and how the clear copies are erased.
 - [one-format.md](one-format.md): asking about old formats once, and the offline commit.

@@ -19,6 +19,10 @@ pub enum Rule {
     ListBeforeCounting,
     /// A host joins a write set only if it has answered a recent ping.
     ListOnlyTheLiving,
+    /// Caretakers wait before they take a disk whose last three takers have died, and are still absent.
+    PassOver,
+    /// A host waits before it claims a disk that its driver suspects of its last crashes.
+    HoldBack,
     /// A guest's connection fails once the attachment that it was made under has ended.
     Generations,
     /// An attachment's address never serves a later attachment.

@@ -10,6 +10,7 @@ use tandem_protocol::{
 };
 
 use crate::FlashKeeper;
+use crate::crashes::InFlight;
 use crate::errands::Errands;
 use crate::flash::Drives;
 use crate::guests::Guests;
@@ -40,6 +41,7 @@ impl From<RegistryCall> for DeferredCall {
 #[derive(Clone)]
 pub struct Services {
     pub array: Arc<ArrayClient>,
+    pub in_flight: InFlight,
     pub registry: Arc<dyn Fn(RegistryCall) + Send + Sync>,
     pub shards: Arc<Handle>,
     pub flash: FlashKeeper,
@@ -49,9 +51,13 @@ impl Services {
     fn call(&self, call: DeferredCall, from_shard: usize) {
         match call {
             DeferredCall::Array { op, volume, disk, token, request } => {
+                self.in_flight.begin(op, disk.id);
                 self.array.submit(op, volume, disk, token, request);
             }
-            DeferredCall::Prepare { op, volume, disk } => self.array.prepare(op, volume, disk),
+            DeferredCall::Prepare { op, volume, disk } => {
+                self.in_flight.begin(op, disk.id);
+                self.array.prepare(op, volume, disk);
+            }
             DeferredCall::EndSessions { op, volume, whose, lost_portal } => {
                 self.array.end_sessions(op, volume, whose, lost_portal)
             }

@@ -11,6 +11,7 @@ mod bulk;
 mod carrier;
 mod clock;
 mod control_channel;
+mod crashes;
 mod data_thread;
 mod doorbell;
 mod errands;

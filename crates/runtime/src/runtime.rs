@@ -22,6 +22,7 @@ use crate::bulk::{BulkQueue, Job};
 use crate::carrier::{Carrier, Pipes};
 use crate::clock::{self, Alarm};
 use crate::control_channel::{ControlChannel, Services};
+use crate::crashes::{self, InFlight};
 use crate::data_thread::DataThread;
 use crate::doorbell::Doorbell;
 use crate::event_loop::{EventLoop, FIRST_GUEST, WAKE, Wiring};
@@ -204,7 +205,15 @@ impl Runtime {
             },
             handle.clone(),
         );
+        let in_flight = InFlight::default();
+        let holds = settings.state_dir.as_deref().map(|it| crashes::begin_run(it, &in_flight));
+        let holds = holds.transpose().unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot note crashes in the state directory");
+            None
+        });
+        let (holds, ending) = (holds.unwrap_or_default(), in_flight.clone());
         let array = ArrayClient::start(options, move |op, result| {
+            ending.end(op);
             shards.deliver(Event::ArrayDone { op, result });
         })?;
         let shards = handle.clone();
@@ -215,6 +224,7 @@ impl Runtime {
         });
         let services = Services {
             array: Arc::new(array),
+            in_flight,
             registry: Arc::new(registry),
             shards: handle.into(),
             flash,
@@ -241,7 +251,7 @@ impl Runtime {
         }
 
         let drives = vec![drives; count].into();
-        let common = &Common { settings, config, drives, directory, services, bulk };
+        let common = &Common { settings, config, drives, directory, services, bulk, holds };
         let shards = Shard::split(count);
         shards[0].give_ledgers(self.drive_ledgers);
         shards[0].give_cipher(Arc::new(self.password_key), common.services.flash.format());
@@ -300,6 +310,8 @@ struct Common {
     drives: Mutex<Vec<Vec<Arc<Drive>>>>,
     directory: SocketDirectory,
     services: Services,
+    /// The disks that are suspected of the last runs' crashes, and how long each is held back.
+    holds: Vec<(tandem_log::DiskId, Duration)>,
     bulk: Arc<BulkQueue>,
 }
 
@@ -382,6 +394,10 @@ impl Common {
         let serves = move |disk| shard_of(disk, count) == index;
         let frontends = Frontends::new(tokens()?, FIRST_GUEST, self.directory.clone(), serves)?;
         let mut host = Host::new(self.config.clone(), shard, clock::now());
+        for &(disk, span) in self.holds.iter().filter(|it| serves(it.0)) {
+            tracing::error!(%disk, ?span, "this disk is suspected of the last crashes: holding it back");
+            host.handle(clock::now(), Event::HoldBack { disk, span });
+        }
         for (disk, generation) in frontends.former_exports() {
             host.handle(clock::now(), Event::FormerExport { disk, generation });
         }

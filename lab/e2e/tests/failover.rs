@@ -4,8 +4,10 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
-use tandem_cluster::harness::{Builder, Cluster, wait_for};
+use tandem_array::VolumeFault;
+use tandem_cluster::harness::{Builder, Cluster, wait_for, wait_until};
 use tandem_guest::Client;
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -456,5 +458,43 @@ fn a_disk_whose_size_no_host_can_check_does_not_hold_up_the_answer() -> Result<(
     let Failover { disks } = serde_json::from_slice(&output.stdout)?;
     let outcomes = Vec::from_iter(disks.iter().map(|it| (&*it.name, it.nbd.is_some())));
     assert_eq!(outcomes, [("d0", true), ("lun", false)], "{disks:?}");
+    Ok(())
+}
+
+#[test]
+fn a_daemon_that_aborts_again_and_again_on_one_disk_holds_only_that_one_back() -> Result<()> {
+    let cluster = hosts(2).up()?;
+    drop(dirty_disks(&cluster, 2)?);
+    // From now on d0 has a request at the array whenever a host has claimed it.
+    cluster.spoil_volume("d0", VolumeFault::LoseCommands(u32::MAX))?;
+    cluster.kill("h1")?;
+    let is_held_back = || {
+        let detail = cluster.show("d0")?.detail.unwrap_or_default();
+        let seconds = detail.split_once("alone for ").and_then(|it| it.1.split(' ').next());
+        anyhow::Ok(seconds.and_then(|it| it.parse().ok()) > Some(60_u64))
+    };
+    let mut aborts = 0;
+    loop {
+        cluster.start("h1")?;
+        Client::connect(&cluster.attach("d1", "h1")?.nbd, PATIENCE)?.write(1 << 20, &[1; 512])?;
+        if is_held_back()? {
+            break;
+        }
+        ensure!(aborts < 10, "{:?}", cluster.show("d0")?);
+        cluster.wait_for_disk("d0", "a claim", |it| it.state == "recovering")?;
+        kill_process(
+            Pid::from_raw(cluster.process("h1")?.pid as i32).context("a pid")?,
+            Signal::ABORT,
+        )?;
+        wait_until("the abort", || !cluster.is_alive("h1"))?;
+        aborts += 1;
+    }
+    ensure!(aborts >= 2 && cluster.run(&["status"])?.contains("crashed again and again"));
+
+    cluster.spoil_volume("d0", VolumeFault::Heal)?;
+    cluster.stop("h1")?;
+    cluster.start("h1")?;
+    let mut guest = Client::connect(&cluster.attach("d0", "h1")?.nbd, PATIENCE)?;
+    ensure!(guest.read(0, 64 << 10)? == data("d0"));
     Ok(())
 }

@@ -105,6 +105,9 @@ pub enum Event {
     /// An earlier run exported this disk, last under this generation, and its guests may still be
     /// reconnecting. The host exports the disk again, or withdraws it once it knows that it is over.
     FormerExport { disk: DiskId, generation: Generation },
+    /// Earlier runs have crashed while they used this disk's volume, so the host does not claim it for this long.
+    /// It comes before the host has joined.
+    HoldBack { disk: DiskId, span: std::time::Duration },
     /// A peer's message. The driver vouches for `from.host`; the rest is the peer's own word.
     Message { from: Identity, message: Message },
     /// A hint that a connection to this peer broke or was refused, so messages may have been lost.
@@ -182,6 +185,7 @@ impl Event {
             | Self::GuestState { disk, .. }
             | Self::GuestMigrated { disk, .. }
             | Self::LoginOutdated { disk, .. }
+            | Self::HoldBack { disk, .. }
             | Self::FormerExport { disk, .. } => with(*disk),
             Self::Entry(stored) => with(stored.disk),
             Self::Message { message, .. } => {

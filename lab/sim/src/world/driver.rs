@@ -125,6 +125,12 @@ impl World {
         self.start_with(node, flash.bays().map(|bay| flash.ledger(bay)).collect());
     }
 
+    /// Tells a daemon that has only just started to hold a disk back, as its driver does after crashes on that disk.
+    pub fn hold_back(&mut self, node: Node, disk: DiskId, span: std::time::Duration) {
+        let daemon = self.machines[node.0].daemon.as_mut().expect("it has started");
+        daemon.inbox.push_front(Event::HoldBack { disk, span });
+    }
+
     fn start_with(&mut self, node: Node, ledgers: Vec<DriveLedger>) {
         self.machines[node.0].runs += 1;
         let process = Process { node, run: self.machines[node.0].runs };

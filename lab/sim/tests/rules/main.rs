@@ -4,6 +4,7 @@
 //! pass with the rule back. Where chance seldom needs a rule, a story sets the scene.
 
 mod backups;
+mod crashes;
 mod damaged_flash;
 mod drives;
 mod erased_segments;
@@ -31,6 +32,7 @@ mod unwritable_blocks;
 mod witnesses;
 
 use backups::*;
+use crashes::*;
 use damaged_flash::*;
 use drives::*;
 use erased_segments::*;
@@ -133,6 +135,9 @@ needed! {
         LogFailedWrite, a_failed_write_through_outlives_its_owner => LatestRead;
     a_write_that_failed_unheard_is_read_and_then_gone:
         ListBeforeWritingThrough, an_owner_dies_before_its_write_through_fails => LatestRead;
+    one_disk_ends_host_after_host: PassOver, a_disk_ends_the_daemon_of_each_taker => Drain;
+    a_host_crashes_on_its_own_disk_for_ever:
+        HoldBack, a_host_restarts_after_crashes_on_its_own_disk => Drain;
     a_dropped_mirror_that_counts_loses_writes: StopCountingFirst, a_drop_lands_late => LatestRead;
     an_unlisted_mirror_that_counts_loses_writes:
         ListBeforeCounting, a_listing_never_lands => LatestRead;
