@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use common::images::{DISK_BYTES, add, host_on};
 use common::{Host, block_on, token, write};
 use tandem_array::{ArrayAdmin, ClientOptions};
-use tandem_cluster::harness::Ceph;
+use tandem_cluster::harness::{Ceph, wait_until};
 use tandem_protocol::{ArrayError, ArrayOp, HoleMap, JOURNAL_BYTES, Token, Volume};
 
 const MIB: u64 = 1 << 20;
@@ -33,6 +33,16 @@ fn unchecked(ceph: &Ceph, name: &str) -> Volume {
     Volume { uri: ceph.uri(name), identity: None, journal_bytes: JOURNAL_BYTES }
 }
 
+/// Limits Tandem's user to these pools.
+fn allow(ceph: &Ceph, pools: &[&str]) {
+    let osd = Vec::from_iter(pools.iter().map(|it| format!("profile rbd pool={it}")));
+    let mut command = std::process::Command::new("ceph");
+    command.arg("-c").arg(ceph.conf()).args(["auth", "caps", "client.tandem"]);
+    assert!(
+        command.args(["mon", "profile rbd", "osd", &osd.join(", ")]).status().unwrap().success()
+    );
+}
+
 fn is_refused(ceph: &Ceph, name: &str) -> bool {
     let admin = ArrayAdmin::new(ClientOptions::default());
     let adopted = block_on(admin.adopt(&unchecked(ceph, name), DISK_BYTES, false));
@@ -52,14 +62,7 @@ fn a_clone_has_holes_only_where_every_parent_is_seen_to_have_them() {
     let ceph = Ceph::start().unwrap();
     write_source(&ceph, "");
     ceph.run("ceph osd pool create golden-data 4").unwrap();
-    let allow = |pools: &[&str]| {
-        let osd = Vec::from_iter(pools.iter().map(|it| format!("profile rbd pool={it}")));
-        let mut command = std::process::Command::new("ceph");
-        command.arg("-c").arg(ceph.conf()).args(["auth", "caps", "client.tandem"]);
-        let status = command.args(["mon", "profile rbd", "osd", &osd.join(", ")]).status();
-        assert!(status.unwrap().success());
-    };
-    allow(&["rbd", "golden-data"]);
+    allow(&ceph, &["rbd", "golden-data"]);
     rbd(&ceph, &["pool init golden-data", "import --data-pool golden-data source golden"]);
     // The parents are read as their snapshots have them, even from the trash.
     for (parent, child) in [("golden", "middle"), ("middle", "vm")] {
@@ -75,7 +78,7 @@ fn a_clone_has_holes_only_where_every_parent_is_seen_to_have_them() {
     }
     drop(host);
 
-    allow(&["rbd"]);
+    allow(&ceph, &["rbd"]);
     let ((mut host, _), own) = (host_on(&volume), token(2, 0));
     host.fence(own);
     assert_ne!(is_hole(&mut host, own, DATA_AT), Ok(true));
@@ -210,4 +213,71 @@ fn a_login_outlasts_the_flatten_of_its_own_image() {
     host.fence(own);
     rbd(&ceph, &["flatten vm", "snap rm golden@s", "rm golden"]);
     assert!(*host.read(own, DATA_AT, 512) == [7; 512]);
+}
+
+#[test]
+fn a_write_that_stalls_while_its_grandparent_goes_copies_nothing_wrong() {
+    let ceph = Ceph::start().unwrap();
+    write_source(&ceph, "");
+    ceph.run("ceph osd pool create own 1").unwrap();
+    allow(&ceph, &["rbd", "own"]);
+    rbd(&ceph, &["pool init own", "import source golden"]);
+    clone(&ceph, "golden", "middle");
+    // Without an object map, librbd reads the parent only once the write has found no object.
+    let features = "--image-feature layering,exclusive-lock --rbd-default-clone-format 2";
+    rbd(&ceph, &["snap create middle@s", &format!("clone --data-pool own {features} middle@s vm")]);
+    let (mut host, _) = host_on(&add(&ceph, "vm"));
+    let [first, second] = [0, 1].map(|connection| token(1, connection));
+    host.fence(first);
+    let set = |setting| ceph.run(&format!("ceph osd pool set own {setting}")).unwrap();
+    // The pool takes no request while it needs more copies than there are OSDs.
+    drop([set("size 4"), set("min_size 4")]);
+    wait_until("the stall", || ceph.run("timeout 3 rados -p own ls").is_err()).unwrap();
+    let stalled = host.submit(first, write(DATA_AT, 1, 512));
+    rbd(&ceph, &["flatten middle", "snap rm golden@s", "rm golden"]);
+    set("min_size 1");
+    drop(host.wait(stalled));
+    host.release(first);
+    host.fence(second);
+    assert!(*host.read(second, DATA_AT + MIB / 2, 512) == [7; 512]);
+}
+
+#[test]
+fn first_writes_and_trims_of_a_clone_of_a_clone_keep_the_rest_of_their_objects() {
+    let ceph = Ceph::start().unwrap();
+    write_source(&ceph, "");
+    rbd(&ceph, &["import source golden"]);
+    clone(&ceph, "golden", "middle");
+    clone(&ceph, "middle", "plain");
+    let stripes =
+        "--object-size 1M --stripe-unit 64K --stripe-count 3 --rbd-default-clone-format 2";
+    rbd(&ceph, &[&format!("clone {stripes} middle@s striped"), "snap create plain@before"]);
+    for name in ["plain", "striped"] {
+        let (mut host, _) = host_on(&add(&ceph, name));
+        let mut expected = std::fs::read(ceph.conf().with_file_name("source")).unwrap();
+        // The second login finds the objects that the first has copied.
+        for round in 0..2 {
+            let own = token(1, round);
+            host.fence(own);
+            let mut sent = Vec::new();
+            for offset in (0..DISK_BYTES).step_by(384 << 10).map(|it| it + 1024 * round) {
+                sent.push(host.submit(own, write(offset, 1, 512)));
+                expected[offset as usize..][..512].fill(1);
+                let offset = offset + 4096;
+                sent.push(
+                    host.submit(
+                        own,
+                        ArrayOp::Zero { offset, len: 512, unmap: true, durable: false },
+                    ),
+                );
+                expected[offset as usize..][..512].fill(0);
+            }
+            sent.into_iter().for_each(|op| drop(host.wait(op).unwrap()));
+            host.release(own);
+        }
+        assert!(
+            std::fs::read(ceph.export(name).unwrap()).unwrap().starts_with(&expected),
+            "{name}"
+        );
+    }
 }

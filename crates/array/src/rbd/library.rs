@@ -46,6 +46,14 @@ pub(super) struct Snapshot {
     pub name: *mut c_char,
 }
 
+/// `rbd_image_info_t`.
+#[repr(C)]
+pub(super) struct ImageInfo {
+    pub size_bytes: u64,
+    pub object_bytes: u64,
+    pub rest: [u64; 18],
+}
+
 /// `rbd_linked_image_spec_t`.
 #[repr(C)]
 pub(super) struct ParentImage {
@@ -132,6 +140,8 @@ library! {
     rbd_linked_image_spec_cleanup(*mut ParentImage);
     rbd_snap_spec_cleanup(*mut ParentSnapshot);
     rbd_diff_iterate2(Handle, *const c_char, u64, u64, u8, u8, Difference, *mut c_void) -> c_int;
+    rbd_stat(Handle, *mut ImageInfo, usize) -> c_int;
+    rbd_get_stripe_count(Handle, *mut u64) -> c_int;
     rbd_get_size(Handle, *mut u64) -> c_int;
     rbd_config_image_list(Handle, *mut Setting, *mut c_int) -> c_int;
     rbd_config_image_list_cleanup(*mut Setting, c_int);
@@ -177,6 +187,8 @@ mod tests {
                 offset_of!(ParentImage, namespace),
             ),
             ("offsetof(rbd_linked_image_spec_t, image_id)", offset_of!(ParentImage, id)),
+            ("sizeof(rbd_image_info_t)", size_of::<ImageInfo>()),
+            ("offsetof(rbd_image_info_t, obj_size)", offset_of!(ImageInfo, object_bytes)),
             ("sizeof(rbd_snap_spec_t)", size_of::<ParentSnapshot>()),
             ("sizeof(rbd_snap_info_t)", size_of::<Snapshot>()),
             ("offsetof(rbd_snap_info_t, size)", offset_of!(Snapshot, size_bytes)),

@@ -15,6 +15,7 @@ use futures_util::future::{try_join, try_join_all};
 use rustix::io::Errno;
 
 use super::client::{Client, Image, PoolName, c_string};
+use super::copies::ObjectSets;
 use super::fault::{Fault, unless_missing};
 use super::lock;
 
@@ -32,6 +33,8 @@ pub(super) struct Lineage {
     links: Vec<Fact>,
     /// That each snapshot behind the first parent exists. A flatten can delete one before it drops its link.
     snapshots: Vec<Fact>,
+    /// Set if it has such links. The login then makes its own [copies](super::copies) of the parents' objects.
+    pub object_sets: Option<ObjectSets>,
 }
 
 /// A call to a method of Ceph's class `rbd` on an image's header, and its answer.
@@ -51,6 +54,8 @@ impl Lineage {
         if image.has_parent()? {
             lineage.own_link = Some(Fact::learn(client, None, &image.id()?, c"parent_get", &[])?);
             lineage.add_parents_of(image, false)?;
+            lineage.object_sets =
+                (!lineage.links.is_empty()).then(|| image.object_sets()).transpose()?;
         }
         Ok(lineage)
     }

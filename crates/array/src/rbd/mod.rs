@@ -7,6 +7,7 @@ mod aio;
 mod bans;
 mod client;
 mod connection;
+mod copies;
 mod fault;
 pub mod fence;
 mod full;

@@ -7,9 +7,10 @@ use std::ptr::{null, null_mut};
 use std::sync::Mutex;
 
 use super::client::{Image, PoolName};
+use super::copies::ObjectSets;
 use super::fault::Fault;
 use super::full::WhenFull;
-use super::library::{ParentImage, ParentSnapshot};
+use super::library::{ImageInfo, ParentImage, ParentSnapshot};
 
 /// The snapshot that an image is a clone of.
 pub(super) struct Parent {
@@ -33,6 +34,19 @@ impl Image {
             (api.rbd_snap_spec_cleanup)(&mut snapshot);
             Ok(parent)
         }
+    }
+
+    pub(super) fn object_sets(&self) -> Result<ObjectSets, Fault> {
+        let (api, mut objects) = (self.client.api, 0);
+        // SAFETY: the handle is live, and all zeros is a valid value of a struct that has this size.
+        let info = unsafe {
+            let mut info: ImageInfo = std::mem::zeroed();
+            let what = "read the image's layout";
+            Fault::check(what, (api.rbd_stat)(self.handle, &mut info, size_of_val(&info)))?;
+            Fault::check(what, (api.rbd_get_stripe_count)(self.handle, &mut objects))?;
+            info
+        };
+        Ok(ObjectSets { bytes: info.object_bytes * objects.max(1), is_striped: objects > 1 })
     }
 
     /// Opens a parent for reading, as it is now.
@@ -88,7 +102,7 @@ impl Image {
     }
 
     /// It asks the OSDs, since an object map may be stale.
-    fn own_data(&self, bytes: Range<u64>) -> Result<Vec<Range<u64>>, Fault> {
+    pub(super) fn own_data(&self, bytes: Range<u64>) -> Result<Vec<Range<u64>>, Fault> {
         type Found = Mutex<Vec<Range<u64>>>;
         unsafe extern "C" fn note(offset: u64, len: usize, _: c_int, found: *mut c_void) -> c_int {
             // SAFETY: this is the list below, which outlives the call.

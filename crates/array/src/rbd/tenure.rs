@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use super::aio::Change;
 use super::client::Image;
 use super::connection::Connection;
+use super::copies::Copies;
 use super::fault::Fault;
 use super::fence::{self, Record};
 use super::full::{ASK_EVERY, WhenFull, Writer, may_change_client};
@@ -56,6 +57,7 @@ pub(crate) struct Tenure {
     confirmed_at: Cell<Instant>,
     looking: Mutex<()>,
     writer: Writer,
+    copies: Copies,
     /// At the login its pool was full or it was in `rbd migration`, so it lacks the image's lock, or sends no writes.
     waits_for_room: bool,
 }
@@ -93,6 +95,7 @@ impl Tenure {
             confirmed_at: Instant::now().into(),
             looking: Mutex::default(),
             writer: Writer::default(),
+            copies: Copies::default(),
             waits_for_room: false,
         };
         let taken = tenure.watched(tenure.take_lock()).await;
@@ -279,7 +282,9 @@ impl Tenure {
     ) -> Result<(), Fault> {
         let hidden = if is_durable { edit.bytes.clone() } else { 0..0 };
         let image = &self.open.connection.image;
+        let bytes = edit.bytes.clone();
         let sent = async {
+            self.copies.prepare(&self.open, &self.writer, &bytes).await?;
             image.lineage.check(&image.client).await?;
             self.writer.send(&self.open, hidden, start).await
         };
