@@ -11,6 +11,8 @@ The record had only the QEMUs that are known by their processes. So such a guest
 
 [The record](../one-gate.md#the-design) has hidden guests, and they count from the daemon's start. An arrival waits at the gate like a write.
 
+A tester of this fix found two guests that it still missed: the second of two behind one proxy, and one outside the daemon's PID namespace. Both now count.
+
 ## Test
 
 `a_guest_whose_manager_has_exited_keeps_its_place_and_counts_before_it_arrives_again` and `an_idle_hidden_guest_still_counts_after_a_restart`, in `crates/frontend/tests/frontend/gate.rs`.

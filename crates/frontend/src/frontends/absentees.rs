@@ -6,7 +6,7 @@
 //!
 //! An NBD client that the daemon cannot see, as from a container, counts until it connects again.
 //! Before Linux 6.9 nothing shows that it has, so there it counts until the attachment ends. It keeps
-//! no place, since nothing would end that.
+//! nobody else out, since nothing would end that.
 
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::rc::Rc;
@@ -44,7 +44,8 @@ impl Absentee {
     }
 
     pub fn holder(&self, is_handing_over: bool) -> Option<Holder> {
-        Some(Holder { party: self.was.place?, presence: self.presence(is_handing_over) })
+        let party = self.was.place.filter(|_| !self.is_unseen())?;
+        Some(Holder { party, presence: self.presence(is_handing_over) })
     }
 }
 
@@ -80,11 +81,7 @@ impl Absentees {
             self.registry.register(source, self.token, Interest::READABLE).ok().map(|()| exit)
         };
         let exits = [was.process, was.transit.map(|it| it.relay)].map(watch);
-        let mut absentee = Absentee { was, exits };
-        if absentee.is_unseen() {
-            absentee.was.place = None;
-        }
-        self.absent.push(absentee);
+        self.absent.push(Absentee { was, exits });
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Absentee> + Clone {
@@ -116,14 +113,15 @@ impl Absentees {
         protocol: Protocol,
         socket: Option<u64>,
     ) -> Vec<Attendee> {
-        let is_it = |Absentee { was, .. }: &mut Absentee| {
+        let is_it = |it: &mut Absentee| {
+            let (was, may_be_another) = (it.was, matches!(it.was.place, Some(Party::Behind(_))));
             let is_own = was.process.zip(process).is_some_and(|(it, now)| it.returns_as(now));
             was.transit.is_some_and(|it| Some(it.socket) == socket)
-                || is_own
-                    && was.protocol == protocol
-                    && !matches!(was.place, Some(Party::Behind(_)))
+                || is_own && was.protocol == protocol && (!may_be_another || it.is_unseen())
         };
-        self.absent.extract_if(.., is_it).map(|it| it.was).collect()
+        let with_held_place =
+            |it: Absentee| Attendee { place: it.was.place.filter(|_| !it.is_unseen()), ..it.was };
+        self.absent.extract_if(.., is_it).map(with_held_place).collect()
     }
 
     /// Takes off the list a guest whose place `guest` returns to.
@@ -138,6 +136,12 @@ impl Absentees {
                 && it.holder(is_handing_over).is_some_and(|it| it.includes(guest))
         };
         Some(self.absent.remove(self.absent.iter().position(is_it)?).was)
+    }
+
+    /// A guest has been admitted in the stead of one that is out of sight, or may be that one.
+    pub fn replace_unseen_guest(&mut self) {
+        let unseen = self.absent.iter_mut().find(|it| it.is_unseen() && it.was.is_guest());
+        unseen.into_iter().for_each(|it| it.was.place = None);
     }
 
     /// Forgets the holders that have been killed, so that none of them gets its place back.

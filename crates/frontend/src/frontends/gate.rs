@@ -104,8 +104,15 @@ impl Frontends {
             return;
         };
         let is_new = |_: &Party| !client.place.is_some_and(Party::is_guest);
-        let Some(guest) = client.apparent_guest().filter(is_new) else { return };
+        let Some(mut guest) = client.apparent_guest().filter(is_new) else { return };
         let (disk, protocol) = (client.session.export.disk, client.protocol);
+        // A relay may have answered the message that shows a QEMU, and one manager may connect for several.
+        if let Party::InVmm(process) = guest
+            && client.was_handed_over
+            && self.holders(disk, Some(key)).iter().all(|it| it.party != guest)
+        {
+            guest = Party::Behind(Some(process));
+        }
         match self.judge_party(disk, guest, Some(key)) {
             Ok(()) => self.give_place(key, guest),
             // It may be a backup. A QEMU that wants to write gives up on a read-only export.
@@ -174,7 +181,12 @@ impl Frontends {
         let client = self.client(key).expect("only a client has a place");
         let (disk, protocol) = (client.session.export.disk, client.protocol);
         let is_handing_over = self.is_handing_over(disk);
-        let absentees = &mut self.offers.get_mut(&disk).expect("a client has an offer").absentees;
+        let offer = self.offers.get_mut(&disk).expect("a client has an offer");
+        let absentees = &mut offer.absentees;
+        let is_nameless = party.process().is_none_or(|it| !it.returns_as(it));
+        if party.is_guest() && (is_nameless || !offer.export.is_shared) {
+            absentees.replace_unseen_guest();
+        }
         let own = absentees.take_place(party, protocol, is_handing_over);
         absentees.strike_off_gone(is_handing_over);
         let client = self.client(key).expect("only a client has a place");

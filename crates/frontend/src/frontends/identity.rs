@@ -123,6 +123,7 @@ impl Frontends {
         self.identify(key, process, qemu.map(Program::Qemu));
         let client = self.client(key).expect("it was just identified");
         client.is_awaited &= !client.connection.was_handed_over_idle();
+        client.was_handed_over = true;
         // The socket of a killed VMM stays open while its memory is freed, and another may have written since.
         // A process that has connected for a holder may end before that does.
         let is_own_process = client.place.is_none_or(|it| it.qemu().is_some());

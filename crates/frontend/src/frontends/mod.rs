@@ -107,6 +107,8 @@ struct Client {
     /// What that process is. It is `None` while the daemon finds out.
     program: Option<Program>,
     manner: Manner,
+    /// It was handed over, so this daemon has not seen all of its manner.
+    was_handed_over: bool,
     /// As whom it may write.
     place: Option<Party>,
     /// The next daemon would know of that place.
@@ -133,6 +135,7 @@ impl Client {
             process: None,
             program: None,
             manner: Manner::Plain,
+            was_handed_over: false,
             place: None,
             is_on_record: false,
             at_gate: Vec::new(),

@@ -65,8 +65,9 @@ pub struct Attendance {
     writers: BTreeSet<Process>,
     /// The clients that are known to run guests.
     pub(super) qemus: BTreeSet<Qemu>,
-    /// The holders of which those lists do not say enough. 0.6.0 reads only the lists.
-    hidden: BTreeSet<Attendee>,
+    /// The holders of which those lists do not say enough. Two guests behind one proxy look the same here.
+    /// 0.6.0 reads only the lists.
+    hidden: Vec<Attendee>,
 }
 
 impl FromIterator<Attendee> for Attendance {
@@ -83,6 +84,7 @@ impl FromIterator<Attendee> for Attendance {
             let is_hidden = it.transit.is_some() || it.is_guest() && it.qemu().is_none();
             all.hidden.extend(is_hidden.then_some(it));
         }
+        all.hidden.sort_unstable();
         all
     }
 }
@@ -125,5 +127,26 @@ impl Attendance {
     /// Completes a record of 0.3.0's, which did not say which clients are QEMUs. It waits for each of them.
     pub(super) fn find_qemus(&mut self) {
         self.qemus = self.nbd_clients.iter().copied().filter_map(Qemu::recognise).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::process::Tick;
+
+    #[test]
+    fn two_guests_behind_one_proxy_are_two_on_record() {
+        let process = Some(Process { pid: 7, started: Tick(1), inode: 0 });
+        let guest = Attendee {
+            process,
+            protocol: Protocol::Nbd,
+            place: Some(Party::Behind(process)),
+            may_repeat_writes: false,
+            can_migrate_guest: true,
+            transit: None,
+        };
+        let text = serde_json::to_string(&Attendance::from_iter([guest; 2])).unwrap();
+        assert!(serde_json::from_str::<Attendance>(&text).unwrap().attendees().eq([guest; 2]));
     }
 }

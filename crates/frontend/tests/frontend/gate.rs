@@ -228,6 +228,26 @@ fn a_vmm_that_sets_its_device_up_only_after_a_restart_is_judged_like_a_new_one()
 }
 
 #[test]
+fn two_guests_of_one_manager_that_start_while_no_daemon_runs_do_not_pass_for_one() {
+    serve_if_relay();
+    let dir = tempdir().unwrap();
+    let Daemon { host, relay } = Daemon::start(&dir, export("a", 1));
+    let sockets = [(); 2].map(|()| negotiate(&host, "a"));
+    drop(host);
+    let guests = sockets.map(boot);
+    guests.iter().for_each(|(guest, _)| guest.submit(0, 10, OUT, 0, &[(DATA, 512, 0)]));
+    let _daemon = Daemon::start(&dir, export("a", 1));
+    Stopped(relay).finish();
+    let has_written = guests.each_ref().map(|(guest, vmm)| {
+        wait_until("it is served or hung up on", || {
+            guest.completed(0) == 1 || vmm.get_features().is_err()
+        });
+        guest.completed(0) == 1
+    });
+    assert_ne!(has_written[0], has_written[1]);
+}
+
+#[test]
 fn a_guest_whose_manager_has_exited_keeps_its_place_and_counts_before_it_arrives_again() {
     serve_if_relay();
     let dir = tempdir().unwrap();
@@ -275,6 +295,23 @@ fn an_idle_hidden_guest_still_counts_after_a_restart() {
     assert_eq!(count(&host), (1, false));
     drop(guest);
     assert!(count(&host).1);
+}
+
+/// The record is made to say that the daemon could not see the guest's process.
+#[test]
+fn a_guest_out_of_sight_still_counts_after_a_restart_but_keeps_nobody_out() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let guest = connected("proxy", &host);
+    drop(host);
+    let files = dir.path().read_dir().unwrap().map(|it| it.unwrap().path());
+    let record = { files }.find(|it| it.extension().is_some_and(|it| it == "offer")).unwrap();
+    let text = fs::read_to_string(&record).unwrap();
+    fs::write(record, text.replace(&format!("\"pid\":{}", guest.pid()), "\"pid\":0")).unwrap();
+    let host = MemoryHost::start(dir.path());
+    assert!(!host.with(|it| it.frontends.is_free_to_leave(export("a", 1).disk)));
+    let mut next = connected("qemu", &host);
+    assert!(next.can("write") && matches!(clients(&host).staying, Staying::One(_)));
 }
 
 #[test]
