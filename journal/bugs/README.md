@@ -265,7 +265,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 
 ## Found while fixing
 
-- [write-fails-on-a-rotten-journal.md](write-fails-on-a-rotten-journal.md): A large write fails if a record between its parts is lost, and the checker excused only reads.
+- [write-fails-on-a-rotten-journal.md](write-fails-on-a-rotten-journal.md): A large write failed if another write's record between its parts was lost, and the checker excused that.
 - [cached-frame-hides-later-frames.md](cached-frame-hides-later-frames.md): A frame that was only in the array's cache hid later frames.
 - [called-off-resize-covers-fence.md](called-off-resize-covers-fence.md): A resize that was called off could leave a LUN without the copy of its fence.
 - [destination-without-a-path-is-ready.md](destination-without-a-path-is-ready.md): A destination without a path to the array said that it was ready.

@@ -243,7 +243,7 @@ pub enum Rule {
     KeepFinishedParts,
     /// Such a write fails if an epoch opens with a loss, since those parts may be among what is lost.
     FailWritesAcrossLoss,
-    /// A write fails if, by the time of its last part, a record since its first is known to be lost.
+    /// A write fails if, by the time of its last part, a record on its range since its first is known to be lost.
     FailWritesWithLostParts,
     /// A range with such an unfinished write is not read until the write has been completed.
     RepeatBeforeReads,

@@ -61,10 +61,10 @@ impl Owner {
         if silent.is_empty() { missing } else { RangeSet::new() }
     }
 
-    /// Whether some of [`Self::holes`] are in this stretch of the committed log.
-    pub(super) fn has_holes_in(&self, seqs: Range<Seq>) -> bool {
-        let log = self.entry().log_until(seqs.end);
-        let log = log.iter().filter_map(|it| it.overlap(&seqs));
+    /// Whether some of [`Self::holes`] are in these stretches of a log that has committed up to `committed`.
+    pub(super) fn has_holes_in(&self, stretches: &[Range<Seq>], committed: Seq) -> bool {
+        let log = self.entry().log_until(committed);
+        let log = log.iter().flat_map(|run| stretches.iter().filter_map(|it| it.overlap(run)));
         let (mut missing, silent) = self.protection.out_of_reach_in(
             &self.claim,
             log.collect(),

@@ -82,7 +82,7 @@ impl Owner {
                 if stored == Stored::InPlace {
                     self.supersede(&step).await;
                 }
-                self.write_path().finish(&whole.piece(step), None);
+                self.write_path().finish(&whole.piece(step));
                 if !rest.is_empty() {
                     yield_now().await;
                 }

@@ -208,6 +208,33 @@ pub fn a_large_write_ends_after_a_loss(seed: u64) -> Verdict {
     Ok(())
 }
 
+#[test]
+fn a_large_write_outlives_the_loss_of_a_record_that_lies_between_its_parts() -> Verdict {
+    for seed in 0..10 {
+        let mut layout = Layout::plain(2);
+        layout.speeds.link_bytes_per_second = 100_000_000;
+        let mut world = scene(layout, seed)?;
+        let connection = world.connect(OWNER, DISK).expect("the owner exports the disk");
+        let large = world.ask(connection, Ask::Write(8..2048));
+        world.run_for(ms(3))?;
+        world.write(OWNER, DISK, 0..8)?;
+        world.allow_loss();
+        world.inject_for(Fault::ArrayDown, secs(20));
+        world.rot_data(OWNER, DISK, 0);
+        world.inject(Fault::Destroyed(MIRROR));
+        world.run_for(secs(5))?;
+        world.retire(MIRROR);
+        world.ask(connection, Ask::Read(0..8));
+        world.run_for(secs(10))?;
+        assert_eq!((world.state(DISK)?, world.answer(large)), (Some(DiskState::Lost), None));
+        assert!(world.succeeds(large, secs(60))?, "seed {seed}: {:?}", world.answer(large));
+        world.read(OWNER, DISK, 8..2048)?;
+        world.accept_loss(DISK)?;
+        world.read_back(OWNER, DISK)?;
+    }
+    Ok(())
+}
+
 pub fn the_last_copy_has_bad_sectors(seed: u64) -> Verdict {
     let mut world = lose_and_restart(seed, Damage::OnlyRecord)?;
     if world.state(DISK)? == Some(DiskState::Lost) {

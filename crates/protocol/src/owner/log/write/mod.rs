@@ -303,8 +303,14 @@ impl WritePath<'_> {
             self.state.replicas.keep_quickest(needed, done.sent, done.acknowledged);
             self.state.timings.committed(self.node.now(), &done, quorum);
             match done.waiter {
-                Waiter::Guest(part) => self.finish(&part, Some(meta.seqs.start)),
-                Waiter::Task(sender) | Waiter::Copy(sender) => drop(sender.send(())),
+                Waiter::Guest(part) => {
+                    self.state.admission.note_commit(meta, Some(&part));
+                    self.finish(&part);
+                }
+                Waiter::Task(sender) | Waiter::Copy(sender) => {
+                    self.state.admission.note_commit(meta, None);
+                    let _ = sender.send(());
+                }
             }
         }
         if self.state.commits.committed() > before {
@@ -321,12 +327,12 @@ impl WritePath<'_> {
         self.node.probe(self.owner.disk().id, probe);
     }
 
-    /// Answers the guest once the last part of its write is safe. `record` is where the log has this part.
-    pub fn finish(&mut self, part: &WritePart, record: Option<Seq>) {
-        let earlier = self.state.admission.note_record(part, record);
-        let Some(id) = self.state.admission.finish(part) else { return };
-        let is_lost = |first| self.owner.has_holes_in(first..self.state.commits.committed());
-        let result = match earlier.is_some_and(is_lost) && holds(Rule::FailWritesWithLostParts) {
+    /// Answers the guest once the last part of its write is safe.
+    pub fn finish(&mut self, part: &WritePart) {
+        let Some((id, records)) = self.state.admission.finish(part) else { return };
+        let committed = self.state.commits.committed();
+        let is_lost = !records.is_empty() && self.owner.has_holes_in(&records, committed);
+        let result = match is_lost && holds(Rule::FailWritesWithLostParts) {
             true => Err(GuestError::Damaged),
             false => Ok(ReadData::default()),
         };
