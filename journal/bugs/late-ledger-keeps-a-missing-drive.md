@@ -17,8 +17,11 @@ The wait now follows each disk that it is waiting for.
 ## Test
 
 In one build with a switch for the fix, all three seeds failed with it off and passed with it on.
-No story holds the fix yet. `a_missing_drive_is_let_go_although_a_late_ledger_lists_a_disk_that_has_left` in `lab/sim/tests/several_drives.rs` was written for it, but passes without it too.
-So did its variants, in which the disk left before the restart, the host was a mirror, or the stall lasted two minutes. The seeds must have some further condition, which has not been found.
+
+`a_missing_drive_is_let_go_although_a_disk_has_left_while_the_ledger_took_no_record`, in `lab/sim/tests/several_drives.rs`, fails without the fix. Its ledger is read in time, and stalls while the disk leaves.
+The dead drive must not be replaced before the check, because reading a new drive makes the host follow the disk again.
+
+The first story for this bug, `…although_a_late_ledger_lists_a_disk_that_has_left`, passed without the fix too. It replaced the drive at once, and a host follows the disks of its ledger when it first reads that.
 
 ## Cost
 

@@ -355,6 +355,39 @@ fn a_missing_drive_is_let_go_although_a_late_ledger_lists_a_disk_that_has_left()
 }
 
 #[test]
+fn a_missing_drive_is_let_go_although_a_disk_has_left_while_the_ledger_took_no_record() -> Verdict {
+    for seed in 0..6 {
+        let mut layout = Layout::plain(2);
+        layout.hosts[MIRROR.0].drives = 2;
+        let mut world = World::new(layout, seed);
+        // A record on the flash would make the host follow the disk anyway, so nothing is written.
+        world.attach(OWNER, DISK)?;
+        world.run_for(secs(1))?;
+        // The write set goes on naming the mirror's earlier run.
+        world.inject(Fault::RegistryCut(OWNER));
+        world.inject(Fault::Down(MIRROR));
+        world.inject(Fault::Drive(Dies, MIRROR, 0));
+        world.lift(Fault::Down(MIRROR));
+        world.run_for(secs(2))?;
+        // The ledger fails at this change, and so refuses the one by which the disk leaves.
+        world.inject(Fault::FlashStalls(MIRROR));
+        world.set_weight(DISK, 7);
+        world.run_for(secs(10))?;
+        world.lift(Fault::RegistryCut(OWNER));
+        world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+        world.run_for(secs(10))?;
+        assert!(!world.entry(DISK).concerns(MIRROR.id()), "seed {seed}");
+        // The drive is not yet replaced, because reading a new one makes the host follow the disk again.
+        world.lift(Fault::FlashStalls(MIRROR));
+        let has_left = |world: &mut World| Ok(world.roster(MIRROR).members().count() == 1);
+        assert!(world.run_until(TIMEOUT, has_left)?, "seed {seed}: {:?}", world.roster(MIRROR));
+        world.heal();
+        world.check_drives()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn an_idle_host_whose_last_ledger_frame_rots_has_all_its_drives_after_a_restart() -> Verdict {
     let mut layout = Layout::plain(2);
     layout.hosts[MIRROR.0].drives = 2;
