@@ -28,9 +28,25 @@ The last column's rule was dropped, since it did worse. A first guess, that the 
 
 `lab/sim/tests/rules/unwritable_blocks.rs`.
 
+## Two more causes
+
+The story's 24 blocks still failed with seeds 104, 252, 407 and 422 of the first 431, which a review of the tests pointed out. That had been put down to the journal's size. Traces showed two bugs.
+
+- **The copies took the overwrites' room.** A filling journal gives out room as the watermark rises, by moving a limit for its tail. The copies moved the tail faster, so in seed 104 an overwrite waited for ever, although the journal often had room.
+  Each copy now moves the limit too (`Rule::CopiesAreNotPaced`).
+- **Passes that failed copied the same blocks again.** With the first fix alone, seed 85 filled the journal with such copies. The oldest block then had no room for its own, and held the watermark for good.
+  A filling journal now takes one copy of each block, and no more until the watermark has passed the originals (`Rule::CopyOncePerRound`).
+
+The table gives the seeds in which a write was never answered.
+
+| unwritable blocks | neither | only the first | only the second | both |
+| ---: | ---: | ---: | ---: | ---: |
+| 24 | 4 of 431 | 1 of 100 | 0 of 450 | 0 of 250 |
+| 32 | 10 of 12 | 23 of 40 | 1 of 100 | 0 of 100 |
+| 35 | | | 30 of 30 | 0 of 30 |
+| 37 | | | 30 of 30 | 5 of 30 |
+| 40 | | | 20 of 20 | 15 of 20 |
+
 ## What is left
 
-Writes can still wait for a mirror once one copy of every unwritable block takes more than about an eighth of the journal. In the real journal that is about 1,600 blocks, and destage gives up at 256. No run has used the real size.
-
-The story's 24 blocks are at that limit: it fails with seeds 104, 252, 407 and 422 of the first 431. In seed 104, passes go on completing and the watermark rises, but each pass adds 148 kB of copies, where an eighth is 131 kB.
-The watermark stays about a pass behind. By arithmetic the journal so reaches the quarter at which guests have no room, and the write, which keeps failing at the array, is never logged. Its tries were not traced one by one.
+Writes can still wait for a mirror once one copy of every unwritable block takes more than about a sixth of the journal. In the real journal that is over 2,000 blocks, and destage gives up at 256. No run has used the real size.

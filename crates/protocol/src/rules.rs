@@ -263,6 +263,10 @@ pub enum Rule {
     RelogOnlyInShortSweeps,
     /// A sweep that must leave some blocks due still frees the log before the oldest of them.
     SweepUpToPinned,
+    /// A filling journal takes one copy of each unwritable block, and no more until the watermark has passed the originals.
+    CopyOncePerRound,
+    /// Those copies do not use up the room that the journal gives out to overwrites.
+    CopiesAreNotPaced,
     /// No host acts on an entry whose numbers are impossible, or stores one.
     SoundEntries,
     /// A host acts on no entry that is behind one that it has acted on, and halts the registry.

@@ -19,6 +19,8 @@ pub struct Destager {
     sweeps: RefCell<Sweeps>,
     /// The array has failed writes since the last complete pass.
     has_failed_writes: Cell<bool>,
+    /// The commit point at which the last round of copies into a filling journal began.
+    copy_round: Cell<Seq>,
     /// This disk's places in the host's queue for the array. A sweep asks for one permit at a time,
     /// so in one queue with write-throughs it would get one for every depth of the guest's.
     destage_turn: Turn,
@@ -30,8 +32,15 @@ pub struct Destager {
 impl Default for Destager {
     fn default() -> Self {
         let (sweeps, has_failed_writes, destage_turn, write_through_turn) = Default::default();
-        let write_through_gate = Window::new(1);
-        Self { sweeps, has_failed_writes, destage_turn, write_through_turn, write_through_gate }
+        let (copy_round, write_through_gate) = (Cell::default(), Window::new(1));
+        Self {
+            sweeps,
+            has_failed_writes,
+            copy_round,
+            destage_turn,
+            write_through_turn,
+            write_through_gate,
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tandem_log::record::{Kind, Record};
-use tandem_log::{Seq, Span, frame};
+use tandem_log::{SECTOR_BYTES, Seq, Span, frame};
 
 use super::map_area::MapArea;
 use crate::limits::MAX_RECORD_BYTES;
@@ -297,6 +297,13 @@ impl Journal {
         let kept = self.last_tail_with_room().saturating_sub(paced);
         let given = kept as f64 * bytes_until(rise.end) as f64 / way_bytes as f64;
         self.paced_tail.set(Some(paced + given.ceil() as u64));
+    }
+
+    /// A copy of an unwritable block is about to take a frame. Each pass makes such copies anew, so if they
+    /// counted against the pace they would take all that it gives out.
+    pub fn exempt_from_pace(&self, data_bytes: u64) {
+        let frame_bytes = frame::HEADER_BYTES + SECTOR_BYTES + data_bytes;
+        self.paced_tail.update(|it| it.map(|paced| paced + frame_bytes));
     }
 
     fn last_tail_with_room(&self) -> u64 {

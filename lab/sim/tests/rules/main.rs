@@ -308,6 +308,10 @@ needed! {
         RelogOnlyInShortSweeps, a_checkpoint_and_a_drain_begin_among_copies => Drain;
     dead_copies_fill_the_journal_for_good:
         SweepUpToPinned, a_lone_owner_drains_over_many_bad_sectors => Drain;
+    failed_passes_leave_no_room_for_the_oldest_blocks_copy:
+        CopyOncePerRound, a_lone_owners_bad_blocks_keep_its_journal_filling => Drain;
+    copies_starve_an_overwrite:
+        CopiesAreNotPaced, a_lone_owners_bad_blocks_keep_its_journal_filling => Drain;
     an_unflushed_sweep_is_noticed: FlushBeforeWatermark, random_run => Drain;
     a_flush_is_believed_although_a_write_took_its_error:
         FailureDoubtsOthers, a_sweep_loses_a_write_in_the_arrays_cache => Drain;

@@ -10,8 +10,17 @@ const HEIR: Node = Node(1);
 /// One copy of each takes over half of the room that guests have in the journal.
 const BAD_BLOCKS: u64 = 24;
 
-/// The guest's writes hold their locks as passes come by, so that few passes are complete.
 pub fn a_lone_owner_drains_over_many_bad_sectors(seed: u64) -> Verdict {
+    drain_alone(BAD_BLOCKS, seed)
+}
+
+/// One copy of each takes a sixth of the journal, which counts as filling from an eighth.
+pub fn a_lone_owners_bad_blocks_keep_its_journal_filling(seed: u64) -> Verdict {
+    drain_alone(34, seed)
+}
+
+/// The guest's writes hold their locks as passes come by, so that few passes are complete.
+fn drain_alone(bad_blocks: u64, seed: u64) -> Verdict {
     let mut layout = Layout::plain(3);
     layout.disks = vec![DiskLayout::new(DISK.0, (1 << 15) * SECTOR_BYTES)];
     layout.disks[0].prefilled = true;
@@ -20,7 +29,7 @@ pub fn a_lone_owner_drains_over_many_bad_sectors(seed: u64) -> Verdict {
     world.attach(OWNER, DISK)?;
     world.run_for(secs(1))?;
     world.inject(Fault::ReportsToAnyCommand(DISK));
-    let blocks = || (0..BAD_BLOCKS).map(|number| number * 128..number * 128 + 8);
+    let blocks = || (0..bad_blocks).map(|number| number * 128..number * 128 + 8);
     for block in blocks() {
         world.spoil_sector(DISK, block.start, Fault::UnwritableSectors(DISK));
         world.write(OWNER, DISK, block)?;

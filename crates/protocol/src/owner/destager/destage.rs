@@ -509,15 +509,34 @@ impl Destager {
                 || owner.write_path().has_room_to_append() && !owner.log.is_being_logged(block);
             owner.progress().until(|| may_append() || oldest_piece().is_none()).await;
             let Some(Piece { range, version }) = oldest_piece() else { return Some(()) };
-            // No frame can follow an inherited one that the array has lost. Only this pass can free that.
-            let is_blocked = owner.volume.journal().inherited_frame().is_some();
             let has_room = owner.write_path().check_write_back().is_ok()
-                || (!is_blocked && owner.volume.journal().has_room_to_log_again());
+                || self.may_copy_to_journal(owner, version.seq());
             if !owner.takes_writes() || !has_room {
                 return None;
             }
-            self.append_copy(owner, payload.slice(range), version.seq()).await;
+            let copy = payload.slice(range);
+            if holds(Rule::CopiesAreNotPaced) {
+                owner.volume.journal().exempt_from_pace(copy.data.len() as u64);
+            }
+            self.append_copy(owner, copy, version.seq()).await;
         }
+    }
+
+    /// Whether the journal may take a copy of unwritable data that has this record. Once it is filling, each
+    /// block is copied only once until the watermark has passed them all. Passes that fail would otherwise
+    /// fill it with dead copies, and leave no room for the one that lets those go.
+    fn may_copy_to_journal(&self, owner: &Owner, record: Seq) -> bool {
+        let journal = owner.volume.journal();
+        if journal.is_filling() && holds(Rule::CopyOncePerRound) {
+            if owner.watermark() >= self.copy_round.get() {
+                self.copy_round.set(owner.log.committed());
+            }
+            if record >= self.copy_round.get() {
+                return false;
+            }
+        }
+        // No frame can follow an inherited one that the array has lost. Only this pass can free that.
+        journal.inherited_frame().is_none() && journal.has_room_to_log_again()
     }
 
     /// Marks clean what has been written, once the array has vouched for it.
