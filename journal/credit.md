@@ -123,3 +123,12 @@ already carries the mirror's fullness, and that has been enough.
 
 With a horizon of 500 ms, a heavy disk's rate fell by just over half between its first two slowed seconds in two of six seeds, as from 335 to 158 writes a second.
 With 750 ms it does in none, but the margin is thin: the steepest is from 316 to 159. The cost is about 6% to 11% fewer writes in that first second.
+
+## A rate can still halve in a second on small flash
+
+`heavy_disks_slow_down_gradually…` allows a rate to halve from one second to the next. Under twelve shifts of its seed the worst ratio was 0.49 to 0.75, and one shift failed.
+
+That run was traced. Its 128 MiB leave 6.4 MiB between 80% and 85%, which the six guests would fill in under half a second. So the cube takes a disk from 1.8 MB/s to the 0.5 MB/s that destage frees within about a second.
+Only the sweeps that happen to end in the next second lift the rate again, and their timing decides the ratio: the first two seconds had 328 and 162 writes.
+
+Nothing was changed. By arithmetic, a fall by halves from the guests' own rate would take about 9 MB, and pass the test's other limit. A longer `HORIZON` would move the step to before the first second that the test sees.
