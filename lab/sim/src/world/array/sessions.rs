@@ -44,7 +44,7 @@ impl Array {
         let is_cut_off = *whose != SessionsOf::Vouched
             && (Self::is_unreachable(by.node, disk, agenda)
                 || agenda.suffers(Fault::ArrayStalls(by.node))
-                || self.volume(disk).has_lost_a_portal_group);
+                || self.volumes.get(&disk).is_some_and(|it| it.has_lost_a_portal_group));
         let result = if logs_in && is_cut_off {
             Err(ArrayError::Broken("the login failed".into()))
         } else {
