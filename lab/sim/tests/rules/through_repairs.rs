@@ -17,6 +17,8 @@ fn without_its_mirror(seed: u64) -> Verdict<(World, Node)> {
     world.attach(OWNER, DISK)?;
     world.run_for(secs(1))?;
     world.inject(Fault::UnwritableSectors(DISK));
+    // The sectors that the fault draws may all lie outside the write.
+    world.spoil_sector(DISK, 0, Fault::UnwritableSectors(DISK));
     world.write(OWNER, DISK, 0..2048)?;
     let is_first = world.entry(DISK).write_set[1].host == Node(1).id();
     let [mirror, spare] = if is_first { [Node(1), Node(3)] } else { [Node(3), Node(1)] };
