@@ -199,7 +199,7 @@ impl Frontends {
 
     /// What is left in their rings and sockets is never served, and what they have under way holds up
     /// every request of the attachment.
-    pub(super) fn evict_holders(&mut self, disk: DiskId, is_meant: impl Fn(&Client) -> bool) {
+    fn evict_holders(&mut self, disk: DiskId, is_meant: impl Fn(&Client) -> bool) {
         let holders = self.present_clients(disk).filter(|it| it.place.is_some() && is_meant(it));
         for key in Vec::from_iter(holders.map(|it| it.session.key)) {
             self.evict(key, &Hangup::Left);
