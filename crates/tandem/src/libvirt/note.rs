@@ -99,7 +99,9 @@ pub fn lay_tripwire(guest: &str) -> bool {
     let caller = fs::read_to_string(format!("/proc/{}/comm", parent_id())).unwrap_or_default();
     let mut options = File::options();
     options.append(true).create(true).mode(0o600);
-    ["libvirtd", "virtqemud"].contains(&caller.trim()) && options.open(tripwire(guest)).is_ok()
+    ["libvirtd", "virtqemud"].contains(&caller.trim())
+        // libvirt 11.3 makes the folder only when it first stores a definition.
+        && fs::create_dir_all(DEFINITIONS).and_then(|()| options.open(tripwire(guest))).is_ok()
 }
 
 fn tripwire(guest: &str) -> String {

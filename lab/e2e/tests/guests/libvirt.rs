@@ -458,6 +458,21 @@ fn autostarts_once_etcd_is_back(cluster: Cluster) -> Result<()> {
 
 on_each_stack! {
     a_managed_save_outlasts_a_start_that_gives_up_or_whose_hook_is_broken,
+    the_first_arrival_at_a_host_is_not_taken_for_a_boot_however_long_it_is_held_up,
+}
+
+fn the_first_arrival_at_a_host_is_not_taken_for_a_boot_however_long_it_is_held_up(
+    stack: Stack,
+) -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let domain = write_domain(&stack.image(&cluster)?, VHOST_USER_EXAMPLE)?;
+    let (h1, h2) = (stack.start(&cluster, "h1")?, stack.start(&cluster, "h2")?);
+    h1.virsh(&format!("create {domain} --paused"))?;
+    wait_for("its ticket", || h1.virsh("metadata example urn:tandem:libvirt:ticket:1 --live"))?;
+    let age = "touch --no-create --date '-1 hour' /run/tandem/example.hook";
+    h2.add_hook("zz", &format!("cat >/dev/null; [ $2 != migrate ] || {age}"))?;
+    h1.migrate_to(&h2)?;
+    expect_settled_at(&cluster, "h2")
 }
 
 fn a_managed_save_outlasts_a_start_that_gives_up_or_whose_hook_is_broken(
