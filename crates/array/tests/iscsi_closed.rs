@@ -183,3 +183,23 @@ fn a_second_name_that_lio_no_longer_admits_has_not_ended() {
         assert!(why.contains(&format!("admits {name}.second")), "{why}");
     }
 }
+
+/// A login skips a session that LIO is closing by itself, and only the dead owner had that session's socket. See
+/// journal/waiting-for-old-sessions.md.
+#[test]
+fn still_open_a_dead_owners_stalled_write_lands_on_new_data_if_lio_was_closing_its_session() {
+    let (target, name) = (Target::with_one_group(), initiator_name());
+    target.fabric.admit_only(1, &[name, &format!("{name}.second")]).unwrap();
+    let old = target.stalled_owner();
+    let lists = Fabric::portal_group(1) + "/acls/*";
+    let widen = format!("for list in {lists}; do (echo 256 >$list/cmdsn_depth &); done");
+    target.fabric.run(&widen).unwrap();
+    target.fabric.wait_for_a_closing_connection().unwrap();
+    drop(old);
+
+    let mut new = target.host("new", token(2, 0));
+    new.must_end_sessions(predecessor());
+    target.overwrite(&mut new, token(2, 0));
+    target.fabric.release_writes().unwrap();
+    wait_until("the stalled write", || target.first_byte() == 1).unwrap();
+}
