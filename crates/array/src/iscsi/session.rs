@@ -26,6 +26,7 @@ use super::uri::Lun;
 use crate::liveness;
 use crate::lun::Link;
 use crate::lun::traffic::{ChannelId, Completer, Completion, Tag, Traffic};
+use crate::machine::check_initiator_name;
 use crate::scsi::Fault;
 use crate::scsi::reservation::Key;
 
@@ -133,6 +134,7 @@ impl Session {
         lun: &Lun,
         has_other_paths: bool,
     ) -> Result<Rc<Self>, LoginFailure> {
+        check_initiator_name().map_err(Fault::Unusable)?;
         let mut address = nexus.portal.clone();
         for redirections in 0..=MAX_REDIRECTIONS {
             match Self::log_in_at(&address, nexus, lun, has_other_paths || redirections > 0).await {
