@@ -529,3 +529,23 @@ fn a_disk_whose_lun_has_gone_does_not_disturb_the_lun_that_has_its_number_now() 
     assert!(matches!(fence, Err(ArrayError::WrongVolume { .. })), "{fence:?}");
     check_that_they_work(&mut host, &new, token(1, 0));
 }
+
+#[test]
+fn a_targets_pings_are_answered_while_the_data_of_writes_is_queued() {
+    const NOP_OUT_THAT_ANSWERS: u8 = 0x40;
+    let (san, answers) = (San::tgt(LUN_BYTES).unwrap(), Arc::new(Mutex::new(0)));
+    san.ping_every_second().unwrap();
+    let seen = answers.clone();
+    // It is slower than the host, so the host always has data to send.
+    let slow = relay(san.portal(), move |pdu, _| {
+        *seen.lock().unwrap() += usize::from(pdu[0] == NOP_OUT_THAT_ANSWERS);
+        thread::sleep(Duration::from_micros(pdu.len() as u64 / 40));
+    });
+    let mut host = owner("h1", &through(&adopt(&san, Vec::new()), &san, &[slow]), 1);
+    let large_write = |host: &mut Host| host.submit(token(1, 0), write(0, 1, 1 << 20));
+    let mut writes: VecDeque<_> = (0..32).map(|_| large_write(&mut host)).collect();
+    while *answers.lock().unwrap() < 6 {
+        host.wait(writes.pop_front().unwrap()).unwrap();
+        writes.push_back(large_write(&mut host));
+    }
+}

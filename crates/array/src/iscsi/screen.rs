@@ -5,11 +5,17 @@
 //! for GOOD. It is therefore given one end of a pair of sockets in place of its TCP connection. The
 //! screen copies bytes both ways, and gives such an answer a status that says what has happened.
 //!
+//! It answers the target's pings too. libiscsi would number its answer like the data of a write that it is sending, find
+//! that number too old, and end the connection.
+//!
 //! It also keeps stale commands from leaving this host. The LUN may have no reservation left to stop them.
+
+mod commands;
 
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,12 +25,12 @@ use std::task::Poll;
 use std::time::Instant;
 
 use crc_fast::CrcAlgorithm::Crc32Iscsi;
-use tokio::io::{
-    AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, copy, copy_buf, sink,
-};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, copy, sink};
 use tokio::net::{TcpStream, UnixStream};
+use tokio::sync::watch;
 use tokio::time::{interval, timeout};
 
+use self::commands::{Ping, pass_commands};
 use crate::liveness;
 use crate::scsi::{Fault, TARGET_FAILURE, field};
 
@@ -32,6 +38,9 @@ const BUFFER_BYTES: usize = 128 << 10;
 const HEADER_BYTES: usize = 48;
 const DIGEST_BYTES: usize = 4;
 const STATUS_AT: usize = 3;
+/// Where a PDU has its Target Transfer Tag. A ping that has all ones there wants no answer.
+const TRANSFER_TAG: Range<usize> = 20..24;
+const NOP_IN: u8 = 0x20;
 const SCSI_RESPONSE: u8 = 0x21;
 const LOGIN_RESPONSE: u8 = 0x23;
 /// The flags of the login response that begins the full feature phase: transit, and the next stage.
@@ -50,6 +59,8 @@ pub(super) struct Screen {
 #[derive(Default)]
 pub(super) struct Terms {
     no_immediate_data: AtomicBool,
+    /// Each header has a digest, now that the login is over.
+    has_digests: AtomicBool,
     /// How many commands it has had room for since the login, by its MaxCmdSN. It wraps.
     granted: AtomicU32,
     /// Its TargetPortalGroupTag. A login replaces sessions only within that group.
@@ -109,17 +120,19 @@ impl Screen {
         let socket = self.copy_socket()?;
         let (mut from_target, mut to_target) = self.target.split();
         let (from_library, mut to_library) = self.library.split();
+        let (pings, mut unanswered) = watch::channel(None);
         let commands = async {
             // A connection that has broken fails to read too.
             let mut from_library = BufReader::with_capacity(BUFFER_BYTES, from_library);
             if self.has_no_user {
                 let _ = withdraw_chap(&mut from_library, &mut to_target).await;
             }
-            let _ = copy_buf(&mut from_library, &mut to_target).await;
+            let _ = pass_commands(&mut from_library, &mut to_target, &mut unanswered, &self.terms)
+                .await;
             Ok(())
         };
         let answers = async {
-            let mut answers = Answers { terms: self.terms, ..Answers::default() };
+            let mut answers = Answers { terms: self.terms.clone(), ..Answers::default() };
             let mut buffer = Vec::with_capacity(BUFFER_BYTES);
             loop {
                 let read = from_target.read_buf(&mut buffer).await;
@@ -130,6 +143,9 @@ impl Screen {
                     break;
                 }
                 answers.check(&mut buffer)?;
+                if let Some(ping) = answers.ping.take() {
+                    pings.send_replace(Some(ping));
+                }
                 to_library.write_all(&buffer).await?;
                 buffer.clear();
             }
@@ -178,6 +194,10 @@ async fn watch(socket: &OwnedFd) -> Result<Infallible, Fault> {
     }
 }
 
+fn digest(pdu: &[u8]) -> u32 {
+    crc_fast::checksum(Crc32Iscsi, &pdu[..HEADER_BYTES]) as u32
+}
+
 /// Follows the target's PDUs through a stream of bytes. We never ask for data digests.
 #[derive(Default)]
 struct Answers {
@@ -191,6 +211,8 @@ struct Answers {
     digest_change: u32,
     /// The CmdSN of the session's first command.
     first_number: u32,
+    /// The last ping that wants an answer, until that is passed on.
+    ping: Option<Ping>,
     terms: Arc<Terms>,
 }
 
@@ -208,11 +230,7 @@ impl Answers {
             let seen = self.pdu.len();
             (taken, bytes) = bytes.split_at_mut((self.wanted_bytes()? - seen).min(bytes.len()));
             self.pdu.extend_from_slice(taken);
-            if let Some(status) = STATUS_AT.checked_sub(seen).and_then(|at| taken.get_mut(at))
-                && self.is_target_failure()
-            {
-                *status = TARGET_FAILURE;
-            }
+            self.amend(taken, seen);
             if self.pdu.len() == self.wanted_bytes()? {
                 self.skip_bytes = self.whole_bytes()? - self.pdu.len();
                 self.examine()?;
@@ -247,6 +265,17 @@ impl Answers {
         self.opcode() == SCSI_RESPONSE && self.pdu[2] != 0
     }
 
+    /// Changes the bytes of the present PDU, from the one at `start`, into what libiscsi is to see.
+    fn amend(&self, bytes: &mut [u8], start: usize) {
+        for (at, byte) in (start..HEADER_BYTES).zip(bytes) {
+            if at == STATUS_AT && self.is_target_failure() {
+                *byte = TARGET_FAILURE;
+            } else if TRANSFER_TAG.contains(&at) && self.opcode() == NOP_IN {
+                *byte = 0xff;
+            }
+        }
+    }
+
     fn examine(&mut self) -> Result<(), Fault> {
         let (expected, last) = (field(&self.pdu, 28, 4)? as u32, field(&self.pdu, 32, 4)? as u32);
         let is_login = self.opcode() == LOGIN_RESPONSE;
@@ -262,13 +291,20 @@ impl Answers {
             self.has_agreed_on_digests |= keys.any(|key| key == b"HeaderDigest=CRC32C");
             if self.pdu[1] & LOGGED_IN == LOGGED_IN && self.has_agreed_on_digests {
                 self.digest_bytes = DIGEST_BYTES;
+                self.terms.has_digests.store(true, Relaxed);
             }
             self.first_number = expected;
-        } else if self.is_target_failure() && self.digest_bytes > 0 {
-            // A digest that was wrong stays wrong.
-            let before = crc_fast::checksum(Crc32Iscsi, &self.pdu);
-            self.pdu[STATUS_AT] = TARGET_FAILURE;
-            self.digest_change = (before ^ crc_fast::checksum(Crc32Iscsi, &self.pdu)) as u32;
+        } else if self.is_target_failure() || self.opcode() == NOP_IN {
+            let sent = *self.pdu.first_chunk().ok_or(Fault::Short)?;
+            let mut passed = sent;
+            self.amend(&mut passed, 0);
+            if self.digest_bytes > 0 {
+                // A digest that was wrong stays wrong.
+                self.digest_change = digest(&sent) ^ digest(&passed);
+            }
+            if self.opcode() == NOP_IN && passed != sent {
+                self.ping = Some(Ping(sent));
+            }
         }
         // A window never shrinks (RFC 7143, 4.2.2.1).
         let granted = last.wrapping_sub(self.first_number).wrapping_add(1);
@@ -412,6 +448,12 @@ mod tests {
             if opcode == SCSI_RESPONSE && rest[2] != 0 {
                 rest[STATUS_AT] = TARGET_FAILURE;
             }
+            if opcode == NOP_IN {
+                rest.iter_mut()
+                    .take(TRANSFER_TAG.end)
+                    .skip(TRANSFER_TAG.start)
+                    .for_each(|it| *it = 0xff);
+            }
             let Some(header) = sent else { break };
             if header[4] != 0 {
                 return None;
@@ -434,10 +476,6 @@ mod tests {
         Some(stream)
     }
 
-    fn digest(pdu: &[u8]) -> u32 {
-        crc_fast::checksum(Crc32Iscsi, &pdu[..HEADER_BYTES]) as u32
-    }
-
     #[test]
     fn a_garbled_stream_in_any_pieces_is_judged_as_the_whole_would_be() {
         let truth = [
@@ -451,9 +489,11 @@ mod tests {
         for _ in 0..100_000 {
             let mut pdus = truth.clone();
             for _ in 0..rng.usize(..4) {
-                let values = [0, 1, 4, SCSI_RESPONSE, LOGIN_RESPONSE, LOGGED_IN, rng.u8(..)];
+                let values =
+                    [0, 1, 4, NOP_IN, SCSI_RESPONSE, LOGIN_RESPONSE, LOGGED_IN, rng.u8(..)];
                 pdus[rng.usize(..truth.len())][rng.usize(..8)] = rng.choice(values).unwrap();
             }
+            pdus[rng.usize(..truth.len())][rng.usize(TRANSFER_TAG)] = rng.u8(..);
             let stream = pdus.concat();
             let passed = screened(&stream, rng.usize(1..200)).ok();
             assert_eq!(passed, screened_whole(stream.clone()), "{stream:02x?}");

@@ -146,6 +146,12 @@ impl San {
         self.change_target(&["update", "--name", "ImmediateData", "--value", "No"])
     }
 
+    /// On tgt, pings later sessions every second, even busy ones.
+    pub fn ping_every_second(&self) -> Result<()> {
+        self.change_target(&["update", "--name", "nop_interval", "--value", "1"])?;
+        self.change_target(&["update", "--name", "nop_count", "--value", "60"])
+    }
+
     /// On tgt, refuses later logins under any other initiator name.
     pub fn admit_only(&self, initiator: &str) -> Result<()> {
         self.change_target(&["unbind", "--initiator-address", "ALL"])?;
