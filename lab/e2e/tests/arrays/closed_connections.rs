@@ -116,10 +116,10 @@ impl Site {
         self.check_that_it_drains_after(|| Ok(()))
     }
 
-    /// An owner takes a vouch for itself only once it has recorded its wait.
+    /// An owner takes a vouch for itself only once it has recorded its wait, and only until it next fences.
     fn vouch_for_h1(&self) -> Result<()> {
         let vouch = ["disk", "vouch", "vm", "--host", "h1"];
-        wait_until("the vouch", || self.cluster.run(&vouch).is_ok())
+        wait_until("the vouch", || self.cluster.run(&vouch).is_ok() && !self.waits_for_sessions())
     }
 }
 
