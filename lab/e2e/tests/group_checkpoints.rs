@@ -7,8 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use tandem_cluster::harness::{Attachment, Cluster, TIMEOUT, wait_until};
+use serde_json::Value;
+use tandem_admin::api::{Overrides, Verb};
+use tandem_admin::{Config, Operator};
+use tandem_cluster::harness::{Attachment, Cluster, TIMEOUT, Valve, wait_for, wait_until};
 use tandem_guest::Client;
+use tandem_protocol::{Caller, JobName};
 
 const NAMES: [&str; 3] = ["data", "index", "log"];
 
@@ -105,6 +109,43 @@ fn a_command_that_is_killed_leaves_one_instant_or_a_refusal() -> Result<()> {
                 }
             }
             cluster.run(&words("--group db --job a --release"))?;
+        }
+        Ok(())
+    })
+}
+
+/// The command has read the entries, and found none, by the time that it overtakes late swaps.
+#[test]
+fn existing_takes_checkpoints_that_were_stored_after_it_had_looked() -> Result<()> {
+    let (cluster, _disks) = guests_disks()?;
+    let (config, h1) = (Config::load(&cluster.config_path())?, "h1".parse()?);
+    let valve = Valve::new(config.host(h1)?.admin.parse()?)?;
+    valve.allow(0);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let host = runtime.block_on(Operator::new(config)?.client(h1))?;
+    cluster.edit_config(|it| it["hosts"]["h1"]["admin"] = valve.address().to_string().into())?;
+    let decisions = |name| cluster.entry(name).map(|it| it.decisions);
+    let before = NAMES.into_iter().map(decisions).collect::<Result<Vec<_>>>()?;
+    thread::scope(|scope| {
+        // With `--group`, it would first ask the host for the guest's disks.
+        let repeat = scope.spawn(|| counts(&cluster, "data index log --job a --existing"));
+        for (name, before) in NAMES.into_iter().zip(before) {
+            wait_until("the command to overtake late swaps", || {
+                decisions(name).is_ok_and(|now| now != before)
+            })?;
+        }
+        let (job, caller) = (JobName::new("a"), Some(Caller(7)));
+        let how = Overrides { job, caller, together: Some(NAMES.len()), ..Overrides::default() };
+        let make = |name| host.command::<Value>(name, Verb::Checkpoint, how, None);
+        wait_for("the interrupted run's checkpoints", || {
+            let [data, index, log] = NAMES.map(make);
+            Ok(runtime.block_on(async { tokio::try_join!(data, index, log) })?)
+        })?;
+        valve.allow(usize::MAX);
+        ensure!(repeat.join().expect("it does not panic")? == [0; 3]);
+        for name in NAMES {
+            let begun_by = cluster.entry(name)?.checkpoint.map(|it| it.id.begun_by());
+            ensure!(begun_by == caller, "{name} has another checkpoint");
         }
         Ok(())
     })
