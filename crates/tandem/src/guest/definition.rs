@@ -7,7 +7,6 @@ use anyhow::{Context, Result};
 use roxmltree::{Document, Node};
 use tandem_array::VolumeUri;
 
-use super::next_boot::{self, Plan};
 use super::record::{self, Record};
 
 /// The element of a running guest's metadata which says that `tandem guest` has paused it.
@@ -22,7 +21,6 @@ pub struct Definition {
     pub is_paused_for_switch: bool,
     pub disks: Vec<Disk>,
     pub records: Vec<Record>,
-    pub plans: Vec<Plan>,
 }
 
 #[derive(Clone)]
@@ -65,17 +63,15 @@ impl Definition {
         let root = document.root_element();
         let within = |section| child(root, section).into_iter().flat_map(|it| it.children());
         let metadata = |name: (&str, &str)| within("metadata").find(|it| it.has_tag_name(name));
-        let list = |element| metadata(element).and_then(|it| it.text()).unwrap_or("[]");
+        let records = metadata(record::ELEMENT).and_then(|it| it.text()).unwrap_or("[]");
         Ok(Self {
             name: child(root, "name").and_then(|it| it.text()).unwrap_or_default().into(),
             uuid: child(root, "uuid").and_then(|it| it.text()).unwrap_or_default().into(),
             is_live: root.attribute("id").is_some_and(|id| id != "-1"),
             is_paused_for_switch: metadata(PAUSED).is_some(),
             disks: within("devices").filter(|it| it.has_tag_name("disk")).map(disk).collect(),
-            records: serde_json::from_str(list(record::ELEMENT))
+            records: serde_json::from_str(records)
                 .context("cannot read <tandem:adopted> in the guest's metadata")?,
-            plans: serde_json::from_str(list(next_boot::ELEMENT))
-                .context("cannot read <tandem:next-boot> in the guest's metadata")?,
             xml: xml.clone(),
         })
     }

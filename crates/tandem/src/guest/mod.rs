@@ -168,5 +168,8 @@ pub fn check_startable(xml: &str) -> Result<()> {
             definition.name
         );
     }
-    next_boot::check_last_places(&definition)
+    definition
+        .records
+        .iter()
+        .try_for_each(|it| next_boot::check_last_place(&definition, &it.target))
 }

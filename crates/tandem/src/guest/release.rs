@@ -10,7 +10,7 @@ use tandem_protocol::{Entry, Policy};
 use super::definition::Source;
 use super::record::Record;
 use super::switch::{Guest, Stage};
-use super::{Report, Subject, next_boot, overlay, rewrite};
+use super::{Report, Subject, overlay, rewrite};
 use crate::operate::{CHANGE_LIMIT, act, check_admin, look_within};
 
 pub fn run(guest: &Guest, subject: &Subject, report: &mut Report) -> Result<()> {
@@ -135,7 +135,6 @@ fn release(guest: &Guest, record: &Record) -> Result<()> {
         })?,
     }
     save_with_volume(guest, record, false)?;
-    next_boot::set(guest, &record.target, None)?;
     guest.set_record(&record.target, None)
 }
 

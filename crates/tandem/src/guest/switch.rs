@@ -18,7 +18,7 @@ use super::definition::{Definition, Job, PAUSED, Source};
 use super::record::{self, Record};
 use super::stand_in::StandIn;
 use super::virsh::Virsh;
-use super::{overlay, rewrite};
+use super::{next_boot, overlay, rewrite};
 use crate::global::Global;
 use crate::host::machine_name;
 use crate::libvirt::domain::Domain;
@@ -158,9 +158,11 @@ impl<'a> Guest<'a> {
         }
     }
 
-    /// The disk's stage, on which both definitions must agree unless a switch was interrupted.
+    /// The disk's stage, on which both definitions must agree unless a switch was interrupted. So must the
+    /// last run of a guest that is off.
     pub fn agreed_stage(&self, record: &Record) -> Result<Stage> {
         let present = self.present()?;
+        next_boot::check_last_place(&present, &record.target)?;
         let stage = self.stage_in(&present, record)?;
         ensure!(
             self.stage_in(&self.saved()?, record)? == stage || present.is_paused_for_switch,

@@ -22,7 +22,10 @@ impl Virsh {
     pub fn lock(domain: &str, patience: Duration) -> Result<Self> {
         let info = run(&["dominfo", "--domain", domain], Stdio::null())?;
         let uuid = field(&info, "UUID")?.to_owned();
-        let (lock, start) = (open_lock(&uuid)?, Instant::now());
+        let path = format!("/run/tandem-guest-{uuid}.lock");
+        let lock =
+            File::create(&path).with_context(|| format!("cannot make {path}: run this as root"))?;
+        let start = Instant::now();
         while lock.try_lock().is_err() {
             ensure!(
                 start.elapsed() < patience,
@@ -94,12 +97,6 @@ impl Virsh {
         }
         Ok(())
     }
-}
-
-/// The file whose lock is held by whatever changes the guest's disks.
-pub fn open_lock(uuid: &str) -> Result<File> {
-    let path = format!("/run/tandem-guest-{uuid}.lock");
-    File::create(&path).with_context(|| format!("cannot make {path}: run this as root"))
 }
 
 pub fn check_nbd_reconnects() -> Result<()> {

@@ -17,6 +17,7 @@ use crate::vm::{STEPS_PER_SWEEP, progress_in};
 const DISK_BYTES: u64 = 32 << 20;
 const SECRET: &str = "00000000-0000-4000-8000-000000000001";
 const OVERLAYS: &str = "/run/overlays";
+const LACKS_WRITES: &str = "last wrote vda to a snapshot or a copy";
 const WITHOUT_ABORT: &str = "--allow-preempt-without-abort";
 
 enum Array {
@@ -224,6 +225,33 @@ impl Scene {
         Ok(!output.status.success())
     }
 
+    /// Puts the saved definition on vhost-user under the running guest, as release 0.6.0 did.
+    fn diverge(&self) -> Result<()> {
+        let saved = self.virsh("dumpxml GUEST --inactive")?;
+        let (before, _) = saved.split_once("<disk ").context("no disk")?;
+        let (_, after) = saved.split_once("</disk>").context("no disk")?;
+        let (file, disk) = (self.cluster.dir().join("diverged.xml"), self.disk());
+        let memory = "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>";
+        let before = match before.contains("<memoryBacking>") {
+            true => before.to_owned(),
+            false => before.replace("<devices>", &format!("{memory}<devices>")),
+        };
+        let diverged = format!(
+            "{before}<disk type='vhostuser' snapshot='no'><driver name='qemu' type='raw'/>
+               <source type='unix' path='/run/tandem/{disk}.vhost'/><target dev='vda' bus='virtio'/></disk>{after}"
+        );
+        fs::write(&file, diverged)?;
+        self.virsh(&format!("define {}", file.display())).map(drop)
+    }
+
+    /// The command with which the hook's refusal of `start` says that the guest gets its newest writes.
+    fn advice_of_refused(&self, start: &str) -> Result<String> {
+        let refusal = self.virsh(start).err().context("it started")?.to_string();
+        ensure!(refusal.contains(LACKS_WRITES), "{refusal}");
+        let advice = refusal.split('`').find(|it| it.starts_with("virsh "));
+        Ok(advice.with_context(|| refusal.clone())?.to_owned())
+    }
+
     /// Waits until the guest has checked every sector that it uses.
     fn expect_sweep(&self) -> Result<()> {
         (0..STEPS_PER_SWEEP / 4).try_for_each(|_| self.h1.expect_work())
@@ -384,31 +412,38 @@ fn a_definition_that_went_to_vhost_user_under_its_running_guest_is_mended_or_not
 -> Result<()> {
     let scene = Scene::new(lun()?, "count")?;
     scene.finish("adopt")?;
-    let saved = scene.virsh("dumpxml GUEST --inactive")?;
-    let (before, _) = saved.split_once("<disk ").context("no disk")?;
-    let (_, after) = saved.split_once("</disk>").context("no disk")?;
-    let (file, disk) = (scene.cluster.dir().join("diverged.xml"), scene.disk());
-    let diverged = format!(
-        "{before}<disk type='vhostuser' snapshot='no'><driver name='qemu' type='raw'/>
-           <source type='unix' path='/run/tandem/{disk}.vhost'/><target dev='vda' bus='virtio'/></disk>{after}"
-    );
-    fs::write(&file, diverged)?;
-    let diverge = || scene.virsh(&format!("define {}", file.display()));
-    diverge()?;
+    scene.diverge()?;
     scene.finish("adopt")?;
     ensure!(!scene.virsh("dumpxml GUEST --inactive")?.contains("vhostuser"));
 
-    diverge()?;
+    scene.diverge()?;
     scene.virsh(SNAPSHOT)?;
     scene.h1.expect_work()?;
     scene.power_cycle(|| {
-        let refusal =
-            || scene.virsh("start GUEST").err().context("it started without its snapshot");
-        refusal()?;
-        let refusal = refusal()?.to_string();
-        let advice = refusal.split('`').find(|it| it.starts_with("virsh "));
-        scene.h1.shell(advice.with_context(|| refusal.clone())?).map(drop)
+        expect_refusal(&mut scene.command("release"), LACKS_WRITES)?;
+        expect_refusal(&mut scene.command("adopt"), LACKS_WRITES)?;
+        scene.virsh("domrename GUEST GUEST-renamed")?;
+        scene.advice_of_refused("start GUEST-renamed")?;
+        scene.virsh("domrename GUEST-renamed GUEST")?;
+        scene.h1.shell(&scene.advice_of_refused("start GUEST")?).map(drop)
     })
+}
+
+#[test]
+fn a_guest_is_not_started_without_the_tandem_disk_that_it_was_copied_to() -> Result<()> {
+    let scene = Scene::new(lun()?, "count")?;
+    scene.finish("adopt")?;
+    scene.diverge()?;
+    scene.cluster.run(&["disk", "create", "other", "--size", &DISK_BYTES.to_string()])?;
+    scene.cluster.run(&["disk", "attach", "other", "--host", "h1", "--guest", &scene.name])?;
+    let file = scene.cluster.dir().join("other.xml");
+    let other = "<disk type='network'><driver type='raw'/><source protocol='nbd' name='other'>
+        <host transport='unix' socket='/run/tandem/other.nbd'/></source></disk>";
+    fs::write(&file, other)?;
+    let how = "--reuse-external --transient-job --pivot";
+    scene.virsh(&format!("blockcopy GUEST vda --xml {} {how}", file.display()))?;
+    scene.h1.expect_work()?;
+    scene.power_cycle(|| scene.h1.shell(&scene.advice_of_refused("start GUEST")?).map(drop))
 }
 
 #[test]
@@ -477,13 +512,12 @@ fn a_guest_that_stops_in_its_adoption_finds_its_data_and_later_boots_on_vhost_us
     })?;
     scene.finish("adopt")?;
     scene.h1.expect_work()?;
-    scene.power_cycle(|| {
-        wait_for("the definition to be on vhost-user", || {
-            let saved = scene.virsh("dumpxml GUEST --inactive")?;
-            ensure!(saved.contains("type='vhostuser'") && !saved.contains("next-boot"), "{saved}");
-            Ok(())
-        })
-    })?;
+    // A change at a stop could undo one that another program makes at that moment.
+    let saved = scene.virsh("dumpxml GUEST --inactive")?;
+    scene.power_cycle(|| Ok(()))?;
+    ensure!(scene.virsh("dumpxml GUEST --inactive")? == saved, "the stop has changed it");
+    scene.power_cycle(|| scene.finish("adopt"))?;
+    ensure!(scene.virsh("dumpxml GUEST")?.contains("type='vhostuser'"));
     ensure!(scene.cluster.run(&["disk", "show", &scene.disk()])?.contains("root-1"));
     expect_refusal(&mut scene.command("release"), "cannot move a vhost-user disk")?;
     scene.power_cycle(|| scene.finish("release"))
