@@ -9,7 +9,7 @@ There are three parts to the fix, since each sees a case that the others cannot.
 | the disk | how a backup finds it |
 | --- | --- |
 | is at a printed address | The hook sends those too, and the disk joins the group. |
-| is shared | The hook's start stores its name under `shared/GROUP` in etcd. That holds while the guest is off. |
+| is shared | The hook's start stores its name under `others/GROUP` in etcd. That holds while the guest is off. |
 | was hot-plugged, or its guest booted under 0.6.0 | The guest's host says which disks a QEMU of that name has open. |
 
 A run also names each disk of the last run that it lacks. A shared disk cannot be a member, because a disk has one group, and members move together. A list of guests in its entry would have grown the superblock, and needed a merge in recoveries. A recovery of etcd loses the key until the next boot, and the host's answer covers a running guest meanwhile.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use etcd_client::{Txn, TxnOp};
+use serde::{Deserialize, Serialize};
 use tandem_protocol::{DiskSpec, Revision};
 
 use crate::disks::unchanged;
@@ -12,6 +13,15 @@ use crate::{Disk, Registry, Result};
 
 /// etcd allows 128 operations in a transaction, and moving a disk takes two.
 pub const MOST_DISKS_IN_GROUP: usize = 64;
+
+/// The disks that a group's guest has besides the group's own.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OtherDisks {
+    /// Those that are shared, or that it had hot-plugged when it stopped.
+    pub names: BTreeSet<String>,
+    /// Whether the group had members too. If it has none now, these disks are only a part of the guest.
+    pub had_members: bool,
+}
 
 impl Registry {
     /// The disks of a group. The cost follows their number, not the fleet's.
@@ -31,29 +41,29 @@ impl Registry {
         Ok(members)
     }
 
-    /// The shared disks that a group's guest was last given. They are in no one guest's group.
-    pub async fn shared_disks(&self, group: &str) -> Result<BTreeSet<String>> {
-        Ok(self.read_shared_disks(group).await?.0)
+    /// The disks that a group's guest last had outside the group.
+    pub async fn other_disks(&self, group: &str) -> Result<OtherDisks> {
+        Ok(self.read_other_disks(group).await?.0)
     }
 
-    async fn read_shared_disks(&self, group: &str) -> Result<(BTreeSet<String>, Revision)> {
-        let found = self.read(self.keys().shared_disks(group), None).await?.take_kvs().pop();
+    async fn read_other_disks(&self, group: &str) -> Result<(OtherDisks, Revision)> {
+        let found = self.read(self.keys().other_disks(group), None).await?.take_kvs().pop();
         let Some(pair) = found else { return Ok(Default::default()) };
         Ok((decode(&pair)?, Revision(pair.mod_revision().cast_unsigned())))
     }
 
     /// Changes that list. It writes nothing if the list stays the same.
-    pub async fn change_shared_disks(
+    pub async fn change_other_disks(
         &self,
         group: &str,
-        change: impl Fn(&BTreeSet<String>) -> BTreeSet<String>,
+        change: impl Fn(&OtherDisks) -> OtherDisks,
     ) -> Result<()> {
-        let key = self.keys().shared_disks(group);
+        let key = self.keys().other_disks(group);
         loop {
-            let (old, revision) = self.read_shared_disks(group).await?;
+            let (old, revision) = self.read_other_disks(group).await?;
             let write = match change(&old) {
-                new if new == old => return Ok(()),
-                new if new.is_empty() => TxnOp::delete(&*key, None),
+                new if new == old || new.names.is_empty() && old.names.is_empty() => return Ok(()),
+                new if new.names.is_empty() => TxnOp::delete(&*key, None),
                 new => TxnOp::put(&*key, encode(&new), None),
             };
             let swap = Txn::new().when([unchanged(&key, revision)]).and_then([write]);

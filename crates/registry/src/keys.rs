@@ -17,7 +17,7 @@
 //! volume-ids/IDENTITY   NAME; likewise, however the volume's address is spelled
 //! roles/HOST/ID         empty; there whenever the entry concerns HOST, and for a while after
 //! groups/GROUP/ID       empty; there whenever the disk is in GROUP, and for a while after
-//! shared/GROUP          the names of the shared disks that GROUP's guest was last given
+//! others/GROUP          the shared and hot-plugged disks that GROUP's guest last had outside it
 //! index/KIND/LABEL/ID   empty; there for each name, volume and serial number that the disk has had
 //! index/complete        empty; there once the index has every entry
 //! fleet/records/HOST    the host's record
@@ -123,8 +123,8 @@ impl Keys {
         format!("{}{disk}", self.group(group))
     }
 
-    pub fn shared_disks(&self, group: &str) -> String {
-        format!("{}/shared/{group}", self.prefix)
+    pub fn other_disks(&self, group: &str) -> String {
+        format!("{}/others/{group}", self.prefix)
     }
 
     pub fn index(&self, path: &str) -> String {

@@ -674,3 +674,25 @@ fn the_backups_key_makes_and_releases_checkpoints_by_command() -> Result<()> {
     assert!(cluster.json::<Value>(&["disk", "show", "vm"])?["checkpoint"].is_null());
     Ok(())
 }
+
+#[test]
+fn a_run_that_waits_for_a_shared_disk_has_a_disk_that_joins_meanwhile() -> Result<()> {
+    let cluster = cluster()?;
+    Disk::full(&cluster, "common", 1)?;
+    cluster.run(&["disk", "set", "common", "--shared"])?;
+    let other_run = ["disk", "checkpoint", "common", "--job", "backup-20270110T235959-ffffffff"];
+    cluster.run(&other_run)?;
+    let mut run = backup(&cluster, &["--group", "guest"])?;
+    let run = thread::spawn(move || run_tool(&mut run));
+    wait_for("the run to have listed its disks", || {
+        ensure!(!runs(&cluster.dir().join("backups"))?.is_empty());
+        Ok(())
+    })?;
+    let plugged = Disk::full(&cluster, "plugged", 1)?;
+    cluster.run(&[&other_run[..], &["--release"]].concat())?;
+
+    let report: Value = serde_json::from_str(&run.join().expect("it does not panic")?)?;
+    ensure!(contents(&image(&report["disks"]["plugged"])?)? == plugged.model);
+    assert_eq!(runs(&cluster.dir().join("backups"))?.len(), 1);
+    Ok(())
+}

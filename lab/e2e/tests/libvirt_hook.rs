@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::Result;
@@ -539,5 +540,46 @@ fn a_checkpoint_of_a_guests_group_covers_its_printed_and_shared_disks_even_while
         assert_eq!(Vec::from_iter(made["disks"].as_object().expect("it is one").keys()), expected);
         cluster.run(&[&checkpoint[..], &["--release"]].concat())?;
     }
+    Ok(())
+}
+
+fn with_sockets(sockets: &[&Path]) -> String {
+    let disk = |it| format!("<disk type='vhostuser'><source type='unix' path={it:?}/></disk>");
+    let disks = String::from_iter(sockets.iter().map(disk));
+    format!("<domain><name>guest</name><devices>{disks}</devices></domain>")
+}
+
+/// The disks that a checkpoint of the guest's group covers.
+fn covered(cluster: &Cluster) -> Result<Vec<String>> {
+    let checkpoint = ["disk", "checkpoint", "--group", "guest", "--job", "a"];
+    let made: Value = cluster.json(&checkpoint)?;
+    cluster.run(&[&checkpoint[..], &["--release"]].concat())?;
+    Ok(made["disks"].as_object().expect("it is one").keys().cloned().collect())
+}
+
+#[test]
+fn a_start_with_another_hosts_printed_address_leaves_the_group_as_it_is() -> Result<()> {
+    let cluster = running_guest()?;
+    let printed = cluster.attach("data", "h1")?.vhost_user.expect("it has one");
+    let on_h2 = cluster.dir().join("sockets/h2").join(printed.file_name().expect("it has one"));
+    assert!(hook_with_definition(&cluster, "h2", &BOOT[..1], &with_sockets(&[&on_h2]))?);
+    assert_eq!(covered(&cluster)?, ["data", "root"]);
+    Ok(())
+}
+
+#[test]
+fn a_stopped_guests_group_covers_its_hot_plugged_disk_but_not_once_the_members_have_left()
+-> Result<()> {
+    let cluster = running_guest()?;
+    cluster.create_disk("plugged", "16M")?;
+    let printed = cluster.attach("plugged", "h1")?.vhost_user.expect("it has one");
+    let fixed = |name| cluster.dir().join(format!("sockets/h1/{name}.vhost"));
+    let domain = with_sockets(&[&fixed("root"), &fixed("data"), &printed]);
+    assert!(hook_with_definition(&cluster, "h1", &END, &domain)?);
+    assert_eq!(covered(&cluster)?, ["data", "plugged", "root"]);
+
+    cluster.run(&["disk", "set", "root", "data", "--group", "renamed"])?;
+    let error = format!("{:#}", covered(&cluster).expect_err("that is only a part of the guest"));
+    assert!(error.contains("no disk is in the group"), "{error}");
     Ok(())
 }

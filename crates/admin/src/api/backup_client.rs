@@ -1,6 +1,7 @@
 //! The commands that a backup needs. A host carries them out, so its key need not reach etcd.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use serde::Deserialize;
@@ -57,9 +58,24 @@ impl BackupClient {
         Ok(Self { hosts })
     }
 
-    /// The names of a group's disks. It fails if there is none.
+    /// The names of a group's disks. It fails if there is none. A host of release 0.6.0 names only the members, so
+    /// its answer counts only if no other host gives one.
     pub async fn names_in_group(&self, group: &str) -> Result<BTreeSet<String>> {
-        self.ask(async |host| host.names_in_group(group).await).await
+        let members = OnceLock::new();
+        let list = async |host: &HostClient| {
+            let names = host.names_in_group(group).await?;
+            if let Some(name) = names.first()
+                && host.backup_facts(name).await?.is_none()
+            {
+                members.get_or_init(|| names);
+                return Err(CallError::Silent("it names only the group's members".into()));
+            }
+            Ok(names)
+        };
+        match self.ask(list).await {
+            Err(error) if error.code() == "silent" => members.into_inner().ok_or(error),
+            answer => answer,
+        }
     }
 
     /// Where a disk is, and whose checkpoint it has. A host of release 0.6.0 cannot say.

@@ -209,10 +209,14 @@ impl Daemon {
                 return Ok(());
             }
         }
-        let mut disks = start.disks.clone();
+        let (mut disks, mut are_all) = (start.disks.clone(), true);
         for address in &start.printed {
             let name = operator.within(PATIENCE, operator.disk_at_address(address, self.host));
-            let Some(name) = name.await? else { continue };
+            let Some(name) = name.await? else {
+                // It may be another host's address for any member, and the guest may be running there.
+                are_all = false;
+                continue;
+            };
             let may_join = start.purpose == Purpose::Arrival
                 || self.entry_of(&name).await?.spec.group == Some(group_of_guest(&start.guest))
                 || !self.is_anothers(&name, start).await?;
@@ -220,7 +224,7 @@ impl Daemon {
                 disks.insert(name);
             }
         }
-        Ok(operator.within(PATIENCE, operator.form_group(&start.guest, &disks)).await?)
+        Ok(operator.within(PATIENCE, operator.form_group(&start.guest, &disks, are_all)).await?)
     }
 
     async fn is_anothers(&self, name: &str, start: &Start) -> Answer<bool> {

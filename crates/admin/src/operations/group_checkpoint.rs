@@ -25,7 +25,12 @@ impl Operator {
         loop {
             let mut disks = self.group(group).await?;
             let homes = hosts_of(&disks);
-            for name in self.with_retries(|| self.registry.shared_disks(group)).await? {
+            let others = self.with_retries(|| self.registry.other_disks(group)).await?;
+            // The guest has another name now, or is gone.
+            if disks.is_empty() && others.had_members {
+                return Err(Error::NoSuchGroup(group.to_owned()));
+            }
+            for name in others.names {
                 // While the guest is off, the disk can go to another host, or to one guest alone.
                 let is_still_its = |it: &Entry| {
                     let hosts = hosts_of(std::slice::from_ref(it));

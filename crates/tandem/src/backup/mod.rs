@@ -29,7 +29,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::chain::Verified;
-use self::checkpoints::{Checkpoints, id_of};
+use self::checkpoints::{Checkpoints, Exports, id_of};
 use self::copy::{Base, Copied, Copy};
 use self::folder::{Folder, Run};
 use crate::global::Global;
@@ -121,7 +121,7 @@ impl Backup {
         let mut own = None;
         let work = async {
             let unusable = || format!("cannot use {}", self.args.to.display());
-            let disks = self.disks().await?;
+            let mut disks = self.disks().await?;
             // The same job may run on every host, and only one has the guest.
             self.checkpoints.check_attached_here(&disks).await?;
             self.lock_folder().await.with_context(unusable)?;
@@ -131,11 +131,23 @@ impl Backup {
                 self.discard(&run, &disks).await?;
             }
             let last = self.folder.last_run().with_context(unusable)?;
-            let bases = self.check_bases(last, disks).await?;
-            let disks = BTreeSet::from_iter(bases.keys().cloned());
-            let run = own.insert(self.folder.begin(&disks).with_context(unusable)?);
-            let images = self.back_up(run, last, bases).await?;
-            Ok(Report { disks: images, left_out: &last_disks - &disks })
+            let mut bases = Bases::new();
+            loop {
+                bases = self.check_bases(last, bases, disks).await?;
+                disks = BTreeSet::from_iter(bases.keys().cloned());
+                let run = own.insert(self.folder.begin(&disks).with_context(unusable)?);
+                // Even a first run names an earlier job, so that the disk keeps its map for the next.
+                let since = last.unwrap_or(run.job);
+                let exports = self.checkpoints.make(&disks, run.job, since).await?;
+                // That can wait for hours, and the guest may have been given a disk meanwhile.
+                let now = self.disks().await?;
+                if now.is_subset(&disks) {
+                    let images = self.back_up(run, since, bases, exports).await?;
+                    return Ok(Report { disks: images, left_out: &last_disks - &disks });
+                }
+                self.discard(run, &now).await?;
+                (own, disks) = (None, now);
+            }
         };
         let limit = global.timeout.unwrap_or(MOVE_LIMIT);
         let (mut interrupt, mut terminate) =
@@ -187,9 +199,9 @@ impl Backup {
     async fn check_bases(
         &self,
         last: Option<JobName>,
+        mut bases: Bases,
         mut disks: BTreeSet<String>,
     ) -> Result<Bases> {
-        let mut bases = Bases::new();
         while !bases.keys().eq(&disks) {
             note(&self.progress, "checking the earlier images", None);
             bases.retain(|name, _| disks.contains(name));
@@ -215,12 +227,10 @@ impl Backup {
     async fn back_up(
         &self,
         run: &Run,
-        last: Option<JobName>,
+        since: JobName,
         bases: Bases,
+        exports: Exports,
     ) -> Result<BTreeMap<String, Image>> {
-        // Even a first run names an earlier job, so that the disk keeps its map for the next.
-        let (disks, since) = (bases.keys().cloned().collect(), last.unwrap_or(run.job));
-        let exports = self.checkpoints.make(&disks, run.job, since).await?;
         let uris = exports.iter().map(|(name, it)| (name.clone(), it.nbd.clone()));
         let sizes = for_each_disk(uris.collect(), |uri| copy::size_of(&uri)).await?;
 

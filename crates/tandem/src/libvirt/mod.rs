@@ -250,7 +250,14 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             {
                 follow(Moment::Restorable(ticket))?;
             }
-            run.map_or(Ok(()), |it| unplugged::end_tickets(global, host, socket_dir, &domain, it))
+            let ended = run
+                .map_or(Ok(()), |it| unplugged::end_tickets(global, host, socket_dir, &domain, it));
+            // Its new host has listed the disks of a guest that has migrated.
+            if ending == Ending::Migrated {
+                ended
+            } else {
+                ended.and(followed.list_disks_at_stop())
+            }
         }
     }
 }

@@ -25,19 +25,21 @@ pub fn end_tickets(
     domain: &Domain,
     ticket: Ticket,
 ) -> Result<()> {
-    let printed = domain.printed_in(socket_dir);
-    let is_plugged = |Entry { spec, attachment, migration, .. }: &Entry| {
-        let has_address = |generation| {
-            printed.iter().any(|it| is_address_of(it, &spec.name, spec.id, generation))
-        };
-        domain.disks_in(socket_dir).any(|(name, _)| name == spec.name)
-            || attachment.iter().chain(migration).any(|it| has_address(it.generation))
-    };
     act_as_host(global, here, TIME_LIMIT, async |operator: &Operator| {
         let disks = operator.disks_of_run(&domain.name, here, ticket).await?;
-        for disk in disks.iter().filter(|it| !is_plugged(it)) {
+        for disk in disks.iter().filter(|it| !is_plugged(domain, socket_dir, it)) {
             operator.decide_resumption(&disk.spec.name, here, Resumption::End(ticket)).await?;
         }
         Ok(())
     })
+}
+
+/// Whether the definition has this disk, at any address that it has now.
+pub fn is_plugged(domain: &Domain, socket_dir: &Path, entry: &Entry) -> bool {
+    let (Entry { spec, attachment, migration, .. }, printed) =
+        (entry, domain.printed_in(socket_dir));
+    let has_address =
+        |generation| printed.iter().any(|it| is_address_of(it, &spec.name, spec.id, generation));
+    domain.disks_in(socket_dir).any(|(name, _)| name == spec.name)
+        || attachment.iter().chain(migration).any(|it| has_address(it.generation))
 }
