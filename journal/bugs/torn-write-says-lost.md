@@ -12,10 +12,15 @@ A segment that had lost both ends could have been any disk's. A torn label, summ
 
 [A segment's label goes first](../labels-first.md), so a torn record lies in a segment that names its disk.
 
+A tester of this fix tore both ends of a segment of fills with one cut, since the last fill shared a physical sector with the segment's mark. Fills now leave that sector alone (`FillsSpareTheEnd`).
+
 ## What is left
 
 A disk that was being written still says `lost` if its last record is unreadable on as many hosts as it has copies. Flash looks just the same if that write was acknowledged, the power failed a moment later,
 and both sectors then went bad. Going on because every member has restarted would drop such a write without a word. Only a second durable write before each acknowledgement could tell the two apart.
+The developer who reviewed the fix, a model that had not written it, agrees.
+
+The same tester showed that a torn fill's sector can stay unreadable until a log ends just before it, which then says `lost` at a restart of both hosts. Testing every segment of fills that was left open should mend that, and has not been tried.
 
 ## Test
 

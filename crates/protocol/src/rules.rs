@@ -86,6 +86,8 @@ pub enum Rule {
     LabelOldRecords,
     /// A segment whose first sector has no magic at a start is tested before its next use.
     MendTornHead,
+    /// No fill lies in the physical sector that has its segment's end.
+    FillsSpareTheEnd,
     /// An open segment in which nothing is needed gets its label again before its next record.
     LabelAgain,
     /// A segment that could not be read at a start is not taken for an empty one.

@@ -114,6 +114,25 @@ pub fn power_fails_twice(seed: u64) -> Verdict {
     opens_by_itself(&mut world, DIRTY)
 }
 
+/// The miss makes about a segment of fills, which are all in flight at once.
+pub fn power_fails_during_a_large_miss(seed: u64) -> Verdict {
+    let (mut world, mut rng) = (site(2, 4 + 8 * seed), Rng::with_seed(seed));
+    world.tear_sectors_into(&[Tear::Zeros]);
+    world.attach(OWNER, READ)?;
+    world.run_for(secs(1))?;
+    world.speeds_mut().flash = ms(10);
+    let connection = world.connect(OWNER, READ).expect("the owner exports the disk");
+    world.ask(connection, Ask::Read(0..rng.u64(240..=256)));
+    world.run_for(ms(rng.u64(10..30)))?;
+    cut_power(&mut world, &[OWNER])?;
+    opens_by_itself(&mut world, READ)
+}
+
+#[test]
+fn a_cut_leaves_a_segment_of_fills_one_end() -> Verdict {
+    (0..200).try_for_each(power_fails_during_a_large_miss)
+}
+
 /// An idle disk has lost its mirror, and its log is being copied to the two other members.
 pub fn power_fails_during_a_repair(seed: u64) -> Verdict {
     let mut world = site(4, seed);
