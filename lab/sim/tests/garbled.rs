@@ -141,7 +141,8 @@ fn no_number_in_a_large_writes_messages_stops_a_host_or_the_write() -> Verdict {
 #[test]
 fn no_number_in_an_inventory_stops_the_host_that_takes_over() -> Verdict {
     let garbled = Rc::new(Cell::new(0));
-    for at in 1..24 {
+    // Only the taker that is not the mirror depends on another host's answer.
+    for (at, taker) in (1..24).flat_map(|at| [(at, Node(1)), (at, Node(2))]) {
         let mut world = World::new(Layout::plain(3), 1);
         let (disk, count) = (world.disks()[0], garbled.clone());
         world.attach(Node(0), disk)?;
@@ -153,11 +154,11 @@ fn no_number_in_an_inventory_stops_the_host_that_takes_over() -> Verdict {
             let inflated = victim.and_then(|it| inflate(it, at));
             inflated.inspect(|_| count.set(count.get() + 1)).unwrap_or(message)
         });
-        world.command(Node(1), Command::Attach { disk, force: true, accept_loss: false });
+        world.command(taker, Command::Attach { disk, force: true, accept_loss: false });
         world.run_for(secs(2))?;
         world.tamper_with_messages(|message| message);
         world.run_for(secs(10))?;
-        world.read_back(Node(1), disk)?;
+        world.read_back(taker, disk)?;
     }
     assert!(garbled.get() > 0, "no inventory was garbled");
     Ok(())

@@ -83,8 +83,8 @@ impl Protection {
             inventory = Inventory { damaged_until: Seq::LIMIT, ..Inventory::default() };
             (caveats.suspect, caveats.away_until) = Default::default();
         }
-        // No record or summary can have such a commit point, so this is no answer.
-        if inventory.committed.is_fill() {
+        // No record or summary can have such a commit point or such a range, so this is no answer.
+        if inventory.committed.is_fill() || inventory.have.iter().any(|it| it.start > it.end) {
             return None;
         }
         inventory.have.retain(|seqs| !seqs.is_empty() && health.flash.is_readable());
