@@ -510,6 +510,59 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [recovery-adopts-a-lone-foreign-ledger.md](recovery-adopts-a-lone-foreign-ledger.md): One machine with foreign flash was a majority, once every ledger of the cluster was lost.
 - [existing-is-refused-as-existing.md](existing-is-refused-as-existing.md): A group's checkpoint with `--existing` was refused while an interrupted run's was being stored.
 
+## Worked on after 95bc5039
+
+- [adopted-guest-boots-without-its-snapshot.md](adopted-guest-boots-without-its-snapshot.md): An adopted guest booted without its snapshot.
+- [adoption-or-release-leaves-its-guest-paused.md](adoption-or-release-leaves-its-guest-paused.md): An adoption or a release left its guest paused.
+- [another-hosts-backup-destroys-a-running-one.md](another-hosts-backup-destroys-a-running-one.md): A backup on one host destroyed the run that was under way on another.
+- [backup-builds-on-a-damaged-image.md](backup-builds-on-a-damaged-image.md): A backup rested on a damaged image.
+- [backup-succeeds-across-a-rollback.md](backup-succeeds-across-a-rollback.md): A backup exited with 0 although its volume had gone back in time.
+- [backup-takes-unreadable-parent-for-holes.md](backup-takes-unreadable-parent-for-holes.md): A backup of a clone stored zeros for its parent's data.
+- [backups-key-makes-no-checkpoint-by-command.md](backups-key-makes-no-checkpoint-by-command.md): `disk checkpoint` ignored the backups' key.
+- [damaged-mount-note-lets-another-file-pass.md](damaged-mount-note-lets-another-file-pass.md): A damaged `mounts.json` let another file pass for the flash.
+- [erased-drive-is-taken-back.md](erased-drive-is-taken-back.md): A drive that had been erased got guests' data again.
+- [failed-backup-stops-the-next.md](failed-backup-stops-the-next.md): Six ways in which backups failed night after night.
+- [failed-restore-deletes-the-managed-save.md](failed-restore-deletes-the-managed-save.md): A restore that gave up cost the guest its managed save.
+- [flattened-parent-gives-a-clone-wrong-data.md](flattened-parent-gives-a-clone-wrong-data.md): A clone of a clone read zeros, or another volume's later writes.
+- [forced-neighbour-passes-for-a-hung-path.md](forced-neighbour-passes-for-a-hung-path.md): On LIO, forcing one disk off a host lost data of another.
+- [forwarded-read-shows-a-first-try.md](forwarded-read-shows-a-first-try.md): A reader at a migration's destination saw a write twice.
+- [full-socket-folder-lets-a-second-writer-in.md](full-socket-folder-lets-a-second-writer-in.md): A full socket folder let a second writer in.
+- [guest-older-than-the-install.md](guest-older-than-the-install.md): A guest that was older than the installation could be neither adopted nor resumed.
+- [hung-write-lands-after-a-restart.md](hung-write-lands-after-a-restart.md): A hung write landed on the next run's records.
+- [inverted-range-passes-for-no-records.md](inverted-range-passes-for-no-records.md): An impossible range in an inventory passed for "no records".
+- [killed-guests-write-lands-on-the-next-writers.md](killed-guests-write-lands-on-the-next-writers.md): A killed guest's write replaced the next writer's.
+- [lio-hides-a-session-that-it-closes.md](lio-hides-a-session-that-it-closes.md): A login succeeded beside a stalled write that LIO itself was closing.
+- [lio-owner-writes-without-proof.md](lio-owner-writes-without-proof.md): On LIO, an owner wrote although it had not ended the old sessions.
+- [lost-portal-ends-the-wait-on-lio.md](lost-portal-ends-the-wait-on-lio.md): On LIO, taking a silent portal away lost data.
+- [lvm-driver-cuts-an-extended-volume.md](lvm-driver-cuts-an-extended-volume.md): The LVM driver cut off the new part of an extended volume.
+- [migrating-rbd-image-aborts-daemons.md](migrating-rbd-image-aborts-daemons.md): An image in `rbd migration` aborted daemons, or stopped its disk.
+- [migration-strands-a-second-guest.md](migration-strands-a-second-guest.md): A migration took a shared disk from a second guest.
+- [one-disk-aborts-host-after-host.md](one-disk-aborts-host-after-host.md): One disk aborted host after host.
+- [power-cut-makes-hosts-disown-their-drives.md](power-cut-makes-hosts-disown-their-drives.md): One power cut made hosts refuse their own drives.
+- [reboot-drops-a-disk-from-the-guests-backups.md](reboot-drops-a-disk-from-the-guests-backups.md): A backup of a guest's group silently lacked some of its disks.
+- [recovery-fences-another-clusters-disk.md](recovery-fences-another-clusters-disk.md): A recovery fenced a LUN that another cluster had taken.
+- [release-cuts-a-grown-disk.md](release-cuts-a-grown-disk.md): A release cut a grown disk to its old size.
+- [removal-calls-another-drive-erased.md](removal-calls-another-drive-erased.md): `host drive remove` said `It is erased` of a drive that had guests' data.
+- [removal-erases-another-users-drive.md](removal-erases-another-users-drive.md): `host drive remove` zeroed somebody else's file system.
+- [renewal-makes-the-next-backup-miss-changes.md](renewal-makes-the-next-backup-miss-changes.md): A renewal made a second checkpoint, and later backups lacked the writes in between.
+- [restart-forgets-a-hidden-guest.md](restart-forgets-a-hidden-guest.md): A restart forgot that a client was a guest.
+- [restart-lets-an-unjudged-vmm-write.md](restart-lets-an-unjudged-vmm-write.md): After a restart, a VMM that had never been judged wrote beside a guest.
+- [restart-replays-a-killed-guests-write.md](restart-replays-a-killed-guests-write.md): A restarted daemon carried out a killed guest's write.
+- [restart-splits-a-guests-disks.md](restart-splits-a-guests-disks.md): A restart of the source split a guest's disks between its two copies.
+- [reused-lun-number-skips-the-ending.md](reused-lun-number-skips-the-ending.md): An earlier disk's fail-over counted for the next disk at its LUN's number.
+- [revived-disks-mirrors-store-nothing.md](revived-disks-mirrors-store-nothing.md): The mirrors of a revived disk acknowledged writes without storing them.
+- [second-server-is-taken-for-a-migration.md](second-server-is-taken-for-a-migration.md): The second server of a multi-attach volume was taken for a migration.
+- [silent-source-has-no-guests.md](silent-source-has-no-guests.md): A silent source counted as having no guests.
+- [slow-first-arrival-passes-for-a-boot.md](slow-first-arrival-passes-for-a-boot.md): A slow first arrival at a host passed for a boot.
+- [targets-ping-breaks-a-busy-session.md](targets-ping-breaks-a-busy-session.md): A target's ping ended a healthy, busy session.
+- [torn-upload-stays-an-active-image.md](torn-upload-stays-an-active-image.md): A torn upload stayed an active image.
+- [torn-write-says-lost.md](torn-write-says-lost.md): A power cut that tore a write made disks say `lost`.
+- [uefi-cannot-read-a-large-kernel.md](uefi-cannot-read-a-large-kernel.md): A UEFI guest could not read a large kernel.
+- [unprotected-drive-is-accepted.md](unprotected-drive-is-accepted.md): The daemon formatted drives that one power cut can tear.
+- [unread-drive-stops-all-repair.md](unread-drive-stops-all-repair.md): Nothing was repaired while any drive was being read.
+- [unreadable-initiator-name-is-ignored.md](unreadable-initiator-name-is-ignored.md): The daemon logged in under another name than its machine's.
+- [write-through-disk-is-never-repaired.md](write-through-disk-is-never-repaired.md): The dirty data of a disk that had been set to write-through was never repaired.
+
 ## The scripts, run again
 
 A review of eb67427 left 103 scripts that showed bugs on real processes. They are not kept in the project, where each fix has a test of its own. Somebody who wrote none of the fixes ran all of them unchanged, once each, and read their output.
