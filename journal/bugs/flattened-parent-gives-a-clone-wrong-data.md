@@ -6,20 +6,25 @@
 
 **Cause.** librbd opens an image's parents once, and watches none. It kept `b`'s old link and object map, and read a snapshot that no longer existed. The end of a parent's `rbd migration` has the same effect.
 
-**Fix.** Before a login opens a clone, it reads from the parents' headers each link, the state of any migration, and that each snapshot behind the first parent exists. It reads them again after each read of the image, before each write, and the links once a second. A change fails the request, and the host logs in again. `rbd/lineage.rs` has this.
+**Fix.** Before a login opens a clone, it reads from the parents' headers each link, the state of any migration, and that each snapshot behind the first parent is kept. It reads them again after each read of the image, before each write, and once a second. A change fails the request, and the host logs in again. `rbd/lineage.rs` has this.
 
 That alone leaves a write that stalls after the look, since librbd reads the parent only when the write gets its turn. So before a first write to a part of an object, such a login reads the object, looks again, and writes all of it back through librbd (`rbd/copies.rs`).
+
+A tester of arrays then paused and killed the flatten while it deleted a snapshot from the trash, and the clone again read zeros and kept them. The login had asked only whether the snapshot's record existed, but librbd drops the data first, then the record, and the link last. It does so only for a snapshot that is in the trash and has no clone left, with either format of clone. So that state now counts as a change.
+
+If that snapshot has a parent itself, a new login would be wrong too: a flatten copies no zeros, and librbd then reads that parent's data in their place. Even `rbd export` did so after a killed flatten. Such a login is refused until the flatten has finished. By Ceph's code, a second flatten keeps that wrong data in the parent, which Tandem cannot prevent.
 
 | other remedy | why not |
 | --- | --- |
 | Refuse an image that has a grandparent. | Cinder makes such chains in ordinary use. |
 | Watch the parents' headers. | A watch keeps a parent from being deleted, migrated or added as a disk. |
+| Look for the parent in the snapshot's list of clones. | A golden image's list has thousands of names, and each miss would fetch it. |
 | Pin the snapshot with a hidden clone. | Its deletion would fail, and Tandem would need to write to its pool. |
 
-**Cost.** A login to a clone opens its parents once more. Any clone asks for its own link once a second, and up to 20 times while it is busy. Each miss and each write of a clone of a clone makes two more small reads for each further parent.
+**Cost.** A login to a clone opens its parents once more. Any clone asks for its own link once a second, and up to 20 times while it is busy. Each miss and each write of a clone of a clone makes two more small reads for each further parent, and so does each second.
 
 An object that such a clone copies is no longer sparse, unless it is all zeros.
 
 **What is left.** librbd still reads the parents by itself for the clone's snapshots, and for an `rbd flatten` of the clone. If such a copy is under way across both the end of the parent's flatten and the snapshot's deletion, it can be wrong. Neither case has been shown.
 
-**Tests.** The three `a_login_…` tests, `a_write_that_stalls_while_its_grandparent_goes…` and `first_writes_and_trims_of_a_clone_of_a_clone…`, in `crates/array/tests/rbd_parents.rs`.
+**Tests.** The four `a_login_…` tests, `no_login_reads_through…`, `a_write_that_stalls_while_its_grandparent_goes…` and `first_writes_and_trims_of_a_clone_of_a_clone…`, in `crates/array/tests/rbd_parents.rs`.

@@ -3,10 +3,13 @@
 
 mod common;
 
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::FileExt;
+use std::process::{Child, Command, Stdio};
 
 use common::images::{DISK_BYTES, add, host_on};
 use common::{Host, block_on, token, write};
+use rustix::process::{Pid, Signal, kill_process};
 use tandem_array::{ArrayAdmin, ClientOptions};
 use tandem_cluster::harness::{Ceph, wait_until};
 use tandem_protocol::{ArrayError, ArrayOp, HoleMap, JOURNAL_BYTES, Token, Volume};
@@ -36,7 +39,7 @@ fn unchecked(ceph: &Ceph, name: &str) -> Volume {
 /// Limits Tandem's user to these pools.
 fn allow(ceph: &Ceph, pools: &[&str]) {
     let osd = Vec::from_iter(pools.iter().map(|it| format!("profile rbd pool={it}")));
-    let mut command = std::process::Command::new("ceph");
+    let mut command = Command::new("ceph");
     command.arg("-c").arg(ceph.conf()).args(["auth", "caps", "client.tandem"]);
     assert!(
         command.args(["mon", "profile rbd", "osd", &osd.join(", ")]).status().unwrap().success()
@@ -158,15 +161,21 @@ fn a_migrating_image_whose_snapshot_was_deleted_is_still_read() {
 
 /// A login to `vm` is open while `steps` change its parents. It must never read or copy anything but their data.
 fn outlives(ceph: &Ceph, steps: &[&str]) {
+    outlives_change(ceph, |_, _| rbd(ceph, steps));
+}
+
+/// What `change` returns is dropped before the next login.
+fn outlives_change<T>(ceph: &Ceph, change: impl FnOnce(&mut Host, Token) -> T) {
     let (mut host, mut outdated) = host_on(&unchecked(ceph, "vm"));
     let [first, second] = [0, 1].map(|connection| token(1, connection));
     host.fence(first);
     host.read(first, 0, 512);
-    rbd(ceph, steps);
+    let under_way = change(&mut host, first);
     for request in [ArrayOp::Read { offset: DATA_AT, len: 512 }, write(DATA_AT, 1, 512)] {
         assert!(matches!(host.run(first, request), Err(ArrayError::Broken(_))));
     }
     outdated.wait_for(first);
+    drop(under_way);
     host.release(first);
     host.fence(second);
     host.run(second, write(DATA_AT, 1, 512)).unwrap();
@@ -186,6 +195,69 @@ fn a_login_ends_when_its_parent_is_flattened_and_the_snapshot_behind_that_is_del
     clone(&ceph, "golden", "middle");
     clone(&ceph, "middle", "vm");
     outlives(&ceph, &["flatten middle", "snap rm golden@s"]);
+}
+
+/// An `rbd flatten` that has asked the monitors to drop the data of the snapshot behind its image. It finishes when
+/// this is dropped.
+struct PausedFlatten(Child);
+
+impl PausedFlatten {
+    fn of(ceph: &Ceph, name: &str) -> Self {
+        let mut command = Command::new("rbd");
+        command.arg("-c").arg(ceph.conf()).args(["flatten", "--no-progress", name]);
+        command.args(["--debug-rbd=5", "--log-to-stderr=true"]).stderr(Stdio::piped());
+        let mut flatten = Self(command.spawn().unwrap());
+        let mut log = BufReader::new(flatten.0.stderr.as_mut().unwrap()).split(b'\n');
+        assert!(log.any(|it| String::from_utf8_lossy(&it.unwrap()).contains(" release_snap_id")));
+        kill_process(Pid::from_child(&flatten.0), Signal::STOP).unwrap();
+        flatten
+    }
+}
+
+impl Drop for PausedFlatten {
+    fn drop(&mut self) {
+        kill_process(Pid::from_child(&self.0), Signal::CONT).unwrap();
+        std::io::copy(self.0.stderr.as_mut().unwrap(), &mut std::io::sink()).unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+#[test]
+fn a_login_ends_when_its_parents_flatten_pauses_in_deleting_the_snapshot_behind_it() {
+    let ceph = Ceph::start().unwrap();
+    write_source(&ceph, "");
+    rbd(&ceph, &["import source golden"]);
+    clone(&ceph, "golden", "middle");
+    clone(&ceph, "middle", "vm");
+    outlives_change(&ceph, |host, own| {
+        // Neither another clone nor the trash threatens a snapshot that `middle` still needs.
+        rbd(&ceph, &["clone --rbd-default-clone-format 2 golden@s other", "snap rm golden@s"]);
+        assert!(*host.read(own, DATA_AT, 512) == [7; 512]);
+        rbd(&ceph, &["rm other"]);
+        PausedFlatten::of(&ceph, "middle")
+    });
+}
+
+#[test]
+fn no_login_reads_through_a_snapshot_that_is_going_and_has_a_parent() {
+    let ceph = Ceph::start().unwrap();
+    write_source(&ceph, "");
+    rbd(&ceph, &["import source base"]);
+    for (parent, child) in [("base", "golden"), ("golden", "middle"), ("middle", "vm")] {
+        clone(&ceph, parent, child);
+    }
+    rbd(&ceph, &["snap rm golden@s"]);
+    let (mut host, _) = host_on(&unchecked(&ceph, "vm"));
+    let [first, second] = [0, 1].map(|connection| token(1, connection));
+    let flatten = PausedFlatten::of(&ceph, "middle");
+    let login = host.run(first, ArrayOp::Fence);
+    // On a busy machine, the flatten can have finished before its pause.
+    let has_finished = ceph.run("rbd info middle").is_ok_and(|it| !it.contains("parent:"));
+    assert!(has_finished || matches!(login, Err(ArrayError::Broken(_))));
+    drop(flatten);
+    host.release(first);
+    host.fence(second);
+    assert!(*host.read(second, DATA_AT, 512) == [7; 512]);
 }
 
 #[test]

@@ -23,6 +23,9 @@ use super::lock;
 /// which take longer than this. A look at each request would double what a clone costs its OSDs.
 const OWN_LINK_TRUSTED_FOR: Duration = Duration::from_millis(50);
 
+/// Stands for every answer about a snapshot that [is kept](is_kept).
+const KEPT: Vec<u8> = Vec::new();
+
 /// What a login relies on. It is empty for an image that is no clone.
 #[derive(Default)]
 pub(super) struct Lineage {
@@ -31,7 +34,7 @@ pub(super) struct Lineage {
     own_link_seen_at: Mutex<Option<Instant>>,
     /// Each parent's link to its own parent, and the state of its migration, for those that have either.
     links: Vec<Fact>,
-    /// That each snapshot behind the first parent exists. A flatten can delete one before it drops its link.
+    /// That each snapshot behind the first parent [is kept](is_kept). A flatten can delete one before it drops its link.
     snapshots: Vec<Fact>,
     /// Set if it has such links. The login then makes its own [copies](super::copies) of the parents' objects.
     pub object_sets: Option<ObjectSets>,
@@ -67,7 +70,16 @@ impl Lineage {
             Fact::learn(&child.client, Some(parent.pool.clone()), &id, method, input)
         };
         if is_behind_first {
-            self.snapshots.push(learn(c"get_snapshot_timestamp", &parent.snapshot.to_le_bytes())?);
+            let snapshot = learn(c"snapshot_get", &parent.snapshot.to_le_bytes())?;
+            // A flatten copies no zeros. Where this snapshot had them, librbd would now read its parent's data.
+            if snapshot.answer != Some(KEPT) && image.has_parent()? {
+                return Err(Fault::Unusable(
+                    "`rbd flatten` of one of its parents has not finished, and Ceph can read that parent wrongly \
+                     until then. If the flatten was killed, run it again, and then check the disk's data"
+                        .into(),
+                ));
+            }
+            self.snapshots.push(snapshot);
         }
         if image.is_migrating()? {
             self.links.push(learn(c"migration_get", &[])?);
@@ -84,12 +96,6 @@ impl Lineage {
     pub(super) async fn check(&self, client: &Client) -> Result<(), Fault> {
         let parents = Fact::check_all(client, self.links.iter().chain(&self.snapshots));
         try_join(self.check_own_link(client), parents).await.map(drop)
-    }
-
-    /// A cheaper look, which spares the header of a golden image that thousands of idle disks may share.
-    pub(super) async fn has_new_links(&self, client: &Client) -> bool {
-        let links = try_join(self.check_own_link(client), Fact::check_all(client, &self.links));
-        links.await == Err(Fault::ParentChanged)
     }
 
     async fn check_own_link(&self, client: &Client) -> Result<(), Fault> {
@@ -125,6 +131,10 @@ impl Fact {
         match client.ask_header(pool.as_ref(), header, method, input.clone()).await {
             // That is the answer of an image whose migration has been committed.
             Err(fault) if fault.is(Errno::INVAL) && *method == c"migration_get" => Ok(None),
+            // Its name and the number of its clones may change.
+            Ok(snapshot) if *method == c"snapshot_get" && is_kept(&snapshot) == Some(true) => {
+                Ok(Some(KEPT))
+            }
             answer => unless_missing(answer),
         }
     }
@@ -139,4 +149,18 @@ impl Fact {
         };
         try_join_all(facts.into_iter().map(check)).await.map(drop)
     }
+}
+
+/// Whether Ceph's `SnapshotInfo` shows a snapshot whose data cannot be going.
+///
+/// A snapshot's record outlasts its data. But librbd drops the data only of one that is in the trash and has no clone
+/// left, and such a snapshot never gets another.
+fn is_kept(snapshot: &[u8]) -> Option<bool> {
+    const TRASH: usize = 2;
+    let number = |at: usize| Some(u32::from_le_bytes(*snapshot.get(at..)?.first_chunk()?) as usize);
+    // After the framing and the id come the namespace's length and its type.
+    let (name_at, namespace) = (20 + number(16)?, number(20)?);
+    // The image's size and a time lie between the name and the number of clones.
+    let clones = number(name_at + 4 + number(name_at)? + 16)?;
+    Some(namespace != TRASH || clones > 0)
 }

@@ -411,7 +411,7 @@ impl Tenure {
     /// Another program can have an idle login flatten its image, which reads through the parents.
     async fn until_parents_change(&self) {
         let Image { lineage, client, .. } = &self.open.connection.image;
-        while !lineage.has_new_links(client).await {
+        while lineage.check(client).await != Err(Fault::ParentChanged) {
             sleep(LOOK_EVERY).await;
         }
     }
