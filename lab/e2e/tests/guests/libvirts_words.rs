@@ -44,17 +44,28 @@ fn each_ending_that_leaves_no_memory_voids_the_ticket() -> Result<()> {
         ("qemu-monitor-command example quit", "shutdown"),
         ("snapshot-revert example off", "from snapshot"),
     ] {
-        h1.virsh("start example --paused")?;
-        wait_for("its ticket", || h1.virsh(TICKET))?;
-        ensure!(ticket_in_entry(&cluster)?.is_some());
-        // QEMU may be gone before it has answered.
-        let said = h1.virsh(ending);
-        wait_for(&format!("libvirt to log {reason} after {said:?}"), || {
-            ensure!(h1.virsh(STATE)?.starts_with("shut off"));
-            let log = fs::read_to_string(h1.path_of("/var/log/libvirt/qemu/example.log"))?;
-            ensure!(log.contains(&format!("reason={reason}\n")), "{log}");
-            Ok(())
-        })?;
+        for tries in 1.. {
+            h1.virsh("start example --paused")?;
+            wait_for("its ticket", || h1.virsh(TICKET))?;
+            ensure!(ticket_in_entry(&cluster)?.is_some());
+            // QEMU may be gone before it has answered.
+            let said = h1.virsh(ending);
+            let logged = wait_for(&format!("libvirt to log {reason} after {said:?}"), || {
+                ensure!(h1.virsh(STATE)?.starts_with("shut off"));
+                let log = fs::read_to_string(h1.path_of("/var/log/libvirt/qemu/example.log"))?;
+                let run = log.rsplit(": starting up libvirt").next().unwrap_or_default();
+                let (_, rest) = run.split_once("shutting down, reason=").context(log.clone())?;
+                Ok(rest.split_once('\n').context(log.clone())?.0.to_owned())
+            })?;
+            if logged == reason {
+                break;
+            }
+            // If QEMU's exit resets the monitor before libvirt has read its last event, libvirt logs a crash.
+            ensure!(
+                reason == "shutdown" && logged == "crashed" && tries < 10,
+                "{ending}: {logged}"
+            );
+        }
         wait_for(&format!("`{ending}` to void the ticket"), || {
             ensure!(ticket_in_entry(&cluster)?.is_none());
             Ok(())
