@@ -30,11 +30,12 @@ So a guest whose manager has exited keeps its place for exactly as long as the o
 
 - The old relay's exit was first taken for the end of such a place. But a relay lives on while any other disk is not offered again, so a dead guest would have kept its successor out. The daemon looks for the socket among the relay's descriptors.
 - A relay lets go of a socket just before the daemon reads its message. A place therefore also lasts while any hand-over of that disk is under way.
+- A hand-over whose socket had hung up was first closed at once. But if a daemon dies in a hand-over, the next is given a socket that leads to the earlier relay, and that hangs up just as it sends the VMM's own. `daemons_may_come_and_go_between_any_two_messages…` lost its guest in 5 of 200 runs. Such a connection now only waits.
 - A spare file and `RENAME_EXCHANGE` would also have survived a full folder, but not every file system has that call. One page that is overwritten in place needs nothing.
 
 ## The cost
 
-A connection that is its disk's only writing process tests one flag in each turn, as before. Any other makes one `poll` for each other process's writing connection, in each turn that has a request. Neither was timed.
+A connection that is its disk's only writing process tests one flag in each turn, as before. Any other makes one `poll` for each other process's writing connection, in each turn that has a request. The second was not timed, and [the first does not show](cost-of-the-fixes.md#the-fixes-after-060).
 
 A hidden guest now keeps its place through a restart even if it has not written. If it closes the disk just then and its process lives on, it keeps others out until that process ends, as a known QEMU does.
 

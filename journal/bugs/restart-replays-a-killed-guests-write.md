@@ -8,7 +8,7 @@ A hand-over was never judged, and the dying QEMU stayed on the list of those tha
 
 ## Fix
 
-A holder that a newcomer passes is struck off. [The gate](../one-gate.md) hangs up on a hand-over whose socket is closed, or whose QEMU has been killed.
+A holder that a newcomer passes is struck off. [The gate](../one-gate.md) serves no hand-over whose socket is closed, or whose QEMU has been killed.
 
 ## Test
 

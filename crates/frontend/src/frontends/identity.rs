@@ -23,6 +23,13 @@ impl Client {
         }
     }
 
+    /// Whether the socket that was handed over is at its end. If that is a VMM's, the relay will hang up. If it led to
+    /// a still earlier relay, the VMM's own comes next. Either way the connection must only wait.
+    fn may_be_spent(&self) -> bool {
+        // A process that has connected for a holder may end before that does.
+        self.has_hung_up() || self.place.is_none() && self.process.is_some_and(Process::is_dying)
+    }
+
     /// Whether it was the client that ended the connection. Its relay's death looks the same, except
     /// on the client's own socket.
     fn has_left(&self, hangup: &Hangup) -> bool {
@@ -64,6 +71,7 @@ impl Frontends {
             let is_it = |it: &&mut Client| it.process == Some(process) && it.program.is_none();
             let Some(client) = self.client(key).filter(is_it) else { continue };
             match program {
+                _ if client.may_be_spent() => client.program = Some(Program::Relay),
                 Ok(program) => {
                     client.program = Some(*program);
                     self.seat_guest(key);
@@ -124,16 +132,12 @@ impl Frontends {
         let client = self.client(key).expect("it was just identified");
         client.is_awaited &= !client.connection.was_handed_over_idle();
         client.was_handed_over = true;
-        // The socket of a killed VMM stays open while its memory is freed, and another may have written since.
-        // A process that has connected for a holder may end before that does.
-        let is_own_process = client.place.is_none_or(|it| it.qemu().is_some());
-        if client.has_hung_up() {
-            return self.evict(key, &Hangup::Left);
+        // The socket of a killed QEMU stays open while its memory is freed, and another may have written since.
+        if let Some(killed) = client.qemu().filter(|it| it.process.is_dying()) {
+            return self.turn_away(key, Refusal::Killed(killed.process.pid));
         }
         match process.filter(|_| client.program.is_none()) {
-            _ if let Some(killed) = process.filter(|it| is_own_process && it.is_dying()) => {
-                self.turn_away(key, Refusal::Killed(killed.pid));
-            }
+            _ if client.may_be_spent() => client.program = Some(Program::Relay),
             Some(stranger) if !client.place.is_some_and(|it| it.is_guest()) => {
                 if let Err(error) = self.begin_to_recognise(disk, stranger) {
                     self.turn_away(key, Refusal::Unrecognised(stranger.pid, error.kind()));

@@ -205,9 +205,10 @@ fn a_killed_guest_that_is_handed_over_repeats_no_write_after_the_next_writers() 
     run(Command::new("mount").arg("--bind").arg(status).arg(format!("/proc/{}/status", qemu.id())));
     assert_eq!(RawNbd::open(&host, "a").write(0, &[1; 512]), 0);
     relay.finish();
-    wait_until("the guest is hung up on, or served", || {
-        vmm.get_features().is_err() || guest.completed(0) == 1
-    });
+    // The daemon answers these after it has taken the hand-over, and has had a turn at the ring.
+    let _ = vmm.get_features().and_then(|_| vmm.get_features());
+    assert_eq!(guest.completed(0), 0);
+    drop(vmm);
     drop(qemu.stdin.take());
     qemu.wait().unwrap();
     assert_eq!(RawNbd::open(&host, "a").read(0, 512), [1; 512]);
@@ -348,6 +349,13 @@ impl Mounted {
             .arg(self.path()));
     }
 
+    /// The kernel refuses this while the daemon has a record open for writing.
+    fn make_read_only(&self) {
+        let mut mount = Command::new("mount");
+        mount.args(["-o", "remount,ro"]).arg(self.path());
+        wait_until("the folder is read-only", || mount.status().unwrap().success());
+    }
+
     fn path(&self) -> &Path {
         self.0.path()
     }
@@ -376,7 +384,7 @@ fn a_guest_that_connects_while_the_folder_is_full_is_known_after_a_restart() {
 fn a_new_writer_waits_until_its_place_is_on_record() {
     let dir = Mounted::new();
     let host = MemoryHost::start(dir.path());
-    dir.mount("remount,ro");
+    dir.make_read_only();
     let mut tool = RawNbd::open(&host, "a");
     tool.send_write(0, &[1; 512]);
     wait_until("the record has failed", || {
@@ -394,7 +402,7 @@ fn a_guest_that_is_on_record_goes_on_after_a_restart_although_nothing_can_be_rec
     let host = MemoryHost::start(dir.path());
     let mut guest = connected("qemu", &host);
     let host = restart(host, dir.path(), export("a", 1));
-    dir.mount("remount,ro");
+    dir.make_read_only();
     let _reader = RawNbd::open(&host, "a");
     guest.say("aio_write -P 7 0 512");
     wait_until("it has written", || RawNbd::open(&host, "a").read(0, 512) == [7; 512]);
