@@ -110,3 +110,15 @@ The same, for e2158fff and c5fb94da. No request of the migrations failed.
 | the same | the longest wait of any request, ms | 59, 56, 46 | 60, 57, 45 |
 
 The machine was noisy: its processors waited longest for their host in the second pair of runs, and hardly at all in the third. Three runs show no cost and no gain. Ceph, iSCSI, write-through and libvirt were not timed.
+
+## The fixes after 0.6.0
+
+These are plain builds of e310862f and of 95bc5039, in three runs of `tandem-lab bench --turns --duration 5s --no-drain` on an AMD EPYC with nothing else running. Each figure is small writes' p99 in µs, with the fixes first.
+
+| workload | first run | second run | third run |
+| --- | --- | --- | --- |
+| `peak` | 178 and 181 | 196 and 198 | 188 and 189 |
+| `mixed` | 595 and 536 | 257 and 326 | 258 and 248 |
+
+The hypervisor held the processors back for 0.15, 0.14 and 0.14 s. `peak` is unchanged, and `mixed` differs by less than its runs do.
+Under `mixed`, large writes' medians were 555, 539 and 428 µs against 510, 454 and 439, and large reads' were 476, 486 and 379 against 444, 365 and 370. That may be the wait for [a segment's label](labels-first.md), and was not traced.

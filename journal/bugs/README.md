@@ -360,7 +360,9 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [full-pool-zeroes-a-clones-data.md](full-pool-zeroes-a-clones-data.md): A full pool zeroed a clone's data, and broke librbd's journal.
 - [garbled-drive-is-removed-unrepaired.md](garbled-drive-is-removed-unrepaired.md): A drive with damaged records was removed before their repair.
 - [going-back-fails-large-requests.md](going-back-fails-large-requests.md): Going back to 0.3.0 failed a guest's large requests.
+- [group-backup-lacks-part-of-a-guest.md](group-backup-lacks-part-of-a-guest.md): A backup of a group still succeeded with a part of its guest.
 - [group-moves-with-a-stopped-disk.md](group-moves-with-a-stopped-disk.md): A force moved a group although one of its volumes had gone back in time.
+- [guest-gets-past-the-note-of-its-snapshot.md](guest-gets-past-the-note-of-its-snapshot.md): A guest got past the note of its snapshot.
 - [guest-lost-its-second-cpus-timer.md](guest-lost-its-second-cpus-timer.md): An emulated guest lost its second CPU's timer while it booted.
 - [guest-with-a-checkpoint-is-not-restored.md](guest-with-a-checkpoint-is-not-restored.md): A guest that read a checkpoint could not be restored.
 - [guests-note-outlives-its-use.md](guests-note-outlives-its-use.md): A guest's note kept a disk that the guest no longer had.
@@ -368,6 +370,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [held-write-is-never-woken.md](held-write-is-never-woken.md): A held write was not woken when there was room again.
 - [hook-gives-a-stale-copy-the-disk.md](hook-gives-a-stale-copy-the-disk.md): The hook gave a stale copy the disk.
 - [hook-overlooks-a-single-quoted-path.md](hook-overlooks-a-single-quoted-path.md): The hook overlooked a disk that was given as JSON with single quotes.
+- [hook-undoes-a-change-of-a-stopped-guest.md](hook-undoes-a-change-of-a-stopped-guest.md): The hook undid a change of a guest that had just stopped.
 - [host-clings-to-stalled-etcd-member.md](host-clings-to-stalled-etcd-member.md): Hosts stayed with a member of etcd whose disk had hung.
 - [huge-setting-kills-the-daemon.md](huge-setting-kills-the-daemon.md): A huge tuning value killed the daemon.
 - [hung-block-device-holds-its-daemon.md](hung-block-device-holds-its-daemon.md): A hung block device kept its daemon from exiting.
