@@ -9,6 +9,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use tandem_protocol::{SMALL_REQUEST_BYTES, Time};
 
@@ -20,6 +21,8 @@ const DISK_RESERVE_BYTES: u64 = 4 << 20;
 const HOST_LIMIT_BYTES: u64 = 128 << 20;
 /// At a round trip of 300 µs, this many are 100,000 writes a second.
 const SMALL_WINDOW_BYTES: u64 = 32 * SMALL_REQUEST_BYTES;
+/// The window grows to keep that pace over a longer round trip, until the disk is out of memory.
+const MICROSECONDS_PER_SMALL_WRITE: u64 = 10;
 /// Enough that some writes are being copied while others are being staged, and others committed.
 const LARGE_WINDOW_BYTES: u64 = 4 << 20;
 
@@ -62,9 +65,12 @@ impl Class {
         2 * self.connection_limit_bytes()
     }
 
-    fn window_bytes(self) -> u64 {
+    fn window_bytes(self, round_trip: Duration) -> u64 {
         match self {
-            Self::SmallWrite => SMALL_WINDOW_BYTES,
+            Self::SmallWrite => {
+                let on_their_way = round_trip.as_micros() as u64 / MICROSECONDS_PER_SMALL_WRITE;
+                SMALL_WINDOW_BYTES.max(on_their_way * SMALL_REQUEST_BYTES)
+            }
             Self::LargeWrite => LARGE_WINDOW_BYTES,
             Self::SmallRead | Self::LargeRead => u64::MAX,
         }
@@ -124,6 +130,7 @@ impl HostBudget {
             window,
             orphan_writes,
             connections,
+            quickest: Quickest::default(),
         }))
     }
 }
@@ -136,6 +143,27 @@ struct DiskAccount {
     /// Unanswered writes whose connection has gone.
     orphan_writes: Cell<u64>,
     connections: Cell<usize>,
+    quickest: Quickest,
+}
+
+/// The least time that a disk's small writes have lately taken. A surge does not lengthen that.
+#[derive(Debug, Default)]
+struct Quickest {
+    /// In the last span that had any, or since.
+    settled: Cell<Duration>,
+    /// When the present span ends, and the least in it so far.
+    span: Cell<Option<(Time, Duration)>>,
+}
+
+impl Quickest {
+    const SPAN: Duration = Duration::from_millis(50);
+
+    fn note(&self, took: Duration, now: Time) {
+        let (end, least) = self.span.get().unwrap_or((now + Self::SPAN, took));
+        let least = least.min(took);
+        self.span.set(Some((end, least)).filter(|_| now < end));
+        self.settled.update(|settled| if now < end { settled.min(least) } else { least });
+    }
 }
 
 impl DiskAccount {
@@ -197,13 +225,7 @@ impl Budget {
         }
         account.writes.update(|count| count + u64::from(class.writes()));
         account.tallies().iter().for_each(|tally| tally.add(class, bytes));
-        Some(Permit {
-            account: Rc::clone(account),
-            class,
-            bytes,
-            in_window: false,
-            seen: self.now(),
-        })
+        Some(Permit { account: Rc::clone(account), class, bytes, entered: None, seen: self.now() })
     }
 
     /// When the present look at the guests began.
@@ -215,7 +237,7 @@ impl Budget {
     pub fn is_window_open(&self, class: Class) -> bool {
         let Account { disk, are_reads_paused, .. } = &*self.0;
         !self.has_orphan_writes()
-            && disk.window.get(class) < class.window_bytes()
+            && disk.window.get(class) < class.window_bytes(disk.quickest.settled.get())
             && (class.writes() || !are_reads_paused.get())
     }
 
@@ -253,7 +275,8 @@ pub struct Permit {
     account: Rc<Account>,
     class: Class,
     bytes: u64,
-    in_window: bool,
+    /// When it entered the window, while it is there.
+    entered: Option<Time>,
 }
 
 impl Permit {
@@ -278,15 +301,20 @@ impl Permit {
 
     /// Its request is on its way to the host.
     pub fn enter_window(&mut self) {
-        if !std::mem::replace(&mut self.in_window, true) {
+        if self.entered.is_none() {
             self.account.disk.window.add(self.class, self.bytes);
+            self.entered = Some(self.account.disk.host.now.get());
         }
     }
 
     /// The host has answered. A client that is slow to hear so must not hold up the disk.
     pub fn leave_window(&mut self) {
-        if std::mem::take(&mut self.in_window) {
-            self.account.disk.window.subtract(self.class, self.bytes);
+        if let Some(entered) = self.entered.take() {
+            let (disk, now) = (&self.account.disk, self.account.disk.host.now.get());
+            disk.window.subtract(self.class, self.bytes);
+            if self.class == Class::SmallWrite {
+                disk.quickest.note(now - entered, now);
+            }
         }
     }
 }
@@ -346,6 +374,26 @@ mod tests {
         assert_eq!(Class::ALL.map(|class| next.is_window_open(class)), [false; 4]);
         drop(left_behind);
         assert!(Class::ALL.iter().all(|class| next.is_window_open(*class)));
+    }
+
+    #[test]
+    fn the_window_of_small_writes_follows_the_round_trip() {
+        let (host, mut now) = (HostBudget::share(1), Time(0));
+        let budget = host.open_disk().open_connection();
+        let mut round = |micros| {
+            let next = || {
+                let is_open = budget.is_window_open(Class::SmallWrite);
+                let mut permit = budget.admit(Class::SmallWrite, 4096).filter(|_| is_open)?;
+                permit.enter_window();
+                Some(permit)
+            };
+            let in_flight = Vec::from_iter(std::iter::from_fn(next));
+            now = now + Duration::from_micros(micros);
+            host.set_time(now);
+            in_flight.len()
+        };
+        let windows = [100, 2000, 100].map(|it| (0..100).map(|_| round(it)).fold(0, |_, it| it));
+        assert_eq!(windows, [32, 200, 32]);
     }
 
     #[test]
