@@ -78,8 +78,8 @@ pub struct Args {
     /// [default: 13% of the flash]
     #[arg(long, value_name = "SIZE", value_parser = parse_size, help_heading = "The load")]
     pub(crate) dirty: Option<u64>,
-    /// The busiest host's disks, one at a time for half a second each, also write 1 MiB blocks at
-    /// this many megabytes a second, and 2,000 small writes a second
+    /// The busiest host's quietest disk also writes 1 MiB blocks at this many megabytes a second,
+    /// and 2,000 small writes a second. In `mirror-loss`, the lost mirror's disks take turns at that
     #[arg(long, value_name = "MB/S", value_parser = value_parser!(u32).range(1..))]
     #[arg(help_heading = "The load")]
     pub(crate) bulk: Option<u32>,

@@ -12,7 +12,8 @@ use indexmap::IndexMap;
 use serde::Serialize;
 
 use crate::report::{
-    BEHIND, Comparison, MAIN_NUMBER, MEAN_CORES, PER_HOST, Report, Spread, US_PER_MIB, number,
+    BEHIND, Comparison, MAIN_NUMBER, MEAN_CORES, PER_HOST, REPAIR_RATE, Report, Spread, US_PER_MIB,
+    number,
 };
 use crate::{Args, interrupt};
 
@@ -55,13 +56,15 @@ enum Limit {
     AtMost(f64),
     /// At most this many times the main number of another run.
     Times(f64, &'static str),
+    /// At least this share of the same figure in another run.
+    ShareOf(f64, &'static str),
     /// At most [`GOAL_US`], unless the floor takes over [`SLOW_FLOOR_US`] in this run. The machine
     /// is then too slow for that goal, and the limit follows the floor.
     Fast(&'static str),
     /// The same for the worst run, and not only the median.
     AlwaysFast(&'static str),
 }
-use Limit::{AlwaysFast, AtLeast, AtMost, Fast, Times};
+use Limit::{AlwaysFast, AtLeast, AtMost, Fast, ShareOf, Times};
 
 const GOAL_US: f64 = 200.0;
 const SLOW_FLOOR_US: f64 = 160.0;
@@ -72,9 +75,14 @@ const FLOOR_US_PER_MIB: f64 = 1400.0;
 
 const PEAK: &str = "--workload peak";
 const MIXED: &str = "--workload mixed";
+const BESIDE_BULK: &str = "--workload mixed --bulk 2000 --duration 2s";
+const REPAIRING: &str = "mirror-loss --workload mixed --dirty 2G --duration 8s";
+const REPAIRING_IDLY: &str = "mirror-loss --workload mixed --dirty 2G --duration 8s --rate 100";
+const FAR_MIRROR: &str =
+    "--workload plain --hosts 2 --owners 1 --disks 1 --rate 6000 --flash-latency 10ms --dirty 0";
 const OTHER_DISKS: &str = "other_disks_p99_us";
 
-const GOALS: [Goal; 17] = [
+const GOALS: [Goal; 21] = [
     goal("peak", PEAK, MAIN_NUMBER, AlwaysFast("--subjects floor --workload peak")),
     goal(
         "quiet",
@@ -103,10 +111,14 @@ const GOALS: [Goal; 17] = [
     ),
     goal("twice-peak", "--workload mixed --rate 16666", MAIN_NUMBER, AtMost(1000.0)),
     goal("database-twice", "--workload database --rate 16666", MAIN_NUMBER, AtMost(1000.0)),
-    goal("beside-bulk", "--workload mixed --bulk 2000 --duration 2s", MAIN_NUMBER, AtMost(400.0)),
+    goal("destage", MIXED, "array_busy_share", AtLeast(0.95)),
+    goal("bulk", BESIDE_BULK, "bulk_achieved_megabytes_per_second", AtLeast(1500.0)),
+    goal("beside-bulk", BESIDE_BULK, MAIN_NUMBER, AtMost(400.0)),
+    goal("far-mirror", FAR_MIRROR, PER_HOST, AtLeast(5900.0)),
     goal("mixed-migrating", "migration --workload mixed", OTHER_DISKS, AtMost(400.0)),
     goal("database-migrating", "migration --workload database", OTHER_DISKS, AtMost(400.0)),
-    goal("repairing", "mirror-loss --workload mixed", "p99_during_repair_us", AtMost(400.0)),
+    goal("repair", REPAIRING, REPAIR_RATE, ShareOf(0.5, REPAIRING_IDLY)),
+    goal("repairing", REPAIRING, "p99_during_repair_us", AtMost(400.0)),
     goal("mixed-nbd", "--workload mixed --front-end nbd", MAIN_NUMBER, Times(2.0, MIXED)),
     goal(
         "plain-nbd",
@@ -148,7 +160,7 @@ struct Verdict {
     subject: String,
     figure: &'static str,
     measured: Spread,
-    /// The main number of the run that the limit follows.
+    /// The figure of another run that the limit follows.
     beside: Option<Spread>,
     limit: f64,
     fell_behind: bool,
@@ -187,7 +199,7 @@ pub fn measure_goals(args: &GoalArgs, timeout: Option<Duration>) -> Result<Goals
 impl Goal {
     fn compared_with(&self) -> Option<&'static str> {
         match self.limit {
-            Times(_, run) | Fast(run) | AlwaysFast(run) => Some(run),
+            Times(_, run) | ShareOf(_, run) | Fast(run) | AlwaysFast(run) => Some(run),
             AtLeast(_) | AtMost(_) => None,
         }
     }
@@ -196,12 +208,13 @@ impl Goal {
         let judge = |(subject, figures): (String, IndexMap<_, Spread>)| {
             // Where both runs are of Tandem, each build is compared with itself.
             let other = other.as_ref().and_then(|it| it.0.get(&subject).or(it.0.values().next()));
-            let beside = other.and_then(|figures| figures.get(MAIN_NUMBER).copied());
-            let beside_us = beside.map_or(0.0, |it| it.median);
+            let followed = if let ShareOf(..) = self.limit { self.figure } else { MAIN_NUMBER };
+            let beside = other.and_then(|figures| figures.get(followed).copied());
+            let median_beside = beside.map_or(0.0, |it| it.median);
             let limit = match self.limit {
                 AtLeast(limit) | AtMost(limit) => limit,
-                Times(times, _) => times * beside_us,
-                Fast(_) | AlwaysFast(_) => GOAL_US.max(OVER_FLOOR * beside_us),
+                Times(times, _) | ShareOf(times, _) => times * median_beside,
+                Fast(_) | AlwaysFast(_) => GOAL_US.max(OVER_FLOOR * median_beside),
             };
             let measured = *figures
                 .get(self.figure)
@@ -209,7 +222,7 @@ impl Goal {
             let ever = |name| figures.get(name).is_some_and(|it| it.worst > 0.0);
             let (fell_behind, had_errors) = (ever(BEHIND), ever("errors"));
             let is_within = match self.limit {
-                AtLeast(_) => measured.median >= limit,
+                AtLeast(_) | ShareOf(..) => measured.median >= limit,
                 AlwaysFast(_) => measured.worst <= limit,
                 _ => measured.median <= limit,
             };

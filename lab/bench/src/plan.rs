@@ -90,7 +90,7 @@ pub struct Plan<'a> {
     pub rate: f64,
     pub seconds: f64,
     pub array_iops_per_host: f64,
-    /// The busiest host's disks that take turns at `--bulk`, by rank.
+    /// The busiest host's disks that write `--bulk`, by rank. If there are several, they take turns.
     pub bulk_writers: Vec<usize>,
     dirty_bytes: Option<u64>,
     flash_bytes: Option<u64>,
@@ -116,7 +116,7 @@ impl<'a> Plan<'a> {
             hosts,
             owners,
             disks,
-            bulk_writers: (0..disks).filter(|_| args.bulk.is_some()).collect(),
+            bulk_writers: args.bulk.map(|_| disks - 1).into_iter().collect(),
             even_hosts: args.even,
             even_disks: false,
             rate: args.rate.map_or(defaults.rate, f64::from),
@@ -224,6 +224,12 @@ impl<'a> Plan<'a> {
     pub fn doomed_flash_bytes(&self) -> Option<u64> {
         let bytes = (self.doomed_log_bytes(self.doomed?) + 2.0 * self.own_log_bytes(1.0)) / FULLEST;
         Some((bytes as u64).max(MIN_FLASH_BYTES).next_multiple_of(64 * MIB))
+    }
+
+    /// Megabytes a second for each host that outlives one. Each repaired byte is sent by one survivor and taken in
+    /// by another.
+    pub fn repair_rate(&self, bytes: u64, seconds: f64) -> f64 {
+        bytes as f64 / 1e6 / seconds / (self.hosts - 1) as f64
     }
 
     /// Changes the rate, and keeps the flash that the present one needs.

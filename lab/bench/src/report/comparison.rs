@@ -87,7 +87,7 @@ const COMPARED: &[(&str, Worst)] = &[
     ("indexes_loaded_seconds", Highest),
     ("served_after_seconds", Highest),
     ("moved_protected_after_seconds", Highest),
-    ("repair_megabytes_per_second", Lowest),
+    (super::REPAIR_RATE, Lowest),
     ("best_repair_megabytes_per_second", Lowest),
     ("failover_seconds", Highest),
     ("restart_seconds", Highest),

@@ -32,6 +32,8 @@ pub const BEHIND: &str = "hosts_that_fell_behind";
 pub const MEAN_CORES: &str = "host_cores_mean";
 /// The processor time of all hosts together, polling included, for each MiB that a guest writes.
 pub const US_PER_MIB: &str = "processor_time_per_mib_us";
+/// What an average survivor repairs after a host's death.
+pub const REPAIR_RATE: &str = "repair_megabytes_per_second";
 /// The condition that says how flash was reached.
 pub const FLASH_PATH: &str = "flash_reached_by";
 /// A host has fallen behind if most requests in the last tenth of the run took longer than this.

@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde::Deserialize;
 use tandem_cluster::harness::{Attachment, Cluster, DiskView};
 
@@ -13,7 +13,7 @@ use crate::args::{Args, Fault, spelling};
 use crate::load::{Control, Kind, Record, Seat};
 use crate::parallel;
 use crate::plan::{DEFAULTS, Defaults, DoomedHost, Plan, host_name};
-use crate::report::{Report, Summary};
+use crate::report::{REPAIR_RATE, Report, Summary};
 use crate::subject::{Subject, cluster};
 use crate::trial::Trial;
 use crate::workload::{PLAIN, PREWRITE_SIZES, Workload};
@@ -143,12 +143,10 @@ pub(super) fn fail_over(
 fn look(control: &Control<'_>, cluster: &Cluster, lost: &[String]) -> Result<Look> {
     let mut status = cluster.status()?;
     let disks: Vec<DiskView> = serde_json::from_value(status["disks"].take())?;
-    let hosts = status["hosts"].as_array().context("`status` lists no hosts")?;
-    let survivors = hosts.iter().filter(|host| host["name"] != host_name(0));
     let exposed: Vec<_> = disks.iter().filter(|it| it.underprotected_bytes != Some(0)).collect();
     Ok(Look {
         at: control.now(),
-        repaired_bytes: survivors.filter_map(|host| host["repaired_bytes"].as_u64()).sum(),
+        repaired_bytes: cluster::repaired_bytes(&status),
         moved_are_protected: !exposed.iter().any(|disk| lost.contains(&disk.name)),
         all_are_protected: exposed.is_empty(),
     })
@@ -176,8 +174,7 @@ fn add_repair(report: &mut Report, record: &Record, story: &Story, plan: &Plan) 
     let since_fault = &looks[1..];
     let when = |is_so: fn(&Look) -> bool| since_fault.iter().find(|it| is_so(it)).map(|it| it.at);
     let (moved, all) = (when(|it| it.moved_are_protected), when(|it| it.all_are_protected));
-    // Each repaired byte is sent by one survivor and taken in by another.
-    let rate = |bytes: u64, seconds: f64| bytes as f64 / 1e6 / seconds / (plan.hosts - 1) as f64;
+    let rate = |bytes, seconds| plan.repair_rate(bytes, seconds);
     let last = &looks[looks.len() - 1];
     let repaired_bytes = last.repaired_bytes.saturating_sub(looks[0].repaired_bytes);
     let rates = since_fault.iter().filter_map(|from| {
@@ -197,7 +194,7 @@ fn add_repair(report: &mut Report, record: &Record, story: &Story, plan: &Plan) 
     figures.set("protected_again_after_seconds", all.map(|at| at - struck));
     figures.set("ended_unprotected", u8::from(all.is_none()));
     figures.set("repaired_bytes", repaired_bytes);
-    figures.set("repair_megabytes_per_second", rate(repaired_bytes, last.at - struck));
+    figures.set(REPAIR_RATE, rate(repaired_bytes, last.at - struck));
     figures.set("best_repair_megabytes_per_second", rates.reduce(f64::max));
     figures.set("p99_during_repair_us", survivors.p99);
     figures.set("p99_after_repair_us", after.p99);

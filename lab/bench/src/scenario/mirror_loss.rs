@@ -6,7 +6,7 @@ use tandem_cluster::harness::Cluster;
 use crate::args::{Args, Fault, spelling};
 use crate::load::{Control, Kind, Sample};
 use crate::plan::{DEFAULTS, Defaults, Plan, host_name};
-use crate::report::{Report, Summary};
+use crate::report::{REPAIR_RATE, Report, Summary};
 use crate::subject::{Subject, cluster};
 use crate::trial::Trial;
 use crate::workload::{BULK_BLOCK_BYTES, TURN_SECONDS};
@@ -38,19 +38,22 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
         if args.bulk.is_some() {
             control.wait(TURN_SECONDS * (0.1 + 0.8 * fastrand::f64()))?;
         }
-        let struck = control.now();
+        let repaired_bytes = || Ok::<_, anyhow::Error>(cluster::repaired_bytes(&cluster.status()?));
+        let (before, struck) = (repaired_bytes()?, control.now());
         match args.fault {
             Fault::Kill => cluster.kill(&victim)?,
             Fault::Pause => cluster.pause(&victim)?,
         }
         let silent = control.now();
         let repaired = await_repair(control, &cluster, &affected, struck + plan.seconds)?;
+        let seconds = control.now() - struck;
+        let rate = plan.repair_rate(repaired_bytes()?.saturating_sub(before), seconds);
         // The load goes on a little, so that a wait at the very end of the repair shows.
         control.wait(0.5)?;
         cluster.kill(&victim)?;
-        Ok((struck, silent, repaired))
+        Ok((struck, silent, repaired, rate))
     };
-    let (record, (struck, silent, repaired)) = trial.run(|seat| plan.job(seat), script)?;
+    let (record, (struck, silent, repaired, rate)) = trial.run(|seat| plan.job(seat), script)?;
     cluster.start(&victim)?;
 
     let repair = struck..repaired.unwrap_or(f64::INFINITY);
@@ -74,6 +77,7 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
     }
     report.figures.set("p99_during_repair_us", during_repair.p99);
     report.figures.set("protected_again_after_seconds", repaired.map(|at| at - struck));
+    report.figures.set(REPAIR_RATE, rate);
     report.figures.set("ended_unprotected", u8::from(repaired.is_none()));
     report.add_latency("worst_host_during_repair", during_repair);
     trial.finish("longest_write_us")

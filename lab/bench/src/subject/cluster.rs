@@ -131,6 +131,12 @@ pub fn disks(cluster: &Cluster) -> Result<HashMap<String, DiskView>> {
     Ok(disks.into_iter().map(|disk| (disk.name.clone(), disk)).collect())
 }
 
+/// What the hosts that answered `status` have repaired since they started.
+pub fn repaired_bytes(status: &Value) -> u64 {
+    let hosts = status["hosts"].as_array().into_iter().flatten();
+    hosts.filter_map(|host| host["repaired_bytes"].as_u64()).sum()
+}
+
 /// `None` if some disk's is not known.
 pub fn dirty_bytes(cluster: &Cluster) -> Result<Option<u64>> {
     Ok(disks(cluster)?.values().map(|disk| disk.dirty_bytes).sum())
