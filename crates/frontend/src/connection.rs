@@ -138,6 +138,10 @@ pub trait Connection {
     fn was_handed_over_idle(&self) -> bool {
         false
     }
+    /// Whether a ring was past its first request as it was set up.
+    fn was_served_before(&self) -> bool {
+        false
+    }
     /// It is about to be closed for good, which is not the same as the daemon's end.
     fn dismiss(&mut self) {}
     /// Makes sure that new requests cause an event. Returns false if some have come already.

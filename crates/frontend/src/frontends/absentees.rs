@@ -51,6 +51,8 @@ impl Absentee {
 
 pub(super) struct Absentees {
     absent: Vec<Absentee>,
+    /// The earlier run may have had a guest of which it noted too little. See [`super::precedence`].
+    pub lacks_a_guest: bool,
     registry: Rc<Registry>,
     /// The exit of each process that is watched causes an event with this.
     token: Token,
@@ -58,12 +60,13 @@ pub(super) struct Absentees {
 
 impl Absentees {
     pub fn new(registry: Rc<Registry>, token: Token) -> Self {
-        Self { absent: Vec::new(), registry, token }
+        Self { absent: Vec::new(), lacks_a_guest: false, registry, token }
     }
 
     /// Adds those clients of an earlier run that may still live.
     pub fn inherit(mut self, disk: &str, earlier: &Attendance) -> Self {
         earlier.attendees().for_each(|it| self.add(it));
+        self.lacks_a_guest = earlier.attendees().any(|it| it.may_hide_a_guest());
         if self.iter().any(Absentee::is_unseen) {
             tracing::warn!(
                 disk,
@@ -74,13 +77,15 @@ impl Absentees {
         self
     }
 
+    /// The process's exit causes an event for as long as the result is kept.
+    pub fn watch(&self, process: Option<Process>) -> Option<OwnedFd> {
+        let exit = process?.watch()?;
+        let source = &mut SourceFd(&exit.as_raw_fd());
+        self.registry.register(source, self.token, Interest::READABLE).ok().map(|()| exit)
+    }
+
     pub fn add(&mut self, was: Attendee) {
-        let watch = |process: Option<Process>| {
-            let exit = process?.watch()?;
-            let source = &mut SourceFd(&exit.as_raw_fd());
-            self.registry.register(source, self.token, Interest::READABLE).ok().map(|()| exit)
-        };
-        let exits = [was.process, was.transit.map(|it| it.relay)].map(watch);
+        let exits = [was.process, was.transit.map(|it| it.relay)].map(|it| self.watch(it));
         self.absent.push(Absentee { was, exits });
     }
 

@@ -225,6 +225,8 @@ impl Frontends {
                 client.generation() == latest && self.awaited(disk, client.qemu()).any(is_another);
             client.session.budget.pause_reads(must_wait);
         }
+        let has_deferral = self.clients(disk).any(|it| it.deferral.is_some());
+        self.directory_changed |= has_deferral;
         self.review_gate(disk);
         self.release_reads();
         self.recount.insert(disk);

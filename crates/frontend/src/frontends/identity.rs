@@ -118,15 +118,18 @@ impl Frontends {
         if let (Some(vmm), Some(relayed)) =
             (client.connection.take_handed_over(), &mut client.relayed)
         {
-            let process = process::client_behind(&vmm);
             *relayed = relayed.closer().guard(UnixStream::from_std(vmm));
-            self.receive_hand_over(key, disk, process);
+            if !self.defer_hand_over(key, disk) {
+                self.receive_hand_over(key, disk);
+            }
             self.forget_exited(disk);
         }
         self.clients_changed(disk);
     }
 
-    fn receive_hand_over(&mut self, key: usize, disk: DiskId, process: Option<Process>) {
+    pub(super) fn receive_hand_over(&mut self, key: usize, disk: DiskId) {
+        let vmm = self.client(key).and_then(|it| it.relayed.as_ref());
+        let process = vmm.and_then(|it| process::client_behind(&**it));
         let qemu = process.and_then(|it| self.known_qemu(disk, it, Protocol::VhostUser));
         self.identify(key, process, qemu.map(Program::Qemu));
         let client = self.client(key).expect("it was just identified");

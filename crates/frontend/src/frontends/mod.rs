@@ -12,6 +12,7 @@ mod held_reads;
 mod identity;
 mod lobby;
 mod lookout;
+mod precedence;
 mod refusal;
 mod run_queue;
 mod stamps;
@@ -31,6 +32,7 @@ use lookout::Lookout;
 use mio::net::UnixStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use precedence::Deferral;
 use run_queue::RunQueue;
 use slab::Slab;
 pub use stamps::NotAdmitted;
@@ -109,6 +111,7 @@ struct Client {
     manner: Manner,
     /// It was handed over, so this daemon has not seen all of its manner.
     was_handed_over: bool,
+    deferral: Option<Deferral>,
     /// As whom it may write.
     place: Option<Party>,
     /// The next daemon would know of that place.
@@ -136,6 +139,7 @@ impl Client {
             program: None,
             manner: Manner::Plain,
             was_handed_over: false,
+            deferral: None,
             place: None,
             is_on_record: false,
             at_gate: Vec::new(),
@@ -243,9 +247,10 @@ impl Frontends {
         let stirred_before = mem::take(&mut self.stirred);
         if mem::take(&mut self.directory_changed) {
             self.expire(Instant::now());
-            Vec::from_iter(self.offers.keys().copied())
-                .into_iter()
-                .for_each(|it| self.forget_exited(it));
+            for disk in Vec::from_iter(self.offers.keys().copied()) {
+                self.resume_hand_overs(disk);
+                self.forget_exited(disk);
+            }
             self.admit_from_lobby();
         }
         self.lookout.look(|key| self.to_poll.push(key));

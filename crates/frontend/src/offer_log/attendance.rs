@@ -41,6 +41,15 @@ impl Attendee {
         self.place.is_some_and(Party::is_guest)
     }
 
+    /// Whether it may stand for a vhost-user guest whose connection the record cannot tell from others.
+    pub fn may_hide_a_guest(&self) -> bool {
+        let was_served = self.place.is_some() || self.may_repeat_writes;
+        self.protocol == Protocol::VhostUser
+            && was_served
+            && !self.is_guest()
+            && self.transit.is_none()
+    }
+
     /// Where it is, if it has no connection to this daemon.
     pub fn presence(&self) -> Presence {
         if self.transit.is_some_and(|it| it.relay.may_have_socket(it.socket)) {
@@ -120,8 +129,11 @@ impl Attendance {
 
     /// What holds of them for a daemon that has other pids or another clock.
     pub(super) fn unseen(&self) -> Self {
-        let nbd_clients = self.nbd_clients.iter().map(|it| it.unseen()).collect();
-        Self { nbd_clients, ..Self::default() }
+        let unseen = |it: Attendee| {
+            let process = it.process.map(Process::unseen);
+            Attendee { process, place: it.is_guest().then_some(Party::Behind(process)), ..it }
+        };
+        self.attendees().filter(|it| it.protocol == Protocol::Nbd).map(unseen).collect()
     }
 
     /// Completes a record of 0.3.0's, which did not say which clients are QEMUs. It waits for each of them.

@@ -191,6 +191,10 @@ impl Connection for Server {
         self.device.was_reset
     }
 
+    fn was_served_before(&self) -> bool {
+        self.device.slots.iter().any(|it| it.base != 0)
+    }
+
     fn dismiss(&mut self) {
         self.control.dismiss();
     }

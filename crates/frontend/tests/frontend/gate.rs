@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::fs;
+use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
@@ -19,7 +20,7 @@ use vhost::VhostBackend;
 use vhost::vhost_user::Frontend;
 use virtio_bindings::virtio_blk::VIRTIO_BLK_T_OUT as OUT;
 
-use crate::killed_relay::{relay_command, serve_if_relay};
+use crate::killed_relay::{connections_of, relay_command, serve_if_relay};
 use crate::memory_host::{MemoryHost, export, wait_until};
 use crate::raw_nbd::RawNbd;
 use crate::raw_vhost::{self, DATA, QUEUES, negotiate, negotiate_on};
@@ -29,6 +30,15 @@ use crate::writers::{NOT_PERMITTED, connected, refusal};
 
 fn shared() -> Export {
     Export { is_shared: true, ..export("a", 1) }
+}
+
+/// Changes what a daemon that has gone has left on record.
+fn edit_record(dir: &TempDir, edit: impl FnOnce(&mut serde_json::Value)) {
+    let files = dir.path().read_dir().unwrap().map(|it| it.unwrap().path());
+    let path = { files }.find(|it| it.extension().is_some_and(|it| it == "offer")).unwrap();
+    let mut record = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    edit(&mut record);
+    fs::write(path, record.to_string()).unwrap();
 }
 
 fn clients(host: &MemoryHost) -> Clients {
@@ -98,8 +108,13 @@ impl Drop for Stopped {
 }
 
 /// A process of this name connects a vhost-user socket, on which the test then speaks. It ends with its input.
-#[allow(unsafe_code)]
 fn connect_as(program: &str, host: &MemoryHost) -> (Child, Frontend) {
+    let (child, socket) = connect_socket_as(program, host);
+    (child, negotiate_on(Frontend::from_stream(socket, QUEUES as u64)))
+}
+
+#[allow(unsafe_code)]
+fn connect_socket_as(program: &str, host: &MemoryHost) -> (Child, UnixStream) {
     let address = SocketAddrUnix::new(host.addresses("a").vhost_user).unwrap();
     let socket = rustix::net::socket_with(
         AddressFamily::UNIX,
@@ -121,7 +136,7 @@ fn connect_as(program: &str, host: &MemoryHost) -> (Child, Frontend) {
         wait_until("it has a command line", || !fs::read(&command_line).unwrap().is_empty());
         child
     });
-    (child, negotiate_on(Frontend::from_stream(UnixStream::from(socket), QUEUES as u64)))
+    (child, socket.into())
 }
 
 fn boot(vmm: Frontend) -> (raw_vhost::Guest, Frontend) {
@@ -313,6 +328,79 @@ fn a_guest_out_of_sight_still_counts_after_a_restart_but_keeps_nobody_out() {
     assert!(!host.with(|it| it.frontends.is_free_to_leave(export("a", 1).disk)));
     let mut next = connected("qemu", &host);
     assert!(next.can("write") && matches!(clients(&host).staying, Staying::One(_)));
+}
+
+#[test]
+fn an_idle_guest_still_counts_for_a_daemon_in_another_pid_namespace() {
+    for program in ["proxy", "qemu"] {
+        let dir = tempdir().unwrap();
+        let host = MemoryHost::start(dir.path());
+        let mut guest = connected(program, &host);
+        drop(host);
+        edit_record(&dir, |it| it["pid_namespace"] = "pid:[1]".into());
+        let mut host = MemoryHost::start(dir.path());
+        for _ in 0..2 {
+            assert!(matches!(clients(&host).staying, Staying::One(_)), "{program}");
+            host = restart(host, dir.path(), export("a", 1));
+        }
+        assert!(guest.can("write") && matches!(clients(&host).staying, Staying::One(_)));
+        drop(guest);
+        assert!(host.with(|it| it.frontends.is_free_to_leave(export("a", 1).disk)));
+    }
+}
+
+/// Release 0.6.0 notes only the process that has connected.
+fn forget_hidden_guests(dir: &TempDir) {
+    edit_record(dir, |it| drop(it.as_object_mut().unwrap().remove("hidden").unwrap()));
+}
+
+#[test]
+fn a_guest_that_the_previous_release_served_keeps_its_disk_from_a_newcomer_that_is_handed_over_first()
+ {
+    serve_if_relay();
+    for has_manager_exited in [false, true] {
+        let dir = tempdir().unwrap();
+        let Daemon { host, relay } = Daemon::start(&dir, export("a", 1));
+        let (mut manager, mut socket) = connect_socket_as("manager", &host);
+        if !has_manager_exited {
+            // The test is then the manager of both.
+            socket = UnixStream::connect(host.addresses("a").vhost_user).unwrap();
+        }
+        let vmm = negotiate_on(Frontend::from_stream(socket.try_clone().unwrap(), QUEUES as u64));
+        let ((guest, _vmm), late) = (boot(vmm), negotiate(&host, "a"));
+        assert_eq!(guest.ask(0, OUT, 0, &[(DATA, 512, 0)]), 0);
+        clients(&host);
+        drop(host);
+        forget_hidden_guests(&dir);
+        drop(manager.stdin.take());
+        manager.wait().unwrap();
+        let (newcomer, late) = boot(late);
+        newcomer.submit(0, 10, OUT, 0, &[(DATA, 512, 0)]);
+        // The relay cannot hand the guest over while it waits for the rest of this GET_FEATURES.
+        socket.write_all(&1_u32.to_ne_bytes()).unwrap();
+        let _daemon = Daemon::start(&dir, export("a", 1));
+        wait_until("the newcomer has been handed over", || connections_of(relay) == 1);
+        let _ = late.get_features().and_then(|_| late.get_features());
+        socket.write_all(&[1_u32, 0].map(u32::to_ne_bytes).concat()).unwrap();
+        socket.read_exact(&mut [0; 20]).unwrap();
+
+        wait_until("one is refused", || late.get_features().is_err() || newcomer.completed(0) > 0);
+        assert_eq!(newcomer.completed(0), 0);
+        assert_eq!(guest.ask(0, OUT, 0, &[(DATA, 512, 0)]), 0);
+    }
+}
+
+#[test]
+fn a_guest_of_the_previous_release_whose_rings_are_new_goes_on_once_its_relay_has_nobody_else() {
+    serve_if_relay();
+    let dir = tempdir().unwrap();
+    let Daemon { host, .. } = Daemon::start(&dir, export("a", 1));
+    let (guest, _vmm) = boot(negotiate(&host, "a"));
+    clients(&host);
+    drop(host);
+    forget_hidden_guests(&dir);
+    let _daemon = Daemon::start(&dir, export("a", 1));
+    assert_eq!(guest.ask(0, OUT, 0, &[(DATA, 512, 0)]), 0);
 }
 
 #[test]

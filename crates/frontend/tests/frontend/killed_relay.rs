@@ -37,6 +37,12 @@ pub fn relay_command() -> impl Fn() -> Command + Send + 'static {
     }
 }
 
+pub fn connections_of(relay: impl std::fmt::Display) -> usize {
+    let threads = fs::read_dir(format!("/proc/{relay}/task")).unwrap().flatten();
+    let names = threads.flat_map(|it| fs::read_to_string(it.path().join("comm")));
+    names.filter(|it| it.trim() == Relay::CONNECTION_THREAD).count()
+}
+
 /// The relays of a daemon.
 #[derive(Clone, Default)]
 struct Relays(Arc<Mutex<Vec<Child>>>);
@@ -58,10 +64,7 @@ impl Relays {
     }
 
     fn connections(&self) -> usize {
-        let threads = fs::read_dir(format!("/proc/{}/task", self.0.lock().last().unwrap().id()));
-        let names =
-            threads.unwrap().flatten().flat_map(|it| fs::read_to_string(it.path().join("comm")));
-        names.filter(|it| it.trim() == Relay::CONNECTION_THREAD).count()
+        connections_of(self.0.lock().last().unwrap().id())
     }
 
     fn kill(&self) {
