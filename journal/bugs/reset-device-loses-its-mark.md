@@ -1,7 +1,7 @@
 # A guest that resets its device in a migration that has lost its relay has no mark
 
 A relay that is killed in a migration [now has an heir](#a-will-for-the-relay), so QEMU keeps its log and no mark is needed. This is still open where the connection closes all the same:
-if the daemon is killed too and systemd does not run it, or if the heir is killed too as it takes over.
+if the relay's [spare](#a-spare-and-a-will-that-outlasts-its-heir) is killed too, and neither a daemon nor systemd has the will.
 
 The mark then fails if the device is stopped at the switch-over, or has had no request since its reset. It also fails [for a legacy driver, and if the destination has lost a relay too](#attack).
 
@@ -84,6 +84,8 @@ The unit had the package's `Type`, `Restart`, `KillMode` and descriptor store, u
 
 ### What the will leaves
 
+This list, and the readings after it, are from before [the spare](#a-spare-and-a-will-that-outlasts-its-heir).
+
 - **No systemd, and both processes killed.** Nothing is left to hold the safe. A third process of Tandem's would only ask for one more kill.
 - **An heir that dies as it takes over.** It has taken the will, and has yet to map the guest's memory and write its own. That takes two kills in quick succession.
   To peek at the will would need a lock between heirs, and both the old safe and the new would hold one for a moment.
@@ -160,11 +162,38 @@ The first gap was tried again on paper. QEMU maps the in-flight region's descrip
 Another model, which had written none of this, agrees about the first gap. It does not agree that the heir's gap must stay, since nobody has tried to close it.
 The heir could peek at the will under a POSIX lock on its file of receipts, and have the kernel record the sending of its own will there, as a hand-over does. That has not been built.
 
+## A spare, and a will that outlasts its heir
+
+The first gap was defended by saying that a third process would only ask for one more kill. But two of the other gaps took just one kill, of a relay whose daemon was down or stopped, and a third process closes those too.
+
+So a relay now starts a spare for each safe (`spare.rs`). It is the same program, and only waits for the safe to hang up. If the will is still there a second later, the spare becomes that connection's relay, and starts a spare of its own.
+It waits that second because a daemon's relay is the better heir: it can give its new safe to systemd. Either heir is correct. The relay kills its spare when logging ends, so a VMM cannot make them pile up.
+
+The heir's gap is closed as the third reader proposed. An heir peeks at the will, and locks its file of receipts. The kernel records the sending of the heir's own will in that file, and only then does the old one go.
+A later heir discards a will that has such a record, so no two relays carry one connection on. The file also counts heirs, and the ninth gives up.
+
+| case, on QEMU 7.2 with no systemd | before | now |
+| --- | --- | --- |
+| The known issue's script, which killed the daemon and the relay | The guest ran with wrong data. | It ran with the right data. The migration ended 1.22 s after the kill, against 0.21 s. |
+| `killed_relay_fails_migration`, with the same kills | The guest was refused. | It was not refused. |
+
+The cost is one idle process for each vhost-user disk of a guest that is migrating away. Its start was not timed.
+
+**What is left** is to kill the relay and its spare within a second, while no daemon and no systemd has the safe. `pkill -9 tandem` does that on a host without systemd. Both scripts now kill the spare too, and still show their bugs.
+Nothing of Tandem's is then alive at the source, so [the arguments above](#what-is-left-and-why) stand. Three ways to trade that for a wait or a refusal were weighed again, and not built:
+
+| way | why not |
+| --- | --- |
+| Offer no dirty log without a supervisor's store | QEMU would refuse every migration on such a host, and the manual of 0.6.0 allows any supervisor. |
+| Without a store, answer a read only once QEMU has collected its pages | Every read of every such migration would wait for a pass over memory. |
+| Leave the socket's own end unread in QEMU's | The source's QEMU would hang for good, even in the usual case, where the mark holds the copy and the source goes on. |
+
 ## Test
 
 `fuzz/fuzz_targets/relay_will.rs` gives an heir damaged wills.
 
 `crates/frontend/tests/frontend/killed_relay.rs` kills a relay 40 times among a VMM's messages, and 40 times as it hands over. Each test failed in three runs of three before the receipts.
+It also kills 40 heirs as they take over, and a relay and then its spare while no daemon runs.
 
 `lab/e2e/tests/guests/relay_killed_in_migration.rs` tests the will with real guests, and plays systemd itself. The mark has
 `a_device_that_was_reset_while_its_migration_had_no_relay_does_not_pass_as_idle` and `a_guest_that_arrives_with_a_request_on_rings_that_no_relay_has_seen_is_held`, in `crates/frontend/tests/frontend/vhost_relay.rs`.

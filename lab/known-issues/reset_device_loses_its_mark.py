@@ -1,4 +1,4 @@
-"""A guest reads its disk in mid-migration, and its host's daemon and relay are killed, with no systemd to keep its connection. It then unbinds the disk's driver, and the migration completes.
+"""A guest reads its disk in mid-migration, and its host's daemon, its relay and that relay's spare are all killed, with no systemd to keep its connection. It then unbinds the disk's driver, and the migration completes.
 The destination runs the guest, whose memory lacks what it has read. With the argument `reload` the guest binds the driver again before the switch-over, and is held.
 It is not held if `legacy` gives it a legacy device as well, or if `reconnect` kills the destination's relay before the migration.
 With `refuse` or `stall` the destination knows of the kill at once, and hangs up on its QEMU or blocks that QEMU's main loop.
@@ -8,7 +8,7 @@ whose device is stopped without a word to its back end.
 Remedy: It lies in QEMU, which should give a migration up when it loses a part of the dirty log."""
 # needs: seconds=300 cores=2 gib=1
 from shell_guest import *
-from vmm import relays
+from vmm import kill_with_spares, relays
 from vhost_tap import Tap
 import hashlib
 DRIVER, RIGHT = "/sys/bus/virtio/drivers/virtio_blk", hashlib.md5(b"y\n" * 2 * M).hexdigest()
@@ -30,7 +30,7 @@ with Cluster(hosts=3, flash_size="64M") as c:
             b.qmp("migrate-incoming", uri=uri); limit(16 * M, 1); a.qmp("migrate", uri=uri)
             assert wait(90, lambda: a.qmp("query-migrate").get("ram", {}).get("dirty-sync-count", 0) > 2); limit(16 * K, 1); time.sleep(1)
             assert next_block(a) and a.disk_works()
-            [relay] = relays(c, "h1"); c.kill("h1"); os.kill(relay, signal.SIGKILL); killed = time.time()
+            [relay] = relays(c, "h1"); c.kill("h1"); kill_with_spares(relay); killed = time.time()
             if lever: heard = len(tap.requests); getattr(tap, *lever)()
             assert a.sh(f"echo virtio0 >{DRIVER}/unbind; ls /sys/block") == ""
             if "reload" in sys.argv: a.tty.sendall(f"echo virtio0 >{DRIVER}/bind &\n".encode()); time.sleep(3)

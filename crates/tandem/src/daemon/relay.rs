@@ -17,15 +17,16 @@ use crate::operate::block_on;
 pub fn spawn(global: &Global) -> anyhow::Result<Relay> {
     reap_earlier_relays();
     let json = global.json;
-    let command = move || {
-        // This is the daemon's own program, even after an upgrade has replaced the file.
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0("tandem").args(json.then_some("--json")).arg("vhost-relay");
-        // A signal for the daemon's process group must not reach it.
-        command.process_group(0).stdout(Stdio::null());
-        command
-    };
-    Relay::spawn(command).context("cannot start the vhost-user relay")
+    Relay::spawn(move || command(json)).context("cannot start the vhost-user relay")
+}
+
+fn command(json: bool) -> Command {
+    // This is the caller's own program, even after an upgrade has replaced the file.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("tandem").args(json.then_some("--json")).arg("vhost-relay");
+    // A signal for the caller's process group must not reach it.
+    command.process_group(0).stdout(Stdio::null());
+    command
 }
 
 /// A daemon that has replaced itself with a new run still has the last run's relay as a child.
@@ -54,5 +55,6 @@ pub fn run(global: &Global) -> anyhow::Result<()> {
     block_on(async { stop_signals.into_iter().try_for_each(|kind| signal(kind).map(drop)) })??;
     // It shares the bulk thread's core, and a migrating guest waits for the start of its ring.
     tandem_runtime::ask_for_short_slices();
-    Relay::serve(std::io::stdin()).context("cannot hear from the daemon")
+    Relay::serve_with_spares(std::io::stdin(), Some(&|| command(global.json)))
+        .context("cannot hear from the daemon")
 }

@@ -42,6 +42,12 @@ impl Relay {
         Ok(self.0.signal(Signal::KILL)?)
     }
 
+    /// Also kills the spare that it has for each migrating guest's connection, and those first.
+    pub fn kill_with_spares(self) -> Result<()> {
+        self.0.children()?.into_iter().try_for_each(|it| it.signal(Signal::KILL))?;
+        self.kill()
+    }
+
     /// Waits until it has handed all of its connections to the next daemon's relay.
     pub fn wait_for_exit(self) -> Result<()> {
         wait_until("the relay to exit", || !self.0.is_alive())

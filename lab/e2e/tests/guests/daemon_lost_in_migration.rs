@@ -76,7 +76,7 @@ fn a_guest_whose_relay_is_killed_too_never_runs_at_the_destination_and_can_try_a
         let (mut source, destination) = read_into_pages_already_sent(site)?;
         let relay = site.cluster.relay_of("h1")?;
         site.cluster.kill("h1")?;
-        relay.kill()?;
+        relay.kill_with_spares()?;
         source.set_migration_limits(FULL_SPEED, LONG_PAUSE)?;
         // From 10.1, QEMU gives the migration up by itself.
         if source.migration_outcome()?.is_ok() {

@@ -43,6 +43,21 @@ fn so_does_one_whose_daemon_is_killed_too_under_systemd() -> Result<()> {
 }
 
 #[test]
+fn so_does_one_whose_daemon_is_killed_too_without_systemd() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let (mut source, destination) = read_before_unloading(site)?;
+        let relay = site.cluster.relay_of("h1")?;
+        site.cluster.kill("h1")?;
+        relay.kill()?;
+        next_step(&mut source)?;
+        let has_heir = || site.cluster.log("h1").is_ok_and(|it| it.contains("has taken over"));
+        wait_until("the spare to take over", has_heir)?;
+        site.cluster.start("h1")?;
+        arrives_whole(source, destination)
+    })
+}
+
+#[test]
 fn so_does_one_that_was_waiting_for_the_daemons_reply() -> Result<()> {
     Site::run(FrontEnd::VhostUser, |site| {
         let mut systemd = Systemd::take_over(site)?;
@@ -187,7 +202,9 @@ impl Systemd {
         ensure!(relays.len() == 1, "the daemon has {} relays", relays.len());
         // A daemon that saw its relay die would start another.
         kill_process(self.daemon()?, Signal::STOP)?;
-        kill_process(relays[0], Signal::KILL)?;
+        // With a spare, systemd's copy of the safe would not be needed.
+        let doomed = children_of(relays[0].as_raw_nonzero())?.into_iter().chain(relays);
+        { doomed }.try_for_each(|it| kill_process(it, Signal::KILL))?;
         self.daemon = None;
         Ok(())
     }

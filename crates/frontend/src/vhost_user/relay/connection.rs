@@ -3,7 +3,7 @@
 
 use std::io::{self, ErrorKind, Read};
 use std::net::Shutdown;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use super::message::{self, Message, Packet, Received, malformed};
 use super::receipts::Receipts;
 use super::successor::Successor;
 use super::vmm_state::{RELAY_FEATURES, VmmState};
-use super::will::{Affairs, Duties, Estate, Safe, Side};
+use super::will::{Affairs, Claim, Custodians, Duties, Estate, MOST_DEATHS, Safe, Side};
 use crate::connection::Complaints;
 use crate::process;
 
@@ -40,9 +40,6 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// How long a VMM must have been silent before it is told of a new size. QEMU 7.2 serves that request
 /// even while it waits for a reply, and then takes one reply for the other.
 const QUIET: Duration = Duration::from_millis(50);
-
-/// A message that several relays have died on may be what kills them, and other guests' connections with them.
-const MOST_DEATHS: u8 = 8;
 
 #[derive(Debug)]
 pub struct Sockets {
@@ -82,15 +79,26 @@ impl Sockets {
 pub fn run(
     attachment: &Attachment,
     sockets: &Sockets,
-    estate: Option<Estate>,
-    keeper: BorrowedFd,
+    estate: Option<(Claim, Estate)>,
+    custodians: Custodians,
     share: Share,
     complaints: &Mutex<Complaints>,
 ) {
     let (disk, state) = (attachment.export.name.as_str(), VmmState::new(attachment, share));
     let (safe, affairs, peeked, peer) = Default::default();
-    let mut connection =
-        Connection { safe, affairs, peeked, keeper, attachment, sockets, complaints, state, peer };
+    let (claim, estate) = estate.unzip();
+    let mut connection = Connection {
+        safe,
+        claim,
+        affairs,
+        peeked,
+        custodians,
+        attachment,
+        sockets,
+        complaints,
+        state,
+        peer,
+    };
     let outcome = set_timeouts(&sockets.vmm())
         // The least buffer holds a few messages. So few descriptors wait for a daemon that is busy.
         .and_then(|()| Ok(set_socket_send_buffer_size(&sockets.daemon, 0)?))
@@ -98,8 +106,8 @@ pub fn run(
         .and_then(|()| estate.map_or(Ok(()), |estate| connection.inherit(estate)))
         .and_then(|()| connection.forward())
         .and_then(|()| attachment.address.as_ref().map_or(Ok(()), |it| connection.stand_in(it)));
-    let Connection { safe, state, peer, .. } = connection;
-    drop(safe);
+    let Connection { safe, claim, state, peer, .. } = connection;
+    drop((safe, claim));
     let has_stale_memory = state.has_stale_memory();
     drop(state);
     if has_stale_memory {
@@ -145,10 +153,12 @@ impl Peer {
 struct Connection<'a> {
     /// Only while the VMM logs. Dropped first, so that a will never has the last copy of a descriptor.
     safe: Option<Safe>,
+    /// Only until an heir has written its own will.
+    claim: Option<Claim>,
     affairs: Affairs,
     /// The message in hand is still on its socket, and has so many bytes.
     peeked: Option<(Side, usize)>,
-    keeper: BorrowedFd<'a>,
+    custodians: Custodians<'a>,
     attachment: &'a Attachment,
     sockets: &'a Sockets,
     /// Shared by the attachment's connections, so that they cannot fill the log.
@@ -188,17 +198,18 @@ impl Connection<'_> {
 
     /// Without a will the connection goes on, and closes if the relay dies.
     fn write_will(&mut self, duties: &Duties) -> Option<Receipts> {
+        let claim = self.claim.take();
         if !self.state.is_logging() {
             self.safe = None;
             return None;
         }
-        let safe = self.safe.take().map_or_else(|| Safe::deposit(self.keeper), Ok);
+        let safe = self.safe.take().map_or_else(|| Safe::deposit(self.custodians), Ok);
         let written = safe.and_then(|safe| {
             let mut attachment = self.attachment.clone();
             attachment.export.size_bytes = self.state.size_bytes;
             let (sockets, setup) =
                 ([&*self.sockets.vmm(), &self.sockets.daemon], self.state.bequest());
-            self.safe.insert(safe).put(attachment, sockets, &setup, &self.affairs, duties)
+            self.safe.insert(safe).put(attachment, sockets, &setup, &self.affairs, duties, claim)
         });
         // A daemon that has gone adds nothing to the log, and the next has a relay of its own.
         if let Err(error) = &written

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::{ioctl_fionbio, ioctl_fionread, retry_on_intr};
+use rustix::io::{ioctl_fionbio, retry_on_intr};
 use rustix::net::{Shutdown, shutdown};
 
 use super::{connection, message, packet_pair, will};
@@ -73,7 +73,7 @@ impl Keeper {
         let this = self.this.clone();
         let watch = move || {
             let _ = wait(&safe.socket, PollFlags::RDHUP);
-            while ioctl_fionread(&safe.socket).is_ok_and(|bytes| bytes > 0) {
+            while will::is_in(&safe.socket) {
                 let Some(keeper) = this.upgrade() else { return safe.leave_to_the_next_daemon() };
                 // If it fails, the will is still there at the next look.
                 let _ = keeper.send(will::SAFE, &[safe.socket.as_fd()]);
@@ -107,7 +107,7 @@ fn receive_safes(keeper: &Weak<Keeper>, relay: &OwnedFd) {
     }
 }
 
-fn wait(socket: &OwnedFd, events: PollFlags) -> io::Result<()> {
+pub fn wait(socket: &OwnedFd, events: PollFlags) -> io::Result<()> {
     Ok(retry_on_intr(|| poll(&mut [PollFd::new(socket, events)], None)).map(drop)?)
 }
 

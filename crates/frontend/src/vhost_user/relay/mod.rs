@@ -10,8 +10,8 @@
 //! and then hands the connection to its [`successor`]. Requests never pass through the relay: the
 //! daemon gets the guest's memory and eventfds, and uses them itself.
 //!
-//! If the relay is itself killed in a migration, another carries on from its [`will`]. Where that is
-//! lost too, the destination's relay can tell by a [`marker`], and does not let the guest run.
+//! If the relay is itself killed in a migration, another carries on from its [`will`], if need be a
+//! [`spare`]. Where that is lost too, the destination's relay can tell by a [`marker`], and does not let the guest run.
 
 mod address_space;
 mod connection;
@@ -20,6 +20,7 @@ mod marker;
 mod message;
 mod receipts;
 mod setup;
+mod spare;
 mod successor;
 mod vmm_state;
 mod will;
@@ -44,7 +45,8 @@ use self::address_space::AddressSpace;
 use self::connection::Sockets;
 use self::keeper::Keeper;
 pub(super) use self::message::{HAND_OVER, announce_size, dismiss, take_hand_over};
-use self::will::Estate;
+use self::spare::SpareCommand;
+use self::will::{Claim, Custodians, Estate, Inheritance};
 use crate::closer::Interruptions;
 use crate::connection::Complaints;
 use crate::process::Process;
@@ -56,6 +58,8 @@ const MAX_CONNECTIONS_PER_ATTACHMENT: usize = 16;
 const MAX_ATTACHMENT_BYTES: usize = 16 << 10;
 
 type AttachmentId = (DiskId, Generation);
+/// A connection that is new, or is inherited.
+type Arrival = (Option<(Claim, Estate)>, Attachment, Sockets);
 
 /// What a connection belongs to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,12 +148,18 @@ impl Relay {
     /// The relay itself. Returns when the daemon has gone, and every connection has been handed
     /// over or closed.
     pub fn serve(daemon: impl AsFd) -> io::Result<()> {
+        Self::serve_with_spares(daemon, None)
+    }
+
+    /// Like [`Self::serve`], but each migrating guest's connection gets a process that outlives this one.
+    pub fn serve_with_spares(daemon: impl AsFd, spare: Option<SpareCommand>) -> io::Result<()> {
         let (space, daemon) = (&AddressSpace::default(), daemon.as_fd());
+        let custodians = Custodians { keeper: daemon, spare };
         thread::scope(|scope| {
             let mut threads: Vec<(AttachmentId, Weak<Sockets>, ScopedJoinHandle<()>)> = Vec::new();
             let mut complaints: BTreeMap<AttachmentId, Arc<Mutex<Complaints>>> = BTreeMap::new();
             loop {
-                let (attachment, sockets, estate) = match next_connection(daemon) {
+                let (estate, attachment, sockets) = match next_connection(daemon) {
                     Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),
                     // Out of descriptors. The VMM sees its connection close, and tries again.
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => continue,
@@ -179,7 +189,14 @@ impl Relay {
                     siblings.iter().filter_map(Weak::upgrade).for_each(|it| it.pass_on_hangup());
                     let share = space.open(id);
                     let run = || {
-                        connection::run(&attachment, &sockets, estate, daemon, share, &complaints);
+                        connection::run(
+                            &attachment,
+                            &sockets,
+                            estate,
+                            custodians,
+                            share,
+                            &complaints,
+                        );
                     };
                     if catch_unwind(AssertUnwindSafe(run)).is_err() {
                         let disk = &attachment.export.name;
@@ -200,18 +217,26 @@ impl Relay {
     }
 }
 
-/// The daemon sends a new connection's two sockets, or the safe of a relay that was killed.
-fn next_connection(daemon: impl AsFd) -> io::Result<(Attachment, Sockets, Option<Estate>)> {
+/// The daemon sends a new connection's two sockets, or the safe of a relay that was killed. A spare is sent
+/// the safe of one that lives.
+fn next_connection(daemon: impl AsFd) -> io::Result<Arrival> {
     let (mut packet, mut files) = (vec![0; MAX_ATTACHMENT_BYTES], Vec::new());
     let len = message::receive_once(daemon, &mut packet, &mut files)?;
-    if &packet[..len] == will::SAFE {
-        let taken = files.pop().and_then(|safe| Estate::take(safe).ok());
-        let (estate, [vmm, daemon]) = taken.ok_or(io::ErrorKind::InvalidData)?;
-        return Ok((estate.will.attachment.clone(), Sockets::new(vmm, daemon), Some(estate)));
+    let inherit: Option<fn(&OwnedFd) -> _> = match &packet[..len] {
+        will::SAFE => Some(will::claim),
+        spare::STAND_BY => Some(spare::stand_by),
+        _ => None,
+    };
+    if let Some(inherit) = inherit {
+        let inherited = files.pop().and_then(|safe| inherit(&safe).ok());
+        let Inheritance { claim, estate, sockets: [vmm, daemon] } =
+            inherited.ok_or(io::ErrorKind::InvalidData)?;
+        let attachment = estate.will.attachment.clone();
+        return Ok((Some((claim, estate)), attachment, Sockets::new(vmm, daemon)));
     }
     let [daemon, vmm] = <[OwnedFd; 2]>::try_from(files).map_err(|_| io::ErrorKind::InvalidData)?;
     let sockets = Sockets::new(vmm.into(), daemon.into());
-    Ok((serde_json::from_slice(&packet[..len])?, sockets, None))
+    Ok((None, serde_json::from_slice(&packet[..len])?, sockets))
 }
 
 fn packet_pair() -> io::Result<(OwnedFd, OwnedFd)> {

@@ -19,43 +19,79 @@ use vm_memory::{FileOffset, MmapRegion};
 enum Call {
     Read,
     Send,
+    Bequeath,
 }
 
-const FILE_BYTES: usize = 2 * size_of::<mmsghdr>();
+const HEIRS_AT: usize = 3 * size_of::<mmsghdr>();
+const FILE_BYTES: usize = HEIRS_AT + 1;
 
-/// The receipts for one read and one send.
+/// The receipts for one read, one send, and an heir's will.
 pub struct Receipts {
     memory: MmapRegion,
 }
 
 impl AsFd for Receipts {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.memory.file_offset().expect("it maps a file").file().as_fd()
+        self.file().as_fd()
     }
 }
 
 impl Receipts {
     pub fn new() -> io::Result<Self> {
-        let file = File::from(memfd_create("tandem-receipts", MemfdFlags::CLOEXEC)?);
+        Self::map(memfd_create("tandem-receipts", MemfdFlags::CLOEXEC)?.into())
+    }
+
+    /// A dead relay's receipts, unless another heir has them. The lock ends with this, or with the process.
+    pub fn lock(file: &OwnedFd) -> io::Result<Self> {
+        // All copies of a descriptor would share one lock.
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+        let file = File::options().read(true).write(true).open(path)?;
+        file.try_lock()?;
+        Self::map(file)
+    }
+
+    fn map(file: File) -> io::Result<Self> {
         file.set_len(FILE_BYTES as u64)?;
         let memory = MmapRegion::from_file(FileOffset::new(file, 0), FILE_BYTES);
         Ok(Self { memory: memory.map_err(io::Error::other)? })
     }
 
-    /// How many bytes were read, and how many were sent, by the process whose receipts are in this file.
-    pub fn counts(file: OwnedFd) -> io::Result<[usize; 2]> {
-        let file = File::from(file);
+    fn file(&self) -> &File {
+        self.memory.file_offset().expect("it maps a file").file()
+    }
+
+    /// How many bytes were read, how many were sent, and how many an heir's will had.
+    pub fn counts(&self) -> io::Result<[usize; 3]> {
         let count = |call: Call| {
             let (mut count, mut at) = ([0; 4], call as usize * size_of::<mmsghdr>());
             at += offset_of!(mmsghdr, msg_len);
-            file.read_exact_at(&mut count, at as u64).map(|()| u32::from_ne_bytes(count) as usize)
+            let read = self.file().read_exact_at(&mut count, at as u64);
+            read.map(|()| u32::from_ne_bytes(count) as usize)
         };
-        Ok([count(Call::Read)?, count(Call::Send)?])
+        Ok([count(Call::Read)?, count(Call::Send)?, count(Call::Bequeath)?])
+    }
+
+    /// Notes one more heir of the will, and returns how many it has had.
+    pub fn count_heir(&self) -> io::Result<u8> {
+        let mut earlier = [0];
+        self.file().read_exact_at(&mut earlier, HEIRS_AT as u64)?;
+        let heirs = earlier[0].saturating_add(1);
+        self.file().write_all_at(&[heirs], HEIRS_AT as u64).map(|()| heirs)
+    }
+
+    /// Puts the will that replaces this one into an empty safe.
+    pub fn bequeath(
+        &mut self,
+        safe: BorrowedFd,
+        text: &[u8],
+        files: &[BorrowedFd],
+    ) -> io::Result<()> {
+        self.call(Call::Bequeath, safe, &mut text.to_vec(), files)
     }
 
     /// Takes bytes that have been peeked at off the socket, with their descriptors.
     pub fn discard(&mut self, socket: &UnixStream, bytes: usize) -> io::Result<()> {
-        self.call(Call::Read, socket, &mut vec![0; bytes], &[])
+        self.call(Call::Read, socket.as_fd(), &mut vec![0; bytes], &[])
     }
 
     pub fn send(
@@ -64,14 +100,14 @@ impl Receipts {
         bytes: &[u8],
         files: &[BorrowedFd],
     ) -> io::Result<()> {
-        self.call(Call::Send, socket, &mut bytes.to_vec(), files)
+        self.call(Call::Send, socket.as_fd(), &mut bytes.to_vec(), files)
     }
 
     #[allow(unsafe_code)]
     fn call(
         &mut self,
         call: Call,
-        socket: &UnixStream,
+        socket: BorrowedFd,
         bytes: &mut [u8],
         files: &[BorrowedFd],
     ) -> io::Result<()> {
@@ -80,7 +116,7 @@ impl Receipts {
         // SAFETY: this only adds numbers.
         let control_bytes = unsafe { libc::CMSG_SPACE(files_bytes) } as usize;
         let mut control = vec![0_usize; control_bytes.div_ceil(size_of::<usize>())];
-        // SAFETY: the mapping is aligned and has room for both headers, zeros are a valid one, and no other
+        // SAFETY: the mapping is aligned and has room for every header, zeros are a valid one, and no other
         // process writes to it.
         let entry = unsafe { &mut *self.memory.as_ptr().cast::<mmsghdr>().add(call as usize) };
         (entry.msg_hdr.msg_iov, entry.msg_hdr.msg_iovlen) = (&raw mut data, 1);
@@ -107,7 +143,9 @@ impl Receipts {
                     Call::Read => {
                         libc::recvmmsg(socket, entry, 1, libc::MSG_DONTWAIT, std::ptr::null_mut())
                     }
-                    Call::Send => libc::sendmmsg(socket, entry, 1, libc::MSG_NOSIGNAL),
+                    Call::Send | Call::Bequeath => {
+                        libc::sendmmsg(socket, entry, 1, libc::MSG_NOSIGNAL)
+                    }
                 }
             };
             match (done, io::Error::last_os_error()) {

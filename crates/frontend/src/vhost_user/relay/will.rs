@@ -1,12 +1,13 @@
 //! What lets another relay carry a migrating guest's connection on, if this one is killed.
 //!
 //! A will is one packet, with the device's state and copies of all of the connection's descriptors.
-//! It lies unread in a socket pair, the safe, whose reading end the [`keeper`](super::keeper) has.
+//! It lies unread in a socket pair, the safe, whose reading end the [`keeper`](super::keeper) and a [`Spare`] have.
 //! So neither the VMM's socket nor the daemon's closes with the relay, and the VMM keeps its log.
 //!
 //! An heir must never have to guess whether a message was read or answered. So the relay only peeks at a message,
 //! and writes a will with the state after it, and with the [`Duties`] to take it off its socket and to pass it on.
 //! The kernel records each of those in the will's [`Receipts`]. The old will goes only once the new one is there.
+//! That holds for an heir's first will too, whose writing is recorded in the receipts of the one that it has claimed.
 
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -16,7 +17,7 @@ use std::rc::Rc;
 
 use rustix::io::{ioctl_fionread, retry_on_intr};
 use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, recv, recvmsg, sendmsg,
 };
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,7 @@ use vhost::vhost_user::message::MAX_ATTACHED_FD_ENTRIES;
 
 use super::message::{Message, Packed, Packet, malformed};
 use super::receipts::Receipts;
+use super::spare::{Spare, SpareCommand};
 use super::{Attachment, packet_pair};
 
 /// The kernel's limit for one packet. A device with the most queues and regions has 165, and a message at most 32 more.
@@ -31,6 +33,9 @@ const MAX_FILES: usize = 253;
 const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(MAX_FILES));
 /// Over twice what that device needs.
 const MAX_BYTES: usize = 128 << 10;
+
+/// What several relays have died on may be what kills them, and other guests' connections with them.
+pub const MOST_DEATHS: u8 = 8;
 
 /// The text of a packet that brings a safe, to the daemon or from it.
 pub const SAFE: &[u8] = b"safe";
@@ -74,7 +79,7 @@ pub struct Will {
     send: Option<(Side, Vec<u8>)>,
 }
 
-/// A will that has been taken from its safe, with the descriptors that came with it.
+/// A dead relay's will, with the descriptors that came with it.
 pub struct Estate {
     pub will: Will,
     /// From its receipts.
@@ -82,38 +87,72 @@ pub struct Estate {
     files: Vec<OwnedFd>,
 }
 
-impl Estate {
-    /// Also returns the VMM's socket and the daemon's. Only one caller gets a safe's last will.
-    pub fn take(safe: impl AsFd) -> io::Result<(Self, [UnixStream; 2])> {
-        let (mut text, mut space) = (vec![0; MAX_BYTES], [MaybeUninit::uninit(); ANCILLARY_BYTES]);
-        loop {
-            let in_safe = ioctl_fionread(&safe)?;
-            let mut ancillary = RecvAncillaryBuffer::new(&mut space);
-            let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
-            let len =
-                recvmsg(&safe, &mut [IoSliceMut::new(&mut text)], &mut ancillary, flags)?.bytes;
-            let Some(RecvAncillaryMessage::ScmRights(files)) = ancillary.drain().next() else {
-                return Err(malformed("an empty safe"));
-            };
-            let mut files = Vec::from_iter(files).into_iter();
-            if len as u64 != in_safe {
-                // The relay died before it could revoke this one.
-                continue;
-            }
-            let (Some(vmm), Some(daemon), Some(receipts)) =
-                (files.next(), files.next(), files.next())
-            else {
-                return Err(malformed("a will without sockets"));
-            };
-            let (will, counts) =
-                (serde_json::from_slice(&text[..len])?, Receipts::counts(receipts)?);
-            return Ok((
-                Self { will, counts, files: files.collect() },
-                [vmm.into(), daemon.into()],
-            ));
-        }
-    }
+/// One heir's sole right to the first will of a safe. The will stays there until this is dropped, so it outlasts
+/// that heir's death.
+pub struct Claim {
+    safe: OwnedFd,
+    /// Their file is locked.
+    receipts: Receipts,
+}
 
+impl Drop for Claim {
+    fn drop(&mut self) {
+        drop_will(&self.safe);
+    }
+}
+
+pub struct Inheritance {
+    /// First, so that a will never has the last copy of a descriptor.
+    pub claim: Claim,
+    pub estate: Estate,
+    /// The VMM's and the daemon's.
+    pub sockets: [UnixStream; 2],
+}
+
+pub fn is_in(safe: impl AsFd) -> bool {
+    ioctl_fionread(safe).is_ok_and(|bytes| bytes > 0)
+}
+
+/// Takes a safe whose relay has died. It fails while another heir has a claim, and removes a will that is of no use.
+pub fn claim(safe: &OwnedFd) -> io::Result<Inheritance> {
+    let (mut text, mut space) = (vec![0; MAX_BYTES], [MaybeUninit::uninit(); ANCILLARY_BYTES]);
+    loop {
+        let (in_safe, safe) = (ioctl_fionread(safe)?, safe.try_clone()?);
+        let mut ancillary = RecvAncillaryBuffer::new(&mut space);
+        let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT | RecvFlags::PEEK;
+        let got = recvmsg(&safe, &mut [IoSliceMut::new(&mut text)], &mut ancillary, flags)?;
+        if got.flags.contains(ReturnFlags::CTRUNC) {
+            return Err(io::Error::other("the relay is out of descriptors"));
+        }
+        let Some(RecvAncillaryMessage::ScmRights(files)) = ancillary.drain().next() else {
+            return Err(malformed("an empty safe"));
+        };
+        let mut files = Vec::from_iter(files).into_iter();
+        let (Some(vmm), Some(daemon), Some(receipts)) = (files.next(), files.next(), files.next())
+        else {
+            return Err(malformed("a will without sockets"));
+        };
+        let receipts = Receipts::lock(&receipts)?;
+        // The last holder of the lock has removed that will.
+        if ioctl_fionread(&safe)? != in_safe {
+            continue;
+        }
+        let claim = Claim { safe, receipts };
+        let [read, sent, bequeathed] = claim.receipts.counts()?;
+        // The relay, or an heir, died between writing the next will and revoking this one.
+        if got.bytes as u64 != in_safe || bequeathed > 0 {
+            continue;
+        }
+        if claim.receipts.count_heir()? > MOST_DEATHS {
+            return Err(malformed("a will that its heirs keep dying on"));
+        }
+        let will = serde_json::from_slice(&text[..got.bytes])?;
+        let estate = Estate { will, counts: [read, sent], files: files.collect() };
+        return Ok(Inheritance { claim, estate, sockets: [vmm.into(), daemon.into()] });
+    }
+}
+
+impl Estate {
     /// The messages that make up the device's state, and what the dead relay has left undone. It fails if the
     /// connection is no longer that relay's.
     pub fn unpack(self) -> io::Result<(Vec<Message>, Affairs, Duties)> {
@@ -141,21 +180,35 @@ impl Estate {
     }
 }
 
+/// Who gets a copy of each safe.
+#[derive(Clone, Copy)]
+pub struct Custodians<'a> {
+    /// It leads to the daemon, which may have gone.
+    pub keeper: BorrowedFd<'a>,
+    pub spare: Option<SpareCommand<'a>>,
+}
+
 /// Holds one will, or two while it is replaced. The keeper sees its end hang up when this is dropped, or the relay dies.
 pub struct Safe {
     reader: OwnedFd,
     writer: OwnedFd,
+    _spare: Option<Spare>,
 }
 
 impl Safe {
-    /// Gives the daemon at the other end of `keeper` a new safe. It never waits.
-    pub fn deposit(keeper: BorrowedFd) -> io::Result<Self> {
+    /// Makes a new safe, of which at least one custodian has a copy. It waits for neither.
+    pub fn deposit(custodians: Custodians) -> io::Result<Self> {
         let (reader, writer) = packet_pair()?;
-        send(keeper, SAFE, &[reader.as_fd()])?;
-        Ok(Self { reader, writer })
+        let kept = send(custodians.keeper, SAFE, &[reader.as_fd()]);
+        let spare = match custodians.spare.map(|it| Spare::start(it, reader.as_fd())) {
+            Some(Ok(spare)) => Some(spare),
+            Some(Err(error)) => kept.map(|()| None).map_err(|_| error)?,
+            None => kept.map(|()| None)?,
+        };
+        Ok(Self { reader, writer, _spare: spare })
     }
 
-    /// Replaces the will. After an error there is none.
+    /// Replaces the will, or else the one that `claim` is for. After an error there is none.
     pub fn put(
         &self,
         attachment: Attachment,
@@ -163,6 +216,7 @@ impl Safe {
         setup: &[Message],
         affairs: &Affairs,
         duties: &Duties,
+        mut claim: Option<Claim>,
     ) -> io::Result<Receipts> {
         let has_old_will = ioctl_fionread(&self.reader) != Ok(0);
         let written = Receipts::new().and_then(|receipts| {
@@ -177,7 +231,12 @@ impl Safe {
                 send: duties.send.as_ref().map(|(to, packet)| (*to, packet.bytes.clone())),
             };
             files.extend(duties.send.iter().flat_map(|(_, packet)| packet.borrow_files()));
-            send(self.writer.as_fd(), &serde_json::to_vec(&will)?, &files)?;
+            let (writer, text) = (self.writer.as_fd(), serde_json::to_vec(&will)?);
+            match &mut claim {
+                _ if text.len() > MAX_BYTES => Err(ErrorKind::FileTooLarge.into()),
+                Some(claim) => claim.receipts.bequeath(writer, &text, &files),
+                None => send(writer, &text, &files),
+            }?;
             Ok(receipts)
         });
         if has_old_will {
@@ -187,8 +246,7 @@ impl Safe {
     }
 
     pub fn revoke(&self) {
-        // This drops the whole packet and its descriptors. It fails only if there is none.
-        let _ = retry_on_intr(|| recv(&self.reader, &mut [0], RecvFlags::DONTWAIT));
+        drop_will(&self.reader);
     }
 }
 
@@ -199,10 +257,15 @@ impl Drop for Safe {
     }
 }
 
+/// Drops a safe's first packet and its descriptors, if it has one.
+fn drop_will(safe: &OwnedFd) {
+    let _ = retry_on_intr(|| recv(safe, &mut [0], RecvFlags::DONTWAIT));
+}
+
 fn send(socket: BorrowedFd, bytes: &[u8], files: &[BorrowedFd]) -> io::Result<()> {
     let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
     let mut ancillary = SendAncillaryBuffer::new(&mut space);
-    if bytes.len() > MAX_BYTES || !ancillary.push(SendAncillaryMessage::ScmRights(files)) {
+    if !ancillary.push(SendAncillaryMessage::ScmRights(files)) {
         return Err(ErrorKind::FileTooLarge.into());
     }
     let flags = SendFlags::NOSIGNAL | SendFlags::DONTWAIT;
