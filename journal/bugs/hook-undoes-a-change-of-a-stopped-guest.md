@@ -8,4 +8,6 @@ The hook checked the saved definition while libvirt held the guest's lock. It le
 
 libvirt has no conditional update, so a second check would only have made the race rarer. The hook now changes no definition, and the plans in the metadata are gone. The cost is that an adopted disk stays on NBD until `guest adopt` is run while its guest is off.
 
-`a_guest_that_stops_in_its_adoption_finds_its_data_and_later_boots_on_vhost_user` in `lab/e2e/tests/guests/adoption.rs` checks that a stop leaves the definition alone.
+That broke a promise of 0.6.0, so [the move is back](adopted-guest-misses-a-resize.md), with a check that cannot miss such a change.
+
+`a_guest_that_stops_in_its_adoption_finds_its_data_and_later_boots_on_vhost_user` in `lab/e2e/tests/guests/adoption.rs` then checked that a stop left the definition alone.

@@ -5,10 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use tandem_admin::operations::{AddRisks, Guests, NewDisk};
 use tandem_admin::{Error, Operator};
-use tandem_frontend::socket_acl;
+use tandem_frontend::{Addresses, socket_acl};
 use tandem_protocol::{Policy, VolumeId};
 
 use super::definition::{Disk, Source};
+use super::plan::{self, Plan};
 use super::qemu::Credentials;
 use super::record::Record;
 use super::switch::{Guest, Stage};
@@ -211,8 +212,10 @@ fn new_record(guest: &Guest, disk: &Disk, volume: &str, options: &Options) -> Re
 }
 
 fn foretell(guest: &Guest, record: &Record) -> Result<String> {
-    let Record { name, size_bytes, overlay, .. } = record;
-    let (overlay, later) = (overlay.display(), foretell_vhost_user(guest, record)?);
+    let Record { name, size_bytes, overlay, target, .. } = record;
+    let (overlay, socket) = (overlay.display(), guest.addresses(record).vhost_user);
+    let later =
+        describe_next_boot(rewrite::vhost_user_disk(&guest.saved()?, target, &socket).map(drop));
     Ok(match guest.stage(record)? {
         Stage::OnTandem => format!("is the Tandem disk {name} already. {later}"),
         _ => format!(
@@ -221,16 +224,11 @@ fn foretell(guest: &Guest, record: &Record) -> Result<String> {
     })
 }
 
-fn foretell_vhost_user(guest: &Guest, record: &Record) -> Result<String> {
-    let (saved, socket) = (guest.saved()?, guest.addresses(record).vhost_user);
-    let is_there = matches!(saved.disk(&record.target)?.source, Source::VhostUser(_));
-    Ok(match rewrite::vhost_user_disk(&saved, &record.target, &socket) {
-        _ if is_there => "It boots on vhost-user".into(),
-        Ok(_) => {
-            "To put it on vhost-user, which is faster, adopt the guest again while it is off".into()
-        }
+fn describe_next_boot(on_vhost_user: Result<()>) -> String {
+    match on_vhost_user {
+        Ok(()) => "Once the guest has been shut down, it boots on vhost-user".into(),
         Err(why) => format!("It stays on NBD, because {why:#}"),
-    })
+    }
 }
 
 fn adopt(guest: &Guest, record: &Record, options: &Options, report: &mut Report) -> Result<String> {
@@ -257,10 +255,7 @@ fn adopt(guest: &Guest, record: &Record, options: &Options, report: &mut Report)
     if runs_on_nbd {
         mend_earlier_adoption(guest, record)?;
     }
-    let later = match (!guest.is_live).then(|| use_vhost_user(guest, record)) {
-        Some(Err(why)) => format!("It stays on NBD, because {why:#}"),
-        _ => foretell_vhost_user(guest, record)?,
-    };
+    let later = describe_next_boot(use_vhost_user(guest, record, runs_on_nbd));
     // A guest that has started meanwhile may have had the earlier definition.
     guest.present()?;
     Ok(format!("is the Tandem disk {}. {later}", record.name))
@@ -319,9 +314,10 @@ fn mend_earlier_adoption(guest: &Guest, record: &Record) -> Result<()> {
     Ok(())
 }
 
-/// For a guest that is off. libvirt would not carry a running guest's snapshot over to such a definition.
-fn use_vhost_user(guest: &Guest, record: &Record) -> Result<()> {
-    let (vhost_user, target) = (guest.addresses(record).vhost_user, &record.target);
+/// Puts the saved definition on vhost-user, or [plans that](plan) for a guest that `runs_on_nbd`.
+fn use_vhost_user(guest: &Guest, record: &Record, runs_on_nbd: bool) -> Result<()> {
+    let (Addresses { nbd_socket, vhost_user, .. }, target) =
+        (guest.addresses(record), &record.target);
     let (element, serial) = rewrite::vhost_user_disk(&guest.saved()?, target, &vhost_user)?;
     if let Some(serial) = &serial {
         // QEMU shows a guest no more of it either.
@@ -329,5 +325,9 @@ fn use_vhost_user(guest: &Guest, record: &Record) -> Result<()> {
         act(guest.global, CHANGE_LIMIT, async |it| it.set_serial(&record.name, &serial).await)?;
     }
     guest.save(&rewrite::with_shared_memory(&guest.saved()?)?)?;
-    guest.save(&rewrite::with_disk(&guest.saved()?, target, &element)?)
+    if !runs_on_nbd {
+        guest.save(&rewrite::with_disk(&guest.saved()?, target, &element)?)?;
+    }
+    let plan = Plan { target: target.clone(), nbd_socket, vhost_user, serial };
+    plan::set(guest, target, runs_on_nbd.then_some(plan))
 }

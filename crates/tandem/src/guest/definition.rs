@@ -7,7 +7,9 @@ use anyhow::{Context, Result};
 use roxmltree::{Document, Node};
 use tandem_array::VolumeUri;
 
+use super::plan::{self, Plan};
 use super::record::{self, Record};
+use crate::libvirt::note::DEFINITIONS;
 
 /// The element of a running guest's metadata which says that `tandem guest` has paused it.
 pub const PAUSED: (&str, &str) = ("urn:tandem:libvirt:paused:1", "paused");
@@ -21,6 +23,7 @@ pub struct Definition {
     pub is_paused_for_switch: bool,
     pub disks: Vec<Disk>,
     pub records: Vec<Record>,
+    pub plans: Vec<Plan>,
 }
 
 #[derive(Clone)]
@@ -58,20 +61,32 @@ pub struct Job {
 }
 
 impl Definition {
+    /// A guest's saved definition, from libvirt's file. A hook cannot ask for it, since libvirt holds the guest's lock.
+    pub fn saved_as(guest: &str) -> Result<Option<Self>> {
+        match std::fs::read_to_string(format!("{DEFINITIONS}/{guest}.xml")) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+            read => {
+                Self::parse(read.context("cannot read the guest's saved definition")?).map(Some)
+            }
+        }
+    }
+
     pub fn parse(xml: String) -> Result<Self> {
         let document = Document::parse(&xml).context("cannot read the guest's XML")?;
         let root = document.root_element();
         let within = |section| child(root, section).into_iter().flat_map(|it| it.children());
         let metadata = |name: (&str, &str)| within("metadata").find(|it| it.has_tag_name(name));
-        let records = metadata(record::ELEMENT).and_then(|it| it.text()).unwrap_or("[]");
+        let list = |element| metadata(element).and_then(|it| it.text()).unwrap_or("[]");
         Ok(Self {
             name: child(root, "name").and_then(|it| it.text()).unwrap_or_default().into(),
             uuid: child(root, "uuid").and_then(|it| it.text()).unwrap_or_default().into(),
             is_live: root.attribute("id").is_some_and(|id| id != "-1"),
             is_paused_for_switch: metadata(PAUSED).is_some(),
             disks: within("devices").filter(|it| it.has_tag_name("disk")).map(disk).collect(),
-            records: serde_json::from_str(records)
+            records: serde_json::from_str(list(record::ELEMENT))
                 .context("cannot read <tandem:adopted> in the guest's metadata")?,
+            plans: serde_json::from_str(list(plan::ELEMENT))
+                .context("cannot read <tandem:next-boot> in the guest's metadata")?,
             xml: xml.clone(),
         })
     }

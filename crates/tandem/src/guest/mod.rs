@@ -8,8 +8,10 @@
 
 mod adopt;
 mod definition;
+mod history;
 mod next_boot;
 mod overlay;
+mod plan;
 mod qemu;
 mod record;
 mod release;
@@ -49,6 +51,14 @@ pub enum Command {
         host: HostId,
         /// The guest
         domain: String,
+    },
+    /// Put the adopted disks of a guest that has just stopped on vhost-user; the hook starts this
+    #[command(hide = true)]
+    NextBoot {
+        /// The guest
+        domain: String,
+        /// Its disks, as in vda
+        targets: Vec<String>,
     },
 }
 
@@ -124,6 +134,7 @@ pub fn run(global: &Global, command: Command) -> Result<()> {
             report_on(global, subject, |guest, report| release::run(guest, subject, report))
         }
         Command::StandIn { host, domain } => stand_in::run(global, *host, domain),
+        Command::NextBoot { domain, targets } => plan::carry_out(domain, targets),
     }
 }
 

@@ -10,7 +10,7 @@ use tandem_protocol::{Entry, Policy};
 use super::definition::Source;
 use super::record::Record;
 use super::switch::{Guest, Stage};
-use super::{Report, Subject, overlay, rewrite};
+use super::{Report, Subject, overlay, plan, rewrite};
 use crate::operate::{CHANGE_LIMIT, act, check_admin, look_within};
 
 pub fn run(guest: &Guest, subject: &Subject, report: &mut Report) -> Result<()> {
@@ -135,6 +135,7 @@ fn release(guest: &Guest, record: &Record) -> Result<()> {
         })?,
     }
     save_with_volume(guest, record, false)?;
+    plan::set(guest, &record.target, None)?;
     guest.set_record(&record.target, None)
 }
 

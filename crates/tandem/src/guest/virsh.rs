@@ -12,6 +12,8 @@ use super::rewrite::escape;
 use super::switch::POLL;
 use crate::doctor::{LIBVIRT_WITH_NBD_RECONNECT, version_in};
 
+pub const URI: &str = "qemu:///system";
+
 pub struct Virsh {
     uuid: String,
     /// Keeps a second command out. Each call inherits it, because a call can outlive a command that is killed.
@@ -22,10 +24,7 @@ impl Virsh {
     pub fn lock(domain: &str, patience: Duration) -> Result<Self> {
         let info = run(&["dominfo", "--domain", domain], Stdio::null())?;
         let uuid = field(&info, "UUID")?.to_owned();
-        let path = format!("/run/tandem-guest-{uuid}.lock");
-        let lock =
-            File::create(&path).with_context(|| format!("cannot make {path}: run this as root"))?;
-        let start = Instant::now();
+        let (lock, start) = (open_lock(&uuid)?, Instant::now());
         while lock.try_lock().is_err() {
             ensure!(
                 start.elapsed() < patience,
@@ -99,6 +98,29 @@ impl Virsh {
     }
 }
 
+/// The file whose lock is held by whatever changes the guest's disks.
+pub fn open_lock(uuid: &str) -> Result<File> {
+    let path = format!("/run/tandem-guest-{uuid}.lock");
+    File::create(&path).with_context(|| format!("cannot make {path}: run this as root"))
+}
+
+/// Replaces a disk of a guest that is off. For one that runs, libvirt tries the running disk, and refuses.
+/// virsh prints [`URI`] once it has connected.
+pub fn update_if_off(uuid: &str, element: &str) -> Result<()> {
+    in_file(element, |path| {
+        let commands = format!("uri; update-device --domain {uuid} --file {path} --current");
+        let status =
+            Command::new("virsh").args(["--quiet", "--connect", URI, &commands]).status()?;
+        ensure!(status.success(), "`virsh update-device` failed");
+        Ok(String::new())
+    })
+}
+
+pub fn remove_metadata(guest: &str, namespace: &str) -> Result<()> {
+    let args = ["metadata", "--domain", guest, "--uri", namespace, "--config", "--remove"];
+    run(&args, Stdio::inherit()).map(drop)
+}
+
 pub fn check_nbd_reconnects() -> Result<()> {
     let printed = run(&["--version"], Stdio::null())?;
     let version = printed.trim();
@@ -124,7 +146,7 @@ fn field<'a>(lines: &'a str, name: &str) -> Result<&'a str> {
 fn run(args: &[&str], stdin: Stdio) -> Result<String> {
     let mut virsh = Command::new("virsh");
     // In a group of its own, it gets no signal from the terminal.
-    virsh.args(["--connect", "qemu:///system"]).args(args).process_group(0);
+    virsh.args(["--connect", URI]).args(args).process_group(0);
     let output = virsh.env("LC_ALL", "C.UTF-8").stdin(stdin).output();
     let output = output.context("cannot run `virsh`: run this on the guest's host")?;
     let complaint = String::from_utf8_lossy(&output.stderr).replace("error: ", "");

@@ -75,9 +75,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     match args.operation.as_str() {
         "prepare" => crate::guest::check_startable(&xml)?,
         // The disks must be released all the same.
-        "release" => {
-            crate::guest::follow_stop(&xml).unwrap_or_else(|error| eprintln!("tandem: {error:#}"))
-        }
+        "release" => crate::guest::follow_stop(&xml, Ending::of(&args.guest) == Ending::Stopped)
+            .unwrap_or_else(|error| eprintln!("tandem: {error:#}")),
         _ => {}
     }
     // A guest that has nothing to do with Tandem starts even where Tandem is not set up.

@@ -52,6 +52,12 @@ pub fn may_be_restoring(guest: &str, ticket: Option<Ticket>) -> bool {
     is_managed_save(guest) || ticket.is_some_and(may_be_reading_run)
 }
 
+/// Whether this host's libvirt may list any snapshot of the guest.
+pub fn may_have_any(guest: &str) -> bool {
+    let files = fs::read_dir(Path::new(SNAPSHOTS).join(guest));
+    files.map_or_else(|it| it.kind() != ErrorKind::NotFound, |mut it| it.next().is_some())
+}
+
 /// Whether the memory that libvirt is restoring is the guest's managed save.
 fn is_managed_save(guest: &str) -> bool {
     is_being_read(&managed_save(guest))

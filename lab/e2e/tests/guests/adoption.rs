@@ -245,11 +245,20 @@ impl Scene {
     }
 
     /// The command with which the hook's refusal of `start` says that the guest gets its newest writes.
-    fn advice_of_refused(&self, start: &str) -> Result<String> {
+    fn advice_of_refused(&self, start: &str, reason: &str) -> Result<String> {
         let refusal = self.virsh(start).err().context("it started")?.to_string();
-        ensure!(refusal.contains(LACKS_WRITES), "{refusal}");
+        ensure!(refusal.contains(reason), "{refusal}");
         let advice = refusal.split('`').find(|it| it.starts_with("virsh "));
         Ok(advice.with_context(|| refusal.clone())?.to_owned())
+    }
+
+    /// Waits until a stop has put the saved definition on vhost-user.
+    fn expect_move(&self) -> Result<()> {
+        wait_for("the definition to be on vhost-user", || {
+            let saved = self.virsh("dumpxml GUEST --inactive")?;
+            ensure!(saved.contains("type='vhostuser'") && !saved.contains("next-boot"), "{saved}");
+            Ok(())
+        })
     }
 
     /// Waits until the guest has checked every sector that it uses.
@@ -423,9 +432,9 @@ fn a_definition_that_went_to_vhost_user_under_its_running_guest_is_mended_or_not
         expect_refusal(&mut scene.command("release"), LACKS_WRITES)?;
         expect_refusal(&mut scene.command("adopt"), LACKS_WRITES)?;
         scene.virsh("domrename GUEST GUEST-renamed")?;
-        scene.advice_of_refused("start GUEST-renamed")?;
+        scene.advice_of_refused("start GUEST-renamed", LACKS_WRITES)?;
         scene.virsh("domrename GUEST-renamed GUEST")?;
-        scene.h1.shell(&scene.advice_of_refused("start GUEST")?).map(drop)
+        scene.h1.shell(&scene.advice_of_refused("start GUEST", LACKS_WRITES)?).map(drop)
     })
 }
 
@@ -443,7 +452,9 @@ fn a_guest_is_not_started_without_the_tandem_disk_that_it_was_copied_to() -> Res
     let how = "--reuse-external --transient-job --pivot";
     scene.virsh(&format!("blockcopy GUEST vda --xml {} {how}", file.display()))?;
     scene.h1.expect_work()?;
-    scene.power_cycle(|| scene.h1.shell(&scene.advice_of_refused("start GUEST")?).map(drop))
+    scene.power_cycle(|| {
+        scene.h1.shell(&scene.advice_of_refused("start GUEST", LACKS_WRITES)?).map(drop)
+    })
 }
 
 #[test]
@@ -512,15 +523,41 @@ fn a_guest_that_stops_in_its_adoption_finds_its_data_and_later_boots_on_vhost_us
     })?;
     scene.finish("adopt")?;
     scene.h1.expect_work()?;
-    // A change at a stop could undo one that another program makes at that moment.
-    let saved = scene.virsh("dumpxml GUEST --inactive")?;
-    scene.power_cycle(|| Ok(()))?;
-    ensure!(scene.virsh("dumpxml GUEST --inactive")? == saved, "the stop has changed it");
-    scene.power_cycle(|| scene.finish("adopt"))?;
+    scene.power_cycle(|| scene.expect_move())?;
     ensure!(scene.virsh("dumpxml GUEST")?.contains("type='vhostuser'"));
     ensure!(scene.cluster.run(&["disk", "show", &scene.disk()])?.contains("root-1"));
     expect_refusal(&mut scene.command("release"), "cannot move a vhost-user disk")?;
     scene.power_cycle(|| scene.finish("release"))
+}
+
+#[test]
+fn a_guest_is_not_started_if_the_move_to_vhost_user_has_undone_a_change_of_its_disk() -> Result<()>
+{
+    let scene = Scene::new(lun()?, "count")?;
+    scene.finish("adopt")?;
+    let (dir, name) = (scene.cluster.dir().join("late"), &scene.name);
+    fs::create_dir(&dir)?;
+    let changed = scene.virsh("dumpxml GUEST --inactive")?.replace("root-1", "root-2");
+    fs::write(dir.join("changed.xml"), changed)?;
+    // This virsh lets another program define the guest between the last look and the move.
+    let late = r#"#!/bin/sh
+        PATH=${PATH#*:}
+        case $* in *update-device*) virsh define "${0%/*}/changed.xml"; esac
+        exec virsh "$@""#;
+    fs::write(dir.join("virsh"), late)?;
+    run_tool(Command::new("chmod").arg("+x").arg(dir.join("virsh")))?;
+
+    // With the guest's lock taken, the hook leaves the move to the test.
+    let lock = format!("/run/tandem-guest-{}.lock", scene.virsh("domuuid GUEST")?.trim());
+    scene.h1.shell(&format!("flock {lock} virsh destroy {name}"))?;
+    let tandem = scene.cluster.command(&[]).get_program().to_owned();
+    let (dir, tandem) = (dir.display(), tandem.display());
+    scene.h1.shell(&format!("PATH={dir}:$PATH {tandem} guest next-boot {name} vda"))?;
+    scene.advice_of_refused("start GUEST", "may have undone a change")?;
+    scene.h1.shell(&scene.advice_of_refused("start GUEST", "may have undone a change")?)?;
+    scene.virsh("start GUEST")?;
+    ensure!(scene.virsh("dumpxml GUEST")?.contains("root-2"));
+    Ok(())
 }
 
 #[test]
