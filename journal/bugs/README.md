@@ -550,6 +550,8 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [renewal-makes-the-next-backup-miss-changes.md](renewal-makes-the-next-backup-miss-changes.md): A renewal made a second checkpoint, and later backups lacked the writes in between.
 - [restart-forgets-a-hidden-guest.md](restart-forgets-a-hidden-guest.md): A restart forgot that a client was a guest.
 - [restart-lets-an-unjudged-vmm-write.md](restart-lets-an-unjudged-vmm-write.md): After a restart, a VMM that had never been judged wrote beside a guest.
+- [upgrade-gives-a-disk-to-a-newcomer.md](upgrade-gives-a-disk-to-a-newcomer.md): An upgrade gave a running guest's disk to a newcomer.
+- [adopted-guest-misses-a-resize.md](adopted-guest-misses-a-resize.md): An adopted guest that had rebooted did not see its disk grow.
 - [restart-replays-a-killed-guests-write.md](restart-replays-a-killed-guests-write.md): A restarted daemon carried out a killed guest's write.
 - [restart-splits-a-guests-disks.md](restart-splits-a-guests-disks.md): A restart of the source split a guest's disks between its two copies.
 - [reused-lun-number-skips-the-ending.md](reused-lun-number-skips-the-ending.md): An earlier disk's fail-over counted for the next disk at its LUN's number.
