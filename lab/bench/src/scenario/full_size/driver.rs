@@ -18,7 +18,7 @@ use tandem_protocol::{
 use super::wreck::{Flash, geometry};
 
 /// What a daemon with four cores has.
-pub const SHARDS: usize = 3;
+pub const SHARDS: usize = 1;
 const FLASH_LATENCY: Duration = Duration::from_micros(20);
 pub const FLASH_BYTES_PER_SECOND: f64 = 3e9;
 const LINK_LATENCY: Duration = Duration::from_micros(50);

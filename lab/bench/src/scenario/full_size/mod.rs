@@ -134,7 +134,7 @@ struct Script<'a> {
 
 #[derive(Default)]
 struct Seen {
-    /// How many shards have said that they are ready, since the last look began.
+    /// How many shards have said that they are ready and have read their flash, since the last look began.
     ready_shards: usize,
     answers: u64,
     loaded: BTreeSet<DiskId>,
@@ -192,7 +192,7 @@ impl Seen {
                 self.answers += 1;
             }
             Action::CommandDone { result: Ok(Outcome::Report(report)), .. } => {
-                self.ready_shards += usize::from(report.ready);
+                self.ready_shards += usize::from(report.ready && !report.is_reading_flash);
                 for disk in report.disks {
                     let is_loaded = disk.figures.is_some_and(|it| it.dirty_bytes.is_some());
                     if is_loaded && self.loaded.insert(disk.disk) {
