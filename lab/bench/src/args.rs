@@ -78,6 +78,9 @@ pub struct Args {
     /// [default: 13% of the flash]
     #[arg(long, value_name = "SIZE", value_parser = parse_size, help_heading = "The load")]
     pub(crate) dirty: Option<u64>,
+    /// How many of the dead host's writes were hedged, in `full-size-failover`
+    #[arg(long, default_value_t = 0, value_name = "N", help_heading = "The load")]
+    pub(crate) hedges: u64,
     /// The busiest host's quietest disk also writes 1 MiB blocks at this many megabytes a second,
     /// and 2,000 small writes a second. In `mirror-loss`, the lost mirror's disks take turns at that
     #[arg(long, value_name = "MB/S", value_parser = value_parser!(u32).range(1..))]

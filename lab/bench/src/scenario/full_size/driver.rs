@@ -1,24 +1,31 @@
 //! Runs the production protocol on real threads and the real clock, with everything else made up.
 //!
 //! Flash and links have a latency and a rate. Messages are encoded, and not encrypted. The array and
-//! the registry answer at once. A shard does its bulk work itself.
+//! the registry answer at once. Each host has the four threads of a daemon with four cores: one shard,
+//! and three that take its computations. A thread that has nothing to do sleeps.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, mpsc};
+use std::sync::{Condvar, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tandem_log::{DiskId, DriveId, HostId, SECTOR_BYTES};
 use tandem_protocol::{
-    Action, ArrayOp, DriveConfig, Entry, Event, FlashOp, Host, HostConfig, Identity, Lane, Message,
-    Recipient, RegistryOp, RegistryReply, Revision, Shard, Stored, Time, Tuning,
+    Action, ArrayOp, Computation, DriveConfig, Entry, Event, FlashOp, Host, HostConfig, Identity,
+    Lane, Message, OpId, Recipient, RegistryOp, RegistryReply, Revision, Shard, Stored, Time,
+    Tuning,
 };
 
 use super::wreck::{Flash, geometry};
 
 /// What a daemon with four cores has.
 pub const SHARDS: usize = 1;
+/// Its bulk thread and its two link threads.
+pub const CARRIERS: usize = 3;
+/// A shard polls for an event that is due sooner than this.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
+const LONGEST_SLEEP: Duration = Duration::from_millis(50);
 const FLASH_LATENCY: Duration = Duration::from_micros(20);
 pub const FLASH_BYTES_PER_SECOND: f64 = 3e9;
 const LINK_LATENCY: Duration = Duration::from_micros(50);
@@ -32,12 +39,15 @@ pub struct Machine {
     shards: Vec<mpsc::Sender<(Time, Event)>>,
     /// Until when its link is busy with what it receives.
     link_busy_until: Mutex<Time>,
+    computations: Mutex<VecDeque<(OpId, Computation)>>,
+    has_computations: Condvar,
 }
 
 impl Machine {
     pub fn new(identity: Identity, flash: Flash) -> (Self, Vec<Inbox>) {
         let (shards, inboxes) = (0..SHARDS).map(|_| mpsc::channel()).unzip();
-        (Self { identity, flash, shards, link_busy_until: Mutex::default() }, inboxes)
+        let (link_busy_until, computations, has_computations) = Default::default();
+        (Self { identity, flash, shards, link_busy_until, computations, has_computations }, inboxes)
     }
 
     /// A shard that has ended needs no events.
@@ -132,8 +142,12 @@ impl World {
                         });
                     }
                     Action::Compute { op, work } => {
-                        work.run();
-                        tell(Event::Computed { op });
+                        machine
+                            .computations
+                            .lock()
+                            .expect("no thread panics")
+                            .push_back((op, work));
+                        machine.has_computations.notify_one();
                     }
                     Action::Registry { op, request } => {
                         tell(Event::RegistryDone { op, reply: self.at_registry(request) });
@@ -144,8 +158,26 @@ impl World {
                 }
             }
             if !has_more && arrived.is_empty() {
-                std::thread::yield_now();
+                let next = due.keys().next().map(|(at, _)| *at).into_iter().chain(host.deadline());
+                match next.map(|at| at - now).fold(LONGEST_SLEEP, Duration::min) {
+                    idle if idle < SHORTEST_SLEEP => std::thread::yield_now(),
+                    idle => arrived.extend(inbox.recv_timeout(idle - SHORTEST_SLEEP / 2)),
+                }
             }
+        }
+    }
+
+    /// Runs a machine's computations until the run is over.
+    pub fn run_carrier(&self, machine: &Machine) {
+        while !self.is_over.load(Relaxed) {
+            let mut waiting = machine.computations.lock().expect("no thread panics");
+            let Some((op, work)) = waiting.pop_front() else {
+                drop(machine.has_computations.wait_timeout(waiting, LONGEST_SLEEP));
+                continue;
+            };
+            drop(waiting);
+            work.run();
+            machine.tell(self.now(), Event::Computed { op });
         }
     }
 

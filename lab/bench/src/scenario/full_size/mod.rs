@@ -19,7 +19,7 @@ use tandem_protocol::{
     Incarnation, Outcome, Revision, Shard, Time,
 };
 
-use self::driver::{FLASH_BYTES_PER_SECOND, Machine, SHARDS, World};
+use self::driver::{CARRIERS, FLASH_BYTES_PER_SECOND, Machine, SHARDS, World};
 use self::wreck::{DATA, DISK_BLOCKS, DISKS, Disk};
 use crate::args::{Args, spelling};
 use crate::interrupt;
@@ -57,7 +57,9 @@ fn run(args: &Args, subject: &Subject, running: Vec<Identity>) -> Result<Report>
     ensure!(is_this_build, "this scenario measures only the code in this program");
     let (dead, dirty_bytes) = (identity(0, 1), args.dirty.unwrap_or(DIRTY_BYTES));
     let gigabits = args.build.link.unwrap_or(LINK_GIGABITS);
-    let (disks, flashes) = wreck::make(dead, &running, dirty_bytes)?;
+    let (disks, flashes) = wreck::make(dead, &running, dirty_bytes, args.hedges)?;
+    // As in a daemon, memory that is first used after the start comes in small pages.
+    rustix::thread::disable_transparent_huge_pages(true)?;
     let (machines, inboxes): (Vec<_>, Vec<_>) =
         running.iter().zip(flashes).map(|(identity, flash)| Machine::new(*identity, flash)).unzip();
     let entries = disks.iter().map(|it| (it.entry.spec.id, (Revision(1), it.entry.clone())));
@@ -85,6 +87,9 @@ fn run(args: &Args, subject: &Subject, running: Vec<Identity>) -> Result<Report>
                 let report = move |action| drop(reporter.send((world.now(), place, action)));
                 scope.spawn(move || world.run_shard(machine, shard, inbox, report));
             }
+            for _ in 0..CARRIERS {
+                scope.spawn(|| world.run_carrier(machine));
+            }
         }
         let struck = script.play(fleet.len() > 1);
         world.is_over.store(true, Relaxed);
@@ -100,6 +105,7 @@ fn run(args: &Args, subject: &Subject, running: Vec<Identity>) -> Result<Report>
     conditions.set("scenario", spelling(&args.scenario));
     conditions.set("hosts", fleet.len());
     conditions.set("disks", DISKS);
+    conditions.set("hedges", args.hedges);
     conditions.set("flash_megabytes_per_second", FLASH_BYTES_PER_SECOND / 1e6);
     conditions.set("link_gigabits_per_second", gigabits);
     conditions.set("result", "real code and clock, made-up flash and links");

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tandem_log::index::BLOCK_SECTORS;
 use tandem_log::record::{BLOCK_BYTES, Header, Kind, Record, RecordMeta};
 use tandem_log::segment::{Summary, UNUSED_MARK};
-use tandem_log::{DiskId, Epoch, Geometry, SECTOR_BYTES, Sector, Seq, Span};
+use tandem_log::{DiskId, Epoch, Geometry, SECTOR_BYTES, Sector};
 use tandem_protocol::{
     Attachment, DiskSpec, Entry, Generation, Holder, Identity, JOURNAL_BYTES, Tenure, Tuning,
     Volume,
@@ -22,6 +22,8 @@ pub const DISK_BLOCKS: u64 = 300_000_000_000 / BLOCK_BYTES;
 pub const DATA: [u8; BLOCK_BYTES as usize] = [0x5a; _];
 const FLASH_BYTES: u64 = 3_000_000_000_000;
 const RECORDS_IN_A_SEGMENT: u64 = 908;
+/// With more, a summary would not fit in [`TAIL_BYTES`].
+const RUNS_IN_A_SEGMENT: usize = 48;
 const RECORD_BYTES: u64 = SECTOR_BYTES + BLOCK_BYTES;
 const TAIL_BYTES: usize = 8192;
 /// What is written is kept in pieces of this size.
@@ -31,7 +33,7 @@ pub fn geometry() -> Geometry {
     Geometry::for_size(FLASH_BYTES, SECTOR_BYTES)
 }
 
-/// A full segment, of which only the two ends are kept.
+/// A closed segment, of which only the two ends are kept.
 struct Segment {
     head: Bytes,
     tail: Bytes,
@@ -52,12 +54,14 @@ pub struct Disk {
 
 /// The disks of `owner`, and the flash of each of the `keepers` of their logs.
 ///
-/// A log changes keeper as often as a disk changes mirror. If the owner is the keeper, the rest of its
-/// flash is full of records below the watermarks, all of which a start must look at.
+/// A log changes keeper as often as a disk changes mirror. At each of the `hedges`, one record goes to
+/// both the mirror and the standby, and they swap. If the owner is the keeper, the rest of its flash is
+/// full of records below the watermarks, all of which a start must look at.
 pub fn make(
     owner: Identity,
     keepers: &[Identity],
     dirty_bytes: u64,
+    hedges: u64,
 ) -> Result<(Vec<Disk>, Vec<Flash>)> {
     let geometry = geometry();
     let dirty = (dirty_bytes / BLOCK_BYTES).div_ceil(RECORDS_IN_A_SEGMENT * DISKS).max(1);
@@ -71,19 +75,38 @@ pub fn make(
 
     let logs = parallel::map(1..=DISKS, |id| {
         let (mut entry, mut rng) = (entry(DiskId(id), owner), fastrand::Rng::new());
-        let keeper = |number: u64| (id + number / rotation) as usize % keepers.len();
+        let keeper = |turn: u64| (id + turn) as usize % keepers.len();
         let (chosen, mut dirty_block) = (rng.u64(all - dirty..all), Sector(0));
-        let mut segments = Vec::new();
+        let mut open = Vec::from_iter(keepers.iter().map(|_| Summary::new(DiskId(id))));
+        let (mut segments, mut swapped) = (Vec::new(), 0);
         for number in 0..all {
-            let (segment, any_block) = Segment::fill(&mut entry, &mut rng);
-            segments.push((keeper(number), segment));
+            for _ in 0..RECORDS_IN_A_SEGMENT {
+                let header = random_write(&mut entry, &mut rng);
+                let is_hedged =
+                    keepers.len() > 1 && rng.u64(..dirty_bytes / BLOCK_BYTES + 1) < hedges;
+                for copy in 0..=u64::from(is_hedged) {
+                    swapped ^= copy;
+                    let to = keeper(number / rotation + swapped);
+                    let summary = &mut open[to];
+                    summary.push(&header, summary.records() as u64 * RECORD_BYTES);
+                    if summary.records() as u64 == RECORDS_IN_A_SEGMENT
+                        || summary.runs.len() == RUNS_IN_A_SEGMENT
+                    {
+                        let full = std::mem::replace(summary, Summary::new(DiskId(id)));
+                        segments.push((to, Segment::new(&full)));
+                    }
+                }
+                if number == chosen {
+                    dirty_block = header.meta.range.start;
+                }
+            }
             if number < all - dirty {
                 entry.watermark = entry.committed;
-            } else if number == chosen {
-                dirty_block = any_block;
             }
         }
-        let last = keeper(all - 1);
+        let unfilled = open.iter().enumerate().filter(|(_, it)| !it.is_label());
+        segments.extend(unfilled.map(|(keeper, summary)| (keeper, Segment::new(summary))));
+        let last = keeper((all - 1) / rotation);
         let members = keepers.iter().cycle().skip(last).take(keepers.len().min(2));
         entry.write_set.extend(members.filter(|it| it.host != owner.host));
         let others = keepers.iter().filter(|it| it.host != owner.host);
@@ -120,24 +143,23 @@ fn header(disk: DiskId, meta: RecordMeta) -> Header {
     Header { disk, epoch: Epoch(1), committed: meta.seqs.start, meta }
 }
 
+/// Adds a write to a disk's log.
+fn random_write(entry: &mut Entry, rng: &mut fastrand::Rng) -> Header {
+    let start = Sector(rng.u64(..DISK_BLOCKS) * BLOCK_SECTORS);
+    let range = start..start + BLOCK_SECTORS;
+    let meta = RecordMeta::new(entry.committed, Kind::Data, range, SECTOR_BYTES);
+    entry.committed = meta.seqs.end;
+    header(entry.spec.id, meta)
+}
+
 impl Segment {
-    /// Adds a segment of random writes to a disk's log. Also returns where one of them went.
-    fn fill(entry: &mut Entry, rng: &mut fastrand::Rng) -> (Self, Sector) {
-        let (disk, first): (_, Seq) = (entry.spec.id, entry.committed);
-        let (mut summary, mut head, mut start) = (Summary::new(disk), None, Sector(0));
-        for _ in 0..RECORDS_IN_A_SEGMENT {
-            start = Sector(rng.u64(..DISK_BLOCKS) * BLOCK_SECTORS);
-            let range = start..start + BLOCK_SECTORS;
-            let header =
-                header(disk, RecordMeta::new(entry.committed, Kind::Data, range, SECTOR_BYTES));
-            summary.push(&header, (first..entry.committed).bytes());
-            entry.committed = header.meta.seqs.end;
-            head.get_or_insert_with(|| Record::new(header, &DATA).bytes());
-        }
-        let head = Bytes::copy_from_slice(&head.unwrap_or_default()[..SECTOR_BYTES as usize]);
+    fn new(summary: &Summary) -> Self {
+        let first = summary.metas(&geometry()).swap_remove(0);
+        let head = Record::new(header(summary.disk, first), &DATA).bytes();
+        let head = Bytes::copy_from_slice(&head[..SECTOR_BYTES as usize]);
         let summary = summary.encode(&geometry());
         let tail = [&[0; TAIL_BYTES][summary.len()..], &summary].concat().into();
-        (Self { head, tail }, start)
+        Self { head, tail }
     }
 
     /// Records are made up from the summary when they are read.
