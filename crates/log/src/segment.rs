@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::outline::{pack, unpack};
+use crate::outline::{Outlines, pack, unpack};
 use crate::record::{Header, Record, RecordMeta};
 use crate::{DiskId, SECTOR_BYTES, Seq, Span, checksum};
 
@@ -160,7 +160,7 @@ pub struct Summary {
     /// Where they are.
     pub runs: Vec<Run>,
     /// One word for each record, in the order of `runs`.
-    packed: Vec<u64>,
+    packed: Vec<U64>,
 }
 
 const MAGIC: [u8; 4] = *b"TDS1";
@@ -256,59 +256,60 @@ impl Summary {
             _ => self.runs.push(Run { seqs: seqs.clone(), offset }),
         }
         self.committed = self.committed.max(header.committed);
-        self.packed.push(pack(&header.meta));
+        self.packed.push(pack(&header.meta).into());
     }
 
     /// The records that it lists.
     pub fn metas(&self, geometry: &Geometry) -> Vec<RecordMeta> {
         let mut metas = Vec::with_capacity(self.records());
-        self.walk(geometry, |_, meta| {
-            metas.push(meta);
-            true
-        });
-        metas
-    }
-
-    /// Shows `visit` each record and its place in the list, for as long as it returns true.
-    #[inline(always)]
-    fn walk(&self, geometry: &Geometry, mut visit: impl FnMut(usize, RecordMeta) -> bool) {
-        let mut words = self.packed.iter().enumerate();
         for run in &self.runs {
             let mut seq = run.seqs.start;
             while seq < run.seqs.end {
-                let Some((place, word)) = words.next() else { return };
-                let Some(meta) = unpack(seq, *word, geometry.sector_bytes) else { return };
-                seq = meta.seqs.end;
-                if !visit(place, meta) {
-                    return;
-                }
+                let Some(meta) = self.meta(metas.len(), seq, geometry) else { return metas };
+                seq = metas.push_mut(meta).seqs.end;
             }
         }
+        metas
     }
 
-    /// Adds to an outline's `words` the record that `seqs` starts in, and those in `seqs` that follow
-    /// it without a gap. Returns their positions.
+    /// The record at a place in the list, which starts at `seq`.
+    #[inline(always)]
+    fn meta(&self, place: usize, seq: Seq, geometry: &Geometry) -> Option<RecordMeta> {
+        unpack(seq, self.packed.get(place)?.get(), geometry.sector_bytes)
+    }
+
+    /// Adds to a buffer of [`Outlines`] the records that each of `wanted` touches, from its start and as
+    /// far as it lists them. Those are in order, and apart. Returns whether it lists them all.
     pub fn outline(
         &self,
-        seqs: Range<Seq>,
+        mut wanted: Vec<Range<Seq>>,
         geometry: &Geometry,
-        words: &mut Vec<u8>,
-    ) -> Option<Range<Seq>> {
-        let (mut places, mut found) = (0..0, Range::default());
-        self.walk(geometry, |place, RecordMeta { seqs: record, .. }| {
-            if places.is_empty() {
-                if record.contains(&seqs.start) {
-                    (places, found) = (place..place + 1, record);
+        buffer: &mut Vec<u8>,
+    ) -> bool {
+        let mut place = 0;
+        let _sound = self.runs.iter().try_for_each(|Run { seqs: run, .. }| {
+            let mut seq = run.start;
+            // Steps over the run's records that keep to both bounds, and says where that ended.
+            let mut pass = |starts_before: Seq, ends_by: Seq| {
+                while seq < starts_before.min(run.end) {
+                    match self.meta(place, seq, geometry)?.seqs.end {
+                        end if end > ends_by => break,
+                        end => (place, seq) = (place + 1, end),
+                    }
                 }
-            } else if record.start == found.end && record.start < seqs.end {
-                (places.end, found.end) = (place + 1, record.end);
-            } else {
-                return false;
+                Some((place, seq))
+            };
+            let first = wanted.partition_point(|it| it.end <= run.start);
+            let here = wanted[first..].iter_mut().take_while(|it| it.start < run.end);
+            for seqs in here.filter(|it| !it.is_empty() && it.start >= run.start) {
+                let (from, start) = pass(seqs.start, seqs.start)?;
+                let (to, end) = pass(seqs.end, Seq::LIMIT)?;
+                Outlines::write(buffer, &(start..end), &self.packed[from..to]);
+                seqs.start = end.min(seqs.end);
             }
-            true
+            pass(run.end, Seq::LIMIT).map(drop)
         });
-        words.extend(self.packed[places].iter().flat_map(|word| word.to_le_bytes()));
-        Some(found).filter(|found| !found.is_empty())
+        wanted.iter().all(Range::is_empty)
     }
 
     /// The bytes that go at the very end of the segment.
@@ -323,7 +324,7 @@ impl Summary {
             };
             bytes.extend_from_slice(raw.as_bytes());
         }
-        bytes.extend(self.packed.iter().flat_map(|word| word.to_le_bytes()));
+        bytes.extend_from_slice(self.packed.as_bytes());
         let (lists, mut bytes) = (bytes, Vec::with_capacity(size));
         let mut rest = &lists[..];
         for end in (SECTOR..size).step_by(SECTOR) {
@@ -398,7 +399,7 @@ impl Summary {
             disk: DiskId(trailer.disk.get()),
             committed,
             runs: runs.iter().map(run).collect::<Result<_, _>>()?,
-            packed: packed.iter().map(|word| word.get()).collect(),
+            packed: packed.to_vec(),
         })
     }
 
@@ -485,19 +486,25 @@ mod tests {
     }
 
     #[test]
-    fn an_outline_has_the_whole_records_that_a_range_touches_within_one_run() {
+    fn an_outline_has_the_whole_records_that_each_range_touches() {
         let records: Vec<_> = (0..100).map(|i| sample(i * 9 + i / 50, 8)).collect();
-        let summary = scanned(Record::join(&records).to_vec());
-        let outline = |seqs: Range<u64>| {
-            let mut words = Vec::new();
-            let seqs = summary.outline(Seq(seqs.start)..Seq(seqs.end), &GEOMETRY, &mut words)?;
-            Some(Vec::from_iter(crate::outline::Outline { seqs, words: words.into() }.metas(512)))
+        // The segment has the later run first, and some records twice.
+        let stored = [&records[50..], &records[..50], &records[2..9]].concat();
+        let summary = scanned(Record::join(&stored).to_vec());
+        let outline = |wanted: &[(u64, u64)]| {
+            let wanted = wanted.iter().map(|it| Seq(it.0)..Seq(it.1)).collect();
+            let mut buffer = Vec::new();
+            let is_whole = summary.outline(wanted, &GEOMETRY, &mut buffer);
+            let parts = Outlines(buffer.into()).map(|it| Vec::from_iter(it.metas(512)));
+            (is_whole, Vec::from_iter(parts))
         };
         let metas = |some: Range<usize>| records[some].iter().map(|it| it.meta().clone()).collect();
-        assert_eq!(outline(10..28), Some(metas(1..4)));
-        assert_eq!(outline(441..1000), Some(metas(49..50)));
-        assert_eq!(outline(451..1000), Some(metas(50..100)));
-        assert_eq!(outline(450..1000), None);
+        assert_eq!(outline(&[(10, 28)]), (true, vec![metas(1..4)]));
+        assert_eq!(outline(&[(441, 1000)]), (false, vec![metas(49..50)]));
+        assert_eq!(outline(&[(451, 901)]), (true, vec![metas(50..100)]));
+        assert_eq!(outline(&[(450, 901)]), (false, vec![]));
+        let several = outline(&[(0, 9), (45, 90), (460, 469)]);
+        assert_eq!(several, (true, vec![metas(51..52), metas(0..1), metas(5..10)]));
     }
 
     #[test]

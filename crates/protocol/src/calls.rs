@@ -80,7 +80,8 @@ fn load(request: &Request, urgency: Urgency) -> Option<(Traffic, u64)> {
             records(piece.range.bytes().max(SMALLEST_READ_BYTES))
         }
         // A record is a sector or more, and its outline is a word.
-        Request::Holder(_, HolderRequest::Outline(seqs)) => {
+        Request::Holder(_, HolderRequest::Outline(asked)) => {
+            let seqs = HolderRequest::with_gaps(asked).unwrap_or(asked.clone());
             records(seqs.sectors().saturating_mul(size_of::<u64>() as u64).min(OUTLINE_BYTES))
         }
         Request::Source(_, SourceRequest::Read(range)) => {

@@ -189,7 +189,12 @@ fn a_takeover_that_cannot_read_what_a_holder_listed_says_why_it_waits() -> Verdi
     world.inject(Fault::Destroyed(OWNER));
     // The mirror's inventory gets through, but none of its answers after that.
     world.set_trap(Trap {
-        bait: |action| matches!(action, Action::Send { message, .. } if format!("{message:?}").contains("Outline(Outline")),
+        bait: |action| {
+            let Action::Send { message, .. } = action else { return false };
+            // Bytes that are no record are outlines.
+            let text = format!("{message:?}");
+            text.contains("reply: Bytes(") && !text.contains("TDR1")
+        },
         before: true,
         fault: Fault::Paused,
         lasts: secs(60),

@@ -278,9 +278,11 @@ impl Destager {
         if let Some(frame) = journaled {
             return frame.end.min(run.end);
         }
-        let outline =
-            owner.protection.fetch_outline(&owner.claim, nearby.clone(), Urgency::Background).await;
-        let mut starts = outline.iter().flat_map(|it| owner.metas(it)).map(|meta| meta.seqs.start);
+        let outlines = owner
+            .protection
+            .fetch_outlines(&owner.claim, nearby.clone(), Urgency::Background)
+            .await;
+        let mut starts = outlines.iter().flat_map(|it| owner.metas(it)).map(|meta| meta.seqs.start);
         starts.find(|it| nearby.contains(it)).unwrap_or(run.end)
     }
 

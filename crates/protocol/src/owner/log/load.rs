@@ -12,7 +12,6 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use rangemap::RangeSet;
 use tandem_log::index::{Index, Piece, Replay};
-use tandem_log::outline::Outline;
 use tandem_log::record::RecordMeta;
 use tandem_log::{SECTOR_BYTES, Sector, Seq};
 
@@ -83,12 +82,17 @@ impl Load {
         let sectors = SPAN_SEGMENTS * owner.node().geometry.segment_bytes / SECTOR_BYTES;
         let (starts, end) = ((rest.start.0..rest.end.0).step_by(sectors as usize), rest.end);
         let spans = starts.map(Seq).map(|start| start..end.min(start + sectors));
-        let fetch =
-            async |span: Range<Seq>| (span.end, owner.log.fetch_outlines(owner, span).await);
+        let fetch = async |span: Range<Seq>| {
+            (
+                span.end,
+                owner.protection.fetch_outlines(&owner.claim, span, Urgency::GuestBulk).await,
+            )
+        };
         let mut spans = stream::iter(spans).map(fetch).buffered(SPANS_AT_ONCE);
         while let Some((end, outlines)) = spans.next().await {
-            for outline in outlines {
-                replay(&mut self.replay, rest, owner.metas(&outline)).await;
+            let began_at = rest.start;
+            replay(&mut self.replay, rest, outlines.iter().flat_map(|it| owner.metas(it))).await;
+            if rest.start > began_at {
                 owner.log.index.borrow_mut().set_stalled_at(None);
                 if !rest.is_empty() {
                     pause(owner.node(), owner.node().tuning.get().index_load_pause).await;
@@ -211,18 +215,6 @@ impl Log {
         self.merge_index(&owner.claim, adopted).await;
         let took = owner.node().now() - began;
         tracing::info!(disk, dirty_sectors, summaries = ?read_in, ?took, "loaded the index");
-    }
-
-    /// The outlines of a span, as far as holders give them.
-    async fn fetch_outlines(&self, owner: &Owner, mut span: Range<Seq>) -> Vec<Outline> {
-        let mut outlines = Vec::new();
-        while !span.is_empty()
-            && let Some(outline) =
-                owner.protection.fetch_outline(&owner.claim, span.clone(), Urgency::GuestBulk).await
-        {
-            span.start = outlines.push_mut(outline).seqs.end;
-        }
-        outlines
     }
 
     /// Ends the load with the whole index of what the epoch opened with.

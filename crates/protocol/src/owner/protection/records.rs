@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tandem_log::outline::Outline;
+use tandem_log::outline::{Merge, Outline, Outlines};
 use tandem_log::record::Record;
 use tandem_log::{HostId, Seq};
 
@@ -79,21 +79,44 @@ impl Protection {
         }
     }
 
-    /// The outline of the records that `seqs` touches, from its start and as far as one holder goes.
-    pub async fn fetch_outline(
+    /// The outlines of a span in order, up to the first record that no holder gives. A holder is asked
+    /// only for a record that the earlier answers lack.
+    pub async fn fetch_outlines(
+        &self,
+        claim: &Claim,
+        span: Range<Seq>,
+        urgency: Urgency,
+    ) -> Vec<Outline> {
+        let mut merge = Merge::new(span);
+        while let Some(missing) = merge.missing()
+            && let Some(outlines) = self.outlines_from_one_holder(claim, missing, urgency).await
+        {
+            merge.add(outlines);
+        }
+        merge.finish()
+    }
+
+    /// What a holder has of `seqs`, in any order. One of them has its start.
+    async fn outlines_from_one_holder(
         &self,
         claim: &Claim,
         seqs: Range<Seq>,
         urgency: Urgency,
-    ) -> Option<Outline> {
+    ) -> Option<Vec<Outline>> {
+        let has_start = |outline: &Outline| {
+            outline.seqs.contains(&seqs.start)
+                && claim.metas(outline).next().is_some_and(|it| it.seqs.contains(&seqs.start))
+        };
         for host in self.sources(claim, seqs.start) {
-            let request = HolderRequest::Outline(seqs.clone());
-            if let Some(answer) = self.ask(claim, host, urgency, FETCH_TIMEOUT, request).await
-                && let Reply::Outline(outline) = answer.reply
-                && outline.seqs.contains(&seqs.start)
-                && claim.metas(&outline).next().is_some_and(|it| it.seqs.contains(&seqs.start))
-            {
-                return Some(outline);
+            let request = HolderRequest::outlines(seqs.clone());
+            let answer = self.ask(claim, host, urgency, FETCH_TIMEOUT, request).await;
+            let outlines = match answer.map(|it| it.reply) {
+                Some(Reply::Bytes(bytes)) => Outlines(bytes).collect(),
+                Some(Reply::Outline(outline)) => vec![outline],
+                _ => continue,
+            };
+            if outlines.iter().any(has_start) {
+                return Some(outlines);
             }
         }
         None
