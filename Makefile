@@ -5,7 +5,7 @@ LAB := target/release/tandem-lab
 PGO := target/pgo
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build pgo check test known-issues demo lint openapi reference fixtures deb upgrades packages sim sweep storms release-storm full-size chaos audit power-cuts flood alerts migrations adoptions pacemaker openstack paths fibre-channel ceph checkpoints restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build pgo check test known-issues demo lint openapi reference fixtures deb upgrades packages sim sweep storms release-storm real-storm full-size chaos audit power-cuts flood alerts migrations adoptions pacemaker openstack paths fibre-channel ceph checkpoints restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -82,6 +82,9 @@ storms: binaries ## Simulate the storms on 240 hosts, and redraw their plots; ta
 
 release-storm: ## Simulate rounds of maintenance on 48 and 12 hosts, as every release must; takes a quarter of an hour
 	cargo test --locked --package tandem-sim --test storms -- --ignored --nocapture
+
+real-storm: deps build ## Kill a host and a rack, and run a wave of maintenance, on 12 real hosts in debt; needs root
+	lab/storm/run rehearse --kit target/storm
 
 full-size: build ## Measure a fail-over, a restart and the index at 3 TB; needs 10 GB of RAM
 	$(LAB) bench full-size-failover

@@ -4,7 +4,8 @@ import contextlib
 import http.client
 import json
 import uuid
-from typing import Any
+from pathlib import Path
+from typing import Any, Self
 from urllib.parse import quote
 
 from cluster import Cluster, CommandError
@@ -15,9 +16,18 @@ class Api:
     """Calls one host, with the key `admin`, `control`, `monitor` or `host-h1`."""
 
     def __init__(self, c: Cluster, host: str, key: str = "control") -> None:
-        certs = c.dir / "certs"
+        self._aim(c.dir / "certs", config(c)["hosts"][host]["admin"], key)
+
+    @classmethod
+    def at(cls, certs: Path, address: str, key: str) -> Self:
+        """For a cluster that is not a local one."""
+        api = cls.__new__(cls)
+        api._aim(certs, address, key)
+        return api
+
+    def _aim(self, certs: Path, address: str, key: str) -> None:
         self.tls = context([certs / "ca.crt", certs / f"{key}.crt", certs / f"{key}.key"])
-        self.host, self.port = split(config(c)["hosts"][host]["admin"])
+        self.host, self.port = split(address)
 
     def ask(
         self,

@@ -8,6 +8,7 @@ mod args;
 mod destage;
 pub mod echo;
 mod goals;
+pub mod guests;
 mod interrupt;
 mod layout;
 mod load;

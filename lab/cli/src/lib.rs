@@ -32,6 +32,9 @@ enum Command {
         /// The IP:PORT to listen on
         listen: std::net::SocketAddr,
     },
+    /// Play one machine's guests, as lab/storm does
+    #[command(hide = true, subcommand)]
+    BenchGuests(tandem_bench::guests::Command),
     /// Run one host of the floor, as `bench` does
     #[command(hide = true)]
     BenchFloor(tandem_floor::Args),
@@ -68,6 +71,10 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
             global.print(&tandem_bench::measure_goals(&args, global.timeout)?, ToString::to_string)
         }
         Command::BenchEcho { listen } => tandem_bench::echo::serve(listen),
+        Command::BenchGuests(command) => {
+            tandem::raise_file_limit();
+            tandem_bench::guests::run(command)
+        }
         Command::BenchFloor(args) => match tandem_floor::serve(&args)? {},
         Command::BenchPlot { figures } => tandem_bench::redraw(&figures),
         Command::Chaos(args) => {

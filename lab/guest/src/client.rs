@@ -1,6 +1,7 @@
 //! One interface over both front ends.
 
 use std::io;
+use std::net::TcpStream;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -68,6 +69,12 @@ impl Client {
     /// Like [`connect`](Self::connect), with a parsed address.
     pub fn open(address: &Address, timeout: Duration) -> Result<Self, Error> {
         Self::prepare(address, timeout)?.start()
+    }
+
+    /// Speaks NBD over a connection that the caller has made.
+    pub fn over(stream: TcpStream, export: &str, timeout: Duration) -> io::Result<Self> {
+        let transport = Box::new(Nbd::over(stream, export, timeout)?);
+        Ok(Self { transport, timeout, last_blocking_tag: FIRST_BLOCKING_TAG })
     }
 
     /// Connects as the destination of a live migration does, long before its guest arrives.

@@ -78,6 +78,8 @@ pub(super) struct DiskLoad<'a> {
     pub guest: &'a mut Guest,
     /// While set, nothing is sent. Requests still fall due.
     pub paused: bool,
+    /// From this time it awaits no answer, and is paused.
+    pub gives_up_at: f64,
     shape: Shape,
     source: Source,
     turns: Option<Turns>,
@@ -108,7 +110,9 @@ pub(super) struct DiskLoad<'a> {
 impl<'a> DiskLoad<'a> {
     pub fn new(guest: &'a mut Guest, job: Job, expected_seconds: f64) -> Self {
         let (depth, writes_per_second, turns) = match job.pace {
-            Pace::Open { writes_per_second } => (None, writes_per_second, None),
+            Pace::Open { writes_per_second } | Pace::Scattered { writes_per_second } => {
+                (None, writes_per_second, None)
+            }
             Pace::OpenWithBulk { writes_per_second, turns } => {
                 (None, writes_per_second + SMALL_WRITES_PER_SECOND_IN_TURN, Some(turns))
             }
@@ -127,6 +131,7 @@ impl<'a> DiskLoad<'a> {
             wanted: source.next(&job.shape, &mut guest.picker),
             guest,
             paused: false,
+            gives_up_at: f64::INFINITY,
             shape: job.shape,
             source,
             turns,
@@ -149,6 +154,12 @@ impl<'a> DiskLoad<'a> {
     /// Collects answers, and sends what is due. Returns whether it did anything.
     pub fn step(&mut self, clock: &Clock, now: f64, end: f64) -> Result<bool> {
         let mut busy = !self.in_flight.is_empty() && self.collect(clock)?;
+        if now >= self.gives_up_at {
+            self.abandon(now, Fate::Unsent);
+        }
+        if self.paused {
+            self.held_back = now;
+        }
         while !self.finished {
             let next = self.planned.front().map(|it| it.due);
             match next.or(self.wanted.as_ref().map(|it| it.due)) {
@@ -201,6 +212,7 @@ impl<'a> DiskLoad<'a> {
     pub fn resume(&mut self, client: Client) {
         self.planned.iter_mut().for_each(|planned| planned.done_bytes = 0);
         (self.guest.client, self.ready, self.paused) = (Some(client), 0, false);
+        self.gives_up_at = f64::INFINITY;
     }
 
     /// The same for a guest that was not running from `died` until `now`, and so asked for nothing.
@@ -215,6 +227,18 @@ impl<'a> DiskLoad<'a> {
         self.wanted = Some(Wanted { op: picker.block_write(&self.shape), due: Some(died) });
         (self.planned_bytes, self.died, self.held_back) = (0, Some(died), now);
         self.resume(client);
+    }
+
+    /// Sends no more, and awaits no answer. The writes in flight may land or not.
+    fn abandon(&mut self, now: f64, fate: Fate) {
+        self.paused = true;
+        for request in self.in_flight.drain() {
+            self.samples.push(sample(&request.op, request.due, request.lateness, now, fate));
+            match request.op.is_write() {
+                true => self.guest.ledger.record(request.op.sectors(), None),
+                false => self.guest.ledger.release(request.op.sectors()),
+            }
+        }
     }
 
     pub fn is_quiet(&self) -> bool {
@@ -341,11 +365,12 @@ impl<'a> DiskLoad<'a> {
     }
 
     fn collect(&mut self, clock: &Clock) -> Result<bool> {
-        let Guest { client, ledger, picker, buffers, .. } = &mut *self.guest;
+        let Guest { client, ledger, picker, buffers, stops_on_error, .. } = &mut *self.guest;
         let waiting = self.in_flight.len();
         let complete = |answer: Completion<'_>| {
             let (now, request) = (clock.now(), self.in_flight.remove(answer.tag as usize));
             let fate = if answer.result.is_ok() { Fate::Done } else { Fate::Failed };
+            self.paused |= *stops_on_error && fate == Fate::Failed;
             self.samples.push(sample(&request.op, request.due, request.lateness, now, fate));
             let sectors = request.op.sectors();
             match (request.op.is_write(), fate) {
@@ -361,7 +386,10 @@ impl<'a> DiskLoad<'a> {
             }
             buffers.free(request.buffer);
         };
-        client.as_mut().context("the guest has no connection")?.poll(complete)?;
+        match client.as_mut().context("the guest has no connection")?.poll(complete) {
+            Err(_) if *stops_on_error => self.abandon(clock.now(), Fate::Failed),
+            polled => polled?,
+        }
         Ok(self.in_flight.len() < waiting)
     }
 

@@ -44,19 +44,29 @@ pub struct Guest {
     /// `None` while it is between two hosts.
     pub client: Option<Client>,
     pub ledger: Ledger,
+    /// Whether a failed request or a lost connection stops it until it is moved. Otherwise it goes
+    /// on after the former, and the latter ends the run.
+    pub stops_on_error: bool,
     pub(super) picker: Picker,
     pub(super) buffers: Buffers,
 }
 
 impl Guest {
     /// `run` must be new each time, and `number` different for each disk.
-    pub fn new(seat: Seat, client: Client, run: u64, number: u64, expect: Expect) -> Self {
+    pub fn new(
+        seat: Seat,
+        client: impl Into<Option<Client>>,
+        run: u64,
+        number: u64,
+        expect: Expect,
+    ) -> Self {
         Self {
             ledger: Ledger::new(run, number, seat.size_bytes / SECTOR, expect),
             picker: Picker::new(Rng::new(), seat.ordinary_bytes(), seat.cold_share, seat.rank)
                 .with_bulk_area(seat.bulk_bytes),
             buffers: Buffers::default(),
-            client: Some(client),
+            client: client.into(),
+            stops_on_error: false,
             seat,
         }
     }

@@ -42,6 +42,8 @@ pub enum Pace {
     Open { writes_per_second: f64 },
     /// The same, with more writes in the disk's turns.
     OpenWithBulk { writes_per_second: f64, turns: Turns },
+    /// The same for writes of one sector to the bulk area, too far apart for destage to join them.
+    Scattered { writes_per_second: f64 },
     /// `depth` requests are kept in flight, until `requests` have been sent.
     Closed { depth: usize, requests: u64 },
     /// The disk is written from end to end, in pieces of these sizes and in no order.
@@ -75,7 +77,7 @@ impl Control<'_> {
         let until = self.now() + seconds;
         while self.now() < until && self.running.load(Ordering::Relaxed) > 0 {
             interrupt::check()?;
-            ensure!(self.clock.end().is_infinite(), "the generator stopped");
+            ensure!(self.is_running(), "the generator stopped");
             std::thread::sleep(Duration::from_secs_f64((until - self.now()).clamp(0.0, 0.01)));
         }
         Ok(())
@@ -86,8 +88,7 @@ impl Control<'_> {
     pub fn reconnect(&self, disk: &str, connect: impl FnOnce() -> Result<Client>) -> Result<()> {
         // It is closed only once the guest runs again, which a VMM's source does not hold up.
         let _old = self.stop(disk)?;
-        let client = connect()?;
-        self.order(disk, |disk_load| Order::Resume(disk_load, client))
+        self.resume(disk, connect()?)
     }
 
     /// Has a guest finish what is in flight and send no more. Returns its connection.
@@ -95,6 +96,22 @@ impl Control<'_> {
         let (reply, handed_over) = mpsc::sync_channel(1);
         self.order(disk, |disk_load| Order::Pause(disk_load, reply))?;
         Ok(handed_over.recv_timeout(tandem_cluster::harness::TIMEOUT)?)
+    }
+
+    /// Has a guest give up on what is in flight at the time `at`, as if it died then. It sends no
+    /// more from then until it is resumed or restarted.
+    pub fn abandon(&self, disk: &str, at: f64) -> Result<()> {
+        self.order(disk, |disk_load| Order::Abandon(disk_load, at))
+    }
+
+    /// False once a wrong read has ended the run.
+    pub fn is_running(&self) -> bool {
+        self.clock.end().is_infinite()
+    }
+
+    /// Lets a stopped guest go on over this connection.
+    pub fn resume(&self, disk: &str, client: Client) -> Result<()> {
+        self.order(disk, |disk_load| Order::Resume(disk_load, client))
     }
 
     /// Starts a stopped guest afresh, as after its host's death at the time `died`. It makes one

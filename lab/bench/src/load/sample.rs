@@ -27,8 +27,8 @@ pub enum Fate {
     #[default]
     Done,
     Failed,
-    /// It fell due, but its disk was so far behind that the run ended first. Its latency is how
-    /// long it had waited by then.
+    /// It fell due, but its disk was so far behind that the run ended first, or its guest gave up.
+    /// Its latency is how long it had waited by then.
     Unsent,
 }
 

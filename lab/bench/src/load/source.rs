@@ -15,6 +15,7 @@ pub(super) struct Wanted {
 
 pub(super) enum Source {
     Open(Arrivals),
+    Scattered(Arrivals),
     /// Each series with its next arrival, which is known so that the earlier can be taken.
     OpenWithBulk {
         ordinary: (Arrivals, Arrival),
@@ -35,6 +36,7 @@ impl Source {
         };
         match job.pace {
             Pace::Open { writes_per_second } => Self::Open(arrivals(writes_per_second)),
+            Pace::Scattered { writes_per_second } => Self::Scattered(arrivals(writes_per_second)),
             Pace::OpenWithBulk { writes_per_second, turns } => {
                 let mut ordinary = arrivals(writes_per_second);
                 let mut added = TurnArrivals::new(Rng::new(), turns);
@@ -52,6 +54,9 @@ impl Source {
             Self::Open(arrivals) => {
                 let Arrival { due, in_surge } = arrivals.next();
                 Some(Wanted { op: picker.pick(shape, in_surge), due: Some(due) })
+            }
+            Self::Scattered(arrivals) => {
+                Some(Wanted { op: picker.scattered_write(), due: Some(arrivals.next().due) })
             }
             Self::OpenWithBulk { ordinary, added } if ordinary.1.due < added.1.0 => {
                 let Arrival { due, in_surge } =

@@ -22,6 +22,7 @@ const BACKGROUND_SECONDS: f64 = 1.5e-6;
 pub(super) enum Order {
     /// Stop sending, and hand the connection over once nothing is in flight on it.
     Pause(usize, SyncSender<Client>),
+    Abandon(usize, f64),
     Resume(usize, Client),
     Restart {
         disk_load: usize,
@@ -98,6 +99,7 @@ impl Worker<'_> {
                 self.disk_loads[disk_load].paused = true;
                 pausing.push((disk_load, reply));
             }
+            Ok(Order::Abandon(disk_load, at)) => self.disk_loads[disk_load].gives_up_at = at,
             Ok(Order::Resume(disk_load, client)) => self.disk_loads[disk_load].resume(client),
             Ok(Order::Restart { disk_load, client, died }) => {
                 self.disk_loads[disk_load].restart(client, died, now)

@@ -15,7 +15,7 @@ mod operations;
 mod rate;
 mod replay;
 mod sick_parts;
-mod site;
+pub mod site;
 mod steady;
 
 use anyhow::Result;

@@ -56,7 +56,7 @@ fn ledger_path(dir: &Path, guest: &Guest) -> PathBuf {
 }
 
 /// The files are removed, since they are out of date from the first write on.
-fn restore_ledgers(dir: &Path, guests: &mut [Guest]) -> Result<()> {
+pub fn restore_ledgers(dir: &Path, guests: &mut [Guest]) -> Result<()> {
     std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
     let mut found = Vec::new();
     for guest in guests {
@@ -72,7 +72,7 @@ fn restore_ledgers(dir: &Path, guests: &mut [Guest]) -> Result<()> {
     Ok(found.iter().try_for_each(std::fs::remove_file)?)
 }
 
-fn save_ledgers(dir: &Path, guests: &[Guest]) -> Result<()> {
+pub fn save_ledgers(dir: &Path, guests: &[Guest]) -> Result<()> {
     guests.iter().try_for_each(|guest| {
         let path = ledger_path(dir, guest);
         let saved = std::fs::write(&path, guest.ledger.save());

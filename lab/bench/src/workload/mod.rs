@@ -6,7 +6,7 @@ pub mod skew;
 mod turns;
 
 pub use arrivals::{Arrival, Arrivals};
-pub use picker::{MIN_DISK_BYTES, Op, Picker, WARM_SECTORS};
+pub use picker::{MIN_DISK_BYTES, Op, Picker, SCATTERED_STRIDE_SECTORS, WARM_SECTORS};
 pub use turns::{
     BULK_BLOCK_BYTES, SMALL_WRITES_PER_SECOND_IN_TURN, TURN_SECONDS, TurnArrivals, Turns,
 };

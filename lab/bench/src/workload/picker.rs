@@ -17,6 +17,8 @@ use super::{BULK_BLOCK_BYTES, LOG_SIZES, PLAIN, Shape, Sizes};
 /// The smallest disk with room for all three areas.
 pub const MIN_DISK_BYTES: u64 = 16 << 20;
 pub const WARM_SECTORS: Range<u64> = 0..1024;
+/// What one operation of the array can cover.
+pub const SCATTERED_STRIDE_SECTORS: u64 = 128;
 
 const BLOCK_SECTORS: u64 = 8;
 /// The old DOS partition table starts a disk at sector 63.
@@ -116,6 +118,13 @@ impl Picker {
         self.last_bulk = (self.last_bulk + COLD_STRIDE_BLOCKS) % count;
         let start = self.bulk.start + self.last_bulk * len;
         Op::Bulk(start..start + len)
+    }
+
+    /// One sector of the bulk area, which costs the array an operation of its own.
+    pub fn scattered_write(&mut self) -> Op {
+        let places = (self.bulk.end - self.bulk.start) / SCATTERED_STRIDE_SECTORS;
+        let start = self.bulk.start + self.rng.u64(..places) * SCATTERED_STRIDE_SECTORS;
+        Op::Write(start..start + 1)
     }
 
     /// An aligned 4 KiB write, which interrupts no sequential run.

@@ -102,7 +102,10 @@ impl Nbd<TcpStream> {
         for address in host_and_port.to_socket_addrs()? {
             attempt = attempt.or_else(|_| TcpStream::connect_timeout(&address, timeout));
         }
-        let stream = attempt?;
+        Self::over(attempt?, export, timeout)
+    }
+
+    pub(crate) fn over(stream: TcpStream, export: &str, timeout: Duration) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(timeout))?;
         let nbd = Self::negotiate(stream, export)?;
