@@ -84,6 +84,7 @@ release-storm: ## Simulate rounds of maintenance on 48 and 12 hosts, as every re
 	cargo test --locked --package tandem-sim --test storms -- --ignored --nocapture
 
 real-storm: deps build ## Kill a host and a rack, and run a wave of maintenance, on 12 real hosts in debt; needs root
+	python3 -B lab/storm/verdicts_test.py
 	lab/storm/run rehearse --kit target/storm
 
 full-size: build ## Measure a fail-over, a restart and the index at 3 TB; needs 10 GB of RAM

@@ -4,6 +4,7 @@ Every machine runs the same code, and so comes to the same meetings in the same 
 some machines do, and whatever can fail, lies between meetings and inside `attempt`.
 """
 
+import contextlib
 import functools
 import http.server
 import json
@@ -280,10 +281,12 @@ class Play:
                 printed = station.tool("tandem-lab", "bench-guests", "read", guests.cast())
                 self.diary.note("read back", **json.loads(printed))
         self.restart_array(throttled=False)
+        is_drained = False
         if guests.disks:
             with self.attempt("drained"):
-                each(self.drain, guests.disks, 4)
-        self.check_images()
+                each(self.drain, guests.disks)
+                is_drained = True
+        self.check_images(is_drained)
         self.restart_array(throttled=True)
         self.end()
 
@@ -300,17 +303,27 @@ class Play:
                 self.station.start_array()
         self.meet()
 
-    def check_images(self) -> None:
-        """Each array fetches its guests' ledgers, which their machines offer for that long."""
-        files = functools.partial(QuietFiles, directory=str(self.station.ledgers))
-        with http.server.ThreadingHTTPServer(("", LEDGER_PORT), files) as server:
-            threading.Thread(target=server.serve_forever, daemon=True).start()
+    def check_images(self, is_drained: bool) -> None:
+        """Each array fetches its guests' ledgers, which their machines offer for that long.
+
+        A machine whose disks have not drained offers none, or its volumes would pass for damaged.
+        """
+
+        def check(host: Machine) -> None:
+            with self.attempt(f"checking {host.name}'s volumes", False):
+                self.check_images_of(host)
+
+        with contextlib.ExitStack() as offer:
+            if is_drained:
+                files = functools.partial(QuietFiles, directory=str(self.station.ledgers))
+                server = offer.enter_context(http.server.HTTPServer(("", LEDGER_PORT), files))
+                threading.Thread(target=server.serve_forever, daemon=True).start()
+                offer.callback(server.shutdown)
             self.meet()
             if self.me.role == "array":
                 with self.attempt("array checked"):
-                    each(self.check_images_of, self.fleet.hosts_of(self.me), 3)
+                    each(check, self.fleet.hosts_of(self.me), 3)
             self.meet()
-            server.shutdown()
 
     def check_images_of(self, host: Machine) -> None:
         station, disks = self.station, self.fleet.disks(host)
