@@ -15,7 +15,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::definition::{Definition, Source};
@@ -121,7 +121,10 @@ fn move_disk(guest: &str, target: &str) -> Result<()> {
         plan.and_then(|it| Some((it, it.element(first)?))).context("the plan is out of date")?;
     let bar = Bar::raise(first, target)?;
     let outcome = virsh::update_if_off(&first.uuid, &element);
-    bar.settle(plan.undone(first, &history.later()?))?;
+    let later = history.later()?;
+    // A watch that has missed the move has proved nothing, so the bar stays.
+    ensure!(outcome.is_err() || !later.is_empty(), "no change of the definition was seen");
+    bar.settle(plan.undone(first, &later))?;
     outcome
 }
 
@@ -129,9 +132,8 @@ fn move_disk(guest: &str, target: &str) -> Result<()> {
 mod tests {
     use super::*;
 
-    const NBD: &str = "<disk type='network'><source protocol='nbd'><host transport='unix' socket='/d.nbd'/></source><target dev='vda'/></disk>";
-    const MOVED: &str =
-        "<disk type='vhostuser'><source type='unix' path='/d.vhost'/><target dev='vda'/></disk>";
+    const NBD: &str = "<disk type='network'><driver type='raw'/><source protocol='nbd'><host transport='unix' socket='/d.nbd'/></source><target dev='vda'/></disk>";
+    const MOVED: &str = "<disk type='vhostuser'><driver type='raw'/><source type='unix' path='/d.vhost'/><target dev='vda'/></disk>";
     const OTHER: &str = "<disk type='file'><source file='/restored'/><target dev='vda'/></disk>";
 
     #[test]
