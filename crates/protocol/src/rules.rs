@@ -88,6 +88,8 @@ pub enum Rule {
     MendTornHead,
     /// No fill lies in the physical sector that has its segment's end.
     FillsSpareTheEnd,
+    /// A start reads through a segment of fills that was left open, so that its bad sectors are mended before a log comes.
+    FindTornFills,
     /// An open segment in which nothing is needed gets its label again before its next record.
     LabelAgain,
     /// A segment that could not be read at a start is not taken for an empty one.

@@ -12,8 +12,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tandem_log::SECTOR_BYTES;
-use tandem_log::segment::{UNUSED_MARK, is_an_end, is_blank};
+use tandem_log::segment::{Summary, UNUSED_MARK, is_an_end, is_blank};
+use tandem_log::{DiskId, SECTOR_BYTES, Seq};
 
 use super::read::DeviceFailed;
 use super::recovery::SCAN_STEP_BYTES;
@@ -113,7 +113,17 @@ impl Node {
         self.write_mark(id, self.label_offset()).await && self.write_mark(id, 0).await
     }
 
-    pub(super) fn mark_sector(&self) -> Bytes {
+    /// The label of a segment that is being written, but not with any disk's log. A start reads such a segment
+    /// through, and so doubts it if a power cut has left a sector unreadable. A later log could otherwise end just
+    /// before that sector, which would pass for its last record.
+    pub(super) fn scratch_label(&self) -> Bytes {
+        match holds(Rule::FindTornFills) {
+            true => Summary::label(DiskId::default(), Some(Seq(1))).encode(&self.geometry),
+            false => self.mark_sector(),
+        }
+    }
+
+    fn mark_sector(&self) -> Bytes {
         UNUSED_MARK.repeat((self.geometry.sector_bytes / SECTOR_BYTES) as usize).into()
     }
 

@@ -200,6 +200,7 @@ needed! {
     a_second_power_cut_takes_the_other_end: MendTornHead, power_fails_twice => Drain;
     a_power_cut_takes_both_ends_of_a_segment_of_fills:
         FillsSpareTheEnd, power_fails_during_a_large_miss => Drain;
+    a_torn_fill_passes_for_a_later_logs_end: FindTornFills, a_log_reuses_torn_fills => Drain;
     a_torn_repair_stops_an_idle_disk: LabelOldRecords, power_fails_during_a_repair => Drain;
     an_erased_segment_hides_its_next_record: LabelAgain, clean_flash_is_erased => LatestRead;
     unreadable_flash_passes_for_empty_flash:

@@ -133,6 +133,46 @@ fn a_cut_leaves_a_segment_of_fills_one_end() -> Verdict {
     (0..200).try_for_each(power_fails_during_a_large_miss)
 }
 
+/// Both hosts are caching a miss at the cut. Logs then reuse those segments, and are idle when both hosts restart.
+pub fn a_log_reuses_torn_fills(seed: u64) -> Verdict {
+    let (mut world, mut rng, hosts) = (site(2, seed), Rng::with_seed(seed), [OWNER, Node(1)]);
+    let readers = [(OWNER, READ), (Node(1), DRAINED)];
+    world.tear_sectors_into(&[Tear::Unreadable]);
+    world.allow_loss();
+    readers.into_iter().try_for_each(|(host, disk)| world.attach(host, disk))?;
+    world.run_for(secs(1))?;
+    world.speeds_mut().flash = ms(10);
+    // In every other run, the segments have their first fill well before the cut.
+    for (first, wait) in
+        [(0, secs(1)), (1024, ms(rng.u64(12..22)))].into_iter().skip(rng.usize(..2))
+    {
+        for (host, disk) in readers {
+            let connection = world.connect(host, disk).expect("the host exports the disk");
+            world.ask(connection, Ask::Read(first + 96..first + 128));
+        }
+        world.run_for(wait)?;
+    }
+    cut_power(&mut world, &hosts)?;
+    for disk in BUSY {
+        world.attach(OWNER, disk)?;
+    }
+    for disk in [READ].into_iter().chain(BUSY) {
+        world.write(OWNER, disk, 0..rng.u64(1..32))?;
+    }
+    world.write(Node(1), DRAINED, 0..rng.u64(1..32))?;
+    world.run_for(secs(10))?;
+    cut_power(&mut world, &hosts)?;
+    check(world.state(DRAINED)? != Some(DiskState::Lost), "a disk says that it is lost".into())?;
+    [READ].into_iter().chain(BUSY).try_for_each(|it| opens_by_itself(&mut world, it))
+}
+
+#[test]
+fn a_torn_fill_never_stops_a_later_log() -> Verdict {
+    (0..200).try_for_each(|seed| {
+        a_log_reuses_torn_fills(seed).inspect_err(|_| eprintln!("seed {seed} has failed"))
+    })
+}
+
 /// An idle disk has lost its mirror, and its log is being copied to the two other members.
 pub fn power_fails_during_a_repair(seed: u64) -> Verdict {
     let mut world = site(4, seed);
