@@ -26,3 +26,9 @@ A disk with 1 GiB of data had 10 MiB written before each incremental run. The fo
 | incremental, three each in turn | 0.27, 0.27, 0.34 s | 1.27, 1.24, 1.16 s |
 
 So verifying takes about 0.9 s for each GiB, if the destination keeps up. That would be 15 minutes for a TiB, or three hours at 100 MB/s, every night. A run therefore verifies 64 GiB or a quarter of the stripes, whichever is more, and the next goes on from there. The check comes before the checkpoint, so it delays the backup's instant, and does not hold destage up.
+
+## Why a part is no wrong answer
+
+Up to three runs can rest on damage that they have not read. Each says how much it has left unverified, and [the check before a restore](bugs/restore-returns-damaged-data.md) reads everything and refuses those images. So the damage costs those nights' backups, as it costs the nights before it was done, but no restore takes it for the guest's data.
+
+A run that replaces damaged data before it has been read subtracts the wrong sum. Its image is then right, but is refused too, and a later run is a full one.

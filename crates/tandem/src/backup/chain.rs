@@ -1,4 +1,4 @@
-//! Whether a new image may rest on an earlier one.
+//! Whether an image may be restored, or a new one may rest on it.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use super::copy::run;
-use super::digest::Digest;
+use super::digest::{Coverage, Digest};
 use super::image::{self, CLUSTER_BYTES, Record};
 
 /// QEMU joins the relative paths of a chain without resolving them. Each image adds 35 bytes, and a
@@ -24,31 +24,45 @@ pub struct Verified {
     /// The id of its checkpoint, unless release 0.6.0 wrote it.
     pub checkpoint: Option<String>,
     pub digest: Digest,
+    pub coverage: Coverage,
 }
 
 /// Fails, with the reason for a full backup, unless the chain that ends in `image` is whole and has room for one more.
-pub fn check_base(image: &Path) -> Result<Verified, String> {
+/// Of a large disk it reads only a part, which has at least `enough_bytes` of data.
+pub fn check_base(image: &Path, enough_bytes: u64) -> Result<Verified, String> {
     let unusable = |why| format!("the last image cannot be used ({why:#})");
     let links = links_of(image).map_err(unusable)?;
     if links.len() >= MOST_IMAGES {
         return Err(format!("the chain has {MOST_IMAGES} images, and QEMU cannot open many more"));
     }
     links.iter().try_for_each(|it| check_whole(&it.filename)).map_err(unusable)?;
-    check_data(image).map_err(unusable)
+    check_data(image, enough_bytes).map_err(unusable)
 }
 
-fn check_data(path: &Path) -> Result<Verified> {
+/// Fails unless `image` restores exactly what its run copied. It reads all of the data.
+pub fn check_all(image: &Path) -> Result<Coverage> {
+    links_of(image)?.iter().try_for_each(|it| check_whole(&it.filename))?;
+    let Verified { checkpoint, coverage, .. } = check_data(image, u64::MAX)?;
+    ensure!(
+        checkpoint.is_some(),
+        "{} is readable, but has no digest, so nothing shows whether its data is right. Release 0.6.0 wrote none, and \
+         `qemu-img convert` drops it",
+        image.display()
+    );
+    Ok(coverage)
+}
+
+fn check_data(path: &Path, enough_bytes: u64) -> Result<Verified> {
     let chain = image::open_to_read(path)?;
     let Some(Record { checkpoint, mut digest }) = image::record_of(path)? else {
         let digest = Digest::of(&chain, std::iter::once(0..chain.size_bytes()?))?;
-        return Ok(Verified { checkpoint: None, digest });
+        let coverage = Coverage { verified_bytes: 0, unverified_bytes: digest.data_bytes() };
+        return Ok(Verified { checkpoint: None, digest, coverage });
     };
     let path = path.display();
-    ensure!(
-        digest.verify(&chain)?,
-        "the data in {path}, or in an image that it rests on, is damaged"
-    );
-    Ok(Verified { checkpoint: Some(checkpoint), digest })
+    let damaged = || format!("the data in {path}, or in an image that it rests on, is damaged");
+    let coverage = digest.verify(&chain, enough_bytes)?.with_context(damaged)?;
+    Ok(Verified { checkpoint: Some(checkpoint), digest, coverage })
 }
 
 fn qemu_img(verb: &str, image: &Path) -> Command {

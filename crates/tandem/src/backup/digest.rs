@@ -17,8 +17,7 @@ use super::libnbd::Connection;
 const STRIPES: usize = 32;
 /// So much of the disk goes to one stripe, and the next as much to the next.
 const REGION_BYTES: u64 = 256 << 20;
-/// A run verifies stripes until they have this much data, and there are [`FEWEST_STRIPES`] of them.
-const VERIFIED_BYTES: u64 = 64 << 30;
+/// A run verifies at least so many, however much data they have.
 const FEWEST_STRIPES: usize = STRIPES / 4;
 const READ_BYTES: u64 = 2 << 20;
 
@@ -33,6 +32,13 @@ pub struct Digest {
 struct Stripe {
     sum: u64,
     clusters: u64,
+}
+
+/// How much of an image's data has been compared with its digest.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Coverage {
+    pub verified_bytes: u64,
+    pub unverified_bytes: u64,
 }
 
 impl Stripe {
@@ -94,19 +100,29 @@ impl Digest {
         }
     }
 
-    /// Whether the stripes whose turn it is are in `image` as this says. The turn passes to the next ones.
-    pub fn verify(&mut self, image: &Connection) -> Result<bool> {
-        let due = self.take_turn();
+    /// Verifies the stripes whose turn it is, until they have `enough_bytes` of data, and passes the turn to the next
+    /// ones. Returns `None` unless they are in `image` as this says.
+    pub fn verify(&mut self, image: &Connection, enough_bytes: u64) -> Result<Option<Coverage>> {
+        let due = self.take_turn(enough_bytes);
         let starts = (0..image.size_bytes()?).step_by(REGION_BYTES as usize);
         let regions = starts.filter(|at| due.contains(&stripe_at(*at)));
         let found = Self::of(image, regions.map(|at| at..at + REGION_BYTES))?;
-        Ok(due.iter().all(|at| found.stripes[*at] == self.stripes[*at]))
+        let is_intact = due.iter().all(|at| found.stripes[*at] == self.stripes[*at]);
+        let verified_bytes = found.data_bytes();
+        let unverified_bytes = self.data_bytes().saturating_sub(verified_bytes);
+        Ok(is_intact.then_some(Coverage { verified_bytes, unverified_bytes }))
     }
 
-    fn take_turn(&mut self) -> BTreeSet<usize> {
+    /// Counts whole clusters, and none that is zeros.
+    pub fn data_bytes(&self) -> u64 {
+        let clusters = self.stripes.iter().map(|it| it.clusters).fold(0, u64::saturating_add);
+        clusters.saturating_mul(CLUSTER_BYTES as u64)
+    }
+
+    fn take_turn(&mut self, enough_bytes: u64) -> BTreeSet<usize> {
         let (mut due, mut clusters) = (BTreeSet::new(), 0_u64);
         while due.len() < FEWEST_STRIPES
-            || (due.len() < STRIPES && clusters < VERIFIED_BYTES / CLUSTER_BYTES as u64)
+            || (due.len() < STRIPES && clusters < enough_bytes / CLUSTER_BYTES as u64)
         {
             let stripe = self.next_stripe % STRIPES;
             due.insert(stripe);
@@ -142,7 +158,7 @@ mod tests {
             let clusters = (gib << 30) / (STRIPES * CLUSTER_BYTES) as u64;
             let mut digest =
                 Digest { stripes: [Stripe { sum: 0, clusters }; STRIPES], next_stripe: 5 };
-            let mut due = Vec::from_iter((0..runs).flat_map(|_| digest.take_turn()));
+            let mut due = Vec::from_iter((0..runs).flat_map(|_| digest.take_turn(64 << 30)));
             due.sort();
             assert_eq!(due, Vec::from_iter(0..STRIPES), "{gib} GiB");
         }

@@ -11,7 +11,7 @@ mod libnbd;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -31,6 +31,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::chain::Verified;
 use self::checkpoints::{Checkpoints, Exports, id_of};
 use self::copy::{Base, Copied, Copy};
+use self::digest::Coverage;
 use self::folder::{Folder, Run};
 use crate::global::Global;
 use crate::operate::{block_on, draw};
@@ -49,17 +50,23 @@ const ADVICE: &str = "The earlier backups are as they were, so run it again";
 #[derive(clap::Args)]
 pub struct Args {
     /// The disks, which must be attached to this host
-    #[arg(required_unless_present = "group", value_parser = parse_name)]
+    #[arg(required_unless_present_any = ["group", "verify"], value_parser = parse_name)]
     name: Vec<String>,
     /// All disks of this group, such as a libvirt guest's name
     #[arg(long, conflicts_with = "name")]
     group: Option<String>,
     /// The folder of the backups. Each run adds a folder to it
-    #[arg(long, value_name = "DIR")]
-    to: PathBuf,
+    #[arg(long, value_name = "DIR", required_unless_present = "verify")]
+    to: Option<PathBuf>,
     /// Begin a new chain, which needs none of the earlier images
     #[arg(long)]
     full: bool,
+    /// Make no backup, but read all of this image, and fail unless it restores what was copied. It needs no cluster
+    #[arg(long, value_name = "IMAGE", conflicts_with_all = ["name", "group", "to", "full"])]
+    verify: Option<PathBuf>,
+    /// How much of a large disk's earlier data a run verifies, if that is over a quarter. Tests lower it
+    #[arg(long, hide = true, default_value_t = 64 << 30)]
+    verified_bytes: u64,
 }
 
 /// A name becomes part of a path before any host has seen it.
@@ -81,23 +88,50 @@ struct Image {
     copied_bytes: u64,
     full: bool,
     full_because: Option<String>,
+    /// Of the earlier image that it rests on.
+    #[serde(flatten)]
+    base: Coverage,
+}
+
+impl Image {
+    fn kind(&self) -> String {
+        let Coverage { verified_bytes, unverified_bytes } = self.base;
+        let (verified, unverified) = (format_size(verified_bytes), format_size(unverified_bytes));
+        match &self.full_because {
+            Some(why) => format!("full, because {why}"),
+            None if unverified_bytes == 0 => "incremental; all earlier data verified".into(),
+            None => {
+                format!("incremental; {verified} of earlier data verified, and {unverified} not")
+            }
+        }
+    }
 }
 
 pub fn run(global: &Global, args: Args) -> Result<()> {
+    match (&args.verify, args.to.clone()) {
+        (Some(image), _) => verify(global, image),
+        (None, to) => back_up(global, args, to.expect("clap requires one of the two")),
+    }
+}
+
+fn verify(global: &Global, image: &Path) -> Result<()> {
+    // `qemu-img` would take a name with a colon for a protocol.
+    let coverage = chain::check_all(&std::path::absolute(image)?)?;
+    global.print(&coverage, |it| {
+        format!("{} is intact, with {} of data.", image.display(), format_size(it.verified_bytes))
+    })
+}
+
+fn back_up(global: &Global, args: Args, to: PathBuf) -> Result<()> {
     let progress = watch::Sender::default();
     let checkpoints = Checkpoints::new(global.load_config()?, progress.clone())?;
     copy::check_tools()?;
-    let folder =
-        Folder::open(&args.to).with_context(|| format!("cannot use {}", args.to.display()))?;
-    let backup = Backup { args, checkpoints, folder, progress };
+    let folder = Folder::open(&to).with_context(|| format!("cannot use {}", to.display()))?;
+    let backup = Backup { args, to, checkpoints, folder, progress };
     let report = block_on(backup.run(global))??;
     global.print(&report, |report| {
         let images = align(report.disks.iter().map(|(name, it)| {
-            let kind = it
-                .full_because
-                .as_ref()
-                .map_or("incremental".into(), |why| format!("full, because {why}"));
-            [name.clone(), it.image.display().to_string(), format_size(it.copied_bytes), kind]
+            [name.clone(), it.image.display().to_string(), format_size(it.copied_bytes), it.kind()]
         }));
         let left_out = report.left_out.iter();
         let left_out =
@@ -108,6 +142,7 @@ pub fn run(global: &Global, args: Args) -> Result<()> {
 
 struct Backup {
     args: Args,
+    to: PathBuf,
     checkpoints: Checkpoints,
     folder: Folder,
     progress: watch::Sender<Progress>,
@@ -120,7 +155,7 @@ impl Backup {
     async fn run(&self, global: &Global) -> Result<Report> {
         let mut own = None;
         let work = async {
-            let unusable = || format!("cannot use {}", self.args.to.display());
+            let unusable = || format!("cannot use {}", self.to.display());
             let mut disks = self.disks().await?;
             // The same job may run on every host, and only one has the guest.
             self.checkpoints.check_attached_here(&disks).await?;
@@ -205,7 +240,7 @@ impl Backup {
         while !bases.keys().eq(&disks) {
             note(&self.progress, "checking the earlier images", None);
             bases.retain(|name, _| disks.contains(name));
-            let wants_full = self.args.full;
+            let Args { full: wants_full, verified_bytes, .. } = self.args;
             let new = disks.into_iter().filter(|name| !bases.contains_key(name));
             let images =
                 new.map(|name| (name.clone(), last.map(|it| self.folder.image(it, &name))));
@@ -215,7 +250,7 @@ impl Backup {
                     None => {
                         Err("the last run in the folder, if any, has no image of this disk".into())
                     }
-                    Some(image) => chain::check_base(&image),
+                    Some(image) => chain::check_base(&image, verified_bytes),
                 })
             };
             bases.extend(for_each_disk(images.collect(), check).await?);
@@ -238,15 +273,18 @@ impl Backup {
         let (mut copies, mut images) = (BTreeMap::new(), BTreeMap::new());
         for (name, verified) in bases {
             let (export, size_bytes) = (&exports[&name], sizes[&name]);
+            let coverage = verified.as_ref().map(|it| it.coverage).unwrap_or_default();
             let base =
                 verified.and_then(|it| base(it, Folder::relative_image(since, &name), export));
             total_bytes +=
                 export.changed.as_ref().filter(|_| base.is_ok()).map_or(size_bytes, |it| it.bytes);
             let (image, full_because) =
                 (self.folder.image(run.job, &name), base.as_ref().err().cloned());
+            let (full, coverage) =
+                (base.is_err(), base.as_ref().map_or(Coverage::default(), |_| coverage));
             images.insert(
                 name.clone(),
-                Image { image, copied_bytes: 0, full: base.is_err(), full_because },
+                Image { image, copied_bytes: 0, full, full_because, base: coverage },
             );
             let copy = Copy {
                 uri: export.nbd.clone(),
