@@ -3,7 +3,7 @@
 //! A disk's *load* is 1, plus its log as a multiple of the mean disk's. The log stands for how much
 //! the disk writes, and is all that survivors know of that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tandem_log::{DiskId, HostId};
 
@@ -24,6 +24,8 @@ pub struct Orphan {
     pub held_bytes: BTreeMap<HostId, u64>,
     /// The host that its guest was migrating to, and may be running on.
     pub bound_for: Option<HostId>,
+    /// The hosts that would not serve it yet, because their daemons have crashed on it.
+    pub held_back_by: BTreeSet<HostId>,
 }
 
 /// A host that can take disks.
@@ -40,6 +42,7 @@ pub struct Candidate {
 ///
 /// The largest disks choose first. Each takes the host with the least load, among those with room for
 /// it if there are any. A host that lacks the disk's log counts as busier by one more such arrival.
+/// One that holds the disk back comes last.
 pub fn place(orphans: &[Orphan], candidates: &[Candidate]) -> BTreeMap<DiskId, HostId> {
     let settled = candidates.iter().flat_map(|host| host.log_bytes.iter().copied());
     let logs: Vec<_> = settled.chain(orphans.iter().map(|disk| disk.log_bytes)).collect();
@@ -62,7 +65,14 @@ pub fn place(orphans: &[Orphan], candidates: &[Candidate]) -> BTreeMap<DiskId, H
         let rank = |it: &Target| {
             let lacked = lacks_bytes(it.host) as f64 / disk.log_bytes.max(1) as f64;
             let is_full = it.room_bytes <= lacks_bytes(it.host);
-            (disk.bound_for != Some(it.host), is_full, it.load + arrival * lacked, it.host)
+            let would_wait = disk.held_back_by.contains(&it.host);
+            (
+                disk.bound_for != Some(it.host),
+                would_wait,
+                is_full,
+                it.load + arrival * lacked,
+                it.host,
+            )
         };
         let best = targets
             .iter_mut()
@@ -103,7 +113,8 @@ mod tests {
 
     fn orphan(disk: u64, log_bytes: u64, holder: u64) -> Orphan {
         let held_bytes = [(name(holder), log_bytes)].into();
-        Orphan { disk: DiskId(disk), count: 1, log_bytes, held_bytes, bound_for: None }
+        let (bound_for, held_back_by) = Default::default();
+        Orphan { disk: DiskId(disk), count: 1, log_bytes, held_bytes, bound_for, held_back_by }
     }
 
     fn counts(orphans: &[Orphan], hosts: &[Candidate]) -> Vec<usize> {
@@ -147,6 +158,15 @@ mod tests {
         assert_eq!(counts(&orphans, &hosts), [0, 1, 3]);
         assert_eq!(counts(&orphans, &hosts[..1]), [4]);
         assert!(place(&orphans, &[]).is_empty());
+    }
+
+    #[test]
+    fn a_host_that_holds_a_disk_back_comes_after_a_busy_and_full_one() {
+        let orphans = [Orphan { held_back_by: [name(0)].into(), ..orphan(1, GB, 0) }];
+        let mut hosts = hosts(&[0, 90]);
+        hosts[1].room_bytes = 0;
+        assert_eq!(counts(&orphans, &hosts), [0, 1]);
+        assert_eq!(counts(&orphans, &hosts[..1]), [1]);
     }
 
     #[test]

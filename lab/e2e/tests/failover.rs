@@ -461,10 +461,9 @@ fn a_disk_whose_size_no_host_can_check_does_not_hold_up_the_answer() -> Result<(
     Ok(())
 }
 
-#[test]
-fn a_daemon_that_aborts_again_and_again_on_one_disk_holds_only_that_one_back() -> Result<()> {
-    let cluster = hosts(2).up()?;
-    drop(dirty_disks(&cluster, 2)?);
+/// Aborts h1's daemon until that holds d0 back. It has d1 too.
+fn hold_back_d0(cluster: &Cluster) -> Result<()> {
+    drop(dirty_disks(cluster, 2)?);
     // From now on d0 has a request at the array whenever a host has claimed it.
     cluster.spoil_volume("d0", VolumeFault::LoseCommands(u32::MAX))?;
     cluster.kill("h1")?;
@@ -490,8 +489,29 @@ fn a_daemon_that_aborts_again_and_again_on_one_disk_holds_only_that_one_back() -
         aborts += 1;
     }
     ensure!(aborts >= 2 && cluster.run(&["status"])?.contains("crashed again and again"));
+    cluster.spoil_volume("d0", VolumeFault::Heal).map(drop)
+}
 
-    cluster.spoil_volume("d0", VolumeFault::Heal)?;
+#[test]
+fn it_passes_over_a_host_that_holds_the_disk_back() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    hold_back_d0(&cluster)?;
+    // h1 is now the host with the least load.
+    cluster.force_attach("d1", "h3")?;
+    for name in ["a", "b", "c", "d"] {
+        cluster.create_disk(name, "8M")?;
+        cluster.attach(name, "h3")?;
+    }
+    cluster.force_attach("d0", "h2")?;
+    cluster.kill("h2")?;
+    let Failover { disks } = cluster.json(&["host", "failover", "h2"])?;
+    check_served(&cluster, &disks, 1)
+}
+
+#[test]
+fn a_daemon_that_aborts_again_and_again_on_one_disk_holds_only_that_one_back() -> Result<()> {
+    let cluster = hosts(2).up()?;
+    hold_back_d0(&cluster)?;
     cluster.stop("h1")?;
     cluster.start("h1")?;
     let mut guest = Client::connect(&cluster.attach("d0", "h1")?.nbd, PATIENCE)?;

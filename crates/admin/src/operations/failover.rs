@@ -472,7 +472,9 @@ fn choose_hosts(
         }
         let (disk, count) = (group[0].spec.id, group.len());
         let bound_for = bound_for(group).filter(|it| heirs.contains_key(it));
-        Orphan { disk, count, log_bytes, held_bytes, bound_for }
+        let holds_back = |it: &Witness| group.iter().any(|own| it.held_back.contains(&own.spec.id));
+        let held_back_by = heirs.iter().filter(|it| holds_back(it.1)).map(|it| *it.0).collect();
+        Orphan { disk, count, log_bytes, held_bytes, bound_for, held_back_by }
     };
     let candidates = Vec::from_iter(heirs.iter().map(candidate));
     let places = place(&Vec::from_iter(groups.iter().map(orphan)), &candidates);

@@ -369,6 +369,9 @@ pub struct Witness {
     pub owned: Vec<LogSize>,
     /// The disks that it has records of, with the flash that those take.
     pub held: Vec<LogSize>,
+    /// The disks that it leaves alone for now, because its daemon has crashed on them.
+    #[serde(default)]
+    pub held_back: Vec<DiskId>,
     /// For how many seconds it has seen each host without a lease in etcd.
     #[serde(default)]
     pub lapsed_seconds: std::collections::BTreeMap<HostId, u64>,
@@ -389,6 +392,7 @@ impl Witness {
         self.is_isolated |= other.is_isolated;
         self.owned.extend(other.owned);
         self.held.extend(other.held);
+        self.held_back.extend(other.held_back);
         self
     }
 }
