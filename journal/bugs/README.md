@@ -560,6 +560,7 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [silent-source-has-no-guests.md](silent-source-has-no-guests.md): A silent source counted as having no guests.
 - [slow-first-arrival-passes-for-a-boot.md](slow-first-arrival-passes-for-a-boot.md): A slow first arrival at a host passed for a boot.
 - [targets-ping-breaks-a-busy-session.md](targets-ping-breaks-a-busy-session.md): A target's ping ended a healthy, busy session.
+- [torn-fill-stops-a-later-log.md](torn-fill-stops-a-later-log.md): A torn fill made an idle disk say `lost` much later.
 - [torn-upload-stays-an-active-image.md](torn-upload-stays-an-active-image.md): A torn upload stayed an active image.
 - [torn-write-says-lost.md](torn-write-says-lost.md): A power cut that tore a write made disks say `lost`.
 - [uefi-cannot-read-a-large-kernel.md](uefi-cannot-read-a-large-kernel.md): A UEFI guest could not read a large kernel.
@@ -567,6 +568,9 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [unread-drive-stops-all-repair.md](unread-drive-stops-all-repair.md): Nothing was repaired while any drive was being read.
 - [unreadable-initiator-name-is-ignored.md](unreadable-initiator-name-is-ignored.md): The daemon logged in under another name than its machine's.
 - [write-through-disk-is-never-repaired.md](write-through-disk-is-never-repaired.md): The dirty data of a disk that had been set to write-through was never repaired.
+- [dead-host-drops-a-plugged-disk-from-backups.md](dead-host-drops-a-plugged-disk-from-backups.md): After its host's death, a guest's backups lacked its hot-plugged disk.
+- [failover-picks-a-host-that-holds-back.md](failover-picks-a-host-that-holds-back.md): A fail-over chose the host that held the disk back.
+- [restore-returns-damaged-data.md](restore-returns-damaged-data.md): A restore returned damaged data with status 0.
 
 ## The scripts, run again
 

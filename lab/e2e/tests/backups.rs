@@ -602,24 +602,29 @@ fn a_failed_run_does_not_stop_the_next() -> Result<()> {
     Ok(())
 }
 
+/// A QEMU of this name that has opened a disk.
+fn qemu_with(name: &str, uri: &str) -> Result<KillOnDrop> {
+    let fetch = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fetch-guest-tools");
+    let tools = run_tool(&mut Command::new(fetch))?;
+    let mut qemu = Command::new(Path::new(tools.trim()).join("bin/qemu-system-x86_64"));
+    qemu.args(["-name", &format!("guest={name}")]);
+    qemu.args("-machine none -S -nodefaults -display none -qmp stdio -drive".split(' '));
+    qemu.arg(format!("if=none,format=raw,file={uri}"));
+    let mut qemu = KillOnDrop(qemu.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
+    // It answers a command only once it has opened its disks.
+    qemu.0.stdin.as_mut().context("no pipe")?.write_all(br#"{"execute": "qmp_capabilities"}"#)?;
+    let mut answers = BufReader::new(qemu.0.stdout.as_mut().context("no pipe")?).lines();
+    ensure!(answers.nth(1).context("QEMU has exited")??.contains("return"));
+    Ok(qemu)
+}
+
 #[test]
 fn a_groups_backup_has_every_disk_that_its_qemu_has_open_and_names_any_that_has_left() -> Result<()>
 {
     let cluster = cluster()?;
     let disks = [Disk::full(&cluster, "root", 1)?, Disk::full(&cluster, "plugged", 1)?];
     cluster.run(&["disk", "set", "plugged", "--group", ""])?;
-    let fetch = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fetch-guest-tools");
-    let tools = run_tool(&mut Command::new(fetch))?;
-    let mut qemu = Command::new(Path::new(tools.trim()).join("bin/qemu-system-x86_64"));
-    qemu.args(
-        "-name guest=guest -machine none -S -nodefaults -display none -qmp stdio -drive".split(' '),
-    );
-    qemu.arg(format!("if=none,format=raw,file={}", disks[1].uri));
-    let mut qemu = KillOnDrop(qemu.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
-    // It answers a command only once it has opened its disks.
-    qemu.0.stdin.as_mut().context("no pipe")?.write_all(br#"{"execute": "qmp_capabilities"}"#)?;
-    let mut answers = BufReader::new(qemu.0.stdout.as_mut().context("no pipe")?).lines();
-    ensure!(answers.nth(1).context("QEMU has exited")??.contains("return"));
+    let qemu = qemu_with("guest", &disks[1].uri)?;
 
     let report = back_up(&cluster, &["--group", "guest"])?;
     for disk in &disks {
@@ -694,5 +699,132 @@ fn a_run_that_waits_for_a_shared_disk_has_a_disk_that_joins_meanwhile() -> Resul
     let report: Value = serde_json::from_str(&run.join().expect("it does not panic")?)?;
     ensure!(contents(&image(&report["disks"]["plugged"])?)? == plugged.model);
     assert_eq!(runs(&cluster.dir().join("backups"))?.len(), 1);
+    Ok(())
+}
+
+/// The guest has `plugged` outside its group when its host dies, and has had no backup.
+fn lose_host_of_guest_with_plugged_disk() -> Result<(Cluster, [Disk; 2])> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).hosts(4).up()?;
+    let disks = [Disk::full(&cluster, "root", 1)?, Disk::full(&cluster, "plugged", 1)?];
+    Disk::full(&cluster, "unused", 1)?;
+    cluster.run(&["disk", "set", "plugged", "unused", "--group", ""])?;
+    let qemu = qemu_with("guest", &disks[1].uri)?;
+    wait_for_listing(&cluster, true)?;
+    cluster.kill("h1")?;
+    drop(qemu);
+    Ok((cluster, disks))
+}
+
+fn wait_for_listing(cluster: &Cluster, is_listed: bool) -> Result<()> {
+    let config = Config::load(&cluster.config_path())?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let registry = runtime.block_on(async {
+        anyhow::Ok(config.registry(config.credentials(tandem_tls::Role::Admin)?))
+    })?;
+    wait_for("the list of the guest's other disks", || {
+        let list = runtime.block_on(registry.other_disks("guest"))?;
+        ensure!(list.names.contains("plugged") == is_listed);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_groups_backup_has_its_hot_plugged_disk_after_a_failover() -> Result<()> {
+    let (cluster, disks) = lose_host_of_guest_with_plugged_disk()?;
+    cluster.run(&["host", "failover", "h1"])?;
+    let report = back_up(&cluster, &["--group", "guest"])?;
+    for disk in &disks {
+        ensure!(contents(&image(&report[disk.name])?)? == disk.model);
+    }
+    assert!(report["unused"].is_null(), "{report}");
+    Ok(())
+}
+
+#[test]
+fn a_groups_backup_fails_while_a_force_has_left_its_hot_plugged_disk_behind() -> Result<()> {
+    let (cluster, [_, plugged]) = lose_host_of_guest_with_plugged_disk()?;
+    cluster.force_attach("root", "h2")?;
+    let error = failure(&mut backup(&cluster, &["--group", "guest"])?)?.to_string();
+    assert!(error.contains("attached to"), "{error}");
+    cluster.force_attach("plugged", "h2")?;
+    let report = back_up(&cluster, &["--group", "guest"])?;
+    ensure!(contents(&image(&report["plugged"])?)? == plugged.model);
+    Ok(())
+}
+
+#[test]
+fn a_hot_plugged_disk_leaves_a_groups_backups_when_another_guest_opens_it() -> Result<()> {
+    let cluster = cluster()?;
+    let [_, plugged] = [Disk::full(&cluster, "root", 1)?, Disk::full(&cluster, "plugged", 1)?];
+    cluster.run(&["disk", "set", "plugged", "--group", ""])?;
+    let first = qemu_with("guest", &plugged.uri)?;
+    wait_for_listing(&cluster, true)?;
+    drop(first);
+    assert!(back_up(&cluster, &["--group", "guest"])?["plugged"].is_object());
+    let _second = qemu_with("another", &plugged.uri)?;
+    wait_for_listing(&cluster, false)?;
+    assert!(back_up(&cluster, &["--group", "guest"])?["plugged"].is_null());
+    Ok(())
+}
+
+/// `backup --verify`, on a machine without a config.
+fn verify(image: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_e2e-tandem"));
+    command.env("TANDEM_CONFIG", "/nonexistent").args(["--json", "backup", "--verify"]).arg(image);
+    command
+}
+
+#[test]
+fn runs_verify_a_large_disk_in_turns_and_say_so_while_a_restores_check_reads_all() -> Result<()> {
+    const STRIPES: u64 = 32;
+    let cluster = cluster()?;
+    cluster.create_disk("vm", "8G")?;
+    let mut disk = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    let data = |stripe: u64| vec![100 + stripe as u8; CHUNK as usize];
+    (0..STRIPES).try_for_each(|stripe| disk.write(stripe << 28, &data(stripe)))?;
+    let run =
+        |flag: &[&str]| anyhow::Ok(back_up(&cluster, &[&["vm"], flag].concat())?["vm"].take());
+    let coverage = |it: &Value| ["verified_bytes", "unverified_bytes"].map(|key| it[key].as_u64());
+    let (all, quarter) = (STRIPES * CHUNK, STRIPES * CHUNK / 4);
+
+    let mut full = image(&run(&[])?)?;
+    assert_eq!(coverage(&run(&[])?), [all, 0].map(Some));
+    for (stripe, unaware_runs) in [(0, 0), (15, 1), (16, 2), (31, 3)] {
+        run_tool(&mut verify(&full))?;
+        let at = fs::read(&full)?.chunks(CHUNK as usize).position(|it| it == data(stripe));
+        let at = at.context("the image lacks that data")? as u64 * CHUNK;
+        fs::File::options().write(true).open(&full)?.write_all_at(b"?", at)?;
+        for _ in 0..unaware_runs {
+            let report = run(&["--verified-bytes=0"])?;
+            assert_eq!(coverage(&report), [quarter, all - quarter].map(Some), "{report}");
+            let error = failure(&mut verify(&image(&report)?))?.to_string();
+            assert!(error.contains("is damaged"), "{error}");
+        }
+        let report = run(&["--verified-bytes=0"])?;
+        assert!(report["full_because"].to_string().contains("is damaged"), "{report}");
+        full = image(&report)?;
+    }
+
+    let plain = cluster.dir().join("plain");
+    run_tool(Command::new("qemu-img").args(["convert", "-O", "qcow2"]).args([&full, &plain]))?;
+    fs::rename(plain, &full)?;
+    assert!(failure(&mut verify(&full))?.to_string().contains("has no digest"));
+    assert_eq!(coverage(&run(&[])?), [0, all].map(Some));
+    Ok(())
+}
+
+#[test]
+fn still_open_a_disk_is_not_listed_if_etcd_is_away_from_its_hot_plug_until_its_host_dies()
+-> Result<()> {
+    let cluster = cluster()?;
+    let [_, plugged] = [Disk::full(&cluster, "root", 1)?, Disk::full(&cluster, "plugged", 1)?];
+    cluster.run(&["disk", "set", "plugged", "--group", ""])?;
+    cluster.kill("etcd")?;
+    let qemu = qemu_with("guest", &plugged.uri)?;
+    cluster.kill("h1")?;
+    drop(qemu);
+    cluster.start("etcd")?;
+    cluster.run(&["host", "failover", "h1"])?;
+    assert!(back_up(&cluster, &["--group", "guest"])?["plugged"].is_null(), "the bug is fixed");
     Ok(())
 }
