@@ -27,4 +27,4 @@ After a kill or a power cut, a start reads up to two more segments for each disk
 
 `a_torn_fill_never_stops_a_later_log` in `lab/sim/tests/rules/torn_sectors.rs`.
 
-The new reads shift the simulator's draws, and seed 368 then said that a host had released a record that only one other had. The checker was wrong. A second host had released that record earlier, labelled its segment ahead for the same disk, and restarted. It then held the intact record again, but the checker still took it for given up, because the segment's head had a mark. It now counts such a record under its own disk's label, and under no other.
+The new reads shift the simulator's draws, and seed 368 then said that a host had released a record that only one other had. The checker was wrong, as another developer found at the same time. A second host had released that record earlier, labelled its segment ahead for the same disk, and restarted. It then held the intact record again, but the checker still took it for given up, because the segment's head had a mark. It now counts such a record under its own disk's label, and under no other.
