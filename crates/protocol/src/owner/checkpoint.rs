@@ -474,9 +474,9 @@ impl Owner {
             }
             // Its holders may come back, or it may have been destaged meanwhile.
             drop(room);
-            let (holes, now) = (self.holes(), parts_in(&image.index.borrow(), &range));
+            let now = parts_in(&image.index.borrow(), &range);
             let mut dirty = now.iter().filter(|it| it.is_dirty()).filter_map(|it| it.version);
-            if dirty.any(|version| holes.contains(&version.seq())) {
+            if dirty.any(|version| self.holes().contains(&version.seq())) {
                 return Err(GuestError::Damaged);
             }
             self.node().clock.sleep(RETRY).await;

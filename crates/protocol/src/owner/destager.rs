@@ -12,11 +12,13 @@ use tandem_log::Seq;
 use super::Claim;
 use crate::destage::sweeps::Sweeps;
 use crate::share::Turn;
-use crate::task::Window;
+use crate::task::{Signal, Window};
 
 /// One claim's sweeps, and its turns at the array.
 pub struct Destager {
     sweeps: RefCell<Sweeps>,
+    /// A sweep may have fallen due. Commits raise it, so no other task may wait for it.
+    log_grew: Signal,
     /// The array has failed writes since the last complete pass.
     has_failed_writes: Cell<bool>,
     /// The commit point at which the last round of copies into a filling journal began.
@@ -35,6 +37,7 @@ impl Default for Destager {
         let (copy_round, write_through_gate) = (Cell::default(), Window::new(1));
         Self {
             sweeps,
+            log_grew: Signal::default(),
             has_failed_writes,
             copy_round,
             destage_turn,
@@ -53,6 +56,11 @@ impl Destager {
     /// Has the next sweep begin without a rest.
     pub fn hurry(&self) {
         self.sweeps.borrow_mut().hurry();
+    }
+
+    /// Records have committed while space is short.
+    pub fn note_growth(&self) {
+        self.log_grew.notify();
     }
 
     /// Whether the array has failed writes since the last complete pass.

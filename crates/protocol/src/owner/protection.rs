@@ -5,12 +5,13 @@ mod records;
 mod repair;
 mod spares;
 
-use std::cell::{Cell, Ref, RefCell};
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
 use tandem_log::{HostId, Seq};
 
 pub use self::inventory::SealReply;
+pub use self::repair::{Lack, Work};
 use super::Claim;
 use crate::Identity;
 use crate::message::Health;
@@ -18,7 +19,7 @@ use crate::replica_map::ReplicaMap;
 
 /// What one claim knows of the copies of its log.
 pub struct Protection {
-    replica_map: RefCell<ReplicaMap>,
+    replica_map: ReplicaMap,
     /// The holders whose answers are awaited and may add to that map, once for each answer.
     questioned: RefCell<Vec<HostId>>,
     is_freeing_spares: Cell<bool>,
@@ -30,7 +31,7 @@ impl Protection {
     pub fn new(claim: &Claim) -> Self {
         let (entry, me) = (claim.entry(), claim.node().me.host);
         Self {
-            replica_map: ReplicaMap::new(&entry, me).into(),
+            replica_map: ReplicaMap::new(&entry, me),
             questioned: RefCell::default(),
             is_freeing_spares: Cell::default(),
             exposed: Cell::default(),
@@ -43,33 +44,32 @@ impl Protection {
 
     /// The claim's entry shows its epoch open.
     pub fn open(&self, claim: &Claim) {
-        self.replica_map.borrow_mut().open(&claim.entry());
+        self.replica_map.open(&claim.entry());
     }
 
-    /// Never hold it across an `await`.
-    pub fn replica_map(&self) -> Ref<'_, ReplicaMap> {
-        self.replica_map.borrow()
+    pub fn replica_map(&self) -> &ReplicaMap {
+        &self.replica_map
     }
 
     /// Makes a holder count. A takeover does so ahead of the compare-and-swap that opens this epoch and lists it.
     pub fn list(&self, host: HostId) {
-        self.replica_map.borrow_mut().list(host);
+        self.replica_map.list(host);
     }
 
     /// Stops relying on a holder, before the registry drops it.
     pub fn unlist(&self, host: HostId) {
-        self.replica_map.borrow_mut().unlist(host);
+        self.replica_map.unlist(host);
     }
 
     /// This host's flash has made some records durable.
     #[inline]
     pub fn note_stored(&self, claim: &Claim, seqs: Range<Seq>) {
-        self.replica_map.borrow_mut().add(claim.node().me, claim.node().health(), seqs);
+        self.replica_map.add(claim.node().me, claim.node().health(), seqs);
     }
 
     #[inline]
     pub fn note_acknowledged(&self, from: Identity, health: Health, seqs: Range<Seq>) {
-        self.replica_map.borrow_mut().add_acknowledged(from, health, seqs);
+        self.replica_map.add_acknowledged(from, health, seqs);
     }
 
     /// Whether some of the log is short of copies that repair cannot give it.

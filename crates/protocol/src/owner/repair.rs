@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use rangemap::RangeSet;
 use tandem_log::{Seq, Span};
 
+use super::protection::{Lack, Work};
 use super::{Owner, Phase};
 use crate::fullness::Fullness;
+use crate::replica_map::Positions;
 use crate::task::either;
 use crate::{Breakage, Urgency};
 
@@ -25,18 +26,16 @@ impl Owner {
         loop {
             self.protection.update_inventories(&self.claim).await;
 
-            let mut short = self.underprotected();
             // This host's copies of the inherited log are most likely on the drives that are being read.
             let awaits_reading = self.protection.was_holder()
                 && self.node().is_reading_flash()
                 && self.node().now() < patient_until;
-            if awaits_reading {
-                let unread = self.protection.left_to_unread_drives(&self.claim, &short);
-                let old = unread.iter().filter_map(|seqs| seqs.overlap(&inherited));
-                old.for_each(|seqs| short.remove(seqs));
+            let mut work = self.repairs(Some(&inherited).filter(|_| awaits_reading));
+            let has_some = |work: &Work| !self.protection.left_of(&self.claim, work).is_empty();
+            let needed = work.iter().any(has_some);
+            if !needed {
+                work = Vec::from_iter(self.away().filter(has_some));
             }
-            let (work, needed) =
-                if short.is_empty() { (self.away(), false) } else { (short, true) };
             if work.is_empty() {
                 self.protection.note_protected();
                 logged = None;
@@ -71,23 +70,30 @@ impl Owner {
         }
     }
 
+    /// The log that is short of copies. This host's unread drives may have the part that is `unread`.
+    fn repairs(&self, unread: Option<&Range<Seq>>) -> Vec<Work> {
+        let (mut all, mut work) = (self.log_needing_flash(), Vec::new());
+        if let Some(unread) = unread.filter(|it| !it.is_empty()) {
+            let log = all.log.iter().filter_map(|seqs| seqs.overlap(unread)).collect();
+            let old = Positions { log, except: all.except.clone() };
+            work.push(Work { log: old, lack: Lack::CopiesBesideUnread });
+            all.log.remove(unread.clone());
+        }
+        work.push(Work { log: all, lack: Lack::Copies });
+        work
+    }
+
     /// The log that this host lacks, if a guest reads it here and its flash has room and time to spare.
-    fn away(&self) -> RangeSet<Seq> {
+    fn away(&self) -> Option<Work> {
         if self.disk().attached().is_none()
             || self.node().is_reading_flash()
             || self.node().health().fullness >= Fullness::SHORT
             || self.node().holder.responsiveness.is_slow()
             || self.log.writes().timings.has_gone_round_own_flash(self.node().now())
         {
-            return RangeSet::new();
+            return None;
         }
-        let mut log = self.log_outside_journal();
-        self.protection.survey(&self.claim, |holders| {
-            let mine = holders.iter().filter(|(host, _)| *host == self.node().me.host);
-            let mine = mine.filter_map(|(_, state)| state.have()).flat_map(RangeSet::iter);
-            mine.for_each(|seqs| log.remove(seqs.clone()));
-        });
-        log
+        Some(Work { log: self.log_outside_journal(), lack: Lack::OwnCopy })
     }
 
     /// A caretaker whose host is being evacuated closes its epoch, if there is a host in service

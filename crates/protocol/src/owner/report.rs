@@ -4,7 +4,7 @@ mod forecast;
 
 use std::cell::{Ref, RefCell};
 
-use tandem_log::{SECTOR_BYTES, Span};
+use tandem_log::SECTOR_BYTES;
 
 use super::{JournalDamage, Owner, Phase};
 use crate::fullness::Fullness;
@@ -113,7 +113,7 @@ impl Report {
     /// An owner serves what it can reach, but the operator must know of the rest.
     fn unreachable_data(&self, owner: &Owner) -> Option<BlockedReason> {
         let (missing, waiting_for) = owner.out_of_reach();
-        let bytes: u64 = missing.iter().map(Span::bytes).sum();
+        let bytes = missing.bytes();
         let what = format!("{bytes} bytes of the log are on no holder that answers");
         (bytes > 0 && owner.phase() > Phase::Opening).then_some(BlockedReason { what, waiting_for })
     }
@@ -239,7 +239,7 @@ impl Report {
             stamps_refused: owner.volume.are_stamps_refused(),
             guest_writes: owner.log.writes().admission.completed(),
             // A takeover needs the log from the registry's watermark on, even what has been destaged.
-            underprotected_bytes: owner.underprotected().iter().map(Span::bytes).sum(),
+            underprotected_bytes: owner.underprotected().bytes(),
             write_set_sound: entry.write_set.iter().skip(1).all(sound)
                 && !entry.holders.iter().any(|holder| overdue(holder.host))
                 && owner.volume.needed_witnesses(&owner.claim, &entry.write_set).is_empty(),

@@ -12,6 +12,7 @@ use super::BlockedReason;
 use crate::Urgency;
 use crate::limits::TAIL_CHUNK_SECTORS;
 use crate::owner::Owner;
+use crate::replica_map::Positions;
 
 /// The records that are short of copies, as far as one takeover's attempts have read them.
 #[derive(Default)]
@@ -26,11 +27,18 @@ impl LoneCopies {
         owner: &Owner,
         log: &RangeSet<Seq>,
     ) -> Result<(), BlockedReason> {
-        let mut unread = owner.protection.short_on_flash(&owner.claim, log);
-        owner.volume.journal().durable_seqs().for_each(|seqs| unread.remove(seqs));
-        self.verified.iter().for_each(|seqs| unread.remove(seqs.clone()));
-        for Range { mut start, end } in unread {
+        let except = owner.volume.journal().durably_covered();
+        let (log, mut from) = (Positions { log: log.clone(), except }, Seq(0));
+        let next_short = |from| {
+            owner.protection.short_on_flash(&owner.claim, log.clone()).first_in(from..Seq::LIMIT)
+        };
+        while let Some(Range { mut start, end }) = next_short(from) {
+            from = end;
             while start < end {
+                if let Some(verified) = self.verified.get(&start) {
+                    start = verified.end;
+                    continue;
+                }
                 let chunk = start..end.min(start + TAIL_CHUNK_SECTORS);
                 let records = owner
                     .protection

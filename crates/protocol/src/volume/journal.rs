@@ -3,11 +3,13 @@
 //!
 //! An owner uses at most half of the ring. The rest is for a takeover's tail.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
+use std::rc::Rc;
 
 use bytes::Bytes;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tandem_log::record::{Kind, Record};
 use tandem_log::{SECTOR_BYTES, Seq, Span, frame};
@@ -50,6 +52,8 @@ pub struct Journal {
     frames: VecDeque<Frame>,
     /// The positions of frames that failed to give a record back, and no longer count as a copy.
     damaged: BTreeSet<u64>,
+    /// [`Self::seqs`] as a set, once it has been asked for.
+    covered: OnceCell<Rc<RangeSet<Seq>>>,
     /// This claim has made the last frame durable.
     has_written: bool,
     /// It has tried to, and has not succeeded.
@@ -73,6 +77,7 @@ impl Journal {
             head,
             tail,
             frames,
+            covered: OnceCell::new(),
             damaged,
             has_written,
             doubts_last,
@@ -130,7 +135,7 @@ impl Journal {
 
     /// Takes up the frames and the tail that a migration's source has sent.
     pub fn adopt(&mut self, frames: Vec<Frame>, tail: u64) {
-        (self.frames, self.tail) = (frames.into(), tail);
+        (self.frames, self.tail, self.covered) = (frames.into(), tail, OnceCell::new());
         self.release(self.head);
     }
 
@@ -161,6 +166,16 @@ impl Journal {
     pub fn seqs(&self) -> impl Iterator<Item = Range<Seq>> {
         let sound = self.frames.iter().filter(|frame| !self.damaged.contains(&frame.position));
         sound.map(|frame| frame.seqs.clone()).filter(|seqs| !seqs.is_empty())
+    }
+
+    /// The same as a set. It is kept, because an owner asks at each heartbeat and may have thousands of frames.
+    pub fn covered(&self) -> Rc<RangeSet<Seq>> {
+        self.covered.get_or_init(|| Rc::new(self.seqs().collect())).clone()
+    }
+
+    /// [`Self::durable_seqs`] as a set.
+    pub fn durably_covered(&self) -> Rc<RangeSet<Seq>> {
+        if self.doubts_last { Rc::new(self.durable_seqs().collect()) } else { self.covered() }
     }
 
     /// The parts of the log that are in the journal, even if a read of them has failed.
@@ -194,6 +209,9 @@ impl Journal {
         let seqs = records[0].seqs().start..records[records.len() - 1].seqs().end;
         let position = self.tail;
         self.tail += bytes;
+        if let Some(covered) = self.covered.get_mut() {
+            Rc::make_mut(covered).insert(seqs.clone());
+        }
         self.frames.push_back(Frame { position, seqs });
     }
 
@@ -224,6 +242,7 @@ impl Journal {
     /// The frame with this record has a bad sector.
     pub fn mark_damaged(&mut self, seq: Seq) {
         self.damaged.extend(self.frame_with(seq).map(|frame| frame.position));
+        self.covered.take();
     }
 
     /// Where the oldest frame starts that is still needed at a watermark.
@@ -234,7 +253,9 @@ impl Journal {
     /// Forgets the frames before a head that the registry has.
     pub fn release(&mut self, head: u64) {
         self.head = head;
-        while self.frames.pop_front_if(|frame| frame.position < head).is_some() {}
+        while self.frames.pop_front_if(|frame| frame.position < head).is_some() {
+            self.covered.take();
+        }
         self.damaged.retain(|position| *position >= head);
         self.paced_tail.update(|it| it.filter(|_| self.is_filling()));
     }
@@ -416,6 +437,24 @@ mod tests {
     fn positions_wrap_at_the_end_of_the_ring() {
         let extents = journal_with(0).extents_of(2 * RING_BYTES - 512..2 * RING_BYTES + 1024);
         assert!(extents.eq([START + RING_BYTES - 512..START + RING_BYTES, START..START + 1024]));
+    }
+
+    #[test]
+    fn the_set_of_what_it_covers_follows_every_change() {
+        let mut journal = journal_with(4);
+        let changes: [fn(&mut Journal); 4] = [
+            |it| it.mark_damaged(Seq(2)),
+            |it| it.release(it.head_at(Seq(1))),
+            Journal::doubt_last_frame,
+            |it| it.adopt(Vec::new(), it.tail()),
+        ];
+        for change in changes {
+            let before = journal.durably_covered();
+            change(&mut journal);
+            assert_eq!(*journal.covered(), journal.seqs().collect());
+            assert_eq!(*journal.durably_covered(), journal.durable_seqs().collect());
+            assert_ne!(journal.durably_covered(), before);
+        }
     }
 
     #[test]

@@ -13,6 +13,7 @@ use crate::fullness::Fullness;
 use crate::owner::{Claim, Owner};
 use crate::rules::{Rule, holds};
 use crate::share::Permit;
+use crate::task::either;
 use crate::{Breakage, Gap, Urgency};
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -261,7 +262,7 @@ impl Destager {
                     &conditions,
                 )
         };
-        owner.changed().until(is_due).await;
+        either(owner.changed().until(is_due), self.log_grew.until(is_due)).await;
     }
 
     /// The start of a record soon after `seq`, or else as far as sweeps may go.

@@ -1,7 +1,6 @@
 //! Asking holders what they have, and what that means for the log's protection.
 
 use futures_util::future::join_all;
-use rangemap::RangeSet;
 use tandem_log::{HostId, Seq};
 
 use super::Protection;
@@ -9,7 +8,7 @@ use crate::calls::Answer;
 use crate::limits::INVENTORY_TIMEOUT;
 use crate::message::{Caveats, Health, HolderRequest, Inventory, Reply};
 use crate::owner::Claim;
-use crate::replica_map::{ReplicaState, short_of_copies};
+use crate::replica_map::{Copies, Keepers, Part, Positions, ReplicaState, Survey};
 use crate::rules::{Rule, holds};
 use crate::{Identity, Urgency};
 
@@ -24,18 +23,15 @@ pub struct SealReply {
 impl Protection {
     /// Forgets what is below the watermark, and asks each holder whose inventory is incomplete.
     pub async fn update_inventories(&self, claim: &Claim) {
-        self.replica_map.borrow_mut().trim(claim.watermark());
-        let unasked: Vec<_> = self.survey(claim, |holders| {
-            let unasked =
-                holders.iter().filter(|(_, state)| matches!(state, ReplicaState::Partial(_)));
-            unasked.map(|(host, _)| *host).collect()
-        });
-        join_all(unasked.iter().map(|host| self.take_inventory(claim, *host))).await;
+        self.replica_map.trim(claim.watermark());
+        let survey = self.survey(claim);
+        let unasked = survey.holders().filter(|(_, state)| state.has_more_to_say());
+        join_all(unasked.map(|(host, _)| self.take_inventory(claim, host))).await;
     }
 
     /// Looks at every holder.
-    pub fn survey<T>(&self, claim: &Claim, look: impl FnOnce(&[(HostId, ReplicaState)]) -> T) -> T {
-        look(&self.replica_map.borrow().survey(|host| claim.node().standing_of(host)))
+    pub fn survey(&self, claim: &Claim) -> Survey {
+        self.replica_map.survey(|host| claim.node().standing_of(host))
     }
 
     /// Seals a holder, and learns what it has.
@@ -44,6 +40,7 @@ impl Protection {
         if !sealed.health.flash.is_readable() {
             return Some(SealReply { inventory: Inventory::default(), ..sealed });
         }
+        let lapses = self.replica_map.lapses(host);
         while let Some(position) = sealed.inventory.continues_at {
             let SealReply { from, health, inventory, caveats } =
                 self.inventory_page(claim, host, position).await?;
@@ -60,7 +57,7 @@ impl Protection {
             sealed.caveats.away_until = caveats.away_until.max(sealed.caveats.away_until);
         }
         let SealReply { from, health, inventory, caveats } = &sealed;
-        self.replica_map.borrow_mut().complete(*from, *health, &inventory.have, caveats);
+        self.replica_map.complete(*from, *health, &inventory.have, caveats, lapses);
         Some(sealed)
     }
 
@@ -89,132 +86,89 @@ impl Protection {
         }
         inventory.have.retain(|seqs| !seqs.is_empty() && health.flash.is_readable());
         caveats.suspect.retain(|seqs| !seqs.is_empty());
-        self.replica_map.borrow_mut().add_listed(from, health, &inventory.have, &caveats);
+        self.replica_map.add_listed(from, health, &inventory.have, &caveats);
         Some(SealReply { from, health, inventory, caveats })
     }
 
     /// The holders that last said that they have a record, whether or not they answer now.
     pub fn holders_of(&self, seq: Seq) -> Vec<HostId> {
-        self.replica_map.borrow().holders_of(seq)
+        self.replica_map.keepers_at(seq).hosts().collect()
     }
 
     /// The holders that answer and may have a record: those known to have it first, this host
     /// before the others.
     pub fn sources(&self, claim: &Claim, seq: Seq) -> Vec<HostId> {
-        let mut sources: Vec<_> = self.survey(claim, |holders| {
-            let rank = |(host, state): &(HostId, ReplicaState)| {
-                let has = state.have()?.contains(&seq);
-                let prompt = claim.node().fleet.borrow().is_prompt(*host);
-                (has || matches!(state, ReplicaState::Partial(_))).then_some((
-                    !has,
-                    *host != claim.node().me.host,
-                    !prompt,
-                    *host,
-                ))
-            };
-            holders.iter().filter_map(rank).collect()
-        });
+        let (survey, keepers) = (self.survey(claim), self.replica_map.keepers_at(seq));
+        let rank = |(host, state): (HostId, ReplicaState)| {
+            let has = survey.is_source(&keepers, host);
+            let prompt = claim.node().fleet.borrow().is_prompt(host);
+            (has || state.has_more_to_say()).then_some((
+                !has,
+                host != claim.node().me.host,
+                !prompt,
+                host,
+            ))
+        };
+        let mut sources: Vec<_> = survey.holders().filter_map(rank).collect();
         sources.retain(|(.., host)| !claim.borrow_entry().strays.contains(host));
         sources.sort_unstable();
         sources.into_iter().map(|(.., host)| host).collect()
     }
 
     /// The part of `log` that has too few copies on flash that counts.
-    pub fn short_on_flash(&self, claim: &Claim, log: &RangeSet<Seq>) -> RangeSet<Seq> {
-        self.short_among(claim, log, |host| claim.node().counts_as_copy(host))
+    pub fn short_on_flash(&self, claim: &Claim, log: impl Into<Positions>) -> Part<'_> {
+        let copies = self.copies_among(claim, |host| claim.node().counts_as_copy(host));
+        self.replica_map.part(log, |keepers| copies.domains(keepers) < claim.copies())
     }
 
-    /// The part of `short` that needs no repair if this host's unread drives have it, or that can have none.
-    pub fn left_to_unread_drives(&self, claim: &Claim, short: &RangeSet<Seq>) -> RangeSet<Seq> {
-        let (node, mut unseen) = (claim.node(), short.clone());
-        let (fleet, replica_map) = (node.fleet.borrow(), self.replica_map.borrow());
-        self.survey(claim, |holders| {
-            let (mut in_reach, mut copies) = (RangeSet::new(), Vec::new());
-            for (host, have) in holders.iter().filter_map(|(host, it)| Some((*host, it.have()?))) {
-                in_reach.extend(have.iter().cloned());
-                if host == node.me.host {
-                    have.iter().for_each(|seqs| unseen.remove(seqs.clone()));
-                } else if node.counts_as_copy(host) {
-                    copies.push((host, replica_map.without_suspect(host, have)));
-                }
-            }
-            let copies = copies.into_iter().chain([(node.me.host, unseen.clone())]);
-            let same_domain = |one, other| fleet.same_domain(one, other);
-            let still_short = short_of_copies(&unseen, claim.copies(), copies, same_domain);
-            still_short.intersection(&in_reach).for_each(|seqs| unseen.remove(seqs));
-        });
-        unseen
+    /// The copies on the sound drives of the holders that `count`.
+    pub(super) fn copies_among(&self, claim: &Claim, count: impl Fn(HostId) -> bool) -> Copies {
+        let fleet = claim.node().fleet.borrow();
+        self.survey(claim).copies(count, |one, other| fleet.same_domain(one, other))
     }
 
-    /// The part of `log` that has too few copies on the sound drives of the holders that `count`.
-    pub(super) fn short_among(
-        &self,
-        claim: &Claim,
-        log: &RangeSet<Seq>,
-        count: impl Fn(HostId) -> bool,
-    ) -> RangeSet<Seq> {
-        let (fleet, replica_map) = (claim.node().fleet.borrow(), self.replica_map.borrow());
-        self.survey(claim, |holders| {
-            let counted = holders.iter().filter(|(host, _)| count(*host));
-            // Nearly always enough holders have it all, and that shows without any set being built.
-            let mut whole = Vec::new();
-            for (host, state) in counted.clone() {
-                let has_all =
-                    |have: &RangeSet<Seq>| log.iter().all(|it| have.gaps(it).next().is_none());
-                if state.have().is_some_and(has_all)
-                    && replica_map.suspect_at(*host).is_empty()
-                    && !whole.iter().any(|other| fleet.same_domain(*other, *host))
-                {
-                    whole.push(*host);
-                }
-            }
-            if whole.len() >= claim.copies() {
-                return RangeSet::new();
-            }
-            let copies = counted.filter_map(|(host, state)| {
-                Some((*host, replica_map.without_suspect(*host, state.have()?)))
-            });
-            short_of_copies(log, claim.copies(), copies, |one, other| fleet.same_domain(one, other))
-        })
+    /// Tells whether a run that is short of copies needs no repair if this host's unread drives have it, or can have none.
+    pub(super) fn left_to_unread_drives(&self, claim: &Claim) -> impl Fn(&Keepers) -> bool {
+        let (node, me, survey) = (claim.node(), claim.node().me.host, self.survey(claim));
+        let is_elsewhere = |host| !node.fleet.borrow().same_domain(host, me);
+        let others =
+            self.copies_among(claim, |host| node.counts_as_copy(host) && is_elsewhere(host));
+        move |keepers| {
+            let is_in_reach = survey.sources(keepers).next().is_some();
+            !survey.is_source(keepers, me)
+                && (others.domains(keepers) + 1 >= claim.copies() || !is_in_reach)
+        }
     }
 
     /// The part of `log` from `swept` on that no holder that answers has, and the silent ones that may have it.
     pub fn out_of_reach_in(
         &self,
         claim: &Claim,
-        log: RangeSet<Seq>,
+        mut among: Positions,
         swept: Seq,
-    ) -> (RangeSet<Seq>, Vec<HostId>) {
-        let (entry, fleet) = (claim.entry(), claim.node().fleet.borrow());
+    ) -> (Part<'_>, Vec<HostId>) {
+        let (entry, fleet, survey) =
+            (claim.entry(), claim.node().fleet.borrow(), self.survey(claim));
         let retired = |host| {
             entry.holders.iter().any(|it| it.host == host && fleet.is_retired(host, it.flash))
         };
-        let (mut missing, mut silent) = (log, Vec::new());
         // What has been swept is not missed. If it has to be destaged again, this position goes back.
         let swept = Seq(0)..swept;
         if !swept.is_empty() {
-            missing.remove(swept);
+            among.log.remove(swept);
         }
-        self.survey(claim, |holders| {
-            for (host, state) in holders {
-                match state {
-                    ReplicaState::Complete(have) => {
-                        missing = missing.iter().flat_map(|seqs| have.gaps(seqs)).collect();
-                    }
-                    _ if retired(*host) => {}
-                    ReplicaState::Partial(_) => missing.clear(),
-                    ReplicaState::Down => silent.push(*host),
-                }
-            }
-            let Some(first) = missing.first().filter(|_| holds(Rule::WaitForAbsentDrive)) else {
-                return;
-            };
-            let answering = holders.iter().filter(|(_, state)| state.have().is_some());
-            let may_hide = |host: &HostId| {
-                self.replica_map.borrow().may_hide(*host, first.start) && !retired(*host)
-            };
-            silent.extend(answering.map(|(host, _)| *host).filter(may_hide));
+        let awaited = || survey.holders().filter(|(host, _)| !retired(*host));
+        if awaited().any(|(_, state)| state.has_more_to_say()) {
+            among.log.clear();
+        }
+        let missing = self.replica_map.part(among, |keepers| {
+            keepers.hosts().all(|host| survey.state_of(host) != ReplicaState::Complete)
         });
+        let mut silent = Vec::from_iter(awaited().filter(|it| !it.1.answers()).map(|it| it.0));
+        if let Some(first) = missing.first().filter(|_| holds(Rule::WaitForAbsentDrive)) {
+            let answering = awaited().filter(|it| it.1.answers()).map(|it| it.0);
+            silent.extend(answering.filter(|host| self.replica_map.may_hide(*host, first.start)));
+        }
         (missing, silent)
     }
 }

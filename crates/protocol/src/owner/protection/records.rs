@@ -128,7 +128,7 @@ impl Protection {
         let request = HolderRequest::Put(Record::join(records));
         let answer = self.ask(claim, host, Urgency::Background, FETCH_TIMEOUT, request).await;
         let Some(Answer { reply: Reply::Done, from, health }) = answer else { return false };
-        self.replica_map.borrow_mut().add(from, health, first.seqs().start..last.seqs().end);
+        self.replica_map.add(from, health, first.seqs().start..last.seqs().end);
         true
     }
 }

@@ -7,16 +7,19 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use rangemap::RangeSet;
 use tandem_log::{HostId, Seq, Span};
 
 use super::Protection;
 use crate::fullness::Fullness;
 use crate::holder::MAX_PAUSE;
-use crate::limits::COPY_TIMEOUT;
+use crate::limits::{CALL_WINDOW_BYTES, COPY_TIMEOUT};
 use crate::message::{HolderRequest, Reply};
 use crate::owner::Claim;
+use crate::replica_map::{Keepers, Part, Positions};
 use crate::task::unless;
 use crate::{Time, Urgency};
 
@@ -31,6 +34,10 @@ const OPTIONAL_ROUND: Duration = Duration::from_millis(500);
 /// they are near only where a host that took more would have to slow its writers.
 const EVEN_ENOUGH: u16 = 100;
 const EVEN_ENOUGH_WHEN_SLOWED: u16 = 20;
+/// Hedges cut the log into short stretches. A target is asked for up to this many at once, so that it
+/// does not wait for a round trip after each, and for no more once they would fill its window at a lender.
+const STRETCHES_AT_ONCE: usize = 64;
+const BYTES_AT_ONCE: u64 = CALL_WINDOW_BYTES;
 
 /// Why a round of repair copied nothing. Each got further than the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -43,21 +50,35 @@ pub enum Stall {
     CopyFailed,
 }
 
-struct Round {
-    /// The positions that no target has started to copy.
-    left: RefCell<RangeSet<Seq>>,
+/// The runs of some of the log that lack something.
+pub struct Work {
+    pub log: Positions,
+    pub lack: Lack,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lack {
+    Copies,
+    /// They would be short of copies even if this host's unread drives had them.
+    CopiesBesideUnread,
+    /// A copy on this host, which would only make reads local.
+    OwnCopy,
+}
+
+struct Round<'a> {
+    /// In the order of the log.
+    work: &'a [Work],
+    /// The positions that some target is copying, or has failed to. Another try could only lengthen a queue.
+    taken: RefCell<RangeSet<Seq>>,
     /// Whether the copies restore protection, rather than only make reads local.
     needed: bool,
     until: Cell<Time>,
 }
 
-/// A range of the log, all of which is on the same holders.
+/// A range of the log, all of which one lender has, and one target should have.
 struct Stretch {
     seqs: Range<Seq>,
-    /// The holders that can produce it.
-    sources: Vec<HostId>,
-    /// Those of them that do not have it only on a suspect drive.
-    keepers: Vec<HostId>,
+    lender: HostId,
 }
 
 /// How full a holder must be to get no copies, if the emptiest that could take them is this full.
@@ -73,15 +94,25 @@ fn best_of(one: Result<(), Stall>, other: Result<(), Stall>) -> Result<(), Stall
 }
 
 impl Protection {
-    /// Makes one more copy of as much as it can in a round. Fails if it makes none.
-    pub async fn copy(
-        &self,
-        claim: &Claim,
-        work: &RangeSet<Seq>,
-        needed: bool,
-    ) -> Result<(), Stall> {
+    /// What there is to copy now.
+    pub fn left_of(&self, claim: &Claim, Work { log, lack }: &Work) -> Part<'_> {
+        match lack {
+            Lack::Copies => self.short_on_flash(claim, log.clone()),
+            Lack::CopiesBesideUnread => {
+                let can_wait = self.left_to_unread_drives(claim);
+                self.short_on_flash(claim, log.clone()).narrowed(|it| !can_wait(it))
+            }
+            Lack::OwnCopy => {
+                let survey = self.survey(claim);
+                self.replica_map.part(log.clone(), |it| !survey.is_source(it, claim.node().me.host))
+            }
+        }
+    }
+
+    /// Copies as much as it can in a round. Fails if that is nothing.
+    pub async fn copy(&self, claim: &Claim, work: &[Work], needed: bool) -> Result<(), Stall> {
         let until = claim.node().now() + if needed { ROUND } else { OPTIONAL_ROUND };
-        let round = Round { left: RefCell::new(work.clone()), needed, until: until.into() };
+        let round = Round { work, taken: RefCell::default(), needed, until: until.into() };
         let cut_short = async {
             claim.node().fleet_changed.next().await;
             round.until.set(until.min(claim.node().now() + OPTIONAL_ROUND));
@@ -100,38 +131,95 @@ impl Protection {
         result
     }
 
-    /// Has one target copy stretches until the round ends, and fails if it copies nothing. It
-    /// takes one at a time, so that the records lie in long runs on its flash.
-    async fn copy_to(&self, claim: &Claim, target: HostId, round: &Round) -> Result<(), Stall> {
-        let Round { ref left, needed, ref until } = *round;
+    /// Has one target copy stretches until the round ends, and fails if it copies nothing. It begins with one, so
+    /// that every target gets some. It takes long ones one at a time, so that they lie in long runs on its flash.
+    async fn copy_to(&self, claim: &Claim, target: HostId, round: &Round<'_>) -> Result<(), Stall> {
         let (mut from, mut result) = (claim.watermark(), Err(Stall::NoTarget));
-        while claim.node().now() < until.get() {
-            let next = left.borrow().overlapping(from..Seq::LIMIT).next().cloned();
-            let Some(next) = next else { break };
-            let Stretch { mut seqs, mut sources, keepers } =
-                self.stretch(claim, next.start.max(from)..next.end);
-            from = seqs.end;
-            let suits = !needed || self.targets(claim, &keepers).contains(&target);
-            sources.retain(|source| !suits || *source != target);
-            let Some(lender) = self.lender(claim, &sources) else {
-                result = best_of(result, Err(Stall::NoSource));
-                continue;
-            };
-            if !suits {
-                continue;
+        let (mut copies, mut most, mut bytes) = (FuturesUnordered::new(), 1, 0);
+        loop {
+            let has_room = copies.len() <= most / 2 && bytes < BYTES_AT_ONCE;
+            if has_room && claim.node().now() < round.until.get() {
+                let room = (most - copies.len(), BYTES_AT_ONCE - bytes);
+                for stretch in self.take_stretches(claim, target, round, &mut from, room) {
+                    bytes += stretch.seqs.bytes();
+                    copies.push(self.copy_stretch(claim, target, round, stretch));
+                }
             }
-            left.borrow_mut().remove(seqs.clone());
-            while !seqs.is_empty() && claim.node().now() < until.get() {
-                let Some(reached) =
-                    self.copy_some(claim, lender, target, seqs.clone(), needed).await
-                else {
-                    result = best_of(result, Err(Stall::CopyFailed));
-                    break;
-                };
-                (seqs.start, result) = (reached, Ok(()));
+            let Some((size, outcome)) = copies.next().await else { break };
+            most = if outcome.is_ok() { STRETCHES_AT_ONCE.min(most + 1) } else { most.div_ceil(2) };
+            (bytes, result) = (bytes - size, best_of(result, outcome));
+        }
+        let survey = self.survey(claim);
+        let is_out_of_reach = |work| {
+            !self.left_of(claim, work).narrowed(|it| survey.sources(it).next().is_none()).is_empty()
+        };
+        match result == Err(Stall::NoTarget) && round.work.iter().any(is_out_of_reach) {
+            true => Err(Stall::NoSource),
+            false => result,
+        }
+    }
+
+    /// Takes the next stretches that suit a target, until they are so many or have so many bytes.
+    fn take_stretches(
+        &self,
+        claim: &Claim,
+        target: HostId,
+        round: &Round,
+        from: &mut Seq,
+        (count, mut bytes): (usize, u64),
+    ) -> Vec<Stretch> {
+        let (survey, mut taken) = (self.survey(claim), round.taken.borrow_mut());
+        let lenders = |it: &Keepers| Vec::from_iter(survey.sources(it).filter(|it| *it != target));
+        let copies = self.copies_among(claim, |host| claim.node().counts_as_copy(host));
+        let suits = |keepers: &Keepers| {
+            let is_target =
+                || self.targets(claim, &Vec::from_iter(copies.hosts(keepers))).contains(&target);
+            !lenders(keepers).is_empty() && (!round.needed || is_target())
+        };
+        let mut stretches = Vec::new();
+        for work in round.work {
+            let left = self.left_of(claim, work).narrowed(suits);
+            while stretches.len() < count
+                && bytes > 0
+                && let Some((start, keepers)) = left.start_in(*from..Seq::LIMIT)
+            {
+                let free = taken.gaps(&(start..Seq::LIMIT)).next().expect("no log has no end");
+                if free.start > start {
+                    *from = free.start;
+                    continue;
+                }
+                let lender = self.lender(claim, &lenders(keepers)).expect("it has one if it suits");
+                let seqs =
+                    left.narrowed(|it| it.has(lender)).first_in(free).expect("it has the start");
+                (*from, bytes) = (seqs.end, bytes.saturating_sub(seqs.bytes()));
+                taken.insert(seqs.clone());
+                stretches.push(Stretch { seqs, lender });
             }
         }
-        result
+        stretches
+    }
+
+    /// Returns the stretch's bytes, and whether any of them was copied.
+    async fn copy_stretch(
+        &self,
+        claim: &Claim,
+        target: HostId,
+        round: &Round<'_>,
+        Stretch { seqs, lender }: Stretch,
+    ) -> (u64, Result<(), Stall>) {
+        let (mut rest, mut result) = (seqs.clone(), Err(Stall::CopyFailed));
+        while let Some(reached) =
+            self.copy_some(claim, lender, target, rest.clone(), round.needed).await
+        {
+            (rest.start, result) = (reached, Ok(()));
+            if rest.is_empty() || claim.node().now() >= round.until.get() {
+                break;
+            }
+        }
+        if rest.is_empty() {
+            round.taken.borrow_mut().remove(seqs.clone());
+        }
+        (seqs.bytes(), result)
     }
 
     /// Tells `target` to copy from `lender`. Returns the position that it reached, if it made
@@ -150,34 +238,13 @@ impl Protection {
         let copied = Some(seqs.start..until.min(seqs.end)).filter(|it| !it.is_empty())?;
         claim.node().counters.borrow_mut().repaired_bytes +=
             if needed { copied.bytes() } else { 0 };
-        self.replica_map.borrow_mut().add(answer.from, answer.health, copied.clone());
+        self.replica_map.add(answer.from, answer.health, copied.clone());
         claim.node().clock.sleep(pause.min(MAX_PAUSE)).await;
         Some(copied.end)
     }
 
     fn holder_hosts(&self, claim: &Claim) -> Vec<HostId> {
-        self.survey(claim, |holders| holders.iter().map(|(host, _)| *host).collect())
-    }
-
-    /// The stretch at the start of `seqs`.
-    fn stretch(&self, claim: &Claim, seqs: Range<Seq>) -> Stretch {
-        let (mut end, mut sources, mut keepers) = (seqs.end, Vec::new(), Vec::new());
-        let mut starts_in = |runs: &RangeSet<Seq>| {
-            let Some(run) = runs.overlapping(&seqs).next() else { return false };
-            end = end.min(if run.start <= seqs.start { run.end } else { run.start });
-            run.start <= seqs.start
-        };
-        self.survey(claim, |holders| {
-            for (host, state) in holders {
-                if state.have().is_some_and(&mut starts_in) {
-                    sources.push(*host);
-                    if !starts_in(self.replica_map.borrow().suspect_at(*host)) {
-                        keepers.push(*host);
-                    }
-                }
-            }
-        });
-        Stretch { seqs: seqs.start..end, sources, keepers }
+        self.survey(claim).holders().map(|(host, _)| host).collect()
     }
 
     /// Chooses the holder to copy from, at random among the prompt ones. A host that is being
@@ -192,12 +259,12 @@ impl Protection {
             .min_by_key(|host| (late(*host), !fleet.in_service(*host), rng.u8(..)))
     }
 
-    /// The hosts where a copy would count, and that have room for it.
+    /// The hosts where a copy would count beside those at `keepers`, and that have room for it.
     fn targets(&self, claim: &Claim, keepers: &[HostId]) -> Vec<HostId> {
         let fleet = claim.node().fleet.borrow();
         let adds_a_copy = |host: &HostId| {
-            let mut counted = keepers.iter().filter(|keeper| claim.node().counts_as_copy(**keeper));
-            claim.node().counts_as_copy(*host) && !counted.any(|it| fleet.same_domain(*it, *host))
+            claim.node().counts_as_copy(*host)
+                && !keepers.iter().any(|it| fleet.same_domain(*it, *host))
         };
         let able: Vec<_> = (self.holder_hosts(claim).into_iter())
             .filter(adds_a_copy)

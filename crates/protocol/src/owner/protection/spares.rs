@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use rangemap::RangeSet;
-use tandem_log::{HostId, Seq, Span};
+use tandem_log::{HostId, Seq};
 
 use super::Protection;
 use crate::Urgency;
@@ -17,15 +16,60 @@ use crate::fullness::Fullness;
 use crate::limits::{MAX_SPARE_RUNS, RELEASE_TIMEOUT};
 use crate::message::{HolderRequest, Reply};
 use crate::owner::{Claim, Phase};
+use crate::replica_map::{Keepers, Part};
 use crate::rules::{Rule, holds};
 use crate::task::yield_now;
 
 const PAUSE_BETWEEN_LOOKS: Duration = Duration::from_secs(1);
 /// Between two releases at one holder. With 8 MiB segments, a disk frees up to 10 GB a second there.
 const PAUSE_BETWEEN_RELEASES: Duration = Duration::from_millis(50);
+/// Finding so many takes about 100 µs.
+const RANGES_PER_PAGE: usize = MAX_SPARE_RUNS / 8;
 
-fn covers(set: &RangeSet<Seq>, seqs: &Range<Seq>) -> bool {
-    set.gaps(seqs).next().is_none()
+/// How far a holder's spare records are known to share their segments with needed ones.
+#[derive(Default)]
+struct Stuck {
+    /// The next offer begins here.
+    from: Seq,
+    /// How many spare bytes it had before that position. While those stay the same, so do its offers.
+    bytes_before: u64,
+    /// How many it had in all, if it has been told of all.
+    bytes: Option<u64>,
+}
+
+/// What the log needs of one holder. Whatever else lies before `end` is spare there.
+struct Need<'a> {
+    end: Seq,
+    needed: Part<'a>,
+    /// What the holder has of that.
+    spare: Part<'a>,
+}
+
+impl Need<'_> {
+    fn can_spare(&self, seqs: &Range<Seq>) -> bool {
+        !seqs.is_empty() && seqs.end <= self.end && self.needed.start_in(seqs.clone()).is_none()
+    }
+
+    /// The next spare ranges to name to the holder, and what to remember if it can give up none of them.
+    fn next_page(&self, stuck: &Stuck) -> Option<(Vec<Range<Seq>>, Stuck)> {
+        let (bytes, bytes_before) = (self.spare.bytes(), |end| self.spare.bytes_in(Seq(0)..end));
+        let is_unchanged = bytes_before(stuck.from) == stuck.bytes_before;
+        if bytes == 0 || (is_unchanged && Some(bytes) == stuck.bytes) {
+            return None;
+        }
+        let from = if is_unchanged { stuck.from } else { Seq(0) };
+        let needed = Vec::from_iter(self.needed.ranges_in(from..self.end).take(RANGES_PER_PAGE));
+        // The last page is named again as it grows.
+        let (end, next, bytes) = match needed.get(RANGES_PER_PAGE - 1) {
+            Some(last) => (last.end, last.end, None),
+            None => (self.end, from, Some(bytes)),
+        };
+        let starts = std::iter::once(from).chain(needed.iter().map(|it| it.end));
+        let ends = needed.iter().map(|it| it.start).chain([end]);
+        let gaps = starts.zip(ends).map(|(start, end)| start..end);
+        let page = gaps.filter(|seqs| self.spare.start_in(seqs.clone()).is_some()).collect();
+        Some((page, Stuck { from: next, bytes_before: bytes_before(next), bytes }))
+    }
 }
 
 impl Protection {
@@ -38,7 +82,6 @@ impl Protection {
     }
 
     pub async fn free_spare_copies(&self, claim: &Claim, committed: &impl Fn() -> Seq) {
-        // The spare records of each holder that share their segments with needed ones.
         let mut stuck = BTreeMap::new();
         loop {
             assert!(self.is_freeing_spares.get());
@@ -86,8 +129,7 @@ impl Protection {
             .filter(|it| *it >= Fullness::SHORT && claim.node().counts_as_copy(host))
     }
 
-    /// The positions at which the log needs nothing of `host`.
-    fn spare_at(&self, claim: &Claim, committed: &impl Fn() -> Seq, host: HostId) -> RangeSet<Seq> {
+    fn need_for(&self, claim: &Claim, committed: &impl Fn() -> Seq, host: HostId) -> Need<'_> {
         let entry = claim.entry();
         let end = if holds(Rule::ReleaseBelowCommitPoint) { entry.committed } else { committed() };
         let stays = |other| {
@@ -95,53 +137,51 @@ impl Protection {
                 && entry.holders.iter().any(|it| it.host == other)
                 && (claim.node().counts_as_copy(other) || !holds(Rule::ReleaseOnlySpareCopies))
         };
-        let needed = self.short_among(claim, &entry.log_until(end), stays);
-        needed.gaps(&(Seq(0)..end)).collect()
+        let copies = self.copies_among(claim, stays);
+        let is_needed = |keepers: &Keepers| copies.domains(keepers) < claim.copies();
+        let log = self.replica_map.part(entry.log_until(end), |_| true);
+        let spare = log.narrowed(|it| it.has(host) && !is_needed(it));
+        Need { end, needed: log.narrowed(is_needed), spare }
     }
 
-    /// Has a holder give up some segments, if it is short of space and can.
+    /// Has a holder give up some segments, if it is short of space and can. Returns whether to go on.
     async fn release_some(
         &self,
         claim: &Claim,
         committed: &impl Fn() -> Seq,
         host: HostId,
-        stuck: &mut RangeSet<Seq>,
+        stuck: &mut Stuck,
     ) -> Option<()> {
         self.shortage_at(claim, host)?;
-        let (spare, version) = (self.spare_at(claim, committed, host), claim.disk().version());
-        let held = self.replica_map.borrow().last_said(host).cloned().collect();
-        let held: RangeSet<_> = spare.intersection(&held).collect();
-        if held.iter().all(|seqs| covers(stuck, seqs)) {
-            return None;
-        }
-        let mut spare = Vec::from_iter(spare.into_iter().filter(|seqs| held.overlaps(seqs)));
-        spare.sort_by_key(|seqs| Reverse(seqs.sectors()));
-        spare.truncate(MAX_SPARE_RUNS);
+        let (spare, if_stuck) = self.need_for(claim, committed, host).next_page(stuck)?;
+        let version = claim.disk().version();
         let request = HolderRequest::Offer { version, spare };
         let answer = self.ask(claim, host, Urgency::Background, RELEASE_TIMEOUT, request).await?;
         let Reply::Offered(id, offered) = answer.reply else { return None };
         if offered.is_empty() {
-            *stuck = held;
-            return None;
+            *stuck = if_stuck;
+            return stuck.bytes.is_none().then_some(());
         }
 
         // Nothing may be awaited from this check until the records have stopped counting.
-        let spare = self.spare_at(claim, committed, host);
-        let is_spare = offered.iter().all(|seqs| !seqs.is_empty() && covers(&spare, seqs));
+        let is_spare = {
+            let need = self.need_for(claim, committed, host);
+            offered.iter().all(|seqs| need.can_spare(seqs))
+        };
         // An answer that is on its way would make them count again.
         let is_quiet = !self.questioned.borrow().contains(&host);
         (is_spare && is_quiet && claim.disk().version() == version).then_some(())?;
         if holds(Rule::UncountBeforeReleasing) {
-            self.replica_map.borrow_mut().forget(host, &offered);
+            self.replica_map.forget(host, &offered);
         }
         let request = HolderRequest::Release(id);
         let answer = self.ask(claim, host, Urgency::Background, RELEASE_TIMEOUT, request).await;
         let is_done = answer.is_some_and(|it| matches!(it.reply, Reply::Done));
         if is_done && !holds(Rule::UncountBeforeReleasing) {
-            self.replica_map.borrow_mut().forget(host, &offered);
+            self.replica_map.forget(host, &offered);
         }
         // Its inventory shows what it has kept, and whether the entry need still list it.
-        self.replica_map.borrow_mut().ask_again(host);
+        self.replica_map.ask_again(host);
         claim.changed().notify();
         is_done.then_some(())
     }

@@ -217,9 +217,9 @@ impl Reader {
             // Its holders may come back, or it may be destaged or overwritten meanwhile.
             drop(lock);
             earlier = parts;
-            let (holes, now) = (owner.holes(), owner.log.parts(&range));
+            let now = owner.log.parts(&range);
             let hopeless = |version| now.iter().any(|part| part.version == Some(version));
-            if stranded.into_iter().any(|it| holes.contains(&it.seq()) && hopeless(it)) {
+            if stranded.into_iter().any(|it| hopeless(it) && owner.holes().contains(&it.seq())) {
                 return Err(self.confirm_damage(owner).await);
             }
             owner.log.note_stranded_read(&owner.claim);

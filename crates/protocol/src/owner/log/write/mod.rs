@@ -316,7 +316,12 @@ impl WritePath<'_> {
         if self.state.commits.committed() > before {
             owner.progress().notify();
             if owner.destager.sweeps().is_resting() && self.pressure() >= Fullness::SHORT {
-                owner.changed().notify();
+                // Sweeps stop at a checkpoint, so commits past one matter only once it must give way.
+                if owner.image_to_sweep().is_none() {
+                    owner.destager.note_growth();
+                } else if self.usage().is_nearly_slowed() {
+                    owner.changed().notify();
+                }
             }
             self.admit_soon();
         }
