@@ -230,6 +230,8 @@ fn spare_copies_are_freed_before_they_slow_any_disk() -> Verdict {
     world.inject(Fault::ArrayDown);
     for first in (0..SECTORS).step_by(64) {
         owners.iter().try_for_each(|(node, disk)| world.write(*node, *disk, first..first + 64))?;
+        // Owners even out their mirrors at heartbeats. Without any, three disks may all fill one host.
+        world.run_for(ms(200))?;
     }
     for (_, disk) in &owners {
         assert_eq!(world.state(*disk)?, Some(DiskState::WriteBack));
