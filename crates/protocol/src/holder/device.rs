@@ -18,7 +18,7 @@ use crate::limits::{
     FLASH_OPERATION_HEARTBEATS, FLASH_READ_HEARTBEATS, FLASH_SILENT_HEARTBEATS,
     LATE_READ_HEARTBEATS,
 };
-use crate::{DriveIndex, FlashFailure, FlashState, MAX_DRIVES, OpId};
+use crate::{DriveIndex, FlashFailure, FlashState, MAX_DRIVES, OpId, Time};
 
 /// How many heartbeats a suspect device waits before it is written to again. The wait doubles with
 /// each relapse, so that a flapping device does not start one repair after another.
@@ -48,6 +48,7 @@ struct Operation<W> {
     waiter: Option<W>,
     /// How long the device has had it. `None` while it waits in the driver's queue.
     heartbeats: Option<u32>,
+    given_at: Time,
     is_read: bool,
 }
 
@@ -110,7 +111,8 @@ impl<W> Device<W> {
     }
 
     pub fn start(&mut self, waiter: W) -> OpId {
-        let operation = Operation { waiter: Some(waiter), heartbeats: None, is_read: false };
+        let (waiter, given_at) = (Some(waiter), Time(0));
+        let operation = Operation { waiter, heartbeats: None, given_at, is_read: false };
         OpId((self.outstanding.insert(operation) * MAX_DRIVES) as u64 + u64::from(self.drive.0))
     }
 
@@ -122,8 +124,15 @@ impl<W> Device<W> {
     }
 
     /// The operation has left the driver's queue for the device.
-    pub fn given(&mut self, op: OpId) {
-        self.outstanding[key_of(op)].heartbeats = Some(0);
+    pub fn given(&mut self, op: OpId, now: Time) {
+        let operation = &mut self.outstanding[key_of(op)];
+        (operation.heartbeats, operation.given_at) = (Some(0), now);
+    }
+
+    /// When an unfinished operation left that queue, if it has.
+    pub fn given_at(&self, op: OpId) -> Option<Time> {
+        let operation = &self.outstanding[key_of(op)];
+        operation.heartbeats.map(|_| operation.given_at)
     }
 
     /// Returns the operation's waiter, unless it has been told already that the device failed.
@@ -249,7 +258,7 @@ mod tests {
     fn one_lost_operation_is_noticed_while_others_finish() {
         let mut device = working();
         let lost = device.start("lost");
-        device.given(lost);
+        device.given(lost, Time(0));
         let overdue = (1..).find(|_| {
             let op = device.start("prompt");
             device.finish(op);
@@ -265,7 +274,7 @@ mod tests {
         {
             let mut device = working();
             let lost = device.start_read("lost");
-            device.given(lost);
+            device.given(lost, Time(0));
             let overdue = (1..).find(|_| {
                 if device.needs_another_read() {
                     let op = device.start_read("probe");
@@ -282,7 +291,7 @@ mod tests {
         let mut device = working();
         let queue: Vec<_> = (0..100).map(|_| device.start("read")).collect();
         for op in queue {
-            device.given(op);
+            device.given(op, Time(0));
             assert!(!device.heartbeat());
             device.finish(op);
         }

@@ -15,7 +15,7 @@ use super::drive_view::DriveSet;
 use crate::task::Signal;
 use crate::{DriveIndex, MAX_DRIVES};
 
-/// A busy host delays some probes, and slow flash delays all of them.
+/// A surge delays some probes, and slow flash delays all of them.
 const SLOW_PROBES_TO_GO_ROUND: u32 = 3;
 const SLOW_PROBES_TO_REPORT: u32 = 10;
 
