@@ -53,6 +53,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [where-the-time-goes.md](where-the-time-goes.md): the main job on 240 hosts and on one machine, phase by phase, beside its limit.
 - [cheaper-writes.md](cheaper-writes.md): records made in place, the index's leaves, and what each gained.
 - [cheaper-reads.md](cheaper-reads.md): pacing bulk at the drive, large direct reads, and the shard's long steps.
+- [overloaded-shard.md](overloaded-shard.md): the profile of a shard with no idle turn, and the work that it made for itself.
 - [cheaper-requests.md](cheaper-requests.md): the profile-guided build, and what the ring, the answer and the flash ring cost a shard.
 
 ## Destage, repair and recovery

@@ -522,6 +522,7 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [backup-succeeds-across-a-rollback.md](backup-succeeds-across-a-rollback.md): A backup exited with 0 although its volume had gone back in time.
 - [backup-takes-unreadable-parent-for-holes.md](backup-takes-unreadable-parent-for-holes.md): A backup of a clone stored zeros for its parent's data.
 - [backups-key-makes-no-checkpoint-by-command.md](backups-key-makes-no-checkpoint-by-command.md): `disk checkpoint` ignored the backups' key.
+- [busy-shard-takes-its-flash-for-slow.md](busy-shard-takes-its-flash-for-slow.md): A busy shard took its own flash for slow.
 - [damaged-mount-note-lets-another-file-pass.md](damaged-mount-note-lets-another-file-pass.md): A damaged `mounts.json` let another file pass for the flash.
 - [erased-drive-is-taken-back.md](erased-drive-is-taken-back.md): A drive that had been erased got guests' data again.
 - [failed-backup-stops-the-next.md](failed-backup-stops-the-next.md): Six ways in which backups failed night after night.
