@@ -165,7 +165,7 @@ impl Daemon {
 
     /// Whether a guest has migrated here, or is about to, without its source's word. A force is no such word.
     async fn has_doubted_guest(&self, entry: &Entry) -> Answer<bool> {
-        let intent = entry.migration.filter(|it| it.host == self.host && !entry.spec.is_shared);
+        let intent = entry.migration.filter(|it| it.host == self.host);
         let Some(intent) = intent else { return Ok(false) };
         if !entry.tickets.awaits_run_under(intent.generation) {
             return Ok(!self.guests_of(entry, &intent).await?.is_empty());

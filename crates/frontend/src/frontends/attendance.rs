@@ -9,7 +9,7 @@ use super::{Client, Frontends};
 use crate::connection::RingState;
 use crate::departure;
 use crate::offer_log::{Attendee, Transit};
-use crate::party::{Party, Presence};
+use crate::party::{Company, Party, Presence};
 use crate::process::Process;
 use crate::qemu::Qemu;
 
@@ -114,18 +114,22 @@ impl Frontends {
         self.present_clients(disk).map(|it| it.attendee(relay)).chain(absent).collect()
     }
 
+    /// A shared disk takes only one while it is migrating, and that guest is then judged like any other.
+    fn takes_one_guest(&self, disk: DiskId) -> bool {
+        Company::of(&self.offers[&disk].export) != Company::Anybody
+    }
+
     /// The one QEMU that has a disk's latest attachment. An older one can only be dying.
     pub(super) fn sole_qemu(&self, disk: DiskId) -> Option<Qemu> {
-        let qemus = self
-            .qemus(disk)
-            .filter(|it| it.process.is_seen() && !self.offers[&disk].export.is_shared);
+        let qemus =
+            self.qemus(disk).filter(|it| it.process.is_seen() && self.takes_one_guest(disk));
         qemus.max_by_key(|it| it.process.started)
     }
 
-    /// Any guest of an unshared disk that can migrate.
+    /// Any guest that can migrate, of a disk that takes only one.
     pub(super) fn any_guest(&self, disk: DiskId) -> Option<Qemu> {
         let hidden = || self.attendees(disk).into_iter().find_map(migrant);
-        self.qemus(disk).next().or_else(hidden).filter(|_| !self.offers[&disk].export.is_shared)
+        self.qemus(disk).next().or_else(hidden).filter(|_| self.takes_one_guest(disk))
     }
 
     /// The guests that can migrate, and have neither gone nor stopped a device for a migration.

@@ -145,6 +145,11 @@ impl Tickets {
         self.valid().filter(|run| run.qemu == qemu).map(|run| run.ticket)
     }
 
+    /// The ticket of the run in `qemu`, whether or not that run has the disk yet.
+    pub(crate) fn of_run_in(&self, qemu: QemuId) -> Option<Ticket> {
+        self.valid().into_iter().chain(self.next).find(|run| run.qemu == qemu).map(|run| run.ticket)
+    }
+
     /// Whether the two differ in nothing but the operator's vouching.
     pub(crate) fn has_same_runs(&self, other: &Self) -> bool {
         (self.present, self.next) == (other.present, other.next)

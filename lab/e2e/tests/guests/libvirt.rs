@@ -259,7 +259,7 @@ pub fn cluster_with_disk() -> Result<Cluster> {
 }
 
 /// A shared disk gets no ticket.
-fn cluster_with_shared_disk() -> Result<Cluster> {
+pub fn cluster_with_shared_disk() -> Result<Cluster> {
     let cluster = cluster_with_disk()?;
     cluster.run(&["disk", "set", DISK, "--shared"])?;
     Ok(cluster)

@@ -72,6 +72,7 @@ over_each_front_end! {
     a_guest_can_be_started_again_as_soon_as_it_is_killed,
     a_qemu_that_closes_the_disk_gives_up_its_place,
     a_shared_disk_does_not_migrate_from_under_a_second_guest,
+    a_shared_disk_follows_its_guest_and_no_stale_copy,
     no_guest_migrates_unchecked_while_one_that_was_forced_out_may_run,
     saved_memory_is_restored_by_hand_only_if_the_operator_has_vouched_since_the_last_write,
     after_a_force_an_incoming_qemu_is_let_in_by_an_attach_that_says_resume,

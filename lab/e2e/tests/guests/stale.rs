@@ -134,6 +134,22 @@ fn the_old_guest_is_sent_under_its_successors_address(site: &Site) -> Result<()>
     heir.expect_work()
 }
 
+/// Both copies run, as after a cut at the switch-over.
+pub fn a_shared_disk_follows_its_guest_and_no_stale_copy(site: &Site) -> Result<()> {
+    site.cluster.run(&["disk", "set", DISK, "--shared"])?;
+    let mut source = site.move_guest(site.boot_churning()?, "h2")?;
+    source.pause()?;
+    let mut copy = site.prepare_destination("h3")?;
+    source.migrate(&copy)?;
+    copy.wait_until_loaded_paused()?;
+    source.resume()?;
+    source.expect_work()?;
+    copy.resume()?;
+    copy.expect_io_error()?;
+    assert_eq!(site.owner()?, "h2");
+    source.expect_work()
+}
+
 pub fn after_a_force_an_incoming_qemu_is_let_in_by_an_attach_that_says_resume(
     site: &Site,
 ) -> Result<()> {

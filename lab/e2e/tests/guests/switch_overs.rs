@@ -16,7 +16,15 @@ use crate::qmp::Qmp;
 
 #[test]
 fn a_disk_follows_its_guest_during_post_copy() -> Result<()> {
-    let cluster = cluster_with_disk()?;
+    write_during_post_copy(cluster_with_disk()?)
+}
+
+#[test]
+fn a_shared_disk_follows_its_guest_during_post_copy() -> Result<()> {
+    write_during_post_copy(cluster_with_shared_disk()?)
+}
+
+fn write_during_post_copy(cluster: Cluster) -> Result<()> {
     // libvirt passes no command to a QEMU while that receives a migration, so this has a second monitor.
     let monitor = "<qemu:arg value='-qmp'/><qemu:arg value='unix:/run/qmp,server=on,wait=off'/>";
     let example = NBD_EXAMPLE.replace("virtio-blk-pci,", "virtio-blk-pci,id=root,");
@@ -146,7 +154,15 @@ fn a_guest_of_novas_gets_its_volume_from_such_a_source_unless_that_has_had_a_cli
 
 #[test]
 fn a_copy_gets_the_disk_neither_from_its_sources_death_nor_from_a_fail_over() -> Result<()> {
-    let cluster = cluster_with_disk()?;
+    fail_over_to_a_copy(cluster_with_disk()?)
+}
+
+#[test]
+fn a_copy_gets_a_shared_disk_neither_from_its_sources_death_nor_from_a_fail_over() -> Result<()> {
+    fail_over_to_a_copy(cluster_with_shared_disk()?)
+}
+
+fn fail_over_to_a_copy(cluster: Cluster) -> Result<()> {
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
     let copy = leave_at_both_ends(&cluster, [&h1, &h2], &with_metadata(NBD_EXAMPLE))?;
     h2.virsh("resume example")?;

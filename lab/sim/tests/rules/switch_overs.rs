@@ -26,8 +26,12 @@ fn start(world: &mut World, node: Node, number: u64) -> Verdict {
 
 /// The guest runs at home, and the destination's QEMU is about to start.
 fn prepared(seed: u64) -> Verdict<World> {
+    prepared_with(DiskLayout::new(2, 1 << 20), seed)
+}
+
+fn prepared_with(second: DiskLayout, seed: u64) -> Verdict<World> {
     let mut layout = Layout::plain(3);
-    layout.disks.push(DiskLayout::new(2, 1 << 20));
+    layout.disks.push(second);
     layout.hosts[HOME.0].shards = [1, 2][seed as usize % 2];
     let mut world = World::new(layout, seed);
     for disk in DISKS {
@@ -754,4 +758,52 @@ fn a_tool_takes_the_disk_under_an_intent_whose_guest_was_refused_and_is_gone() -
     exit(&mut world, AWAY);
     world.run_for(secs(1))?;
     world.write(AWAY, DISKS[0], 0..8)
+}
+
+/// The guest's second disk is shared.
+fn migrating_with_a_shared_disk(seed: u64) -> Verdict<World> {
+    let mut shared = DiskLayout::new(2, 1 << 20);
+    shared.spec.is_shared = true;
+    let mut world = prepared_with(shared, seed)?;
+    start(&mut world, AWAY, 2).map(|()| world)
+}
+
+#[test]
+fn a_shared_disk_follows_its_guests_other_disks_and_gets_no_ticket() -> Verdict {
+    for seed in 0..4 {
+        let mut world = migrating_with_a_shared_disk(seed)?;
+        world.set_guest_state(GuestState::SentAway, ms(50));
+        world.write(AWAY, DISKS[0], 0..8)?;
+        world.set_guest_state(GuestState::Running, ms(50));
+        world.write(AWAY, DISKS[1], 0..8)?;
+        world.run_for(secs(1))?;
+        assert_eq!(world.entry(DISKS[1]).tickets.present(), None);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_write_of_a_copy_that_was_destroyed_never_lands_on_a_shared_disk() -> Verdict {
+    let mut world = migrating_with_a_shared_disk(1)?;
+    let stale = begin_write(&mut world, AWAY, DISKS[1]);
+    assert!(!world.succeeds(stale, secs(5))?);
+    world.abandon_request(stale);
+    exit(&mut world, AWAY);
+    world.require(AWAY, Command::FinishMigration(DISKS[1]))?;
+    forbid(world.succeeds(stale, secs(60))?, "a destroyed copy has written")
+}
+
+#[test]
+fn another_guest_of_a_shared_disk_neither_loses_it_nor_ends_the_migration() -> Verdict {
+    let mut world = migrating_with_a_shared_disk(1)?;
+    let here = world.connect(HOME, DISKS[1]).expect("it is exported");
+    world.set_guest_state(GuestState::SentAway, ms(50));
+    world.report_qemu(here, Some(ConnectedQemu { id: QemuId(9), is_incoming: false }));
+    let write = begin_write(&mut world, AWAY, DISKS[1]);
+    forbid(world.succeeds(write, secs(10))?, "a guest that stayed has lost its disk")?;
+    world.require(AWAY, Command::AbortMigration(DISKS[0]))?;
+    world.set_guest_state(GuestState::Stayed, ms(50));
+    world.run_for(secs(10))?;
+    assert!(world.entry(DISKS[1]).migration.is_some());
+    Ok(())
 }
