@@ -21,7 +21,8 @@ pub enum Party {
     /// A QEMU that uses a proxy, or was handed its socket, with the process that has connected for it. Only its
     /// way of setting a connection up shows it. One process may connect for several, so each connection is a guest.
     Behind(Option<Process>),
-    /// An unknown program that uses vhost-user. All of its connections are one guest's.
+    /// An unknown program that uses vhost-user, or that writes where a migrating guest is expected. All of its
+    /// connections are one guest's.
     InVmm(Process),
     /// Any other program that writes. It may well serve a guest.
     Tool(Option<Process>),
@@ -54,7 +55,7 @@ impl fmt::Display for Party {
         match self {
             Self::Known(qemu) => qemu.fmt(f),
             Self::Behind(Some(it)) if it.is_seen() => write!(f, "a QEMU behind process {}", it.pid),
-            Self::InVmm(it) => write!(f, "the vhost-user client in process {}", it.pid),
+            Self::InVmm(it) => write!(f, "the guest of process {}", it.pid),
             Self::Behind(_) => f.write_str("a QEMU that the daemon cannot see in /proc"),
             Self::Tool(Some(it)) if it.is_seen() => write!(f, "the writer in process {}", it.pid),
             Self::Tool(_) => f.write_str("a writer that the daemon cannot see in /proc"),

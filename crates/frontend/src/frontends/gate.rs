@@ -134,8 +134,15 @@ impl Frontends {
             return;
         }
         let (disk, tool) = (client.session.export.disk, Party::Tool(client.process));
-        let Err(refusal) = self.judge_party(disk, tool, Some(key)) else {
-            return self.give_place(key, tool);
+        // A guest behind a proxy that speaks NBD itself looks like any tool, and may be a stale copy.
+        let may_be_guest = client.program == Some(Program::Unknown);
+        let guest = client.process.map_or(Party::Behind(None), Party::InVmm);
+        let is_guest = may_be_guest
+            && self.offers[&disk].export.expects_guest
+            && self.judge_party(disk, guest, Some(key)).is_ok();
+        let party = if is_guest { guest } else { tool };
+        let Err(refusal) = self.judge_party(disk, party, Some(key)) else {
+            return self.give_place(key, party);
         };
         self.complain_of_writer(disk, &refusal);
         self.refusals.insert(disk, refusal.to_string());

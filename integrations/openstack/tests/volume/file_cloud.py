@@ -175,6 +175,10 @@ class Cloud:
         db.volume_attached(self.context, attachment.id, self.server, "", "na", "rw", False)
         return attachment
 
+    def switch_over(self, volume):
+        """Says that the guest has left its source, as libvirt's hook does."""
+        self.tandem("disk", "migrate", volume.id, "--finish")
+
     def detach(self, volume, attachment):
         self.driver.terminate_connection(volume, attachment.connector)
         self.forget(volume, attachment)

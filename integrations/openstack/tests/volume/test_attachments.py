@@ -24,6 +24,7 @@ def test_a_live_migration_moves_the_disk(cloud, guest_writes):
     destination = Guest(cloud.attach(volume, "h2"))
     assert source.write(b"b") and destination.has(b"b")
     if guest_writes:
+        cloud.switch_over(volume)
         assert destination.write(b"b")
     cloud.detach(volume, source.attachment)
     assert cloud.place(volume) == ("h2", None)
@@ -96,7 +97,9 @@ def test_deleting_a_leftover_attachment_spares_the_guest_on_its_host(
     if has_arrived:
         cloud.detach(volume, source.attachment)
     cloud.detach(volume, old)
-    assert guest.has(b"a") and guest.write(b"b")
+    assert guest.has(b"a")
+    cloud.switch_over(volume)
+    assert guest.write(b"b")
 
 
 def test_a_detach_ends_access_although_an_attachment_is_left_over(cloud):
@@ -109,7 +112,9 @@ def test_a_detach_ends_access_although_an_attachment_is_left_over(cloud):
 def test_a_migration_that_nova_never_heard_of_does_not_block_the_next(cloud):
     volume, _ = cloud.dirty_volume()
     leftover(cloud, volume, "h2")
-    assert Guest(cloud.attach(volume, "h3")).write(b"b")
+    guest = Guest(cloud.attach(volume, "h3"))
+    cloud.switch_over(volume)
+    assert guest.write(b"b")
 
 
 @pytest.mark.parametrize("host", ["h1", "h3"])
@@ -120,7 +125,9 @@ def test_a_refused_migration_does_not_abort_the_one_before(cloud, host):
         cloud.attach(volume, host)
     assert guest.has(b"a") and source.attachment.id in str(refusal.value)
     cloud.detach(volume, source.attachment)
-    assert Guest(cloud.attach(volume, host)).write(b"b")
+    guest = Guest(cloud.attach(volume, host))
+    cloud.switch_over(volume)
+    assert guest.write(b"b")
 
 
 @pytest.mark.parametrize("journey", [["h2"], ["h3"], ["h3", "h1"]])

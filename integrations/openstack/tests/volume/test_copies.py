@@ -79,7 +79,9 @@ def test_a_copy_of_an_idle_volume_is_deleted_if_a_guest_came_and_went(cloud, cop
 
 def test_a_guest_migrates_while_its_snapshot_is_being_made(cloud):
     def migrate():
-        assert Guest(cloud.attach(volume, "h2")).write(b"b")
+        guest = Guest(cloud.attach(volume, "h2"))
+        cloud.switch_over(volume)
+        assert guest.write(b"b")
         cloud.detach(volume, source.attachment)
 
     volume, source = cloud.dirty_volume()
