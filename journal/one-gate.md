@@ -41,4 +41,4 @@ A hidden guest now keeps its place through a restart even if it has not written.
 
 ## What is left
 
-An NBD client that the daemon cannot see, or that is behind a proxy that forks, still keeps no place through a restart.
+An NBD client that the daemon cannot see, or that is behind a proxy that forks, kept no place through a restart. That was [mended later](bugs/restart-forgets-a-writer-behind-a-fork.md).

@@ -18,4 +18,4 @@ A process that is returning after a restart is not told. Its writes still get `E
 
 ## Cost
 
-None. A guest behind a proxy that forks cannot be told from a new client, and still waits.
+None. A guest behind a proxy that forks went on waiting, until [its proxy stood in for it](restart-forgets-a-writer-behind-a-fork.md).

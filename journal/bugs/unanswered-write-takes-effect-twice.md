@@ -70,7 +70,7 @@ These cases remain where two writers share a process, where the disk is `--share
 That last is so for a client outside the daemon's PID namespace, and for one behind a proxy that forks.
 Either could keep its right only if something ended that right, or a writer that exits during a restart would lock its disk until an operator came.
 `open_by_handle_at` finds a process by its pidfd's inode, but on Linux 7.3 it gave `ESTALE` for a live process outside the caller's namespace, just as for a dead one.
-A proxy's parent process outlives all of its clients, and is the same for each.
+A proxy's parent process outlives all of its clients, and is the same for each. Both cases were [closed later](restart-forgets-a-writer-behind-a-fork.md), in other ways.
 
 An NBD client that sends an unanswered write again after a reconnection cannot be told from one that makes a new write of the same bytes, which must take effect.
 Others cannot wait for it either, because QEMU's NBD client stays away until its guest's next request.

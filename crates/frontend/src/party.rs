@@ -36,6 +36,16 @@ impl Party {
         }
     }
 
+    /// The same party, if `process` connects for it.
+    pub fn through(self, process: Process) -> Self {
+        match self {
+            Self::Known(_) => self,
+            Self::Behind(_) => Self::Behind(Some(process)),
+            Self::InVmm(_) => Self::InVmm(process),
+            Self::Tool(_) => Self::Tool(Some(process)),
+        }
+    }
+
     pub fn qemu(self) -> Option<Qemu> {
         if let Self::Known(qemu) = self { Some(qemu) } else { None }
     }

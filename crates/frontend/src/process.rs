@@ -76,6 +76,18 @@ impl Process {
         stat_field(&fs::read(format!("/proc/{}/stat", self.pid)).ok()?, 4)?.try_into().ok()
     }
 
+    /// Its parent, if it is a copy of that which has never called `exec`, as each child of a forking proxy is.
+    pub(crate) fn forked_from(self) -> Option<Self> {
+        const PF_FORKNOEXEC: u64 = 0x40;
+        let stat_of = |pid| fs::read(format!("/proc/{pid}/stat")).ok();
+        let own = stat_of(self.pid).filter(|it| start_time(it) == Some(self.started))?;
+        stat_field(&own, 9).filter(|flags| flags & PF_FORKNOEXEC != 0)?;
+        let pid = stat_field(&own, 4)?.try_into().ok()?;
+        // A daemon has been adopted by another program.
+        let parents = stat_of(pid).filter(|it| stat_name(it) == stat_name(&own))?;
+        Some(Self { pid, started: start_time(&parents)?, inode: 0 })
+    }
+
     /// All that holds of it for a daemon that has other pids or another clock.
     pub fn unseen(self) -> Self {
         Self { pid: 0, started: Tick(0), ..self }
@@ -270,6 +282,11 @@ fn has_pending_kill(status: &[u8]) -> bool {
 
 fn start_time(stat: &[u8]) -> Option<Tick> {
     stat_field(stat, 22).map(Tick)
+}
+
+fn stat_name(stat: &[u8]) -> Option<&[u8]> {
+    let start = stat.iter().position(|&byte| byte == b'(')? + 1;
+    stat.get(start..stat.iter().rposition(|&byte| byte == b')')?)
 }
 
 /// A field of `/proc/PID/stat`, counting from 1. Field 2 is a name in brackets, which may contain anything.

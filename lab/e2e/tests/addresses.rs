@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use tandem_cluster::harness::{
     Attachment, Cluster, KillOnDrop, TIMEOUT, run_tool, wait_for, wait_until,
 };
-use tandem_guest::Client;
+use tandem_guest::{Client, Request};
 
 fn disk_at_h1() -> Result<(Cluster, Attachment)> {
     let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("64M").up()?;
@@ -170,10 +170,7 @@ fn detach_refuses_under_an_idle_client_that_its_restarted_daemon_cannot_see() ->
         Ok(())
     };
     // An older kernel cannot show that it is the same client that comes back, so its absence counts too.
-    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease")?;
-    let version =
-        release.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse::<u32>().ok());
-    let is_old_kernel = version.lt([6, 9]);
+    let is_old_kernel = is_before_linux_6_9()?;
     expect_a_refusal(1)?;
     cluster.kill("h1")?;
     // The first of these inherits a pid from another namespace, and the second has none.
@@ -194,4 +191,153 @@ fn detach_refuses_under_an_idle_client_that_its_restarted_daemon_cannot_see() ->
         return wait_for("only the client's absence to count", || expect_a_refusal(1));
     }
     wait_for("the disk to detach", || cluster.detach("vm"))
+}
+
+fn is_before_linux_6_9() -> Result<bool> {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease")?;
+    let numbers = release.split(|it: char| !it.is_ascii_digit());
+    Ok(numbers.map_while(|it| it.parse::<u32>().ok()).lt([6, 9]))
+}
+
+/// This process is that writer. Each daemon has a PID namespace of its own, as in a container.
+#[test]
+fn an_unseen_writer_that_has_lost_its_place_in_a_restart_never_writes_again() -> Result<()> {
+    let (cluster, printed) = disk_at_h1()?;
+    let (address, connect) = (nbd_socket(&printed)?, || Client::connect(&printed.nbd, TIMEOUT));
+    let restart = |daemon: KillOnDrop| {
+        drop(daemon);
+        wait_until("the daemon to end", || UnixStream::connect(&address).is_err())?;
+        cluster.start_in_a_pid_namespace("h1")
+    };
+    cluster.kill("h1")?;
+    let mut daemon = cluster.start_in_a_pid_namespace("h1")?;
+    let mut connections = Vec::new();
+    for _ in 0..2 {
+        connections.push_mut(connect()?).write(0, &[1; 512])?;
+        daemon = restart(daemon)?;
+    }
+    run_tool(Command::new("qemu-io").args(["-f", "raw", "-c", "write -P 2 0 512", &printed.nbd]))?;
+    if is_before_linux_6_9()? {
+        return Ok(());
+    }
+    for _ in 0..2 {
+        assert!(connect()?.write(0, &[1; 512]).is_err(), "its repeat has replaced a later write");
+        assert_eq!(connect()?.read(0, 512)?, [2; 512]);
+        wait_for_note(&cluster, "another client has taken the disk")?;
+        daemon = restart(daemon)?;
+    }
+    let renewed = cluster.force_attach("vm", "h1")?;
+    Ok(Client::connect(&renewed.nbd, TIMEOUT)?.write(0, &[3; 512])?)
+}
+
+fn wait_for_note(cluster: &Cluster, words: &str) -> Result<()> {
+    let has_note = |detail: &String| detail.contains(words);
+    cluster.wait_for_disk("vm", words, |it| it.detail.iter().any(has_note)).map(drop)
+}
+
+/// Starts a proxy that forks for each connection, and returns it with its addresses.
+fn forking_proxy(cluster: &Cluster, to: &Attachment) -> Result<(KillOnDrop, Attachment)> {
+    const SCRIPT: &str = "
+import os, select, socket, sys
+listener = socket.create_server(sys.argv[1], family=socket.AF_UNIX)
+while True:
+    with listener.accept()[0] as near:
+        if not os.fork():
+            far = socket.socket(socket.AF_UNIX)
+            far.connect(sys.argv[2])
+            while data := (source := select.select([near, far], [], [])[0][0]).recv(1 << 20):
+                (far if source is near else near).sendall(data)
+            os._exit(0)
+";
+    let socket = cluster.dir().join("proxy.nbd");
+    let mut command = Command::new("python3");
+    let proxy = KillOnDrop(command.args(["-c", SCRIPT]).arg(&socket).arg(nbd_socket(to)?).spawn()?);
+    wait_until("the proxy to listen", || UnixStream::connect(&socket).is_ok())?;
+    let nbd = format!("nbd+unix:///vm?socket={}", socket.display());
+    Ok((proxy, Attachment { nbd, vhost_user: Some(socket) }))
+}
+
+#[test]
+fn a_client_behind_a_forking_proxy_keeps_its_place_until_it_is_back_or_the_proxy_ends() -> Result<()>
+{
+    let (cluster, printed) = disk_at_h1()?;
+    let (proxy, proxied) = forking_proxy(&cluster, &printed)?;
+    let write_through = |it: &Attachment| {
+        let mut client = Client::connect(&it.nbd, TIMEOUT)?;
+        anyhow::Ok(client.write(0, &[1; 512]).map(|()| client)?)
+    };
+    let restart = || {
+        cluster.kill("h1")?;
+        cluster.start("h1")?;
+        ensure!(write_through(&printed).is_err(), "another has written in its absence");
+        anyhow::Ok(())
+    };
+    // Behind a proxy, this counts as a guest. The second daemon never sees it.
+    let mut guest = QemuIo::start(&proxied)?;
+    assert!(guest.writes()?);
+    (0..2).try_for_each(|_| restart())?;
+    wait_for_note(&cluster, &format!("a QEMU behind process {} has the disk", proxy.id()))?;
+    assert!(write_through(&proxied).is_err(), "a tool has taken a guest's place");
+    assert!(guest.writes()?);
+    drop(guest);
+
+    let _tool = wait_for("the disk to be free", || write_through(&proxied))?;
+    restart()?;
+    Client::connect(&proxied.nbd, TIMEOUT)?.read(0, 512)?;
+    assert!(write_through(&printed).is_err(), "a reader has ended a writer's place");
+    drop(write_through(&proxied)?);
+    wait_for("the disk to be free", || write_through(&printed))?;
+
+    let _tool = wait_for("the disk to be free", || write_through(&proxied))?;
+    restart()?;
+    drop(proxy);
+    wait_for("the disk to detach", || cluster.detach("vm"))
+}
+
+#[test]
+fn a_guest_behind_a_forking_proxy_still_reads_its_read_only_disk_after_a_restart() -> Result<()> {
+    let (cluster, printed) = disk_at_h1()?;
+    let (_proxy, proxied) = forking_proxy(&cluster, &printed)?;
+    let mut guest = QemuIo::start(&proxied)?;
+    assert!(guest.writes()?);
+    cluster.run(&["disk", "set", "vm", "--read-only"])?;
+    cluster.kill("h1")?;
+    cluster.start("h1")?;
+    // An answer shows that it has accepted its new connection.
+    assert!(!guest.writes()?);
+    Ok(())
+}
+
+/// This process stands for a proxy that speaks NBD itself, at both ends.
+#[test]
+fn after_migrate_from_an_unknown_writer_gets_the_disk_only_by_finish() -> Result<()> {
+    let (cluster, printed) = disk_at_h1()?;
+    let mut source = Client::connect(&printed.nbd, TIMEOUT)?;
+    source.write(0, &[1; 1024])?;
+    let new: Attachment =
+        cluster.json(&["disk", "migrate", "vm", "--to", "h2", "--from", &printed.nbd])?;
+    let begin_write = |offset| {
+        let mut copy = Client::connect(&new.nbd, TIMEOUT)?;
+        copy.submit(0, Request::Write { offset, data: &[2; 512], fua: false })?;
+        // A read is answered after the daemon has seen the write before it.
+        copy.submit(1, Request::Read { offset: 4096, len: 512 })?;
+        wait_until("the read", || {
+            let mut has_read = false;
+            copy.poll(|it| has_read |= it.tag == 1).is_ok() && has_read
+        })?;
+        anyhow::Ok(copy)
+    };
+    let stale = begin_write(0)?;
+    wait_for_note(&cluster, "its guest has arrived at another host")?;
+    source.write(0, &[3; 512])?;
+    drop(stale);
+
+    let mut rightful = begin_write(512)?;
+    drop(source);
+    cluster.finish_migration("vm")?;
+    wait_until("its write", || {
+        rightful.poll(|it| assert!(it.result.is_ok())).is_ok() && rightful.in_flight() == 0
+    })?;
+    assert_eq!(rightful.read(0, 1024)?, [[3; 512], [2; 512]].concat());
+    Ok(())
 }

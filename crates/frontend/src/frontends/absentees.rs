@@ -4,10 +4,15 @@
 //! the daemon has restarted. A VMM has none for a second after its relay has died. Each keeps its
 //! place until it is back, or until its process has ended and no earlier relay has its socket.
 //!
+//! A proxy that forks for each connection loses that child at a restart. The proxy then stands in for it, and
+//! its next child that wants a place gets that one.
+//!
 //! An NBD client that the daemon cannot see, as from a container, counts until it connects again.
 //! Before Linux 6.9 nothing shows that it has, so there it counts until the attachment ends. It keeps
-//! nobody else out, since nothing would end that.
+//! nobody else out, since nothing would end that. If another takes its place, it is *displaced*: it may never
+//! write again, because it would repeat its unanswered writes on top of the other's.
 
+use std::collections::BTreeSet;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::rc::Rc;
 
@@ -21,8 +26,8 @@ use crate::process::{Process, has_exited};
 
 pub(super) struct Absentee {
     pub was: Attendee,
-    /// For its own process and its relay's. One that cannot be watched is looked at whenever that matters.
-    exits: [Option<OwnedFd>; 2],
+    /// For its own process, its relay's and its proxy's. One that cannot be watched is looked at whenever that matters.
+    exits: [Option<OwnedFd>; 3],
 }
 
 impl Absentee {
@@ -35,6 +40,11 @@ impl Absentee {
         self.exits[0].as_ref().map_or_else(|| own.is_none_or(Process::is_dying), has_exited)
     }
 
+    /// Its proxy, once the child that connected for it has gone.
+    fn stand_in(&self) -> Option<Process> {
+        self.was.proxy.filter(|_| self.has_exited())
+    }
+
     /// A relay lets go of a socket just before the daemon hears of it, so a hand-over that is under way may be this one.
     fn presence(&self, is_handing_over: bool) -> Presence {
         match self.was.presence() {
@@ -45,6 +55,7 @@ impl Absentee {
 
     pub fn holder(&self, is_handing_over: bool) -> Option<Holder> {
         let party = self.was.place.filter(|_| !self.is_unseen())?;
+        let party = self.stand_in().map_or(party, |it| party.through(it));
         Some(Holder { party, presence: self.presence(is_handing_over) })
     }
 }
@@ -53,6 +64,8 @@ pub(super) struct Absentees {
     absent: Vec<Absentee>,
     /// The earlier run may have had a guest of which it noted too little. See [`super::precedence`].
     pub lacks_a_guest: bool,
+    /// The inodes of the displaced processes.
+    displaced: BTreeSet<u64>,
     registry: Rc<Registry>,
     /// The exit of each process that is watched causes an event with this.
     token: Token,
@@ -60,13 +73,20 @@ pub(super) struct Absentees {
 
 impl Absentees {
     pub fn new(registry: Rc<Registry>, token: Token) -> Self {
-        Self { absent: Vec::new(), lacks_a_guest: false, registry, token }
+        Self {
+            absent: Vec::new(),
+            lacks_a_guest: false,
+            displaced: BTreeSet::new(),
+            registry,
+            token,
+        }
     }
 
     /// Adds those clients of an earlier run that may still live.
     pub fn inherit(mut self, disk: &str, earlier: &Attendance) -> Self {
         earlier.attendees().for_each(|it| self.add(it));
         self.lacks_a_guest = earlier.attendees().any(|it| it.may_hide_a_guest());
+        self.displaced.clone_from(earlier.displaced());
         if self.iter().any(Absentee::is_unseen) {
             tracing::warn!(
                 disk,
@@ -85,7 +105,8 @@ impl Absentees {
     }
 
     pub fn add(&mut self, was: Attendee) {
-        let exits = [was.process, was.transit.map(|it| it.relay)].map(|it| self.watch(it));
+        let exits =
+            [was.process, was.transit.map(|it| it.relay), was.proxy].map(|it| self.watch(it));
         self.absent.push(Absentee { was, exits });
     }
 
@@ -106,8 +127,26 @@ impl Absentees {
         self.iter().filter(|it| will_return(&it.was)).count()
     }
 
-    pub fn includes(&self, process: Process) -> bool {
-        self.iter().any(|it| it.was.process.is_some_and(|it| it.returns_as(process)))
+    /// Whether a connection from `process`, which `proxy` has forked, may be that of one of them.
+    pub fn includes(&self, process: Process, proxy: Option<Process>) -> bool {
+        self.iter().any(|it| {
+            it.was.process.is_some_and(|it| it.returns_as(process))
+                || proxy.is_some() && it.was.proxy == proxy
+        })
+    }
+
+    /// Takes off the list a holder that `party` comes back for, through `proxy` or as that proxy itself.
+    pub fn take_place_of_proxy(
+        &mut self,
+        party: Party,
+        proxy: Option<Process>,
+    ) -> Option<Attendee> {
+        let is_it = |it: &Absentee| {
+            let mut origins = proxy.into_iter().chain(party.process());
+            it.stand_in().is_some_and(|stand_in| origins.any(|it| stand_in.returns_as(it)))
+                && party.is_guest() >= it.was.is_guest()
+        };
+        Some(self.absent.remove(self.absent.iter().position(is_it)?).was)
     }
 
     /// Takes those off the list that a connection is known to replace: by its very socket, or by a process
@@ -143,6 +182,19 @@ impl Absentees {
         Some(self.absent.remove(self.absent.iter().position(is_it)?).was)
     }
 
+    pub fn displaced(&self) -> &BTreeSet<u64> {
+        &self.displaced
+    }
+
+    /// `party` has got the only place, so no other holder that is out of sight may come back to it.
+    pub fn displace_unseen(&mut self, party: Party) {
+        let is_anothers = |inode: &u64| party.process().is_none_or(|it| it.inode != *inode);
+        for it in self.absent.iter_mut().filter(|it| it.is_unseen()) {
+            let inode = it.was.process.map(|it| it.inode).filter(|it| *it != 0 && is_anothers(it));
+            self.displaced.extend(inode.filter(|_| it.was.place.take().is_some()));
+        }
+    }
+
     /// A guest has been admitted in the stead of one that is out of sight, or may be that one.
     pub fn replace_unseen_guest(&mut self) {
         let unseen = self.absent.iter_mut().find(|it| it.is_unseen() && it.was.is_guest());
@@ -165,5 +217,6 @@ impl Absentees {
 
     pub fn clear(&mut self) {
         self.absent.clear();
+        self.displaced.clear();
     }
 }

@@ -8,7 +8,7 @@ use tandem_protocol::{Clients, Generation, Staying};
 use super::{Client, Frontends};
 use crate::connection::RingState;
 use crate::departure;
-use crate::offer_log::{Attendee, Transit};
+use crate::offer_log::{Attendance, Attendee, Transit};
 use crate::party::{Company, Party, Presence};
 use crate::process::Process;
 use crate::qemu::Qemu;
@@ -21,6 +21,7 @@ impl Client {
         let transit = relay.and_then(|relay| Some(Transit { relay, socket: self.socket_inode()? }));
         Attendee {
             process: self.process,
+            proxy: self.proxy.filter(|_| self.place.is_some()),
             protocol: self.protocol,
             place: self.place,
             may_repeat_writes: self.is_awaited
@@ -88,7 +89,8 @@ impl Frontends {
 
     /// Notes a disk's clients for the next daemon.
     pub(super) fn record_attendance(&mut self, disk: DiskId) {
-        let attendance = self.attendees(disk).into_iter().collect();
+        let displaced = self.offers[&disk].absentees.displaced().clone();
+        let attendance = Attendance::from_iter(self.attendees(disk)).with_displaced(displaced);
         let export = &self.offers[&disk].export;
         let stored = self.directory.lock().log.set_attendance(export, attendance);
         match stored {

@@ -113,8 +113,8 @@ impl Frontends {
         {
             guest = Party::Behind(Some(process));
         }
-        match self.judge_party(disk, guest, Some(key)) {
-            Ok(()) => self.give_place(key, guest),
+        match self.seat(key, guest) {
+            Ok(()) => {}
             // It may be a backup. A QEMU that wants to write gives up on a read-only export.
             Err(refusal) if protocol == Protocol::Nbd => {
                 let client = self.client(key).expect("a refusal closes nothing");
@@ -137,19 +137,31 @@ impl Frontends {
         // A guest behind a proxy that speaks NBD itself looks like any tool, and may be a stale copy.
         let may_be_guest = client.program == Some(Program::Unknown);
         let guest = client.process.map_or(Party::Behind(None), Party::InVmm);
-        let is_guest = may_be_guest
-            && self.offers[&disk].export.expects_guest
-            && self.judge_party(disk, guest, Some(key)).is_ok();
-        let party = if is_guest { guest } else { tool };
-        let Err(refusal) = self.judge_party(disk, party, Some(key)) else {
-            return self.give_place(key, party);
-        };
+        if may_be_guest && self.offers[&disk].export.expects_guest && self.seat(key, guest).is_ok()
+        {
+            return;
+        }
+        let Err(refusal) = self.seat(key, tool) else { return };
         self.complain_of_writer(disk, &refusal);
         self.refusals.insert(disk, refusal.to_string());
         let at_gate = &mut self.client(key).expect("a refusal closes nothing").at_gate;
         for refused in Vec::from_iter(at_gate.extract_if(.., |it| writes(it))) {
             self.answer(refused.id, Err(GuestError::ReadOnly));
         }
+    }
+
+    /// Gives a connection a place as `party`, unless a holder stands in its way.
+    fn seat(&mut self, key: usize, party: Party) -> Result<(), Refusal> {
+        let client = self.client(key).expect("only a client has a place");
+        let (disk, proxy) = (client.session.export.disk, client.proxy);
+        let offer = self.offers.get_mut(&disk).expect("a client has an offer");
+        let own = offer.absentees.take_place_of_proxy(party, proxy);
+        // A tool's place is no reason to let a guest past another guest.
+        if own.is_none_or(|it| it.is_guest() != party.is_guest()) {
+            self.judge_party(disk, party, Some(key))?;
+        }
+        self.give_place(key, party);
+        Ok(())
     }
 
     /// Whether `newcomer` may have a place at a disk's latest attachment. Its connection is `own`, if it has one yet.
@@ -162,6 +174,10 @@ impl Frontends {
         let export = &self.offers[&disk].export;
         let holders = self.holders(disk, own);
         let (name, company) = (export.name.clone(), Company::of(export));
+        let displaced = self.offers[&disk].absentees.displaced();
+        if newcomer.process().is_some_and(|it| displaced.contains(&it.inode)) {
+            return Err(Refusal::Displaced { newcomer });
+        }
         let Some(Holder { party: holder, presence }) = obstacle(newcomer, &holders, company) else {
             return Ok(());
         };
@@ -190,6 +206,9 @@ impl Frontends {
         let is_handing_over = self.is_handing_over(disk);
         let offer = self.offers.get_mut(&disk).expect("a client has an offer");
         let absentees = &mut offer.absentees;
+        if !offer.export.is_shared {
+            absentees.displace_unseen(party);
+        }
         let is_nameless = party.process().is_none_or(|it| !it.returns_as(it));
         if party.is_guest() && (is_nameless || !offer.export.is_shared) {
             absentees.replace_unseen_guest();

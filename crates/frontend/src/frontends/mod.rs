@@ -106,6 +106,8 @@ struct Client {
     session: Session,
     /// Who is behind it, if that can be known.
     process: Option<Process>,
+    /// The proxy that may have forked that process for this connection.
+    proxy: Option<Process>,
     /// What that process is. It is `None` while the daemon finds out.
     program: Option<Program>,
     manner: Manner,
@@ -136,6 +138,7 @@ impl Client {
             skips_gate: session.export.generation.is_checkpoint(),
             session,
             process: None,
+            proxy: None,
             program: None,
             manner: Manner::Plain,
             was_handed_over: false,

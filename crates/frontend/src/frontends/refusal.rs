@@ -29,6 +29,11 @@ pub(super) enum Refusal {
          Start it at the destination once the disk has moved, or run `tandem disk migrate {name} --abort`"
     )]
     Migrating { name: String, newcomer: Party, holder: Party },
+    #[error(
+        "{newcomer} was refused, because another client has taken the disk since it lost its connection in a restart. \
+         What it knows of the disk may be out of date, so end that process and start it again"
+    )]
+    Displaced { newcomer: Party },
     #[error("process {0} was refused, because it has been killed")]
     Killed(i32),
     #[error("process {0} was refused, because its command line cannot be read: {1}")]

@@ -14,6 +14,9 @@ use crate::qemu::Qemu;
 pub struct Attendee {
     /// The process that connected, unless it had exited by the time that the daemon looked.
     pub process: Option<Process>,
+    /// The proxy that has forked that process for this connection, and would fork another for the next.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proxy: Option<Process>,
     pub protocol: Protocol,
     pub place: Option<Party>,
     /// Its rings may hold writes that have begun, and that will be done again when it returns.
@@ -54,7 +57,7 @@ impl Attendee {
     pub fn presence(&self) -> Presence {
         if self.transit.is_some_and(|it| it.relay.may_have_socket(it.socket)) {
             Presence::InTransit
-        } else if self.process.is_some_and(|it| it.is_seen() && !it.is_dying()) {
+        } else if self.process.iter().chain(&self.proxy).any(|it| it.is_seen() && !it.is_dying()) {
             Presence::Expected
         } else {
             Presence::Gone
@@ -77,6 +80,8 @@ pub struct Attendance {
     /// The holders of which those lists do not say enough. Two guests behind one proxy look the same here.
     /// 0.6.0 reads only the lists.
     hidden: Vec<Attendee>,
+    /// The inodes of the writers that were out of sight and absent when another took their place.
+    displaced: BTreeSet<u64>,
 }
 
 impl FromIterator<Attendee> for Attendance {
@@ -90,7 +95,8 @@ impl FromIterator<Attendee> for Attendance {
             all.may_repeat_writes.extend(it.process.filter(|_| it.may_repeat_writes));
             all.writers.extend(it.process.filter(|_| it.place.is_some()));
             all.qemus.extend(it.qemu());
-            let is_hidden = it.transit.is_some() || it.is_guest() && it.qemu().is_none();
+            let is_hidden =
+                it.transit.is_some() || it.proxy.is_some() || it.is_guest() && it.qemu().is_none();
             all.hidden.extend(is_hidden.then_some(it));
         }
         all.hidden.sort_unstable();
@@ -110,6 +116,7 @@ impl Attendance {
             let tool = self.writers.contains(&process).then_some(Party::Tool(Some(process)));
             Attendee {
                 process: Some(process),
+                proxy: None,
                 protocol,
                 place: qemu.copied().map(Party::Known).or(tool),
                 may_repeat_writes: protocol == Protocol::VhostUser
@@ -119,6 +126,14 @@ impl Attendance {
             }
         });
         plain.chain(self.hidden.iter().copied())
+    }
+
+    pub fn displaced(&self) -> &BTreeSet<u64> {
+        &self.displaced
+    }
+
+    pub fn with_displaced(self, displaced: BTreeSet<u64>) -> Self {
+        Self { displaced, ..self }
     }
 
     /// Only what changes when a guest comes or goes.
@@ -131,9 +146,11 @@ impl Attendance {
     pub(super) fn unseen(&self) -> Self {
         let unseen = |it: Attendee| {
             let process = it.process.map(Process::unseen);
-            Attendee { process, place: it.is_guest().then_some(Party::Behind(process)), ..it }
+            let party = if it.is_guest() { Party::Behind(process) } else { Party::Tool(process) };
+            Attendee { process, proxy: None, place: it.place.map(|_| party), ..it }
         };
-        self.attendees().filter(|it| it.protocol == Protocol::Nbd).map(unseen).collect()
+        let clients = self.attendees().filter(|it| it.protocol == Protocol::Nbd).map(unseen);
+        Self::from_iter(clients).with_displaced(self.displaced.clone())
     }
 
     /// Completes a record of 0.3.0's, which did not say which clients are QEMUs. It waits for each of them.
@@ -152,6 +169,7 @@ mod tests {
         let process = Some(Process { pid: 7, started: Tick(1), inode: 0 });
         let guest = Attendee {
             process,
+            proxy: None,
             protocol: Protocol::Nbd,
             place: Some(Party::Behind(process)),
             may_repeat_writes: false,

@@ -395,6 +395,7 @@ mod tests {
         let process = Process::with_pid(std::process::id() as i32).unwrap();
         let mut log = start(before.path());
         let attendance = Attendance::from_iter([Attendee {
+            proxy: None,
             process: Some(process),
             protocol: crate::listener::Protocol::Nbd,
             place: Some(crate::party::Party::Known(Qemu::stand_in(process))),
