@@ -36,6 +36,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [peer-links.md](peer-links.md): what a message between hosts costs, our own TLS records, and small messages passing large ones.
 - [real-disk.md](real-disk.md): flash on a real disk: unwritten extents, and one sync for many writes.
 - [block-device.md](block-device.md): what io_uring cost a polling thread, and how much of `mixed` on a loop device is the device's.
+- [limits-again.md](limits-again.md): which limits of 0.6.0 were bugs after all, and why the others stay.
 - [one-gate.md](one-gate.md): one gate between every connection and the host, and what a daemon must record for the next.
 - [front-ends.md](front-ends.md): NBD and vhost-user-blk on the data path's own thread, with guests that are not trusted.
 - [nbd-and-other-requests.md](nbd-and-other-requests.md): why a busy disk's NBD stream fell behind, three designs for it, and what reads, trims, exports and drains take.

@@ -549,6 +549,9 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [removal-calls-another-drive-erased.md](removal-calls-another-drive-erased.md): `host drive remove` said `It is erased` of a drive that had guests' data.
 - [removal-erases-another-users-drive.md](removal-erases-another-users-drive.md): `host drive remove` zeroed somebody else's file system.
 - [renewal-makes-the-next-backup-miss-changes.md](renewal-makes-the-next-backup-miss-changes.md): A renewal made a second checkpoint, and later backups lacked the writes in between.
+- [restart-forgets-a-writer-behind-a-fork.md](restart-forgets-a-writer-behind-a-fork.md): A restart forgot a writer that was behind a forking proxy, or out of sight.
+- [stale-copy-behind-a-proxy-takes-the-disk.md](stale-copy-behind-a-proxy-takes-the-disk.md): A stale copy behind a proxy took the disk.
+- [stale-copy-takes-a-shared-disk.md](stale-copy-takes-a-shared-disk.md): A stale copy took a shared disk.
 - [restart-forgets-a-hidden-guest.md](restart-forgets-a-hidden-guest.md): A restart forgot that a client was a guest.
 - [restart-lets-an-unjudged-vmm-write.md](restart-lets-an-unjudged-vmm-write.md): After a restart, a VMM that had never been judged wrote beside a guest.
 - [upgrade-gives-a-disk-to-a-newcomer.md](upgrade-gives-a-disk-to-a-newcomer.md): An upgrade gave a running guest's disk to a newcomer.

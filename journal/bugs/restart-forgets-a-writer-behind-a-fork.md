@@ -37,5 +37,5 @@ A displaced process must be started again.
 
 ## What is left
 
-Two clients of one proxy look the same, so another of them can still take the place. A proxy that runs a new program for each connection is not recognised. Before Linux 6.9 an unseen process has no inode, and is not shut out.
+Two clients of one proxy look the same, so another of them can still take the place. A proxy that runs a new program for each connection, or that forks out of sight, is not recognised. Before Linux 6.9 an unseen process has no inode, and is not shut out.
 An unseen guest still loses its disk to whoever comes first. It now gets errors, where it used to write on.
