@@ -35,7 +35,7 @@ const SOCKETS_QUIET_AFTER: Duration = Duration::from_millis(200);
 const SHORT_JOB_BYTES: u64 = 64 << 10;
 /// Setting a timer, sleeping and waking use more of the core than spinning for this long does.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
-/// Large requests take steps for this long in a turn. Many steps cost less than the turn around them.
+/// Large requests take steps for at least this long. Many steps cost less than the turn around them.
 const LARGE_SLICE: Duration = Duration::from_micros(8);
 /// How many steps of guests' tasks are taken at a time.
 const GUEST_STEPS: usize = 8;
@@ -72,7 +72,7 @@ impl Outlets {
     const NONE: Self = Self { guests: false, flash: false };
 }
 
-/// What a step found of its kind of work.
+/// What a turn found of urgent work.
 pub struct Served {
     /// It did some.
     pub any: bool,
@@ -293,10 +293,10 @@ impl EventLoop {
         true
     }
 
-    /// Gives large requests a slice that began at `began`. Returns whether there were any.
-    pub fn serve_large(&mut self, began: Time) -> bool {
-        let any = self.step_large_request();
-        while any && clock::now() < began + LARGE_SLICE && self.step_large_request() {}
+    /// Gives large requests a `slice` that began at `began`. Returns whether there were any.
+    pub fn serve_large(&mut self, began: Time, slice: Duration) -> bool {
+        let (any, end) = (self.step_large_request(), began + slice.max(LARGE_SLICE));
+        while any && clock::now() < end && self.step_large_request() {}
         any
     }
 
@@ -431,8 +431,8 @@ impl EventLoop {
         }
     }
 
-    /// Does background work, if there is any: one step, and more until `end`.
-    pub fn work_until(&mut self, end: Time) -> Served {
+    /// Does background work, if there is any: one step, and more until `end`. Returns whether there was.
+    pub fn work_until(&mut self, end: Time) -> bool {
         let mut idle_kinds = 0;
         let mut any = false;
         while idle_kinds < BACKGROUND.len() {
@@ -444,15 +444,16 @@ impl EventLoop {
             self.guests.tracer.did(Work::Background);
             (any, idle_kinds) = (true, 0);
             self.links.count_arrivals();
-            if self.take_completions(clock::now()) {
+            let now = clock::now();
+            if now >= end {
+                break;
+            }
+            if self.take_completions(now) {
                 self.send_output(Outlets::NONE);
                 self.guests.tracer.did(Work::SmallRequests);
             }
-            if clock::now() >= end {
-                break;
-            }
         }
-        Served { any, has_more: idle_kinds < BACKGROUND.len() }
+        any
     }
 
     fn work(&mut self) -> bool {

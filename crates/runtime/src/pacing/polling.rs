@@ -98,19 +98,12 @@ impl Poller {
         (self.guest_seen, self.poll_until) = (Some(now), self.poll_until.max(now + linger));
     }
 
-    /// If the thread should poll, the time since a guest's last sign of life.
-    pub fn quiet(&self, now: Time) -> Option<Duration> {
-        let quiet = self.guest_seen.map_or(Duration::MAX, |seen| now - seen);
-        let polls = match self.mode {
+    pub fn should_poll(&self, now: Time) -> bool {
+        match self.mode {
             Polling::Always => true,
             Polling::Never => false,
             Polling::Adaptive => now >= self.retreat_until && now < self.poll_until,
-        };
-        polls.then_some(quiet)
-    }
-
-    pub fn should_poll(&self, now: Time) -> bool {
-        self.quiet(now).is_some()
+        }
     }
 
     /// Ends an empty turn. Now and then that lets anything else that wants this core have it.
