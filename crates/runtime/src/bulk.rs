@@ -6,7 +6,7 @@
 //! a turn. A host without a bulk thread divides them: the link thread sends, and the shard runs the others.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -14,13 +14,17 @@ use tandem_log::HostId;
 use tandem_protocol::{Lane, Message, Time};
 
 use crate::doorbell::Doorbell;
+use crate::pacing::Strain;
 use crate::peers::Peers;
 
 /// Link threads leave work to the bulk thread for this long.
 const HELP_AFTER: Duration = Duration::from_micros(100);
 /// The same for one that carries small requests, which wait while it helps. It is longer than a few
-/// large requests keep a job waiting.
+/// large requests keep a job waiting. It does not apply in a flood.
 const HELP_BESIDE_SMALL_REQUESTS_AFTER: Duration = Duration::from_micros(1500);
+/// The bulk thread is flooded once it has worked for this much more than two thirds of its time. Jobs' waits do not
+/// show that, since the window of drafts keeps them short. See journal/repair-and-bulk.md.
+const FLOODED_AFTER: Duration = Duration::from_millis(20);
 const NOTHING_WAITS: u64 = u64::MAX;
 
 /// Work that any thread can do.
@@ -73,6 +77,15 @@ impl Line {
     }
 }
 
+/// How busy the bulk thread has lately been.
+pub struct Load(Strain);
+
+impl Default for Load {
+    fn default() -> Self {
+        Self(Strain::new(2, 2 * FLOODED_AFTER))
+    }
+}
+
 /// A thread that has time for a job.
 #[derive(Clone, Copy)]
 pub enum Taker {
@@ -88,6 +101,7 @@ pub struct BulkQueue {
     bulk_thread: Option<Arc<Doorbell>>,
     links: Vec<Arc<Doorbell>>,
     shards: Vec<Arc<Doorbell>>,
+    is_flooded: AtomicBool,
 }
 
 impl BulkQueue {
@@ -96,12 +110,30 @@ impl BulkQueue {
         links: Vec<Arc<Doorbell>>,
         shards: Vec<Arc<Doorbell>>,
     ) -> Self {
-        Self { sends: Line::new(), runs: Line::new(), bulk_thread, links, shards }
+        Self {
+            sends: Line::new(),
+            runs: Line::new(),
+            bulk_thread,
+            links,
+            shards,
+            is_flooded: false.into(),
+        }
     }
 
     /// Whether a [`Job::Run`] would have to wake a thread, which takes a shard longer than a short job does.
     pub fn is_asleep(&self) -> bool {
         self.bulk_thread.as_ref().is_some_and(|it| it.is_asleep())
+    }
+
+    /// The bulk thread has had nothing to do for `idle`, and has then worked for `busy`.
+    pub fn count_turn(&self, Load(strain): &mut Load, idle: Duration, busy: Duration) {
+        strain.relieve(idle);
+        strain.add(busy);
+        let is_flooded = strain.excess() > FLOODED_AFTER;
+        // Polling threads keep this line of memory in their caches.
+        if self.is_flooded.load(Relaxed) != is_flooded {
+            self.is_flooded.store(is_flooded, Relaxed);
+        }
     }
 
     pub fn push(&self, job: Job, from_shard: usize, now: Time) {
@@ -119,7 +151,7 @@ impl BulkQueue {
         let (for_sends, for_runs) = match taker {
             Taker::BulkThread => (Duration::ZERO, Duration::ZERO),
             Taker::Link { has_small_requests } => {
-                let help_after = match has_small_requests {
+                let help_after = match has_small_requests && !self.is_flooded.load(Relaxed) {
                     true => HELP_BESIDE_SMALL_REQUESTS_AFTER,
                     false => HELP_AFTER,
                 };
@@ -203,6 +235,21 @@ mod tests {
         queue.push(nothing(), 0, Time(5));
         let waits = [Duration::ZERO, HELP_AFTER, HELP_BESIDE_SMALL_REQUESTS_AFTER];
         assert_eq!(waits.map(helpers), [[false, false], [true, false], [true, true]]);
+    }
+
+    #[test]
+    fn a_link_with_small_requests_helps_early_only_while_the_bulk_thread_is_flooded() {
+        let (queue, mut load) = (queue(true), Load::default());
+        queue.push(nothing(), 0, Time(0));
+        let mut helps_after = |turns, idle_and_busy: [u64; 2]| {
+            let [idle, busy] = idle_and_busy.map(Duration::from_micros);
+            (0..turns).for_each(|_| queue.count_turn(&mut load, idle, busy));
+            takes(&queue, Taker::Link { has_small_requests: true }, Time(0) + HELP_AFTER)
+        };
+        assert!(!helps_after(100_000, [40, 60]), "it keeps up");
+        assert!(!helps_after(100, [0, 100]), "a burst is no flood");
+        assert!(helps_after(100_000, [15, 85]));
+        assert!(!helps_after(1, [20_000, 0]), "the flood is over");
     }
 
     #[test]

@@ -13,7 +13,7 @@ use std::time::Duration;
 use mio::{Events, Poll, Token};
 use tandem_protocol::{Lane, Message, Purpose, Time};
 
-use crate::bulk::{BulkQueue, Taker};
+use crate::bulk::{BulkQueue, Load, Taker};
 use crate::clock;
 use crate::doorbell::Doorbell;
 use crate::handle::{ControlMessage, Inbox};
@@ -51,6 +51,8 @@ pub struct Carrier {
     last_record: Time,
     last_bulk_step: Time,
     last_look_for_stalls: Time,
+    /// Only the bulk thread has this.
+    load: Option<Load>,
     /// A shard has yet to make room for what has been received. Meanwhile TCP holds the peers back.
     is_ahead_of_a_shard: bool,
 }
@@ -69,6 +71,7 @@ impl Carrier {
             events: Events::with_capacity(64),
             bell,
             inbox: messages,
+            load: pipes.outgoing.is_empty().then(Load::default),
             pipes,
             bulk,
             poller,
@@ -116,11 +119,14 @@ impl Carrier {
         if busy && self.now < self.last_bulk_step + BULK_STEP_EVERY {
             return Ok(true);
         }
-        let stepped = self.step_bulk();
+        let (began, stepped) = (self.now, self.step_bulk());
         if stepped {
             self.pass_on();
             self.now = clock::now();
             self.poller.note(Activity::Bulk, self.now);
+        }
+        if let Some(load) = &mut self.load {
+            self.bulk.count_turn(load, began - self.last_bulk_step, self.now - began);
         }
         self.last_bulk_step = self.now;
         Ok(busy || stepped)
@@ -168,9 +174,9 @@ impl Carrier {
 
     fn step_bulk(&mut self) -> bool {
         let has_small_requests = self.now < self.last_record + RECORDS_LAST;
-        let taker = match self.pipes.outgoing.is_empty() {
-            true => Taker::BulkThread,
-            false => Taker::Link { has_small_requests },
+        let taker = match self.load {
+            Some(_) => Taker::BulkThread,
+            None => Taker::Link { has_small_requests },
         };
         let received = !self.is_ahead_of_a_shard && self.peers.receive_once(Lane::Bulk);
         self.pass_on();
