@@ -1,7 +1,7 @@
 //! At peak, a host that only mirrors is killed or goes silent.
 
 use anyhow::{Result, ensure};
-use tandem_cluster::harness::Cluster;
+use tandem_cluster::harness::{Cluster, DiskView};
 
 use crate::args::{Args, Fault, spelling};
 use crate::load::{Control, Kind, Sample};
@@ -99,26 +99,23 @@ fn mirrored_by(trial: &mut Trial, mirror: &str) -> Result<Vec<usize>> {
 }
 
 /// When every disk had its copies again, or `None` if that was not seen by `deadline`.
-///
-/// It asks the owners one disk at a time, because `status` would wait for the silent host.
 fn await_repair(
     control: &Control<'_>,
     cluster: &Cluster,
     disks: &[String],
     deadline: f64,
 ) -> Result<Option<f64>> {
-    let is_exposed =
-        |disk| Ok::<_, anyhow::Error>(cluster.show(disk)?.underprotected_bytes != Some(0));
-    // Until somebody notices the loss, nothing counts as underprotected.
-    for disk in disks.iter().cycle() {
-        if control.now() > deadline || is_exposed(disk)? {
-            break;
+    let mut was_exposed = false;
+    while control.now() <= deadline {
+        let views: Vec<DiskView> = serde_json::from_value(cluster.status()?["disks"].take())?;
+        let is_exposed =
+            views.iter().any(|it| disks.contains(&it.name) && it.underprotected_bytes != Some(0));
+        // Until somebody notices the loss, nothing counts as underprotected.
+        if was_exposed && !is_exposed {
+            return Ok(Some(control.now()));
         }
+        was_exposed |= is_exposed;
+        control.wait(LOOK_EVERY_SECONDS)?;
     }
-    for disk in disks {
-        while control.now() <= deadline && is_exposed(disk)? {
-            control.wait(LOOK_EVERY_SECONDS)?;
-        }
-    }
-    Ok(Some(control.now()).filter(|now| *now <= deadline))
+    Ok(None)
 }
