@@ -30,6 +30,9 @@ This is `mixed` at 6,000 writes a second, over vhost-user on the polled drive. T
 The rest is mostly the loop itself, with its sleeps. Across all of these, `memmove` had 8%, reading the clock 4%, searches of B-trees 3%, and checksums 2%. Page faults had under 0.1%.
 Over NBD, `sendmsg` and `recvmsg` added 15 µs to a request's 48.
 
+With `--polling always`, a shard made no system call for a request over vhost-user. In a second it made 6,000 to 10,000 calls of `epoll_wait` and about 2,500 of `sched_yield`, both by the clock, and under ten writes.
+A real drive and a guest that wants interrupts would add theirs.
+
 **The fixes since 0.6.0 do not show.** The gate had no sample, and [labels](labels-first.md) had under 0.1%. So the shard's time does not explain [large requests' slower medians](cost-of-the-fixes.md#the-fixes-after-060).
 Their wait for a label was not traced.
 
